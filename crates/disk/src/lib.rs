@@ -1,0 +1,49 @@
+//! The seam between the protocols and whatever stores their bytes.
+//!
+//! A disk is an ordered map of bytes. The protocols read it directly, through [`Disk`], but never
+//! write to it: they yield a [`Batch`], and are told later that it has been synced. Durability is
+//! therefore an event, which the simulator can delay, lose or fail as it pleases.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+
+/// The read side of a disk. It shows every batch that was reported synced, and may or may not show
+/// the one being written, but never a part of it.
+pub trait Disk {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError>;
+
+    /// Visits the entries in `from..until` in key order, until `visit` breaks.
+    fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), DiskError>;
+
+    /// Whether this disk was pieced together from a damaged one. Any entry may then be missing, or
+    /// older than its neighbours, though each is one that was really written.
+    fn is_salvaged(&self) -> bool;
+}
+
+pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
+
+/// Changes that reach the disk in order, and all together or not at all.
+#[derive(Debug, Default, Clone)]
+pub struct Batch {
+    pub edits: Vec<Edit>,
+}
+
+#[derive(Debug, Clone)]
+pub enum Edit {
+    Put { key: Bytes, value: Bytes },
+    Delete { key: Bytes },
+    /// Deletes `from..until`. Rare: a few times a minute at most.
+    DeleteRange { from: Bytes, until: Bytes },
+}
+
+/// After either of these, nothing more is asked of the disk until it has been opened again.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum DiskError {
+    /// A checksum failed, or a file is short or missing.
+    #[error("the disk is damaged: {0}")]
+    Damaged(String),
+    /// The disk is full, or a read, write or sync failed.
+    #[error("the disk failed: {0}")]
+    Failed(String),
+}
