@@ -31,10 +31,18 @@ pub struct Batch {
 
 #[derive(Debug, Clone)]
 pub enum Edit {
-    Put { key: Bytes, value: Bytes },
-    Delete { key: Bytes },
+    Put {
+        key: Bytes,
+        value: Bytes,
+    },
+    Delete {
+        key: Bytes,
+    },
     /// Deletes `from..until`. Rare: a few times a minute at most.
-    DeleteRange { from: Bytes, until: Bytes },
+    DeleteRange {
+        from: Bytes,
+        until: Bytes,
+    },
 }
 
 /// After either of these, nothing more is asked of the disk until it has been opened again.

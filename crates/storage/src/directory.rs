@@ -1,0 +1,210 @@
+//! A data directory: whose it is, and where things are in it.
+//!
+//! ```text
+//! identity            format version, cluster and node name, with a checksum
+//! db-<fingerprint>/   the engine's files
+//! ```
+//!
+//! The fingerprint is a hash of the identity. A folder's name outlives damage to any file, so a
+//! node that has lost its `identity` can still tell its own data from a stranger's.
+
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use cartwheel_disk::DiskError;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The version of everything in a data directory, the protocol's keys and rows included.
+const FORMAT: &str = "1";
+const IDENTITY: &str = "identity";
+const ENGINE_PREFIX: &str = "db-";
+
+/// Whose data a directory holds.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Identity {
+    pub cluster_id: String,
+    pub node_name: String,
+}
+
+/// Why a data directory could not be opened. Only `Disk` is worth retrying; the others leave the
+/// directory as it was.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error(
+        "the data directory {dir} is in use by another node: stop that node, or choose another --data-dir"
+    )]
+    InUse { dir: PathBuf },
+    #[error(
+        "the data directory {dir} belongs to another cluster ({found}, not {expected}): \
+         start with that cluster's file, or choose an empty --data-dir"
+    )]
+    OtherCluster { dir: PathBuf, found: String, expected: String },
+    #[error(
+        "the data directory {dir} belongs to node {found}, not {expected}: \
+         start with --name {found}, or choose an empty --data-dir"
+    )]
+    OtherNode { dir: PathBuf, found: String, expected: String },
+    #[error(
+        "the data directory {dir} has format version {found}, and this build reads only version {FORMAT}: \
+         run the Cartwheel release that wrote it, or choose an empty --data-dir"
+    )]
+    UnknownFormat { dir: PathBuf, found: String },
+    #[error(
+        "the data directory {dir} has lost its identity file, and holds the data of another node or cluster: \
+         start with the name and cluster file it was made with, or choose an empty --data-dir"
+    )]
+    OtherOwner { dir: PathBuf },
+    #[error("cannot use the data directory {dir} ({source}): check its permissions and free space")]
+    Disk { dir: PathBuf, source: DiskError },
+}
+
+/// A data directory that this process has locked and found to be its own.
+pub(crate) struct Directory {
+    root: PathBuf,
+    label: Label,
+    _lock: File,
+}
+
+impl Directory {
+    pub fn claim(root: &Path, identity: &Identity) -> Result<Self, OpenError> {
+        let dir = || root.to_owned();
+        let disk = |error| OpenError::Disk { dir: dir(), source: failed(error) };
+
+        create_private(root).map_err(disk)?;
+        // The directory itself is the lock: it cannot be deleted from under us as a file could.
+        let lock = File::open(root).map_err(disk)?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => OpenError::InUse { dir: dir() },
+            TryLockError::Error(error) => disk(error),
+        })?;
+
+        let directory = Self { root: dir(), label: Label::of(identity), _lock: lock };
+        match Label::read(root).map_err(disk)? {
+            Some(found) => directory.label.expect(found, dir())?,
+            None if directory.holds_a_stranger().map_err(disk)? => {
+                return Err(OpenError::OtherOwner { dir: dir() });
+            }
+            None => directory.label.write(root).map_err(disk)?,
+        }
+        Ok(directory)
+    }
+
+    pub fn root(&self) -> &Path {
+        &self.root
+    }
+
+    /// The folder of the engine's files.
+    pub fn engine(&self) -> PathBuf {
+        self.root.join(self.label.folder())
+    }
+
+    /// Makes `root` a data directory of the same node, and returns where its engine's files go.
+    pub fn replicate(&self, root: &Path) -> io::Result<PathBuf> {
+        create_private(root)?;
+        self.label.write(root)?;
+        Ok(root.join(self.label.folder()))
+    }
+
+    fn holds_a_stranger(&self) -> io::Result<bool> {
+        let ours = self.label.folder();
+        let names = file_names(&self.root)?;
+        Ok(names.iter().any(|name| name.starts_with(ENGINE_PREFIX) && !name.starts_with(&ours)))
+    }
+}
+
+/// What the identity file says. Every later format keeps these three lines and the checksum after
+/// them, so that this build can refuse it by name.
+struct Label {
+    format: String,
+    cluster: String,
+    node: String,
+}
+
+impl Label {
+    fn of(identity: &Identity) -> Self {
+        let one_line = |text: &str| text.escape_default().to_string();
+        Self {
+            format: FORMAT.into(),
+            cluster: one_line(&identity.cluster_id),
+            node: one_line(&identity.node_name),
+        }
+    }
+
+    fn lines(&self) -> String {
+        format!("format {}\ncluster {}\nnode {}\n", self.format, self.cluster, self.node)
+    }
+
+    fn fingerprint(&self) -> String {
+        format!("{:016x}", xxh3_64(self.lines().as_bytes()))
+    }
+
+    fn folder(&self) -> String {
+        format!("{ENGINE_PREFIX}{}", self.fingerprint())
+    }
+
+    /// `None` if the file is missing or damaged.
+    fn read(root: &Path) -> io::Result<Option<Self>> {
+        match fs::read(root.join(IDENTITY)) {
+            Ok(bytes) => Ok(Self::parse(&String::from_utf8_lossy(&bytes))),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let mut lines = text.lines();
+        let mut field = |name| Some(lines.next()?.strip_prefix(name)?.to_owned());
+        let label = Self { format: field("format ")?, cluster: field("cluster ")?, node: field("node ")? };
+        (field("checksum ")? == label.fingerprint()).then_some(label)
+    }
+
+    /// A crash may leave the file torn, which is damage like any other.
+    fn write(&self, root: &Path) -> io::Result<()> {
+        let mut file = File::create(root.join(IDENTITY))?;
+        file.set_permissions(Permissions::from_mode(0o600))?;
+        file.write_all(format!("{}checksum {}\n", self.lines(), self.fingerprint()).as_bytes())?;
+        file.sync_all()?;
+        sync(root)
+    }
+
+    fn expect(&self, found: Self, dir: PathBuf) -> Result<(), OpenError> {
+        if found.format != self.format {
+            Err(OpenError::UnknownFormat { dir, found: found.format })
+        } else if found.cluster != self.cluster {
+            Err(OpenError::OtherCluster { dir, found: found.cluster, expected: self.cluster.clone() })
+        } else if found.node != self.node {
+            Err(OpenError::OtherNode { dir, found: found.node, expected: self.node.clone() })
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// Creates a folder that only its owner can enter, unless it exists, and makes its name durable.
+pub(crate) fn create_private(folder: &Path) -> io::Result<()> {
+    if folder.is_dir() {
+        return Ok(());
+    }
+    let parent = parent_of(folder);
+    create_private(parent)?;
+    DirBuilder::new().mode(0o700).recursive(true).create(folder)?;
+    sync(parent)
+}
+
+pub(crate) fn parent_of(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+pub(crate) fn file_names(folder: &Path) -> io::Result<Vec<String>> {
+    fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+}
+
+pub(crate) fn sync(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+pub(crate) fn failed(error: io::Error) -> DiskError {
+    DiskError::Failed(error.to_string())
+}
