@@ -1,0 +1,119 @@
+//! Checks what clients sent and got back against the promises in `docs/promises.md`.
+//!
+//! The checker knows nothing of dots or rows, and shares no code with the store. It treats a cart
+//! and an object alike, as *lines* of units: an item is a line, and so is a value, which a put
+//! adds one unit to after clearing what its context saw. For each read it works out the writes
+//! that the read *may* reflect (all that had started, confirmed or not) and those that are *due*
+//! (saved earlier on a quorum that meets the read's, named by a token, or given away by something
+//! else the read shows). Those give each line a least and a greatest quantity.
+//!
+//! It is sound: an anomaly is a broken promise, whatever became of the unconfirmed writes. On a
+//! line that one write creates the bounds leave only the doubt that concurrency really does. On a
+//! shared line they are exact while writes are confirmed and removals do not overlap, and tighten
+//! again at each quiet read. Time is linear in the size of the history, after sorting.
+//!
+//! - `record`: the input. `verdict`: the output.
+//! - `excuses`: what the faults allow.
+//! - `story`: one key's operations, with retries and pages joined up.
+//! - `replay`: walks a story in order of time. `line`: the arithmetic. `context`: what a client saw.
+
+mod context;
+mod excuses;
+mod line;
+mod record;
+mod replay;
+mod story;
+mod verdict;
+
+use foldhash::HashMap;
+
+use excuses::Excuses;
+pub use record::*;
+use replay::Replay;
+use story::Story;
+pub use verdict::{Anomaly, AnomalyKind, Coverage, Verdict};
+
+/// Checks a whole history. The same history always gets the same verdict.
+pub fn check(history: &History) -> Verdict {
+    let excuses = Excuses::new(history);
+    let mut verdict = Verdict::default();
+    let mut keys: HashMap<&Key, (Vec<&Operation>, Vec<&FinalCopy>)> = HashMap::default();
+    for operation in &history.operations {
+        check_outcome(operation, &history.setup, &excuses, &mut verdict);
+        keys.entry(&operation.key).or_default().0.push(operation);
+    }
+    for copy in &history.copies {
+        keys.entry(&copy.key).or_default().1.push(copy);
+    }
+    verdict.coverage.keys = keys.len() as u64;
+    verdict.coverage.final_copies = history.copies.len() as u64;
+    for (key, (operations, copies)) in keys {
+        let story = Story::new(key, operations, &copies, history.setup.n, &excuses, &mut verdict);
+        check_story(&story, &excuses, &mut verdict);
+    }
+    verdict.anomalies.sort_by(|a, b| {
+        (a.kind, &a.key, a.operation, &a.detail).cmp(&(b.kind, &b.key, b.operation, &b.detail))
+    });
+    verdict
+}
+
+/// The checks that need no other operation.
+fn check_outcome(operation: &Operation, setup: &Setup, excuses: &Excuses, verdict: &mut Verdict) {
+    let coverage = &mut verdict.coverage;
+    let (kind, detail) = match (&operation.request, &operation.outcome) {
+        (_, Outcome::NotSent) => return,
+        (_, Outcome::Rejected) => (AnomalyKind::WronglyRefused, "called a bad request".into()),
+        (Request::Read(_), Outcome::Shown { degraded: false, .. }) => {
+            return coverage.fresh_reads += 1;
+        }
+        (Request::Read(Read { strict: false, .. }), Outcome::Shown { .. }) => {
+            return coverage.degraded_reads += 1;
+        }
+        (Request::Read(_), Outcome::Shown { .. }) => {
+            (AnomalyKind::StrictButDegraded, "it should have been refused".into())
+        }
+        (Request::Read(_), Outcome::Refused | Outcome::Unanswered) => {
+            return coverage.failed_reads += 1;
+        }
+        (Request::Write(_), Outcome::Saved { .. }) => return coverage.saved_writes += 1,
+        (Request::Write(write), outcome @ (Outcome::Refused | Outcome::Unanswered)) => {
+            coverage.unconfirmed_writes += 1;
+            let waited = operation.end.saturating_sub(operation.start);
+            if *outcome == Outcome::Unanswered && waited < setup.patience {
+                return;
+            }
+            let reachable = excuses.reachable(operation);
+            if reachable.len() < usize::from(write.w) {
+                return;
+            }
+            let detail = format!(
+                "{outcome:?} after {} ms with w={}, though {} could reach {reachable:?}",
+                waited / 1_000_000,
+                write.w,
+                operation.coordinator,
+            );
+            (AnomalyKind::WronglyRefused, detail)
+        }
+        _ => (AnomalyKind::BadRecord, "the answer does not fit the request".into()),
+    };
+    let key = operation.key.clone();
+    verdict.anomalies.push(Anomaly { kind, key, operation: Some(operation.id), detail });
+}
+
+/// A saved write stays due until enough disks are lost, which differs from read to read. Most
+/// keys pass with no such allowance. The others are replayed once for each stretch between losses.
+fn check_story(story: &Story, excuses: &Excuses, verdict: &mut Verdict) {
+    let strict = Replay::run(story, 0..=Time::MAX);
+    verdict.coverage.quantities += strict.quantities;
+    verdict.coverage.exact_quantities += strict.exact_quantities;
+    if strict.anomalies.is_empty() || !story.has_excused_writes() {
+        return verdict.anomalies.extend(strict.anomalies);
+    }
+    let mut from = 0;
+    for until in excuses.loss_times().map(|at| at.saturating_sub(1)).chain([Time::MAX]) {
+        if from <= until {
+            verdict.anomalies.extend(Replay::run(story, from..=until).anomalies);
+            from = until.saturating_add(1);
+        }
+    }
+}
