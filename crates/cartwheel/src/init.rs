@@ -1,0 +1,54 @@
+//! `cartwheel init`: writes a cluster file.
+
+use std::path::PathBuf;
+
+use anyhow::{Error, Result};
+use cartwheel_runtime::ClusterFile;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The data centers' names
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', required = true)]
+    datacenters: Vec<String>,
+    #[command(flatten)]
+    shape: Shape,
+    /// Where to write the file
+    file: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct Shape {
+    /// How many copies of each key a data center holds
+    #[arg(long, value_name = "COUNT", default_value_t = 1)]
+    replicas_per_dc: usize,
+    /// How many parts the keys are split into: a power of two
+    #[arg(long, value_name = "COUNT", default_value_t = 16_384)]
+    partitions: usize,
+    /// How many replicas a read waits for [default: 2]
+    #[arg(short, long, value_name = "COUNT")]
+    r: Option<usize>,
+    /// How many nodes a write waits for [default: 2]
+    #[arg(short, long, value_name = "COUNT")]
+    w: Option<usize>,
+}
+
+impl Shape {
+    pub fn cluster(&self, datacenters: Vec<String>) -> Result<ClusterFile> {
+        let mut cluster = ClusterFile::generate(datacenters);
+        cluster.replicas_per_dc = self.replicas_per_dc;
+        cluster.partitions = self.partitions;
+        let quorum = cluster.replicas().min(2);
+        (cluster.r, cluster.w) = (self.r.unwrap_or(quorum), self.w.unwrap_or(quorum));
+        cluster.check().map_err(Error::msg)?;
+        Ok(cluster)
+    }
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let cluster = args.shape.cluster(args.datacenters)?;
+    cluster.create(&args.file)?;
+    let (path, n, r, w) = (args.file.display(), cluster.replicas(), cluster.r, cluster.w);
+    println!("Wrote {path}: cluster {}, N={n}, R={r}, W={w}. Keep it private.", cluster.id);
+    println!("Copy it to each machine, and start a node there with `cartwheel node --cluster {path} ...`.");
+    Ok(())
+}

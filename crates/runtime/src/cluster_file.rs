@@ -1,0 +1,229 @@
+//! The cluster file: what every node of one cluster has in common.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD as BASE64;
+use serde::Deserialize;
+
+const MAX_PARTITIONS: usize = 16_384;
+const MAX_DATACENTERS: usize = 16;
+const MAX_REPLICAS: usize = 32;
+const MAX_SECRETS: usize = 4;
+const MAX_NAME_BYTES: usize = 63;
+
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterFile {
+    pub id: String,
+    /// Oldest first. Two nodes can talk if they have one in common.
+    pub secrets: Vec<Secret>,
+    /// Signs contexts and tokens. Apart from the secrets, so that rotating those voids none.
+    pub context_key: Secret,
+    pub datacenters: Vec<String>,
+    pub replicas_per_dc: usize,
+    pub partitions: usize,
+    pub r: usize,
+    pub w: usize,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClusterFileError {
+    #[error("cannot read the cluster file {0} ({1}): copy it from another node, or run `cartwheel init`")]
+    Read(PathBuf, io::Error),
+    #[error("cannot write the cluster file {0} ({1})")]
+    Write(PathBuf, io::Error),
+    #[error("{0} already exists, and may be a cluster's only key: choose another path")]
+    Exists(PathBuf),
+    #[error("the cluster file {0} is wrong: {1}")]
+    Wrong(PathBuf, String),
+}
+
+impl ClusterFile {
+    /// A new cluster with fresh keys, one replica in each data center, and R = W = 2.
+    pub fn generate(datacenters: Vec<String>) -> Self {
+        let quorum = datacenters.len().min(2);
+        Self {
+            id: format!("{:016x}", rand::random::<u64>()),
+            secrets: vec![Secret::generate()],
+            context_key: Secret::generate(),
+            datacenters,
+            replicas_per_dc: 1,
+            partitions: MAX_PARTITIONS,
+            r: quorum,
+            w: quorum,
+        }
+    }
+
+    pub fn load(path: &Path) -> Result<Self, ClusterFileError> {
+        let text = fs::read_to_string(path).map_err(|error| ClusterFileError::Read(path.into(), error))?;
+        Self::parse(&text).map_err(|reason| ClusterFileError::Wrong(path.into(), reason))
+    }
+
+    /// Writes a file that only its owner can read. It never replaces one.
+    pub fn create(&self, path: &Path) -> Result<(), ClusterFileError> {
+        let write = || {
+            let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+            file.write_all(self.render().as_bytes())?;
+            file.sync_all()
+        };
+        write().map_err(|error| match error.kind() {
+            ErrorKind::AlreadyExists => ClusterFileError::Exists(path.into()),
+            _ => ClusterFileError::Write(path.into(), error),
+        })
+    }
+
+    /// Replaces a file in one step, so that a node never reads half of it.
+    pub fn replace(&self, path: &Path) -> Result<(), ClusterFileError> {
+        let draft = path.with_added_extension(format!("{}.new", std::process::id()));
+        self.create(&draft)?;
+        fs::rename(&draft, path).map_err(|error| ClusterFileError::Write(path.into(), error))
+    }
+
+    /// N.
+    pub fn replicas(&self) -> usize {
+        self.datacenters.len().saturating_mul(self.replicas_per_dc)
+    }
+
+    /// Says what is wrong, if anything is.
+    pub fn check(&self) -> Result<(), String> {
+        let within = |what: &str, value: usize, most: usize| match (1..=most).contains(&value) {
+            true => Ok(()),
+            false => Err(format!("{what} must be from 1 to {most}, not {value}")),
+        };
+        check_name("id", &self.id)?;
+        within("the number of secrets", self.secrets.len(), MAX_SECRETS)?;
+        within("the number of data centers", self.datacenters.len(), MAX_DATACENTERS)?;
+        for (index, dc) in self.datacenters.iter().enumerate() {
+            check_name("a data center's name", dc)?;
+            if self.datacenters[..index].contains(dc) {
+                return Err(format!("the data center {dc} is listed twice"));
+            }
+        }
+        within("replicas_per_dc", self.replicas_per_dc, MAX_REPLICAS / self.datacenters.len())?;
+        within("r", self.r, self.replicas())?;
+        within("w", self.w, self.replicas())?;
+        if !self.partitions.is_power_of_two() || self.partitions > MAX_PARTITIONS {
+            let found = self.partitions;
+            return Err(format!("partitions must be a power of two up to {MAX_PARTITIONS}, not {found}"));
+        }
+        Ok(())
+    }
+
+    fn parse(text: &str) -> Result<Self, String> {
+        // The parser's own message quotes the line, or a value of the wrong type: either may be a secret.
+        let file: Self = toml::from_str(text).map_err(|error| {
+            let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+            let message: Vec<_> = error.message().split('"').step_by(2).collect();
+            format!("line {}: {}", before.matches('\n').count() + 1, message.join("\"…\""))
+        })?;
+        file.check()?;
+        Ok(file)
+    }
+
+    fn render(&self) -> String {
+        let Self { id, datacenters, replicas_per_dc, partitions, r, w, .. } = self;
+        let secrets: Vec<_> = self.secrets.iter().map(Secret::reveal).collect();
+        let context_key = self.context_key.reveal();
+        format!(
+            "# A Cartwheel cluster. Give every node a copy, and nobody else: it holds the keys.\n\
+             id = {id:?}\n\n\
+             # Nodes prove these to each other. Change them with `cartwheel secret`.\n\
+             secrets = {secrets:?}\n\n\
+             # Signs contexts and tokens. Changing it voids those that clients hold.\n\
+             context_key = {context_key:?}\n\n\
+             # Fixed once the cluster is founded.\n\
+             datacenters = {datacenters:?}\n\
+             replicas_per_dc = {replicas_per_dc}\n\
+             partitions = {partitions}\n\n\
+             # How many nodes a read and a write wait for, unless the request says otherwise.\n\
+             r = {r}\n\
+             w = {w}\n"
+        )
+    }
+}
+
+/// Names end up in URLs, metric labels and Redis replies, so they are kept plain.
+pub fn check_name(what: &str, name: &str) -> Result<(), String> {
+    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+    if is_plain && (1..=MAX_NAME_BYTES).contains(&name.len()) {
+        return Ok(());
+    }
+    Err(format!("{what} must be 1 to {MAX_NAME_BYTES} letters, digits, '-', '_' or '.', not {name:?}"))
+}
+
+/// A key that stays out of logs.
+#[derive(Clone, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Secret(pub [u8; 32]);
+
+impl Secret {
+    pub fn generate() -> Self {
+        Self(rand::random())
+    }
+
+    fn reveal(&self) -> String {
+        BASE64.encode(self.0)
+    }
+}
+
+impl TryFrom<String> for Secret {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let bytes = BASE64.decode(text).ok().and_then(|bytes| bytes.try_into().ok());
+        bytes.map(Self).ok_or("a key must be 32 bytes in base64: copy the file from another node again")
+    }
+}
+
+impl std::fmt::Debug for Secret {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Secret(..)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    fn example() -> ClusterFile {
+        ClusterFile::generate(["east", "central", "west"].map(String::from).into())
+    }
+
+    #[test]
+    fn a_file_is_private_reads_back_and_is_never_overwritten() {
+        let dir = tempfile::tempdir().unwrap();
+        let (file, path) = (example(), dir.path().join("cluster.toml"));
+        file.create(&path).unwrap();
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+        assert!(matches!(example().create(&path), Err(ClusterFileError::Exists(_))));
+        assert_eq!(ClusterFile::load(&path).unwrap(), file);
+    }
+
+    #[test]
+    fn mistakes_are_named_and_secrets_are_not() {
+        let file = example();
+        let secret = file.secrets[0].reveal();
+        let (list, bare) = (format!("[{secret:?}]"), format!("{secret:?}"));
+        for (right, wrong, complaint) in [
+            ("w = 2", "w = 4", "w must be from 1 to 3, not 4"),
+            ("r = 2", "r = 0", "r must be from 1 to 3"),
+            ("r = 2", "quorum = 2", "unknown field `quorum`"),
+            ("r = 2", "", "missing field `r`"),
+            ("16384", "1000", "power of two"),
+            ("\"west\"", "\"east\"", "east is listed twice"),
+            ("\"west\"", "\"we st\"", "letters, digits"),
+            (&list, "[]", "number of secrets"),
+            (&list, "[\"c2hvcnQ=\"]", "line 5: a key must be 32 bytes"),
+            (&list, &bare, "line 5: invalid type"),
+        ] {
+            let error = ClusterFile::parse(&file.render().replace(right, wrong)).unwrap_err();
+            assert!(error.contains(complaint) && !error.contains(&secret), "{error}");
+        }
+    }
+}
