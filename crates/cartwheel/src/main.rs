@@ -24,12 +24,15 @@ enum Command {
     Init(init::Args),
     /// Change the secret in a cluster file, with no downtime
     Secret(secret::Args),
+    /// Load a running cluster with shoppers, check every answer, and report speed and latency
+    Bench(cartwheel_bench::Options),
 }
 
 fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
         Command::Init(args) => init::run(args),
         Command::Secret(args) => secret::run(args),
+        Command::Bench(options) => cartwheel_bench::run(&options),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

@@ -1,0 +1,110 @@
+//! One socket, and the requests that wait on it. Replies come in the order of their requests.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::SocketAddr;
+
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+
+use crate::request::{Answer, Kind};
+use crate::wire::{Undecoded, Wire};
+use crate::workload::Operation;
+
+/// An operation on its way.
+pub struct Flight {
+    pub operation: Operation,
+    /// Microseconds on the run's clock.
+    pub due: i64,
+    /// Its first coordinator died under it.
+    pub failed_over: bool,
+}
+
+pub enum Broken {
+    /// The node is gone, or closed the connection.
+    Closed,
+    /// The node sent something that is no answer.
+    Garbled(String),
+}
+
+impl From<io::Error> for Broken {
+    fn from(_: io::Error) -> Self {
+        Self::Closed
+    }
+}
+
+pub struct Connection {
+    stream: TcpStream,
+    unsent: Vec<u8>,
+    /// The start of a reply whose end has not arrived.
+    undecoded: Vec<u8>,
+    pub greeted: bool,
+    pub flights: VecDeque<Flight>,
+}
+
+impl Connection {
+    pub fn open(address: SocketAddr, wire: &dyn Wire, registry: &Registry, token: Token) -> io::Result<Self> {
+        let mut stream = TcpStream::connect(address)?;
+        stream.set_nodelay(true)?;
+        registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
+        let mut unsent = Vec::new();
+        wire.greet(&mut unsent);
+        Ok(Self { stream, unsent, undecoded: Vec::new(), greeted: false, flights: VecDeque::new() })
+    }
+
+    pub fn queue(&mut self, flight: Flight, wire: &dyn Wire) {
+        wire.encode(flight.operation.cart, &flight.operation.request, &mut self.unsent);
+        self.flights.push_back(flight);
+    }
+
+    /// Writes as much as the socket takes. It signals when it will take more.
+    pub fn flush(&mut self) -> Result<(), Broken> {
+        while !self.unsent.is_empty() {
+            match self.stream.write(&self.unsent) {
+                Ok(count) => _ = self.unsent.drain(..count),
+                Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::NotConnected) => {
+                    break;
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+
+    /// Hands each whole reply that has arrived to `answered`.
+    pub fn receive(
+        &mut self,
+        wire: &dyn Wire,
+        (chunk, answer): (&mut [u8], &mut Answer),
+        mut answered: impl FnMut(Flight, &Answer),
+    ) -> Result<(), Broken> {
+        loop {
+            let count = match self.stream.read(chunk) {
+                Ok(0) => return Err(Broken::Closed),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+                count => count?,
+            };
+            self.undecoded.extend_from_slice(&chunk[..count]);
+            let mut rest = self.undecoded.as_slice();
+            loop {
+                let garbled = || Broken::Garbled(rest[..rest.len().min(200)].escape_ascii().to_string());
+                let length = match wire.decode(rest, answer) {
+                    Ok(length) => length,
+                    Err(Undecoded::Incomplete) => break,
+                    Err(Undecoded::Garbled) => return Err(garbled()),
+                };
+                match (self.greeted, answer.kind) {
+                    (true, _) => answered(self.flights.pop_front().ok_or_else(garbled)?, answer),
+                    (false, Kind::Ready) => self.greeted = true,
+                    (false, _) => return Err(Broken::Closed),
+                }
+                rest = &rest[length..];
+            }
+            self.undecoded.drain(..self.undecoded.len() - rest.len());
+            // A short read emptied the socket, which saves asking again.
+            if count < chunk.len() {
+                return Ok(());
+            }
+        }
+    }
+}

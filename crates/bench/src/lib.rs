@@ -1,0 +1,199 @@
+//! The load generator behind `cartwheel bench`. It shares no code with the store.
+//!
+//! Carts are dealt by rank to machines (shards) and then to threads (lanes). A lane fills its carts, sends
+//! their part of the traffic, checks each answer as it arrives, and at the end audits every cart.
+//!
+//! - `workload` decides what shoppers ask, and `check` judges what they are told. Neither does any I/O.
+//! - `lane` keeps the schedule; `ring`, `pool`, `connection` and `wire` get requests there and back.
+//! - `survey` follows the cluster's membership and CPU time; `tally` and `report` hold the results.
+
+mod check;
+mod connection;
+mod lane;
+mod options;
+mod pool;
+mod report;
+mod request;
+mod ring;
+mod survey;
+mod tally;
+mod wire;
+mod workload;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::lane::{Clock, Lane, lock};
+pub use crate::options::{Load, Options};
+pub use crate::report::{Percentiles, Report};
+pub use crate::request::CartId;
+use crate::ring::Ring;
+use crate::survey::{CpuMeter, Survey};
+pub use crate::tally::{Counts, Latencies, Tally, Window};
+use crate::workload::Ranks;
+
+/// A node's list of slots can run to a megabyte, and making it is work that the run would measure.
+const RING_INTERVAL: Duration = Duration::from_secs(3);
+/// A node that dies takes up to this much of its CPU time with it, uncounted.
+const CPU_INTERVAL: Duration = Duration::from_secs(2);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Runs `cartwheel bench`. A wrong answer is an error, after the report is printed.
+pub fn run(options: &Options) -> Result<()> {
+    let report = match options.merge.as_slice() {
+        [] => {
+            let mut bench = Bench::preload(&options.addr, &options.load)?;
+            let start = options.load.start_at.map_or(UNIX_EPOCH, |at| UNIX_EPOCH + Duration::from_secs(at));
+            let warm_up_start = match (options.load.start_at, start.duration_since(SystemTime::now())) {
+                (None, _) => Instant::now(),
+                (Some(_), wait) => Instant::now() + wait.context("the preload ended after --start-at")?,
+            };
+            bench.run(warm_up_start + Duration::from_secs(options.load.warm_up));
+            bench.audit()?
+        }
+        files => merge(files)?,
+    };
+    println!("{}", if options.json { serde_json::to_string(&report)? } else { report.to_string() });
+    let wrong = report.tally.counts.wrong;
+    ensure!(
+        wrong == 0,
+        "{wrong} wrong answers (or this cluster has seen --seed {} before)",
+        report.tally.seed
+    );
+    Ok(())
+}
+
+fn merge(files: &[PathBuf]) -> Result<Report> {
+    let read = |file: &PathBuf| -> Result<Report> { Ok(serde_json::from_slice(&std::fs::read(file)?)?) };
+    let mut total: Option<Tally> = None;
+    for file in files {
+        let tally = read(file).with_context(|| format!("reading {}", file.display()))?.tally;
+        match &mut total {
+            Some(total) => {
+                ensure!(total.matches(&tally), "{} is from another run", file.display());
+                total.add(&tally);
+            }
+            None => total = Some(tally),
+        }
+    }
+    Ok(total.context("no reports to merge")?.into())
+}
+
+/// A run in its three steps, for callers that do something to the cluster in between.
+pub struct Bench {
+    load: Load,
+    lanes: Vec<Lane>,
+    survey: Arc<Survey>,
+    ring: Arc<Mutex<Arc<Ring>>>,
+    server_cpu_seconds: f64,
+}
+
+impl Bench {
+    /// Finds the cluster through any of these HTTP addresses, and fills this shard's carts.
+    pub fn preload(seeds: &[SocketAddr], load: &Load) -> Result<Self> {
+        rlimit::increase_nofile_limit(u64::MAX)?;
+        let survey = Survey::new(load.token.clone());
+        let (ring, status) = survey.discover(seeds)?;
+        let ring = Arc::new(Mutex::new(Arc::new(ring)));
+        let ranks = (0..load.threads).map(|thread| Ranks {
+            first: load.shard.index + load.shard.count * thread,
+            step: load.shard.count * load.threads,
+            end: load.carts(),
+        });
+        let lanes = ranks.filter(|ranks| ranks.count() > 0);
+        let lanes = lanes.map(|ranks| Lane::new(load, ranks, status.quorums_overlap(), &ring));
+        let lanes: Vec<Lane> = lanes.collect::<Result<_>>()?;
+        ensure!(!lanes.is_empty(), "this shard has no cart; use fewer shards or more carts");
+
+        let mut bench =
+            Self { load: load.clone(), lanes, survey: survey.into(), ring, server_cpu_seconds: 0.0 };
+        bench.on_every_lane(Lane::preload, |counts| format!("preload: {} carts", counts.preloaded))?;
+        Ok(bench)
+    }
+
+    /// Sends the load. The warm-up ends, and measuring starts, at `start`.
+    pub fn run(&mut self, start: Instant) {
+        let (survey, ring, load) = (self.survey.clone(), self.ring.clone(), self.load.clone());
+        sleep_until(start - Duration::from_secs(load.warm_up));
+        let end = start + Duration::from_secs(load.seconds);
+        let meter = (load.shard.index == 0).then(|| {
+            thread::spawn(move || {
+                let read_at = |time| {
+                    sleep_until(time);
+                    let ring = lock(&ring).clone();
+                    survey.cpu_seconds(&ring)
+                };
+                let mut meter = CpuMeter::new(read_at(start));
+                while Instant::now() + 2 * CPU_INTERVAL < end {
+                    meter.add(read_at(Instant::now() + CPU_INTERVAL));
+                }
+                meter.add(read_at(end));
+                meter.seconds
+            })
+        });
+
+        let (clock, mut last) = (Clock(start), (Instant::now(), 0));
+        let progress = |counts: Counts| {
+            let Counts { reads, writes, wrong, refused, .. } = counts;
+            let (then, before) = std::mem::replace(&mut last, (Instant::now(), reads + writes));
+            let (rate, at) = ((reads + writes - before) as f64 / then.elapsed().as_secs_f64(), clock.now());
+            format!(
+                "{} s of {}: {rate:.0} ops/s, {wrong} wrong, {refused} refused",
+                at / 1_000_000,
+                load.seconds
+            )
+        };
+        let run = |lane: &mut Lane| {
+            lane.run(clock);
+            Ok(())
+        };
+        self.on_every_lane(run, progress).expect("a lane's run does not fail");
+        self.server_cpu_seconds = meter.map_or(0.0, |meter| meter.join().expect("the meter does not panic"));
+    }
+
+    /// Reads every cart once more, and reports.
+    pub fn audit(mut self) -> Result<Report> {
+        self.on_every_lane(Lane::audit, |counts| format!("audit: {} carts", counts.audited_carts))?;
+        let mut total = lock(&self.lanes[0].tally).clone();
+        self.lanes[1..].iter().for_each(|lane| total.add(&lock(&lane.tally)));
+        total.server_cpu_seconds = self.server_cpu_seconds;
+        Ok(total.into())
+    }
+
+    /// Meanwhile this thread follows the ring and shows progress.
+    fn on_every_lane(
+        &mut self,
+        step: impl Fn(&mut Lane) -> Result<()> + Sync,
+        mut progress: impl FnMut(Counts) -> String,
+    ) -> Result<()> {
+        let tallies: Vec<_> = self.lanes.iter().map(|lane| lane.tally.clone()).collect();
+        thread::scope(|scope| {
+            let threads: Vec<_> = self.lanes.iter_mut().map(|lane| scope.spawn(|| step(lane))).collect();
+            let (mut surveyed, mut shown) = (Instant::now(), Instant::now());
+            while !threads.iter().all(|thread| thread.is_finished()) {
+                thread::sleep(Duration::from_millis(20));
+                if surveyed.elapsed() >= RING_INTERVAL {
+                    let ring = lock(&self.ring).clone();
+                    let ring = self.survey.refresh(&ring);
+                    (*lock(&self.ring), surveyed) = (ring, Instant::now());
+                }
+                if shown.elapsed() >= PROGRESS_INTERVAL {
+                    let mut counts = Counts::default();
+                    tallies.iter().for_each(|tally| counts.add(&lock(tally).counts));
+                    eprintln!("{}", progress(counts));
+                    shown = Instant::now();
+                }
+            }
+            threads.into_iter().try_for_each(|thread| thread.join().expect("a lane does not panic"))
+        })
+    }
+}
+
+pub fn sleep_until(time: Instant) {
+    thread::sleep(time.saturating_duration_since(Instant::now()));
+}

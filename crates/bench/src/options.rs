@@ -1,0 +1,178 @@
+//! The command line of `cartwheel bench`.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use clap::{Args, ValueEnum};
+
+#[derive(Args, Clone, Debug)]
+pub struct Options {
+    /// The HTTP address of any node. The others are found through it.
+    #[arg(long, env = "CARTWHEEL_ADDR", value_name = "IP:PORT", required_unless_present = "merge")]
+    pub addr: Vec<SocketAddr>,
+
+    #[command(flatten)]
+    pub load: Load,
+
+    /// Print the report as JSON, with the histograms that --merge needs.
+    #[arg(long)]
+    pub json: bool,
+
+    /// Send nothing: report on the JSON reports of several shards as one run.
+    #[arg(long, num_args = 1.., value_name = "FILE")]
+    pub merge: Vec<PathBuf>,
+}
+
+#[derive(Args, Clone, Debug)]
+pub struct Load {
+    /// What shoppers do.
+    #[arg(long, value_enum, default_value = "holiday")]
+    pub workload: Workload,
+
+    /// How they talk to the cluster.
+    #[arg(long, value_enum, default_value = "pipelined")]
+    pub driver: Driver,
+
+    /// Operations a second over all shards, in an open loop: latency counts from when each was due.
+    /// Without it the loop is closed, which finds saturation and leaves the hottest carts uncapped.
+    #[arg(long, value_parser = at_least(1.0))]
+    pub rate: Option<f64>,
+
+    /// Requests in flight over all shards, in a closed loop.
+    #[arg(long, default_value_t = 1024, conflicts_with = "rate")]
+    pub in_flight: usize,
+
+    /// Seconds to measure.
+    #[arg(long, default_value_t = 30, value_parser = at_least(1u64))]
+    pub seconds: u64,
+
+    /// Seconds of checked load before measuring.
+    #[arg(long, default_value_t = 5)]
+    pub warm_up: u64,
+
+    /// Seconds in each window over which p99 is judged.
+    #[arg(long, default_value_t = 10, value_parser = at_least(1u64))]
+    pub window: u64,
+
+    /// Carts over all shards. Checking takes about 300 bytes for each.
+    #[arg(long, default_value_t = 100_000, value_parser = at_least(1u64))]
+    pub carts: u64,
+
+    /// Reads for each write.
+    #[arg(long, default_value_t = 2.5, value_parser = at_least(0.0))]
+    pub reads_per_write: f64,
+
+    /// Decides the keys and the requests. Use a new one for each run on a cluster, and the same on all shards.
+    #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
+    pub seed: u64,
+
+    /// Send each read with the token of that shopper's latest add.
+    #[arg(long)]
+    pub after: bool,
+
+    /// Send each write with an idempotency key.
+    #[arg(long)]
+    pub idempotency_keys: bool,
+
+    /// Threads that send.
+    #[arg(long, default_value_t = 2, value_parser = at_least(1u64))]
+    pub threads: u64,
+
+    /// The most connections from a thread to a node, for reads and again for writes
+    /// [default: 16 pipelined, otherwise 512].
+    #[arg(long, value_parser = at_least(1usize))]
+    pub connections: Option<usize>,
+
+    /// Milliseconds of silence after which a node is given up, and its requests fail over.
+    #[arg(long, default_value_t = 2_000)]
+    pub timeout_ms: u64,
+
+    /// Seconds that the final audit waits for hints to arrive before it calls a cart wrong.
+    #[arg(long, default_value_t = 60)]
+    pub audit_patience: u64,
+
+    /// This machine's part of the carts and of the load, such as 0/4. Shard 0 measures the servers' CPU.
+    #[arg(long, default_value = "0/1", requires = "seed", value_name = "INDEX/COUNT")]
+    pub shard: Shard,
+
+    /// The Unix time at which all shards start their warm-up. Leave time for the preload.
+    #[arg(long, value_name = "SECONDS")]
+    pub start_at: Option<u64>,
+
+    /// The cluster's admin token, if it has one.
+    #[arg(long, env = "CARTWHEEL_TOKEN", hide_env_values = true)]
+    pub token: Option<String>,
+}
+
+impl Load {
+    /// A load as these flags would give it.
+    pub fn from_flags(flags: &str) -> Result<Self, clap::Error> {
+        let command =
+            Self::augment_args(clap::Command::new("load").no_binary_name(true).args_override_self(true));
+        clap::FromArgMatches::from_arg_matches(&command.try_get_matches_from(flags.split_whitespace())?)
+    }
+
+    pub(crate) fn carts(&self) -> u64 {
+        if self.workload.is_hot_cart() { 1 } else { self.carts }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+pub enum Workload {
+    /// Zipf 0.99 over carts of five lines; writes are 70% add, 15% set, 10% remove and 5% clear.
+    Holiday,
+    /// One cart of 20 items, through every node.
+    HotCart,
+    /// The same, with ever-new items added and the old ones removed.
+    HotCartNewItems,
+    /// Every write goes to a new cart, until --carts are used up.
+    NewKeys,
+    /// The mix of bench/cassandra: Zipf 0.99, and every write adds to one of ten lines.
+    Cassandra,
+}
+
+impl Workload {
+    pub(crate) fn is_hot_cart(self) -> bool {
+        matches!(self, Self::HotCart | Self::HotCartNewItems)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+pub enum Driver {
+    /// The Redis protocol, many requests to a connection.
+    Pipelined,
+    /// The Redis protocol, one request at a time on each connection.
+    Unpipelined,
+    /// HTTP/1.1 with keep-alive.
+    Http,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Shard {
+    pub index: u64,
+    pub count: u64,
+}
+
+impl FromStr for Shard {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text.split_once('/').map(|(index, count)| (index.parse(), count.parse())) {
+            Some((Ok(index), Ok(count))) if index < count => Ok(Self { index, count }),
+            _ => Err("write INDEX/COUNT, counting from 0, such as 0/4"),
+        }
+    }
+}
+
+fn at_least<T>(least: T) -> impl Fn(&str) -> Result<T, String> + Clone
+where
+    T: FromStr + PartialOrd + std::fmt::Display + Copy,
+{
+    move |text| {
+        text.parse()
+            .ok()
+            .filter(|number| *number >= least)
+            .ok_or(format!("give a number of at least {least}"))
+    }
+}

@@ -1,0 +1,259 @@
+//! One thread's connections to every node.
+//!
+//! Two costs pull against each other. Each write to a socket costs both ends a system call, so requests for a
+//! node travel in batches. But replies keep their order, so one slow request holds up all behind it. A batch
+//! therefore takes a connection that is idle, where there is one, and reads never queue behind writes.
+//!
+//! A node whose connection breaks, or that stays silent too long, is down: its requests are handed back to
+//! be sent elsewhere, and it gets no more until it answers a greeting.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mio::{Events, Poll, Token};
+use slab::Slab;
+
+use crate::connection::{Broken, Connection, Flight};
+use crate::options::{Driver, Load};
+use crate::request::{Answer, Request};
+use crate::ring::Ring;
+use crate::wire::Wire;
+use crate::wire::http::Http;
+use crate::wire::redis::Redis;
+
+const GREETING_INTERVAL: Duration = Duration::from_millis(500);
+const PATROL_INTERVAL: Duration = Duration::from_millis(50);
+const READS: usize = 0;
+const WRITES: usize = 1;
+
+/// The connections to one node for either reads or writes.
+#[derive(Default)]
+struct Bundle {
+    all: Vec<usize>,
+    idle: Vec<usize>,
+    /// The connection that takes this turn's batch.
+    batch: Option<usize>,
+    /// Which busy connection takes the next batch when none is idle.
+    rotation: usize,
+    /// Requests for which no connection is free, when they are not pipelined.
+    waiting: VecDeque<Flight>,
+}
+
+struct Peer {
+    bundles: [Bundle; 2],
+    up: bool,
+    in_flight: usize,
+    /// When it last answered, was first asked after being idle, or was greeted while down.
+    silent_since: Instant,
+}
+
+struct Member {
+    connection: Connection,
+    node: usize,
+    bundle: usize,
+}
+
+pub struct Pool {
+    pub ring: Arc<Ring>,
+    /// Requests of nodes that went down.
+    pub stranded: Vec<Flight>,
+    pub garbled: Vec<String>,
+    driver: Driver,
+    wire: Box<dyn Wire>,
+    bundle_limit: usize,
+    timeout: Duration,
+    peers: Vec<Peer>,
+    members: Slab<Member>,
+    unflushed: Vec<usize>,
+    poll: Poll,
+    events: Option<Events>,
+    chunk: Vec<u8>,
+    answer: Answer,
+    now: Instant,
+    next_patrol: Instant,
+}
+
+impl Pool {
+    pub fn new(load: &Load, ring: Arc<Ring>) -> io::Result<Self> {
+        let mut pool = Self {
+            ring: Arc::default(),
+            stranded: Vec::new(),
+            garbled: Vec::new(),
+            driver: load.driver,
+            wire: match load.driver {
+                Driver::Http => Box::new(Http::new(load.token.as_deref())),
+                Driver::Pipelined | Driver::Unpipelined => Box::new(Redis { token: load.token.clone() }),
+            },
+            bundle_limit: load.connections.unwrap_or(if load.driver == Driver::Pipelined { 16 } else { 512 }),
+            timeout: Duration::from_millis(load.timeout_ms),
+            peers: Vec::new(),
+            members: Slab::new(),
+            unflushed: Vec::new(),
+            poll: Poll::new()?,
+            events: None,
+            chunk: vec![0; 64 << 10],
+            answer: Answer::default(),
+            now: Instant::now(),
+            next_patrol: Instant::now(),
+        };
+        pool.follow(ring);
+        Ok(pool)
+    }
+
+    pub fn follow(&mut self, ring: Arc<Ring>) {
+        let peer = || Peer { bundles: Default::default(), up: true, in_flight: 0, silent_since: self.now };
+        self.peers.resize_with(ring.nodes.len(), peer);
+        self.ring = ring;
+    }
+
+    pub fn is_up(&self, node: usize) -> bool {
+        self.peers[node].up
+    }
+
+    /// Queues a request. The next `poll` sends it.
+    pub fn send(&mut self, node: usize, flight: Flight) {
+        let kind = if matches!(flight.operation.request, Request::Read { .. }) { READS } else { WRITES };
+        let peer = &mut self.peers[node];
+        if peer.in_flight == 0 {
+            peer.silent_since = Instant::now();
+        }
+        peer.in_flight += 1;
+        match peer.bundles[kind].batch.or_else(|| self.begin_batch(node, kind)) {
+            Some(key) => self.members[key].connection.queue(flight, &*self.wire),
+            None => self.peers[node].bundles[kind].waiting.push_back(flight),
+        }
+        if self.peers[node].bundles[kind].all.is_empty() {
+            self.give_up(node);
+        }
+    }
+
+    fn begin_batch(&mut self, node: usize, kind: usize) -> Option<usize> {
+        let bundle = &mut self.peers[node].bundles[kind];
+        let has_room = bundle.all.len() < self.bundle_limit;
+        let mut key = bundle.idle.pop().or_else(|| has_room.then(|| self.open(node, kind))?);
+        if self.driver == Driver::Pipelined {
+            let bundle = &mut self.peers[node].bundles[kind];
+            bundle.rotation += usize::from(key.is_none());
+            key = key.or_else(|| Some(bundle.all[bundle.rotation.checked_rem(bundle.all.len())?]));
+            bundle.batch = key;
+        }
+        self.unflushed.extend(key);
+        key
+    }
+
+    fn open(&mut self, node: usize, bundle: usize) -> Option<usize> {
+        let addresses = &self.ring.nodes[node];
+        let address = if self.driver == Driver::Http { addresses.http } else { addresses.redis };
+        let key = self.members.vacant_key();
+        let connection = Connection::open(address, &*self.wire, self.poll.registry(), Token(key)).ok()?;
+        self.peers[node].bundles[bundle].all.push(key);
+        Some(self.members.insert(Member { connection, node, bundle }))
+    }
+
+    /// Sends what is queued, waits up to `timeout` for replies, and hands each to `answered` with its
+    /// coordinator's data center and its time of arrival.
+    pub fn poll(&mut self, timeout: Duration, mut answered: impl FnMut(Flight, &Answer, usize, Instant)) {
+        while let Some(key) = self.unflushed.pop() {
+            let Some(member) = self.members.get_mut(key) else { continue };
+            self.peers[member.node].bundles[member.bundle].batch = None;
+            if let Err(broken) = member.connection.flush() {
+                self.close(key, broken);
+            }
+        }
+        let mut events = self.events.take().unwrap_or_else(|| Events::with_capacity(1024));
+        // Only a signal makes this fail, and then there are no events.
+        _ = self.poll.poll(&mut events, Some(timeout));
+        for event in &events {
+            let key = event.token().0;
+            if self.members.contains(key) {
+                let served = self.serve(key, &mut answered);
+                if let Some(broken) = served.err().or(event.is_read_closed().then_some(Broken::Closed)) {
+                    self.close(key, broken);
+                }
+            }
+        }
+        self.events = Some(events);
+        self.now = Instant::now();
+        if self.now >= self.next_patrol {
+            self.patrol();
+        }
+    }
+
+    fn serve(
+        &mut self,
+        key: usize,
+        answered: &mut impl FnMut(Flight, &Answer, usize, Instant),
+    ) -> Result<(), Broken> {
+        let Member { connection, node, bundle } = &mut self.members[key];
+        let (peer, dc) = (&mut self.peers[*node], self.ring.nodes[*node].dc);
+        let (was_busy, mut arrival) = (!connection.flights.is_empty() || !connection.greeted, None);
+        connection.receive(&*self.wire, (&mut self.chunk, &mut self.answer), |flight, answer| {
+            peer.in_flight -= 1;
+            peer.silent_since = *arrival.get_or_insert_with(Instant::now);
+            answered(flight, answer, dc, peer.silent_since);
+        })?;
+        if was_busy && connection.greeted && connection.flights.is_empty() {
+            peer.up = true;
+            match peer.bundles[*bundle].waiting.pop_front() {
+                Some(flight) => connection.queue(flight, &*self.wire),
+                None => peer.bundles[*bundle].idle.push(key),
+            }
+        }
+        connection.flush()
+    }
+
+    fn close(&mut self, key: usize, broken: Broken) {
+        let Member { connection, node, bundle } = &self.members[key];
+        if let Broken::Garbled(bytes) = broken {
+            self.garbled.push(format!("{} sent what is no answer: {bytes}", self.ring.nodes[*node].name));
+        }
+        if !connection.flights.is_empty() {
+            return self.give_up(*node);
+        }
+        // Nodes may close idle connections.
+        let bundle = &mut self.peers[*node].bundles[*bundle];
+        bundle.all.retain(|&other| other != key);
+        bundle.idle.retain(|&other| other != key);
+        self.members.remove(key);
+    }
+
+    fn give_up(&mut self, node: usize) {
+        let peer = &mut self.peers[node];
+        (peer.up, peer.in_flight, peer.silent_since) = (false, 0, self.now);
+        for bundle in std::mem::take(&mut peer.bundles) {
+            self.stranded.extend(bundle.waiting);
+            for key in bundle.all {
+                self.stranded.extend(self.members.remove(key).connection.flights);
+            }
+        }
+    }
+
+    /// Gives up nodes that have gone silent, and greets members that are down.
+    fn patrol(&mut self) {
+        self.next_patrol = self.now + PATROL_INTERVAL;
+        for node in 0..self.peers.len() {
+            let peer = &self.peers[node];
+            let silence = self.now.saturating_duration_since(peer.silent_since);
+            if peer.up && peer.in_flight > 0 && silence > self.timeout {
+                self.give_up(node);
+            } else if !peer.up && silence > GREETING_INTERVAL {
+                self.give_up(node);
+                if self.ring.dcs[self.ring.nodes[node].dc].members.contains(&node) {
+                    self.open(node, READS);
+                }
+            }
+        }
+    }
+
+    /// Forgets the requests that were never answered.
+    pub fn abandon(&mut self) {
+        for node in 0..self.peers.len() {
+            if self.peers[node].in_flight > 0 {
+                self.give_up(node);
+            }
+        }
+        self.stranded.clear();
+    }
+}

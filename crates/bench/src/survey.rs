@@ -1,0 +1,188 @@
+//! Asks the cluster about itself, off the threads that send: its members, its ring and its CPU time.
+
+use std::collections::BTreeMap;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use rand::seq::{IndexedRandom, IteratorRandom};
+use serde::Deserialize;
+
+use crate::ring::{DataCenter, Node, PARTITIONS, Ring};
+use crate::wire::redis::{self, Redis, SlotRange};
+use crate::wire::{Undecoded, Wire};
+
+const TIMEOUT: Duration = Duration::from_secs(1);
+const SCRAPING_THREADS: usize = 32;
+
+#[derive(Deserialize)]
+pub struct Status {
+    members: Vec<Member>,
+    replicas: usize,
+    r: usize,
+    w: usize,
+}
+
+impl Status {
+    pub fn quorums_overlap(&self) -> bool {
+        self.r + self.w > self.replicas
+    }
+}
+
+#[derive(Deserialize)]
+struct Member {
+    name: String,
+    dc: String,
+    http_addr: Option<SocketAddr>,
+    redis_addr: Option<SocketAddr>,
+}
+
+pub struct Survey {
+    agent: ureq::Agent,
+    token: Option<String>,
+}
+
+impl Survey {
+    pub fn new(token: Option<String>) -> Self {
+        let config = ureq::Agent::config_builder().timeout_global(Some(TIMEOUT)).proxy(None);
+        Self { agent: config.max_idle_connections(0).build().into(), token }
+    }
+
+    /// The first view of the cluster, through any one of these nodes.
+    pub fn discover(&self, seeds: &[SocketAddr]) -> Result<(Ring, Status)> {
+        let mut failure = anyhow!("give the HTTP address of a node with --addr");
+        for &seed in seeds.iter().cycle().take(3 * seeds.len()) {
+            match self.status(seed) {
+                Ok(status) => return Ok((self.first_ring(&status)?, status)),
+                Err(error) => {
+                    failure = error.context(format!("no status from {seed}; is the cluster running?"))
+                }
+            }
+        }
+        Err(failure)
+    }
+
+    fn first_ring(&self, status: &Status) -> Result<Ring> {
+        let mut names: Vec<_> = status.members.iter().map(|member| member.dc.clone()).collect();
+        names.sort();
+        names.dedup();
+        let dcs = names.into_iter().map(|name| DataCenter { name, ..DataCenter::default() }).collect();
+        let mut ring = Ring { nodes: Vec::new(), dcs };
+        note_members(&mut ring, status);
+        if ring.nodes.is_empty() {
+            bail!(
+                "no member has a Redis listener, which the ring is read from; start nodes with --redis-addr"
+            );
+        }
+        for dc in 0..ring.dcs.len() {
+            _ = (0..5).any(|_| self.refresh_homes(&mut ring, dc).is_some());
+        }
+        Ok(ring)
+    }
+
+    /// Asks a random node of each data center. One that does not answer leaves its part as it was.
+    pub fn refresh(&self, ring: &Ring) -> Arc<Ring> {
+        let mut ring = ring.clone();
+        let any = ring.dcs.iter().flat_map(|dc| &dc.members).choose(&mut rand::rng());
+        if let Some(Ok(status)) = any.map(|&node| self.status(ring.nodes[node].http)) {
+            note_members(&mut ring, &status);
+        }
+        for dc in 0..ring.dcs.len() {
+            self.refresh_homes(&mut ring, dc);
+        }
+        Arc::new(ring)
+    }
+
+    fn refresh_homes(&self, ring: &mut Ring, dc: usize) -> Option<()> {
+        let asked = *ring.dcs[dc].members.choose(&mut rand::rng())?;
+        let by_address: BTreeMap<_, _> = ring.nodes.iter().map(|node| node.redis).zip(0..).collect();
+        let mut homes = vec![asked as u16; PARTITIONS];
+        for (partitions, address) in self.slots(ring.nodes[asked].redis).ok()? {
+            homes.get_mut(partitions)?.fill(*by_address.get(&address)?);
+        }
+        ring.dcs[dc].homes = homes;
+        Some(())
+    }
+
+    fn slots(&self, address: SocketAddr) -> Result<Vec<SlotRange>> {
+        let mut stream = TcpStream::connect_timeout(&address, TIMEOUT)?;
+        stream.set_read_timeout(Some(TIMEOUT))?;
+        let (mut bytes, mut chunk) = (Vec::new(), vec![0; 1 << 20]);
+        Redis { token: self.token.clone() }.greet(&mut bytes);
+        redis::command(&mut bytes, &[b"CLUSTER", b"SLOTS"]);
+        stream.write_all(&std::mem::take(&mut bytes))?;
+        loop {
+            let count = stream.read(&mut chunk)?;
+            bytes.extend_from_slice(&chunk[..count]);
+            match redis::decode_slots(&bytes) {
+                Ok(ranges) => return Ok(ranges),
+                Err(Undecoded::Incomplete) if count > 0 => {}
+                Err(_) => bail!("{address} gave no list of slots"),
+            }
+        }
+    }
+
+    fn status(&self, address: SocketAddr) -> Result<Status> {
+        serde_json::from_str(&self.get(address, "/v1/admin/status")?).context("reading the status")
+    }
+
+    fn get(&self, address: SocketAddr, path: &str) -> Result<String> {
+        let mut request = self.agent.get(format!("http://{address}{path}"));
+        if let Some(token) = &self.token {
+            request = request.header("Authorization", format!("Bearer {token}"));
+        }
+        Ok(request.call()?.body_mut().read_to_string()?)
+    }
+
+    /// The CPU seconds of each member that answers.
+    pub fn cpu_seconds(&self, ring: &Ring) -> Vec<(usize, f64)> {
+        let scrape = |&node: &usize| {
+            let metrics = self.get(ring.nodes[node].http, "/metrics").ok()?;
+            let seconds = metrics.lines().find_map(|line| line.strip_prefix("process_cpu_seconds_total "))?;
+            Some((node, seconds.parse().ok()?))
+        };
+        let members: Vec<usize> = ring.dcs.iter().flat_map(|dc| &dc.members).copied().collect();
+        std::thread::scope(|scope| {
+            let groups = members.chunks(members.len().div_ceil(SCRAPING_THREADS).max(1));
+            let threads: Vec<_> = groups
+                .map(|group| scope.spawn(|| group.iter().filter_map(scrape).collect::<Vec<_>>()))
+                .collect();
+            threads.into_iter().flat_map(|thread| thread.join().expect("scraping does not panic")).collect()
+        })
+    }
+}
+
+fn note_members(ring: &mut Ring, status: &Status) {
+    ring.dcs.iter_mut().for_each(|dc| dc.members.clear());
+    for member in &status.members {
+        let dc = ring.dcs.iter().position(|dc| dc.name == member.dc);
+        let (Some(dc), Some(http), Some(redis)) = (dc, member.http_addr, member.redis_addr) else { continue };
+        let node = Node { name: member.name.clone(), dc, http, redis };
+        let index = ring.nodes.iter().position(|known| *known == node).unwrap_or_else(|| {
+            ring.nodes.push(node);
+            ring.nodes.len() - 1
+        });
+        ring.dcs[dc].members.push(index);
+    }
+}
+
+/// Adds up the CPU time that nodes use between readings, through joins, deaths and restarts.
+pub struct CpuMeter {
+    last: BTreeMap<usize, f64>,
+    pub seconds: f64,
+}
+
+impl CpuMeter {
+    pub fn new(readings: Vec<(usize, f64)>) -> Self {
+        Self { last: readings.into_iter().collect(), seconds: 0.0 }
+    }
+
+    pub fn add(&mut self, readings: Vec<(usize, f64)>) {
+        for (node, now) in readings {
+            // A node that is new, or whose count fell, has started since the last reading.
+            self.seconds += now - self.last.insert(node, now).filter(|&last| last <= now).unwrap_or(0.0);
+        }
+    }
+}

@@ -1,0 +1,304 @@
+//! The shoppers of one lane: what they ask next, and what they make of each answer. No I/O and no clock.
+
+mod popularity;
+mod sizes;
+
+use std::collections::VecDeque;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use smallvec::{SmallVec, smallvec};
+
+use self::popularity::Popularity;
+pub use self::popularity::Ranks;
+use crate::check::{Effect, Effects, Ledger, Owed, OwnAdd, Verdict, View};
+use crate::options::{Load, Workload};
+use crate::request::{Answer, CartId, Change, Kind, Request};
+
+const HOTTEST_WRITES_PER_SECOND: f64 = 5_000.0;
+const HOT_CART_SLOTS: u8 = 20;
+/// With ever-new items, one add in this many brings a new one: 35 a second at 5,000 writes a second.
+const ADDS_PER_NEW_ITEM: u32 = 100;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum WriteKind {
+    Add,
+    Set,
+    Remove,
+    Clear,
+}
+
+impl WriteKind {
+    fn of_percentile(percentile: u8) -> Self {
+        match percentile {
+            0..70 => Self::Add,
+            70..85 => Self::Set,
+            85..95 => Self::Remove,
+            _ => Self::Clear,
+        }
+    }
+}
+
+/// A request, with what is needed to judge its answer.
+#[derive(Debug)]
+pub struct Operation {
+    pub cart: CartId,
+    pub request: Request,
+    /// The cart's place in this lane.
+    pub index: usize,
+    expects: Expects,
+}
+
+#[derive(Debug)]
+enum Expects {
+    Cart { owed: Owed, to_edit: bool },
+    AuditedCart(Owed),
+    Saved { effects: Effects, own_add: Option<OwnAdd> },
+}
+
+pub enum Outcome {
+    Read(Verdict),
+    Saved,
+    Refused,
+    Wrong(String),
+}
+
+/// A shopper who has read their cart and is about to edit it.
+struct Editor {
+    index: usize,
+    context: Box<[u8]>,
+    view: View,
+}
+
+pub struct Shoppers {
+    load: Load,
+    /// Whether R + W > N, so that a read which is not degraded must be complete.
+    quorums_overlap: bool,
+    ranks: Ranks,
+    popularity: Popularity,
+    ledgers: Vec<Ledger>,
+    editors: VecDeque<Editor>,
+    /// How many of the coming reads should lead to an edit. Each edit asks for one more, so edits are
+    /// spread over the carts as reads are, and only a fixed number of contexts is ever held.
+    editors_wanted: usize,
+    /// Clears that fell to a wish list, and that the next carts make up for.
+    clears_owed: usize,
+    /// How many writes the new-keys workload has made.
+    keys_used: usize,
+    rng: SmallRng,
+}
+
+impl Shoppers {
+    pub fn new(load: &Load, ranks: Ranks, quorums_overlap: bool) -> Self {
+        let largest_share = match (load.workload, load.rate) {
+            (Workload::Holiday, Some(rate)) => {
+                HOTTEST_WRITES_PER_SECOND * (1.0 + load.reads_per_write) / rate
+            }
+            _ => 1.0,
+        };
+        let slots = |index| match load.workload {
+            Workload::Holiday => sizes::slots(ranks.get(index)),
+            Workload::HotCart | Workload::HotCartNewItems => HOT_CART_SLOTS,
+            Workload::NewKeys => 1,
+            Workload::Cassandra => 10,
+        };
+        Self {
+            load: load.clone(),
+            quorums_overlap,
+            ranks,
+            popularity: Popularity::new(ranks, largest_share),
+            ledgers: (0..ranks.count()).map(|index| Ledger::new(slots(index))).collect(),
+            editors: VecDeque::new(),
+            editors_wanted: match load.workload {
+                Workload::Holiday => 1024,
+                Workload::HotCart | Workload::HotCartNewItems => 256,
+                Workload::NewKeys | Workload::Cassandra => 0,
+            },
+            clears_owed: 0,
+            keys_used: 0,
+            rng: SmallRng::seed_from_u64(load.seed.rotate_left(32) ^ ranks.first),
+        }
+    }
+
+    pub fn quorums_overlap(&self) -> bool {
+        self.quorums_overlap
+    }
+
+    /// The part of all traffic that these shoppers send.
+    pub fn share(&self) -> f64 {
+        match self.load.workload {
+            Workload::NewKeys => self.ledgers.len() as f64 / self.ranks.end as f64,
+            _ => self.popularity.share,
+        }
+    }
+
+    /// How many carts may hold something.
+    pub fn carts_in_use(&self) -> usize {
+        match self.load.workload {
+            Workload::NewKeys => self.keys_used.min(self.ledgers.len()),
+            _ => self.ledgers.len(),
+        }
+    }
+
+    /// The data center that a request goes to, and the one to try if that is out.
+    pub fn data_centers(&mut self, index: usize, count: usize) -> [usize; 2] {
+        let shopper = match self.load.workload {
+            Workload::Holiday | Workload::NewKeys => self.ranks.get(index) as usize,
+            _ => self.rng.random::<u32>() as usize,
+        };
+        let (own, other) = (shopper % count, (shopper + 1 + shopper / count % (count - 1).max(1)) % count);
+        if self.rng.random_ratio(1, 10) { [other, own] } else { [own, other] }
+    }
+
+    /// The write that fills a cart before the run, unless it starts empty.
+    pub fn preload(&mut self, index: usize) -> Option<Operation> {
+        let lines = match self.load.workload {
+            Workload::Holiday => sizes::starting_lines(self.ranks.get(index)),
+            Workload::Cassandra => 5,
+            _ => 0,
+        };
+        let items: Vec<_> = (0..lines).map(|slot| self.ledgers[index].item(slot, false)).collect();
+        let changes = items.iter().map(|&item| Change::Add(item, 1)).collect();
+        let effects = items.iter().map(|&item| Effect::add(item, 1)).collect();
+        (lines > 0).then(|| self.write(index, None, changes, effects, None))
+    }
+
+    pub fn audit(&self, index: usize) -> Operation {
+        let expects = Expects::AuditedCart(self.ledgers[index].owed_to_audit());
+        self.operation(index, Request::Read { after: None }, expects)
+    }
+
+    pub fn next(&mut self) -> Operation {
+        if !self.rng.random_bool(1.0 / (1.0 + self.load.reads_per_write)) {
+            return self.read();
+        }
+        match WriteKind::of_percentile(self.rng.random_range(0..100)) {
+            WriteKind::Add => self.add(),
+            kind => match self.editors.pop_front() {
+                Some(editor) => self.edit(editor, kind),
+                None => self.add(),
+            },
+        }
+    }
+
+    fn read(&mut self) -> Operation {
+        let index = match self.load.workload {
+            Workload::NewKeys => self.rng.random_range(0..self.carts_in_use().max(1)),
+            _ => self.popularity.draw(&mut self.rng),
+        };
+        let to_edit = self.editors_wanted > 0;
+        self.editors_wanted -= usize::from(to_edit);
+        let owed = self.ledgers[index].owed_to_read();
+        let after = owed.own_add.as_ref().and_then(|add| add.token.clone());
+        self.operation(index, Request::Read { after }, Expects::Cart { owed, to_edit })
+    }
+
+    fn add(&mut self) -> Operation {
+        let index = match self.load.workload {
+            Workload::NewKeys => {
+                self.keys_used += 1;
+                (self.keys_used - 1) % self.ledgers.len()
+            }
+            _ => self.popularity.draw(&mut self.rng),
+        };
+        let ledger = &mut self.ledgers[index];
+        let any = self.rng.random_range(0..ledger.slots());
+        let item = match self.load.workload {
+            Workload::Holiday => match (0..ledger.slots()).find(|&slot| ledger.looks_empty(slot)) {
+                Some(empty) => ledger.item(empty, true),
+                None => ledger.item(any, false),
+            },
+            Workload::HotCartNewItems => ledger.item(any, self.rng.random_ratio(1, ADDS_PER_NEW_ITEM)),
+            _ => ledger.item(any, false),
+        };
+        let quantity = self.rng.random_range(1..=3);
+        let own_add = OwnAdd { item, quantity, position: ledger.units_sent(item.slot), token: None };
+        let effects = smallvec![Effect::add(item, quantity)];
+        self.write(index, None, smallvec![Change::Add(item, quantity)], effects, Some(own_add))
+    }
+
+    fn edit(&mut self, Editor { index, context, view }: Editor, mut kind: WriteKind) -> Operation {
+        self.editors_wanted += 1;
+        let ledger = &mut self.ledgers[index];
+        let checks_out = self.load.workload == Workload::Holiday && !sizes::is_wish_list(ledger.slots());
+        if kind == WriteKind::Clear && !checks_out {
+            (kind, self.clears_owed) = (WriteKind::Remove, self.clears_owed + 1);
+        } else if kind == WriteKind::Remove && checks_out && self.clears_owed > 0 {
+            (kind, self.clears_owed) = (WriteKind::Clear, self.clears_owed - 1);
+        }
+
+        let any = view.lines.get(self.rng.random_range(0..view.lines.len().max(1)));
+        let item = match self.load.workload {
+            // Half of the hot cart's lines are only added to, so their totals are known exactly.
+            Workload::HotCart => ledger.item(self.rng.random_range(0..HOT_CART_SLOTS / 2), false),
+            Workload::HotCartNewItems if kind == WriteKind::Remove => {
+                let outdated = view.lines.iter().filter(|line| line.0 != ledger.item(line.0.slot, false));
+                let outdated = rand::seq::IteratorRandom::choose(outdated, &mut self.rng);
+                outdated.or(any).map_or_else(|| ledger.item(0, false), |line| line.0)
+            }
+            _ => any.map_or_else(|| ledger.item(0, false), |line| line.0),
+        };
+        let change = match kind {
+            WriteKind::Clear => Change::Clear,
+            WriteKind::Remove => Change::Remove(item),
+            _ => Change::Set(item, self.rng.random_range(1..=5)),
+        };
+        self.write(index, Some(context), smallvec![change], view.effects(change), None)
+    }
+
+    fn write(
+        &mut self,
+        index: usize,
+        context: Option<Box<[u8]>>,
+        changes: SmallVec<[Change; 1]>,
+        effects: Effects,
+        own_add: Option<OwnAdd>,
+    ) -> Operation {
+        self.ledgers[index].send(&effects);
+        let idempotency_key = self.load.idempotency_keys.then(|| self.rng.random());
+        let request = Request::Write { context, changes, idempotency_key };
+        self.operation(index, request, Expects::Saved { effects, own_add })
+    }
+
+    fn operation(&self, index: usize, request: Request, expects: Expects) -> Operation {
+        Operation { cart: CartId::new(self.load.seed, self.ranks.get(index)), request, index, expects }
+    }
+
+    /// Call before sending an operation again: both attempts at a write may apply.
+    pub fn resend(&mut self, operation: &Operation) {
+        if let Expects::Saved { effects, .. } = &operation.expects {
+            self.ledgers[operation.index].send(effects);
+        }
+    }
+
+    pub fn hear(&mut self, operation: &Operation, answer: &Answer) -> Outcome {
+        let (cart, index) = (operation.cart, operation.index);
+        let ledger = &mut self.ledgers[index];
+        let judged = match (&operation.expects, answer.kind) {
+            (Expects::Cart { owed, to_edit }, Kind::Cart) => {
+                ledger.judge(cart, owed, answer, self.quorums_overlap && !answer.degraded, *to_edit)
+            }
+            (Expects::AuditedCart(owed), Kind::Cart) => ledger.judge(cart, owed, answer, true, false),
+            (Expects::Saved { effects, own_add }, Kind::Saved) => {
+                ledger.confirm(effects, answer.degraded);
+                let token = self.load.after.then(|| answer.text.as_slice().into());
+                // Without its token, a degraded add is owed to no read.
+                if let Some(add) = own_add.clone().filter(|_| token.is_some() || !answer.degraded) {
+                    ledger.own_add = Some(OwnAdd { token, ..add });
+                }
+                return Outcome::Saved;
+            }
+            (expects, Kind::Refused) => {
+                self.editors_wanted += usize::from(matches!(expects, Expects::Cart { to_edit: true, .. }));
+                return Outcome::Refused;
+            }
+            (_, kind) => Err(format!("{cart}: {kind:?} is no answer to {:?}", operation.request)),
+        };
+        judged.map_or_else(Outcome::Wrong, |mut verdict| {
+            if let Some(view) = verdict.view.take() {
+                self.editors.push_back(Editor { index, context: answer.text.as_slice().into(), view });
+            }
+            Outcome::Read(verdict)
+        })
+    }
+}
