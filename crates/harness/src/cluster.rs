@@ -1,0 +1,443 @@
+//! A cluster of processes on this machine. Whatever is done to it is noted for the checker.
+
+use std::collections::BTreeSet;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitStatus};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use cartwheel_history::{Fault, FaultKind, History, Operation, Setup, Time};
+use rustix::process::Signal;
+use tempfile::TempDir;
+
+use crate::process::{Process, Reaper};
+use crate::{Client, Links, Target, final_copies, now, wait_for};
+
+/// What to start.
+#[derive(Clone)]
+pub struct Spec {
+    pub binary: PathBuf,
+    /// Their nodes are named `east-1`, `east-2` and so on.
+    pub datacenters: Vec<String>,
+    pub nodes_per_dc: usize,
+    pub replicas_per_dc: usize,
+    pub links: Links,
+    /// Nodes that every other names as its seeds. If empty: the first of each data center.
+    pub seeds: Vec<String>,
+    pub init_args: Vec<String>,
+    pub node_args: Vec<String>,
+    /// Lists for `taskset`, given to the nodes in turn. If empty, nodes run anywhere.
+    pub cpus: Vec<String>,
+    /// How long to wait for anything that must happen in the end.
+    pub patience: Duration,
+}
+
+impl Spec {
+    /// Nine nodes in three data centers, with N=3.
+    pub fn new(binary: impl Into<PathBuf>) -> Self {
+        Self {
+            binary: binary.into(),
+            datacenters: ["east", "central", "west"].map(String::from).into(),
+            nodes_per_dc: 3,
+            replicas_per_dc: 1,
+            links: Links::default(),
+            seeds: Vec::new(),
+            init_args: Vec::new(),
+            node_args: Vec::new(),
+            cpus: Vec::new(),
+            patience: Duration::from_secs(120),
+        }
+    }
+}
+
+pub struct Node {
+    pub name: String,
+    pub dc: String,
+    pub peer_addr: SocketAddr,
+    pub http_addr: SocketAddr,
+    pub redis_addr: SocketAddr,
+    pub data_dir: PathBuf,
+    pub log: PathBuf,
+    pub(crate) process: Option<Process>,
+    pub(crate) paused: bool,
+    pub(crate) small_disk: bool,
+    member: bool,
+}
+
+impl Node {
+    pub fn pid(&self) -> Option<u32> {
+        self.process.as_ref().map(|process| process.0.id())
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.process.is_some() && !self.paused
+    }
+}
+
+/// Dropping it kills the nodes and deletes their files. Naming a node that does not exist panics.
+pub struct Cluster {
+    pub(crate) spec: Spec,
+    pub(crate) nodes: Vec<Node>,
+    /// Pairs of a sender and a receiver.
+    pub(crate) cuts: BTreeSet<(String, String)>,
+    pub(crate) faults: Vec<Fault>,
+    /// Holding the first address of a loopback subnet keeps other clusters out of it.
+    subnet: TcpListener,
+    pub(crate) reaper: Reaper,
+    dir: TempDir,
+}
+
+impl Cluster {
+    /// Starts every node, and waits until the cluster has settled.
+    pub fn start(spec: Spec) -> Result<Self> {
+        let mut cluster = Self::plan(spec)?;
+        cluster.restart_all(&cluster.names())?;
+        cluster.settle()?;
+        Ok(cluster)
+    }
+
+    /// Gives each node its name, addresses and directory, and starts none.
+    pub fn plan(spec: Spec) -> Result<Self> {
+        let subnet = wait_for("a free loopback subnet", Duration::from_secs(5), || {
+            let ip = Ipv4Addr::new(127, rand::random_range(64..=250), rand::random(), 1);
+            // Below the ports that the kernel hands out.
+            Ok(TcpListener::bind((ip, 21_000 + 10 * u16::from(ip.octets()[2])))?)
+        })?;
+        let dir = tempfile::Builder::new().prefix("cartwheel-").tempdir()?;
+        let (nodes, cuts, faults) = Default::default();
+        let mut cluster = Self { spec, nodes, cuts, faults, subnet, reaper: Reaper::start()?, dir };
+        let spec = cluster.spec.clone();
+        let init = Command::new(&spec.binary)
+            .args(["init", "--datacenters", &spec.datacenters.join(",")])
+            .args(["--replicas-per-dc", &spec.replicas_per_dc.to_string()])
+            .args(&spec.init_args)
+            .arg(cluster.cluster_file())
+            .output()
+            .with_context(|| format!("cannot run {}", spec.binary.display()))?;
+        ensure!(init.status.success(), "init failed: {}", String::from_utf8_lossy(&init.stderr));
+        for dc in &spec.datacenters {
+            for _ in 0..spec.nodes_per_dc {
+                cluster.plan_node(dc)?;
+            }
+        }
+        Ok(cluster)
+    }
+
+    fn plan_node(&mut self, dc: &str) -> Result<String> {
+        let name = format!("{dc}-{}", self.nodes.iter().filter(|node| node.dc == dc).count() + 1);
+        let SocketAddr::V4(first) = self.subnet.local_addr()? else { bail!("not IPv4") };
+        // Each 250 nodes share the subnet's addresses, on further ports.
+        let (round, host) = (self.nodes.len() / 250, self.nodes.len() % 250);
+        let ip = Ipv4Addr::from_bits(first.ip().to_bits() + 1 + host as u32);
+        let addr = |offset: u16| SocketAddr::from((ip, first.port() + 3 * round as u16 + offset));
+        self.nodes.push(Node {
+            name: name.clone(),
+            dc: dc.into(),
+            peer_addr: addr(1),
+            http_addr: addr(2),
+            redis_addr: addr(3),
+            data_dir: self.dir().join(&name),
+            log: self.dir().join(format!("{name}.log")),
+            process: None,
+            paused: false,
+            small_disk: false,
+            member: true,
+        });
+        self.begin(FaultKind::Down(name.clone()));
+        Ok(name)
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    pub fn cluster_file(&self) -> PathBuf {
+        self.dir().join("cluster.toml")
+    }
+
+    /// The members: every node that has not left or been removed.
+    pub fn nodes(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| node.member)
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        self.nodes().map(|node| node.name.clone()).collect()
+    }
+
+    pub fn names_in(&self, dc: &str) -> Vec<String> {
+        self.nodes().filter(|node| node.dc == dc).map(|node| node.name.clone()).collect()
+    }
+
+    pub fn names_except(&self, names: &[impl AsRef<str>]) -> Vec<String> {
+        self.names().into_iter().filter(|name| !names.iter().any(|n| n.as_ref() == name)).collect()
+    }
+
+    pub fn node(&self, name: &str) -> &Node {
+        &self.nodes[self.index(name)]
+    }
+
+    pub(crate) fn node_mut(&mut self, name: &str) -> &mut Node {
+        let index = self.index(name);
+        &mut self.nodes[index]
+    }
+
+    fn index(&self, name: &str) -> usize {
+        self.nodes.iter().position(|node| node.name == name).unwrap_or_else(|| panic!("no node {name}"))
+    }
+
+    pub(crate) fn process(&self, name: &str) -> Result<&Process> {
+        self.node(name).process.as_ref().with_context(|| format!("{name} is not running"))
+    }
+
+    pub fn client(&self, name: &str) -> Client {
+        Client::new(self.node(name).http_addr)
+    }
+
+    fn any_client(&self) -> Result<Client> {
+        let node = self.nodes().find(|node| node.is_running()).context("no node is running")?;
+        Ok(Client::new(node.http_addr))
+    }
+
+    pub fn target(&self, name: &str) -> Target {
+        Target { name: name.into(), addr: self.node(name).http_addr }
+    }
+
+    pub fn targets(&self) -> Vec<Target> {
+        self.nodes().map(|node| self.target(&node.name)).collect()
+    }
+
+    /// The homes of `carts/KEY` or `objects/KEY`.
+    pub fn homes(&self, path: &str) -> Result<Vec<String>> {
+        Ok(self.any_client()?.replicas(path)?.into_iter().map(|(node, _)| node).collect())
+    }
+
+    /// `kill -9`.
+    pub fn kill(&mut self, name: &str) -> Result<()> {
+        self.kill_all(&[name])
+    }
+
+    /// Kills them all before waiting for any, so that none has time to react to another's death.
+    pub fn kill_all(&mut self, names: &[impl AsRef<str>]) -> Result<()> {
+        self.check_alive()?;
+        names.iter().for_each(|name| self.begin(FaultKind::Down(name.as_ref().into())));
+        for name in names {
+            self.process(name.as_ref())?.signal(Signal::KILL)?;
+        }
+        names.iter().for_each(|name| self.forget_process(name.as_ref()));
+        Ok(())
+    }
+
+    /// SIGTERM, and a wait for it to exit.
+    pub fn stop(&mut self, name: &str) -> Result<ExitStatus> {
+        self.begin(FaultKind::Down(name.into()));
+        self.process(name)?.signal(Signal::TERM)?;
+        self.wait_for_exit(name)
+    }
+
+    fn wait_for_exit(&mut self, name: &str) -> Result<ExitStatus> {
+        let patience = self.spec.patience;
+        let process = self.node_mut(name).process.as_mut().context("it is not running")?;
+        let status =
+            wait_for(&format!("{name} to exit"), patience, || process.0.try_wait()?.context("it runs"))?;
+        self.forget_process(name);
+        Ok(status)
+    }
+
+    fn forget_process(&mut self, name: &str) {
+        let node = self.node_mut(name);
+        (node.process, node.paused) = (None, false);
+        self.end(|kind| matches!(kind, FaultKind::Paused(node) if node == name));
+    }
+
+    /// Starts a node that is not running, and waits until it listens.
+    pub fn restart(&mut self, name: &str) -> Result<()> {
+        self.restart_all(&[name])
+    }
+
+    pub fn restart_all(&mut self, names: &[impl AsRef<str>]) -> Result<()> {
+        for name in names.iter().map(AsRef::as_ref) {
+            ensure!(self.node(name).process.is_none(), "{name} is already running");
+            let process = self.reaper.spawn(&self.command(name), &self.node(name).log)?;
+            self.node_mut(name).process = Some(process);
+        }
+        for name in names.iter().map(AsRef::as_ref) {
+            let mut client = self.client(name);
+            self.wait_for(&format!("{name} to listen"), |_| {
+                ensure!(client.get("/health/ready")?.status == 200, "it is not ready");
+                Ok(())
+            })?;
+            self.shape(name)?;
+            self.end(|kind| matches!(kind, FaultKind::Down(node) if node == name));
+        }
+        Ok(())
+    }
+
+    fn command(&self, name: &str) -> Vec<String> {
+        let (spec, node) = (&self.spec, self.node(name));
+        let mut words = Vec::new();
+        if !spec.cpus.is_empty() {
+            words.extend([
+                "taskset".into(),
+                "-c".into(),
+                spec.cpus[self.index(name) % spec.cpus.len()].clone(),
+            ]);
+        }
+        words.extend([spec.binary.display().to_string(), "node".into(), "--allow-faults".into()]);
+        words.extend([
+            format!("--cluster={}", self.cluster_file().display()),
+            format!("--name={name}"),
+            format!("--dc={}", node.dc),
+            format!("--data-dir={}", node.data_dir.display()),
+            format!("--peer-addr={}", node.peer_addr),
+            format!("--http-addr={}", node.http_addr),
+            format!("--redis-addr={}", node.redis_addr),
+        ]);
+        let firsts =
+            || spec.datacenters.iter().filter_map(|dc| self.names_in(dc).into_iter().next()).collect();
+        let seeds = if spec.seeds.is_empty() { firsts() } else { spec.seeds.clone() };
+        words.extend(seeds.iter().map(|seed| format!("--seed={}", self.node(seed).peer_addr)));
+        words.extend(spec.node_args.clone());
+        words
+    }
+
+    /// SIGSTOP.
+    pub fn pause(&mut self, name: &str) -> Result<()> {
+        self.begin(FaultKind::Paused(name.into()));
+        self.node_mut(name).paused = true;
+        self.process(name)?.signal(Signal::STOP)
+    }
+
+    pub fn resume(&mut self, name: &str) -> Result<()> {
+        self.process(name)?.signal(Signal::CONT)?;
+        self.node_mut(name).paused = false;
+        self.shape(name)?;
+        self.end(|kind| matches!(kind, FaultKind::Paused(node) if node == name));
+        Ok(())
+    }
+
+    /// Starts a new node, and returns its name without waiting for it to move in.
+    pub fn join(&mut self, dc: &str) -> Result<String> {
+        let name = self.plan_node(dc)?;
+        self.begin(FaultKind::Joining(name.clone()));
+        self.restart(&name)?;
+        Ok(name)
+    }
+
+    /// Asks a node to leave. The next [`settle`](Self::settle) waits for it to exit with 0.
+    pub fn leave(&mut self, name: &str) -> Result<()> {
+        self.dismiss(name, "leave")
+    }
+
+    /// Takes a dead node off the ring.
+    pub fn remove(&mut self, name: &str) -> Result<()> {
+        self.note_disk_lost(name, 0);
+        self.dismiss(name, "remove")
+    }
+
+    fn dismiss(&mut self, name: &str, verb: &str) -> Result<()> {
+        self.begin(FaultKind::Leaving(name.into()));
+        self.node_mut(name).member = false;
+        let (mut client, path) = (self.any_client()?, format!("/v1/admin/members/{name}/{verb}"));
+        // A removal may be refused until the node asked has noticed the death.
+        self.wait_for(&path, |_| client.send("POST", &path, &[], b"")?.json().map(drop))
+    }
+
+    /// Waits until every running member lists exactly the members and calls itself settled.
+    pub fn settle(&mut self) -> Result<()> {
+        let leavers = self.nodes.iter().filter(|node| !node.member && node.process.is_some());
+        for name in leavers.map(|node| node.name.clone()).collect::<Vec<_>>() {
+            let status = self.wait_for_exit(&name)?;
+            ensure!(status.success(), "{name} left with {status}");
+        }
+        self.wait_for("the cluster to settle", Self::is_settled)?;
+        self.end(|kind| matches!(kind, FaultKind::Joining(_) | FaultKind::Leaving(_)));
+        Ok(())
+    }
+
+    /// An error says why it is not.
+    pub fn is_settled(&self) -> Result<()> {
+        let members: BTreeSet<_> = self.nodes().map(|node| node.name.as_str()).collect();
+        for node in self.nodes().filter(|node| node.is_running()) {
+            let status = self.client(&node.name).status()?;
+            let listed = status["members"].as_array().into_iter().flatten();
+            let listed: BTreeSet<_> = listed.filter_map(|member| member["name"].as_str()).collect();
+            ensure!(listed == members && status["settled"] == true, "{} says {status}", node.name);
+        }
+        Ok(())
+    }
+
+    /// Tries until it succeeds, patience runs out or a node dies by itself.
+    pub fn wait_for<T>(&mut self, what: &str, mut attempt: impl FnMut(&Self) -> Result<T>) -> Result<T> {
+        wait_for(what, self.spec.patience, || match self.check_alive() {
+            Ok(()) => attempt(self).map(Ok),
+            Err(death) => Ok(Err(death)),
+        })?
+    }
+
+    /// Fails if a member has exited unasked.
+    pub fn check_alive(&mut self) -> Result<()> {
+        for node in self.nodes.iter_mut().filter(|node| node.member) {
+            if let Some(status) = node.process.as_mut().and_then(|process| process.0.try_wait().ok()?) {
+                let log = std::fs::read_to_string(&node.log).unwrap_or_default();
+                let last: Vec<_> = log.lines().rev().take(30).collect();
+                let last: Vec<_> = last.into_iter().rev().collect();
+                bail!("{} ended by itself, with {status}:\n{}", node.name, last.join("\n"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for a healed cluster to settle and its homes to agree, and puts the history together.
+    pub fn conclude(&mut self, operations: Vec<Operation>) -> Result<History> {
+        self.settle()?;
+        let copies = final_copies(&mut self.any_client()?, &operations, self.spec.patience)?;
+        Ok(History { copies, ..self.history(operations) })
+    }
+
+    /// The history so far, without final copies.
+    pub fn history(&self, operations: Vec<Operation>) -> History {
+        let nodes = self.nodes.iter().map(|node| node.name.clone()).collect();
+        let n = (self.spec.datacenters.len() * self.spec.replicas_per_dc) as u8;
+        let setup = Setup { nodes, n, ..Setup::default() };
+        History { setup, operations, faults: self.faults.clone(), ..History::default() }
+    }
+
+    pub(crate) fn begin(&mut self, kind: FaultKind) {
+        self.faults.push(Fault { start: now(), end: Time::MAX, kind });
+    }
+
+    pub(crate) fn end(&mut self, which: impl Fn(&FaultKind) -> bool) {
+        for fault in self.faults.iter_mut().filter(|fault| fault.end == Time::MAX && which(&fault.kind)) {
+            fault.end = now();
+        }
+    }
+
+    pub(crate) fn note_disk_lost(&mut self, name: &str, since: Time) {
+        let kind = FaultKind::DiskLost { node: name.into(), since };
+        self.faults.push(Fault { start: now(), end: now(), kind });
+    }
+
+    /// Copies each node's log into a directory.
+    pub fn save_logs(&self, to: &Path) -> Result<()> {
+        std::fs::create_dir_all(to)?;
+        for node in self.nodes.iter().filter(|node| node.log.exists()) {
+            std::fs::copy(&node.log, to.join(format!("{}.log", node.name)))?;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Cluster {
+    /// A test's output is shown only if it fails, and then the logs are wanted.
+    fn drop(&mut self) {
+        if std::thread::current().name().is_none_or(|name| name == "main") {
+            return;
+        }
+        for node in &self.nodes {
+            let log = std::fs::read_to_string(&node.log).unwrap_or_default();
+            let lines: Vec<_> = log.lines().collect();
+            println!("--- {}\n{}", node.name, lines[lines.len().saturating_sub(10)..].join("\n"));
+        }
+    }
+}

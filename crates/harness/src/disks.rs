@@ -1,0 +1,163 @@
+//! Disks that are wiped, old, damaged or full.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use cartwheel_history::{FaultKind, Time};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::{Cluster, now};
+
+const FILLER: &str = "filler";
+
+/// A copy of a node's disk.
+pub struct OldDisk {
+    node: String,
+    dir: PathBuf,
+    taken: Time,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Damage {
+    FlipBits,
+    Truncate,
+    Delete,
+}
+
+impl Cluster {
+    /// Empties the disk of a node that is down.
+    pub fn wipe(&mut self, name: &str) -> Result<()> {
+        let dir = self.idle_disk(name)?;
+        self.note_disk_lost(name, 0);
+        empty(&dir)
+    }
+
+    /// Copies the disk of a node that is down.
+    pub fn copy_disk(&mut self, name: &str) -> Result<OldDisk> {
+        let taken = now();
+        let dir = self.dir().join(format!("{name}.{taken}"));
+        copy(&self.idle_disk(name)?, &dir)?;
+        Ok(OldDisk { node: name.into(), dir, taken })
+    }
+
+    /// Puts an old disk back in its node, which must be down.
+    pub fn roll_back(&mut self, old: &OldDisk) -> Result<()> {
+        let dir = self.idle_disk(&old.node)?;
+        self.note_disk_lost(&old.node, old.taken);
+        empty(&dir)?;
+        copy(&old.dir, &dir)
+    }
+
+    /// Damages one file of a node, running or not, and says which. Each file is as likely to be
+    /// hit as its share of the bytes, as on a real disk.
+    pub fn damage(&mut self, name: &str, damage: Damage, rng: &mut impl Rng) -> Result<PathBuf> {
+        let mut files = self.files(name)?;
+        // The engine's diary is large, and nothing reads it.
+        files.retain(|(path, _)| {
+            path.file_name().is_some_and(|name| !name.as_encoded_bytes().starts_with(b"LOG"))
+        });
+        let (path, _) = files.choose_weighted(rng, |(_, length)| *length)?;
+        self.damage_file(name, path, damage, rng)?;
+        Ok(path.clone())
+    }
+
+    pub fn damage_file(&mut self, name: &str, path: &Path, damage: Damage, rng: &mut impl Rng) -> Result<()> {
+        self.note_disk_lost(name, 0);
+        let file = File::options().read(true).write(true).open(path)?;
+        let length = file.metadata()?.len();
+        ensure!(length > 0, "{} is empty", path.display());
+        match damage {
+            Damage::FlipBits => {
+                for _ in 0..7 {
+                    let (offset, mut byte) = (rng.random_range(0..length), [0]);
+                    file.read_exact_at(&mut byte, offset)?;
+                    file.write_all_at(&[byte[0] ^ (1 << rng.random_range(0..8))], offset)?;
+                }
+            }
+            Damage::Truncate => file.set_len(rng.random_range(0..length))?,
+            Damage::Delete => fs::remove_file(path)?,
+        }
+        Ok(())
+    }
+
+    /// A node's files that are not empty, with their lengths.
+    pub fn files(&self, name: &str) -> Result<Vec<(PathBuf, u64)>> {
+        let (mut files, mut dirs) = (Vec::new(), vec![self.node(name).data_dir.clone()]);
+        while let Some(dir) = dirs.pop() {
+            for entry in fs::read_dir(dir)?.flatten() {
+                match entry.metadata() {
+                    Ok(found) if found.is_dir() => dirs.push(entry.path()),
+                    Ok(found) if found.len() > 0 => files.push((entry.path(), found.len())),
+                    _ => {}
+                }
+            }
+        }
+        files.sort();
+        Ok(files)
+    }
+
+    /// Gives a node that has never run a small file system of its own, so that its disk can really
+    /// fill. False if we may not mount one.
+    pub fn mount_small_disk(&mut self, name: &str) -> Result<bool> {
+        let dir = self.idle_disk(name)?;
+        fs::create_dir(&dir)?;
+        self.reaper.unmount_at_the_end(&dir)?;
+        let mut mount = Command::new("mount");
+        mount.args(["-t", "tmpfs", "-o", "size=512m,mode=700", "tmpfs"]).arg(dir).stderr(Stdio::null());
+        let mounted = mount.status().is_ok_and(|status| status.success());
+        self.node_mut(name).small_disk = mounted;
+        Ok(mounted)
+    }
+
+    /// Takes all the room on a small disk; space that the node has reserved stays its own.
+    pub fn fill_disk(&mut self, name: &str) -> Result<()> {
+        ensure!(self.node(name).small_disk, "{name} has no small disk");
+        self.begin(FaultKind::DiskFailing(name.into()));
+        let mut filler = File::create(self.node(name).data_dir.join(FILLER))?;
+        let error = std::io::copy(&mut std::io::repeat(1), &mut filler).err().context("it never filled")?;
+        ensure!(error.kind() == std::io::ErrorKind::StorageFull, error);
+        Ok(())
+    }
+
+    /// Makes a running node's every write to disk fail, until it is mended or restarted.
+    pub fn fail_disk(&mut self, name: &str) -> Result<()> {
+        self.begin(FaultKind::DiskFailing(name.into()));
+        self.process(name)?.limit_file_size(Some(0))
+    }
+
+    /// Undoes both `fill_disk` and `fail_disk`.
+    pub fn mend_disk(&mut self, name: &str) -> Result<()> {
+        let filler = self.node(name).data_dir.join(FILLER);
+        if filler.exists() {
+            fs::remove_file(filler)?;
+        }
+        if let Some(process) = &self.node(name).process {
+            process.limit_file_size(None)?;
+        }
+        self.end(|kind| matches!(kind, FaultKind::DiskFailing(node) if node == name));
+        Ok(())
+    }
+
+    fn idle_disk(&self, name: &str) -> Result<PathBuf> {
+        ensure!(self.node(name).process.is_none(), "kill {name} before touching its disk");
+        Ok(self.node(name).data_dir.clone())
+    }
+}
+
+/// Keeps the directory itself, which may be a mount point.
+fn empty(dir: &Path) -> Result<()> {
+    for entry in fs::read_dir(dir)? {
+        let path = entry?.path();
+        if path.is_dir() { fs::remove_dir_all(path)? } else { fs::remove_file(path)? }
+    }
+    Ok(())
+}
+
+fn copy(from: &Path, to: &Path) -> Result<()> {
+    ensure!(Command::new("cp").arg("-aT").args([from, to]).status()?.success(), "cp failed");
+    Ok(())
+}

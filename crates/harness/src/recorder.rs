@@ -1,0 +1,140 @@
+//! Shoppers that keep a record of all they send and get back. They need only addresses, so they
+//! serve as well against machines far away.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use cartwheel_history::{FinalCopy, Key, Operation, Time};
+
+use crate::shopper::{Shopper, contents};
+use crate::{Client, now, wait_for};
+
+/// A node, and its HTTP address.
+#[derive(Clone, Debug)]
+pub struct Target {
+    pub name: String,
+    pub addr: SocketAddr,
+}
+
+impl std::str::FromStr for Target {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (name, addr) = text.split_once('=').context("write it as NAME=IP:PORT")?;
+        let addr = std::net::ToSocketAddrs::to_socket_addrs(addr)?.next().context("no such host")?;
+        Ok(Self { name: name.into(), addr })
+    }
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Workload {
+    /// How many shoppers; each has one request in flight
+    #[arg(long, default_value_t = Self::default().shoppers)]
+    pub shoppers: usize,
+    /// How many operations a second they try for, between them
+    #[arg(long, default_value_t = Self::default().rate)]
+    pub rate: u32,
+    /// Decides what the shoppers do and, in a run, the faults
+    #[arg(long, default_value_t = Self::default().seed)]
+    pub seed: u64,
+}
+
+impl Default for Workload {
+    fn default() -> Self {
+        Self { shoppers: 27, rate: 400, seed: 1 }
+    }
+}
+
+/// What the shoppers have in common.
+pub(crate) struct Shop {
+    pub workload: Workload,
+    /// Also names this run's keys, so that they start empty.
+    pub opened: Time,
+    pub n: u8,
+    pub targets: Mutex<Vec<Target>>,
+    pub closed: AtomicBool,
+    next_id: AtomicU64,
+}
+
+impl Shop {
+    pub fn next_id(&self) -> u64 {
+        self.next_id.fetch_add(1, Ordering::Relaxed)
+    }
+}
+
+/// Dropping it stops the shoppers too.
+pub struct Recorder {
+    shop: Arc<Shop>,
+    shoppers: Vec<JoinHandle<Vec<Operation>>>,
+}
+
+impl Recorder {
+    /// The cluster must be up, with N at least 2.
+    pub fn start(targets: Vec<Target>, workload: Workload) -> Self {
+        let homes = |target: &Target| Client::new(target.addr).replicas("carts/any").ok();
+        let n = targets.iter().find_map(homes).map_or(2, |homes| homes.len().max(2) as u8);
+        let (targets, closed, next_id) = (Mutex::new(targets), AtomicBool::new(false), AtomicU64::new(0));
+        let shop = Arc::new(Shop { workload, opened: now(), n, targets, closed, next_id });
+        let spawn = |number| {
+            let shopper = Shopper::new(shop.clone(), number);
+            std::thread::spawn(move || shopper.run())
+        };
+        let shoppers = (0..shop.workload.shoppers).map(spawn).collect();
+        Self { shop, shoppers }
+    }
+
+    /// For when members come and go.
+    pub fn retarget(&self, targets: Vec<Target>) {
+        *self.shop.targets.lock().expect("a shopper panicked") = targets;
+    }
+
+    /// Lets the requests in flight end, and returns the record in order of time.
+    pub fn stop(mut self) -> Vec<Operation> {
+        self.shop.closed.store(true, Ordering::Relaxed);
+        let records = self.shoppers.drain(..).map(|shopper| shopper.join().expect("a shopper panicked"));
+        let mut operations: Vec<_> = records.flatten().collect();
+        operations.sort_by_key(|operation| operation.start);
+        operations
+    }
+}
+
+impl Drop for Recorder {
+    fn drop(&mut self) {
+        self.shop.closed.store(true, Ordering::Relaxed);
+    }
+}
+
+/// Each home's copy of each key in a record, taken without repairing anything. Homes get until the
+/// limit to agree; after that their differences are left for the checker to report.
+pub fn final_copies(
+    client: &mut Client,
+    operations: &[Operation],
+    limit: Duration,
+) -> Result<Vec<FinalCopy>> {
+    let keys: BTreeSet<&Key> = operations.iter().map(|operation| &operation.key).collect();
+    let mut differing = keys.clone();
+    _ = wait_for("homes to agree", limit, || {
+        let agree = |copies: Vec<FinalCopy>| copies.iter().all(|copy| copy.contents == copies[0].contents);
+        differing.retain(|key| !copies_of(client, key).is_ok_and(agree));
+        ensure!(differing.is_empty());
+        Ok(())
+    });
+    let mut copies = Vec::new();
+    for key in keys {
+        copies.extend(wait_for("every home to answer", limit, || copies_of(client, key))?);
+    }
+    Ok(copies)
+}
+
+fn copies_of(client: &mut Client, key: &Key) -> Result<Vec<FinalCopy>> {
+    let copy = |(node, copy)| {
+        let contents = contents(key, &copy).with_context(|| format!("{node} shows no copy of {key}"))?;
+        Ok(FinalCopy { key: key.clone(), node, contents })
+    };
+    client.replicas(&key.to_string())?.into_iter().map(copy).collect()
+}

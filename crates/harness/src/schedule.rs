@@ -1,0 +1,248 @@
+//! A whole run: a cluster, shoppers, and one trouble after another.
+
+use std::path::Path;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use cartwheel_history::{Verdict, check};
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::{Cluster, Damage, OldDisk, Recorder, Spec, Stretch, Workload, now, write_report};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Trouble {
+    Kill,
+    Pause,
+    KillDatacenter,
+    /// All but two nodes.
+    KillMost,
+    KillAll,
+    CutDatacenter,
+    /// Two random sides, across data centers.
+    Split,
+    /// Two data centers lose each other, and both keep the third.
+    CutPartly,
+    CutOneWay,
+    Flap,
+    FullDisk,
+    FailingDisk,
+    FlipBits,
+    TruncateFile,
+    DeleteFile,
+    EmptyDisk,
+    OldDisk,
+    /// An old disk, in a node that comes back able to reach only its own data center.
+    OldDiskCutOff,
+    /// One node joins as another leaves.
+    Churn,
+    /// The node whose disk the other troubles strike dies and is removed, and another joins. So
+    /// this one happens once, and last.
+    Replace,
+}
+
+pub struct Run {
+    pub spec: Spec,
+    pub workload: Workload,
+    /// Shuffled anew for each round.
+    pub troubles: Vec<Trouble>,
+    pub rounds: usize,
+    /// How long each trouble lasts, and how long the cluster then has before the next.
+    pub hold: Duration,
+    pub rest: Duration,
+}
+
+impl Run {
+    /// Leaves a report in `out`, also when the cluster breaks down on the way.
+    pub fn run(&self, out: &Path) -> Result<Verdict> {
+        let mut nemesis = Nemesis::start(self)?;
+        let recorder = Recorder::start(nemesis.cluster.targets(), self.workload.clone());
+        let mut stretches = Vec::new();
+        let ran = self.each_trouble(&mut nemesis, &recorder, &mut stretches);
+        let (mut cluster, operations) = (nemesis.cluster, recorder.stop());
+        let (history, ended) = match ran.and_then(|()| cluster.conclude(operations.clone())) {
+            Ok(history) => (history, Ok(())),
+            Err(error) => (cluster.history(operations), Err(error)),
+        };
+        let verdict = check(&history);
+        write_report(out, &history, &stretches, &verdict, ended.as_ref().err())?;
+        cluster.save_logs(&out.join("logs"))?;
+        ended.with_context(|| format!("the run broke down; see {}\n{verdict}", out.display()))?;
+        Ok(verdict)
+    }
+
+    fn each_trouble(&self, nemesis: &mut Nemesis, recorder: &Recorder, log: &mut Vec<Stretch>) -> Result<()> {
+        let mut schedule = Vec::new();
+        for _ in 0..self.rounds {
+            let mut round = self.troubles.clone();
+            round.shuffle(&mut nemesis.rng);
+            schedule.extend(round.into_iter().filter(|&trouble| trouble != Trouble::Replace));
+        }
+        schedule.extend(self.troubles.iter().find(|&&trouble| trouble == Trouble::Replace));
+        for trouble in schedule {
+            sleep(self.rest);
+            let start = now();
+            let caused = nemesis.cause(trouble, recorder);
+            let detail = caused.as_deref().unwrap_or("broke down").into();
+            log.push(Stretch { start, end: now(), name: format!("{trouble:?}"), detail });
+            caused.with_context(|| format!("during {trouble:?}"))?;
+        }
+        sleep(self.rest);
+        Ok(())
+    }
+}
+
+struct Nemesis {
+    cluster: Cluster,
+    rng: StdRng,
+    hold: Duration,
+    /// Only this node ever loses data. With two, P1 would excuse most of what we want to check.
+    unlucky: String,
+    old_disk: Option<OldDisk>,
+    small_disk: Option<String>,
+}
+
+impl Nemesis {
+    fn start(run: &Run) -> Result<Self> {
+        let mut cluster = Cluster::plan(run.spec.clone())?;
+        let mut rng = StdRng::seed_from_u64(run.workload.seed);
+        let mut names = cluster.names();
+        names.shuffle(&mut rng);
+        let small_disk = cluster.mount_small_disk(&names[1])?.then(|| names[1].clone());
+        cluster.restart_all(&names)?;
+        cluster.settle()?;
+        Ok(Self { cluster, rng, hold: run.hold, unlucky: names[0].clone(), old_disk: None, small_disk })
+    }
+
+    /// Causes a trouble and undoes it. Returns whom it struck.
+    fn cause(&mut self, trouble: Trouble, recorder: &Recorder) -> Result<String> {
+        let mut nodes = self.cluster.names();
+        nodes.shuffle(&mut self.rng);
+        let mut datacenters = self.cluster.spec.datacenters.clone();
+        datacenters.shuffle(&mut self.rng);
+        let near = self.cluster.names_in(&datacenters[0]);
+        let far = self.cluster.names_in(&datacenters[datacenters.len() - 1]);
+        let (one, some) = (&nodes[0], &nodes[..self.rng.random_range(1..=nodes.len() / 2)]);
+        match trouble {
+            Trouble::Kill => self.outage(&nodes[..1]),
+            Trouble::KillDatacenter => self.outage(&near),
+            Trouble::KillMost => self.outage(&nodes[2..]),
+            Trouble::KillAll => self.outage(&nodes),
+            Trouble::Pause => self.for_a_while(one, |c| c.pause(one), |c| c.resume(one)),
+            Trouble::CutDatacenter => self.for_a_while(&datacenters[0], |c| c.cut_off(&near), Cluster::heal),
+            Trouble::Split => self.for_a_while(&some.join(" "), |c| c.cut_off(some), Cluster::heal),
+            Trouble::CutPartly => {
+                let cut =
+                    |c: &mut Cluster| c.cut_one_way(&near, &far).and_then(|()| c.cut_one_way(&far, &near));
+                self.for_a_while(&[&near[..], &far].concat().join(" "), cut, Cluster::heal)
+            }
+            Trouble::CutOneWay => {
+                let others = self.cluster.names_except(some);
+                self.for_a_while(&some.join(" "), |c| c.cut_one_way(some, &others), Cluster::heal)
+            }
+            Trouble::Flap => self.flap(&near),
+            Trouble::FullDisk if let Some(node) = self.small_disk.clone() => {
+                self.for_a_while(&node, |c| c.fill_disk(&node), |c| c.mend_disk(&node))
+            }
+            Trouble::FullDisk | Trouble::FailingDisk => {
+                self.for_a_while(one, |c| c.fail_disk(one), |c| c.mend_disk(one))
+            }
+            Trouble::FlipBits => self.damage(Damage::FlipBits),
+            Trouble::TruncateFile => self.damage(Damage::Truncate),
+            Trouble::DeleteFile => self.damage(Damage::Delete),
+            Trouble::EmptyDisk => self.swap_disk(|nemesis| nemesis.cluster.wipe(&nemesis.unlucky)),
+            Trouble::OldDisk => self.roll_back(false),
+            Trouble::OldDiskCutOff => self.roll_back(true),
+            Trouble::Churn => {
+                let spared =
+                    |name: &&String| **name != self.unlucky && Some(*name) != self.small_disk.as_ref();
+                let leaver = nodes.iter().find(spared).context("too few nodes")?;
+                self.cluster.leave(leaver)?;
+                Ok(format!("{leaver} leaves, {} joins", self.succeed(leaver, recorder)?))
+            }
+            Trouble::Replace => {
+                let dead = self.unlucky.clone();
+                self.cluster.kill(&dead)?;
+                sleep(self.hold);
+                self.cluster.remove(&dead)?;
+                Ok(format!("{dead} is removed, {} joins", self.succeed(&dead, recorder)?))
+            }
+        }
+    }
+
+    fn for_a_while(
+        &mut self,
+        whom: &str,
+        begin: impl FnOnce(&mut Cluster) -> Result<()>,
+        end: impl FnOnce(&mut Cluster) -> Result<()>,
+    ) -> Result<String> {
+        begin(&mut self.cluster)?;
+        sleep(self.hold);
+        end(&mut self.cluster)?;
+        Ok(whom.into())
+    }
+
+    fn outage(&mut self, names: &[String]) -> Result<String> {
+        self.for_a_while(&names.join(" "), |c| c.kill_all(names), |c| c.restart_all(names))
+    }
+
+    fn flap(&mut self, names: &[String]) -> Result<String> {
+        for _ in 0..4 {
+            self.cluster.cut_off(names)?;
+            sleep(self.hold.mul_f64(self.rng.random_range(0.0..0.25)));
+            self.cluster.heal()?;
+            sleep(self.hold.mul_f64(self.rng.random_range(0.0..0.25)));
+        }
+        Ok(names.join(" "))
+    }
+
+    fn damage(&mut self, damage: Damage) -> Result<String> {
+        let mut file = String::new();
+        let node = self.swap_disk(|nemesis| {
+            let path = nemesis.cluster.damage(&nemesis.unlucky, damage, &mut nemesis.rng)?;
+            file = path.file_name().unwrap_or_default().display().to_string();
+            Ok(())
+        })?;
+        Ok(format!("{node}: {file}"))
+    }
+
+    fn roll_back(&mut self, cut_off: bool) -> Result<String> {
+        if self.old_disk.is_none() {
+            self.swap_disk(|_| Ok(()))?;
+            sleep(self.hold);
+        }
+        if cut_off {
+            let dc = self.cluster.node(&self.unlucky).dc.clone();
+            self.cluster.cut_off(&self.cluster.names_in(&dc))?;
+        }
+        let node = self.swap_disk(|n| n.cluster.roll_back(n.old_disk.as_ref().context("no old disk")?))?;
+        if cut_off {
+            sleep(self.hold);
+            self.cluster.heal()?;
+        }
+        Ok(node)
+    }
+
+    /// Restarts the unlucky node at once, so that it is back before anyone has missed it.
+    fn swap_disk(&mut self, change: impl FnOnce(&mut Self) -> Result<()>) -> Result<String> {
+        self.cluster.kill(&self.unlucky)?;
+        if self.old_disk.is_none() {
+            self.old_disk = Some(self.cluster.copy_disk(&self.unlucky)?);
+        }
+        change(self)?;
+        self.cluster.restart(&self.unlucky)?;
+        Ok(self.unlucky.clone())
+    }
+
+    /// Starts a new node in the data center of one that is going, and waits for the moves to end.
+    fn succeed(&mut self, going: &str, recorder: &Recorder) -> Result<String> {
+        let dc = self.cluster.node(going).dc.clone();
+        let joiner = self.cluster.join(&dc)?;
+        recorder.retarget([self.cluster.targets(), vec![self.cluster.target(going)]].concat());
+        self.cluster.settle()?;
+        recorder.retarget(self.cluster.targets());
+        Ok(joiner)
+    }
+}

@@ -1,0 +1,338 @@
+//! One shopper: a small, awkward customer, made to give the checker something to bite on.
+//!
+//! Shoppers crowd onto a few keys, which change every few seconds so that doubt left by one fault
+//! does not blunt the checks after the next. Now and then they go back to an old key, or write
+//! with a context of long ago.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use cartwheel_history::{
+    Change, Contents, Key, Operation, OperationId, Outcome, Read, Request, SECOND, Setup, Time, Write,
+};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use serde_json::{Value, json};
+
+use crate::recorder::Shop;
+use crate::{Answer, Client, Failure, Target, now};
+
+/// How many keys are busy at once, and for how long each is.
+const BUSY_KEYS: u64 = 20;
+const KEY_LIFE: Time = 6 * SECOND;
+const ATTEMPTS: usize = 4;
+const SHARED_ITEMS: [&str; 3] = ["mug", "cup", "pot"];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Habit {
+    /// A cart whose every item is added once, so that the checker is exact.
+    Unique,
+    /// A cart whose few items everyone adds to, sets and removes.
+    Shared,
+    /// A cart that is only added to, always with an idempotency key.
+    Counter,
+    /// An object that is read, then put or deleted.
+    Register,
+    /// An object that mostly gets blind puts, so that it is read in pages.
+    Pile,
+}
+
+const HABITS: [Habit; 5] = [Habit::Unique, Habit::Shared, Habit::Counter, Habit::Register, Habit::Pile];
+
+/// An opaque string, and the operation that returned it.
+type Receipt = (OperationId, String);
+
+#[derive(Default)]
+struct Memory {
+    context: Option<Receipt>,
+    items: Vec<String>,
+    tokens: Vec<Receipt>,
+}
+
+pub(crate) struct Shopper {
+    shop: Arc<Shop>,
+    number: usize,
+    rng: StdRng,
+    /// Where it shops for a while after its own node has failed it.
+    refuge: Option<(Target, Time)>,
+    clients: HashMap<SocketAddr, Client>,
+    memory: HashMap<Key, Memory>,
+    record: Vec<Operation>,
+}
+
+impl Shopper {
+    pub fn new(shop: Arc<Shop>, number: usize) -> Self {
+        let rng = StdRng::seed_from_u64(shop.workload.seed << 16 | number as u64);
+        let (refuge, clients, memory, record) = Default::default();
+        Self { shop, number, rng, refuge, clients, memory, record }
+    }
+
+    pub fn run(mut self) -> Vec<Operation> {
+        let pace = self.shop.workload.shoppers as f64 / f64::from(self.shop.workload.rate);
+        while !self.shop.closed.load(Ordering::Relaxed) {
+            let (start, sent) = (now(), self.record.len());
+            let (key, habit) = self.pick_key();
+            let writes = self.rng.random_bool(0.6);
+            if !writes || (habit != Habit::Counter && self.rng.random_bool(0.5)) {
+                self.read(&key);
+            }
+            if writes {
+                self.write(&key, habit);
+            }
+            let owed = pace * (self.record.len() - sent) as f64 * self.rng.random_range(0.0..2.0);
+            std::thread::sleep(
+                Duration::from_secs_f64(owed).saturating_sub(Duration::from_nanos(now() - start)),
+            );
+        }
+        self.record
+    }
+
+    fn pick_key(&mut self) -> (Key, Habit) {
+        let slot = self.rng.random_range(0..BUSY_KEYS);
+        let mut generation = (now() - self.shop.opened + slot * KEY_LIFE / BUSY_KEYS) / KEY_LIFE;
+        if self.rng.random_bool(0.15) {
+            generation = self.rng.random_range(0..=generation);
+        }
+        let habit = HABITS[slot as usize % HABITS.len()];
+        let name = format!("{habit:?}-{slot}-{generation}-{:x}", self.shop.opened).to_lowercase();
+        match habit {
+            Habit::Register | Habit::Pile => (Key::Object(name), habit),
+            _ => (Key::Cart(name), habit),
+        }
+    }
+
+    /// Mostly quorums that meet, so that reads are held to the writes before them.
+    fn pick_quorums(&mut self) -> (u8, u8) {
+        let n = self.shop.n;
+        let r = *[1, 2, n - 1, n - 1, n - 1, n - 1, n - 1, n].choose(&mut self.rng).unwrap_or(&2);
+        let w = *[1, 2, 2, 2, 2, 2, 2, 2, 2, 2, n / 2 + 1, n].choose(&mut self.rng).unwrap_or(&2);
+        (r, w)
+    }
+
+    fn read(&mut self, key: &Key) {
+        let mut read =
+            Read { r: self.pick_quorums().0, strict: self.rng.random_bool(0.15), ..Read::default() };
+        let mut path = format!("/v1/{key}?r={}&strict={}", read.r, read.strict);
+        if self.rng.random_bool(0.3) {
+            for (id, token) in self.memory.get(key).map_or(&[][..], |memory| &memory.tokens) {
+                read.after.push(*id);
+                path += &format!("&after={token}");
+            }
+        }
+        let mut page = String::new();
+        loop {
+            let url = format!("{path}{page}");
+            let (id, answer) = self.send(key, Request::Read(read.clone()), false, |client| client.get(&url));
+            let Some(answer) = answer else { return };
+            let memory = self.memory.entry(key.clone()).or_default();
+            if memory.context.is_none() || self.rng.random_bool(0.8) {
+                memory.context = answer["context"].as_str().map(|context| (id, context.into()));
+                memory.items =
+                    answer["items"].as_object().into_iter().flat_map(|items| items.keys().cloned()).collect();
+            }
+            let Some(next) = answer["next"].as_str() else { return };
+            (read.page, page) = (Some(id), format!("&page={next}"));
+        }
+    }
+
+    fn write(&mut self, key: &Key, habit: Habit) {
+        let memory = self.memory.entry(key.clone()).or_default();
+        let carries = match habit {
+            Habit::Counter => 0.0,
+            Habit::Pile => 0.01,
+            Habit::Unique | Habit::Shared => 0.5,
+            Habit::Register => 0.9,
+        };
+        let context = memory.context.clone().filter(|_| self.rng.random_bool(carries));
+        let seen = context.as_ref().map(|_| memory.items.clone());
+        let count = if matches!(key, Key::Cart(_)) && self.rng.random_bool(0.25) { 3 } else { 1 };
+        let changes = (0..count).map(|_| self.pick_change(habit, seen.as_deref())).collect();
+        let retries = habit == Habit::Counter || self.rng.random_bool(0.5);
+        let write = Write {
+            w: self.pick_quorums().1,
+            context: context.as_ref().map(|(id, _)| *id),
+            idempotency_key: retries.then(|| self.shop.next_id()),
+            changes,
+        };
+        let (context, opened) = (context.as_ref().map(|(_, context)| context.as_str()), self.shop.opened);
+        for _ in 0..if retries { ATTEMPTS } else { 1 } {
+            let send = |client: &mut Client| send_write(client, key, &write, context, opened);
+            let (id, answer) = self.send(key, Request::Write(write.clone()), retries, send);
+            let Some(answer) = answer else { continue };
+            let memory = self.memory.entry(key.clone()).or_default();
+            if let Some(updated) = answer["context"].as_str().filter(|_| context.is_some()) {
+                memory.context = Some((id, updated.into()));
+            }
+            memory.tokens.extend(answer["token"].as_str().map(|token| (id, token.into())));
+            memory.tokens.drain(..memory.tokens.len().saturating_sub(2));
+            // An answer can be lost on its way back, so even a saved write is sometimes sent again.
+            if self.rng.random_bool(0.9) {
+                return;
+            }
+        }
+    }
+
+    /// `seen` is the items in the context, if there is one.
+    fn pick_change(&mut self, habit: Habit, seen: Option<&[String]>) -> Change {
+        let fresh = format!("u{}", self.shop.next_id());
+        let rng = &mut self.rng;
+        let (roll, units) = (rng.random_range(0..10), rng.random_range(1..=4));
+        let shared = SHARED_ITEMS[rng.random_range(0..SHARED_ITEMS.len())].to_string();
+        match (habit, seen, roll) {
+            (Habit::Register, Some(_), 0 | 1) => Change::Delete,
+            (Habit::Register | Habit::Pile, ..) => Change::Put(fresh),
+            (_, Some(_), 0) => Change::Clear,
+            (Habit::Unique, Some(items @ [_, ..]), 1..9) => {
+                let item = items[rng.random_range(0..items.len())].clone();
+                if roll < 7 { Change::Remove(item) } else { Change::Set(item, 1) }
+            }
+            (Habit::Unique, ..) => Change::Add(fresh, units),
+            (_, Some(_), 1..4) => Change::Remove(shared),
+            (_, Some(_), 4..9) => Change::Set(shared, rng.random_range(0..8)),
+            _ => Change::Add(shared, units),
+        }
+    }
+
+    /// Sends one request, records it, and returns its answer if it was a success.
+    fn send(
+        &mut self,
+        key: &Key,
+        request: Request,
+        will_retry: bool,
+        send: impl FnOnce(&mut Client) -> Result<Answer, Failure>,
+    ) -> (OperationId, Option<Value>) {
+        let target = self.pick_target();
+        let client = self.clients.entry(target.addr).or_insert_with(|| Client::new(target.addr));
+        // Only a write that is waited for can prove a refusal. Only one that is not, a race with its retry.
+        client.timeout = match (&request, will_retry) {
+            (Request::Write(_), false) => Duration::from_nanos(Setup::default().patience + SECOND / 10),
+            (Request::Write(_), true) if self.rng.random_bool(0.05) => Duration::from_millis(1),
+            (Request::Write(_), true) => Duration::from_millis(700),
+            (Request::Read(_), _) => Duration::from_secs(2),
+        };
+        let (id, start) = (self.shop.next_id(), now());
+        let answer = send(client);
+        let end = now().max(start + 1);
+        let body = answer.as_ref().ok().and_then(|answer| answer.json().ok());
+        let outcome = match (&answer, &body) {
+            (_, Some(body)) => success(key, &request, body),
+            (Ok(answer), _) if answer.status == 503 => Outcome::Refused,
+            (Ok(answer), _) => {
+                eprintln!("operation {id}: {}: {}", answer.status, String::from_utf8_lossy(&answer.body));
+                Outcome::Rejected
+            }
+            (Err(Failure::NotSent(_)), _) => Outcome::NotSent,
+            (Err(Failure::Unanswered(_)), _) => Outcome::Unanswered,
+        };
+        if answer.is_err() {
+            self.refuge = Some((self.any_target(), now() + SECOND));
+        }
+        self.record.push(Operation {
+            id,
+            coordinator: target.name,
+            key: key.clone(),
+            start,
+            end,
+            request,
+            outcome,
+        });
+        (id, body)
+    }
+
+    fn pick_target(&mut self) -> Target {
+        match &self.refuge {
+            Some((target, until)) if now() < *until => target.clone(),
+            _ if self.rng.random_bool(0.1) => self.any_target(),
+            _ => self.target(self.number),
+        }
+    }
+
+    fn any_target(&mut self) -> Target {
+        let number = self.rng.random::<u32>() as usize;
+        self.target(number)
+    }
+
+    fn target(&self, number: usize) -> Target {
+        let targets = self.shop.targets.lock().expect("a shopper panicked");
+        targets[number % targets.len()].clone()
+    }
+}
+
+fn send_write(
+    client: &mut Client,
+    key: &Key,
+    write: &Write,
+    context: Option<&str>,
+    run: Time,
+) -> Result<Answer, Failure> {
+    let path = format!("/v1/{key}?w={}", write.w);
+    let idempotency_key = write.idempotency_key.map(|number| format!("{run:x}-{number}"));
+    let mut headers = Vec::from_iter(idempotency_key.as_deref().map(|key| ("idempotency-key", key)));
+    let context_header = context.map(|context| ("cartwheel-context", context));
+    let mut changes = Vec::new();
+    for change in &write.changes {
+        changes.push(match change {
+            Change::Add(item, units) => json!({"op": "add", "item": item, "quantity": units}),
+            Change::Set(item, units) => json!({"op": "set", "item": item, "quantity": units}),
+            Change::Remove(item) => json!({"op": "remove", "item": item}),
+            Change::Clear => json!({"op": "clear"}),
+            Change::Put(name) => {
+                headers.extend(context_header);
+                return client.send("PUT", &path, &headers, value(name).as_bytes());
+            }
+            Change::Delete => {
+                headers.extend(context_header);
+                return client.send("DELETE", &path, &headers, b"");
+            }
+        });
+    }
+    let mut body = json!({"changes": changes});
+    if let Some(context) = context {
+        body["context"] = context.into();
+    }
+    client.send_json("POST", &path, &headers, &body)
+}
+
+/// An answer that lacks its fields is recorded as a rejection, which the checker always reports.
+fn success(key: &Key, request: &Request, body: &Value) -> Outcome {
+    let Some(degraded) = body["degraded"].as_bool() else { return Outcome::Rejected };
+    match request {
+        Request::Write(_) => Outcome::Saved { degraded },
+        Request::Read(_) => {
+            let listed = &body[if matches!(key, Key::Cart(_)) { "items" } else { "versions" }];
+            let more = body["next"].is_string();
+            contents(key, listed).map_or(Outcome::Rejected, |contents| Outcome::Shown {
+                contents,
+                degraded,
+                more,
+            })
+        }
+    }
+}
+
+/// Reads a cart's `items` or an object's `versions`.
+pub(crate) fn contents(key: &Key, listed: &Value) -> Result<Contents> {
+    if matches!(key, Key::Object(_)) {
+        return Ok(Client::values(listed)?.iter().map(|bytes| (name_of(bytes), 1)).collect());
+    }
+    let line = |(item, units): (&String, &Value)| Ok((item.clone(), units.as_u64().context("no quantity")?));
+    let mut lines = listed.as_object().context("no items")?.iter().map(line).collect::<Result<Contents>>()?;
+    lines.sort();
+    Ok(lines)
+}
+
+/// A value is its name many times over, so that a flipped bit anywhere shows.
+fn value(name: &str) -> String {
+    format!("{name};").repeat(if name.ends_with("00") { 2000 } else { 8 })
+}
+
+fn name_of(bytes: &[u8]) -> String {
+    let text = String::from_utf8_lossy(bytes);
+    let name = text.split(';').next().unwrap_or_default();
+    if text == value(name) { name.into() } else { format!("damaged {name}") }
+}
