@@ -1,0 +1,109 @@
+//! The names of units and versions.
+
+use serde::{Deserialize, Serialize};
+
+const LANE_BITS: u32 = 12;
+
+/// Who issues dots: one run of one node, for one partition. It is drawn at random and never stored,
+/// so no disk, however old, can lead a node to issue a dot twice.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Actor(u64);
+
+impl Actor {
+    pub const LANES: u16 = 1 << LANE_BITS;
+
+    /// Keeps 52 of the random bits. Actors need only differ from the others in the same row.
+    pub fn from_random(bits: u64) -> Self {
+        Self(bits >> LANE_BITS)
+    }
+
+    pub fn lane(self, number: u16) -> Lane {
+        debug_assert!(number < Self::LANES);
+        Lane(self.0 << LANE_BITS | u64::from(number))
+    }
+}
+
+/// One of an actor's counters for a key. A busy line gets a lane to itself; see `lanes.rs`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Lane(pub u64);
+
+impl Lane {
+    pub fn actor(self) -> Actor {
+        Actor(self.0 >> LANE_BITS)
+    }
+
+    pub fn number(self) -> u16 {
+        (self.0 % u64::from(Actor::LANES)) as u16
+    }
+}
+
+/// One object version, or one unit of quantity in a cart. Unique within its key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Dot {
+    pub lane: Lane,
+    pub counter: u64,
+}
+
+impl Dot {
+    pub const FIRST: Self = Self { lane: Lane(0), counter: 0 };
+
+    /// Bytes that sort as dots do.
+    pub fn to_bytes(self) -> [u8; 16] {
+        (u128::from(self.lane.0) << 64 | u128::from(self.counter)).to_be_bytes()
+    }
+
+    pub fn from_bytes(bytes: [u8; 16]) -> Self {
+        let number = u128::from_be_bytes(bytes);
+        Self { lane: Lane((number >> 64) as u64), counter: number as u64 }
+    }
+}
+
+/// Consecutive dots of one lane: counters `start..end`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Span {
+    pub lane: Lane,
+    pub start: u64,
+    pub end: u64,
+}
+
+impl Span {
+    /// No counter goes past this, so sums of them cannot overflow. It takes 280 million adds of the
+    /// largest quantity to one line to get here, and the line then moves to another lane.
+    pub const LIMIT: u64 = 1 << 48;
+
+    pub fn units(self) -> u64 {
+        self.end - self.start
+    }
+
+    /// Whether a span that came from outside can be put in a row.
+    pub fn is_valid(self) -> bool {
+        self.start < self.end && self.end <= Self::LIMIT
+    }
+
+    pub fn first(self) -> Dot {
+        Dot { lane: self.lane, counter: self.start }
+    }
+
+    /// The dot just past the last.
+    pub fn bound(self) -> Dot {
+        Dot { lane: self.lane, counter: self.end }
+    }
+
+    pub fn dots(self) -> impl Iterator<Item = Dot> {
+        (self.start..self.end).map(move |counter| Dot { lane: self.lane, counter })
+    }
+
+    /// The part that lies at or after `from` and before `until`, if any does.
+    pub fn within(mut self, from: Dot, until: Option<Dot>) -> Option<Self> {
+        if self.bound() <= from || until.is_some_and(|until| until <= self.first()) {
+            return None;
+        }
+        if from.lane == self.lane {
+            self.start = self.start.max(from.counter);
+        }
+        if let Some(until) = until.filter(|until| until.lane == self.lane) {
+            self.end = self.end.min(until.counter);
+        }
+        (self.start < self.end).then_some(self)
+    }
+}

@@ -1,0 +1,150 @@
+//! A row as bytes: the same on disk, between nodes, and inside contexts and tokens.
+//!
+//! ```text
+//! row   = item-count item* run*             (the empty row is no bytes at all)
+//! item  = length bytes                      in order
+//! run   = head [lane-step] [gap] units
+//! head  = state << 2 | has-lane-step << 1 | has-gap        state: 0 is dead, else 1 + item
+//! ```
+//!
+//! Numbers are LEB128. A run starts where the last one in its lane ended unless it has a gap, so the
+//! usual run takes two bytes. Decoding accepts only the one form that [`Row::encode`] produces.
+
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::row::{DEAD, Run, State};
+use crate::{Item, Lane, Row, Span};
+
+const HAS_GAP: u64 = 1;
+const HAS_LANE_STEP: u64 = 2;
+const NOWHERE: Span = Span { lane: Lane(0), start: 0, end: 0 };
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("these bytes are not a row")]
+pub struct Malformed;
+
+impl Row {
+    pub fn encode(&self) -> Vec<u8> {
+        if self.is_empty() {
+            return Vec::new();
+        }
+        let names: usize = self.items.iter().map(|item| item.len() + 1).sum();
+        let mut out = Vec::with_capacity(names + 4 * self.runs.len() + 32);
+        put(&mut out, self.items.len() as u64);
+        for item in &self.items {
+            put(&mut out, item.len() as u64);
+            out.extend_from_slice(item);
+        }
+        let mut last = NOWHERE;
+        for &Run { span, state } in &self.runs {
+            let lane_step = span.lane.0 - last.lane.0;
+            let gap = if lane_step == 0 { span.start - last.end } else { span.start };
+            let flags = if lane_step > 0 { HAS_LANE_STEP } else { 0 } | if gap > 0 { HAS_GAP } else { 0 };
+            put(&mut out, u64::from(state.wrapping_add(1)) << 2 | flags);
+            if lane_step > 0 {
+                put(&mut out, lane_step);
+            }
+            if gap > 0 {
+                put(&mut out, gap);
+            }
+            put(&mut out, span.units());
+            last = span;
+        }
+        out
+    }
+
+    pub fn decode(mut bytes: &[u8]) -> Result<Self, Malformed> {
+        if bytes.is_empty() {
+            return Ok(Self::default());
+        }
+        let items = take_items(&mut bytes)?;
+        let mut in_use = smallvec::SmallVec::<[bool; 64]>::from_elem(false, items.len());
+        let mut runs: Vec<Run> = Vec::with_capacity(bytes.len() / 3);
+        while !bytes.is_empty() {
+            let run = take_run(&mut bytes, runs.last().map_or(NOWHERE, |run| run.span))?;
+            if run.state != DEAD {
+                *in_use.get_mut(run.state as usize).ok_or(Malformed)? = true;
+            }
+            if runs
+                .last()
+                .is_some_and(|last| last.state == run.state && last.span.bound() == run.span.first())
+            {
+                return Err(Malformed);
+            }
+            runs.push(run);
+        }
+        if runs.is_empty() || in_use.contains(&false) {
+            return Err(Malformed);
+        }
+        Ok(Self { items, runs })
+    }
+}
+
+fn take_items(bytes: &mut &[u8]) -> Result<Vec<Item>, Malformed> {
+    let count = take(bytes)?;
+    let mut items: Vec<Item> = Vec::with_capacity(count.min(1024) as usize);
+    for _ in 0..count {
+        let length = usize::try_from(take(bytes)?).map_err(|_| Malformed)?;
+        let item = bytes.split_off(..length).ok_or(Malformed)?;
+        if items.last().is_some_and(|last| last.as_slice() >= item) {
+            return Err(Malformed);
+        }
+        items.push(Item::from_slice(item));
+    }
+    Ok(items)
+}
+
+fn take_run(bytes: &mut &[u8], last: Span) -> Result<Run, Malformed> {
+    let head = take(bytes)?;
+    let state = State::try_from(head >> 2).map_err(|_| Malformed)?.wrapping_sub(1);
+    let (mut lane, mut start) = (last.lane, last.end);
+    if head & HAS_LANE_STEP != 0 {
+        (lane, start) = (Lane(advance(bytes, lane.0)?), 0);
+    }
+    if head & HAS_GAP != 0 {
+        start = advance(bytes, start)?;
+    }
+    let span = Span { lane, start, end: advance(bytes, start)? };
+    if span.is_valid() { Ok(Run { span, state }) } else { Err(Malformed) }
+}
+
+/// Reads a step, which is never zero, and takes it.
+fn advance(bytes: &mut &[u8], from: u64) -> Result<u64, Malformed> {
+    from.checked_add(take(bytes)?).filter(|to| *to > from).ok_or(Malformed)
+}
+
+fn put(out: &mut Vec<u8>, mut number: u64) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+#[inline]
+fn take(bytes: &mut &[u8]) -> Result<u64, Malformed> {
+    let mut number = 0;
+    for shift in (0..64).step_by(7) {
+        let byte = *bytes.split_off_first().ok_or(Malformed)?;
+        number |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            let is_padded = byte == 0 && shift > 0;
+            let overflows = shift == 63 && byte > 1;
+            return if is_padded || overflows { Err(Malformed) } else { Ok(number) };
+        }
+    }
+    Err(Malformed)
+}
+
+impl Serialize for Row {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.encode())
+    }
+}
+
+impl<'de> Deserialize<'de> for Row {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::decode(<&[u8]>::deserialize(deserializer)?).map_err(D::Error::custom)
+    }
+}

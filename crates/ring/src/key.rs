@@ -1,0 +1,132 @@
+//! Keys, and the partitions they fall in.
+
+use std::fmt;
+use std::hash::{Hash, Hasher};
+
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Redis Cluster's number of slots. Placing keys by slot makes its stock clients ring-aware.
+pub const SLOTS: u16 = 16_384;
+pub const MAX_KEY_BYTES: usize = 1024;
+
+/// A fixed run of slots: the unit of placement, repair and handoff.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Partition(pub u16);
+
+impl Partition {
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Space {
+    Cart = 0,
+    Object = 1,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("a key must have 1 to {MAX_KEY_BYTES} bytes, and this one has {0}")]
+pub struct WrongKeyLength(pub usize);
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Key {
+    hash: u64,
+    slot: u16,
+    /// The space, then the name.
+    bytes: SmallVec<[u8; 32]>,
+}
+
+impl Key {
+    pub fn new(space: Space, name: &[u8]) -> Result<Self, WrongKeyLength> {
+        if name.is_empty() || name.len() > MAX_KEY_BYTES {
+            return Err(WrongKeyLength(name.len()));
+        }
+        let mut bytes = SmallVec::with_capacity(1 + name.len());
+        bytes.push(space as u8);
+        bytes.extend_from_slice(name);
+        Ok(Self { hash: xxh3_64(&bytes), slot: slot_of(name), bytes })
+    }
+
+    /// The reverse of [`Key::as_bytes`].
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        match bytes {
+            [0, name @ ..] => Self::new(Space::Cart, name).ok(),
+            [1, name @ ..] => Self::new(Space::Object, name).ok(),
+            _ => None,
+        }
+    }
+
+    /// The space and the name together.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    pub fn space(&self) -> Space {
+        if self.bytes[0] == Space::Cart as u8 { Space::Cart } else { Space::Object }
+    }
+
+    pub fn name(&self) -> &[u8] {
+        &self.bytes[1..]
+    }
+
+    pub fn slot(&self) -> u16 {
+        self.slot
+    }
+
+    pub fn digest(&self) -> u64 {
+        self.hash
+    }
+
+    /// Where the key lies within its partition: its place on disk and in the Merkle tree.
+    pub fn position(&self) -> u32 {
+        (self.hash >> 32) as u32
+    }
+}
+
+/// The Redis Cluster slot of a name: by its `{tag}` if it has one.
+pub fn slot_of(name: &[u8]) -> u16 {
+    let after_brace = name.iter().position(|byte| *byte == b'{').map(|open| &name[open + 1..]);
+    let tag = after_brace.and_then(|rest| rest.iter().position(|byte| *byte == b'}').map(|end| &rest[..end]));
+    crc16::State::<crc16::XMODEM>::calculate(tag.filter(|tag| !tag.is_empty()).unwrap_or(name)) % SLOTS
+}
+
+impl Hash for Key {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        state.write_u64(self.hash);
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}({})", self.space(), self.name().escape_ascii())
+    }
+}
+
+impl Serialize for Key {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.bytes)
+    }
+}
+
+impl<'de> Deserialize<'de> for Key {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::from_bytes(<&[u8]>::deserialize(deserializer)?).ok_or_else(|| D::Error::custom("not a key"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slots_are_those_of_redis_cluster() {
+        assert_eq!(slot_of(b"123456789"), 0x31c3);
+        assert_eq!(slot_of(b"foo"), 12_182);
+        assert_eq!(slot_of(b"cart:{foo}:{bar}"), 12_182);
+        assert_ne!(slot_of(b"{}{foo}"), 12_182);
+    }
+}

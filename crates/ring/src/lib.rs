@@ -1,0 +1,14 @@
+//! Where things live.
+//!
+//! A [`Key`] falls in a fixed [`Partition`]. The [`Members`] are a list that any two nodes can merge,
+//! and the [`Ring`] is a pure function of that list, so nodes that have heard the same news agree on
+//! every partition's homes with no leader to tell them.
+
+mod key;
+mod members;
+mod placement;
+mod ring;
+
+pub use key::{Key, MAX_KEY_BYTES, Partition, SLOTS, Space, WrongKeyLength, slot_of};
+pub use members::{BUCKETS, Member, Members, NodeId, Phase};
+pub use ring::{Homes, Layout, Ring};

@@ -1,0 +1,164 @@
+//! The member list: one record for each name, merged by keeping the later.
+//!
+//! Whether a member can be reached is deliberately not in here. That differs from one observer to the
+//! next and never changes the ring; joining, leaving and removal do.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::hash::Hasher;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+
+/// The list is hashed in this many buckets, so two nodes can find the records they differ on
+/// without sending all of them.
+pub const BUCKETS: usize = 64;
+
+/// The hash of a member's name, which is its identity through restarts and wipes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u64);
+
+impl NodeId {
+    pub fn of(name: &str) -> Self {
+        Self(xxh3_64(name.as_bytes()))
+    }
+
+    pub fn bucket(self) -> usize {
+        self.0 as usize % BUCKETS
+    }
+}
+
+impl fmt::Debug for NodeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "#{:06x}", self.0 >> 40)
+    }
+}
+
+/// Within one generation a member only moves down this list, so anyone may move it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Phase {
+    Active,
+    /// Home to nothing any more, but still handing over what it holds.
+    Leaving,
+    Left,
+    Removed,
+}
+
+impl Phase {
+    pub fn is_gone(self) -> bool {
+        self >= Self::Left
+    }
+}
+
+/// Of two records for one name, the greater wins: the order of the fields matters.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    /// Rises when a name that has gone joins again.
+    pub generation: u32,
+    pub phase: Phase,
+    /// Rises when the member changes any of the fields below.
+    pub revision: u32,
+    pub dc: String,
+    /// Addresses are opaque here; only the transport and the clients read them.
+    pub peer_addr: String,
+    pub http_addr: String,
+    pub redis_addr: Option<String>,
+}
+
+impl Member {
+    /// A member as it first announces itself, with no addresses yet.
+    pub fn new(name: &str, dc: &str) -> Self {
+        Self {
+            name: name.to_owned(),
+            generation: 0,
+            phase: Phase::Active,
+            revision: 0,
+            dc: dc.to_owned(),
+            peer_addr: String::new(),
+            http_addr: String::new(),
+            redis_addr: None,
+        }
+    }
+
+    pub fn id(&self) -> NodeId {
+        NodeId::of(&self.name)
+    }
+
+    fn digest(&self) -> u64 {
+        let mut hasher = Xxh3Default::new();
+        for number in [self.generation, self.phase as u32, self.revision] {
+            hasher.update(&number.to_le_bytes());
+        }
+        let redis_addr = self.redis_addr.as_deref().unwrap_or_default();
+        for text in [&self.name, &self.dc, &self.peer_addr, &self.http_addr, redis_addr] {
+            hasher.update(text.as_bytes());
+            hasher.update(&[0xff]);
+        }
+        hasher.finish()
+    }
+}
+
+/// Records of members that have gone are kept, or a node that was away would bring them back.
+#[derive(Debug, Clone)]
+pub struct Members {
+    records: BTreeMap<NodeId, Arc<Member>>,
+    buckets: [u64; BUCKETS],
+    digest: u64,
+}
+
+impl Default for Members {
+    fn default() -> Self {
+        Self { records: BTreeMap::new(), buckets: [0; BUCKETS], digest: 0 }
+    }
+}
+
+impl Members {
+    /// Takes in a record, and says whether it was news.
+    pub fn merge(&mut self, record: Arc<Member>) -> bool {
+        let id = record.id();
+        let old = self.records.get(&id);
+        if old.is_some_and(|old| *old >= record) {
+            return false;
+        }
+        let change = old.map_or(0, |old| old.digest()) ^ record.digest();
+        self.buckets[id.bucket()] ^= change;
+        self.digest ^= change;
+        self.records.insert(id, record);
+        true
+    }
+
+    pub fn get(&self, id: NodeId) -> Option<&Arc<Member>> {
+        self.records.get(&id)
+    }
+
+    /// Every record, also of those that have gone.
+    pub fn all(&self) -> impl Iterator<Item = (NodeId, &Arc<Member>)> {
+        self.records.iter().map(|(id, record)| (*id, record))
+    }
+
+    /// The members that are active or leaving.
+    pub fn present(&self) -> impl Iterator<Item = (NodeId, &Arc<Member>)> {
+        self.all().filter(|(_, record)| !record.phase.is_gone())
+    }
+
+    /// Equal on two nodes when their lists are.
+    pub fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    pub fn buckets(&self) -> &[u64; BUCKETS] {
+        &self.buckets
+    }
+}
+
+impl FromIterator<Member> for Members {
+    fn from_iter<I: IntoIterator<Item = Member>>(records: I) -> Self {
+        let mut members = Self::default();
+        for record in records {
+            members.merge(Arc::new(record));
+        }
+        members
+    }
+}

@@ -1,0 +1,117 @@
+//! One data center's circle of virtual nodes, with bounded loads.
+//!
+//! A partition goes to the first members clockwise from it that are not already full. Plain
+//! consistent hashing leaves the fullest of 200 members with a third more than the mean; the cap holds
+//! it to a fifth, for about a tenth more movement when members come and go.
+
+use std::sync::{Arc, Mutex, PoisonError, Weak};
+
+use crate::{NodeId, Partition};
+
+const VIRTUAL_NODES: u64 = 256;
+/// A member is full at this percentage of the mean.
+const CAP_PERCENT: usize = 120;
+const VACANT: u32 = u32::MAX;
+
+/// Everything that a circle depends on.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Plan {
+    pub partitions: u16,
+    pub replicas: usize,
+    /// Sorted, each with whether it may be a home. One that is leaving keeps its place on the circle,
+    /// so that those who take over from it can find it.
+    pub members: Vec<(NodeId, bool)>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Circle {
+    plan: Plan,
+    /// Each virtual node's position and the index of its member, by position.
+    points: Vec<(u32, u32)>,
+    /// `replicas` member indexes for each partition.
+    seats: Vec<u32>,
+}
+
+impl Circle {
+    /// Circles in use are shared: a change in one data center leaves the others' as they were, and the
+    /// thousands of nodes in a simulation need one copy between them.
+    pub fn shared(plan: Plan) -> Arc<Self> {
+        static IN_USE: Mutex<Vec<Weak<Circle>>> = Mutex::new(Vec::new());
+        let in_use = || IN_USE.lock().unwrap_or_else(PoisonError::into_inner);
+
+        // Small circles are quicker to draw than to queue for.
+        if plan.members.len() < 16 && plan.partitions < 1024 {
+            return Arc::new(Self::new(plan));
+        }
+        if let Some(circle) = in_use().iter().filter_map(Weak::upgrade).find(|circle| circle.plan == plan) {
+            return circle;
+        }
+        let circle = Arc::new(Self::new(plan));
+        let mut in_use = in_use();
+        in_use.retain(|circle| circle.strong_count() > 0);
+        in_use.push(Arc::downgrade(&circle));
+        circle
+    }
+
+    fn new(plan: Plan) -> Self {
+        // More virtual nodes than partitions would even nothing out.
+        let each = VIRTUAL_NODES.min(plan.partitions.into());
+        let mut points = Vec::with_capacity(plan.members.len() * each as usize);
+        for (index, (id, _)) in plan.members.iter().enumerate() {
+            points.extend((0..each).map(|n| (position(id.0.wrapping_add(n)), index as u32)));
+        }
+        points.sort_unstable();
+        let mut circle = Self { plan, points, seats: Vec::new() };
+        circle.seats = circle.fill_seats();
+        circle
+    }
+
+    fn fill_seats(&self) -> Vec<u32> {
+        let Plan { partitions, replicas, ref members } = self.plan;
+        let mut seats = vec![VACANT; usize::from(partitions) * replicas];
+        let active = members.iter().filter(|(_, is_active)| *is_active).count();
+        let cap = (seats.len() * CAP_PERCENT).div_ceil(100 * active.max(1));
+        let mut loads = vec![0; members.len()];
+        for (partition, seats) in (0..partitions).map(Partition).zip(seats.chunks_mut(replicas)) {
+            for seat in 0..replicas.min(active) {
+                let free = || self.lap(partition).filter(|m| members[*m as usize].1 && !seats.contains(m));
+                // With few members and several replicas, the only ones left may all be full.
+                let chosen = free().find(|m| loads[*m as usize] < cap).or_else(|| free().next());
+                seats[seat] = chosen.expect("there are more active members than filled seats");
+                loads[seats[seat] as usize] += 1;
+            }
+        }
+        seats
+    }
+
+    /// The member of every virtual node, clockwise from a partition.
+    fn lap(&self, partition: Partition) -> impl Iterator<Item = u32> {
+        let start = position(partition.0.into());
+        let (before, after) = self.points.split_at(self.points.partition_point(|(at, _)| *at < start));
+        after.iter().chain(before).map(|(_, member)| *member)
+    }
+
+    pub fn homes(&self, partition: Partition) -> impl Iterator<Item = NodeId> {
+        let seats = &self.seats[partition.index() * self.plan.replicas..][..self.plan.replicas];
+        seats.iter().filter(|seat| **seat != VACANT).map(|seat| self.plan.members[*seat as usize].0)
+    }
+
+    /// Every member once, clockwise from a partition.
+    pub fn clockwise(&self, partition: Partition) -> impl Iterator<Item = NodeId> {
+        let members = &self.plan.members;
+        let mut met = smallvec::SmallVec::<[u64; 4]>::from_elem(0, members.len().div_ceil(64));
+        let is_new = move |member: &u32| {
+            let (word, bit) = (&mut met[*member as usize / 64], 1 << (member % 64));
+            std::mem::replace(word, *word | bit) & bit == 0
+        };
+        self.lap(partition).filter(is_new).take(members.len()).map(|member| members[member as usize].0)
+    }
+
+    pub fn member_count(&self) -> usize {
+        self.plan.members.len()
+    }
+}
+
+fn position(of: u64) -> u32 {
+    (xxhash_rust::xxh3::xxh3_64(&of.to_le_bytes()) >> 32) as u32
+}

@@ -1,0 +1,102 @@
+//! The homes of every partition, across the data centers.
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use crate::placement::{Circle, Plan};
+use crate::{Key, Members, NodeId, Partition, Phase, SLOTS};
+
+/// The shape of a cluster, fixed when it is founded.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Layout {
+    pub datacenters: Vec<String>,
+    /// At least one.
+    pub replicas_per_dc: usize,
+    /// A power of two, at most [`SLOTS`].
+    pub partitions: u16,
+}
+
+impl Layout {
+    /// N.
+    pub fn replicas(&self) -> usize {
+        self.datacenters.len() * self.replicas_per_dc
+    }
+
+    pub fn partition_of(&self, key: &Key) -> Partition {
+        self.partition_of_slot(key.slot())
+    }
+
+    pub fn partition_of_slot(&self, slot: u16) -> Partition {
+        Partition(slot >> (SLOTS.trailing_zeros() - self.partitions.trailing_zeros()))
+    }
+
+    pub fn all_partitions(&self) -> impl Iterator<Item = Partition> + use<> {
+        (0..self.partitions).map(Partition)
+    }
+
+    pub fn dc_index(&self, dc: &str) -> Option<usize> {
+        self.datacenters.iter().position(|name| name == dc)
+    }
+}
+
+/// A partition's home replicas, by data center. Fewer than N only while one is short of members.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Homes(SmallVec<[NodeId; 6]>);
+
+impl Homes {
+    /// Equal on two nodes when they believe in the same homes.
+    pub fn digest(&self) -> u32 {
+        let sum = self.0.iter().fold(0, |sum: u64, id| sum.wrapping_add(id.0));
+        (sum ^ sum >> 32) as u32
+    }
+}
+
+impl std::ops::Deref for Homes {
+    type Target = [NodeId];
+
+    fn deref(&self) -> &[NodeId] {
+        &self.0
+    }
+}
+
+#[derive(Debug, Clone)]
+pub struct Ring {
+    /// One for each data center, in the layout's order.
+    circles: Vec<Arc<Circle>>,
+}
+
+impl Ring {
+    pub fn new(layout: &Layout, members: &Members) -> Self {
+        let circle = |dc: &String| {
+            let local = members.present().filter(|(_, member)| member.dc == *dc);
+            Circle::shared(Plan {
+                partitions: layout.partitions,
+                replicas: layout.replicas_per_dc,
+                members: local.map(|(id, member)| (id, member.phase == Phase::Active)).collect(),
+            })
+        };
+        Self { circles: layout.datacenters.iter().map(circle).collect() }
+    }
+
+    pub fn homes(&self, partition: Partition) -> Homes {
+        let mut homes = Homes::default();
+        self.circles.iter().flat_map(|circle| circle.homes(partition)).for_each(|id| homes.0.push(id));
+        homes
+    }
+
+    /// A partition's homes in one data center, named by its index in the layout.
+    pub fn homes_in(&self, dc: usize, partition: Partition) -> impl Iterator<Item = NodeId> {
+        self.circles[dc].homes(partition)
+    }
+
+    /// A data center's members, leaving ones included, in the order of their claim to a partition.
+    /// After its homes come its preferred stand-ins, who are also its likely former homes.
+    pub fn preference_list(&self, dc: usize, partition: Partition) -> impl Iterator<Item = NodeId> {
+        self.circles[dc].clockwise(partition)
+    }
+
+    pub fn members_in(&self, dc: usize) -> usize {
+        self.circles[dc].member_count()
+    }
+}
