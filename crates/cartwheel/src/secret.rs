@@ -1,8 +1,8 @@
-//! `cartwheel secret`: the two steps of a rotation.
+//! `cartwheel secret`: the three steps of a rotation.
 
 use std::path::PathBuf;
 
-use anyhow::{Error, Result, ensure};
+use anyhow::{Context, Result, ensure};
 use cartwheel_runtime::{ClusterFile, Secret};
 
 #[derive(clap::Args)]
@@ -14,9 +14,11 @@ pub struct Args {
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Step {
-    /// First: add a new secret beside the old one
+    /// First: accept a new secret as well as the old one
     Add,
-    /// Then, once every node has that file: drop all but the newest
+    /// Then, once every node has that file: send with the new one
+    Use,
+    /// Last, once every node has that file: refuse the old one
     Retire,
 }
 
@@ -25,16 +27,21 @@ pub fn run(Args { step, file }: Args) -> Result<()> {
     let path = file.display();
     let next = match step {
         Step::Add => {
-            cluster.secrets.push(Secret::generate());
+            ensure!(cluster.next_secret.is_none(), "one is added already: run `cartwheel secret use {path}`");
+            cluster.next_secret = Some(Secret::generate());
+            format!("When every node has it, run `cartwheel secret use {path}`.")
+        }
+        Step::Use => {
+            let next =
+                cluster.next_secret.take().context("there is no new secret: run `cartwheel secret add`")?;
+            cluster.old_secret = Some(std::mem::replace(&mut cluster.secret, next));
             format!("When every node has it, run `cartwheel secret retire {path}`.")
         }
         Step::Retire => {
-            ensure!(cluster.secrets.len() > 1, "there is only one secret: run `cartwheel secret add` first");
-            cluster.secrets.drain(..cluster.secrets.len() - 1);
-            "A node that has this file refuses the old secret.".to_owned()
+            cluster.old_secret.take().context("there is no old secret: run `cartwheel secret use` first")?;
+            "A node that has it refuses the old secret.".to_owned()
         }
     };
-    cluster.check().map_err(Error::msg)?;
     cluster.replace(&file)?;
     println!("Changed {path}. Copy it to each node, and send the node SIGHUP or restart it.\n{next}");
     Ok(())

@@ -12,15 +12,17 @@ use serde::Deserialize;
 const MAX_PARTITIONS: usize = 16_384;
 const MAX_DATACENTERS: usize = 16;
 const MAX_REPLICAS: usize = 32;
-const MAX_SECRETS: usize = 4;
 const MAX_NAME_BYTES: usize = 63;
 
 #[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterFile {
     pub id: String,
-    /// Oldest first. Two nodes can talk if they have one in common.
-    pub secrets: Vec<Secret>,
+    /// What this node proves to its peers.
+    pub secret: Secret,
+    /// During a rotation, these are accepted as well.
+    pub next_secret: Option<Secret>,
+    pub old_secret: Option<Secret>,
     /// Signs contexts and tokens. Apart from the secrets, so that rotating those voids none.
     pub context_key: Secret,
     pub datacenters: Vec<String>,
@@ -48,7 +50,9 @@ impl ClusterFile {
         let quorum = datacenters.len().min(2);
         Self {
             id: format!("{:016x}", rand::random::<u64>()),
-            secrets: vec![Secret::generate()],
+            secret: Secret::generate(),
+            next_secret: None,
+            old_secret: None,
             context_key: Secret::generate(),
             datacenters,
             replicas_per_dc: 1,
@@ -88,6 +92,11 @@ impl ClusterFile {
         self.datacenters.len().saturating_mul(self.replicas_per_dc)
     }
 
+    /// Every secret that is accepted, with the one to send with first.
+    pub fn secrets(&self) -> Vec<[u8; 32]> {
+        [&self.secret].into_iter().chain(&self.next_secret).chain(&self.old_secret).map(|it| it.0).collect()
+    }
+
     /// Says what is wrong, if anything is.
     pub fn check(&self) -> Result<(), String> {
         let within = |what: &str, value: usize, most: usize| match (1..=most).contains(&value) {
@@ -95,7 +104,6 @@ impl ClusterFile {
             false => Err(format!("{what} must be from 1 to {most}, not {value}")),
         };
         check_name("id", &self.id)?;
-        within("the number of secrets", self.secrets.len(), MAX_SECRETS)?;
         within("the number of data centers", self.datacenters.len(), MAX_DATACENTERS)?;
         for (index, dc) in self.datacenters.iter().enumerate() {
             check_name("a data center's name", dc)?;
@@ -126,13 +134,19 @@ impl ClusterFile {
 
     fn render(&self) -> String {
         let Self { id, datacenters, replicas_per_dc, partitions, r, w, .. } = self;
-        let secrets: Vec<_> = self.secrets.iter().map(Secret::reveal).collect();
+        let line = |name, secret: Option<&Secret>| secret.map(|it| format!("{name} = {:?}\n", it.reveal()));
+        let secrets = [
+            line("secret", Some(&self.secret)),
+            line("next_secret", self.next_secret.as_ref()),
+            line("old_secret", self.old_secret.as_ref()),
+        ];
+        let secrets: String = secrets.into_iter().flatten().collect();
         let context_key = self.context_key.reveal();
         format!(
             "# A Cartwheel cluster. Give every node a copy, and nobody else: it holds the keys.\n\
              id = {id:?}\n\n\
-             # Nodes prove these to each other. Change them with `cartwheel secret`.\n\
-             secrets = {secrets:?}\n\n\
+             # Nodes prove this to each other. Change it with `cartwheel secret`.\n\
+             {secrets}\n\
              # Signs contexts and tokens. Changing it voids those that clients hold.\n\
              context_key = {context_key:?}\n\n\
              # Fixed once the cluster is founded.\n\
@@ -208,8 +222,8 @@ mod tests {
     #[test]
     fn mistakes_are_named_and_secrets_are_not() {
         let file = example();
-        let secret = file.secrets[0].reveal();
-        let (list, bare) = (format!("[{secret:?}]"), format!("{secret:?}"));
+        let secret = file.secret.reveal();
+        let misplaced = format!("r = {secret:?}");
         for (right, wrong, complaint) in [
             ("w = 2", "w = 4", "w must be from 1 to 3, not 4"),
             ("r = 2", "r = 0", "r must be from 1 to 3"),
@@ -218,9 +232,8 @@ mod tests {
             ("16384", "1000", "power of two"),
             ("\"west\"", "\"east\"", "east is listed twice"),
             ("\"west\"", "\"we st\"", "letters, digits"),
-            (&list, "[]", "number of secrets"),
-            (&list, "[\"c2hvcnQ=\"]", "line 5: a key must be 32 bytes"),
-            (&list, &bare, "line 5: invalid type"),
+            (&secret, &secret[4..], "line 5: a key must be 32 bytes"),
+            ("r = 2", &misplaced, "invalid type"),
         ] {
             let error = ClusterFile::parse(&file.render().replace(right, wrong)).unwrap_err();
             assert!(error.contains(complaint) && !error.contains(&secret), "{error}");

@@ -1,0 +1,132 @@
+//! Streams that this node writes to.
+
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use nix::sys::socket::{setsockopt, sockopt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use crate::control::{Control, Dropped};
+use crate::handshake::{self, Session};
+use crate::keys::Root;
+
+/// How long a peer may leave a handshake or sent bytes unanswered. Left to itself, TCP would back off
+/// for minutes, and a healed link would wait for it.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
+const REDIAL_AFTER: Duration = Duration::from_millis(100);
+/// A stream with this much waiting drops further frames.
+const MAX_QUEUED_BYTES: usize = 32 << 20;
+/// So do all streams, with this much waiting among them.
+const MAX_QUEUED_BYTES_IN_ALL: usize = 256 << 20;
+
+pub(crate) struct Dial {
+    pub from: IpAddr,
+    pub to: SocketAddr,
+    pub root: Root,
+    pub me: u64,
+    pub receiver: u64,
+    pub control: Control,
+}
+
+/// The queue of a task that dials when there is something to send. Dropping it closes the stream,
+/// after what is queued.
+pub(crate) struct Outgoing {
+    frames: mpsc::UnboundedSender<Queued>,
+    queued_bytes: Arc<AtomicUsize>,
+    control: Control,
+}
+
+/// A frame that counts against the bounds for as long as it exists.
+struct Queued {
+    frame: Vec<u8>,
+    bytes: usize,
+    totals: [Arc<AtomicUsize>; 2],
+}
+
+impl Drop for Queued {
+    fn drop(&mut self) {
+        for total in &self.totals {
+            total.fetch_sub(self.bytes, Relaxed);
+        }
+    }
+}
+
+impl Outgoing {
+    pub fn start(dial: Dial) -> Self {
+        let (frames, queue) = mpsc::unbounded_channel();
+        let control = dial.control.clone();
+        tokio::spawn(dial.run(queue));
+        Self { frames, queued_bytes: Arc::default(), control }
+    }
+
+    pub fn push(&self, frame: Vec<u8>) -> Result<(), Dropped> {
+        let totals = [self.queued_bytes.clone(), self.control.queued_total()];
+        if totals[0].load(Relaxed) > MAX_QUEUED_BYTES || totals[1].load(Relaxed) > MAX_QUEUED_BYTES_IN_ALL {
+            return Err(Dropped::QueueFull);
+        }
+        let bytes = frame.capacity();
+        for total in &totals {
+            total.fetch_add(bytes, Relaxed);
+        }
+        self.frames.send(Queued { frame, bytes, totals }).map_err(|_| Dropped::Unreachable)
+    }
+}
+
+impl Dial {
+    async fn run(self, mut queue: mpsc::UnboundedReceiver<Queued>) {
+        while let Some(first) = queue.recv().await {
+            if let Err(error) = self.deliver(first, &mut queue).await {
+                tracing::debug!(peer = %self.to, %error, "a stream failed");
+                self.control.count_dropped(Dropped::Unreachable);
+                while queue.try_recv().is_ok() {
+                    self.control.count_dropped(Dropped::Unreachable);
+                }
+                sleep(REDIAL_AFTER).await;
+            }
+        }
+    }
+
+    /// Writes frames until the queue or the stream is closed.
+    async fn deliver(&self, first: Queued, queue: &mut mpsc::UnboundedReceiver<Queued>) -> io::Result<()> {
+        let (mut stream, mut session) = timeout(PATIENCE, self.connect()).await??;
+        let _counted = self.control.count_stream();
+        let mut next = Some(first);
+        while let Some(mut queued) = next {
+            session.seal(&mut queued.frame);
+            stream.write_all(&queued.frame).await?;
+            drop(queued);
+            next = tokio::select! {
+                biased;
+                // The peer never writes, so this is the end of its stream: dial again for the next frame.
+                _ = stream.read_u8() => None,
+                queued = queue.recv() => queued,
+            };
+        }
+        Ok(())
+    }
+
+    async fn connect(&self) -> io::Result<(TcpStream, Session)> {
+        let socket = if self.to.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        if !self.from.is_unspecified() {
+            // Otherwise binding would reserve a port for this one stream, and a machine has few.
+            setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
+            socket.bind(SocketAddr::new(self.from, 0))?;
+        }
+        setsockopt(&socket, sockopt::TcpUserTimeout, &(PATIENCE.as_millis() as u32))?;
+        let mut stream = socket.connect(self.to).await?;
+        // On loopback, dialling a dead node's port can be given that very port, and would then hold it.
+        if stream.local_addr()? == self.to {
+            stream.set_zero_linger()?;
+            return Err(ErrorKind::ConnectionRefused.into());
+        }
+        stream.set_nodelay(true)?;
+        let session = handshake::dial(&mut stream, &self.root, self.me, self.receiver).await?;
+        Ok((stream, session))
+    }
+}
