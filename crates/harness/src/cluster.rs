@@ -148,6 +148,11 @@ impl Cluster {
         Ok(name)
     }
 
+    /// How many homes each key has.
+    pub fn n(&self) -> usize {
+        self.spec.datacenters.len() * self.spec.replicas_per_dc
+    }
+
     pub fn dir(&self) -> &Path {
         self.dir.path()
     }
@@ -398,8 +403,7 @@ impl Cluster {
     /// The history so far, without final copies.
     pub fn history(&self, operations: Vec<Operation>) -> History {
         let nodes = self.nodes.iter().map(|node| node.name.clone()).collect();
-        let n = (self.spec.datacenters.len() * self.spec.replicas_per_dc) as u8;
-        let setup = Setup { nodes, n, ..Setup::default() };
+        let setup = Setup { nodes, n: self.n() as u8, ..Setup::default() };
         History { setup, operations, faults: self.faults.clone(), ..History::default() }
     }
 
