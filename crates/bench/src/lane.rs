@@ -1,5 +1,6 @@
 //! One thread of load. It alone writes its carts, so it needs no one's help to check them.
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -11,7 +12,7 @@ use rand_distr::Exp1;
 use crate::connection::Flight;
 use crate::options::Load;
 use crate::pool::Pool;
-use crate::request::Answer;
+use crate::request::{Answer, CartId, Request};
 use crate::ring::Ring;
 use crate::tally::Tally;
 use crate::workload::{Operation, Outcome, Ranks, Shoppers};
@@ -45,6 +46,10 @@ pub fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
 
 pub struct Lane {
     pub tally: Arc<Mutex<Tally>>,
+    /// The time, on the run's clock, in which to note the carts that are written.
+    pub noted: Range<i64>,
+    was_written: Vec<bool>,
+    pub written: Vec<CartId>,
     load: Load,
     shoppers: Shoppers,
     pool: Pool,
@@ -65,6 +70,9 @@ impl Lane {
         let ring = lock(latest_ring).clone();
         Ok(Self {
             tally: Arc::new(Mutex::new(Tally::new(load, &ring))),
+            noted: 0..0,
+            was_written: vec![false; ranks.count()],
+            written: Vec::new(),
             load: load.clone(),
             shoppers: Shoppers::new(load, ranks, overlap),
             pool: Pool::new(load, ring)?,
@@ -164,7 +172,7 @@ impl Lane {
             while self.in_flight < SWEEP_IN_FLIGHT
                 && let Some(operation) = carts.find_map(|index| request(&mut self.shoppers, index))
             {
-                self.launch(operation, 0);
+                self.launch(operation, i64::MIN);
             }
             if self.in_flight == 0 {
                 return Ok(());
@@ -183,6 +191,12 @@ impl Lane {
 
     fn launch(&mut self, operation: Operation, due: i64) {
         self.in_flight += 1;
+        if self.noted.contains(&due)
+            && matches!(operation.request, Request::Write { .. })
+            && !std::mem::replace(&mut self.was_written[operation.index], true)
+        {
+            self.written.push(operation.cart);
+        }
         self.route(Flight { operation, due, failed_over: false });
     }
 

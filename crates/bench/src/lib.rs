@@ -21,6 +21,7 @@ mod wire;
 mod workload;
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -29,7 +30,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 
 use crate::lane::{Clock, Lane, lock};
-pub use crate::options::{Load, Options};
+pub use crate::options::{Load, Options, Workload};
 pub use crate::report::{Percentiles, Report};
 pub use crate::request::CartId;
 use crate::ring::Ring;
@@ -116,6 +117,16 @@ impl Bench {
         Ok(bench)
     }
 
+    /// Asks for a list of the carts written in these seconds of the run, which `written` then gives.
+    pub fn note_writes(&mut self, seconds: Range<u64>) {
+        let micros = |seconds: u64| seconds as i64 * 1_000_000;
+        self.lanes.iter_mut().for_each(|lane| lane.noted = micros(seconds.start)..micros(seconds.end));
+    }
+
+    pub fn written(&self) -> Vec<CartId> {
+        self.lanes.iter().flat_map(|lane| &lane.written).copied().collect()
+    }
+
     /// Sends the load. The warm-up ends, and measuring starts, at `start`.
     pub fn run(&mut self, start: Instant) {
         let (survey, ring, load) = (self.survey.clone(), self.ring.clone(), self.load.clone());
@@ -192,6 +203,14 @@ impl Bench {
             threads.into_iter().try_for_each(|thread| thread.join().expect("a lane does not panic"))
         })
     }
+}
+
+/// The name of each partition's home in each data center, as stock clients are told.
+pub fn homes(seeds: &[SocketAddr]) -> Result<Vec<String>> {
+    let (ring, _) = Survey::new(None).discover(seeds)?;
+    ensure!(ring.dcs.iter().all(|dc| !dc.homes.is_empty()), "a data center gave no list of slots");
+    let homes = ring.dcs.iter().flat_map(|dc| &dc.homes);
+    Ok(homes.map(|&home| ring.nodes[usize::from(home)].name.clone()).collect())
 }
 
 pub fn sleep_until(time: Instant) {

@@ -9,7 +9,7 @@ use clap::{Args, ValueEnum};
 #[derive(Args, Clone, Debug)]
 pub struct Options {
     /// The HTTP address of any node. The others are found through it.
-    #[arg(long, env = "CARTWHEEL_ADDR", value_name = "IP:PORT", required_unless_present = "merge")]
+    #[arg(long, env = "CARTWHEEL_ADDR", value_name = "HOST:PORT", value_parser = crate::survey::resolve, required_unless_present = "merge")]
     pub addr: Vec<SocketAddr>,
 
     #[command(flatten)]
@@ -40,7 +40,7 @@ pub struct Load {
     pub rate: Option<f64>,
 
     /// Requests in flight over all shards, in a closed loop.
-    #[arg(long, default_value_t = 1024, conflicts_with = "rate")]
+    #[arg(long, default_value_t = 1024, overrides_with = "rate")]
     pub in_flight: usize,
 
     /// Seconds to measure.

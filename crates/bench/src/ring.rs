@@ -10,6 +10,8 @@ pub struct Node {
     pub dc: usize,
     pub http: SocketAddr,
     pub redis: SocketAddr,
+    /// Its HTTP and Redis addresses as it gives them, perhaps with host names.
+    pub advertised: [String; 2],
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]

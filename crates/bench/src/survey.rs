@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,8 +35,8 @@ impl Status {
 struct Member {
     name: String,
     dc: String,
-    http_addr: Option<SocketAddr>,
-    redis_addr: Option<SocketAddr>,
+    http_addr: String,
+    redis_addr: Option<String>,
 }
 
 pub struct Survey {
@@ -97,7 +97,7 @@ impl Survey {
 
     fn refresh_homes(&self, ring: &mut Ring, dc: usize) -> Option<()> {
         let asked = *ring.dcs[dc].members.choose(&mut rand::rng())?;
-        let by_address: BTreeMap<_, _> = ring.nodes.iter().map(|node| node.redis).zip(0..).collect();
+        let by_address: BTreeMap<_, _> = ring.nodes.iter().map(|node| &node.advertised[1]).zip(0..).collect();
         let mut homes = vec![asked as u16; PARTITIONS];
         for (partitions, address) in self.slots(ring.nodes[asked].redis).ok()? {
             homes.get_mut(partitions)?.fill(*by_address.get(&address)?);
@@ -157,15 +157,26 @@ impl Survey {
 fn note_members(ring: &mut Ring, status: &Status) {
     ring.dcs.iter_mut().for_each(|dc| dc.members.clear());
     for member in &status.members {
-        let dc = ring.dcs.iter().position(|dc| dc.name == member.dc);
-        let (Some(dc), Some(http), Some(redis)) = (dc, member.http_addr, member.redis_addr) else { continue };
-        let node = Node { name: member.name.clone(), dc, http, redis };
-        let index = ring.nodes.iter().position(|known| *known == node).unwrap_or_else(|| {
-            ring.nodes.push(node);
-            ring.nodes.len() - 1
-        });
-        ring.dcs[dc].members.push(index);
+        if let Some(node) = find_or_add(ring, member) {
+            ring.dcs[ring.nodes[node].dc].members.push(node);
+        }
     }
+}
+
+fn find_or_add(ring: &mut Ring, member: &Member) -> Option<usize> {
+    let advertised = [member.http_addr.clone(), member.redis_addr.clone()?];
+    let known = ring.nodes.iter().position(|node| node.name == member.name && node.advertised == advertised);
+    known.or_else(|| {
+        let dc = ring.dcs.iter().position(|dc| dc.name == member.dc)?;
+        let (http, redis) = (resolve(&advertised[0]).ok()?, resolve(&advertised[1]).ok()?);
+        ring.nodes.push(Node { name: member.name.clone(), dc, http, redis, advertised });
+        Some(ring.nodes.len() - 1)
+    })
+}
+
+pub fn resolve(address: &str) -> Result<SocketAddr> {
+    let address = address.trim_start_matches("http://").trim_end_matches('/');
+    address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).context("the host has no address")
 }
 
 /// Adds up the CPU time that nodes use between readings, through joins, deaths and restarts.

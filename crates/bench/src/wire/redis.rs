@@ -1,6 +1,5 @@
 //! `CART.GET`, `CART.WRITE` and `CLUSTER SLOTS`, in RESP2.
 
-use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
 use super::Undecoded::{self, Garbled, Incomplete};
@@ -97,7 +96,7 @@ fn header(out: &mut Vec<u8>, marker: u8, length: usize) {
     out.extend_from_slice(b"\r\n");
 }
 
-pub type SlotRange = (RangeInclusive<usize>, SocketAddr);
+pub type SlotRange = (RangeInclusive<usize>, String);
 
 /// Decodes the replies to a greeting and to `CLUSTER SLOTS`: each range with its first home.
 pub fn decode_slots(bytes: &[u8]) -> Result<Vec<SlotRange>, Undecoded> {
@@ -108,8 +107,11 @@ pub fn decode_slots(bytes: &[u8]) -> Result<Vec<SlotRange>, Undecoded> {
         let fields = reply.number(b'*')?;
         let slots = reply.number(b':')? as usize..=reply.number(b':')? as usize;
         let details = reply.number(b'*')?;
-        let ip = str::from_utf8(reply.bulk()?).ok().and_then(|ip| ip.parse().ok()).ok_or(Garbled)?;
-        ranges.push((slots, SocketAddr::new(ip, reply.number(b':')? as u16)));
+        let (host, port) = (String::from_utf8_lossy(reply.bulk()?), reply.number(b':')?);
+        ranges.push((
+            slots,
+            if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") },
+        ));
         (2..details).chain(3..fields).try_for_each(|_| reply.skip())?;
     }
     Ok(ranges)

@@ -1,0 +1,166 @@
+//! Nodes join, leave and crash under load. What is sent should be little more than what changed owner.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use cartwheel_bench::{Bench, Load};
+
+use self::Change::{Crash, InterruptedJoin, Join, Leave};
+use crate::copies;
+use crate::findings::{Findings, megabytes};
+use crate::metrics::{BACKGROUND, ROWS_FETCHED, SENT_BYTES};
+use crate::show::{Show, WARM_UP};
+use crate::stage::{Stage, addresses};
+
+const PARTITIONS: f64 = 16_384.0;
+const LEAD_IN_SECONDS: u64 = 5;
+
+/// Each names a data center. Its oldest member is the one to go.
+#[derive(Clone, Copy)]
+enum Change {
+    Join(&'static str),
+    /// The new node is killed partway through its move, and started again.
+    InterruptedJoin(&'static str),
+    Leave(&'static str),
+    /// `kill -9`, and removal from the ring.
+    Crash(&'static str),
+}
+
+/// The two changes of a round overlap.
+const ROUNDS: [(&str, [Change; 2]); 3] = [
+    ("join and leave", [Join("east"), Leave("central")]),
+    ("join and crash", [Join("central"), Crash("west")]),
+    ("leave and interrupted join", [Leave("east"), InterruptedJoin("west")]),
+];
+const BURST: [Change; 10] = [
+    Join("east"),
+    Join("central"),
+    Join("west"),
+    Leave("east"),
+    Leave("central"),
+    Leave("west"),
+    Join("east"),
+    Join("central"),
+    Join("west"),
+    Leave("east"),
+];
+
+#[derive(clap::Args)]
+#[group(id = "churn")]
+pub struct Args {
+    /// Rounds of two overlapping changes, before a burst of ten
+    #[arg(long, default_value_t = 3)]
+    rounds: usize,
+    /// Seconds between rounds: 240 makes 30 changes an hour
+    #[arg(long, default_value_t = 240)]
+    gap: u64,
+    /// Seconds of traffic after the burst begins
+    #[arg(long, default_value_t = 90)]
+    after: u64,
+    /// Operations a second
+    #[arg(long, default_value_t = 105_000)]
+    rate: u64,
+    #[arg(long, default_value_t = 2_000_000)]
+    carts: u64,
+    #[command(flatten)]
+    pub stage: Stage,
+}
+
+pub fn run(args: &Args) -> Result<Findings> {
+    let &Args { rounds, gap, rate, carts, .. } = args;
+    let seconds = LEAD_IN_SECONDS + rounds as u64 * gap + args.after;
+    let load = Load::from_flags(&format!(
+        "--rate {rate} --carts {carts} --warm-up {WARM_UP} --seconds {seconds} --threads 3"
+    ))?;
+    let cluster = args.stage.start(4, rounds + 6)?;
+    let bench = Bench::preload(&addresses(&cluster), &load)?;
+    let carts = copies::carts_of(&load);
+    let mut findings =
+        Findings::new(format!("Churn: {} changes an hour, then ten at once", 7200 / gap.max(1)));
+    let mut show = Show::new(cluster)?;
+    let running = show.play(bench);
+
+    let rounds = ROUNDS.iter().cycle().take(rounds).map(|(name, changes)| (*name, &changes[..]));
+    let (mut all_moved, first) = (0.0, show.sample());
+    for ((name, changes), number) in rounds.chain([("ten at once", &BURST[..])]).zip(0..) {
+        show.wait_until(LEAD_IN_SECONDS + number * gap)?;
+        let partition_bytes = copies::stored_bytes(&show.cluster, &carts)? / PARTITIONS;
+        let old_homes = cartwheel_bench::homes(&addresses(&show.cluster))?;
+        let before = show.mark(name);
+        for &change in changes {
+            make(change, &mut show, carts.len())?;
+        }
+        let after = show.wait_for(|cluster, _| cluster.is_settled())?;
+        show.cluster.settle()?;
+
+        // Only the first ring and the last count: a partition that moved twice on the way was sent once too often.
+        let new_homes = cartwheel_bench::homes(&addresses(&show.cluster))?;
+        let owners: Vec<_> =
+            new_homes.iter().zip(&old_homes).filter(|(new, old)| new != old).map(|pair| pair.0).collect();
+        let (moved, sent) =
+            (owners.len() as f64 * partition_bytes, after.since(&before, SENT_BYTES, &[BACKGROUND]));
+        all_moved += moved;
+        let took = after.seconds - before.seconds;
+        findings.count(
+            &format!("Bytes sent over bytes that changed owner: {name}"),
+            format!("{} / {} = {:.2}, in {took:.0} s", megabytes(sent), megabytes(moved), sent / moved),
+            "1.2",
+            sent <= 1.2 * moved,
+        );
+
+        // Repair goes on meanwhile, so they fetch the odd row.
+        let gainers: BTreeSet<_> = owners.iter().copied().collect();
+        let others = show.cluster.names().into_iter().filter(|name| !gainers.contains(name));
+        let fetched: f64 =
+            others.map(|name| after.since(&before, ROWS_FETCHED, &[&format!("node=\"{name}\"")])).sum();
+        let rows = owners.len() as f64 / PARTITIONS * carts.len() as f64;
+        let measured = format!("{:.0}, beside {rows:.0} moved", fetched.abs());
+        findings.count(
+            "... rows fetched by nodes that gained no partition",
+            measured,
+            "under 1%",
+            fetched < rows / 100.0,
+        );
+    }
+    show.wait_until(seconds)?;
+    let sent = show.sample().since(&first, SENT_BYTES, &[BACKGROUND]);
+    let measured = format!("{} / {} = {:.2}", megabytes(sent), megabytes(all_moved), sent / all_moved);
+    findings.note("The same over the whole run, with the repair between rounds", measured);
+
+    let report = running.finish()?.audit()?;
+    findings.answers("Shoppers", &report);
+    findings.latency("in the rounds", &report, 0..seconds - args.after);
+    findings.latency("in the burst", &report, seconds - args.after..seconds);
+    let mut plot = show.plot(&report);
+    let background = show.watch.rate(2.0, |at| at.sum(SENT_BYTES, &[BACKGROUND]) / 1e6);
+    plot.panel("Background traffic, MB/s", vec![("all nodes", background)], &[]);
+    findings.plot = Some(plot);
+    show.conclude(&args.stage, &mut findings)?;
+    Ok(findings)
+}
+
+fn make(change: Change, show: &mut Show, carts: usize) -> Result<()> {
+    let oldest = |show: &Show, dc| show.cluster.names_in(dc).swap_remove(0);
+    match change {
+        Join(dc) => _ = show.cluster.join(dc)?,
+        InterruptedJoin(dc) => {
+            let name = show.cluster.join(dc)?;
+            let (label, share) = (format!("node=\"{name}\""), carts / show.cluster.names_in(dc).len());
+            show.wait_for(|_, sample| {
+                ensure!(sample.sum(ROWS_FETCHED, &[&label]) > share as f64 / 3.0, "{name} does not move in");
+                Ok(())
+            })?;
+            show.cluster.kill(&name)?;
+            show.cluster.restart(&name)?;
+        }
+        Leave(dc) => show.cluster.leave(&oldest(show, dc))?,
+        Crash(dc) => {
+            let name = oldest(show, dc);
+            show.cluster.kill(&name)?;
+            show.cluster.remove(&name)?;
+        }
+    }
+    show.retarget();
+    show.sample();
+    Ok(())
+}

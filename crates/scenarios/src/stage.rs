@@ -1,0 +1,127 @@
+//! The cluster that a scenario runs on, and which cores its nodes and its load get.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use cartwheel_harness::{Cluster, Links, Spec};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+/// The fewest cores left to the load generator when each node gets its own.
+const LOAD_CORES: usize = 3;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "The cluster")]
+pub struct Stage {
+    #[arg(long, default_value = "target/release/cartwheel")]
+    binary: PathBuf,
+
+    /// In each of three data centers [default: depends on the scenario]
+    #[arg(long)]
+    nodes_per_dc: Option<usize>,
+
+    /// 2 makes N=6
+    #[arg(long, default_value_t = 1)]
+    replicas_per_dc: usize,
+
+    #[arg(long, value_enum, default_value = "regional")]
+    links: Distance,
+
+    /// The share of packets lost between data centers [default: 0.001, or 0 with no links]
+    #[arg(long)]
+    loss: Option<f64>,
+
+    /// Each node's cores, such as "0-3 4-7 8-11" [default: one each, of those this command may use]
+    #[arg(long, requires = "load_cores")]
+    node_cores: Option<String>,
+
+    /// The load generator's cores, such as 12-19
+    #[arg(long, requires = "node_cores")]
+    load_cores: Option<String>,
+
+    /// A flag for every node, such as --node-arg=--cache-mib=64
+    #[arg(long, allow_hyphen_values = true)]
+    node_arg: Vec<String>,
+
+    /// Save the figures as PATH.md and the plot as PATH.svg
+    #[arg(long, value_name = "PATH")]
+    pub save: Option<PathBuf>,
+
+    /// Keep the nodes' logs in this directory
+    #[arg(long)]
+    pub logs: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Distance {
+    /// Round trips of 12, 20 and 28 ms
+    Regional,
+    /// Round trips of 40, 60 and 80 ms
+    Continental,
+    None,
+}
+
+impl Stage {
+    /// Starts the cluster, and moves this thread, with those it will start, to the load's cores.
+    pub fn start(&self, default_nodes_per_dc: usize, joiners: usize) -> Result<Cluster> {
+        let nodes_per_dc = self.nodes_per_dc.unwrap_or(default_nodes_per_dc);
+        let mut links = match self.links {
+            Distance::Regional => Links::REGIONAL,
+            Distance::Continental => Links::CONTINENTAL,
+            Distance::None => Links::default(),
+        };
+        links.loss = self.loss.unwrap_or(links.loss);
+        let (cpus, load_cores) = match (&self.node_cores, &self.load_cores) {
+            (Some(nodes), Some(load)) => {
+                (nodes.split_whitespace().map(String::from).collect(), parse_cores(load)?)
+            }
+            _ => share_cores(3 * nodes_per_dc + joiners)?,
+        };
+        let mut set = CpuSet::new();
+        load_cores.into_iter().for_each(|core| set.set(core));
+        sched_setaffinity(None, &set).context("those cores are not ours to use")?;
+
+        Cluster::start(Spec {
+            nodes_per_dc,
+            replicas_per_dc: self.replicas_per_dc,
+            links,
+            node_args: self.node_arg.clone(),
+            cpus,
+            patience: Duration::from_secs(300),
+            ..Spec::new(&self.binary)
+        })
+    }
+}
+
+/// A core for each node and the rest for the load. Short of that, the nodes share three quarters.
+fn share_cores(nodes: usize) -> Result<(Vec<String>, Vec<usize>)> {
+    let allowed = sched_getaffinity(None)?;
+    let cores: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+    let names = |cores: &[usize]| cores.iter().map(usize::to_string).collect::<Vec<_>>();
+    Ok(if cores.len() >= nodes + LOAD_CORES {
+        (names(&cores[..nodes]), cores[nodes..].to_vec())
+    } else if cores.len() >= 4 {
+        let (theirs, ours) = cores.split_at(cores.len() - cores.len() / 4);
+        (vec![names(theirs).join(",")], ours.to_vec())
+    } else {
+        (Vec::new(), cores)
+    })
+}
+
+fn parse_cores(list: &str) -> Result<Vec<usize>> {
+    let mut cores = Vec::new();
+    for part in list.split(',') {
+        let (first, last) = part.split_once('-').unwrap_or((part, part));
+        let core = |text: &str| text.parse::<usize>().ok().filter(|&core| core < CpuSet::MAX_CPU);
+        let (first, last) =
+            core(first).zip(core(last)).context("write cores as for taskset, such as 4-7,12")?;
+        cores.extend(first..=last);
+    }
+    Ok(cores)
+}
+
+/// The HTTP addresses of the members that are running.
+pub fn addresses(cluster: &Cluster) -> Vec<SocketAddr> {
+    cluster.nodes().filter(|node| node.is_running()).map(|node| node.http_addr).collect()
+}
