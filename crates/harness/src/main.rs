@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cartwheel_harness::{
-    Client, Links, Recorder, Run, Spec, Stretch, Target, Trouble, Workload, final_copies, wait_for,
+    Client, Links, Overload, Recorder, Run, Spec, Stretch, Target, Trouble, Workload, final_copies, wait_for,
     write_report,
 };
 use cartwheel_history::{Fault, FaultKind, History, SECOND, Time, Verdict, check};
@@ -23,6 +23,8 @@ enum Command {
     Record(RecordArgs),
     /// Check a record, and leave a report beside it
     Check(CheckArgs),
+    /// Start a cluster here, and offer it twice the load that saturates it
+    Overload(OverloadArgs),
 }
 
 #[derive(clap::Args)]
@@ -83,9 +85,22 @@ struct CheckArgs {
     dir: PathBuf,
 }
 
+#[derive(clap::Args)]
+struct OverloadArgs {
+    #[arg(long, default_value = "target/release/cartwheel")]
+    binary: PathBuf,
+    /// Seconds at saturation, and again at twice that
+    #[arg(long, default_value_t = 30)]
+    seconds: u64,
+    /// The cores that the six nodes share; few, so that the load generator can outrun them
+    #[arg(long, value_delimiter = ',', default_value = "0,1")]
+    cpus: Vec<String>,
+}
+
 fn main() -> Result<ExitCode> {
     let (verdict, dir) = match Command::parse() {
         Command::Record(args) => return record(args).map(|()| ExitCode::SUCCESS),
+        Command::Overload(args) => return overload(args),
         Command::Run(args) => (run(&args)?, args.out),
         Command::Check(args) => (check_record(&args)?, args.dir),
     };
@@ -106,6 +121,13 @@ fn run(args: &RunArgs) -> Result<Verdict> {
         rest: Duration::try_from_secs_f64(args.rest)?,
     };
     run.run(&args.out)
+}
+
+fn overload(OverloadArgs { binary, seconds, cpus }: OverloadArgs) -> Result<ExitCode> {
+    let overload = Overload::measure(Spec { nodes_per_dc: 2, cpus, ..Spec::new(binary) }, seconds)?;
+    println!("{overload}");
+    let passed = overload.held_up() && overload.goodput_kept() >= 0.8;
+    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn record(args: RecordArgs) -> Result<()> {
