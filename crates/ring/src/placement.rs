@@ -11,6 +11,8 @@ use crate::{NodeId, Partition};
 const VIRTUAL_NODES: u64 = 256;
 /// A member is full at this percentage of the mean.
 const CAP_PERCENT: usize = 120;
+/// Odd, so that multiplying by it visits every partition once.
+const SCATTER: u16 = 10_125;
 const VACANT: u32 = u32::MAX;
 
 /// Everything that a circle depends on.
@@ -72,7 +74,9 @@ impl Circle {
         let active = members.iter().filter(|(_, is_active)| *is_active).count();
         let cap = (seats.len() * CAP_PERCENT).div_ceil(100 * active.max(1));
         let mut loads = vec![0; members.len()];
-        for (partition, seats) in (0..partitions).map(Partition).zip(seats.chunks_mut(replicas)) {
+        // In scattered order, or the members near the end of the circle would do all the filling up.
+        for partition in (0..partitions).map(|n| Partition(n.wrapping_mul(SCATTER) % partitions)) {
+            let seats = &mut seats[partition.index() * replicas..][..replicas];
             for seat in 0..replicas.min(active) {
                 let free = || self.lap(partition).filter(|m| members[*m as usize].1 && !seats.contains(m));
                 // With few members and several replicas, the only ones left may all be full.
@@ -86,7 +90,8 @@ impl Circle {
 
     /// The member of every virtual node, clockwise from a partition.
     fn lap(&self, partition: Partition) -> impl Iterator<Item = u32> {
-        let start = position(partition.0.into());
+        // Evenly spaced, so that a small cluster's slots form few ranges for Redis clients to fetch.
+        let start = ((u64::from(partition.0) << 32) / u64::from(self.plan.partitions)) as u32;
         let (before, after) = self.points.split_at(self.points.partition_point(|(at, _)| *at < start));
         after.iter().chain(before).map(|(_, member)| *member)
     }

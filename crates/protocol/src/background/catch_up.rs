@@ -1,0 +1,215 @@
+//! Earning the right to answer and to vote, after a start or a change of ring.
+//!
+//! A saved write that was not degraded is on W homes that had moved in. So a node that has synced with
+//! N−W+1 other such homes has it too, whatever its own disk has lost, and may vote. It makes no difference
+//! whether the node is new to the partition or only restarted, except that a newcomer must also sync with
+//! its **neighbours**, the nodes near it on the ring. One of them is the home it replaces: that is the cheap
+//! place to copy from, and once it has replied under the new ring it no longer votes under the old.
+//!
+//! When too few homes have moved in, as when several change at once or a cluster is founded, nobody knows
+//! where the writes are. The node then takes a **census**: it syncs with every member. That needs them all
+//! to be up, and until they are, reads of the partition are degraded but never wrong.
+//!
+//! Only syncs with a peer that holds the very same member list count, and any change starts the count
+//! again. The rows already fetched stay, so that costs a round trip.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cartwheel_ring::{NodeId, Partition};
+use smallvec::SmallVec;
+
+use super::syncs::{Purpose, Synced, Syncs};
+use crate::coordinator::ACKNOWLEDGEMENT_LIFE;
+use crate::local::Local;
+use crate::replica::{Fitness, Tenure};
+use crate::store::Digest;
+use crate::time::millis;
+use crate::{Map, Time};
+
+/// How many nodes beyond its data center's own homes count as a newcomer's neighbours.
+const SPARE_NEIGHBOURS: usize = 4;
+/// Allows for clocks that run at different rates.
+const CLOCK_SLACK: Duration = millis(200);
+/// A peer is not asked again sooner than this.
+const ASK_INTERVAL: Duration = millis(250);
+
+/// What one partition has been synced with in this epoch.
+#[derive(Default)]
+struct Progress {
+    /// A bit for each present member, in the view's order.
+    synced: SmallVec<[u64; 1]>,
+    count: usize,
+    moved_in_homes: SmallVec<[NodeId; 2]>,
+}
+
+impl Progress {
+    fn has(&self, member: usize) -> bool {
+        self.synced.get(member / 64).is_some_and(|word| word >> (member % 64) & 1 == 1)
+    }
+
+    fn has_node(&self, local: &Local, node: NodeId) -> bool {
+        local.view.present().binary_search(&node).is_ok_and(|member| self.has(member))
+    }
+
+    fn add(&mut self, member: usize) {
+        self.count += usize::from(!self.has(member));
+        self.synced.resize(self.synced.len().max(member / 64 + 1), 0);
+        self.synced[member / 64] |= 1 << (member % 64);
+    }
+}
+
+#[derive(Default)]
+pub(super) struct CatchUp {
+    /// Rises whenever earlier syncs stop counting toward a vote.
+    epoch: u64,
+    /// The member list of this epoch, and whether old acknowledgements had expired when it began.
+    basis: (Digest, bool),
+    list_changed: Time,
+    progress: Map<Partition, Progress>,
+    asked: Map<NodeId, Time>,
+    next_plan: Time,
+}
+
+impl CatchUp {
+    pub fn beat(&mut self, local: &mut Local, syncs: &mut Syncs) {
+        self.check_epoch(local);
+        if local.standings.catching_up().is_empty() {
+            (self.progress, self.asked) = Default::default();
+            return;
+        }
+        if !local.view.founded || local.now < self.next_plan {
+            return;
+        }
+        self.next_plan = local.now + ASK_INTERVAL;
+
+        let is_free = |peer: NodeId| {
+            let is_rested = self.asked.get(&peer).is_none_or(|asked| local.now - *asked >= ASK_INTERVAL);
+            peer != local.me
+                && is_rested
+                && syncs.can_start(peer, Purpose::CatchUp)
+                && !local.is_suspect(peer)
+        };
+        let members = local.view.present();
+        let free: Vec<_> = (0..members.len()).filter(|member| is_free(members[*member])).collect();
+        let is_list_steady = local.now - self.list_changed >= millis(2) * members.len().min(1000) as u32;
+        let may_take_census = self.basis.1 && is_list_steady;
+
+        let (mut wanted, none) = (BTreeMap::<NodeId, Vec<Partition>>::new(), Progress::default());
+        for &partition in local.standings.catching_up() {
+            let progress = self.progress.get(&partition).unwrap_or(&none);
+            let (mut peers, needs_census) = sources(local, partition, progress);
+            peers.retain(|peer| is_free(*peer));
+            if needs_census && may_take_census {
+                peers.extend(
+                    free.iter().filter(|member| !progress.has(**member)).map(|member| members[*member]),
+                );
+            }
+            for peer in peers {
+                wanted.entry(peer).or_default().push(partition);
+            }
+        }
+        for (peer, partitions) in wanted {
+            if syncs.can_start(peer, Purpose::CatchUp) {
+                self.asked.insert(peer, local.now);
+                syncs.start(local, peer, Purpose::CatchUp, self.epoch, &partitions);
+            }
+        }
+
+        // With no other home there may be no sync to wait for.
+        let is_alone = |partition: &Partition| local.view.ring().homes(*partition).len() == 1;
+        for partition in local.standings.catching_up().iter().copied().filter(is_alone).collect::<Vec<_>>() {
+            self.consider_voting(local, partition);
+        }
+    }
+
+    pub fn credit(&mut self, local: &mut Local, finished: Vec<Synced>) {
+        if finished.is_empty() {
+            return;
+        }
+        self.check_epoch(local);
+        for Synced { peer, partition, standing, epoch } in finished {
+            let own = local.standings.of(partition);
+            if !own.is_home || own.fitness == Fitness::Votes {
+                continue;
+            }
+            // Two empty newcomers have nothing to tell each other.
+            let has_moved_in = standing.tenure == Tenure::MovedIn;
+            if standing.fitness > Fitness::Unfit
+                || standing.is_home && (has_moved_in || own.tenure == Tenure::MovedIn)
+            {
+                local.standings.may_answer(partition);
+            }
+            if epoch == Some(self.epoch)
+                && let Ok(member) = local.view.present().binary_search(&peer)
+            {
+                let progress = self.progress.entry(partition).or_default();
+                if !progress.has(member) {
+                    self.next_plan = local.now;
+                }
+                progress.add(member);
+                if has_moved_in && !progress.moved_in_homes.contains(&peer) {
+                    progress.moved_in_homes.push(peer);
+                }
+                self.consider_voting(local, partition);
+            }
+        }
+    }
+
+    fn check_epoch(&mut self, local: &Local) {
+        let basis = (local.view.digest(), local.now - local.run_began >= ACKNOWLEDGEMENT_LIFE + CLOCK_SLACK);
+        if basis != self.basis {
+            let list_changed = if basis.0 == self.basis.0 { self.list_changed } else { local.now };
+            *self = Self { epoch: self.epoch + 1, basis, list_changed, ..Self::default() };
+        }
+    }
+
+    fn consider_voting(&mut self, local: &mut Local, partition: Partition) {
+        let none = Progress::default();
+        let progress = self.progress.get(&partition).unwrap_or(&none);
+        let has_moved_in = local.standings.of(partition).tenure == Tenure::MovedIn;
+        let has_neighbours = || neighbours(local, partition).all(|node| progress.has_node(local, node));
+        let counter = match () {
+            () if !self.basis.1 => return,
+            () if has_enough_homes(local, partition, progress) && (has_moved_in || has_neighbours()) => {
+                &mut local.counters.caught_up_from_homes
+            }
+            () if progress.count + 1 == local.view.present().len() => &mut local.counters.caught_up_by_census,
+            () => return,
+        };
+        *counter += 1;
+        local.standings.may_vote(partition, &mut local.store);
+        self.progress.remove(&partition);
+    }
+}
+
+/// The peers that a partition should sync with next, and whether they have been found not to suffice.
+fn sources(local: &Local, partition: Partition, progress: &Progress) -> (Vec<NodeId>, bool) {
+    if local.standings.of(partition).tenure != Tenure::MovedIn {
+        let is_due = |node: &NodeId| !progress.has_node(local, *node) && !local.is_suspect(*node);
+        let due: Vec<_> = neighbours(local, partition).filter(is_due).collect();
+        if !due.is_empty() {
+            return (due, false);
+        }
+    }
+    if has_enough_homes(local, partition, progress) {
+        return (Vec::new(), false);
+    }
+    let mut homes = local.view.ring().homes(partition).to_vec();
+    homes.retain(|home| *home != local.me && !progress.moved_in_homes.contains(home));
+    let needs_census = homes.iter().all(|home| progress.has_node(local, *home));
+    (homes, needs_census)
+}
+
+fn has_enough_homes(local: &Local, partition: Partition, progress: &Progress) -> bool {
+    let others = local.view.ring().homes(partition).len() - 1;
+    let needed = others.min(local.settings.layout.replicas() + 1 - local.settings.w);
+    // A newcomer that is the only home has nobody's word for where the writes are.
+    let is_vouched_for = needed > 0 || local.standings.of(partition).tenure == Tenure::MovedIn;
+    is_vouched_for && progress.moved_in_homes.len() >= needed
+}
+
+fn neighbours(local: &Local, partition: Partition) -> impl Iterator<Item = NodeId> {
+    let count = local.settings.layout.replicas_per_dc + SPARE_NEIGHBOURS;
+    local.view.ring().preference_list(local.dc, partition).filter(|node| *node != local.me).take(count)
+}

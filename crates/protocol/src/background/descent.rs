@@ -1,0 +1,210 @@
+//! Syncing one partition from one peer: walk down the trees where they differ, and fetch only there.
+//!
+//! When it ends, this node's copy covers everything that the peer had on disk when it began. Rows only
+//! grow, so writes that arrive meanwhile do no harm, and one pass is always enough. Every row fetched is
+//! progress that stays, so a move that is interrupted resumes just by starting again.
+
+use cartwheel_ring::{NodeId, Partition};
+
+use super::retry::Retry;
+use crate::Traffic;
+use crate::local::Local;
+use crate::message::{Chore, Id};
+use crate::store::{Bookmark, Description, Digest, Entry, NoDisk, Parcel, Stretch};
+
+const BRANCHES_PER_REQUEST: usize = 64;
+const STRETCHES_PER_REQUEST: usize = 256;
+/// Credit set aside for a reply, before its size is known.
+const DESCRIPTION_BYTES: i64 = 64;
+const ROW_BYTES: i64 = 256;
+const STRETCH_BYTES: i64 = 16 << 10;
+
+pub(super) struct Descent {
+    pub peer: NodeId,
+    partition: Partition,
+    /// The life of the peer's disk that this began with. If that ends, what it had may be gone.
+    run: Option<Id>,
+    /// For repair: leave rows alone where this node is ahead, and tell the peer to fetch them.
+    is_mutual: bool,
+    to_describe: Vec<Stretch>,
+    to_fetch: Vec<Stretch>,
+    to_nudge: Vec<Stretch>,
+    /// The stretches being fetched, sorted, and how far that has got.
+    fetching: (Vec<Stretch>, Option<Bookmark>),
+    /// With the credit set aside for it.
+    waiting: Option<(Retry, i64)>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Step {
+    UnderWay,
+    Finished,
+    Abandoned,
+}
+
+impl Descent {
+    pub fn from_root(
+        local: &Local,
+        peer: NodeId,
+        partition: Partition,
+        run: Id,
+        root: Digest,
+        is_mutual: bool,
+    ) -> Self {
+        let mut descent = Self { run: Some(run), is_mutual, ..Self::fetching(peer, partition, Vec::new()) };
+        descent.compare(Stretch::ALL, local.store.root(partition), root);
+        descent
+    }
+
+    pub fn fetching(peer: NodeId, partition: Partition, to_fetch: Vec<Stretch>) -> Self {
+        let (to_describe, to_nudge, fetching) = Default::default();
+        Self {
+            peer,
+            partition,
+            run: None,
+            is_mutual: false,
+            to_describe,
+            to_fetch,
+            to_nudge,
+            fetching,
+            waiting: None,
+        }
+    }
+
+    pub fn advance(&mut self, local: &mut Local) -> Step {
+        if let Some((retry, _)) = &mut self.waiting {
+            return if retry.keep_trying(local) { Step::UnderWay } else { Step::Abandoned };
+        }
+        let (peer, partition) = (self.peer, self.partition);
+        for stretches in std::mem::take(&mut self.to_nudge).chunks(STRETCHES_PER_REQUEST) {
+            local.send(peer, Traffic::Background, Chore::Nudge { partition, stretches: stretches.to_vec() });
+        }
+        if self.fetching.0.is_empty() && self.to_fetch.is_empty() && self.to_describe.is_empty() {
+            return Step::Finished;
+        }
+        let dc = local.view.dc_of(peer);
+        if !local.store.has_room() || !local.pacer.has_credit(dc) {
+            return Step::UnderWay;
+        }
+
+        // Fetching first, and depth first, keeps both lists short however large the partition is.
+        if self.fetching.0.is_empty() {
+            self.fetching.0 = take_last(&mut self.to_fetch, STRETCHES_PER_REQUEST);
+            self.fetching.0.sort_unstable();
+            self.fetching.0.dedup();
+        }
+        let (stretches, resume) = self.fetching.clone();
+        let (retry, set_aside) = if stretches.is_empty() {
+            let branches = take_last(&mut self.to_describe, BRANCHES_PER_REQUEST);
+            let set_aside = DESCRIPTION_BYTES * branches.len() as i64;
+            (Retry::send(local, peer, |id| Chore::Describe { id, partition, branches }), set_aside)
+        } else {
+            let guess =
+                |stretch: &Stretch| if stretch.first() == stretch.last() { ROW_BYTES } else { 4 * ROW_BYTES };
+            let set_aside =
+                if stretches == [Stretch::ALL] { STRETCH_BYTES } else { stretches.iter().map(guess).sum() };
+            (Retry::send(local, peer, |id| Chore::Fetch { id, partition, stretches, resume }), set_aside)
+        };
+        local.pacer.spend(dc, set_aside);
+        self.waiting = Some((retry, set_aside));
+        Step::UnderWay
+    }
+
+    pub fn replied(&mut self, local: &mut Local, from: NodeId, reply: Chore) -> Result<Step, NoDisk> {
+        let (Chore::Described { id, run, .. } | Chore::Fetched { id, run, .. }) = reply else {
+            return Ok(Step::UnderWay);
+        };
+        let Some((retry, set_aside)) = self.waiting.take_if(|(retry, _)| retry.is_answered_by(from, id))
+        else {
+            return Ok(Step::UnderWay);
+        };
+        if self.run.is_some_and(|began| began != run) {
+            return Ok(Step::Abandoned);
+        }
+        match (retry.request(), reply) {
+            (Chore::Describe { branches, .. }, Chore::Described { descriptions, .. })
+                if descriptions.len() == branches.len() =>
+            {
+                for (branch, description) in branches.iter().zip(descriptions) {
+                    self.described(local, *branch, description)?;
+                }
+            }
+            (Chore::Fetch { .. }, Chore::Fetched { parcels, resume, strained, .. }) => {
+                let bytes: usize = parcels.iter().map(Parcel::bytes).sum();
+                local.pacer.spend(local.view.dc_of(from), bytes as i64 - set_aside);
+                if strained {
+                    local.pacer.peer_is_strained();
+                }
+                local.counters.fetched_bytes += bytes as u64;
+                for parcel in &parcels {
+                    let Some(row) = parcel.open() else { return Ok(Step::Abandoned) };
+                    local.counters.rows_fetched += 1;
+                    local.counters.rows_mended += u64::from(local.keep(parcel, &row)?.changed);
+                }
+                self.fetching.0.retain(|stretch| {
+                    resume.as_ref().is_some_and(|mark| mark.key.position() <= stretch.last())
+                });
+                self.fetching.1 = resume.filter(|_| !self.fetching.0.is_empty());
+            }
+            _ => return Ok(Step::Abandoned),
+        }
+        Ok(self.advance(local))
+    }
+
+    fn described(
+        &mut self,
+        local: &mut Local,
+        branch: Stretch,
+        description: Description,
+    ) -> Result<(), NoDisk> {
+        match (description, branch.children()) {
+            (Description::Children(theirs), Some(children)) => {
+                let mine = local.store.sums(self.partition, &children)?;
+                for child in 0..children.len() {
+                    self.compare(children[child], mine[child].0, theirs[child]);
+                }
+            }
+            (Description::Rows(theirs), _) if theirs.is_empty() => {}
+            (Description::Rows(theirs), _) if self.is_mutual => {
+                let mine = local.store.entries(self.partition, branch)?;
+                self.to_fetch.extend(news(&theirs, &mine));
+                self.to_nudge.extend(news(&mine, &theirs));
+            }
+            (Description::Rows(theirs), _) => {
+                let mine = local.store.entries(self.partition, branch)?;
+                let differing =
+                    theirs.iter().filter(|entry| mine.iter().all(|own| own.digest != entry.digest));
+                self.to_fetch.extend(differing.map(|entry| Stretch::at(entry.position)));
+            }
+            (Description::Children(_), None) => self.to_fetch.push(branch),
+        }
+        Ok(())
+    }
+
+    fn compare(&mut self, branch: Stretch, mine: Digest, theirs: Digest) {
+        match (mine, theirs) {
+            _ if mine == theirs => {}
+            (Digest::EMPTY, _) => self.to_fetch.push(branch),
+            (_, Digest::EMPTY) if self.is_mutual => self.to_nudge.push(branch),
+            (_, Digest::EMPTY) => {}
+            _ => self.to_describe.push(branch),
+        }
+    }
+}
+
+/// Where `from` has a row that `to` certainly lacks something of. If each has something for the other,
+/// the lighter fetches now and the heavier in the next round.
+fn news<'a>(from: &'a [Entry], to: &'a [Entry]) -> impl Iterator<Item = Stretch> + 'a {
+    let is_news = |entry: &&Entry| {
+        let others = || to.iter().filter(|other| other.position == entry.position);
+        // Two keys may share a position, and then the weights are not comparable.
+        let is_alone =
+            from.iter().filter(|own| own.position == entry.position).count() == 1 && others().count() == 1;
+        others().all(|other| other.digest != entry.digest && !(is_alone && other.weight > entry.weight))
+    };
+    from.iter().filter(is_news).map(|entry| Stretch::at(entry.position))
+}
+
+fn take_last(stretches: &mut Vec<Stretch>, count: usize) -> Vec<Stretch> {
+    stretches.split_off(stretches.len().saturating_sub(count))
+}

@@ -1,0 +1,151 @@
+//! Which partitions to hand off, and when.
+//!
+//! There is no queue of hints: they are rows on disk, in partitions that this node is not home to. So they
+//! merge per key, cost no memory, never expire, and are found again after a restart. The node goes round
+//! those partitions and hands off each one whose homes are all back. If some home that was away returns
+//! while another stays away, it gets the rows without waiting, and nothing is released.
+
+use std::ops::Bound;
+use std::time::Duration;
+
+use cartwheel_ring::{NodeId, Partition};
+use smallvec::SmallVec;
+
+use super::handoff::{Handoff, Step};
+use crate::local::Local;
+use crate::message::{Id, Verdict};
+use crate::store::Digest;
+use crate::time::millis;
+use crate::{Map, Time};
+
+const MAX_HANDOFFS: usize = 32;
+/// How many partitions are looked at in one beat, so that a long outage costs little.
+const CONSIDERED_PER_BEAT: usize = 1024;
+/// A partition is left alone for this long after a pass, and a home after it blocked one.
+const REST: Duration = millis(300);
+
+#[derive(Default)]
+struct Stray {
+    /// The homes that were away at some time when it held these rows, and have not been given them.
+    missed: SmallVec<[NodeId; 2]>,
+    rests_until: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Handoffs {
+    /// The member list that the handoffs under way began with.
+    members: Digest,
+    under_way: Map<Partition, Handoff>,
+    strays: Map<Partition, Stray>,
+    blocked_until: Map<NodeId, Time>,
+    last_considered: Option<Partition>,
+    considerations_left: usize,
+}
+
+impl Handoffs {
+    /// Nothing is known of what the homes got before this run, so any of them may have missed it.
+    pub fn new(local: &Local) -> Self {
+        let stray = |&partition| {
+            (
+                partition,
+                Stray {
+                    missed: local.view.ring().homes(partition).iter().copied().collect(),
+                    ..Stray::default()
+                },
+            )
+        };
+        Self { strays: local.standings.strays().iter().map(stray).collect(), ..Self::default() }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.under_way.is_empty()
+    }
+
+    pub fn beat(&mut self, local: &mut Local) {
+        self.blocked_until.retain(|_, until| local.now < *until);
+        self.considerations_left = CONSIDERED_PER_BEAT.min(local.standings.strays().len());
+        if local.standings.strays().is_empty() {
+            self.strays = Map::default();
+        }
+    }
+
+    pub fn tick(&mut self, local: &mut Local) {
+        self.follow_ring(local);
+        let steps: Vec<_> =
+            self.under_way.iter_mut().map(|(partition, handoff)| (*partition, handoff.tick(local))).collect();
+        for (partition, step) in steps {
+            self.stepped(local, partition, step);
+        }
+        self.start_more(local);
+    }
+
+    pub fn handed(
+        &mut self,
+        local: &mut Local,
+        from: NodeId,
+        id: Id,
+        partition: Partition,
+        verdict: Verdict,
+    ) {
+        self.follow_ring(local);
+        if let Some(Ok(step)) =
+            self.under_way.get_mut(&partition).map(|handoff| handoff.handed(local, from, id, verdict))
+        {
+            self.stepped(local, partition, step);
+            self.start_more(local);
+        }
+    }
+
+    /// Any change of ring cancels them all. In particular, a node that has been a home for a moment may
+    /// have accepted another's handoff, and must not go on to release on the strength of its own.
+    fn follow_ring(&mut self, local: &Local) {
+        if std::mem::replace(&mut self.members, local.view.digest()) != self.members {
+            self.under_way.clear();
+        }
+    }
+
+    fn stepped(&mut self, local: &Local, partition: Partition, step: Step) {
+        if step == Step::UnderWay {
+            return;
+        }
+        let Some(handoff) = self.under_way.remove(&partition) else { return };
+        let stray = self.strays.entry(partition).or_default();
+        stray.rests_until = local.now + REST;
+        match step {
+            Step::Blocked(home) => drop(self.blocked_until.insert(home, local.now + REST)),
+            _ => stray.missed.retain(|home| handoff.recipients().all(|recipient| recipient != *home)),
+        }
+    }
+
+    fn start_more(&mut self, local: &mut Local) {
+        while self.under_way.len() < MAX_HANDOFFS && self.considerations_left > 0 {
+            self.considerations_left -= 1;
+            let (strays, after) =
+                (local.standings.strays(), self.last_considered.map_or(Bound::Unbounded, Bound::Excluded));
+            self.last_considered = strays.range((after, Bound::Unbounded)).next().or(strays.first()).copied();
+            if let Some(partition) =
+                self.last_considered.filter(|partition| !self.under_way.contains_key(partition))
+            {
+                self.consider(local, partition);
+            }
+        }
+    }
+
+    fn consider(&mut self, local: &mut Local, partition: Partition) {
+        let (homes, stray) = (local.view.ring().homes(partition), self.strays.entry(partition).or_default());
+        let is_away = |home: &NodeId| local.is_suspect(*home) || self.blocked_until.contains_key(home);
+        stray.missed.retain(|home| homes.contains(home) && !is_away(home));
+        let returned = stray.missed.clone();
+        stray.missed.extend(homes.iter().copied().filter(is_away));
+
+        let are_all_here = stray.missed.len() == returned.len();
+        let recipients = if are_all_here { &homes[..] } else { &returned[..] };
+        if local.now >= stray.rests_until
+            && !recipients.is_empty()
+            && let Ok(handoff) = Handoff::start(local, partition, recipients)
+        {
+            local.counters.partial_handoffs += u64::from(!are_all_here);
+            self.under_way.insert(partition, handoff);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! The work that brings replicas together without any client's help.
+//!
+//! There are only two mechanisms. A **sync** pulls what a peer has in a partition and this node lacks;
+//! catching up, moving in and Merkle repair are all syncs, begun for different reasons. A **handoff** gives
+//! away a partition that this node is not home to, whether it holds a few hints or the whole of it. In both,
+//! rows move only when their receiver asks for them, and it asks only when its **pacer** has credit.
+
+mod catch_up;
+mod descent;
+mod handoff;
+mod handoffs;
+mod pacer;
+mod repair;
+mod retry;
+mod serve;
+mod syncs;
+
+pub(crate) use self::pacer::Pacer;
+use self::{catch_up::CatchUp, handoffs::Handoffs, repair::Repair, syncs::Syncs};
+use crate::local::{Asker, Local};
+use crate::message::{Chore, Id};
+use crate::store::NoDisk;
+
+#[derive(Default)]
+pub(crate) struct Background {
+    /// The life of the disk that all the rest is about.
+    run: Option<Id>,
+    syncs: Syncs,
+    catch_up: CatchUp,
+    repair: Repair,
+    handoffs: Handoffs,
+}
+
+impl Background {
+    pub fn beat(&mut self, local: &mut Local) {
+        local.counters.pace_cuts += u64::from(local.pacer.adjust());
+        if self.is_ready(local) {
+            self.catch_up.beat(local, &mut self.syncs);
+            self.repair.beat(local);
+            self.handoffs.beat(local);
+        }
+    }
+
+    pub fn tick(&mut self, local: &mut Local) {
+        local.pacer.refill(local.now, local.dc, local.view.ring().members_in(local.dc));
+        if self.is_ready(local) {
+            self.syncs.tick(local);
+            self.handoffs.tick(local);
+            self.catch_up.credit(local, self.syncs.take_finished());
+        }
+    }
+
+    pub fn receive(&mut self, local: &mut Local, from: Asker, chore: Chore) {
+        // A failed disk is reported when the event ends, and the peer's request simply times out.
+        if self.is_ready(local) && self.route(local, from, chore).is_ok() {
+            self.catch_up.credit(local, self.syncs.take_finished());
+        }
+    }
+
+    fn route(&mut self, local: &mut Local, from: Asker, chore: Chore) -> Result<(), NoDisk> {
+        match chore {
+            Chore::Compare { id, steps, groups } => serve::compare(local, from, id, &steps, &groups),
+            Chore::Describe { id, partition, branches } => {
+                serve::describe(local, from, id, partition, &branches)?
+            }
+            Chore::Fetch { id, partition, stretches, resume } => {
+                serve::fetch(local, from, id, partition, &stretches, resume)?
+            }
+            Chore::Hand { id, partition, homes, step } => {
+                serve::take_over(local, from, id, partition, homes, step)?
+            }
+            Chore::Glance { members, shared } => {
+                self.repair.glanced(local, &mut self.syncs, from.node, members, shared)
+            }
+            Chore::Nudge { partition, stretches } => {
+                self.syncs.nudged(local, from.node, partition, stretches)
+            }
+            Chore::Handed { id, partition, verdict } => {
+                self.handoffs.handed(local, from.node, id, partition, verdict)
+            }
+            Chore::Compared { .. } | Chore::Described { .. } | Chore::Fetched { .. } => {
+                self.syncs.replied(local, from.node, chore)
+            }
+        }
+        Ok(())
+    }
+
+    pub fn start_repair(&mut self) {
+        self.repair.start_now();
+    }
+
+    pub fn syncing(&self) -> usize {
+        self.syncs.len()
+    }
+
+    pub fn is_waiting_for_credit(&self) -> bool {
+        self.syncs.len() > 0 || !self.handoffs.is_idle()
+    }
+
+    fn is_ready(&mut self, local: &Local) -> bool {
+        if self.run != Some(local.run) {
+            *self = Self { run: Some(local.run), handoffs: Handoffs::new(local), ..Self::default() };
+        }
+        local.store.is_open()
+    }
+}

@@ -1,0 +1,214 @@
+//! Getting one message onto N disks: the homes' if they reply, and otherwise anybody's.
+//!
+//! Each home that is silent is replaced by the next stand-in on the preference list. When that leaves
+//! fewer than W in prospect the search doubles with each wave, so that even the last two nodes of six
+//! hundred find each other in about a second, without waiting for any failure detector.
+
+use std::time::Duration;
+
+use cartwheel_ring::{Homes, NodeId, Partition, Phase};
+use smallvec::SmallVec;
+
+use crate::local::Local;
+use crate::membership::Wait;
+use crate::message::Ask;
+use crate::time::millis;
+use crate::{Time, Traffic};
+
+/// A node that says nothing at all is replaced after a few round trips, within these limits.
+const LEAST_SILENCE: Duration = millis(60);
+const MOST_SILENCE: Duration = millis(180);
+/// One that replies to other things is only slow, and adding work would make that worse.
+const SLOW_PATIENCE: Duration = millis(500);
+const LONGEST_PAUSE: Duration = millis(400);
+/// With W in hand, the search for the remaining copies stops after this many waves.
+const SPARE_WAVES: u32 = 3;
+const RECHECK: Duration = millis(8);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum State {
+    Awaited,
+    Declined,
+    StoodIn,
+    /// As a home, by the same ring.
+    AtHome,
+}
+
+struct Target {
+    node: NodeId,
+    state: State,
+    tries: u32,
+    chosen: Time,
+    due: Time,
+}
+
+impl Target {
+    fn is_confirmed(&self) -> bool {
+        matches!(self.state, State::StoodIn | State::AtHome)
+    }
+}
+
+/// Where things stand. Each node is counted once, however many times it replies.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Tally {
+    pub confirmed: usize,
+    pub at_home: usize,
+    /// Homes, and nodes of any kind, that have yet to reply and are not suspects.
+    pub homes_alive: usize,
+    pub alive: usize,
+    /// Those of them that are not overdue either.
+    pub expected: usize,
+}
+
+pub(super) struct Fanout {
+    partition: Partition,
+    pub homes: Homes,
+    w: usize,
+    /// Extra time for a large message to arrive.
+    allowance: Duration,
+    /// The homes come first.
+    targets: SmallVec<[Target; 4]>,
+    waves: u32,
+}
+
+impl Fanout {
+    pub fn new(local: &Local, partition: Partition, w: usize, bytes: usize) -> Self {
+        let homes = local.view.ring().homes(partition);
+        let target = |&node: &NodeId| {
+            // Nothing is sent to a node long dead unless the write turns out to need it.
+            let due = if local.liveness.is_reachable(node, local.now) {
+                local.now
+            } else {
+                local.now + MOST_SILENCE
+            };
+            Target { node, state: State::Awaited, tries: 0, chosen: local.now, due }
+        };
+        let (targets, allowance) =
+            (homes.iter().map(target).collect(), Duration::from_micros(bytes as u64 / 8));
+        Self { partition, homes, w, allowance, targets, waves: 0 }
+    }
+
+    /// `homes` is the ring that the node confirmed under, if it did so as a home.
+    pub fn confirmed(&mut self, local: &mut Local, from: NodeId, homes: Option<u32>) {
+        let at_home = homes == Some(self.homes.digest()) && self.homes.contains(&from);
+        if let Some(target) =
+            self.targets.iter_mut().find(|target| target.node == from && !target.is_confirmed())
+        {
+            target.state = if at_home { State::AtHome } else { State::StoodIn };
+            // Timed from the first try. That overstates a loss, but leaving out every reply that was
+            // asked for twice would keep a disk that has slowed down looking fast for ever.
+            if target.tries > 0 {
+                local.liveness.timed(
+                    from,
+                    Wait::NetworkAndDisk,
+                    (local.now - target.chosen).saturating_sub(self.allowance),
+                );
+            }
+        }
+    }
+
+    pub fn declined(&mut self, from: NodeId) {
+        if let Some(target) =
+            self.targets.iter_mut().find(|target| target.node == from && !target.is_confirmed())
+        {
+            target.state = State::Declined;
+        }
+    }
+
+    pub fn tally(&self, local: &Local) -> Tally {
+        let mut tally = Tally::default();
+        for (index, target) in self.targets.iter().enumerate() {
+            tally.confirmed += usize::from(target.is_confirmed());
+            tally.at_home += usize::from(target.state == State::AtHome);
+            if target.state == State::Awaited && !local.is_suspect(target.node) {
+                tally.alive += 1;
+                tally.homes_alive += usize::from(index < self.homes.len());
+                tally.expected += usize::from(!self.is_overdue(local, target));
+            }
+        }
+        tally
+    }
+
+    fn is_overdue(&self, local: &Local, target: &Target) -> bool {
+        let waited = (local.now - target.chosen).saturating_sub(self.allowance);
+        if waited < LEAST_SILENCE {
+            return false;
+        }
+        let patience = 3 * local.liveness.patience(target.node, Wait::NetworkAndDisk);
+        let silence = local.liveness.silence(target.node, local.now).min(waited);
+        silence >= patience.clamp(LEAST_SILENCE, MOST_SILENCE) || waited >= patience.max(SLOW_PATIENCE)
+    }
+
+    /// How many copies there should be.
+    pub fn copies(&self) -> usize {
+        self.homes.len().max(self.w)
+    }
+
+    /// Brings in stand-ins and sends whatever is due. Returns the new tally and when to call again.
+    pub fn advance(&mut self, local: &mut Local, message: impl Fn() -> Ask) -> (Tally, Time) {
+        let mut tally = self.tally(local);
+        let prospects = tally.confirmed + tally.expected;
+        let is_desperate = prospects < self.w;
+        if prospects < self.copies() && (is_desperate || self.waves < SPARE_WAVES) {
+            let missing = self.copies() - prospects;
+            self.add_stand_ins(
+                local,
+                if is_desperate { missing << self.waves.min(12) } else { missing },
+                is_desperate,
+            );
+            tally = self.tally(local);
+        }
+
+        let mut wake = local.now + LONGEST_PAUSE;
+        for target in self.targets.iter_mut().filter(|target| !target.is_confirmed()) {
+            let is_worth_it = || {
+                tally.confirmed < self.w || target.state == State::Awaited && !local.is_suspect(target.node)
+            };
+            if local.now >= target.due && is_worth_it() {
+                local.ask(
+                    target.node,
+                    if target.tries == 0 { Traffic::Request } else { Traffic::Hedge },
+                    message(),
+                );
+                let patience = local.liveness.patience(target.node, Wait::NetworkAndDisk) + self.allowance;
+                target.due =
+                    local.now + (patience * (1 << target.tries.min(4))).min(LONGEST_PAUSE.max(patience));
+                target.tries += 1;
+            }
+            let is_on_first_try = target.tries <= 1 && local.now < target.due;
+            wake = wake.min(if is_on_first_try { target.due } else { local.now + RECHECK });
+        }
+        (tally, wake.min(local.now + LEAST_SILENCE))
+    }
+
+    /// Stand-ins come from this data center first, and in ring order, so that all its coordinators
+    /// choose the same one and a key's hints merge there.
+    fn add_stand_ins(&mut self, local: &Local, count: usize, is_desperate: bool) {
+        let mut dcs: SmallVec<[usize; 4]> = (0..local.settings.layout.datacenters.len()).collect();
+        dcs.sort_by_key(|dc| (*dc != local.dc, local.liveness.distance(*dc)));
+        let everyone = || dcs.iter().flat_map(|dc| local.view.ring().preference_list(*dc, self.partition));
+        let is_staying =
+            |node| local.view.members().get(node).is_some_and(|member| member.phase == Phase::Active);
+        let likely = everyone().filter(|node| !local.is_suspect(*node) && is_staying(*node));
+        // Only after a wave has failed: in a data center that is cut off, every write starts desperate.
+        let myself = (is_desperate && self.waves > 0).then_some(local.me);
+        let unlikely = is_desperate.then(everyone).into_iter().flatten();
+
+        let before = self.targets.len();
+        for node in myself.into_iter().chain(likely).chain(unlikely) {
+            if self.targets.iter().all(|target| target.node != node) {
+                self.targets.push(Target {
+                    node,
+                    state: State::Awaited,
+                    tries: 0,
+                    chosen: local.now,
+                    due: local.now,
+                });
+            }
+            if self.targets.len() == before + count {
+                break;
+            }
+        }
+        self.waves += u32::from(self.targets.len() > before);
+    }
+}

@@ -1,0 +1,136 @@
+//! The first stage of a write: getting dots.
+//!
+//! They come from the key's nearest home, so that a row has a few actors however many nodes coordinate
+//! its writes. Failing that they come from a stand-in, and at the last from the coordinator itself. A
+//! lease changes no data, so asking several issuers is safe: the first to reply is used, and the rest get
+//! their dots back.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cartwheel_ring::{Key, NodeId};
+use smallvec::SmallVec;
+
+use crate::local::Local;
+use crate::membership::Wait;
+use crate::message::{Ask, Id};
+use crate::time::millis;
+use crate::{Time, Traffic};
+
+const HOMES_TRIED: usize = 2;
+/// An issuer is passed over when it has said nothing for two round trips, within these limits, or when
+/// it has been replying to others for this long.
+const LEAST_SILENCE: Duration = millis(25);
+const MOST_SILENCE: Duration = millis(150);
+const SLOW_PATIENCE: Duration = millis(500);
+const RECHECK: Duration = millis(6);
+
+/// A lease that comes later than this, or behind this many others, is not returned and leaves a gap.
+const RETURN_WITHIN: Duration = millis(60_000);
+const MAX_OPEN: usize = 65_536;
+
+/// The requests for leases that have had no reply, each with its write.
+///
+/// The first reply closes a request, so its dots are used or returned, and never both.
+#[derive(Default)]
+pub(super) struct Leases {
+    open: BTreeMap<Id, (Id, Time)>,
+}
+
+impl Leases {
+    pub fn close(&mut self, request: Id) -> Option<Id> {
+        self.open.remove(&request).map(|(write, _)| write)
+    }
+
+    pub fn write_of(&self, request: Id) -> Option<Id> {
+        self.open.get(&request).map(|(write, _)| *write)
+    }
+
+    /// Ids rise with time, so the oldest come first.
+    pub fn expire(&mut self, now: Time) {
+        while self.open.first_key_value().is_some_and(|(_, (_, asked))| now - *asked > RETURN_WITHIN)
+            || self.open.len() > MAX_OPEN
+        {
+            self.open.pop_first();
+        }
+    }
+}
+
+pub(super) fn give_back(local: &mut Local, issuer: NodeId, lease: Id) {
+    local.send(issuer, Traffic::Request, Ask::Return { lease });
+}
+
+struct Attempt {
+    issuer: NodeId,
+    request: Id,
+    began: Time,
+    due: Time,
+    is_declined: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Leasing {
+    tried: SmallVec<[NodeId; 2]>,
+    current: Option<Attempt>,
+}
+
+impl Leasing {
+    pub fn declined(&mut self, from: NodeId) {
+        if let Some(attempt) = self.current.as_mut().filter(|attempt| attempt.issuer == from) {
+            attempt.is_declined = true;
+        }
+    }
+
+    /// Returns when to call again.
+    pub fn advance(
+        &mut self,
+        local: &mut Local,
+        leases: &mut Leases,
+        write: Id,
+        key: &Key,
+        message: impl Fn(Id) -> Ask,
+    ) -> Time {
+        match &mut self.current {
+            Some(attempt) if !attempt.has_failed(local) => {
+                if local.now >= attempt.due {
+                    attempt.due = local.now + 2 * local.liveness.patience(attempt.issuer, Wait::Network);
+                    local.ask(attempt.issuer, Traffic::Hedge, message(attempt.request));
+                }
+            }
+            _ => {
+                let (issuer, request) = (self.next_issuer(local, key), local.new_id());
+                let due = local.now + local.liveness.patience(issuer, Wait::Network);
+                self.current = Some(Attempt { issuer, request, began: local.now, due, is_declined: false });
+                self.tried.push(issuer);
+                leases.open.insert(request, (write, local.now));
+                local.ask(issuer, Traffic::Request, message(request));
+            }
+        }
+        local.now + RECHECK
+    }
+
+    fn next_issuer(&self, local: &Local, key: &Key) -> NodeId {
+        let is_open = |node: &NodeId| !self.tried.contains(node) && !local.is_suspect(*node);
+        let homes = local.homes_of(key);
+        let home = || homes.iter().copied().filter(is_open).min_by_key(|home| local.remoteness(*home));
+        let stand_in = || {
+            let mut neighbours = local.view.ring().preference_list(local.dc, local.partition_of(key));
+            neighbours.find(|node| !homes.contains(node) && is_open(node))
+        };
+        let issuer = match self.tried.len() {
+            ..HOMES_TRIED => home().or_else(stand_in),
+            HOMES_TRIED => stand_in(),
+            _ => None,
+        };
+        issuer.unwrap_or(local.me)
+    }
+}
+
+impl Attempt {
+    fn has_failed(&self, local: &Local) -> bool {
+        let patience = 2 * local.liveness.patience(self.issuer, Wait::Network);
+        let waited = local.now - self.began;
+        let silence = local.liveness.silence(self.issuer, local.now).min(waited);
+        self.is_declined || silence >= patience.clamp(LEAST_SILENCE, MOST_SILENCE) || waited >= SLOW_PATIENCE
+    }
+}

@@ -1,0 +1,284 @@
+//! A read: ask the nearest R homes, merge what they have, and say so if fewer than R could vote.
+//!
+//! A coordinator that is itself a home sends the hash of its own row, so a replica that agrees replies
+//! in a few bytes and one that differs replies with its row. Either way it is one round trip. A reply
+//! that is late is asked for again and from the next home as well, and whichever comes first counts.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cartwheel_causal::{Dot, Row};
+use cartwheel_ring::{Homes, NodeId, Space};
+use smallvec::SmallVec;
+
+use super::Progress;
+use super::read_repair::ReadRepairs;
+use crate::local::Local;
+use crate::membership::Wait;
+use crate::message::{Ask, Id};
+use crate::replica::Fitness;
+use crate::store::{Digest, Page, Parcel};
+use crate::time::millis;
+use crate::{Found, Read, Refusal, Reply, Ticket, Time, Traffic};
+
+/// While homes that are alive have yet to reply: when to settle for a degraded answer, or for none.
+const DEGRADE_AFTER: Duration = millis(1000);
+const REFUSE_AFTER: Duration = millis(5000);
+/// Once all have replied: how long to keep asking for a token's write, or for one to become fit.
+const TOKEN_PATIENCE: Duration = millis(120);
+const FITNESS_PATIENCE: Duration = millis(400);
+const ASK_AGAIN_AFTER: Duration = millis(40);
+const RECHECK: Duration = millis(6);
+/// How far down each data center's preference list to look for a former home.
+const FORMER_HOMES_ASKED: usize = 4;
+
+struct Asked {
+    node: NodeId,
+    tries: u32,
+    sent: Time,
+    /// When to ask it again.
+    due: Time,
+    is_awaited: bool,
+    fitness: Fitness,
+    /// Which of the read's copies it holds.
+    copy: Option<usize>,
+}
+
+pub(super) struct Reading {
+    id: Id,
+    ticket: Ticket,
+    read: Read,
+    homes: Homes,
+    began: Time,
+    pub wake: Time,
+    asked: SmallVec<[Asked; 3]>,
+    /// The distinct pages that have come. The coordinator's own, if it has one, is the first.
+    copies: SmallVec<[Page; 2]>,
+    own: Option<Digest>,
+}
+
+impl Reading {
+    pub fn new(local: &mut Local, id: Id, ticket: Ticket, read: Read) -> Self {
+        let now = local.now;
+        let (homes, standing) =
+            (local.homes_of(&read.key), local.standings.of(local.partition_of(&read.key)));
+        let (asked, copies) = (SmallVec::new(), SmallVec::new());
+        let mut reading = Self { id, ticket, read, homes, began: now, wake: now, asked, copies, own: None };
+        if standing.is_home
+            && standing.fitness > Fitness::Unfit
+            && let Ok(page) = local.store.page(&reading.read.key, reading.read.page)
+        {
+            let (node, fitness, due) = (local.me, standing.fitness, now + ASK_AGAIN_AFTER);
+            reading.asked.push(Asked {
+                node,
+                tries: 1,
+                sent: now,
+                due,
+                is_awaited: false,
+                fitness,
+                copy: Some(0),
+            });
+            reading.own = Some(Digest::of_row(&reading.read.key, &page.row));
+            reading.copies.push(page);
+        }
+        reading
+    }
+
+    pub fn found(
+        &mut self,
+        local: &mut Local,
+        from: NodeId,
+        homes: u32,
+        fitness: Fitness,
+        page: Option<Page>,
+    ) {
+        let Some(asked) = self.asked.iter_mut().find(|asked| asked.node == from && asked.is_awaited) else {
+            return;
+        };
+        (asked.is_awaited, asked.due) = (false, local.now + ASK_AGAIN_AFTER);
+        if asked.tries == 1 && from != local.me {
+            let lateness = local.liveness.timed(from, Wait::Network, local.now - asked.sent);
+            local.pacer.observe(lateness);
+        }
+        if fitness < Fitness::Votes {
+            local.liveness.found_catching_up(from, local.now);
+        }
+        let copy = match page {
+            _ if fitness == Fitness::Unfit => return,
+            None if self.own.is_some() => 0,
+            None => return,
+            Some(page) => match self.copies.iter().position(|copy| copy.row == page.row) {
+                Some(copy) => copy,
+                None if Row::decode(&page.row).is_err() => return,
+                None => {
+                    self.copies.push(page);
+                    self.copies.len() - 1
+                }
+            },
+        };
+        let agrees = homes == self.homes.digest();
+        asked.fitness = asked.fitness.max(if agrees { fitness } else { Fitness::Answers });
+        asked.copy = Some(copy);
+    }
+
+    pub fn advance(&mut self, local: &mut Local, repairs: &mut ReadRepairs) -> Progress {
+        let r = self.read.r.unwrap_or(local.settings.r);
+        let votes = self.asked.iter().filter(|asked| asked.fitness == Fitness::Votes).count();
+        let has_tokens = self.read.after.is_empty() || self.merged().covers(&self.read.after);
+        if votes >= r && has_tokens {
+            return self.finish(local, repairs, false);
+        }
+
+        let may_degrade = !self.copies.is_empty() && !self.read.strict;
+        self.ask_homes(local, if votes >= r { self.homes.len() } else { r }, may_degrade);
+        let elapsed = local.now - self.began;
+        let is_hopeful = self.asked.iter().any(|asked| asked.is_awaited && !local.is_suspect(asked.node));
+        if may_degrade
+            && (elapsed >= DEGRADE_AFTER || !is_hopeful && (has_tokens || elapsed >= TOKEN_PATIENCE))
+        {
+            return self.finish(local, repairs, true);
+        }
+        let has_asked_more = !is_hopeful && self.copies.is_empty() && self.ask_former_homes(local);
+        if !has_asked_more && elapsed >= if is_hopeful { REFUSE_AFTER } else { FITNESS_PATIENCE } {
+            local.counters.refused_reads += 1;
+            let refusal = if self.copies.is_empty() { Refusal::Unavailable } else { Refusal::OnlyDegraded };
+            local.reply(self.ticket, Reply::Refused(refusal));
+            return Progress::Done;
+        }
+
+        self.ask_again(local, !is_hopeful && !has_asked_more);
+        let due = self
+            .asked
+            .iter()
+            .filter(|asked| asked.is_awaited && asked.tries == 1)
+            .map(|asked| asked.due)
+            .min();
+        self.wake = due.filter(|_| is_hopeful).unwrap_or(local.now + RECHECK);
+        Progress::UnderWay
+    }
+
+    /// Asks more homes, nearest first, until `wanted` of them have voted or can be expected to.
+    fn ask_homes(&mut self, local: &mut Local, wanted: usize, skip_suspects: bool) {
+        let is_promising =
+            |local: &Local, node| !local.is_suspect(node) && !local.liveness.is_catching_up(node, local.now);
+        let is_on_time = |asked: &Asked| asked.is_awaited && asked.tries == 1 && local.now < asked.due;
+        let will_vote = |asked: &&Asked| {
+            asked.fitness == Fitness::Votes || is_on_time(asked) && is_promising(local, asked.node)
+        };
+        let mut expected = self.asked.iter().filter(will_vote).count();
+        let is_late = self.asked.iter().any(|asked| asked.is_awaited && !is_on_time(asked));
+        while expected < wanted {
+            let unasked =
+                self.homes.iter().filter(|home| self.asked.iter().all(|asked| asked.node != **home));
+            let Some(&home) = unasked.min_by_key(|home| local.remoteness(**home)) else { return };
+            if skip_suspects && local.is_suspect(home) {
+                return;
+            }
+            expected += usize::from(is_promising(local, home));
+            self.ask(local, home, if is_late { Traffic::Hedge } else { Traffic::Request });
+        }
+    }
+
+    /// When every home of a partition is new at once, only those they took over from can answer.
+    fn ask_former_homes(&mut self, local: &mut Local) -> bool {
+        let (partition, ring) = (local.partition_of(&self.read.key), local.view.ring());
+        let depth = local.settings.layout.replicas_per_dc + FORMER_HOMES_ASKED;
+        let likely = (0..local.settings.layout.datacenters.len())
+            .flat_map(|dc| ring.preference_list(dc, partition).take(depth));
+        let is_unasked = |node: &NodeId| self.asked.iter().all(|asked| asked.node != *node);
+        let nodes: Vec<_> = likely.filter(is_unasked).filter(|node| !local.is_suspect(*node)).collect();
+        for node in &nodes {
+            self.ask(local, *node, Traffic::Request);
+        }
+        !nodes.is_empty()
+    }
+
+    fn ask(&mut self, local: &mut Local, node: NodeId, traffic: Traffic) {
+        local.ask(node, traffic, self.question());
+        let (sent, due) = (local.now, local.now + local.liveness.patience(node, Wait::Network));
+        self.asked.push(Asked {
+            node,
+            tries: 1,
+            sent,
+            due,
+            is_awaited: true,
+            fitness: Fitness::Unfit,
+            copy: None,
+        });
+    }
+
+    /// Repeats questions whose replies are late, and with `even_answered` those whose replies would not do.
+    fn ask_again(&mut self, local: &mut Local, even_answered: bool) {
+        for index in 0..self.asked.len() {
+            let asked = &mut self.asked[index];
+            let node = asked.node;
+            if local.now >= asked.due && (asked.is_awaited || even_answered && self.homes.contains(&node)) {
+                let pause = local.liveness.patience(node, Wait::Network) * (1 << asked.tries.min(4));
+                (asked.tries, asked.due, asked.is_awaited) = (asked.tries + 1, local.now + pause, true);
+                local.ask(node, Traffic::Hedge, self.question());
+            }
+        }
+    }
+
+    fn question(&self) -> Ask {
+        Ask::Read {
+            id: self.id,
+            key: self.read.key.clone(),
+            page: self.read.page,
+            have: self.own,
+            even_unfit: false,
+        }
+    }
+
+    fn merged(&self) -> Row {
+        let rows = self.copies.iter().filter_map(|copy| Row::decode(&copy.row).ok());
+        rows.reduce(|all, row| all.merge(&row)).unwrap_or_default()
+    }
+
+    fn finish(&mut self, local: &mut Local, repairs: &mut ReadRepairs, degraded: bool) -> Progress {
+        let whole = match &*self.copies {
+            [only] => only.row.clone(),
+            _ => self.merged().encode().into(),
+        };
+        let (parcel, next) = match self.read.key.space() {
+            Space::Cart => (Parcel::bare(self.read.key.clone(), whole.clone()), None),
+            Space::Object => page_of(&self.read, &whole, &self.copies),
+        };
+        if self.copies.len() > 1 {
+            let is_behind = |asked: &&Asked| asked.copy.is_some_and(|copy| self.copies[copy].row != whole);
+            let behind = self.asked.iter().filter(is_behind).map(|asked| asked.node);
+            repairs.schedule(local, &parcel, behind.filter(|node| self.homes.contains(node)));
+        }
+
+        local.counters.reads += 1;
+        local.counters.degraded_reads += u64::from(degraded);
+        let values = parcel.values.into_iter().map(|(_, value)| value).collect();
+        local.reply(self.ticket, Reply::Found(Found { row: parcel.row, values, next, degraded }));
+        Progress::Done
+    }
+}
+
+/// An object's page, from the merged row and the replicas' pages, and where the next one starts.
+///
+/// It ends where the shortest of theirs does. Up to there, a version that is live in the merge is live
+/// on some replica and within that replica's page, so its value is at hand.
+pub(super) fn page_of(read: &Read, whole: &Bytes, copies: &[Page]) -> (Parcel, Option<Dot>) {
+    let whole = Row::decode(whole).unwrap_or_default();
+    let value_of = |dot: Dot| {
+        copies.iter().find_map(|copy| {
+            Some(&copy.values[copy.values.binary_search_by_key(&dot, |(dot, _)| *dot).ok()?])
+        })
+    };
+    let end = copies.iter().filter_map(|copy| copy.until).min();
+    let (mut values, mut next) = (Vec::new(), None);
+    for dot in whole.live_dots(read.page) {
+        match value_of(dot).filter(|_| end.is_none_or(|end| dot < end)) {
+            Some(version) => values.push(version.clone()),
+            None => {
+                next = Some(dot);
+                break;
+            }
+        }
+    }
+    (Parcel { key: read.key.clone(), row: whole.page(read.page, next).encode().into(), values }, next)
+}

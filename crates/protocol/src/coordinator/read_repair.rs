@@ -1,0 +1,54 @@
+//! Mending the replicas that a read found behind.
+//!
+//! Most are behind only by a write that is on its way, and on a hot key nearly every read finds that. So
+//! a repair waits a moment, by when the receiver usually has nothing to write, and a key has at most one
+//! waiting.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cartwheel_ring::{Key, NodeId};
+use smallvec::SmallVec;
+
+use crate::local::Local;
+use crate::message::Ask;
+use crate::store::Parcel;
+use crate::time::millis;
+use crate::{Map, Time, Traffic};
+
+const DELAY: Duration = millis(100);
+/// Beyond either of these a repair is skipped, and left to the Merkle trees.
+const MAX_WAITING: usize = 4096;
+const MAX_WAITING_BYTES: usize = 16 << 20;
+
+#[derive(Default)]
+pub(super) struct ReadRepairs {
+    due: VecDeque<(Time, Parcel)>,
+    behind: Map<Key, SmallVec<[NodeId; 2]>>,
+    bytes: usize,
+}
+
+impl ReadRepairs {
+    pub fn schedule(&mut self, local: &mut Local, merged: &Parcel, behind: impl Iterator<Item = NodeId>) {
+        if self.behind.contains_key(&merged.key) {
+            return;
+        }
+        if self.due.len() >= MAX_WAITING || self.bytes >= MAX_WAITING_BYTES {
+            local.counters.read_repairs_skipped += 1;
+            return;
+        }
+        self.bytes += merged.bytes();
+        self.behind.insert(merged.key.clone(), behind.collect());
+        self.due.push_back((local.now + DELAY, merged.clone()));
+    }
+
+    pub fn send_due(&mut self, local: &mut Local) {
+        while let Some((_, parcel)) = self.due.pop_front_if(|(due, _)| *due <= local.now) {
+            self.bytes -= parcel.bytes();
+            for node in self.behind.remove(&parcel.key).unwrap_or_default() {
+                local.counters.read_repairs += 1;
+                local.send(node, Traffic::Request, Ask::Mend(parcel.clone()));
+            }
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! The last stage of a write: the same delta goes to N nodes, and is saved once W have it on disk.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cartwheel_causal::Row;
+use cartwheel_ring::NodeId;
+
+use super::fanout::{Fanout, Tally};
+use crate::Time;
+use crate::local::Local;
+use crate::message::{Ask, Id};
+use crate::store::{Digest, Parcel};
+use crate::time::millis;
+
+/// Acknowledgements count together only if all come within this time of the first request.
+///
+/// Otherwise a node could confirm, lose its disk, catch up from peers that have not had the write yet, and
+/// vote without it, all before the write completes. A node waits this long before the syncs that let it
+/// vote, by when any write that its old disk confirmed is on the other nodes or has been started over.
+pub(crate) const ACKNOWLEDGEMENT_LIFE: Duration = millis(2000);
+
+/// How long to hold out for W homes that seem alive, when stand-ins have confirmed already.
+const HOME_PATIENCE: Duration = millis(1000);
+
+pub(super) struct Storing {
+    pub delta: Row,
+    parcel: Parcel,
+    w: usize,
+    fanout: Fanout,
+    round: u8,
+    /// On the clock that counts pauses.
+    round_began: Time,
+    began: Time,
+    /// What the replicas know of the row, with the digest that spares them from saying the same.
+    report: Option<(Row, Digest)>,
+}
+
+impl Storing {
+    pub fn new(local: &mut Local, parcel: Parcel, delta: Row, w: usize, report: bool) -> Self {
+        let (key, partition) = (&parcel.key, local.partition_of(&parcel.key));
+        let report = report.then(|| {
+            let own = local.standings.of(partition).is_home.then(|| local.store.row(key).ok()).flatten();
+            let known = own.unwrap_or_default().merge(&delta);
+            let digest = Digest::of_row(key, &known.encode());
+            (known, digest)
+        });
+        let fanout = Fanout::new(local, partition, w, parcel.bytes());
+        Self { delta, parcel, w, fanout, round: 0, round_began: local.real_now, began: local.now, report }
+    }
+
+    pub fn stored(
+        &mut self,
+        local: &mut Local,
+        from: NodeId,
+        round: u8,
+        homes: Option<u32>,
+        row: Option<Bytes>,
+    ) {
+        if round == self.round {
+            self.fanout.confirmed(local, from, homes);
+        }
+        if let (Some((known, _)), Some(Ok(row))) = (&mut self.report, row.map(|row| Row::decode(&row))) {
+            *known = known.merge(&row);
+        }
+    }
+
+    pub fn declined(&mut self, from: NodeId) {
+        self.fanout.declined(from);
+    }
+
+    /// Starts over if the acknowledgements so far are too old to count.
+    pub fn discard_old_acknowledgements(&mut self, local: &mut Local) {
+        if local.real_now - self.round_began >= ACKNOWLEDGEMENT_LIFE {
+            local.counters.write_rounds_expired += 1;
+            (self.round, self.round_began) = (self.round.wrapping_add(1), local.real_now);
+            self.fanout =
+                Fanout::new(local, local.partition_of(&self.parcel.key), self.w, self.parcel.bytes());
+        }
+    }
+
+    pub fn advance(&mut self, local: &mut Local, id: Id) -> (Tally, Time) {
+        let report = self.report.as_ref().map(|(_, digest)| *digest);
+        self.fanout.advance(local, || Ask::Store {
+            id,
+            round: self.round,
+            delta: self.parcel.clone(),
+            report,
+        })
+    }
+
+    /// Whether the write is degraded, once it is saved.
+    pub fn verdict(&self, local: &Local, tally: Tally) -> Option<bool> {
+        let homes_may_do =
+            tally.at_home + tally.homes_alive >= self.w && local.now - self.began < HOME_PATIENCE;
+        (tally.at_home >= self.w)
+            .then_some(false)
+            .or((tally.confirmed >= self.w && !homes_may_do).then_some(true))
+    }
+
+    /// Whether every copy is placed, or no more can be.
+    pub fn is_finished(&self, tally: Tally) -> bool {
+        tally.confirmed >= self.fanout.copies() || tally.alive == 0
+    }
+
+    pub fn take_known(&mut self) -> Option<Row> {
+        self.report.take().map(|(known, _)| known)
+    }
+}

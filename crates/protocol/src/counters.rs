@@ -1,0 +1,95 @@
+//! Everything a node counts. The same list feeds the metrics and the simulator's report of which
+//! rare paths it reached.
+
+macro_rules! counters {
+    ($(#[doc = $help:literal] $name:ident,)*) => {
+        #[derive(Debug, Clone, Default)]
+        pub struct Counters {
+            $(#[doc = $help] pub $name: u64,)*
+        }
+
+        impl Counters {
+            /// Each counter's name, description and value.
+            pub fn iter(&self) -> impl Iterator<Item = (&'static str, &'static str, u64)> + use<> {
+                [$((stringify!($name), $help.trim(), self.$name),)*].into_iter()
+            }
+        }
+    };
+}
+
+counters! {
+    /// Reads answered
+    reads,
+    /// Reads answered degraded
+    degraded_reads,
+    /// Reads refused
+    refused_reads,
+    /// Writes saved
+    writes,
+    /// Writes saved degraded
+    degraded_writes,
+    /// Writes refused
+    refused_writes,
+    /// Messages sent again, or to another replica, because a reply was late
+    hedges,
+    /// Writes begun again because their acknowledgements had grown too old to count
+    write_rounds_expired,
+    /// Rows sent to a replica that a read found behind
+    read_repairs,
+    /// Read repairs left to Merkle repair because too many were waiting
+    read_repairs_skipped,
+    /// Leases granted to other coordinators
+    leases,
+    /// Unused leases taken back
+    leases_returned,
+    /// Actors given up in order to forget their counters
+    actors_retired,
+    /// Retries that took over the dots of an earlier attempt
+    retries_recognised,
+    /// Rounds in which two attempts at one write had claimed different dots
+    claim_conflicts,
+    /// Deltas kept for partitions that this node is not home to
+    hints_stored,
+    /// Deltas turned away because the disk had failed or fallen far behind
+    stores_declined,
+    /// Rows asked for because a copy had too many gaps
+    backfills,
+    /// Rows let go after every home had them on disk
+    rows_released,
+    /// Bytes of the rows sent in handoff
+    handoff_sent_bytes,
+    /// Handoffs to the homes that had come back, while others were still away
+    partial_handoffs,
+    /// Rows fetched for catching up, moves and Merkle repair
+    rows_fetched,
+    /// Bytes of the rows fetched
+    fetched_bytes,
+    /// Fetched rows that changed this node's copy
+    rows_mended,
+    /// Comparisons of Merkle trees finished for repair
+    repairs,
+    /// Syncs given up because the peer fell silent or restarted
+    syncs_abandoned,
+    /// Partitions that began to vote after syncing with enough other homes
+    caught_up_from_homes,
+    /// Partitions that began to vote after syncing with every member
+    caught_up_by_census,
+    /// Times that late replies slowed the background work
+    pace_cuts,
+    /// Changes to the member list
+    member_changes,
+    /// Member records ignored because the list was full or their data center unknown
+    members_ignored,
+    /// Times that a member was found unreachable
+    members_found_unreachable,
+    /// Times that the disk failed or was found damaged
+    disk_failures,
+    /// Rows dropped or trimmed while checking a salvaged disk
+    rows_salvaged,
+    /// Rows found in memory
+    cache_hits,
+    /// Rows looked for on disk
+    cache_misses,
+    /// Batches synced to disk
+    batches,
+}

@@ -1,0 +1,40 @@
+//! A Cartwheel node, as a state machine.
+//!
+//! A [`Node`] is given events (a client's request, a peer's message, a synced batch, the time) and
+//! yields [`Output`]s and disk batches. It has no I/O, clock or randomness of its own, so the server and
+//! the simulator drive the very same code. Messages may be lost, repeated or reordered.
+//!
+//! Every node plays every role, and each role is a folder:
+//!
+//! - `coordinator`: takes a client's read or write to the replicas, and answers it.
+//! - `replica`: keeps rows, issues dots, and knows how far each partition can be trusted.
+//! - `membership`: spreads the member list, and notices who is silent.
+//! - `background`: catching up, Merkle repair and handoff, all under one pacer.
+//! - `store`: rows and their Merkle trees, laid out on a disk.
+
+mod background;
+mod coordinator;
+mod counters;
+mod local;
+mod membership;
+mod message;
+mod node;
+mod output;
+mod replica;
+mod request;
+mod settings;
+mod status;
+mod store;
+mod time;
+
+pub use counters::Counters;
+pub use message::{Message, NotAMessage, WIRE_VERSION};
+pub use node::Node;
+pub use output::{Destination, Output, Traffic};
+pub use request::{Edit, Found, Inspected, Read, Refusal, Reply, Request, Saved, Ticket, Write};
+pub use settings::{Pacing, Settings};
+pub use status::{MemberStatus, Status, WrongMember};
+pub use time::Time;
+
+/// Hashed with a fixed seed, so that a run can be repeated, order of iteration and all.
+type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -1,0 +1,223 @@
+//! The state that all of a node's roles share, and the ways they reach the outside.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use cartwheel_causal::Row;
+use cartwheel_disk::Disk;
+use cartwheel_ring::{Homes, Key, Member, NodeId, Partition, Phase};
+
+use crate::background::Pacer;
+use crate::membership::{Liveness, View};
+use crate::message::{Body, Id};
+use crate::replica::{Issuer, Standings};
+use crate::store::{Merged, NoDisk, Parcel, Store};
+use crate::{Counters, Destination, Message, Output, Reply, Settings, Ticket, Time, Traffic};
+
+/// Where a reply goes.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Asker {
+    pub node: NodeId,
+    pub traffic: Traffic,
+}
+
+pub(crate) struct Local {
+    pub me: NodeId,
+    /// An index into the layout's data centers.
+    pub dc: usize,
+    pub settings: Settings,
+    /// The clock that timers run on. It stands still while the node is paused.
+    pub now: Time,
+    /// The driver's clock, for the one thing that a pause must not hide: the age of an acknowledgement.
+    pub real_now: Time,
+    /// Changes whenever the disk is opened or dropped. Nothing learnt about it outlives that.
+    pub run: Id,
+    pub run_began: Time,
+
+    pub view: View,
+    pub liveness: Liveness,
+    pub store: Store,
+    pub standings: Standings,
+    pub issuer: Issuer,
+    pub pacer: Pacer,
+    pub counters: Counters,
+    pub rng: fastrand::Rng,
+
+    pub outputs: VecDeque<Output>,
+    /// Messages to itself, delivered before the present event ends.
+    pub loopback: VecDeque<Body>,
+    /// Replies that may leave once the batch with that number is synced.
+    unsynced: VecDeque<(u64, Asker, Body)>,
+    next_id: u64,
+}
+
+impl Local {
+    /// With no disk yet.
+    pub fn new(settings: Settings, seed: u64, now: Time) -> Self {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let layout = &settings.layout;
+        Self {
+            me: settings.me.id(),
+            dc: layout.dc_index(&settings.me.dc).expect("the driver has checked the data center"),
+            now,
+            real_now: now,
+            run: Id(0),
+            run_began: now,
+            view: View::new(layout),
+            liveness: Liveness::new(layout.datacenters.len()),
+            store: Store::new(layout.clone(), settings.cache_bytes),
+            standings: Standings::new(layout),
+            issuer: Issuer::default(),
+            pacer: Pacer::new(settings.pacing, layout.datacenters.len(), now),
+            counters: Counters::default(),
+            outputs: VecDeque::new(),
+            loopback: VecDeque::new(),
+            unsynced: VecDeque::new(),
+            next_id: rng.u64(..),
+            rng,
+            settings,
+        }
+    }
+
+    /// Says whether the disk shows no sign of this node being a member.
+    pub fn open_disk(&mut self, disk: Box<dyn Disk>) -> bool {
+        (self.run, self.run_began) = (self.new_id(), self.now);
+        let is_starting = self.view.len() == 0;
+        let stored = self.store.open(disk).unwrap_or_default();
+        self.counters.rows_salvaged += stored.rows_salvaged;
+        self.view.founded |= stored.founded;
+        self.view.merge(&self.settings.layout, stored.members);
+
+        // A tenure holds only under the ring it was stored with; any ring since may have ended it.
+        let is_same_ring = stored.members_digest == self.view.members().digest();
+
+        let is_newcomer = is_starting && self.view.members().get(self.me).is_none_or(|me| me.phase.is_gone());
+        let me = self.view.own_record(&self.settings.me, is_newcomer);
+        self.view.merge(&self.settings.layout, me);
+        for (_, record) in self.view.members().all() {
+            self.store.put_member(record);
+        }
+        self.store.put_founded(self.view.founded);
+
+        self.standings = Standings::new(&self.settings.layout);
+        self.standings.restore(stored.tenures, is_same_ring, &mut self.store);
+        self.standings.follow(self.view.ring(), self.dc, self.me, &mut self.store);
+        is_newcomer
+    }
+
+    pub fn drop_disk(&mut self) {
+        if self.store.close() {
+            self.counters.disk_failures += 1;
+        }
+        self.run = self.new_id();
+        self.unsynced.clear();
+        self.standings = Standings::new(&self.settings.layout);
+        // Its rows were the record of which dots had been issued.
+        self.issuer = Issuer::default();
+    }
+
+    /// Takes in member records, moves to the ring they imply, and returns those that were news.
+    pub fn accept(&mut self, records: impl IntoIterator<Item = Arc<Member>>) -> Vec<Arc<Member>> {
+        let news = self.view.merge(&self.settings.layout, records);
+        for record in &news {
+            self.store.put_member(record);
+            if record.phase.is_gone() {
+                self.liveness.forget(record.id());
+            }
+        }
+        if !news.is_empty() && self.store.is_open() {
+            self.standings.follow(self.view.ring(), self.dc, self.me, &mut self.store);
+        }
+        self.counters.member_changes += news.len() as u64;
+        news
+    }
+
+    /// Merges a parcel into this node's copy. A node keeps whatever it is sent, home or not, and
+    /// hands on later what is not its own.
+    pub fn keep(&mut self, parcel: &Parcel, row: &Row) -> Result<Merged, NoDisk> {
+        let merged = self.store.merge(parcel, row)?;
+        self.standings.holds(self.partition_of(&parcel.key));
+        self.issuer.is_shown(&parcel.key, &merged.row);
+        Ok(merged)
+    }
+
+    pub fn partition_of(&self, key: &Key) -> Partition {
+        self.settings.layout.partition_of(key)
+    }
+
+    pub fn homes_of(&self, key: &Key) -> Homes {
+        self.view.ring().homes(self.partition_of(key))
+    }
+
+    pub fn phase(&self) -> Phase {
+        self.view.members().get(self.me).map_or(Phase::Active, |me| me.phase)
+    }
+
+    pub fn is_suspect(&self, node: NodeId) -> bool {
+        self.liveness.is_suspect(node, self.now)
+    }
+
+    /// For sorting nodes, best first: this one, then the others by distance, and suspects last.
+    pub fn remoteness(&self, node: NodeId) -> (bool, u64) {
+        if node == self.me {
+            return (false, 0);
+        }
+        let dc = self.view.dc_of(node);
+        let distance = if dc == self.dc { 1 } else { 2 + self.liveness.distance(dc).as_micros() as u64 };
+        (self.is_suspect(node), distance)
+    }
+
+    pub fn new_id(&mut self) -> Id {
+        self.next_id = self.next_id.wrapping_add(1);
+        Id(self.next_id)
+    }
+
+    pub fn send(&mut self, to: NodeId, traffic: Traffic, body: impl Into<Body>) {
+        if to == self.me {
+            return self.loopback.push_back(body.into());
+        }
+        let message = Message(body.into());
+        self.outputs.push_back(Output::Send { to: Destination::Member(to), traffic, message });
+    }
+
+    /// Sends a message that calls for a reply, so that silence counts against the receiver.
+    pub fn ask(&mut self, to: NodeId, traffic: Traffic, body: impl Into<Body>) {
+        if to != self.me {
+            self.liveness.asked(to, self.view.dc_of(to), self.now);
+        }
+        self.counters.hedges += u64::from(traffic == Traffic::Hedge);
+        self.send(to, traffic, body);
+    }
+
+    pub fn answer(&mut self, asker: Asker, body: impl Into<Body>) {
+        self.send(asker.node, asker.traffic, body);
+    }
+
+    /// Replies once everything changed so far is on disk, and never if that fails. This holds for a
+    /// request that changed nothing too: what made it redundant may not be synced yet.
+    pub fn answer_when_synced(&mut self, asker: Asker, body: impl Into<Body>) {
+        match self.store.awaited_batch() {
+            _ if !self.store.is_open() => {}
+            Some(batch) => self.unsynced.push_back((batch, asker, body.into())),
+            None => self.answer(asker, body),
+        }
+    }
+
+    /// Whether the node can take on more that must be synced before it is confirmed.
+    pub fn can_write(&self) -> bool {
+        const MAX_UNSYNCED_REPLIES: usize = 1 << 17;
+        self.store.has_room() && self.unsynced.len() < MAX_UNSYNCED_REPLIES && !self.phase().is_gone()
+    }
+
+    pub fn batch_synced(&mut self) {
+        let Some(synced) = self.store.batch_synced() else { return };
+        self.counters.batches += 1;
+        while let Some((_, asker, body)) = self.unsynced.pop_front_if(|(batch, ..)| *batch <= synced) {
+            self.answer(asker, body);
+        }
+    }
+
+    pub fn reply(&mut self, ticket: Ticket, reply: Reply) {
+        self.outputs.push_back(Output::Reply { ticket, reply });
+    }
+}

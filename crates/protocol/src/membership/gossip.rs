@@ -1,0 +1,293 @@
+//! Spreading the member list, founding a cluster, and leaving it.
+//!
+//! News is pushed to a few random members by each node that learns it, which reaches nearly everyone in
+//! a logarithmic number of beats. Pings mop up the rest: each carries a hash of the whole list, and two
+//! nodes that differ trade only the buckets they differ in. So a quiet node sends the same few small
+//! messages whatever the size of the cluster.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cartwheel_ring::{BUCKETS, Member, NodeId, Phase};
+
+use super::Wait;
+use crate::local::Local;
+use crate::message::{Body, GossipMessage, Greeting};
+use crate::store::Digest;
+use crate::time::millis;
+use crate::{Destination, Message, Output, Time, Traffic, WrongMember};
+
+const PING_INTERVAL: Duration = millis(300);
+/// Seeds are pinged for good, though seldom, so that no split lasts.
+const SEED_INTERVAL: Duration = millis(10_000);
+const PROBES_PER_BEAT: usize = 12;
+const RUMOUR_FANOUT: usize = 4;
+/// More news than this at once means that this node was behind, not that others are.
+const MAX_RUMOUR: usize = 64;
+const MAX_UNREACHABLE_NAMED: usize = 16;
+/// Names ever listed, gone ones included. Beyond this, new names are ignored.
+const MAX_MEMBERS: usize = 1 << 16;
+const MAX_SEEDS: usize = 256;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Seed {
+    Silent,
+    Reached,
+    Myself,
+}
+
+pub(crate) struct Gossip {
+    seeds: Vec<Seed>,
+    /// Whether to join afresh on learning that this name has gone. True for an empty disk until the
+    /// cluster has heard of it; a node that is removed as a member stays out.
+    may_rejoin: bool,
+    /// Records wait here when they come faster than a large ring is worth redrawing.
+    inbox: Vec<Arc<Member>>,
+    rumour: Vec<Arc<Member>>,
+    changed: Time,
+    next_ping: Time,
+    next_seed_ping: Time,
+    /// Whether another member has been seen to hold the same list, since it last changed.
+    is_echoed: bool,
+    has_left: bool,
+}
+
+impl Gossip {
+    pub fn new(local: &Local, is_newcomer: bool) -> Self {
+        Self {
+            seeds: vec![Seed::Silent; local.settings.seeds.min(MAX_SEEDS)],
+            may_rejoin: is_newcomer,
+            inbox: Vec::new(),
+            rumour: local.view.members().get(local.me).cloned().into_iter().collect(),
+            changed: Time::default(),
+            next_ping: local.now,
+            next_seed_ping: local.now,
+            is_echoed: false,
+            has_left: false,
+        }
+    }
+
+    pub fn beat(&mut self, local: &mut Local, is_idle: bool) {
+        self.learn(local, []);
+        self.consider_founding(local);
+        self.consider_leaving(local, is_idle);
+        self.spread_rumour(local);
+
+        let (silent, newly_unreachable) = local.liveness.beat(local.now, PROBES_PER_BEAT);
+        local.counters.members_found_unreachable += newly_unreachable;
+        for node in silent {
+            if local.view.is_present(node) { ping(local, node) } else { local.liveness.forget(node) }
+        }
+        if local.now >= self.next_ping {
+            self.next_ping = local.now + PING_INTERVAL;
+            others(local, 1).into_iter().for_each(|node| ping(local, node));
+        }
+        if !self.seeds.is_empty() && local.now >= self.next_seed_ping {
+            let founded = local.view.founded;
+            self.next_seed_ping = local.now + if founded { SEED_INTERVAL } else { millis(200) };
+            let one = local.rng.usize(..self.seeds.len());
+            for seed in if founded { one..one + 1 } else { 0..self.seeds.len() } {
+                let ping = GossipMessage::Ping(greeting(local, local.now, Some(seed as u32)));
+                let (to, message) = (Destination::Seed(seed), Message(Body::Gossip(ping)));
+                local.outputs.push_back(Output::Send { to, traffic: Traffic::Gossip, message });
+            }
+        }
+    }
+
+    pub fn receive(&mut self, local: &mut Local, from: NodeId, message: GossipMessage) {
+        match message {
+            GossipMessage::Ping(theirs) => {
+                self.greeted(local, from, &theirs);
+                let pong = GossipMessage::Pong(greeting(local, theirs.sent, theirs.seed));
+                local.send(from, Traffic::Gossip, pong);
+                if local.is_suspect(from) && theirs.seed.is_none() && local.rng.bool() {
+                    ping(local, from);
+                }
+            }
+            GossipMessage::Pong(theirs) => {
+                local.liveness.timed(from, Wait::Network, local.now - theirs.sent);
+                let agrees = self.greeted(local, from, &theirs);
+                if let Some(seed) = theirs.seed.and_then(|seed| self.seeds.get_mut(seed as usize))
+                    && agrees
+                {
+                    *seed = if from == local.me { Seed::Myself } else { Seed::Reached };
+                }
+                // While a rumour is doing its rounds, lists differ for a reason that will pass.
+                if !agrees && local.now - self.changed >= 2 * redraw_interval(local) {
+                    reconcile(local, from);
+                }
+            }
+            GossipMessage::Buckets(theirs) => {
+                let pairs = local.view.members().buckets().iter().zip(theirs).enumerate();
+                let differing =
+                    pairs.fold(0, |bits, (n, (mine, theirs))| bits | u64::from(*mine != theirs.0) << n);
+                send_buckets(local, from, differing, differing);
+            }
+            GossipMessage::Records { records, wanted } => {
+                self.learn(local, records);
+                send_buckets(local, from, wanted, 0);
+            }
+        }
+    }
+
+    /// Says whether the sender holds the same list.
+    fn greeted(&mut self, local: &mut Local, from: NodeId, theirs: &Greeting) -> bool {
+        self.learn(local, [theirs.sender.clone()]);
+        for node in theirs.unreachable.iter().copied().take(MAX_UNREACHABLE_NAMED) {
+            if node != local.me && local.view.is_present(node) && !local.liveness.is_awaited(node) {
+                ping(local, node);
+            }
+        }
+        let agrees = theirs.members == local.view.digest();
+        if agrees && from != local.me {
+            self.is_echoed |= !theirs.sender.phase.is_gone();
+            if theirs.founded {
+                self.may_rejoin = false;
+                found(local);
+            }
+        }
+        agrees
+    }
+
+    fn learn(&mut self, local: &mut Local, records: impl IntoIterator<Item = Arc<Member>>) {
+        for record in records {
+            let listed = local.view.members().get(record.id());
+            let is_full = local.view.len() + self.inbox.len() >= MAX_MEMBERS;
+            if listed.is_some_and(|listed| *listed >= record) {
+                continue;
+            } else if local.settings.layout.dc_index(&record.dc).is_none() || is_full && listed.is_none() {
+                local.counters.members_ignored += 1;
+            } else if self.inbox.len() < MAX_MEMBERS {
+                self.inbox.push(record);
+            }
+        }
+        if !self.inbox.is_empty() && local.now - self.changed >= redraw_interval(local) {
+            let records = std::mem::take(&mut self.inbox);
+            self.accept(local, records);
+        }
+    }
+
+    fn accept(&mut self, local: &mut Local, records: Vec<Arc<Member>>) {
+        let news = local.accept(records);
+        if news.len() <= MAX_RUMOUR {
+            self.rumour.extend(news);
+        }
+        let correction = local.view.own_record(&local.settings.me, self.may_rejoin);
+        self.rumour.extend(local.accept(correction));
+        (self.changed, self.is_echoed) = (local.now, false);
+    }
+
+    fn spread_rumour(&mut self, local: &mut Local) {
+        if self.rumour.is_empty() {
+            return;
+        }
+        let records = std::mem::take(&mut self.rumour);
+        for node in others(local, RUMOUR_FANOUT) {
+            local.send(node, Traffic::Gossip, GossipMessage::Records { records: records.clone(), wanted: 0 });
+        }
+    }
+
+    /// A few wiped nodes that can reach only each other look just like a new cluster. What tells them
+    /// apart is their seeds, so at least half of those must have been reached, and found none older.
+    fn consider_founding(&mut self, local: &mut Local) {
+        if local.view.founded {
+            return;
+        }
+        let count = |state| self.seeds.iter().filter(|seed| **seed == state).count();
+        let layout = &local.settings.layout;
+        let is_whole = (0..layout.datacenters.len())
+            .all(|dc| local.view.ring().members_in(dc) >= layout.replicas_per_dc);
+        let is_vouched_for = self.is_echoed || layout.replicas() == 1;
+        if is_whole && is_vouched_for && count(Seed::Reached) >= count(Seed::Silent) {
+            self.may_rejoin = false;
+            found(local);
+        }
+    }
+
+    fn consider_leaving(&mut self, local: &mut Local, is_idle: bool) {
+        let phase = local.phase();
+        if phase == Phase::Active || !local.store.is_open() || !local.standings.strays().is_empty() {
+            return;
+        }
+        if phase == Phase::Leaving {
+            self.announce(local, local.me, Phase::Left);
+        } else if self.is_echoed && is_idle && local.store.awaited_batch().is_none() && !self.has_left {
+            self.has_left = true;
+            local.outputs.push_back(Output::Left);
+        }
+    }
+
+    pub fn move_member(&mut self, local: &mut Local, name: &str, phase: Phase) -> Result<(), WrongMember> {
+        let (id, members) = (NodeId::of(name), local.view.members());
+        let listed = members.get(id).ok_or_else(|| WrongMember::Unknown(name.to_owned()))?;
+        if !members.all().any(|(other, record)| other != id && record.phase == Phase::Active) {
+            return Err(WrongMember::Last(name.to_owned()));
+        }
+        if listed.phase < phase && !listed.phase.is_gone() {
+            self.announce(local, id, phase);
+        }
+        Ok(())
+    }
+
+    /// Tells several members at once, the one concerned among them, in case this node fails next.
+    fn announce(&mut self, local: &mut Local, id: NodeId, phase: Phase) {
+        let Some(listed) = local.view.members().get(id) else { return };
+        let records = vec![Arc::new(Member { phase, ..(**listed).clone() })];
+        self.may_rejoin &= id != local.me;
+        self.accept(local, records.clone());
+        self.spread_rumour(local);
+        local.send(id, Traffic::Gossip, GossipMessage::Records { records, wanted: 0 });
+    }
+}
+
+/// Starts to bring two nodes' lists into agreement.
+pub(crate) fn reconcile(local: &mut Local, with: NodeId) {
+    let buckets = local.view.members().buckets().map(Digest).to_vec();
+    local.send(with, Traffic::Gossip, GossipMessage::Buckets(buckets));
+}
+
+fn send_buckets(local: &mut Local, to: NodeId, buckets: u64, wanted: u64) {
+    const { assert!(BUCKETS == u64::BITS as usize) };
+    if buckets != 0 {
+        let records = local.view.members().all().filter(|(id, _)| buckets >> id.bucket() & 1 == 1);
+        let records = records.map(|(_, record)| record.clone()).collect();
+        local.send(to, Traffic::Gossip, GossipMessage::Records { records, wanted });
+    }
+}
+
+fn found(local: &mut Local) {
+    if !std::mem::replace(&mut local.view.founded, true) {
+        local.store.put_founded(true);
+    }
+}
+
+fn ping(local: &mut Local, node: NodeId) {
+    let ping = GossipMessage::Ping(greeting(local, local.now, None));
+    local.ask(node, Traffic::Gossip, ping);
+}
+
+fn greeting(local: &mut Local, sent: Time, seed: Option<u32>) -> Greeting {
+    let mut unreachable: Vec<_> = local.liveness.unreachable(local.now).collect();
+    local.rng.shuffle(&mut unreachable);
+    unreachable.truncate(MAX_UNREACHABLE_NAMED);
+    let sender = local.view.members().get(local.me).expect("a node lists itself").clone();
+    Greeting { sender, members: local.view.digest(), founded: local.view.founded, unreachable, sent, seed }
+}
+
+/// Up to `count` other members, at random.
+fn others(local: &mut Local, count: usize) -> Vec<NodeId> {
+    let (present, mut chosen) = (local.view.present(), Vec::new());
+    let available = present.len() - usize::from(local.view.is_present(local.me));
+    while chosen.len() < count.min(available) {
+        let node = present[local.rng.usize(..present.len())];
+        if node != local.me && !chosen.contains(&node) {
+            chosen.push(node);
+        }
+    }
+    chosen
+}
+
+/// Redrawing a large ring takes milliseconds, so it is not done more often than this.
+fn redraw_interval(local: &Local) -> Duration {
+    Duration::from_micros(300) * local.view.present().len().saturating_sub(32).min(1000) as u32
+}

@@ -1,0 +1,212 @@
+//! Who replies, and how soon.
+//!
+//! Everything here is first-hand. A node never takes another's word that a member is down, so one
+//! overloaded or half-connected node cannot talk the cluster out of a healthy one.
+//!
+//! Silence has two degrees. A **suspect** has left requests unanswered for longer than its link
+//! explains, and is asked last; that costs nothing if it is wrong, so it can be said within tens of
+//! milliseconds. One that has also ignored seconds of probes is **unreachable**, and operators are told.
+
+use std::time::Duration;
+
+use cartwheel_ring::NodeId;
+
+use crate::time::millis;
+use crate::{Map, Time};
+
+/// This many unanswered requests are evidence enough after a short silence; fewer need a long one.
+const MANY_ASKS: u32 = 16;
+const SHORT_SILENCE: Duration = millis(40);
+const LONG_SILENCE: Duration = millis(350);
+const UNREACHABLE_SILENCE: Duration = millis(2500);
+
+const SUSPECT_PROBE_INTERVAL: Duration = millis(90);
+const UNREACHABLE_PROBE_INTERVAL: Duration = millis(400);
+
+/// A reply is late after its usual time and at least this much more.
+const LEAST_MARGIN: Duration = millis(6);
+const LONGEST_SAMPLE: Duration = millis(1000);
+
+/// What a reply has to wait for.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Wait {
+    Network,
+    NetworkAndDisk,
+}
+
+/// A smoothed round trip and its spread, as TCP keeps them, in microseconds.
+#[derive(Debug, Clone, Copy)]
+struct Estimate {
+    mean: u32,
+    spread: u32,
+}
+
+impl Estimate {
+    const UNKNOWN: Self = Self { mean: 0, spread: 12_000 };
+
+    fn add(&mut self, sample: u32) {
+        if self.mean == 0 {
+            *self = Self { mean: sample.max(1), spread: sample / 2 };
+        } else {
+            self.spread = (self.spread * 15 + self.mean.abs_diff(sample)) / 16;
+            self.mean = ((self.mean * 15 + sample) / 16).max(1);
+        }
+    }
+
+    fn patience(self) -> Duration {
+        Duration::from_micros(self.mean.into())
+            + Duration::from_micros(4 * u64::from(self.spread)).max(LEAST_MARGIN)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Link {
+    /// Indexed by [`Wait`].
+    estimates: [Estimate; 2],
+    /// About the shortest recent round trip: what the link itself costs.
+    distance: Option<u32>,
+}
+
+struct Peer {
+    dc: usize,
+    estimates: [Estimate; 2],
+    /// When the oldest request that it has not replied to, nor to any since, was sent.
+    silent_since: Option<Time>,
+    unanswered: u32,
+    probed: Time,
+    is_counted_unreachable: bool,
+    /// Until then it is not expected to vote.
+    catching_up_until: Time,
+}
+
+pub(crate) struct Liveness {
+    /// Only those that this node has asked something.
+    peers: Map<NodeId, Peer>,
+    /// One for each data center: the first guess for a peer there.
+    links: Vec<Link>,
+}
+
+impl Liveness {
+    pub fn new(datacenters: usize) -> Self {
+        let link = Link { estimates: [Estimate::UNKNOWN; 2], distance: None };
+        Self { peers: Map::default(), links: vec![link; datacenters] }
+    }
+
+    pub fn asked(&mut self, node: NodeId, dc: usize, now: Time) {
+        let peer = self.peers.entry(node).or_insert_with(|| Peer {
+            dc,
+            estimates: self.links[dc].estimates,
+            silent_since: None,
+            unanswered: 0,
+            probed: Time::default(),
+            is_counted_unreachable: false,
+            catching_up_until: Time::default(),
+        });
+        peer.silent_since.get_or_insert(now);
+        peer.unanswered = peer.unanswered.saturating_add(1);
+    }
+
+    pub fn replied(&mut self, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            (peer.silent_since, peer.unanswered, peer.is_counted_unreachable) = (None, 0, false);
+        }
+    }
+
+    /// Records how long a reply took, and returns how much of that the link does not explain.
+    pub fn timed(&mut self, node: NodeId, wait: Wait, took: Duration) -> Duration {
+        let Some(peer) = self.peers.get_mut(&node) else { return Duration::ZERO };
+        let (link, sample) = (&mut self.links[peer.dc], took.min(LONGEST_SAMPLE).as_micros() as u32);
+        peer.estimates[wait as usize].add(sample);
+        link.estimates[wait as usize].add(sample);
+        if let Wait::Network = wait {
+            link.distance = Some(link.distance.map_or(sample, |distance| distance.min(sample)));
+        }
+        Duration::from_micros(sample.saturating_sub(link.distance.unwrap_or(sample)).into())
+    }
+
+    pub fn found_catching_up(&mut self, node: NodeId, now: Time) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.catching_up_until = now + millis(200);
+        }
+    }
+
+    pub fn is_catching_up(&self, node: NodeId, now: Time) -> bool {
+        self.peers.get(&node).is_some_and(|peer| now < peer.catching_up_until)
+    }
+
+    pub fn forget(&mut self, node: NodeId) {
+        self.peers.remove(&node);
+    }
+
+    /// How long to wait for a reply before trying something else as well.
+    pub fn patience(&self, node: NodeId, wait: Wait) -> Duration {
+        self.peers.get(&node).map_or(Estimate::UNKNOWN, |peer| peer.estimates[wait as usize]).patience()
+    }
+
+    pub fn distance(&self, dc: usize) -> Duration {
+        self.links[dc].distance.map_or(LONGEST_SAMPLE, |micros| Duration::from_micros(micros.into()))
+    }
+
+    pub fn round_trip(&self, node: NodeId) -> Option<Duration> {
+        let mean = self.peers.get(&node)?.estimates[Wait::Network as usize].mean;
+        (mean > 0).then(|| Duration::from_micros(mean.into()))
+    }
+
+    pub fn is_suspect(&self, node: NodeId, now: Time) -> bool {
+        let Some(peer) = self.peers.get(&node) else { return false };
+        let Some(since) = peer.silent_since else { return false };
+        let allowed = if peer.unanswered >= MANY_ASKS { SHORT_SILENCE } else { LONG_SILENCE };
+        let silence = now - since;
+        silence > allowed && silence > allowed + peer.estimates[Wait::Network as usize].patience()
+    }
+
+    pub fn is_reachable(&self, node: NodeId, now: Time) -> bool {
+        self.peers.get(&node).is_none_or(|peer| peer.is_reachable(now))
+    }
+
+    /// How long it has left a request unanswered without replying to anything else either.
+    pub fn silence(&self, node: NodeId, now: Time) -> Duration {
+        self.peers.get(&node).and_then(|peer| peer.silent_since).map_or(Duration::ZERO, |since| now - since)
+    }
+
+    pub fn is_awaited(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.silent_since.is_some())
+    }
+
+    pub fn unreachable(&self, now: Time) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().filter(move |(_, peer)| !peer.is_reachable(now)).map(|(id, _)| *id)
+    }
+
+    /// The silent peers that are due a probe, at most `limit`, and how many became unreachable.
+    pub fn beat(&mut self, now: Time, limit: usize) -> (Vec<NodeId>, u64) {
+        // A link that has really become longer must be able to say so.
+        for distance in self.links.iter_mut().filter_map(|link| link.distance.as_mut()) {
+            *distance = distance.saturating_add(20);
+        }
+        let (mut due, mut newly_unreachable) = (Vec::new(), 0);
+        for (id, peer) in &mut self.peers {
+            let Some(since) = peer.silent_since else { continue };
+            let is_reachable = peer.is_reachable(now);
+            if !is_reachable && !std::mem::replace(&mut peer.is_counted_unreachable, true) {
+                newly_unreachable += 1;
+            }
+            let interval = if is_reachable { SUSPECT_PROBE_INTERVAL } else { UNREACHABLE_PROBE_INTERVAL };
+            if now - since > SHORT_SILENCE && now - peer.probed >= interval {
+                due.push((peer.probed, *id));
+            }
+        }
+        due.sort_unstable();
+        due.truncate(limit);
+        for (_, id) in &due {
+            self.peers.entry(*id).and_modify(|peer| peer.probed = now);
+        }
+        (due.into_iter().map(|(_, id)| id).collect(), newly_unreachable)
+    }
+}
+
+impl Peer {
+    fn is_reachable(&self, now: Time) -> bool {
+        // A busy prober may not have got round to it, and one lost ping is not a death.
+        self.silent_since.is_none_or(|since| now - since < UNREACHABLE_SILENCE || self.unanswered < 3)
+    }
+}

@@ -1,0 +1,12 @@
+//! Who is in the cluster, and who can be reached.
+//!
+//! The two are kept apart. The first is a list that every node comes to agree on, and decides the ring.
+//! The second is each node's own experience, and only decides whom it asks first.
+
+mod gossip;
+mod liveness;
+mod view;
+
+pub(crate) use gossip::{Gossip, reconcile};
+pub(crate) use liveness::{Liveness, Wait};
+pub(crate) use view::View;

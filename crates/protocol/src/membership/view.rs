@@ -1,0 +1,99 @@
+//! The member list as this node knows it, with the ring that follows from it.
+
+use std::sync::Arc;
+
+use cartwheel_ring::{Layout, Member, Members, NodeId, Phase, Ring};
+
+use crate::Map;
+use crate::store::Digest;
+
+pub(crate) struct View {
+    members: Members,
+    ring: Ring,
+    dcs: Map<NodeId, usize>,
+    /// Those that are active or leaving, sorted.
+    present: Vec<NodeId>,
+    /// Whether this list is known to be the real cluster's, and not just the few nodes that an empty
+    /// disk has met so far. Until then the node takes writes, but vouches for no partition.
+    pub founded: bool,
+}
+
+impl View {
+    pub fn new(layout: &Layout) -> Self {
+        let members = Members::default();
+        Self {
+            ring: Ring::new(layout, &members),
+            members,
+            dcs: Map::default(),
+            present: Vec::new(),
+            founded: false,
+        }
+    }
+
+    /// Returns the records that were news.
+    pub fn merge(
+        &mut self,
+        layout: &Layout,
+        records: impl IntoIterator<Item = Arc<Member>>,
+    ) -> Vec<Arc<Member>> {
+        let mut news = Vec::new();
+        for record in records {
+            if let Some(dc) = layout.dc_index(&record.dc)
+                && self.members.merge(record.clone())
+            {
+                self.dcs.insert(record.id(), dc);
+                news.push(record);
+            }
+        }
+        if !news.is_empty() {
+            self.ring = Ring::new(layout, &self.members);
+            self.present = self.members.present().map(|(id, _)| id).collect();
+        }
+        news
+    }
+
+    /// The record that would make the list tell the truth about this node, unless it does already.
+    pub fn own_record(&self, me: &Member, may_rejoin: bool) -> Option<Arc<Member>> {
+        let Some(listed) = self.members.get(me.id()) else { return Some(Arc::new(me.clone())) };
+        let Member { generation, phase, revision, .. } = **listed;
+        let record = Member { generation, phase, revision, ..me.clone() };
+        let corrected = match phase.is_gone() {
+            true if may_rejoin => {
+                Member { generation: generation.saturating_add(1), phase: Phase::Active, ..record }
+            }
+            false if record != **listed => Member { revision: revision.saturating_add(1), ..record },
+            _ => return None,
+        };
+        Some(Arc::new(corrected))
+    }
+
+    pub fn members(&self) -> &Members {
+        &self.members
+    }
+
+    pub fn digest(&self) -> Digest {
+        Digest(self.members.digest())
+    }
+
+    pub fn ring(&self) -> &Ring {
+        &self.ring
+    }
+
+    pub fn present(&self) -> &[NodeId] {
+        &self.present
+    }
+
+    pub fn is_present(&self, node: NodeId) -> bool {
+        self.present.binary_search(&node).is_ok()
+    }
+
+    /// How many names have ever been listed.
+    pub fn len(&self) -> usize {
+        self.dcs.len()
+    }
+
+    /// A stranger is taken to be in the first.
+    pub fn dc_of(&self, node: NodeId) -> usize {
+        self.dcs.get(&node).copied().unwrap_or_default()
+    }
+}

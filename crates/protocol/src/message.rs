@@ -1,0 +1,310 @@
+//! What nodes say to each other.
+//!
+//! Messages are postcard-encoded, so fields and variants are known by their order. Any change but a new
+//! last variant needs a new [`WIRE_VERSION`].
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cartwheel_causal::{Dot, Need, Row};
+use cartwheel_ring::{Key, Member, NodeId, Partition};
+use serde::{Deserialize, Serialize};
+
+use crate::Time;
+use crate::replica::{Claim, Fitness, ReceiptId, Standing};
+use crate::store::{Bookmark, Description, Digest, Page, Parcel, Stretch};
+
+pub const WIRE_VERSION: u8 = 1;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Message(pub(crate) Body);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("these bytes are not a message of wire version {WIRE_VERSION}")]
+pub struct NotAMessage;
+
+impl Message {
+    /// Appends the message to `out`.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        postcard::to_io(self, out).expect("every message can be written to memory");
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, NotAMessage> {
+        match postcard::take_from_bytes(bytes) {
+            Ok((message, [])) => Ok(message),
+            _ => Err(NotAMessage),
+        }
+    }
+
+    /// The key whose row a client's request needs here, if any.
+    pub fn key(&self) -> Option<&Key> {
+        match &self.0 {
+            Body::Ask(Ask::Read { key, .. } | Ask::Lease { key, .. }) => Some(key),
+            Body::Ask(Ask::Store { delta: parcel, .. } | Ask::Mend(parcel)) => Some(&parcel.key),
+            _ => None,
+        }
+    }
+
+    pub fn kind(&self) -> &'static str {
+        match &self.0 {
+            Body::Gossip(GossipMessage::Ping(_)) => "ping",
+            Body::Gossip(GossipMessage::Pong(_)) => "pong",
+            Body::Gossip(GossipMessage::Buckets(_)) => "buckets",
+            Body::Gossip(GossipMessage::Records { .. }) => "records",
+            Body::Ask(Ask::Read { .. }) => "read",
+            Body::Ask(Ask::Lease { .. }) => "lease",
+            Body::Ask(Ask::Return { .. }) => "return",
+            Body::Ask(Ask::Claim { .. }) => "claim",
+            Body::Ask(Ask::Store { .. }) => "store",
+            Body::Ask(Ask::Mend(_)) => "mend",
+            Body::Ask(Ask::Backfill(_)) => "backfill",
+            Body::Answer(Answer::Found { .. }) => "found",
+            Body::Answer(Answer::Leased { .. }) => "leased",
+            Body::Answer(Answer::Claimed { .. }) => "claimed",
+            Body::Answer(Answer::Stored { .. }) => "stored",
+            Body::Answer(Answer::Declined { .. }) => "declined",
+            Body::Background(Chore::Glance { .. }) => "glance",
+            Body::Background(Chore::Compare { .. }) => "compare",
+            Body::Background(Chore::Compared { .. }) => "compared",
+            Body::Background(Chore::Describe { .. }) => "describe",
+            Body::Background(Chore::Described { .. }) => "described",
+            Body::Background(Chore::Fetch { .. }) => "fetch",
+            Body::Background(Chore::Fetched { .. }) => "fetched",
+            Body::Background(Chore::Nudge { .. }) => "nudge",
+            Body::Background(Chore::Hand { step: HandoffStep::Survey(_), .. }) => "survey",
+            Body::Background(Chore::Hand { step: HandoffStep::Offer(_), .. }) => "offer",
+            Body::Background(Chore::Hand { step: HandoffStep::Give(_), .. }) => "give",
+            Body::Background(Chore::Handed { .. }) => "handed",
+        }
+    }
+}
+
+/// Pairs a reply with its request. Each run of a node starts counting at random, so a reply meant for
+/// an earlier run matches nothing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Id(#[serde(with = "postcard::fixint::le")] pub u64);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Gossip(GossipMessage),
+    Ask(Ask),
+    Answer(Answer),
+    Background(Chore),
+}
+
+impl Body {
+    /// Only a reply shows that a link works both ways.
+    pub fn is_reply(&self) -> bool {
+        use Chore::{Compared, Described, Fetched, Handed};
+        matches!(
+            self,
+            Self::Answer(_)
+                | Self::Gossip(GossipMessage::Pong(_))
+                | Self::Background(Compared { .. } | Described { .. } | Fetched { .. } | Handed { .. })
+        )
+    }
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum GossipMessage {
+    Ping(Greeting),
+    Pong(Greeting),
+    /// "Our lists differ; these are the hashes of my buckets."
+    Buckets(Vec<Digest>),
+    /// `wanted` has a bit for each bucket whose records the sender would like in return.
+    Records {
+        records: Vec<Arc<Member>>,
+        wanted: u64,
+    },
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Greeting {
+    pub sender: Arc<Member>,
+    pub members: Digest,
+    pub founded: bool,
+    /// A few members that the sender cannot reach, for the receiver to check for itself.
+    pub unreachable: Vec<NodeId>,
+    /// A pong repeats these two from its ping.
+    pub sent: Time,
+    pub seed: Option<u32>,
+}
+
+/// To a replica, on behalf of a client.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Ask {
+    /// `have` is the hash of a row that the coordinator already holds, and need not be sent.
+    Read {
+        id: Id,
+        key: Key,
+        page: Dot,
+        have: Option<Digest>,
+        even_unfit: bool,
+    },
+    /// Asking again with the same id gets the same dots.
+    Lease {
+        id: Id,
+        key: Key,
+        needs: Vec<Need>,
+        receipt: Option<(ReceiptId, Digest)>,
+        with_dead: bool,
+    },
+    /// "This lease's dots were never used, and never will be."
+    Return {
+        lease: Id,
+    },
+    Claim {
+        id: Id,
+        receipt: ReceiptId,
+        claim: Claim,
+    },
+    /// With `report`, the reply brings the replica's row unless it has this hash.
+    Store {
+        id: Id,
+        round: u8,
+        delta: Parcel,
+        report: Option<Digest>,
+    },
+    /// A row to merge, with no reply.
+    Mend(Parcel),
+    /// "Mend me: my copy of this key is full of gaps."
+    Backfill(Key),
+}
+
+/// From a replica to a coordinator. `homes` is the digest of the homes that the replica believes in.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    /// No page if the coordinator has it already, or if the replica is unfit.
+    Found {
+        id: Id,
+        homes: u32,
+        fitness: Fitness,
+        page: Option<Page>,
+    },
+    Leased {
+        id: Id,
+        dots: Row,
+        dead: Row,
+    },
+    Claimed {
+        id: Id,
+        round: u8,
+        rivals: Vec<Claim>,
+    },
+    /// The delta is on disk. No `homes` from a node that keeps it as a stand-in.
+    Stored {
+        id: Id,
+        round: u8,
+        homes: Option<u32>,
+        row: Option<Bytes>,
+    },
+    /// The node cannot write, so the coordinator should look elsewhere at once.
+    Declined {
+        id: Id,
+    },
+}
+
+/// Background work. `run` tells one life of the replier's disk from the next.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Chore {
+    /// One hash for all the partitions that two nodes share. No reply if it is the same.
+    Glance {
+        members: Digest,
+        shared: Digest,
+    },
+    /// Sorted partitions, each as its distance from the last, and a hash for each group of their roots.
+    Compare {
+        id: Id,
+        steps: Vec<u16>,
+        groups: Vec<Digest>,
+    },
+    /// The standing of every partition, as runs, and the roots of each group that differs.
+    Compared {
+        id: Id,
+        run: Id,
+        members: Digest,
+        standings: Vec<(Standing, u16)>,
+        roots: Vec<(u16, Vec<Digest>)>,
+    },
+    Describe {
+        id: Id,
+        partition: Partition,
+        branches: Vec<Stretch>,
+    },
+    Described {
+        id: Id,
+        run: Id,
+        partition: Partition,
+        descriptions: Vec<Description>,
+    },
+    Fetch {
+        id: Id,
+        partition: Partition,
+        stretches: Vec<Stretch>,
+        resume: Option<Bookmark>,
+    },
+    /// `strained`: the sender's own requests are running late, so the receiver should ease off.
+    Fetched {
+        id: Id,
+        run: Id,
+        partition: Partition,
+        parcels: Vec<Parcel>,
+        resume: Option<Bookmark>,
+        strained: bool,
+    },
+    /// "I have something here that you lack; fetch it when you can."
+    Nudge {
+        partition: Partition,
+        stretches: Vec<Stretch>,
+    },
+    Hand {
+        id: Id,
+        partition: Partition,
+        homes: u32,
+        step: HandoffStep,
+    },
+    Handed {
+        id: Id,
+        partition: Partition,
+        verdict: Verdict,
+    },
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum HandoffStep {
+    /// Which of these stretches hash differently at the home?
+    Survey(Vec<(Stretch, Digest)>),
+    /// Which of these rows would add something to the home's?
+    Offer(Vec<Outline>),
+    Give(Vec<Parcel>),
+}
+
+/// A row without its key's name, its items or its values: enough to tell whether another covers it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Outline {
+    pub key: Digest,
+    pub dots: Row,
+    pub bytes: u32,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Verdict {
+    /// Everything is on the home's disk, except the entries with these indexes.
+    Lacks(Vec<u16>),
+    /// Out of credit: ask again soon.
+    Busy,
+    /// Not a home by the same ring, or not yet fit to take this on.
+    NotReady,
+}
+
+macro_rules! into_body {
+    ($($from:ty => $variant:ident),*) => {$(
+        impl From<$from> for Body {
+            fn from(message: $from) -> Self {
+                Self::$variant(message)
+            }
+        }
+    )*};
+}
+
+into_body!(GossipMessage => Gossip, Ask => Ask, Answer => Answer, Chore => Background);

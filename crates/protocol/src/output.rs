@@ -1,0 +1,44 @@
+//! What a node asks of whoever drives it.
+
+use cartwheel_disk::DiskError;
+use cartwheel_ring::NodeId;
+
+use crate::{Message, Reply, Ticket};
+
+#[derive(Debug)]
+pub enum Output {
+    /// Never addressed to the node's own id. Drop it if the member has no known address.
+    Send {
+        to: Destination,
+        traffic: Traffic,
+        message: Message,
+    },
+    Reply {
+        ticket: Ticket,
+        reply: Reply,
+    },
+    /// A read failed, and the node has let go of its disk; it goes on coordinating. Forget the batch in
+    /// flight, open the disk again, and call [`Node::replace_disk`](crate::Node::replace_disk).
+    DiskFailed(DiskError),
+    /// The node has left or been removed, has handed everything over, and may exit.
+    Left,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Destination {
+    /// Its address is in [`Node::members`](crate::Node::members).
+    Member(NodeId),
+    /// An index into the seeds that the node was started with. It may be the node's own address.
+    Seed(usize),
+}
+
+/// What a message is for, so that the transport can keep one kind from delaying another.
+/// A reply travels as its request did.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Traffic {
+    Gossip,
+    Request,
+    /// A second try at a request that is late. It should not queue behind the first.
+    Hedge,
+    Background,
+}

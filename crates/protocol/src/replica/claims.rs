@@ -1,0 +1,67 @@
+//! A replica's part in applying a retried write once: it records which dots each attempt means to
+//! use, and tells each attempt about the others. `coordinator/claim.rs` has the argument.
+
+use cartwheel_causal::Row;
+use cartwheel_ring::Key;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+use crate::local::{Asker, Local};
+use crate::message::{Answer, Id};
+use crate::store::{Digest, NoDisk};
+
+/// Attempts recorded under one idempotency key. Later ones are still told about these.
+const MAX_CLAIMS: usize = 64;
+
+/// An idempotency key together with the key that it was used on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ReceiptId(pub [u8; 16]);
+
+impl ReceiptId {
+    pub fn new(key: &Key, idempotency_key: &[u8]) -> Self {
+        Self(xxh3_128_with_seed(idempotency_key, key.digest()).to_be_bytes())
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub attempt: Id,
+    /// An attempt's claim replaces those of its earlier rounds.
+    pub round: u8,
+    /// A hash of what the client asked for.
+    pub request: Digest,
+    pub dots: Row,
+}
+
+pub(super) fn record(
+    local: &mut Local,
+    from: Asker,
+    id: Id,
+    receipt: ReceiptId,
+    claim: Claim,
+) -> Result<(), NoDisk> {
+    if !local.can_write() {
+        return Err(NoDisk);
+    }
+    let mut claims = local.store.claims(receipt)?;
+    let rivals = claims.iter().filter(|other| other.attempt != claim.attempt).cloned().collect();
+    let answer = Answer::Claimed { id, round: claim.round, rivals };
+
+    // A different request under the same key is refused, and must not spoil the first one's retries.
+    if claims.first().is_none_or(|first| first.request == claim.request) {
+        match claims.iter().position(|other| other.attempt == claim.attempt) {
+            Some(own) if claims[own].round < claim.round => claims[own] = claim,
+            None if claims.len() < MAX_CLAIMS => claims.push(claim),
+            _ => {}
+        }
+        local.store.put_claims(receipt, &claims);
+    }
+    local.answer_when_synced(from, answer);
+    Ok(())
+}
+
+/// The dots of an earlier attempt at this same request. Starting from them saves a retry a round.
+pub(super) fn earlier_dots(local: &mut Local, (receipt, request): (ReceiptId, Digest)) -> Option<Row> {
+    let claims = local.store.claims(receipt).ok()?;
+    claims.into_iter().rfind(|claim| claim.request == request).map(|claim| claim.dots)
+}

@@ -1,0 +1,161 @@
+//! What a node does for coordinators: it reads, leases, records claims and stores.
+
+mod claims;
+mod issuer;
+mod standing;
+
+use std::time::Duration;
+
+use cartwheel_causal::{Dot, Need, Row};
+use cartwheel_ring::Key;
+
+pub(crate) use self::claims::{Claim, ReceiptId};
+pub(crate) use self::issuer::Issuer;
+pub(crate) use self::standing::{Fitness, Standing, Standings, Tenure};
+use crate::local::{Asker, Local};
+use crate::message::{Answer, Ask, Id};
+use crate::store::{Digest, NoDisk, Parcel};
+use crate::time::millis;
+use crate::{Map, Time, Traffic};
+
+/// A copy with more gaps than writes in flight explain is missing a share of a hot key's writes, as a
+/// stand-in does. Each gap costs it a run, so it asks a home for the whole row, at most this often.
+const MAX_GAPS: usize = 24;
+const BACKFILL_INTERVAL: Duration = millis(200);
+const MAX_BACKFILLS: usize = 256;
+
+#[derive(Default)]
+pub(crate) struct Replica {
+    backfilled: Map<Key, Time>,
+}
+
+impl Replica {
+    pub fn receive(&mut self, local: &mut Local, from: Asker, ask: Ask) {
+        let (id, outcome) = match ask {
+            Ask::Read { id, key, page, have, even_unfit } => {
+                return read(local, from, id, &key, page, have, even_unfit);
+            }
+            Ask::Lease { id, key, needs, receipt, with_dead } => {
+                (id, lease(local, from, id, &key, &needs, receipt, with_dead))
+            }
+            Ask::Claim { id, receipt, claim } => (id, claims::record(local, from, id, receipt, claim)),
+            Ask::Store { id, round, delta, report } => {
+                (id, self.store(local, from, id, round, &delta, report))
+            }
+            Ask::Return { lease } => {
+                local.counters.leases_returned += u64::from(local.issuer.take_back(from.node, lease));
+                return;
+            }
+            Ask::Mend(parcel) => {
+                if let Some(row) = parcel.open().filter(|_| local.can_write()) {
+                    // A failed disk is reported when the event ends, and nobody waits for a mend.
+                    let _ = local.keep(&parcel, &row);
+                }
+                return;
+            }
+            Ask::Backfill(key) => {
+                if let Ok((parcel, _)) = local.store.parcel(&key, Dot::FIRST) {
+                    local.answer(from, Ask::Mend(parcel));
+                }
+                return;
+            }
+        };
+        if outcome.is_err() {
+            local.counters.stores_declined += 1;
+            local.answer(from, Answer::Declined { id });
+        }
+    }
+
+    pub fn beat(&mut self, local: &mut Local) {
+        self.backfilled.retain(|_, asked| local.now - *asked < BACKFILL_INTERVAL);
+        local.store.expire_receipts(local.now);
+    }
+
+    fn store(
+        &mut self,
+        local: &mut Local,
+        from: Asker,
+        id: Id,
+        round: u8,
+        delta: &Parcel,
+        report: Option<Digest>,
+    ) -> Result<(), NoDisk> {
+        let row = delta.open().filter(|_| local.can_write()).ok_or(NoDisk)?;
+        let (key, merged) = (&delta.key, local.keep(delta, &row)?);
+        let standing = local.standings.of(local.partition_of(key));
+        local.counters.hints_stored += u64::from(!standing.is_home);
+
+        // A home that has not moved in is one that readers on the old ring do not know to ask.
+        let homes = (standing.tenure == Tenure::MovedIn).then(|| local.homes_of(key).digest());
+        let is_news = report.is_some_and(|known| known != Digest::of_row(key, &merged.encoded));
+        local.answer_when_synced(
+            from,
+            Answer::Stored { id, round, homes, row: is_news.then_some(merged.encoded) },
+        );
+        if merged.row.run_count() > MAX_GAPS && merged.row.gaps() > MAX_GAPS {
+            self.backfill(local, key);
+        }
+        Ok(())
+    }
+
+    fn backfill(&mut self, local: &mut Local, key: &Key) {
+        if self.backfilled.len() < MAX_BACKFILLS && !self.backfilled.contains_key(key) {
+            self.backfilled.insert(key.clone(), local.now);
+            // Each home is an issuer, and the only one sure to have no gaps in its own lanes.
+            for &home in local.homes_of(key).iter() {
+                if home != local.me && !local.is_suspect(home) {
+                    local.counters.backfills += 1;
+                    local.send(home, Traffic::Request, Ask::Backfill(key.clone()));
+                }
+            }
+        }
+    }
+}
+
+fn read(
+    local: &mut Local,
+    from: Asker,
+    id: Id,
+    key: &Key,
+    page: Dot,
+    have: Option<Digest>,
+    even_unfit: bool,
+) {
+    let mut fitness = local.standings.of(local.partition_of(key)).fitness;
+    let page = (fitness > Fitness::Unfit || even_unfit).then(|| local.store.page(key, page).ok()).flatten();
+    if page.is_none() {
+        fitness = Fitness::Unfit;
+    }
+    let page = page.filter(|page| have != Some(Digest::of_row(key, &page.row)));
+    local.answer(from, Answer::Found { id, homes: local.homes_of(key).digest(), fitness, page });
+}
+
+fn lease(
+    local: &mut Local,
+    from: Asker,
+    id: Id,
+    key: &Key,
+    needs: &[Need],
+    receipt: Option<(ReceiptId, Digest)>,
+    with_dead: bool,
+) -> Result<(), NoDisk> {
+    // With no disk a node issues only for itself, as the last resort. It lost its actors with the disk,
+    // so it remembers every dot of the present ones.
+    let is_own = from.node == local.me;
+    let row = if is_own && !local.store.is_open() { Row::default() } else { local.store.row(key)? };
+    let dots = match receipt.and_then(|receipt| claims::earlier_dots(local, receipt)) {
+        Some(dots) => {
+            local.counters.retries_recognised += 1;
+            dots
+        }
+        None => {
+            local.counters.leases += u64::from(!is_own);
+            let (partition, lease) = (local.partition_of(key), (!is_own).then_some((from.node, id)));
+            local.counters.actors_retired += local.issuer.make_room();
+            local.issuer.lease(partition, key, &row, needs, lease, &mut local.rng)
+        }
+    };
+    let dead = if with_dead { row.dead() } else { Row::default() };
+    local.answer(from, Answer::Leased { id, dots, dead });
+    Ok(())
+}

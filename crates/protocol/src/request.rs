@@ -1,0 +1,129 @@
+//! What clients ask of a node, and what it answers.
+//!
+//! By the time a request gets here it has been checked: sizes and quantities are in range, quorums lie
+//! in `1..=N`, the edit suits the key's space, and contexts and tokens have been unsealed.
+
+use bytes::Bytes;
+use cartwheel_causal::{Change, Dot, Row};
+use cartwheel_ring::{Key, NodeId};
+use serde::Serialize;
+
+/// The driver's name for a request. Every request gets exactly one [`Reply`] with its ticket.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Ticket(pub u64);
+
+#[derive(Debug, Clone)]
+pub enum Request {
+    Read(Read),
+    Write(Write),
+    /// Each home's own copy, fit to answer or not, with no merge and no repair.
+    Inspect {
+        key: Key,
+        page: Dot,
+    },
+}
+
+impl Request {
+    pub fn key(&self) -> &Key {
+        match self {
+            Self::Read(Read { key, .. }) | Self::Write(Write { key, .. }) | Self::Inspect { key, .. } => key,
+        }
+    }
+}
+
+#[derive(Debug, Clone)]
+pub struct Read {
+    pub key: Key,
+    /// The cluster's R if absent.
+    pub r: Option<usize>,
+    /// Refuse rather than give a degraded answer.
+    pub strict: bool,
+    /// The tokens of writes that the answer must include, merged; empty for none.
+    pub after: Row,
+    /// Where an object's page starts: [`Dot::FIRST`], or an earlier page's `next`.
+    pub page: Dot,
+}
+
+impl Read {
+    pub fn of(key: Key) -> Self {
+        Self { key, r: None, strict: false, after: Row::default(), page: Dot::FIRST }
+    }
+}
+
+#[derive(Debug, Clone)]
+pub struct Write {
+    pub key: Key,
+    pub edit: Edit,
+    pub context: Option<Row>,
+    /// The cluster's W if absent.
+    pub w: Option<usize>,
+    pub idempotency_key: Option<Bytes>,
+    /// Whether to fill in [`Saved::known`].
+    pub report: bool,
+}
+
+impl Write {
+    pub fn of(key: Key, edit: Edit) -> Self {
+        Self { key, edit, context: None, w: None, idempotency_key: None, report: false }
+    }
+}
+
+#[derive(Debug, Clone, Serialize)]
+pub enum Edit {
+    /// At most 1,000 changes of at most 1,000,000 units each.
+    Cart(Vec<Change>),
+    Put(Bytes),
+    Delete,
+}
+
+#[derive(Debug, Clone)]
+pub enum Reply {
+    Found(Found),
+    Saved(Saved),
+    Inspected(Vec<Inspected>),
+    Refused(Refusal),
+}
+
+#[derive(Debug, Clone)]
+pub struct Found {
+    /// The encoded row, checked and ready to be sealed as the context. For a cart, decode it to get
+    /// the lines. For an object it covers this page's versions and no other live one.
+    pub row: Bytes,
+    /// An object's versions on this page.
+    pub values: Vec<Bytes>,
+    pub next: Option<Dot>,
+    pub degraded: bool,
+}
+
+#[derive(Debug, Clone)]
+pub struct Saved {
+    /// The write's dots, to be sealed as its token.
+    pub token: Row,
+    /// The updated context, if the write had one.
+    pub context: Option<Row>,
+    /// The row as the replicas that confirmed the write know it, if asked for.
+    pub known: Option<Row>,
+    pub degraded: bool,
+}
+
+#[derive(Debug, Clone)]
+pub struct Inspected {
+    pub node: NodeId,
+    /// `None` if the home did not reply. `degraded` here means that it does not vote yet.
+    pub copy: Option<Found>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error(
+        "only {confirmed} of {w} nodes confirmed the write; it may still appear, so retry with the same idempotency key"
+    )]
+    Unconfirmed { confirmed: usize, w: usize },
+    #[error("no home replica of this key is both reachable and caught up; try again shortly")]
+    Unavailable,
+    #[error("only a degraded answer is possible now; try again shortly, or read without strict")]
+    OnlyDegraded,
+    /// The client's mistake: nothing was written.
+    #[error("this idempotency key was used for a different request; give each request its own")]
+    IdempotencyKeyReused,
+}

@@ -1,0 +1,67 @@
+//! What a node is told when it starts.
+
+use std::time::Duration;
+
+use cartwheel_ring::{Layout, Member};
+
+#[derive(Debug, Clone)]
+pub struct Settings {
+    /// Its name, its data center (one of the layout's) and its addresses.
+    pub me: Member,
+    pub layout: Layout,
+    /// The default quorums, each in `1..=N`.
+    pub r: usize,
+    pub w: usize,
+    /// How many seeds the driver has addresses for.
+    pub seeds: usize,
+    /// Memory for recently used rows.
+    pub cache_bytes: usize,
+    /// With this many requests under way the node says that it is backlogged.
+    pub max_in_flight: usize,
+    /// How often each pair of replicas compares its Merkle trees.
+    pub repair_interval: Duration,
+    pub pacing: Pacing,
+}
+
+impl Settings {
+    pub fn new(me: Member, layout: Layout) -> Self {
+        let quorum = layout.replicas().min(2);
+        Self {
+            me,
+            layout,
+            r: quorum,
+            w: quorum,
+            seeds: 0,
+            cache_bytes: 128 << 20,
+            max_in_flight: 4096,
+            repair_interval: Duration::from_secs(10),
+            pacing: Pacing::default(),
+        }
+    }
+}
+
+/// How fast a node takes in replay, repair and moves. It can be changed while the node runs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Pacing {
+    /// Off, background work goes as fast as it can, and none of the rest applies.
+    pub enabled: bool,
+    /// The rate never falls below this, however slow requests are, so that the work always ends.
+    pub floor_bytes_per_second: u64,
+    pub ceiling_bytes_per_second: u64,
+    /// For all the nodes of a pair of data centers, both ways together. It overrules the floor.
+    pub link_cap_bytes_per_second: u64,
+    /// A reply that takes this much longer than the link requires is late, and lateness slows the pace.
+    pub tolerance: Duration,
+}
+
+impl Default for Pacing {
+    fn default() -> Self {
+        Self {
+            enabled: true,
+            floor_bytes_per_second: 512 << 10,
+            ceiling_bytes_per_second: 64 << 20,
+            link_cap_bytes_per_second: 125_000_000,
+            tolerance: Duration::from_millis(12),
+        }
+    }
+}

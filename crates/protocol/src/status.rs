@@ -1,0 +1,111 @@
+//! What a node tells its operator.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cartwheel_ring::Member;
+
+use crate::Pacing;
+use crate::local::Local;
+use crate::replica::Tenure;
+
+#[derive(Debug, Clone)]
+pub struct Status {
+    /// Those that are active or leaving.
+    pub members: Vec<MemberStatus>,
+    /// Whether the node knows that its member list is the real cluster's.
+    pub founded: bool,
+    /// Nothing to catch up on, hand off or move.
+    pub settled: bool,
+    pub disk_works: bool,
+
+    /// Partitions that this node is home to.
+    pub home_partitions: usize,
+    /// Those of them in which it does not vote yet.
+    pub catching_up: usize,
+    /// Those of them for which it is also new, or has lost its disk.
+    pub moving_in: usize,
+    /// Partitions that it was home to and has yet to hand over.
+    pub moving_out: usize,
+    /// Other partitions in which it holds hints.
+    pub hinted_partitions: usize,
+    /// Partitions known to differ from another replica's, being mended or waiting for their turn.
+    pub syncing: usize,
+
+    /// Rows in home partitions, deleted keys included.
+    pub home_rows: u64,
+    pub moving_out_rows: u64,
+    pub hints: u64,
+
+    pub pacing: Pacing,
+    /// The rate that the pacer allows just now.
+    pub pace_bytes_per_second: u64,
+
+    pub requests_in_flight: usize,
+    pub unsynced_bytes: usize,
+    pub cached_bytes: usize,
+    /// Keys with leased dots that this node's own row does not show.
+    pub leased_keys: usize,
+}
+
+#[derive(Debug, Clone)]
+pub struct MemberStatus {
+    pub member: Arc<Member>,
+    /// As this node finds it.
+    pub reachable: bool,
+    pub round_trip: Option<Duration>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum WrongMember {
+    #[error("no member is called {0:?}; `cartwheel status` lists them")]
+    Unknown(String),
+    #[error("{0} is the last active member, so its data would have nowhere to go; start another node first")]
+    Last(String),
+}
+
+pub(crate) fn of(local: &Local, requests_in_flight: usize, syncing: usize) -> Status {
+    let member = |(id, member): (_, &Arc<Member>)| MemberStatus {
+        member: member.clone(),
+        reachable: local.liveness.is_reachable(id, local.now),
+        round_trip: local.liveness.round_trip(id),
+    };
+    let mut status = Status {
+        members: local.view.members().present().map(member).collect(),
+        founded: local.view.founded,
+        settled: false,
+        disk_works: local.store.is_open(),
+        home_partitions: 0,
+        catching_up: local.standings.catching_up().len(),
+        moving_in: 0,
+        moving_out: 0,
+        hinted_partitions: 0,
+        syncing,
+        home_rows: 0,
+        moving_out_rows: 0,
+        hints: 0,
+        pacing: local.pacer.pacing(),
+        pace_bytes_per_second: local.pacer.rate(),
+        requests_in_flight,
+        unsynced_bytes: local.store.unsynced_bytes(),
+        cached_bytes: local.store.cached_bytes(),
+        leased_keys: local.issuer.leased_keys(),
+    };
+    for partition in local.settings.layout.all_partitions() {
+        let (standing, rows) = (local.standings.of(partition), local.store.row_count(partition));
+        if standing.is_home {
+            status.home_partitions += 1;
+            status.moving_in += usize::from(standing.tenure != Tenure::MovedIn);
+            status.home_rows += rows;
+        } else if standing.tenure == Tenure::Former {
+            status.moving_out += 1;
+            status.moving_out_rows += rows;
+        } else {
+            status.hinted_partitions += usize::from(rows > 0);
+            status.hints += rows;
+        }
+    }
+    let unfinished = status.catching_up + status.moving_out + status.hinted_partitions;
+    status.settled = status.founded && status.disk_works && unfinished == 0;
+    status
+}

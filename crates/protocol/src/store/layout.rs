@@ -1,0 +1,75 @@
+//! Every entry on the disk. Numbers in keys are big-endian, so that they sort.
+//!
+//! ```text
+//! 'f'                                          1, once the cluster is known to be founded
+//! 'g'                                          the current generation of receipts (u32)
+//! 'i' generation:4 receipt:16                  the claims made under one idempotency key
+//! 'l' partition:2 leaf:1                       a Merkle leaf: digest:8 rows:4
+//! 'm' node:8                                   a member record
+//! 'r' partition:2 position:4 space:1 name      a row
+//! 't' partition:2                              this node's tenure of the partition
+//! 'v' partition:2 length:2 space:1 name dot:16 the value of one object version
+//! ```
+//!
+//! Rows sort by position, so the rows under any branch of a tree are one scan.
+
+use bytes::Bytes;
+use cartwheel_causal::Dot;
+use cartwheel_ring::{Key, NodeId, Partition};
+
+use crate::replica::ReceiptId;
+
+pub const FOUNDED: &[u8] = b"f";
+pub const GENERATION: &[u8] = b"g";
+pub const RECEIPTS: u8 = b'i';
+pub const LEAVES: u8 = b'l';
+pub const MEMBERS: u8 = b'm';
+pub const ROWS: u8 = b'r';
+pub const TENURES: u8 = b't';
+pub const VALUES: u8 = b'v';
+
+fn join(tag: u8, parts: &[&[u8]]) -> Bytes {
+    let mut key = Vec::with_capacity(1 + parts.iter().map(|part| part.len()).sum::<usize>());
+    key.push(tag);
+    parts.iter().for_each(|part| key.extend_from_slice(part));
+    key.into()
+}
+
+pub fn row(partition: Partition, key: &Key) -> Bytes {
+    join(ROWS, &[&partition.0.to_be_bytes(), &key.position().to_be_bytes(), key.as_bytes()])
+}
+
+/// Sorts before every row at `position`, which may be one past the last.
+pub fn rows_from(partition: Partition, position: u64) -> Bytes {
+    let place = (u64::from(partition.0) << 32) + position;
+    join(ROWS, &[&place.to_be_bytes()[2..]])
+}
+
+pub fn key_of_row(entry: &[u8]) -> Option<Key> {
+    Key::from_bytes(entry.get(7..)?)
+}
+
+pub fn value(partition: Partition, key: &Key, dot: Dot) -> Bytes {
+    let length = key.as_bytes().len() as u16;
+    join(VALUES, &[&partition.0.to_be_bytes(), &length.to_be_bytes(), key.as_bytes(), &dot.to_bytes()])
+}
+
+pub fn leaf(partition: Partition, leaf: u8) -> Bytes {
+    join(LEAVES, &[&partition.0.to_be_bytes(), &[leaf]])
+}
+
+pub fn tenure(partition: Partition) -> Bytes {
+    join(TENURES, &[&partition.0.to_be_bytes()])
+}
+
+pub fn member(id: NodeId) -> Bytes {
+    join(MEMBERS, &[&id.0.to_be_bytes()])
+}
+
+pub fn receipt(generation: u32, id: ReceiptId) -> Bytes {
+    join(RECEIPTS, &[&generation.to_be_bytes(), &id.0])
+}
+
+pub fn receipts_from(generation: u32) -> Bytes {
+    join(RECEIPTS, &[&generation.to_be_bytes()])
+}

@@ -1,0 +1,214 @@
+//! Rows and their Merkle trees, laid out on a disk.
+//!
+//! Changes take effect at once in memory and reach the disk in batches; a row and its tree always
+//! travel in the same one. The store makes no difference between a home's row and a hint.
+//!
+//! When the disk fails, the store closes: every call then gives [`NoDisk`], until it is opened again.
+
+mod cache;
+mod layout;
+mod parcel;
+mod receipts;
+mod recovery;
+mod staging;
+mod survey;
+mod tree;
+
+use bytes::Bytes;
+use cartwheel_causal::Row;
+use cartwheel_disk::{Batch, DiskError};
+use cartwheel_ring::{Key, Layout, Member, Partition, Space};
+
+pub(crate) use self::parcel::{Bookmark, Page, Parcel};
+pub(crate) use self::staging::NoDisk;
+pub(crate) use self::survey::{Description, Entry};
+pub(crate) use self::tree::{Digest, Stretch};
+use self::{cache::Cache, receipts::Generations, staging::Staging, tree::Forest};
+use crate::replica::Tenure;
+
+/// With this much waiting to be synced, the node turns writes away until its disk catches up.
+const MAX_UNSYNCED_BYTES: usize = 64 << 20;
+
+pub(crate) struct Store {
+    layout: Layout,
+    staging: Staging,
+    cache: Cache,
+    trees: Forest,
+    generations: Generations,
+}
+
+/// A copy, after a merge.
+pub(crate) struct Merged {
+    pub row: Row,
+    pub encoded: Bytes,
+    pub changed: bool,
+}
+
+impl Store {
+    /// A closed store.
+    pub fn new(layout: Layout, cache_bytes: usize) -> Self {
+        Self {
+            staging: Staging::default(),
+            cache: Cache::new(cache_bytes),
+            trees: Forest::new(layout.partitions),
+            generations: Generations::default(),
+            layout,
+        }
+    }
+
+    /// Forgets everything that was not synced. Says whether there was a disk to let go of.
+    pub fn close(&mut self) -> bool {
+        self.cache.clear();
+        self.trees = Forest::new(self.layout.partitions);
+        self.staging.close()
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.staging.is_open()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.is_open() && self.unsynced_bytes() < MAX_UNSYNCED_BYTES
+    }
+
+    /// The encoded row; empty if the key is unknown.
+    pub fn encoded_row(&mut self, key: &Key) -> Result<Bytes, NoDisk> {
+        if !self.is_open() {
+            return Err(NoDisk);
+        }
+        if let Some(row) = self.cache.get(key) {
+            return Ok(row);
+        }
+        let row = self.staging.get(&layout::row(self.layout.partition_of(key), key))?.unwrap_or_default();
+        self.cache.put(key, row.clone());
+        Ok(row)
+    }
+
+    pub fn row(&mut self, key: &Key) -> Result<Row, NoDisk> {
+        let encoded = self.encoded_row(key)?;
+        self.decode(&encoded)
+    }
+
+    pub fn decode(&mut self, stored: &[u8]) -> Result<Row, NoDisk> {
+        Row::decode(stored).map_err(|_| self.staging.damaged("a stored row cannot be decoded"))
+    }
+
+    /// `incoming` is the parcel's row, as [`Parcel::open`] gave it.
+    pub fn merge(&mut self, parcel: &Parcel, incoming: &Row) -> Result<Merged, NoDisk> {
+        let key = &parcel.key;
+        let before = self.encoded_row(key)?;
+        let old = self.decode(&before)?;
+        let row = old.merge(incoming);
+        if row == old {
+            return Ok(Merged { row, encoded: before, changed: false });
+        }
+        if key.space() == Space::Object {
+            self.replace_values(parcel, &old, &row);
+        }
+        let encoded = Bytes::from(row.encode());
+        self.replace(key, &before, encoded.clone());
+        Ok(Merged { row, encoded, changed: true })
+    }
+
+    /// Drops a row, if it still has this digest. Returns the row that was dropped.
+    pub fn release(&mut self, key: &Key, digest: Digest) -> Result<Option<Row>, NoDisk> {
+        let before = self.encoded_row(key)?;
+        if Digest::of_row(key, &before) != digest {
+            return Ok(None);
+        }
+        let row = self.decode(&before)?;
+        if key.space() == Space::Object {
+            self.replace_values(&Parcel::bare(key.clone(), Bytes::new()), &row, &Row::default());
+        }
+        self.replace(key, &before, Bytes::new());
+        Ok(Some(row))
+    }
+
+    fn replace(&mut self, key: &Key, before: &[u8], after: Bytes) {
+        let partition = self.layout.partition_of(key);
+        let change = Digest::of_row(key, before) ^ Digest::of_row(key, &after);
+        let rows = i64::from(!after.is_empty()) - i64::from(!before.is_empty());
+        self.trees.update(partition, key.position(), change, rows);
+        self.staging.set(layout::row(partition, key), Some(after.clone()).filter(|row| !row.is_empty()));
+        self.cache.put(key, after);
+    }
+
+    /// An object's values lie beside its row, one entry each, so a put costs the same however many
+    /// siblings there are.
+    fn replace_values(&mut self, parcel: &Parcel, old: &Row, new: &Row) {
+        let (key, partition) = (&parcel.key, self.layout.partition_of(&parcel.key));
+        for dot in old.live_beyond(new).into_iter().flat_map(|span| span.dots()) {
+            self.staging.set(layout::value(partition, key, dot), None);
+        }
+        let born = new.live_beyond(old);
+        for (dot, value) in &parcel.values {
+            let at = born.partition_point(|span| span.bound() <= *dot);
+            if born.get(at).is_some_and(|span| span.first() <= *dot) {
+                self.staging.set(layout::value(partition, key, *dot), Some(value.clone()));
+            }
+        }
+    }
+
+    pub fn root(&self, partition: Partition) -> Digest {
+        self.trees.root(partition)
+    }
+
+    pub fn row_count(&self, partition: Partition) -> u64 {
+        self.trees.rows(partition)
+    }
+
+    pub fn put_member(&mut self, record: &Member) {
+        let encoded = postcard::to_stdvec(record).expect("a record can be written to memory");
+        self.staging.set(layout::member(record.id()), Some(encoded.into()));
+    }
+
+    pub fn put_founded(&mut self, founded: bool) {
+        self.staging.set(Bytes::from_static(layout::FOUNDED), founded.then(|| Bytes::from_static(&[1])));
+    }
+
+    pub fn put_tenure(&mut self, partition: Partition, tenure: Tenure) {
+        let value = (tenure != Tenure::None).then(|| Bytes::from(vec![tenure as u8]));
+        self.staging.set(layout::tenure(partition), value);
+    }
+
+    pub fn take_batch(&mut self) -> Option<Batch> {
+        if !self.staging.can_flush() {
+            return None;
+        }
+        for (partition, leaf, value) in self.trees.take_changed_leaves() {
+            self.staging.set(layout::leaf(partition, leaf), value);
+        }
+        Some(self.staging.flush())
+    }
+
+    /// The number of the batch that was in flight, if one was.
+    pub fn batch_synced(&mut self) -> Option<u64> {
+        self.staging.synced()
+    }
+
+    /// The number of the batch that will hold the latest change, unless that is on disk already.
+    pub fn awaited_batch(&self) -> Option<u64> {
+        self.staging.awaited_batch()
+    }
+
+    /// The error that closed the disk, once.
+    pub fn take_failure(&mut self) -> Option<DiskError> {
+        self.staging.take_failure()
+    }
+
+    pub fn cold_entry(&self, key: &Key) -> Option<Vec<u8>> {
+        (!self.cache.contains(key)).then(|| layout::row(self.layout.partition_of(key), key).into())
+    }
+
+    pub fn unsynced_bytes(&self) -> usize {
+        self.staging.unsynced_bytes()
+    }
+
+    pub fn cached_bytes(&self) -> usize {
+        self.cache.bytes()
+    }
+
+    pub fn cache_hits_and_misses(&self) -> (u64, u64) {
+        (self.cache.hits, self.cache.misses)
+    }
+}

@@ -1,0 +1,138 @@
+//! Rows with their values, cut to a size that can be sent.
+//!
+//! An object may have any number of siblings of a megabyte each, so it travels a page at a time. A page
+//! is itself a row, which has not seen the versions on other pages, so it is safe to merge alone.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use cartwheel_causal::{Dot, Row};
+use cartwheel_ring::{Key, Partition, Space};
+use serde::{Deserialize, Serialize};
+
+use super::{NoDisk, Store, Stretch, layout};
+
+/// A page ends with the version that takes it to either of these.
+const PAGE_VERSIONS: usize = 1000;
+const PAGE_BYTES: usize = 2 << 20;
+
+/// Background transfers go in loads of about this size, each a millisecond or two of work.
+const LOAD_BYTES: usize = 48 << 10;
+
+/// Something to merge into a key's row: a write's delta, a hint, or a replica's copy.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Parcel {
+    pub key: Key,
+    pub row: Bytes,
+    /// For an object, the value of each live dot, in order.
+    pub values: Vec<(Dot, Bytes)>,
+}
+
+impl Parcel {
+    pub fn bare(key: Key, row: Bytes) -> Self {
+        Self { key, row, values: Vec::new() }
+    }
+
+    /// The row, if the parcel is sound: no version may become live without its value.
+    pub fn open(&self) -> Option<Row> {
+        let row = Row::decode(&self.row).ok()?;
+        let is_complete = self.key.space() == Space::Cart
+            || row.live_dots(Dot::FIRST).eq(self.values.iter().map(|(dot, _)| *dot));
+        is_complete.then_some(row)
+    }
+
+    pub fn bytes(&self) -> usize {
+        let values: usize = self.values.iter().map(|(_, value)| size_of::<Dot>() + value.len()).sum();
+        self.key.as_bytes().len() + self.row.len() + values
+    }
+}
+
+/// A replica's whole row, and for an object the values of its live dots from some dot up to `until`.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Page {
+    pub row: Bytes,
+    pub values: Vec<(Dot, Bytes)>,
+    pub until: Option<Dot>,
+}
+
+/// Where a transfer stopped: at this dot of this key.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Bookmark {
+    pub key: Key,
+    dot: Dot,
+}
+
+impl Store {
+    /// The page that a client's read gets.
+    pub fn page(&mut self, key: &Key, from: Dot) -> Result<Page, NoDisk> {
+        self.page_of_size(key, from, PAGE_BYTES)
+    }
+
+    fn page_of_size(&mut self, key: &Key, from: Dot, mut room: usize) -> Result<Page, NoDisk> {
+        let mut page = Page { row: self.encoded_row(key)?, ..Page::default() };
+        if key.space() == Space::Cart {
+            return Ok(page);
+        }
+        let partition = self.layout.partition_of(key);
+        for dot in self.decode(&page.row)?.live_dots(from) {
+            if room == 0 || page.values.len() == PAGE_VERSIONS {
+                page.until = Some(dot);
+                break;
+            }
+            let value = self.staging.get(&layout::value(partition, key, dot))?;
+            let value = value.ok_or_else(|| self.staging.damaged("a live version has no value"))?;
+            room = room.saturating_sub(value.len());
+            page.values.push((dot, value));
+        }
+        Ok(page)
+    }
+
+    /// A key's row from one dot on, as much as fits in a load, and where the rest begins.
+    pub fn parcel(&mut self, key: &Key, from: Dot) -> Result<(Parcel, Option<Dot>), NoDisk> {
+        let Page { mut row, values, until } = self.page_of_size(key, from, LOAD_BYTES)?;
+        if key.space() == Space::Object {
+            row = self.decode(&row)?.page(from, until).encode().into();
+        }
+        Ok((Parcel { key: key.clone(), row, values }, until))
+    }
+
+    /// One load of the rows in some sorted stretches, and where the next load would begin.
+    pub fn load(
+        &mut self,
+        partition: Partition,
+        stretches: &[Stretch],
+        resume: Option<&Bookmark>,
+    ) -> Result<(Vec<Parcel>, Option<Bookmark>), NoDisk> {
+        let (mut parcels, mut bytes) = (Vec::new(), 0);
+        let start = resume.map(|bookmark| layout::row(partition, &bookmark.key)).unwrap_or_default();
+        for stretch in stretches {
+            // One row more than fits, to serve as the bookmark.
+            let (mut found, mut planned) = (Vec::new(), bytes);
+            let from = layout::rows_from(partition, stretch.first().into()).max(start.clone());
+            self.scan_from(&from, partition, *stretch, |key, row| {
+                let is_spare = planned >= LOAD_BYTES;
+                planned += key.as_bytes().len() + row.len();
+                found.push((Parcel::bare(key, Bytes::copy_from_slice(row)), is_spare));
+                if is_spare { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            })?;
+
+            for (mut parcel, is_spare) in found {
+                let dot = resume.filter(|mark| mark.key == parcel.key).map_or(Dot::FIRST, |mark| mark.dot);
+                if is_spare || bytes >= LOAD_BYTES {
+                    return Ok((parcels, Some(Bookmark { key: parcel.key, dot })));
+                }
+                let mut rest = None;
+                if parcel.key.space() == Space::Object {
+                    (parcel, rest) = self.parcel(&parcel.key, dot)?;
+                }
+                let bookmark = rest.map(|dot| Bookmark { key: parcel.key.clone(), dot });
+                bytes += parcel.bytes();
+                parcels.push(parcel);
+                if bookmark.is_some() {
+                    return Ok((parcels, bookmark));
+                }
+            }
+        }
+        Ok((parcels, None))
+    }
+}

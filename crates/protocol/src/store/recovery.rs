@@ -1,0 +1,104 @@
+//! Opening a disk, and making sense of a salvaged one.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cartwheel_causal::{Dot, Row, Span};
+use cartwheel_disk::Disk;
+use cartwheel_ring::{Key, Member, Members, Partition, Space};
+
+use super::{Digest, NoDisk, Store, layout};
+use crate::replica::Tenure;
+
+/// What a disk says about the node's place in the cluster.
+#[derive(Default)]
+pub(crate) struct Stored {
+    pub members: Vec<Arc<Member>>,
+    pub members_digest: u64,
+    pub founded: bool,
+    pub tenures: Vec<(Partition, Tenure)>,
+    pub rows_salvaged: u64,
+}
+
+impl Store {
+    pub fn open(&mut self, disk: Box<dyn Disk>) -> Result<Stored, NoDisk> {
+        let is_salvaged = disk.is_salvaged();
+        self.close();
+        self.staging.open(disk);
+        self.restore_generations()?;
+
+        let mut members = Members::default();
+        self.staging.scan_all(layout::MEMBERS, |_, record| {
+            members.merge(postcard::from_bytes(record).ok()?);
+            Some(())
+        })?;
+        let mut stored = Stored {
+            members: members.all().map(|(_, record)| record.clone()).collect(),
+            members_digest: members.digest(),
+            ..Stored::default()
+        };
+        if is_salvaged {
+            // The list may have holes and so may any partition, so neither is vouched for.
+            stored.rows_salvaged = self.audit()?;
+            return Ok(stored);
+        }
+
+        stored.founded = self.staging.get(layout::FOUNDED)?.is_some();
+        let partitions = self.layout.partitions;
+        self.staging.scan_all(layout::TENURES, |entry, value| {
+            let partition = u16::from_be_bytes(*entry.last_chunk()?);
+            let tenure =
+                [Tenure::MovedIn, Tenure::Former].into_iter().find(|tenure| value == [*tenure as u8])?;
+            (partition < partitions).then(|| stored.tenures.push((Partition(partition), tenure)))
+        })?;
+        self.staging.scan_all(layout::LEAVES, |entry, value| self.trees.restore(entry, value))?;
+        Ok(stored)
+    }
+
+    /// Grows the trees again from the rows that survived, and has each object forget the versions
+    /// whose values did not. Forgetting is safe: an unseen dot is fetched again, never taken for dead.
+    /// Returns how many rows had to be changed.
+    fn audit(&mut self) -> Result<u64, NoDisk> {
+        for tag in [layout::LEAVES, layout::TENURES] {
+            self.staging.drop_range(vec![tag].into(), vec![tag + 1].into());
+        }
+        let (mut unreadable, mut objects) = (Vec::new(), Vec::new());
+        self.staging.scan_all(layout::ROWS, |entry, row| {
+            let Some(key) = layout::key_of_row(entry).filter(|_| !row.is_empty() && Row::decode(row).is_ok())
+            else {
+                unreadable.push(Bytes::copy_from_slice(entry));
+                return Some(());
+            };
+            self.trees.update(self.layout.partition_of(&key), key.position(), Digest::of_row(&key, row), 1);
+            if key.space() == Space::Object {
+                objects.push(key);
+            }
+            Some(())
+        })?;
+
+        let mut changed = unreadable.len() as u64;
+        for entry in unreadable {
+            self.staging.set(entry, None);
+        }
+        for key in objects {
+            changed += u64::from(self.forget_missing_versions(&key)?);
+        }
+        Ok(changed)
+    }
+
+    fn forget_missing_versions(&mut self, key: &Key) -> Result<bool, NoDisk> {
+        let before = self.encoded_row(key)?;
+        let (row, partition) = (self.decode(&before)?, self.layout.partition_of(key));
+        let mut missing = Row::default();
+        for dot in row.live_dots(Dot::FIRST) {
+            if self.staging.get(&layout::value(partition, key, dot))?.is_none() {
+                let span = Span { lane: dot.lane, start: dot.counter, end: dot.counter + 1 };
+                missing = missing.merge(&Row::live(b"", span));
+            }
+        }
+        if !missing.is_empty() {
+            self.replace(key, &before, row.without(&missing).encode().into());
+        }
+        Ok(!missing.is_empty())
+    }
+}

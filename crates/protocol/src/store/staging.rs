@@ -1,0 +1,148 @@
+//! Changes on their way to the disk.
+//!
+//! One batch is in flight while the next one fills, so a slow sync makes the batches larger and not
+//! the queue longer. Rewrites of one entry within a batch cost the disk a single write.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use cartwheel_disk::{Batch, Disk, DiskError, Edit, Visitor};
+
+/// The disk has failed, and the node will be told why when the present event ends.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct NoDisk;
+
+#[derive(Default)]
+struct Changes {
+    /// `None` deletes.
+    entries: BTreeMap<Bytes, Option<Bytes>>,
+    dropped_ranges: Vec<(Bytes, Bytes)>,
+    bytes: usize,
+}
+
+impl Changes {
+    fn is_empty(&self) -> bool {
+        self.entries.is_empty() && self.dropped_ranges.is_empty()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Staging {
+    disk: Option<Box<dyn Disk>>,
+    failure: Option<DiskError>,
+    filling: Changes,
+    in_flight: Option<Changes>,
+    /// The number that the filling batch will have.
+    number: u64,
+}
+
+impl Staging {
+    pub fn open(&mut self, disk: Box<dyn Disk>) {
+        *self = Self { disk: Some(disk), ..Self::default() };
+    }
+
+    pub fn close(&mut self) -> bool {
+        std::mem::take(self).disk.is_some()
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.disk().is_ok()
+    }
+
+    fn disk(&self) -> Result<&dyn Disk, NoDisk> {
+        self.disk.as_deref().filter(|_| self.failure.is_none()).ok_or(NoDisk)
+    }
+
+    fn failed(&mut self, error: DiskError) -> NoDisk {
+        self.failure.get_or_insert(error);
+        NoDisk
+    }
+
+    pub fn damaged(&mut self, what: &str) -> NoDisk {
+        self.failed(DiskError::Damaged(what.to_owned()))
+    }
+
+    /// The caller must close the store next.
+    pub fn take_failure(&mut self) -> Option<DiskError> {
+        self.failure.take()
+    }
+
+    /// The latest value, synced or not.
+    pub fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, NoDisk> {
+        let disk = self.disk()?;
+        let staged = self.filling.entries.get(key).or_else(|| self.in_flight.as_ref()?.entries.get(key));
+        match staged {
+            Some(value) => Ok(value.clone()),
+            None => disk.get(key).map_err(|error| self.failed(error)),
+        }
+    }
+
+    /// Shows only what is on the disk. That is enough for background work: whatever has been
+    /// confirmed to anyone is there.
+    pub fn scan(&mut self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), NoDisk> {
+        self.disk()?.scan(from, until, visit).map_err(|error| self.failed(error))
+    }
+
+    /// Visits every entry with one tag. `visit` gives `None` for an entry that makes no sense.
+    pub fn scan_all(
+        &mut self,
+        tag: u8,
+        mut visit: impl FnMut(&[u8], &[u8]) -> Option<()>,
+    ) -> Result<(), NoDisk> {
+        let mut is_sound = true;
+        self.scan(&[tag], &[tag + 1], &mut |key, value| {
+            is_sound = visit(key, value).is_some();
+            if is_sound { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        if is_sound { Ok(()) } else { Err(self.damaged("a stored entry cannot be decoded")) }
+    }
+
+    pub fn set(&mut self, key: Bytes, value: Option<Bytes>) {
+        if self.is_open() {
+            let (length, size) = (key.len(), |value: &Option<Bytes>| value.as_ref().map_or(0, Bytes::len));
+            self.filling.bytes += length + size(&value);
+            if let Some(replaced) = self.filling.entries.insert(key, value) {
+                self.filling.bytes -= length + size(&replaced);
+            }
+        }
+    }
+
+    /// Takes effect with the batch, before its other changes; [`Staging::get`] does not see it sooner.
+    pub fn drop_range(&mut self, from: Bytes, until: Bytes) {
+        if self.is_open() {
+            self.filling.dropped_ranges.push((from, until));
+        }
+    }
+
+    pub fn can_flush(&self) -> bool {
+        self.is_open() && self.in_flight.is_none() && !self.filling.is_empty()
+    }
+
+    pub fn flush(&mut self) -> Batch {
+        let changes = self.in_flight.insert(std::mem::take(&mut self.filling));
+        self.number += 1;
+        let ranges = changes.dropped_ranges.drain(..).map(|(from, until)| Edit::DeleteRange { from, until });
+        let entries = changes.entries.iter().map(|(key, value)| match value {
+            Some(value) => Edit::Put { key: key.clone(), value: value.clone() },
+            None => Edit::Delete { key: key.clone() },
+        });
+        Batch { edits: ranges.chain(entries).collect() }
+    }
+
+    pub fn synced(&mut self) -> Option<u64> {
+        self.in_flight.take().map(|_| self.number - 1)
+    }
+
+    pub fn awaited_batch(&self) -> Option<u64> {
+        if self.filling.is_empty() {
+            self.in_flight.as_ref().map(|_| self.number - 1)
+        } else {
+            Some(self.number)
+        }
+    }
+
+    pub fn unsynced_bytes(&self) -> usize {
+        self.filling.bytes + self.in_flight.as_ref().map_or(0, |changes| changes.bytes)
+    }
+}

@@ -1,0 +1,112 @@
+//! What lies in a stretch of a partition, told as briefly as will do.
+
+use std::ops::ControlFlow;
+
+use cartwheel_causal::Row;
+use cartwheel_ring::{Key, Partition};
+use serde::{Deserialize, Serialize};
+
+use super::tree::FANOUT;
+use super::{Digest, NoDisk, Store, Stretch, layout};
+
+/// A branch with no more rows than this is listed; one more level would cost as much.
+const MAX_LISTED: u64 = 4;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Description {
+    Children([Digest; FANOUT]),
+    Rows(Vec<Entry>),
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    #[serde(with = "postcard::fixint::le")]
+    pub position: u32,
+    pub digest: Digest,
+    /// See [`Row::weight`].
+    pub weight: u64,
+}
+
+impl Store {
+    /// Visits the synced rows in a stretch, in order.
+    pub fn scan(
+        &mut self,
+        partition: Partition,
+        stretch: Stretch,
+        visit: impl FnMut(Key, &[u8]) -> ControlFlow<()>,
+    ) -> Result<(), NoDisk> {
+        self.scan_from(&layout::rows_from(partition, stretch.first().into()), partition, stretch, visit)
+    }
+
+    pub(super) fn scan_from(
+        &mut self,
+        from: &[u8],
+        partition: Partition,
+        stretch: Stretch,
+        mut visit: impl FnMut(Key, &[u8]) -> ControlFlow<()>,
+    ) -> Result<(), NoDisk> {
+        let until = layout::rows_from(partition, u64::from(stretch.last()) + 1);
+        let mut is_sound = true;
+        if *from < *until {
+            self.staging.scan(from, &until, &mut |entry, row| {
+                let key = layout::key_of_row(entry);
+                is_sound = key.is_some();
+                key.map_or(ControlFlow::Break(()), |key| visit(key, row))
+            })?;
+        }
+        if is_sound { Ok(()) } else { Err(self.staging.damaged("a stored key cannot be decoded")) }
+    }
+
+    /// The digest and the number of the rows in each of some consecutive stretches.
+    pub fn sums(
+        &mut self,
+        partition: Partition,
+        stretches: &[Stretch],
+    ) -> Result<Vec<(Digest, u64)>, NoDisk> {
+        if let Some(sums) = stretches.iter().map(|stretch| self.trees.sum(partition, *stretch)).collect() {
+            return Ok(sums);
+        }
+        let mut sums = vec![(Digest::EMPTY, 0); stretches.len()];
+        let whole = Stretch::between(stretches[0].first(), stretches[stretches.len() - 1].last());
+        self.scan(partition, whole, |key, row| {
+            let at = stretches.partition_point(|stretch| stretch.last() < key.position());
+            if stretches.get(at).is_some_and(|stretch| stretch.contains(key.position())) {
+                sums[at] = (sums[at].0 ^ Digest::of_row(&key, row), sums[at].1 + 1);
+            }
+            ControlFlow::Continue(())
+        })?;
+        Ok(sums)
+    }
+
+    pub fn entries(&mut self, partition: Partition, stretch: Stretch) -> Result<Vec<Entry>, NoDisk> {
+        let mut entries = Vec::new();
+        self.scan(partition, stretch, |key, row| {
+            let weight = Row::decode(row).map_or(0, |row| row.weight());
+            entries.push(Entry { position: key.position(), digest: Digest::of_row(&key, row), weight });
+            ControlFlow::Continue(())
+        })?;
+        Ok(entries)
+    }
+
+    pub fn describe(&mut self, partition: Partition, branch: Stretch) -> Result<Description, NoDisk> {
+        if let Some(children) = branch.children() {
+            let sums = self.sums(partition, &children)?;
+            if sums.iter().map(|(_, rows)| rows).sum::<u64>() > MAX_LISTED {
+                return Ok(Description::Children(std::array::from_fn(|child| sums[child].0)));
+            }
+        }
+        self.entries(partition, branch).map(Description::Rows)
+    }
+
+    /// The synced row of the key with this hash; empty if there is none.
+    pub fn row_by_digest(&mut self, partition: Partition, wanted: Digest) -> Result<Row, NoDisk> {
+        let mut found = Vec::new();
+        self.scan(partition, Stretch::at(Key::position_of(wanted.0)), |key, row| {
+            if key.digest() == wanted.0 {
+                found = row.to_vec();
+            }
+            ControlFlow::Continue(())
+        })?;
+        self.decode(&found)
+    }
+}

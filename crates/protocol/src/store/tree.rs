@@ -1,0 +1,179 @@
+//! A Merkle tree for each partition.
+//!
+//! The digest of any set of rows is the XOR of theirs, so a write updates its leaf and its root and
+//! nothing between, and a ring change, which moves whole partitions, rebuilds nothing. Only the leaves
+//! are stored. Levels above them are folded on demand, and levels below are read from the rows.
+
+use std::ops::{BitXor, BitXorAssign};
+
+use bytes::Bytes;
+use cartwheel_ring::{Key, Partition};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const LEAVES: usize = 256;
+const LEAF_SHIFT: u32 = 24;
+/// Narrow, because each level of a descent sends this many digests to find one difference.
+pub(super) const FANOUT: usize = 4;
+
+/// A hash of some rows. That of no rows is zero.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Digest(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl Digest {
+    pub const EMPTY: Self = Self(0);
+
+    pub fn of_row(key: &Key, encoded: &[u8]) -> Self {
+        if encoded.is_empty() { Self::EMPTY } else { Self(xxh3_64_with_seed(encoded, key.digest())) }
+    }
+
+    pub fn of_all(digests: impl IntoIterator<Item = Self>) -> Self {
+        digests.into_iter().fold(Self::EMPTY, Self::bitxor)
+    }
+}
+
+impl BitXor for Digest {
+    type Output = Self;
+
+    fn bitxor(self, other: Self) -> Self {
+        Self(self.0 ^ other.0)
+    }
+}
+
+impl BitXorAssign for Digest {
+    fn bitxor_assign(&mut self, other: Self) {
+        self.0 ^= other.0;
+    }
+}
+
+/// Consecutive positions within a partition. A branch of the tree is a stretch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Stretch {
+    #[serde(with = "postcard::fixint::le")]
+    first: u32,
+    /// How many positions follow the first.
+    more: u32,
+}
+
+impl Stretch {
+    pub const ALL: Self = Self { first: 0, more: u32::MAX };
+
+    pub fn at(position: u32) -> Self {
+        Self { first: position, more: 0 }
+    }
+
+    pub fn between(first: u32, last: u32) -> Self {
+        Self { first, more: last.saturating_sub(first) }
+    }
+
+    pub fn first(self) -> u32 {
+        self.first
+    }
+
+    pub fn last(self) -> u32 {
+        self.first.saturating_add(self.more)
+    }
+
+    fn width(self) -> u64 {
+        u64::from(self.last() - self.first) + 1
+    }
+
+    pub fn contains(self, position: u32) -> bool {
+        (self.first..=self.last()).contains(&position)
+    }
+
+    /// `None` if it does not divide evenly, as a single position does not.
+    pub fn children(self) -> Option<[Self; FANOUT]> {
+        let width = (self.width() / FANOUT as u64) as u32;
+        let child = |n: usize| Self { first: self.first + width * n as u32, more: width - 1 };
+        self.width().is_multiple_of(FANOUT as u64).then(|| std::array::from_fn(child))
+    }
+
+    /// The leaves that make it up, if it is made of whole ones.
+    fn leaves(self) -> Option<std::ops::RangeInclusive<usize>> {
+        let is_whole = self.first.trailing_zeros() >= LEAF_SHIFT && self.last().trailing_ones() >= LEAF_SHIFT;
+        is_whole.then(|| (self.first >> LEAF_SHIFT) as usize..=(self.last() >> LEAF_SHIFT) as usize)
+    }
+}
+
+/// Packed, because a node of a small cluster holds over a million of them.
+#[derive(Clone, Copy, Default)]
+#[repr(C, packed(4))]
+struct Leaf {
+    digest: u64,
+    rows: u32,
+}
+
+#[derive(Clone, Default)]
+struct Tree {
+    root: Digest,
+    rows: u64,
+    /// Absent while the partition has no rows.
+    leaves: Option<Box<[Leaf; LEAVES]>>,
+}
+
+pub(super) struct Forest {
+    trees: Vec<Tree>,
+    changed: Vec<(Partition, u8)>,
+}
+
+impl Forest {
+    pub fn new(partitions: u16) -> Self {
+        Self { trees: vec![Tree::default(); partitions.into()], changed: Vec::new() }
+    }
+
+    pub fn root(&self, partition: Partition) -> Digest {
+        self.trees[partition.index()].root
+    }
+
+    pub fn rows(&self, partition: Partition) -> u64 {
+        self.trees[partition.index()].rows
+    }
+
+    /// The digest and number of the rows in a branch, if the leaves can tell.
+    pub fn sum(&self, partition: Partition, branch: Stretch) -> Option<(Digest, u64)> {
+        let Some(leaves) = &self.trees[partition.index()].leaves else { return Some((Digest::EMPTY, 0)) };
+        let add = |(digest, rows), leaf: &Leaf| (digest ^ Digest(leaf.digest), rows + u64::from(leaf.rows));
+        Some(leaves[branch.leaves()?].iter().fold((Digest::EMPTY, 0), add))
+    }
+
+    pub fn update(&mut self, partition: Partition, position: u32, change: Digest, rows: i64) {
+        let leaf = (position >> LEAF_SHIFT) as u8;
+        self.add(partition, leaf, change, rows);
+        self.changed.push((partition, leaf));
+    }
+
+    fn add(&mut self, partition: Partition, leaf: u8, change: Digest, rows: i64) {
+        let tree = &mut self.trees[partition.index()];
+        let leaves = tree.leaves.get_or_insert_with(|| Box::new([Leaf::default(); LEAVES]));
+        let Leaf { digest, rows: count } = leaves[usize::from(leaf)];
+        leaves[usize::from(leaf)] = Leaf { digest: digest ^ change.0, rows: count.wrapping_add(rows as u32) };
+        tree.root ^= change;
+        tree.rows = tree.rows.saturating_add_signed(rows);
+        if tree.rows == 0 {
+            *tree = Tree::default();
+        }
+    }
+
+    /// Takes in a stored leaf. `None` if it is not one.
+    pub fn restore(&mut self, entry: &[u8], value: &[u8]) -> Option<()> {
+        let [_, high, low, leaf] = *entry else { return None };
+        let partition = Partition(u16::from_be_bytes([high, low]));
+        let (digest, rows) = value.split_first_chunk()?;
+        let (digest, rows) = (Digest(u64::from_le_bytes(*digest)), u32::from_le_bytes(rows.try_into().ok()?));
+        (partition.index() < self.trees.len()).then(|| self.add(partition, leaf, digest, rows.into()))
+    }
+
+    /// Each leaf changed since the last call, with what to store for it.
+    pub fn take_changed_leaves(&mut self) -> impl Iterator<Item = (Partition, u8, Option<Bytes>)> {
+        self.changed.sort_unstable();
+        self.changed.dedup();
+        let trees = &self.trees;
+        self.changed.drain(..).map(move |(partition, index)| {
+            let leaf = trees[partition.index()].leaves.as_ref().map(|leaves| leaves[usize::from(index)]);
+            let encode =
+                |Leaf { digest, rows }| [&digest.to_le_bytes()[..], &rows.to_le_bytes()].concat().into();
+            (partition, index, leaf.filter(|leaf| leaf.rows > 0).map(encode))
+        })
+    }
+}
