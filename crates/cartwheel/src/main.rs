@@ -1,11 +1,14 @@
 //! The `cartwheel` command: one module for each subcommand.
 
+mod dev;
 mod init;
+mod node;
 mod secret;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use anyhow::Result;
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -20,8 +23,12 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run three data centers on this machine, and break them at will
+    Dev(dev::Args),
     /// Write the file that makes a new cluster
     Init(init::Args),
+    /// Run a node
+    Node(Box<node::Args>),
     /// Change the secret in a cluster file, with no downtime
     Secret(secret::Args),
     /// Load a running cluster with shoppers, check every answer, and report speed and latency
@@ -29,16 +36,31 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let outcome = match Cli::parse().command {
-        Command::Init(args) => init::run(args),
-        Command::Secret(args) => secret::run(args),
-        Command::Bench(options) => cartwheel_bench::run(&options),
-    };
-    match outcome {
+    match parse().and_then(run) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE
         }
+    }
+}
+
+fn parse() -> Result<Command> {
+    let cli = Cli::command().mut_subcommand("node", node::settings::with_variables);
+    let mut args: Vec<_> = std::env::args_os().collect();
+    if let Some(node) = cli.find_subcommand("node").filter(|_| args.get(1).is_some_and(|word| word == "node"))
+    {
+        args.extend(node::settings::from_file(node, &args[1..])?);
+    }
+    Ok(Cli::from_arg_matches(&cli.get_matches_from(args))?.command)
+}
+
+fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Dev(args) => dev::run(args),
+        Command::Init(args) => init::run(args),
+        Command::Node(args) => node::run(*args),
+        Command::Secret(args) => secret::run(args),
+        Command::Bench(options) => cartwheel_bench::run(&options),
     }
 }

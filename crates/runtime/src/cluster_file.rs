@@ -7,9 +7,10 @@ use std::path::{Path, PathBuf};
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
+use cartwheel_ring::{Layout, SLOTS};
 use serde::Deserialize;
 
-const MAX_PARTITIONS: usize = 16_384;
+const MAX_PARTITIONS: usize = SLOTS as usize;
 const MAX_DATACENTERS: usize = 16;
 const MAX_REPLICAS: usize = 32;
 const MAX_NAME_BYTES: usize = 63;
@@ -90,6 +91,11 @@ impl ClusterFile {
     /// N.
     pub fn replicas(&self) -> usize {
         self.datacenters.len().saturating_mul(self.replicas_per_dc)
+    }
+
+    pub fn layout(&self) -> Layout {
+        let (datacenters, replicas_per_dc) = (self.datacenters.clone(), self.replicas_per_dc);
+        Layout { datacenters, replicas_per_dc, partitions: self.partitions as u16 }
     }
 
     /// Every secret that is accepted, with the one to send with first.

@@ -1,0 +1,176 @@
+//! The flags of `cartwheel node`.
+
+use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use cartwheel_protocol::{Pacing, Settings};
+use cartwheel_ring::Member;
+use cartwheel_runtime::{ClusterFile, Scrub, Seed, check_name};
+use clap::value_parser;
+
+const MIB: u64 = 1 << 20;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Each flag is also an environment variable (--data-dir is CARTWHEEL_DATA_DIR) and an \
+    entry of the --config file (data-dir = \"...\"). A flag wins over a variable, and that over the file."
+)]
+pub struct Args {
+    /// The file that `cartwheel init` wrote
+    #[arg(long, value_name = "FILE")]
+    pub cluster: PathBuf,
+    /// The node's name, which is its place on the ring, also after its disk is wiped
+    #[arg(long, value_parser = |name: &str| check_name("a name", name).map(|()| name.to_owned()))]
+    pub name: String,
+    /// Its data center: one of those in the cluster file
+    #[arg(long)]
+    pub dc: String,
+    /// Where it keeps its data
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: PathBuf,
+    /// Where it listens for other nodes, by TCP and UDP. What it sends them comes from this IP too
+    #[arg(long, value_name = "IP:PORT")]
+    pub peer_addr: SocketAddr,
+    /// Where other nodes find it [default: --peer-addr; for a wildcard, the IP that reaches a seed]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise_peer: Option<String>,
+    /// Another node's peer address. It may be down, or this node's own
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    pub seed: Vec<Seed>,
+    /// A TOML file of further settings, named as the flags are
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The least important lines to log
+    #[arg(long, value_name = "LEVEL", default_value = "info")]
+    pub log_level: tracing::Level,
+    #[arg(long, value_name = "FORMAT", default_value = "text")]
+    pub log_format: LogFormat,
+    /// Stop when standard input is closed, so as not to outlive whoever started the node
+    #[arg(long)]
+    pub stop_with_stdin: bool,
+    /// Send small requests by stream, not by datagram
+    #[arg(long)]
+    pub requests_by_stream: bool,
+    #[command(flatten)]
+    pub memory: Memory,
+    #[command(flatten)]
+    background: Background,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Memory")]
+pub struct Memory {
+    /// For recently used rows
+    #[arg(long, value_name = "MIB", default_value_t = 128, value_parser = mebibytes())]
+    row_cache_mib: u64,
+    /// For blocks of the storage engine's files
+    #[arg(long, value_name = "MIB", default_value_t = 128, value_parser = mebibytes())]
+    block_cache_mib: u64,
+    /// For recent writes; a second buffer fills while one is written out
+    #[arg(long, value_name = "MIB", default_value_t = 32, value_parser = mebibytes())]
+    write_buffer_mib: u64,
+    /// With this many requests under way, further ones wait their turn
+    #[arg(long, value_name = "COUNT", default_value_t = 4096, value_parser = value_parser!(u32).range(1..))]
+    max_in_flight: u32,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Background work")]
+struct Background {
+    /// Let handoff, repair and moves go as fast as they can, whatever that does to requests
+    #[arg(long)]
+    no_pacing: bool,
+    /// Bytes a second that they are always allowed at this node, so that they end
+    #[arg(long, value_name = "BYTES", value_parser = rate())]
+    #[arg(default_value_t = Pacing::default().floor_bytes_per_second)]
+    pace_floor: u64,
+    /// Bytes a second that they never exceed at this node
+    #[arg(long, value_name = "BYTES", value_parser = rate())]
+    #[arg(default_value_t = Pacing::default().ceiling_bytes_per_second)]
+    pace_ceiling: u64,
+    /// Bytes a second that they never exceed between two data centers, all nodes together
+    #[arg(long, value_name = "BYTES", value_parser = rate())]
+    #[arg(default_value_t = Pacing::default().link_cap_bytes_per_second)]
+    link_cap: u64,
+    /// How often each pair of replicas compares its Merkle trees
+    #[arg(long, value_name = "SECONDS", default_value_t = 10, value_parser = value_parser!(u32).range(1..))]
+    repair_interval: u32,
+    /// Bytes a second at which the disk is read through in search of damage; 0 for never
+    #[arg(long, value_name = "BYTES", default_value_t = MIB)]
+    scrub_rate: u64,
+    /// The rest between two such passes
+    #[arg(long, value_name = "SECONDS", default_value_t = 3600, value_parser = value_parser!(u32).range(1..))]
+    scrub_interval: u32,
+}
+
+fn mebibytes() -> clap::builder::RangedU64ValueParser {
+    value_parser!(u64).range(1..=MIB)
+}
+
+fn rate() -> clap::builder::RangedU64ValueParser {
+    value_parser!(u64).range(1..=MIB * MIB)
+}
+
+impl Args {
+    pub fn settings(&self, cluster: &ClusterFile, me: Member) -> Settings {
+        let Self { memory, background, .. } = self;
+        Settings {
+            r: cluster.r,
+            w: cluster.w,
+            cache_bytes: (memory.row_cache_mib * MIB) as usize,
+            max_in_flight: memory.max_in_flight as usize,
+            repair_interval: Duration::from_secs(background.repair_interval.into()),
+            pacing: Pacing {
+                enabled: !background.no_pacing,
+                floor_bytes_per_second: background.pace_floor.min(background.pace_ceiling),
+                ceiling_bytes_per_second: background.pace_ceiling,
+                link_cap_bytes_per_second: background.link_cap,
+                ..Pacing::default()
+            },
+            ..Settings::new(me, cluster.layout())
+        }
+    }
+
+    pub fn storage(&self) -> cartwheel_storage::Options {
+        cartwheel_storage::Options {
+            cache_bytes: (self.memory.block_cache_mib * MIB) as usize,
+            write_buffer_bytes: (self.memory.write_buffer_mib * MIB) as usize,
+        }
+    }
+
+    pub fn scrub(&self) -> Scrub {
+        let rest_between_passes = Duration::from_secs(self.background.scrub_interval.into());
+        Scrub { bytes_per_second: self.background.scrub_rate, rest_between_passes }
+    }
+
+    /// Where other nodes find one that listens at `bound`.
+    pub fn advertised_peer(&self, bound: SocketAddr) -> Result<SocketAddr> {
+        let is_usable = |addr: &SocketAddr| addr.is_ipv4() == bound.is_ipv4() && !addr.ip().is_unspecified();
+        if let Some(given) = &self.advertise_peer {
+            let found = given.to_socket_addrs().into_iter().flatten().find(is_usable);
+            return found.with_context(|| format!("--advertise-peer {given} is no address like {bound}"));
+        }
+        if is_usable(&bound) {
+            return Ok(bound);
+        }
+        // Connecting a datagram socket sends nothing. It only asks the kernel for the route.
+        let ip_towards = |seed| {
+            let probe = UdpSocket::bind((bound.ip(), 0)).ok()?;
+            probe.connect(seed).and_then(|()| probe.local_addr()).ok().map(|addr| addr.ip())
+        };
+        let ips = self.seed.iter().flat_map(Seed::addresses).filter(is_usable).filter_map(ip_towards);
+        let ip = ips.min_by_key(|ip| ip.is_loopback()).context(
+            "--peer-addr is a wildcard, and no seed shows which IP the other nodes can reach: \
+             give --advertise-peer HOST:PORT",
+        )?;
+        Ok(SocketAddr::new(ip, bound.port()))
+    }
+}

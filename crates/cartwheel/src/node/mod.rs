@@ -1,0 +1,120 @@
+//! `cartwheel node`: puts a node's parts together, and runs it until it is told to stop or has left.
+
+mod args;
+pub mod settings;
+
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use cartwheel_ring::Member;
+use cartwheel_runtime::{Carrier, ClusterFile, Driver, Handle, Parts, Sockets};
+use cartwheel_storage::{Identity, Storage};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::time::sleep;
+
+pub use self::args::Args;
+use self::args::LogFormat;
+
+/// How long a stopping node stays, after its last client, to get its last writes to their other homes.
+const LINGER: Duration = Duration::from_millis(200);
+const FOUNDING_REMINDER: Duration = Duration::from_secs(15);
+
+pub fn run(args: Args) -> Result<()> {
+    start_logging(&args);
+    let cluster = ClusterFile::load(&args.cluster)?;
+    let (name, dc, known) = (&args.name, &args.dc, cluster.datacenters.join(", "));
+    ensure!(
+        cluster.datacenters.contains(dc),
+        "this cluster has no data center {dc}: give --dc one of {known}"
+    );
+    // A node has a few streams for each peer, and one for each client.
+    _ = rlimit::increase_nofile_limit(u64::MAX);
+
+    let sockets = Sockets::bind(args.peer_addr).with_context(|| {
+        format!("cannot listen for peers at {}; choose another --peer-addr", args.peer_addr)
+    })?;
+    let peer_addr = args.advertised_peer(sockets.addr())?;
+    let me = Member { peer_addr: peer_addr.to_string(), ..Member::new(name, dc) };
+    let identity = Identity { cluster_id: cluster.id.clone(), node_name: name.clone() };
+    let storage = Storage::open(&args.data_dir, identity, args.storage())?;
+    tracing::info!(name, dc, cluster = cluster.id, %peer_addr, version = env!("CARGO_PKG_VERSION"), "starting");
+
+    let mut seeds = args.seed.clone();
+    seeds.sort();
+    seeds.dedup();
+    let requests_by = if args.requests_by_stream { Carrier::Stream } else { Carrier::Datagram };
+    let settings = args.settings(&cluster, me);
+    let parts = Parts { cluster, settings, seeds, sockets, storage, scrub: args.scrub(), requests_by };
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(args, parts))?;
+    tracing::info!("stopped");
+    Ok(())
+}
+
+async fn serve(args: Args, parts: Parts) -> Result<()> {
+    let mut driver = Driver::new(parts)?;
+    let handle = driver.handle();
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        tokio::spawn(stop_on(signal(kind)?, handle.clone()));
+    }
+    tokio::spawn(reload_secrets_on(signal(SignalKind::hangup())?, args.cluster, handle.clone()));
+    tokio::spawn(explain_founding(handle.clone()));
+    if args.stop_with_stdin {
+        let handle = handle.clone();
+        std::thread::spawn(move || {
+            _ = io::copy(&mut io::stdin(), &mut io::sink());
+            handle.stop();
+        });
+    }
+
+    driver.run_until(tokio::spawn(async move { handle.stopping().await })).await?;
+    driver.run_until(sleep(LINGER)).await;
+    Ok(())
+}
+
+fn start_logging(args: &Args) {
+    // Logs go wherever they go, a full disk or a closed pipe too. That must not stop the node.
+    let log = tracing_subscriber::fmt().with_writer(io::stderr).log_internal_errors(false);
+    let log = log.with_max_level(args.log_level).with_target(false);
+    match args.log_format {
+        LogFormat::Text => log.with_ansi(io::stderr().is_terminal()).init(),
+        LogFormat::Json => log.json().flatten_event(true).init(),
+    }
+}
+
+async fn stop_on(mut signal: Signal, handle: Handle) {
+    signal.recv().await;
+    tracing::info!("stopping, once the requests under way are answered");
+    handle.stop();
+}
+
+async fn reload_secrets_on(mut signal: Signal, path: PathBuf, handle: Handle) {
+    while signal.recv().await.is_some() {
+        match ClusterFile::load(&path) {
+            Ok(file) if file.id == handle.cluster().id => {
+                handle.peers().set_secrets(&file.secrets());
+                tracing::info!(secrets = file.secrets().len(), "read the cluster's secrets again");
+            }
+            Ok(file) => {
+                tracing::error!(found = file.id, "the cluster file is another cluster's; ignoring it")
+            }
+            Err(error) => tracing::error!(%error, "keeping the secrets as they were"),
+        }
+    }
+}
+
+/// A node with the wrong file or the wrong seeds is met with silence, so it says what to look at.
+async fn explain_founding(handle: Handle) {
+    sleep(FOUNDING_REMINDER).await;
+    while let Ok(status) = handle.with_node(|node, _| node.status()).await
+        && !status.founded
+    {
+        tracing::warn!(
+            members = status.members.len(),
+            "not part of a cluster yet: every data center needs its nodes, and the seeds must be \
+             reachable by UDP and TCP and have this cluster file"
+        );
+        sleep(4 * FOUNDING_REMINDER).await;
+    }
+}

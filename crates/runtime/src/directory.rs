@@ -1,0 +1,107 @@
+//! Turns the node's destinations into addresses: members' from the member list, seeds' from DNS.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cartwheel_peers::{Card, Peers, To};
+use cartwheel_protocol::Destination;
+use cartwheel_ring::{Member, Members, NodeId};
+use foldhash::HashMap;
+use tokio::net::lookup_host;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+const RESOLVE_EVERY: Duration = Duration::from_secs(10);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// `HOST:PORT`. The host need not exist yet, and may move.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Seed(String);
+
+impl FromStr for Seed {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let is_host = |host: &str| !host.is_empty() && !host.contains([':', '/', ' ']);
+        let is_named =
+            text.rsplit_once(':').is_some_and(|(host, port)| is_host(host) && port.parse::<u16>().is_ok());
+        match is_named || text.parse::<SocketAddr>().is_ok() {
+            true => Ok(Self(text.to_owned())),
+            false => Err("a seed is another node's peer address, as HOST:PORT"),
+        }
+    }
+}
+
+impl Seed {
+    /// Where it is now. This blocks.
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> + use<> {
+        self.0.to_socket_addrs().unwrap_or_default()
+    }
+
+    fn follow(self, is_ipv4: bool) -> watch::Receiver<Option<SocketAddr>> {
+        let (found, address) = watch::channel(self.0.parse().ok());
+        if address.borrow().is_none() {
+            tokio::spawn(self.keep_resolving(is_ipv4, found));
+        }
+        address
+    }
+
+    /// A name with several addresses stands for each of them in turn.
+    async fn keep_resolving(self, is_ipv4: bool, found: watch::Sender<Option<SocketAddr>>) {
+        for turn in (0_usize..).take_while(|_| !found.is_closed()) {
+            let all = lookup_host(&self.0).await.into_iter().flatten();
+            let mut usable: Vec<_> = all.filter(|addr| addr.is_ipv4() == is_ipv4).collect();
+            usable.sort();
+            if usable.is_empty() {
+                if turn == 0 {
+                    tracing::warn!(seed = self.0, "a seed's name has no address yet; still trying");
+                }
+                sleep(RETRY_AFTER).await;
+            } else {
+                found.send_replace(Some(usable[turn % usable.len()]));
+                sleep(RESOLVE_EVERY).await;
+            }
+        }
+    }
+}
+
+pub(crate) struct Directory {
+    seeds: Vec<watch::Receiver<Option<SocketAddr>>>,
+    introduced: HashMap<NodeId, Arc<Member>>,
+    digest: u64,
+}
+
+impl Directory {
+    pub fn new(seeds: Vec<Seed>, is_ipv4: bool) -> Self {
+        let seeds = seeds.into_iter().map(|seed| seed.follow(is_ipv4)).collect();
+        Self { seeds, introduced: HashMap::default(), digest: 0 }
+    }
+
+    pub fn find(&self, destination: Destination) -> Option<To> {
+        match destination {
+            Destination::Member(id) => Some(To::Member(id.0)),
+            Destination::Seed(index) => self.seeds.get(index)?.borrow().map(To::Seed),
+        }
+    }
+
+    /// Tells the transport of the records that have changed. Only of those: it may have heard of a new
+    /// address before the member list has.
+    pub fn follow(&mut self, members: &Members, peers: &mut Peers) {
+        if std::mem::replace(&mut self.digest, members.digest()) == members.digest() {
+            return;
+        }
+        for (id, member) in members.all() {
+            if self.introduced.get(&id).is_some_and(|old| Arc::ptr_eq(old, member)) {
+                continue;
+            }
+            let Member { name, dc, phase, peer_addr, .. } = &**member;
+            tracing::info!(member = name, dc, ?phase, peer_addr, "heard of a member");
+            self.introduced.insert(id, member.clone());
+            if let Ok(addr) = peer_addr.parse() {
+                peers.introduce(id.0, Card { name, dc, addr });
+            }
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! The disk work that blocks: syncing batches, opening the disk again after a failure, and the scrub.
+
+use std::io;
+use std::sync::mpsc as blocking;
+use std::task::{Context, Poll, ready};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use cartwheel_disk::{Batch, Disk, DiskError};
+use cartwheel_storage::Storage;
+use tokio::sync::mpsc;
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(100);
+const LAST_BACKOFF: Duration = Duration::from_secs(2);
+/// A disk that has worked for this long is given the short backoff again.
+const FORGIVEN_AFTER: Duration = Duration::from_secs(30);
+const SCRUB_STEP_BYTES: u64 = 256 << 10;
+/// A node that has just started has better things to do.
+const FIRST_SCRUB_AFTER: Duration = Duration::from_secs(5);
+
+/// How fast the disk is read through in search of damage.
+#[derive(Debug, Clone, Copy)]
+pub struct Scrub {
+    /// Zero for no scrub.
+    pub bytes_per_second: u64,
+    pub rest_between_passes: Duration,
+}
+
+pub(crate) enum DiskEvent {
+    Synced,
+    Failed(DiskError),
+    Reopened,
+}
+
+enum Job {
+    Commit(Batch),
+    Reopen,
+}
+
+enum Report {
+    Committed(Result<(), DiskError>),
+    Reopened,
+    ScrubFailed,
+}
+
+/// Dropping it waits for the batch in flight.
+pub(crate) struct DiskThreads {
+    storage: Storage,
+    /// One batch and one reopening at the most.
+    jobs: blocking::Sender<Job>,
+    reports: mpsc::UnboundedReceiver<Report>,
+    is_reopening: bool,
+    _scrubbing: blocking::Sender<()>,
+    /// Last, so that the channels which end the threads are closed first.
+    _threads: [Joined; 2],
+}
+
+impl DiskThreads {
+    pub fn start(storage: &Storage, pace: Scrub) -> io::Result<Self> {
+        let (reporter, reports) = mpsc::unbounded_channel();
+        let (jobs, job_queue) = blocking::channel();
+        let (_scrubbing, stop) = blocking::channel();
+        let worker = || Worker { storage: storage.clone(), reports: reporter.clone() };
+        let (writer, scrubber) = (worker(), worker());
+        let _threads = [
+            Joined::spawn("disk-writer", move || writer.write(&job_queue))?,
+            Joined::spawn("disk-scrub", move || scrubber.scrub(pace, &stop))?,
+        ];
+        Ok(Self { storage: storage.clone(), jobs, reports, is_reopening: false, _scrubbing, _threads })
+    }
+
+    pub fn commit(&self, batch: Batch) {
+        self.jobs.send(Job::Commit(batch)).expect("the writer outlives its queue");
+    }
+
+    /// Nothing more is reported, not even of the batch in flight, until [`DiskEvent::Reopened`].
+    pub fn reopen(&mut self) {
+        if !std::mem::replace(&mut self.is_reopening, true) {
+            self.jobs.send(Job::Reopen).expect("the writer outlives its queue");
+        }
+    }
+
+    pub fn poll_event(&mut self, cx: &mut Context) -> Poll<DiskEvent> {
+        loop {
+            let event = match ready!(self.reports.poll_recv(cx)).expect("the writer outlives its queue") {
+                Report::Reopened => {
+                    self.is_reopening = false;
+                    DiskEvent::Reopened
+                }
+                _ if self.is_reopening => continue,
+                Report::Committed(Ok(())) => DiskEvent::Synced,
+                Report::Committed(Err(error)) => DiskEvent::Failed(error),
+                // It may have met a disk that has been opened again since. Errors stick, so ask.
+                Report::ScrubFailed => match self.storage.get(&[]) {
+                    Ok(_) => continue,
+                    Err(error) => DiskEvent::Failed(error),
+                },
+            };
+            return Poll::Ready(event);
+        }
+    }
+}
+
+struct Worker {
+    storage: Storage,
+    reports: mpsc::UnboundedSender<Report>,
+}
+
+impl Worker {
+    fn write(&self, jobs: &blocking::Receiver<Job>) {
+        let (mut backoff, mut opened_at) = (FIRST_BACKOFF, Instant::now());
+        for job in jobs {
+            match job {
+                Job::Commit(batch) => _ = self.reports.send(Report::Committed(self.storage.commit(&batch))),
+                Job::Reopen => {
+                    // A full disk may open and then fail again at once, so the backoff outlasts a success.
+                    if opened_at.elapsed() > FORGIVEN_AFTER {
+                        backoff = FIRST_BACKOFF;
+                    }
+                    loop {
+                        if !rest(jobs, backoff) {
+                            return;
+                        }
+                        backoff = LAST_BACKOFF.min(2 * backoff);
+                        match self.storage.reopen() {
+                            Ok(()) => break,
+                            Err(error) => tracing::warn!(%error, "cannot open the disk yet"),
+                        }
+                    }
+                    opened_at = Instant::now();
+                    _ = self.reports.send(Report::Reopened);
+                }
+            }
+        }
+    }
+
+    fn scrub(&self, pace: Scrub, stop: &blocking::Receiver<()>) {
+        let mut pause = FIRST_SCRUB_AFTER;
+        while pace.bytes_per_second > 0 && rest(stop, pause) {
+            pause = match self.storage.scrub(SCRUB_STEP_BYTES) {
+                Ok(step) if step.finished_pass => pace.rest_between_passes,
+                Ok(step) => Duration::from_secs_f64(step.bytes as f64 / pace.bytes_per_second as f64),
+                Err(_) => {
+                    _ = self.reports.send(Report::ScrubFailed);
+                    LAST_BACKOFF
+                }
+            };
+        }
+    }
+}
+
+/// Sleeps on a channel that is silent for now. False if it is closed, which means stop.
+fn rest<T>(channel: &blocking::Receiver<T>, time: Duration) -> bool {
+    match channel.recv_timeout(time) {
+        Ok(_) => unreachable!("a node without a disk yields no batch"),
+        Err(error) => error == blocking::RecvTimeoutError::Timeout,
+    }
+}
+
+struct Joined(Option<JoinHandle<()>>);
+
+impl Joined {
+    fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<Self> {
+        Ok(Self(Some(thread::Builder::new().name(name.to_owned()).spawn(work)?)))
+    }
+}
+
+impl Drop for Joined {
+    fn drop(&mut self) {
+        _ = self.0.take().map(JoinHandle::join);
+    }
+}

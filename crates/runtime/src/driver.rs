@@ -1,0 +1,239 @@
+//! The loop. Each turn gives the node everything that is waiting, and then carries out all that it asks.
+//! So the busier a node is, the more messages share a packet and the more writes share a sync.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use cartwheel_disk::DiskError;
+use cartwheel_peers::{Card, Carrier, Peers, Sockets, To, Traffic};
+use cartwheel_protocol::{self as protocol, Message, Node, Output, Reply, Settings, Ticket, Time};
+use cartwheel_ring::NodeId;
+use cartwheel_storage::Storage;
+use foldhash::HashMap;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, Sleep, sleep_until};
+
+use crate::directory::{Directory, Seed};
+use crate::disk::{DiskEvent, DiskThreads, Scrub};
+use crate::handle::{Errand, Handle, Mailbox, Submitted};
+use crate::{ClusterFile, clock};
+
+const _: () = assert!(cartwheel_peers::WIRE_VERSION as u64 == protocol::WIRE_VERSION as u64);
+
+/// One turn takes so many batches from peers, and so many from clients, and then lets others run.
+const BATCHES_PER_TURN: usize = 4;
+const REQUESTS_PER_BATCH: usize = 64;
+/// A buffer that one giant message has stretched beyond this is given back.
+const KEPT_BUFFER_BYTES: usize = 64 << 10;
+
+/// What a running node is made of.
+pub struct Parts {
+    pub cluster: ClusterFile,
+    /// Its count of seeds is filled in from `seeds`.
+    pub settings: Settings,
+    pub seeds: Vec<Seed>,
+    pub sockets: Sockets,
+    pub storage: Storage,
+    pub scrub: Scrub,
+    pub requests_by: Carrier,
+}
+
+pub struct Driver {
+    node: Node,
+    peers: Peers,
+    directory: Directory,
+    disk: DiskThreads,
+    handle: Handle,
+    mailbox: Mailbox,
+    waiting: HashMap<Ticket, oneshot::Sender<Reply>>,
+    tickets_issued: u64,
+    timer: Pin<Box<Sleep>>,
+    /// The tick and the flush that the timer was set for.
+    timer_for: (Time, Instant),
+    submitted: Vec<Submitted>,
+    encoded: Vec<u8>,
+}
+
+impl Driver {
+    /// Must be called within a tokio runtime. The node does nothing until it is run.
+    pub fn new(parts: Parts) -> io::Result<Self> {
+        let Parts { cluster, mut settings, seeds, sockets, storage, scrub, requests_by } = parts;
+        let me = &settings.me;
+        let addr = me.peer_addr.parse().map_err(io::Error::other)?;
+        let transport = cartwheel_peers::Settings {
+            cluster_id: cluster.id.clone(),
+            secrets: cluster.secrets(),
+            datacenters: cluster.datacenters.clone(),
+            me: me.id().0,
+            card: Card { name: me.name.clone(), dc: me.dc.clone(), addr },
+            requests_by,
+        };
+        let peers = Peers::start(sockets, transport)?;
+        let (handle, mailbox) = Handle::new(cluster, storage.clone(), peers.control().clone());
+        settings.seeds = seeds.len();
+        Ok(Self {
+            peers,
+            directory: Directory::new(seeds, addr.is_ipv4()),
+            disk: DiskThreads::start(&storage, scrub)?,
+            node: Node::new(settings, Box::new(storage), rand::random(), clock::now()),
+            handle,
+            mailbox,
+            waiting: HashMap::default(),
+            tickets_issued: 0,
+            timer: Box::pin(sleep_until(Instant::now())),
+            timer_for: (Time::default(), Instant::now()),
+            submitted: Vec::new(),
+            encoded: Vec::new(),
+        })
+    }
+
+    pub fn handle(&self) -> Handle {
+        self.handle.clone()
+    }
+
+    /// Runs the node until `end` does. That is polled at every turn, so it should be cheap to poll.
+    pub async fn run_until<T>(&mut self, end: impl Future<Output = T>) -> T {
+        let mut end = pin!(end);
+        poll_fn(|cx| {
+            self.turn(cx);
+            end.as_mut().poll(cx)
+        })
+        .await
+    }
+
+    fn turn(&mut self, cx: &mut Context) {
+        self.take_disk_events(cx);
+        let has_more_messages = self.take_messages(cx);
+        self.take_errands(cx);
+        self.node.tick(clock::now());
+        // Last, because everything before may end a backlog, and nothing else would wake us for that.
+        let has_more_requests = self.take_requests(cx);
+
+        self.carry_out();
+        if let Some(batch) = self.node.take_batch() {
+            self.disk.commit(batch);
+        }
+        self.peers.flush();
+        if self.set_timer(cx).is_ready() || has_more_messages || has_more_requests {
+            cx.waker().wake_by_ref();
+        }
+    }
+
+    fn take_disk_events(&mut self, cx: &mut Context) {
+        while let Poll::Ready(event) = self.disk.poll_event(cx) {
+            match event {
+                DiskEvent::Synced => self.node.batch_synced(clock::now()),
+                DiskEvent::Failed(error) => {
+                    self.node.disk_failed(clock::now());
+                    self.reopen_disk(&error);
+                }
+                DiskEvent::Reopened => {
+                    tracing::info!("the disk is open again, and the node is catching up");
+                    self.node.replace_disk(clock::now(), Box::new(self.handle.storage().clone()));
+                }
+            }
+            // The node may have found the disk failing. What the writer says next is then void.
+            self.carry_out();
+        }
+    }
+
+    fn reopen_disk(&mut self, error: &DiskError) {
+        tracing::error!(%error, "the node confirms no write until it has opened its disk again");
+        self.disk.reopen();
+    }
+
+    fn take_messages(&mut self, cx: &mut Context) -> bool {
+        let mut deliver = |from, traffic, bytes: &[u8]| match (from_wire(traffic), NodeId(from)) {
+            (None, from) => _ = self.mailbox.asides.try_send((from, Bytes::copy_from_slice(bytes))),
+            (Some(traffic), from) => match Message::decode(bytes) {
+                Ok(message) => self.node.receive(clock::now(), from, traffic, message),
+                Err(_) => tracing::debug!(?from, "a peer sent a message that this version cannot read"),
+            },
+        };
+        (0..BATCHES_PER_TURN).all(|_| self.peers.poll_receive(cx, &mut deliver).is_ready())
+    }
+
+    fn take_errands(&mut self, cx: &mut Context) {
+        while let Poll::Ready(Some(errand)) = self.mailbox.errands.poll_recv(cx) {
+            match errand {
+                Errand::Run(work) => work(&mut self.node, clock::now()),
+                Errand::Send((to, bytes)) => self.peers.send(To::Member(to.0), Traffic::Admin, &bytes),
+            }
+        }
+    }
+
+    fn take_requests(&mut self, cx: &mut Context) -> bool {
+        for _ in 0..BATCHES_PER_TURN {
+            let requests = &mut self.mailbox.requests;
+            if self.node.is_backlogged()
+                || requests.poll_recv_many(cx, &mut self.submitted, REQUESTS_PER_BATCH).is_pending()
+            {
+                return false;
+            }
+            let now = clock::now();
+            for (request, reply) in self.submitted.drain(..) {
+                self.tickets_issued += 1;
+                let ticket = Ticket(self.tickets_issued);
+                self.waiting.insert(ticket, reply);
+                self.node.request(now, ticket, request);
+            }
+        }
+        true
+    }
+
+    fn carry_out(&mut self) {
+        self.directory.follow(self.node.members(), &mut self.peers);
+        while let Some(output) = self.node.poll_output() {
+            match output {
+                Output::Send { to, traffic, message } => {
+                    let Some(to) = self.directory.find(to) else { continue };
+                    message.encode(&mut self.encoded);
+                    self.peers.send(to, to_wire(traffic), &self.encoded);
+                    self.encoded.clear();
+                }
+                Output::Reply { ticket, reply } => {
+                    if let Some(client) = self.waiting.remove(&ticket) {
+                        _ = client.send(reply);
+                    }
+                }
+                Output::DiskFailed(error) => self.reopen_disk(&error),
+                Output::Left => {
+                    tracing::info!("the node has left the cluster and handed everything over");
+                    self.handle.stop();
+                }
+            }
+        }
+        self.encoded.shrink_to(KEPT_BUFFER_BYTES);
+    }
+
+    fn set_timer(&mut self, cx: &mut Context) -> Poll<()> {
+        let (tick, flush) = (self.node.next_tick(), self.peers.next_flush());
+        if self.timer_for != (tick, flush) || self.timer.is_elapsed() {
+            self.timer_for = (tick, flush);
+            self.timer.as_mut().reset(flush.min(Instant::now() + (tick - clock::now())));
+        }
+        self.timer.as_mut().poll(cx)
+    }
+}
+
+fn to_wire(traffic: protocol::Traffic) -> Traffic {
+    match traffic {
+        protocol::Traffic::Gossip => Traffic::Gossip,
+        protocol::Traffic::Request => Traffic::Request,
+        protocol::Traffic::Hedge => Traffic::Hedge,
+        protocol::Traffic::Background => Traffic::Background,
+    }
+}
+
+fn from_wire(traffic: Traffic) -> Option<protocol::Traffic> {
+    match traffic {
+        Traffic::Gossip => Some(protocol::Traffic::Gossip),
+        Traffic::Request => Some(protocol::Traffic::Request),
+        Traffic::Hedge => Some(protocol::Traffic::Hedge),
+        Traffic::Background => Some(protocol::Traffic::Background),
+        Traffic::Admin => None,
+    }
+}

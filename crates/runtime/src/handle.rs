@@ -1,0 +1,142 @@
+//! How everything else in the process reaches the node.
+
+use std::pin::Pin;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use cartwheel_peers::Control;
+use cartwheel_protocol::{Node, Reply, Request, Time};
+use cartwheel_ring::NodeId;
+use cartwheel_storage::Storage;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::ClusterFile;
+
+/// When the node is backlogged this many requests wait for it, and then their senders do.
+const MAX_WAITING_REQUESTS: usize = 1024;
+const MAX_WAITING_ERRANDS: usize = 1024;
+/// Further asides are dropped.
+const MAX_WAITING_ASIDES: usize = 1024;
+
+/// Cheap to clone, and usable from any thread.
+#[derive(Clone)]
+pub struct Handle(Arc<Shared>);
+
+struct Shared {
+    requests: mpsc::Sender<Submitted>,
+    errands: mpsc::Sender<Errand>,
+    asides: Mutex<Option<mpsc::Receiver<Aside>>>,
+    stopping: watch::Sender<bool>,
+    cluster: ClusterFile,
+    storage: Storage,
+    peers: Control,
+}
+
+/// A message between two nodes' admin interfaces, which no protocol sees, and the node at its other end.
+pub type Aside = (NodeId, Bytes);
+
+pub(crate) type Submitted = (Request, oneshot::Sender<Reply>);
+
+type Work = dyn FnOnce(&mut Node, Time) + Send;
+
+pub(crate) enum Errand {
+    Run(Box<Work>),
+    Send(Aside),
+}
+
+/// The driver's ends of a handle's channels.
+pub(crate) struct Mailbox {
+    pub requests: mpsc::Receiver<Submitted>,
+    pub errands: mpsc::Receiver<Errand>,
+    pub asides: mpsc::Sender<Aside>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("this node is shutting down; try another")]
+pub struct Stopped;
+
+/// The reply to a request that has been submitted. Dropping it does not call the request off.
+pub struct Pending(oneshot::Receiver<Reply>);
+
+impl Future for Pending {
+    type Output = Result<Reply, Stopped>;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Self::Output> {
+        Pin::new(&mut self.0).poll(cx).map_err(|_| Stopped)
+    }
+}
+
+impl Handle {
+    pub(crate) fn new(cluster: ClusterFile, storage: Storage, peers: Control) -> (Self, Mailbox) {
+        let (to_requests, requests) = mpsc::channel(MAX_WAITING_REQUESTS);
+        let (to_errands, errands) = mpsc::channel(MAX_WAITING_ERRANDS);
+        let (asides, from_asides) = mpsc::channel(MAX_WAITING_ASIDES);
+        let shared = Shared {
+            requests: to_requests,
+            errands: to_errands,
+            asides: Mutex::new(Some(from_asides)),
+            stopping: watch::Sender::new(false),
+            cluster,
+            storage,
+            peers,
+        };
+        (Self(Arc::new(shared)), Mailbox { requests, errands, asides })
+    }
+
+    /// Waits, in turn, until there is room for the request. If this is dropped first, it was not submitted.
+    pub async fn submit(&self, request: Request) -> Pending {
+        let (reply, pending) = oneshot::channel();
+        // If the node has stopped, `reply` is dropped here, which is how `Pending` comes to know.
+        _ = self.0.requests.send((request, reply)).await;
+        Pending(pending)
+    }
+
+    pub async fn call(&self, request: Request) -> Result<Reply, Stopped> {
+        self.submit(request).await.await
+    }
+
+    /// Runs `work` between two of the node's events, even if it is backlogged. The node waits meanwhile.
+    pub async fn with_node<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Node, Time) -> T + Send + 'static,
+    ) -> Result<T, Stopped> {
+        let (reply, result) = oneshot::channel();
+        let errand = Errand::Run(Box::new(|node, now| _ = reply.send(work(node, now))));
+        self.0.errands.send(errand).await.map_err(|_| Stopped)?;
+        result.await.map_err(|_| Stopped)
+    }
+
+    /// Sends bytes to a member's [`Self::asides`], which may be this node's. They may be lost.
+    pub fn send_aside(&self, to: NodeId, bytes: Bytes) {
+        _ = self.0.errands.try_send(Errand::Send((to, bytes)));
+    }
+
+    /// What members send aside to this node. There is one receiver, for the first caller.
+    pub fn asides(&self) -> Option<mpsc::Receiver<Aside>> {
+        self.0.asides.lock().unwrap().take()
+    }
+
+    /// Asks the process to finish what it is doing and exit.
+    pub fn stop(&self) {
+        self.0.stopping.send_replace(true);
+    }
+
+    /// Returns once the process has been asked to stop, or the node has left the cluster.
+    pub async fn stopping(&self) {
+        _ = self.0.stopping.subscribe().wait_for(|stopping| *stopping).await;
+    }
+
+    /// The cluster file as it was when the node started.
+    pub fn cluster(&self) -> &ClusterFile {
+        &self.0.cluster
+    }
+
+    pub fn storage(&self) -> &Storage {
+        &self.0.storage
+    }
+
+    pub fn peers(&self) -> &Control {
+        &self.0.peers
+    }
+}
