@@ -1,7 +1,7 @@
 //! Sealed datagrams, which need no handshake.
 //!
 //! ```text
-//! datagram = version:u8 sender:u64 salt:u64 number:u32 sealed(parcel) tag
+//! datagram = version:u8 length:u16 sender:u64 salt:u64 number:u32 sealed(parcel) tag zeros
 //! ```
 //!
 //! The sender draws a salt for each peer, and the key follows from the secret, the salt and both ends'
@@ -16,7 +16,7 @@ use crate::keys::{ANYONE, Cipher, Purpose, Root, TAG_BYTES, WIRE_VERSION};
 
 /// Fits the usual 1,500-byte packet, with room for IPv6 and a tunnel.
 pub(crate) const MAX_DATAGRAM_BYTES: usize = 1400;
-const HEADER_BYTES: usize = 21;
+const HEADER_BYTES: usize = 23;
 pub(crate) const MAX_PARCEL_BYTES: usize = MAX_DATAGRAM_BYTES - HEADER_BYTES - TAG_BYTES;
 /// Well within what one AES-GCM key may encrypt.
 const DATAGRAMS_PER_SALT: u32 = 1 << 24;
@@ -56,6 +56,7 @@ impl Sealer {
     /// Appends one datagram to `out`.
     pub fn seal(&mut self, parcel: &[u8], out: &mut Vec<u8>) {
         out.push(WIRE_VERSION);
+        out.extend_from_slice(&((HEADER_BYTES + parcel.len() + TAG_BYTES) as u16).to_le_bytes());
         out.extend_from_slice(&self.source.sender.to_le_bytes());
         out.extend_from_slice(&self.source.salt.to_le_bytes());
         out.extend_from_slice(&self.next_number.to_le_bytes());
@@ -123,8 +124,21 @@ impl Openers {
     }
 }
 
+/// The datagrams of a train, without their padding. What makes no sense comes out as the last.
+pub(crate) fn uncouple(mut train: &mut [u8]) -> impl Iterator<Item = &mut [u8]> {
+    std::iter::from_fn(move || {
+        let _padding = train.split_off_mut(..train.iter().position(|byte| *byte != 0)?);
+        let length = match *train {
+            [WIRE_VERSION, low, high, ..] => usize::from(u16::from_le_bytes([low, high])),
+            _ => 0,
+        };
+        let is_sane = (HEADER_BYTES + TAG_BYTES..=train.len()).contains(&length);
+        train.split_off_mut(..if is_sane { length } else { train.len() })
+    })
+}
+
 fn read_header(header: &[u8; HEADER_BYTES]) -> Option<(Source, u32)> {
-    let (sender, rest) = header.strip_prefix(&[WIRE_VERSION])?.split_first_chunk()?;
+    let (sender, rest) = header.strip_prefix(&[WIRE_VERSION])?[size_of::<u16>()..].split_first_chunk()?;
     let (salt, number) = rest.split_first_chunk()?;
     let source = Source { sender: u64::from_le_bytes(*sender), salt: u64::from_le_bytes(*salt) };
     Some((source, u32::from_le_bytes(*number.first_chunk()?)))
@@ -176,7 +190,9 @@ mod tests {
         for bit in 0..datagram.len() * 8 {
             let mut flipped = datagram.clone();
             flipped[bit / 8] ^= 1 << (bit % 8);
-            assert_eq!(openers.open(&mut flipped), Err(Dropped::Stranger));
+            // A length that is too great is only cut down to the true one.
+            let is_refused = |part| openers.open(part) == Err(Dropped::Stranger);
+            assert!((1..3).contains(&(bit / 8)) || uncouple(&mut flipped).all(is_refused));
             assert_eq!(openers.open(&mut datagram[..bit / 8].to_vec()), Err(Dropped::Stranger));
         }
         assert_eq!(openers.open(&mut datagram), Ok((1, &b"two mugs"[..])));

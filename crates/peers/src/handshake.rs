@@ -16,7 +16,7 @@ use ring::rand::SystemRandom;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::keys::{ANYONE, Cipher, Purpose, Root, TAG_BYTES, WIRE_VERSION};
+use crate::keys::{ANYONE, Cipher, NOT_OURS, Purpose, Root, TAG_BYTES, WIRE_VERSION};
 
 pub(crate) const LENGTH_BYTES: usize = 4;
 
@@ -117,5 +117,5 @@ async fn read<const N: usize>(stream: &mut (impl AsyncRead + Unpin)) -> io::Resu
 }
 
 fn stranger() -> io::Error {
-    io::Error::new(ErrorKind::InvalidData, "it has another cluster file, or wants another node")
+    io::Error::new(ErrorKind::InvalidData, NOT_OURS)
 }

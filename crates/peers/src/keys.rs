@@ -8,6 +8,8 @@ pub(crate) const TAG_BYTES: usize = 16;
 /// Stands for the receiver when a node writes to a seed, whose name it does not know.
 pub(crate) const ANYONE: u64 = 0;
 
+pub(crate) const NOT_OURS: &str = "it has another cluster file, or wants another node";
+
 /// A cluster's secret, bound to that cluster's id.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Root([u8; 32]);

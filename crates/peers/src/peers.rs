@@ -13,9 +13,9 @@ use tokio::time::Instant;
 
 use crate::accept::{self, Arrival};
 use crate::control::{Control, Dropped};
-use crate::datagram::{MAX_PARCEL_BYTES, Openers};
+use crate::datagram::{MAX_PARCEL_BYTES, Openers, uncouple};
 use crate::handshake::LENGTH_BYTES;
-use crate::keys::Root;
+use crate::keys::{NOT_OURS, Root};
 use crate::parcel::{self, CLASSES, Card, MAX_LENGTH_BYTES, MAX_MESSAGE_BYTES, Parcel, Traffic};
 use crate::route::{IDLE_AFTER, Origin, Packed, Route, To, packets_of};
 use crate::shaping::{Link, Shape};
@@ -197,12 +197,14 @@ impl Peers {
         };
 
         let Origin { socket, control, .. } = &mut self.outlet.origin;
-        let mut poll = socket.poll_receive(cx, |from, datagram| match self.openers.open(datagram) {
-            Ok((sender, parcel)) => unpack(sender, parcel),
-            Err(Dropped::Stranger) => {
-                control.refuse(from, &"it has another cluster file, or wants another node")
+        let mut poll = socket.poll_receive(cx, |from, train| {
+            for datagram in uncouple(train) {
+                match self.openers.open(datagram) {
+                    Ok((sender, parcel)) => unpack(sender, parcel),
+                    Err(Dropped::Stranger) => control.refuse(from, &NOT_OURS),
+                    Err(reason) => control.count_dropped(reason),
+                }
             }
-            Err(reason) => control.count_dropped(reason),
         });
         for _ in 0..FRAMES_PER_POLL {
             let Poll::Ready(Some(arrival)) = self.arrivals.poll_recv(cx) else { break };

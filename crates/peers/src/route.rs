@@ -1,9 +1,9 @@
 //! The way to one peer: its address, its keys and its streams.
 
-use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
+use nix::errno::Errno;
 use tokio::time::Instant;
 
 use crate::control::{Control, Dropped};
@@ -46,15 +46,17 @@ pub(crate) struct Origin {
     pub me: u64,
     pub ip: IpAddr,
     pub root: Root,
-    pub socket: DatagramSocket,
+    /// Its datagrams are labelled for [`Control::count_sent`].
+    pub socket: DatagramSocket<(usize, Traffic)>,
     pub control: Control,
 }
 
 impl Origin {
     pub fn flush(&mut self) {
-        self.socket.flush(|error| match error {
-            ErrorKind::WouldBlock => self.control.count_dropped(Dropped::QueueFull),
-            _ => self.control.count_dropped(Dropped::Unreachable),
+        self.socket.flush(|(destination, traffic), sent| match sent {
+            Ok(bytes) => self.control.count_sent(destination, traffic, bytes + UDP_HEADER_BYTES, 1),
+            Err(Errno::EAGAIN) => self.control.count_dropped(Dropped::QueueFull),
+            Err(_) => self.control.count_dropped(Dropped::Unreachable),
         });
     }
 }
@@ -99,8 +101,9 @@ impl Route {
                 self.sealer.take_if(|sealer| sealer.is_spent());
                 let new_sealer = || Box::new(Sealer::new(&origin.root, origin.me, self.receiver));
                 let sealer = self.sealer.get_or_insert_with(new_sealer);
-                let bytes = origin.socket.queue(self.card.addr, |out| sealer.seal(&parcel, out));
-                origin.control.count_sent(self.destination, traffic, bytes + UDP_HEADER_BYTES, 1);
+                origin
+                    .socket
+                    .queue(self.card.addr, (self.destination, traffic), |out| sealer.seal(&parcel, out));
             }
             Packed::Frame(frame) => {
                 let (stream, last_used) = self.lanes[traffic as usize].stream.get_or_insert_with(|| {

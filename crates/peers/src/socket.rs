@@ -1,11 +1,17 @@
 //! The peer port, and datagrams through it by the batch.
+//!
+//! Most of a datagram's cost is its trip through the kernel. Several for one peer make that trip as a
+//! train (Linux calls it segmentation offload), and are separate packets only on the wire. All but the
+//! last of a train must be of one length, so they are padded with zeros.
 
-use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
+use std::array;
+use std::io::{self, IoSlice, IoSliceMut};
 use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::task::{Context, Poll, ready};
 
+use nix::errno::Errno;
 use nix::sys::socket::{
     Backlog, MsgFlags, MultiHeaders, SockaddrStorage, listen, recvmmsg, sendmmsg, setsockopt, sockopt,
 };
@@ -14,7 +20,11 @@ use tokio::io::unix::AsyncFd;
 
 use crate::datagram::MAX_DATAGRAM_BYTES;
 
-const BATCH: usize = 64;
+const BATCH: usize = 32;
+/// The most that the kernel couples: 46 datagrams.
+const MAX_TRAIN_BYTES: usize = 65_535;
+/// A datagram that would need more padding than this ends its train.
+static PADDING: [u8; 350] = [0; _];
 /// Room for what arrives while the node is busy. Beyond it, the kernel drops.
 const BUFFER_BYTES: usize = 8 << 20;
 
@@ -50,34 +60,45 @@ impl Sockets {
     }
 }
 
-pub(crate) struct DatagramSocket {
+/// `Label` is whatever the caller wants to know of a datagram once it is sent.
+pub(crate) struct DatagramSocket<Label> {
     /// Watched for reading alone: every send would otherwise wake us, to say that there is room again.
     udp: AsyncFd<UdpSocket>,
-    inbox: Box<[[u8; MAX_DATAGRAM_BYTES]; BATCH]>,
+    /// Room for a batch of trains. Most of it is never touched, and so takes no memory.
+    inbox: Vec<u8>,
     inbox_headers: MultiHeaders<SockaddrStorage>,
     outbox: Vec<u8>,
-    outbox_spans: Vec<Range<usize>>,
-    outbox_addrs: Vec<Option<SockaddrStorage>>,
+    queued: Vec<Queued<Label>>,
     outbox_headers: MultiHeaders<SockaddrStorage>,
+    sends_trains: bool,
 }
 
-impl DatagramSocket {
+struct Queued<Label> {
+    to: SocketAddr,
+    span: Range<usize>,
+    label: Label,
+}
+
+impl<Label: Copy> DatagramSocket<Label> {
     pub fn new(udp: UdpSocket) -> io::Result<Self> {
+        let sends_trains = setsockopt(&udp, sockopt::UdpGsoSegment, &(MAX_DATAGRAM_BYTES as i32)).is_ok();
+        // Without this the kernel uncouples trains for us, which is only slower.
+        _ = setsockopt(&udp, sockopt::UdpGroSegment, &true);
         // SAFETY: a `UdpSocket` owns its descriptor, and we never swap it for another.
         #[allow(unsafe_code)]
         let udp = unsafe { AsyncFd::register_with_interest(udp, Interest::READABLE)? };
         Ok(Self {
             udp,
-            inbox: Box::new([[0; _]; _]),
+            inbox: vec![0; BATCH * MAX_TRAIN_BYTES],
             inbox_headers: MultiHeaders::preallocate(BATCH, None),
             outbox: Vec::new(),
-            outbox_spans: Vec::new(),
-            outbox_addrs: Vec::new(),
+            queued: Vec::new(),
             outbox_headers: MultiHeaders::preallocate(BATCH, None),
+            sends_trains,
         })
     }
 
-    /// Takes one batch of what has arrived.
+    /// Takes one batch of the datagrams and trains that have arrived.
     pub fn poll_receive(
         &mut self,
         cx: &mut Context,
@@ -86,18 +107,19 @@ impl DatagramSocket {
         let Ok(mut readiness) = ready!(self.udp.poll_read_ready(cx)) else {
             return Poll::Pending;
         };
-        let mut slices = self.inbox.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
+        let mut buffers = self.inbox.chunks_mut(MAX_TRAIN_BYTES);
+        let mut slices: [_; BATCH] =
+            array::from_fn(|_| [IoSliceMut::new(buffers.next().unwrap_or_default())]);
         let (mut arrived, mut count) = ([(0, None); BATCH], 0);
         let (fd, flags) = (self.udp.as_raw_fd(), MsgFlags::empty());
-        for datagram in recvmmsg(fd, &mut self.inbox_headers, &mut slices, flags, None).into_iter().flatten()
-        {
-            arrived[count] = (datagram.bytes, datagram.address.as_ref().and_then(to_std));
+        for train in recvmmsg(fd, &mut self.inbox_headers, &mut slices, flags, None).into_iter().flatten() {
+            arrived[count] = (train.bytes, train.address.as_ref().and_then(to_std));
             count += 1;
         }
         if count < BATCH {
             readiness.clear_ready();
         }
-        for (buffer, (length, from)) in self.inbox.iter_mut().zip(&arrived[..count]) {
+        for (buffer, (length, from)) in self.inbox.chunks_mut(MAX_TRAIN_BYTES).zip(&arrived[..count]) {
             if let Some(from) = from {
                 each(*from, &mut buffer[..*length]);
             }
@@ -105,34 +127,59 @@ impl DatagramSocket {
         Poll::Ready(())
     }
 
-    /// Queues the datagram that `write` appends, and gives its length.
-    pub fn queue(&mut self, to: SocketAddr, write: impl FnOnce(&mut Vec<u8>)) -> usize {
+    /// Queues the datagram that `write` appends.
+    pub fn queue(&mut self, to: SocketAddr, label: Label, write: impl FnOnce(&mut Vec<u8>)) {
         let start = self.outbox.len();
         write(&mut self.outbox);
-        self.outbox_spans.push(start..self.outbox.len());
-        self.outbox_addrs.push(Some(to.into()));
-        self.outbox.len() - start
+        self.queued.push(Queued { to, span: start..self.outbox.len(), label });
     }
 
-    /// Sends what is queued, and reports each datagram that the kernel would not take.
-    pub fn flush(&mut self, mut refused: impl FnMut(ErrorKind)) {
-        let slices: Vec<_> =
-            self.outbox_spans.drain(..).map(|span| [IoSlice::new(&self.outbox[span])]).collect();
-        let mut done = 0;
-        while done < slices.len() {
-            let (fd, addrs) = (self.udp.as_raw_fd(), &self.outbox_addrs[done..]);
-            match sendmmsg(fd, &mut self.outbox_headers, &slices[done..], addrs, [], MsgFlags::empty()) {
-                Ok(sent) => done += sent.count().max(1),
-                // A firewall or a missing route refuses one datagram. Those behind it may still go.
-                Err(error) => {
-                    refused(io::Error::from(error).kind());
-                    done += 1;
-                }
+    /// Sends what is queued, and reports each datagram's length on the wire, or why it was not sent.
+    pub fn flush(&mut self, mut report: impl FnMut(Label, Result<usize, Errno>)) {
+        if self.queued.is_empty() {
+            return;
+        }
+        self.queued.sort_by_key(|queued| queued.to);
+        let can_couple = |front: &Queued<_>, back: &Queued<_>| {
+            self.sends_trains && front.to == back.to && MAX_DATAGRAM_BYTES - front.span.len() <= PADDING.len()
+        };
+        let runs = self.queued.chunk_by(can_couple);
+        let trains: Vec<_> = runs.flat_map(|run| run.chunks(MAX_TRAIN_BYTES / MAX_DATAGRAM_BYTES)).collect();
+        let addrs: Vec<_> = trains.iter().map(|train| Some(train[0].to.into())).collect();
+        let mut slices = Vec::with_capacity(2 * self.queued.len());
+        for (queued, padding) in trains.iter().flat_map(|train| padded(train)) {
+            slices
+                .extend([IoSlice::new(&self.outbox[queued.span.clone()]), IoSlice::new(&PADDING[..padding])]);
+        }
+        let mut rest = &slices[..];
+        let slices: Vec<_> = trains.iter().filter_map(|train| rest.split_off(..2 * train.len())).collect();
+
+        let (fd, mut done) = (self.udp.as_raw_fd(), 0);
+        while done < trains.len() {
+            let (headers, flags) = (&mut self.outbox_headers, MsgFlags::empty());
+            let sent = sendmmsg(fd, headers, &slices[done..], &addrs[done..], [], flags).map(Iterator::count);
+            // A firewall or a missing route refuses one train. Those behind it may still go.
+            let count = sent.unwrap_or(0).max(1);
+            for (queued, padding) in trains[done..done + count].iter().flat_map(|train| padded(train)) {
+                report(queued.label, sent.map(|_| queued.span.len() + padding));
+            }
+            done += count;
+            if self.sends_trains && matches!(sent, Err(Errno::EIO | Errno::EMSGSIZE)) {
+                tracing::info!("the network cannot segment datagrams, so they will be sent one by one");
+                self.sends_trains = false;
+                _ = setsockopt(self.udp.get_ref(), sockopt::UdpGsoSegment, &0);
+                break;
             }
         }
         self.outbox.clear();
-        self.outbox_addrs.clear();
+        self.queued.clear();
     }
+}
+
+/// Each datagram of a train, with the padding that it needs.
+fn padded<Label>(train: &[Queued<Label>]) -> impl Iterator<Item = (&Queued<Label>, usize)> {
+    let padding = |index, length| if index + 1 < train.len() { MAX_DATAGRAM_BYTES - length } else { 0 };
+    train.iter().enumerate().map(move |(index, queued)| (queued, padding(index, queued.span.len())))
 }
 
 fn to_std(addr: &SockaddrStorage) -> Option<SocketAddr> {

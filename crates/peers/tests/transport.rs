@@ -114,7 +114,17 @@ async fn small_messages_share_a_packet() {
     a.run_with(&mut b, |b| b.received.len() == 10).await;
     let sent = a.peers.control().sent().filter(|sent| sent.bytes > 0);
     let sent: Vec<_> = sent.map(|sent| (sent.traffic, sent.dc, sent.packets, sent.bytes)).collect();
-    assert_eq!(sent, [(Traffic::Request, "east", 1, 28 + 21 + 1 + 10 * 101 + 16)]);
+    assert_eq!(sent, [(Traffic::Request, "east", 1, 28 + 23 + 1 + 10 * 101 + 16)]);
+}
+
+#[tokio::test]
+async fn datagrams_that_leave_together_arrive_whatever_their_padding() {
+    let (mut a, mut b) = pair();
+    let sent: Vec<_> =
+        (0..200).map(|n| (a.id, Traffic::Request, vec![n as u8 % 3; 200 + n * 7 % 150])).collect();
+    sent.iter().for_each(|(_, traffic, message)| a.peers.send(To::Member(b.id), *traffic, message));
+    a.run_with(&mut b, |b| b.received.len() == sent.len()).await;
+    assert!(b.received == sent);
 }
 
 #[tokio::test]
