@@ -2,7 +2,7 @@
 //!
 //! A partition goes to the first members clockwise from it that are not already full. Plain
 //! consistent hashing leaves the fullest of 200 members with a third more than the mean; the cap holds
-//! it to a fifth, for about a tenth more movement when members come and go.
+//! it to a sixth, for about a tenth more movement when members come and go.
 
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
@@ -10,7 +10,7 @@ use crate::{NodeId, Partition};
 
 const VIRTUAL_NODES: u64 = 256;
 /// A member is full at this percentage of the mean.
-const CAP_PERCENT: usize = 120;
+const CAP_PERCENT: usize = 115;
 /// Odd, so that multiplying by it visits every partition once.
 const SCATTER: u16 = 10_125;
 const VACANT: u32 = u32::MAX;

@@ -1,0 +1,79 @@
+//! Balance and movement, at the size the ring is meant for.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cartwheel_ring::{Layout, Member, Members, NodeId, Phase, Ring, SLOTS};
+
+fn layout(datacenters: &[&str], replicas_per_dc: usize) -> Layout {
+    Layout {
+        datacenters: datacenters.iter().map(|dc| dc.to_string()).collect(),
+        replicas_per_dc,
+        partitions: SLOTS,
+    }
+}
+
+fn member(dc: &str, number: usize) -> Member {
+    Member::new(&format!("{dc}-{number}"), dc)
+}
+
+fn owners(layout: &Layout, members: &Members) -> Vec<NodeId> {
+    let ring = Ring::new(layout, members);
+    layout.all_partitions().map(|partition| ring.homes(partition)[0]).collect()
+}
+
+#[test]
+fn two_hundred_members_share_evenly_and_move_little() {
+    let layout = layout(&["east"], 1);
+    let mut members: Members = (0..200).map(|number| member("east", number)).collect();
+    let (mut before, mut moved, mut least, mut fullest) = (owners(&layout, &members), 0, 0, 0.0f64);
+    for event in 0..60 {
+        let changed = match event % 2 {
+            0 => member("east", 200 + event),
+            _ => Member { phase: Phase::Leaving, ..member("east", 3 * event) },
+        };
+        let id = changed.id();
+        members.merge(Arc::new(changed));
+        let after = owners(&layout, &members);
+        moved += before.iter().zip(&after).filter(|(old, new)| old != new).count();
+        least += before.iter().chain(&after).filter(|owner| **owner == id).count();
+
+        let mut loads = BTreeMap::<NodeId, usize>::new();
+        after.iter().for_each(|owner| *loads.entry(*owner).or_default() += 1);
+        fullest = fullest.max((loads.values().max().unwrap() * loads.len()) as f64 / f64::from(SLOTS));
+        before = after;
+    }
+    let movement = moved as f64 / least as f64;
+    println!("the fullest holds {fullest:.3} x the mean; {movement:.3} x the least possible moved");
+    assert!(fullest <= 1.21 && movement <= 1.2);
+}
+
+#[test]
+fn homes_are_distinct_members_spread_over_the_data_centers() {
+    let datacenters = ["east", "central", "west"];
+    for (replicas_per_dc, size) in [(1, 1), (1, 3), (2, 1), (2, 2), (2, 3), (3, 4)] {
+        let layout = layout(&datacenters, replicas_per_dc);
+        let members: Members = datacenters.iter().flat_map(|dc| (0..size).map(|n| member(dc, n))).collect();
+        let ring = Ring::new(&layout, &members);
+        for partition in layout.all_partitions() {
+            let mut homes = ring.homes(partition).to_vec();
+            homes.sort();
+            homes.dedup();
+            for dc in datacenters {
+                let there = homes.iter().filter(|home| members.get(**home).unwrap().dc == dc);
+                assert_eq!(there.count(), replicas_per_dc.min(size));
+            }
+        }
+    }
+}
+
+#[test]
+fn member_lists_merge_to_the_same_in_any_order() {
+    let removed = Member { phase: Phase::Removed, ..member("east", 1) };
+    let moved = Member { revision: 7, peer_addr: "elsewhere".into(), ..member("east", 1) };
+    let records = [member("east", 1), moved, removed.clone(), member("east", 2)];
+    let (forwards, backwards): (Members, Members) =
+        (records.iter().cloned().collect(), records.into_iter().rev().collect());
+    assert_eq!(forwards.digest(), backwards.digest());
+    assert_eq!(**forwards.get(removed.id()).unwrap(), removed);
+}

@@ -1,0 +1,37 @@
+# Catching up, through wipes and ring changes
+
+**Problem.** The starting design has two rules, neither modelled: a restarted node syncs with N−W+1 other homes, and a new
+owner with N−W+1 *previous* homes, going back through their predecessors. But there is no leader and so no one history of
+rings. Two nodes may pass through different member lists on the way to the same one, and a wiped node remembers none. "The
+previous homes" is not something a node can know.
+
+Options, worked through by hand:
+
+- **Keep each partition's lineage** on its replicas. It is lost with a disk, which is the case it is needed for.
+- **Two-phase joins** (pending, then active). Concurrent changes then make a ring for every subset of those pending, which is
+  why Cassandra forbids them.
+- **Always ask every member.** Simple and right, but at 600 nodes someone is always down.
+- **One stored bit, "moved in"** (chosen). A non-degraded write needs W homes that have moved in. Then syncing with N−W+1
+  other moved-in homes is enough for *any* node, restarted, wiped or new, and no history is needed. When there are not that
+  many, ask every member (the census). That happens at founding, and when two of a partition's homes change at once.
+
+Schedules that broke earlier drafts, all before any code ran:
+
+1. *A newcomer's acknowledgement counted as a home's.* D replaces C. A write lands on B and D, while A and C, who have not
+   heard, give a stale read that is not degraded. So a home that has not moved in confirms only as a stand-in.
+2. *A ring that one node never sees.* C is cut off; D joins, replaces it, takes a write with A, and is removed. C hears of
+   both events together, sees its homes unchanged, and goes on voting without the write. So a newcomer must sync with its
+   neighbours on the circle, C among them, before it moves in. That is also the cheap place to copy from.
+3. *The source is wiped in the middle of a sync* and truthfully says that it has nothing more. So every reply names the life
+   of the disk it came from.
+4. *Three wiped nodes, cut off together,* found a second cluster and answer "empty". So a member list counts only if a
+   founded member holds the same one, or at least half of the seeds do.
+5. *All three homes are new,* as in a burst of joins on a small cluster, and reads are refused until the copy ends. So a
+   former home answers, degraded, until it starts to release rows.
+
+**What it costs.** A dead neighbour keeps a newcomer from voting until it returns or is removed; so does any dead member,
+when a census is needed. Reads then lean on the other homes or are marked degraded. We took that over a wrong answer.
+
+**What it does not cover.** The neighbours are the nearest five or so. A home that is cut off, and is pushed further down the
+preference list than that by simultaneous joins, is not told; schedule 2 then also needs the newcomers to be removed before
+handing back.

@@ -1,0 +1,56 @@
+# Rows as runs, and lanes instead of blocks
+
+## One list, not two sets
+
+The starting design keeps a row as two sets of ranges, *live* and *seen*, and merges by "what both hold live, and what one
+holds and the other has not seen". Written per dot, that is only `max` over unseen < live < dead. So a row here is one
+sorted list of runs, each dead or live for an item, and a merge is one pass over two lists. Every state has one encoding,
+and the decoder rejects any other, so stored bytes can be hashed, sent and sealed as a context without being re-encoded.
+`crates/causal/tests/model.rs` checks it against a map from each dot to its state.
+
+## Keeping a hot cart small
+
+**Problem.** With one counter per actor, adds to twenty items interleave and each leaves a run: 4.8 million after twenty
+minutes, in the design's model.
+
+Options, of which only the last was built:
+
+- **A counter per item.** Adds always extend one run, but each item ever removed leaves a dead run for good. That fails on
+  a cart whose items are always new.
+- **Blocks** (the starting design): a busy line is given a block of counters. The issuer must remember its open blocks, and
+  close each by burying its remainder. That is a write nobody asked for, and a crash before it leaves a gap for good.
+- **Lanes.** An actor has 4,096 counters. Quiet lines share lane 0; a line with two runs already moves to a lane of its own;
+  a lane whose last dot is dead is free again. A lane is a block with no end, so nothing is ever closed, and which lane to
+  use can be read from the row, so the issuer remembers nothing.
+
+Largest row in each quarter of 200,000 writes through three actors (`crates/causal/tests/carts.rs`):
+
+| Cart | Bytes | Runs |
+|---|---|---|
+| 20 items, one write in ten lowers | 833, 833, 833, 833 | 164 |
+| 20 items at a time, always new | 776, 775, 785, 789 | 172 to 177 |
+
+Of those bytes, 340 are the items' names.
+
+**Cost.** A cleared cart keeps one dead run for each lane that was ever busy, about 3 bytes each, where blocks that were
+all closed would have merged into one.
+
+## Actors are per partition
+
+The design has the issuer remember its counters after handing a row over, and take a new actor when that table is full.
+A leaving node would fill any table. Here an actor belongs to one partition, and is given up as soon as a row that mentions
+it is released, so there is no such table, and only that partition's rows pay.
+
+## Old actors are not shed
+
+A row gains about a dozen bytes for each run of each issuer that wrote to it, and nothing takes them out. The design's
+sketch needs every member to vouch that nothing old is undelivered. We found no way for a disk that has been rolled back to
+know that it vouched: it would return with a live dot older than the horizon, which the others could no longer tell from one
+they never received. Reading it as dead loses a saved write; reading it as live revives a deleted one. We did not
+model-check a scheme, so it is left out. `docs/results/` has the measured growth.
+
+## An object's values lie beside its row
+
+Were they inside it, the 100,000th blind put would rewrite 100,000 values. They are separate disk entries, and the row of
+100,000 siblings from one issuer is a single run. The same cut makes pages: a page is the row with its live dots outside a
+range made unseen, which is again a row. It keeps *all* the dead dots, because any of them may be an ancestor.
