@@ -4,6 +4,7 @@ mod dev;
 mod init;
 mod node;
 mod secret;
+mod token;
 
 use std::process::ExitCode;
 
@@ -31,6 +32,8 @@ enum Command {
     Node(Box<node::Args>),
     /// Change the secret in a cluster file, with no downtime
     Secret(secret::Args),
+    /// Add a token for clients to a tokens file, and print it
+    Token(token::Args),
     /// Load a running cluster with shoppers, check every answer, and report speed and latency
     Bench(cartwheel_bench::Options),
 }
@@ -61,6 +64,7 @@ fn run(command: Command) -> Result<()> {
         Command::Init(args) => init::run(args),
         Command::Node(args) => node::run(*args),
         Command::Secret(args) => secret::run(args),
+        Command::Token(args) => token::run(args),
         Command::Bench(options) => cartwheel_bench::run(&options),
     }
 }

@@ -54,6 +54,8 @@ pub struct Args {
     #[arg(long)]
     pub requests_by_stream: bool,
     #[command(flatten)]
+    pub clients: cartwheel_clients::Options,
+    #[command(flatten)]
     pub memory: Memory,
     #[command(flatten)]
     background: Background,

@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use cartwheel_clients::Doors;
 use cartwheel_ring::Member;
 use cartwheel_runtime::{Carrier, ClusterFile, Driver, Handle, Parts, Sockets};
 use cartwheel_storage::{Identity, Storage};
@@ -36,7 +37,9 @@ pub fn run(args: Args) -> Result<()> {
         format!("cannot listen for peers at {}; choose another --peer-addr", args.peer_addr)
     })?;
     let peer_addr = args.advertised_peer(sockets.addr())?;
-    let me = Member { peer_addr: peer_addr.to_string(), ..Member::new(name, dc) };
+    let doors = Doors::bind(args.clients.clone())?;
+    let (http_addr, redis_addr) = doors.advertised(peer_addr.ip());
+    let me = Member { peer_addr: peer_addr.to_string(), http_addr, redis_addr, ..Member::new(name, dc) };
     let identity = Identity { cluster_id: cluster.id.clone(), node_name: name.clone() };
     let storage = Storage::open(&args.data_dir, identity, args.storage())?;
     tracing::info!(name, dc, cluster = cluster.id, %peer_addr, version = env!("CARGO_PKG_VERSION"), "starting");
@@ -47,12 +50,15 @@ pub fn run(args: Args) -> Result<()> {
     let requests_by = if args.requests_by_stream { Carrier::Stream } else { Carrier::Datagram };
     let settings = args.settings(&cluster, me);
     let parts = Parts { cluster, settings, seeds, sockets, storage, scrub: args.scrub(), requests_by };
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(args, parts))?;
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?
+        .block_on(serve(args, parts, doors))?;
     tracing::info!("stopped");
     Ok(())
 }
 
-async fn serve(args: Args, parts: Parts) -> Result<()> {
+async fn serve(args: Args, parts: Parts, doors: Doors) -> Result<()> {
     let mut driver = Driver::new(parts)?;
     let handle = driver.handle();
     for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
@@ -68,7 +74,7 @@ async fn serve(args: Args, parts: Parts) -> Result<()> {
         });
     }
 
-    driver.run_until(tokio::spawn(async move { handle.stopping().await })).await?;
+    driver.run_until(tokio::spawn(doors.serve(handle, Default::default()))).await??;
     driver.run_until(sleep(LINGER)).await;
     Ok(())
 }

@@ -1,0 +1,149 @@
+//! What makes a request right, whichever door it came in by.
+
+use bytes::Bytes;
+use cartwheel_causal::{BrokenSeal, Change, Dot, Item, Purpose, Row, Sealer};
+use cartwheel_protocol::{Edit, Write};
+use cartwheel_ring::{Key, WrongKeyLength};
+
+pub const MAX_ITEM_BYTES: usize = 1024;
+pub const MAX_VALUE_BYTES: usize = 1 << 20;
+pub const MAX_CHANGES: usize = 1000;
+pub const MAX_QUANTITY: u32 = 1_000_000;
+pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
+pub const MAX_TOKENS: usize = 256;
+/// A JSON body or a Redis command: room for the context of a very large cart.
+pub const MAX_REQUEST_BYTES: usize = 8 << 20;
+
+/// The client's mistake. Nothing was written.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Wrong {
+    #[error(transparent)]
+    Key(#[from] WrongKeyLength),
+    #[error("an item may have at most {MAX_ITEM_BYTES} bytes, and this one has {0}; use a shorter name")]
+    LongItem(usize),
+    #[error("an item must be UTF-8 text, so that JSON can show it; write binary names in hex or base64")]
+    BinaryItem,
+    #[error("a value may have at most {MAX_VALUE_BYTES} bytes (1 MiB); split it over several keys")]
+    LargeValue,
+    #[error("a write must have 1 to {MAX_CHANGES} changes, and this one has {0}")]
+    ChangeCount(usize),
+    #[error("this quantity must be a whole number from {least} to {MAX_QUANTITY}")]
+    Quantity { least: u32 },
+    #[error("{name} must be a whole number from 1 to {replicas}, this cluster's number of replicas")]
+    Quorum { name: char, replicas: usize },
+    #[error("only an add or a put can do without a context; read the key first, and send its context")]
+    NoContext,
+    #[error("the context is not valid: {0}; read the key again, and send its context unchanged")]
+    Context(BrokenSeal),
+    #[error("an `after` token is not valid: {0}; send a token from a write to this key, unchanged")]
+    Token(BrokenSeal),
+    #[error("a read may have at most {MAX_TOKENS} `after` tokens; send only the latest")]
+    TokenCount,
+    #[error("the page is not valid; send the `next` of the page before, unchanged")]
+    Page,
+    #[error("an idempotency key must have 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes; a UUID will do")]
+    IdempotencyKey,
+    /// The request is not well formed, in the words of the door that found it so.
+    #[error("{0}")]
+    Syntax(String),
+}
+
+/// The checks that depend on the cluster.
+#[derive(Debug, Clone)]
+pub struct Checker {
+    pub sealer: Sealer,
+    /// N.
+    pub replicas: usize,
+}
+
+impl Checker {
+    pub fn quorum(&self, name: char, digits: &[u8]) -> Result<usize, Wrong> {
+        let quorum = integer(digits).and_then(|number| usize::try_from(number).ok());
+        let replicas = self.replicas;
+        quorum.filter(|quorum| (1..=replicas).contains(quorum)).ok_or(Wrong::Quorum { name, replicas })
+    }
+
+    /// The tokens of a read, as one row.
+    pub fn after(&self, key: &Key, tokens: &[impl AsRef<[u8]>]) -> Result<Row, Wrong> {
+        if tokens.len() > MAX_TOKENS {
+            return Err(Wrong::TokenCount);
+        }
+        tokens.iter().try_fold(Row::default(), |all, token| {
+            let row = self.sealer.open(Purpose::Token, key.as_bytes(), token.as_ref());
+            Ok(all.merge(&row.map_err(Wrong::Token)?))
+        })
+    }
+
+    pub fn write(
+        &self,
+        key: Key,
+        edit: Edit,
+        context: Option<&[u8]>,
+        w: Option<usize>,
+        idempotency_key: Option<&[u8]>,
+    ) -> Result<Write, Wrong> {
+        let needs_context = match &edit {
+            Edit::Cart(changes) => {
+                change_count(changes.len())?;
+                changes.iter().any(|change| !matches!(change, Change::Add { .. }))
+            }
+            Edit::Put(value) if value.len() > MAX_VALUE_BYTES => return Err(Wrong::LargeValue),
+            Edit::Put(_) => false,
+            Edit::Delete => true,
+        };
+        if needs_context && context.is_none() {
+            return Err(Wrong::NoContext);
+        }
+        if idempotency_key.is_some_and(|id| !(1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&id.len())) {
+            return Err(Wrong::IdempotencyKey);
+        }
+        let open = |sealed| self.sealer.open(Purpose::Context, key.as_bytes(), sealed);
+        let context = context.map(open).transpose().map_err(Wrong::Context)?;
+        let idempotency_key = idempotency_key.map(Bytes::copy_from_slice);
+        Ok(Write { context, w, idempotency_key, ..Write::of(key, edit) })
+    }
+}
+
+pub fn change_count(count: usize) -> Result<(), Wrong> {
+    if (1..=MAX_CHANGES).contains(&count) { Ok(()) } else { Err(Wrong::ChangeCount(count)) }
+}
+
+pub fn item(name: &[u8]) -> Result<Item, Wrong> {
+    if name.len() > MAX_ITEM_BYTES {
+        return Err(Wrong::LongItem(name.len()));
+    }
+    str::from_utf8(name).map(|_| Item::from_slice(name)).or(Err(Wrong::BinaryItem))
+}
+
+/// `quantity` is `None` if the client sent something other than an integer.
+pub fn add(name: &[u8], quantity: Option<i64>) -> Result<Change, Wrong> {
+    Ok(Change::Add { item: item(name)?, quantity: at_least(1, quantity)? })
+}
+
+pub fn set(name: &[u8], quantity: Option<i64>) -> Result<Change, Wrong> {
+    Ok(Change::Set { item: item(name)?, quantity: at_least(0, quantity)? })
+}
+
+fn at_least(least: u32, quantity: Option<i64>) -> Result<u32, Wrong> {
+    let quantity = quantity.and_then(|quantity| u32::try_from(quantity).ok());
+    quantity.filter(|quantity| (least..=MAX_QUANTITY).contains(quantity)).ok_or(Wrong::Quantity { least })
+}
+
+/// An integer in its one decimal form, as Redis demands: no `+`, no padding and no `-0`.
+pub fn integer(text: &[u8]) -> Option<i64> {
+    match text {
+        [b'0'] | [b'1'..=b'9', ..] | [b'-', b'1'..=b'9', ..] => str::from_utf8(text).ok()?.parse().ok(),
+        _ => None,
+    }
+}
+
+/// Where a page starts. Any dot will do, so it needs no seal.
+pub fn encode_page(start: Dot) -> String {
+    format!("{:032x}", u128::from_be_bytes(start.to_bytes()))
+}
+
+pub fn decode_page(text: &[u8]) -> Result<Dot, Wrong> {
+    let digits = str::from_utf8(text).ok().filter(|digits| digits.len() == 32);
+    let number = digits.and_then(|digits| u128::from_str_radix(digits, 16).ok()).ok_or(Wrong::Page)?;
+    Ok(Dot::from_bytes(number.to_be_bytes()))
+}

@@ -1,0 +1,153 @@
+//! `/v1/carts/KEY`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Request, State};
+use cartwheel_causal::Change;
+use cartwheel_protocol::{Edit, Found, Write};
+use cartwheel_ring::Key;
+use serde::{Deserialize, Serialize};
+use serde_json::Number;
+use utoipa::ToSchema;
+
+use super::extract::{self, CartKey, IDEMPOTENCY_KEY, Query};
+use super::parameters::{KeyPath, ReadQuery, WriteHeaders, WriteQuery};
+use super::{Problem, Receipt, save};
+use crate::check::{self, Checker, MAX_REQUEST_BYTES, Wrong};
+use crate::doors::Shared;
+use crate::store;
+
+#[derive(Serialize, ToSchema)]
+pub struct Cart {
+    /// Each item with its quantity.
+    #[schema(example = json!({"mug": 2}))]
+    items: BTreeMap<String, u64>,
+    /// What this read saw. Send it with a write that sets, removes or clears.
+    context: String,
+    /// Fewer than R caught-up home replicas answered, so recent writes may be missing.
+    degraded: bool,
+}
+
+pub fn items(found: &Found) -> BTreeMap<String, u64> {
+    let cart = store::cart(found);
+    cart.lines().map(|(item, quantity)| (String::from_utf8_lossy(item).into_owned(), quantity)).collect()
+}
+
+/// Read a cart
+#[utoipa::path(
+    get, path = "/v1/carts/{key}", tag = "carts", params(KeyPath, ReadQuery),
+    responses((status = 200, body = Cart, description = "The cart. An unknown one is empty"), Problem),
+)]
+pub async fn read_cart(
+    State(shared): State<Arc<Shared>>,
+    CartKey(key): CartKey,
+    query: Query,
+) -> Result<Json<Cart>, Problem> {
+    let store = &shared.store;
+    let found = store.read(query.read(&store.checker, key.clone())?).await?;
+    Ok(Json(Cart { items: items(&found), context: store.context(&key, &found), degraded: found.degraded }))
+}
+
+/// Change a cart
+///
+/// The changes are worked out in order, and apply together.
+#[utoipa::path(
+    post, path = "/v1/carts/{key}", tag = "carts", params(KeyPath, WriteQuery, WriteHeaders),
+    request_body = CartWrite,
+    responses((status = 200, body = Receipt, description = "Saved"), Problem),
+)]
+pub async fn write_cart(
+    State(shared): State<Arc<Shared>>,
+    CartKey(key): CartKey,
+    query: Query,
+    request: Request,
+) -> Result<Json<Receipt>, Problem> {
+    let (head, body) = request.into_parts();
+    let idempotency_key = extract::header(&head.headers, IDEMPOTENCY_KEY)?;
+    let (body, _share) = extract::body(&shared, body, MAX_REQUEST_BYTES).await?;
+    save(&shared, decode_write(&shared.store.checker, key, &body, query.w, idempotency_key)?).await
+}
+
+pub fn decode_write(
+    checker: &Checker,
+    key: Key,
+    body: &[u8],
+    w: Option<usize>,
+    idempotency_key: Option<&[u8]>,
+) -> Result<Write, Wrong> {
+    let CartWrite { context, changes } = serde_json::from_slice(body).map_err(|error| {
+        let example = r#"{"changes": [{"op": "add", "item": "mug", "quantity": 1}]}"#;
+        Wrong::Syntax(format!("{:.300}; a body looks like {example}", error.to_string()))
+    })?;
+    check::change_count(changes.len())?;
+    let changes = changes.into_iter().map(Fields::check).collect::<Result<_, _>>()?;
+    checker.write(key, Edit::Cart(changes), context.as_deref().map(str::as_bytes), w, idempotency_key)
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields, expecting = "an object")]
+struct CartWrite {
+    /// From a read of this cart, or from the last write that had one. Every change but `add` needs it.
+    context: Option<String>,
+    #[schema(value_type = Vec<Shape>, min_items = 1, max_items = 1000)]
+    changes: Vec<Fields>,
+}
+
+/// A change as it is read. Reading straight into [`Shape`] would first buffer whatever a client put there.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a change")]
+struct Fields {
+    op: String,
+    item: Option<String>,
+    quantity: Option<Number>,
+}
+
+impl Fields {
+    fn check(self) -> Result<Change, Wrong> {
+        let whole = |number: Number| {
+            number.as_f64().filter(|number| number.fract() == 0.0).map(|number| number as i64)
+        };
+        match (self.op.as_str(), self.item, self.quantity) {
+            ("add", Some(item), Some(quantity)) => check::add(item.as_bytes(), whole(quantity)),
+            ("set", Some(item), Some(quantity)) => check::set(item.as_bytes(), whole(quantity)),
+            ("remove", Some(item), None) => Ok(Change::Remove { item: check::item(item.as_bytes())? }),
+            ("clear", None, None) => Ok(Change::Clear),
+            _ => Err(Wrong::Syntax(
+                "a change's op must be add or set (with an item and a quantity), remove (with an item alone) \
+                 or clear (with neither)"
+                    .into(),
+            )),
+        }
+    }
+}
+
+/// An item is any text of at most 1,024 bytes.
+#[derive(Serialize, ToSchema)]
+#[schema(as = Change)]
+#[serde(tag = "op", rename_all = "lowercase")]
+#[expect(dead_code, reason = "it describes what `Fields` reads")]
+enum Shape {
+    /// Concurrent adds sum.
+    Add {
+        #[schema(max_length = 1024, example = "mug")]
+        item: String,
+        #[schema(minimum = 1, maximum = 1_000_000)]
+        quantity: u32,
+    },
+    /// Turns the quantity that the context saw into this one.
+    Set {
+        #[schema(max_length = 1024)]
+        item: String,
+        #[schema(minimum = 0, maximum = 1_000_000)]
+        quantity: u32,
+    },
+    /// Takes out the units of this item that the context saw.
+    Remove {
+        #[schema(max_length = 1024)]
+        item: String,
+    },
+    /// Takes out every unit that the context saw.
+    Clear,
+}

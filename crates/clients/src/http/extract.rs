@@ -1,0 +1,154 @@
+//! The parts of a request: its key, its query, its headers and its body.
+
+use std::sync::Arc;
+
+use axum::body::{Body, HttpBody};
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, StatusCode};
+use bytes::Bytes;
+use cartwheel_causal::Dot;
+use cartwheel_protocol::Read;
+use cartwheel_ring::{Key, Space};
+use http_body_util::BodyExt;
+
+use super::Problem;
+use crate::bounds::{BUDGET_RETRY, Rejection, Share};
+use crate::check::{self, Checker, Wrong};
+use crate::doors::Shared;
+
+/// The last segment of the path. The framework's own extractor would refuse a key that is not UTF-8.
+pub struct CartKey(pub Key);
+pub struct ObjectKey(pub Key);
+
+impl<S: Sync> FromRequestParts<S> for CartKey {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        Ok(Self(key_in(Space::Cart, parts.uri.path())?))
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for ObjectKey {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        Ok(Self(key_in(Space::Object, parts.uri.path())?))
+    }
+}
+
+pub fn key_in(space: Space, path: &str) -> Result<Key, Wrong> {
+    let encoded = path.rsplit_once('/').map_or(path, |(_, last)| last);
+    let is_escape = |rest: &str| rest.bytes().take(2).filter(u8::is_ascii_hexdigit).count() == 2;
+    if !encoded.split('%').skip(1).all(is_escape) {
+        return Err(Wrong::Syntax("the key is not percent-encoded; write a percent sign as %25".into()));
+    }
+    let name = std::borrow::Cow::from(percent_encoding::percent_decode_str(encoded));
+    Ok(Key::new(space, &name)?)
+}
+
+/// One set of parameters for all requests, so that a client can add the same quorums to each.
+#[derive(Default)]
+pub struct Query {
+    r: Option<usize>,
+    pub w: Option<usize>,
+    strict: Option<bool>,
+    after: Vec<String>,
+    page: Option<Dot>,
+}
+
+impl Query {
+    pub fn parse(checker: &Checker, text: &str) -> Result<Self, Wrong> {
+        let mut query = Self::default();
+        for (name, value) in form_urlencoded::parse(text.as_bytes()) {
+            let is_repeated = match &*name {
+                "r" => query.r.replace(checker.quorum('r', value.as_bytes())?).is_some(),
+                "w" => query.w.replace(checker.quorum('w', value.as_bytes())?).is_some(),
+                "page" => query.page.replace(check::decode_page(value.as_bytes())?).is_some(),
+                "strict" => {
+                    let strict =
+                        value.parse().map_err(|_| Wrong::Syntax("strict must be true or false".into()));
+                    query.strict.replace(strict?).is_some()
+                }
+                "after" => {
+                    query.after.push(value.into_owned());
+                    false
+                }
+                // A misspelt `strict` must not pass in silence.
+                _ => {
+                    return Err(Wrong::Syntax(format!(
+                        "{name:.40} is no parameter; use r, w, strict, after or page"
+                    )));
+                }
+            };
+            if is_repeated {
+                return Err(Wrong::Syntax(format!("give {name} only once")));
+            }
+        }
+        Ok(query)
+    }
+
+    pub fn read(self, checker: &Checker, key: Key) -> Result<Read, Wrong> {
+        if self.page.is_some() && key.space() == Space::Cart {
+            return Err(Wrong::Syntax("a cart has no pages; leave out page".into()));
+        }
+        let (after, page) = (checker.after(&key, &self.after)?, self.page.unwrap_or(Dot::FIRST));
+        Ok(Read { key, r: self.r, strict: self.strict == Some(true), after, page })
+    }
+}
+
+impl FromRequestParts<Arc<Shared>> for Query {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, shared: &Arc<Shared>) -> Result<Self, Problem> {
+        Ok(Self::parse(&shared.store.checker, parts.uri.query().unwrap_or_default())?)
+    }
+}
+
+pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
+
+pub fn header<'a>(headers: &'a HeaderMap, name: &'static str) -> Result<Option<&'a [u8]>, Wrong> {
+    let mut values = headers.get_all(name).iter();
+    match (values.next(), values.next()) {
+        (value, None) => Ok(value.map(|value| value.as_bytes())),
+        _ => Err(Wrong::Syntax(format!("give the {name} header only once"))),
+    }
+}
+
+/// Reads a body of at most `limit` bytes, whatever its Content-Type. Keep the share for as long as the
+/// bytes, or anything made of them, are in use.
+pub async fn body(shared: &Shared, mut body: Body, limit: usize) -> Result<(Bytes, Share), Problem> {
+    let too_large = || {
+        shared.meters.count(Rejection::TooLarge);
+        let detail =
+            format!("this body may have at most {limit} bytes; split it over several keys or requests");
+        Problem::new(StatusCode::PAYLOAD_TOO_LARGE, detail)
+    };
+    let declared = body.size_hint().exact().map(|length| usize::try_from(length).unwrap_or(usize::MAX));
+    if declared.is_some_and(|length| length > limit) {
+        return Err(too_large());
+    }
+    // All the room at once: requests that each held some and waited for more could wait for ever.
+    let mut share = shared.share();
+    while !share.try_hold(declared.unwrap_or(limit)) {
+        tokio::time::sleep(BUDGET_RETRY).await;
+    }
+    let collect = async {
+        let mut bytes = Vec::with_capacity(declared.unwrap_or_default());
+        while let Some(frame) = body.frame().await {
+            let frame = frame
+                .map_err(|error| Wrong::Syntax(format!("the body is broken ({error}); send it again")))?;
+            bytes.extend_from_slice(&frame.into_data().unwrap_or_default());
+            if bytes.len() > limit {
+                return Err(too_large());
+            }
+        }
+        share.hold(bytes.len());
+        Ok((bytes.into(), share))
+    };
+    tokio::time::timeout(shared.timeout(), collect).await.unwrap_or_else(|_| {
+        shared.meters.count(Rejection::SlowClient);
+        let detail = format!("the body must arrive within {:?}; send it again", shared.timeout());
+        Err(Problem::new(StatusCode::REQUEST_TIMEOUT, detail))
+    })
+}

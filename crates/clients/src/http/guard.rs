@@ -1,0 +1,81 @@
+//! Who gets past the HTTP door.
+//!
+//! A node with no tokens trusts whoever can connect, and that includes any web page open in a browser on
+//! the same machine. Such a page has two ways in. It can post to another origin, which the browser
+//! then names in `Origin`. Or it can point its own DNS name at the node, which shows in `Host`.
+
+use std::net::IpAddr;
+
+use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
+use axum::http::uri::Authority;
+use axum::http::{Method, Request, StatusCode};
+
+use super::Problem;
+use crate::Options;
+use crate::bounds::Rejection;
+use crate::doors::Shared;
+use crate::options::split;
+use crate::tokens::{Proof, Role};
+
+pub fn role<B>(shared: &Shared, request: &Request<B>) -> Option<Role> {
+    let bearer = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+    let secret = bearer.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, secret)| secret);
+    shared.credentials.role_of(secret.map(|secret| Proof::of(secret.trim().as_bytes())))
+}
+
+pub fn admit<B>(shared: &Shared, request: &Request<B>, role: Option<Role>) -> Result<(), Problem> {
+    let Some(needed) = role_for(request.method(), request.uri().path()) else { return Ok(()) };
+    let reject = |rejection, status, detail: &str| {
+        shared.meters.count(rejection);
+        Err(Problem::new(status, detail))
+    };
+    let header = |name| request.headers().get(name).map(|value| value.to_str().unwrap_or_default());
+
+    let host = header(HOST);
+    let is_foreign =
+        |origin: &str| origin.split_once("://").is_none_or(|(_, authority)| Some(authority) != host);
+    if header(ORIGIN).is_some_and(is_foreign) {
+        let detail = "a web page on another origin may not use this API; call it from your server";
+        return reject(Rejection::ForeignOrigin, StatusCode::FORBIDDEN, detail);
+    }
+    if !shared.credentials.has_tokens() && host.is_some_and(|host| !is_ours(host, &shared.options)) {
+        let detail = "a node with no tokens does not answer to this host name; use its IP address, \
+                      or start it with --allowed-host";
+        return reject(Rejection::ForeignOrigin, StatusCode::FORBIDDEN, detail);
+    }
+
+    match role {
+        Some(role) if role >= needed => Ok(()),
+        Some(role) => {
+            let detail = format!("this needs the {} role, and the token has {}", needed.name(), role.name());
+            reject(Rejection::Forbidden, StatusCode::FORBIDDEN, &detail)
+        }
+        None => {
+            let detail = "send one of this node's tokens in the header `Authorization: Bearer TOKEN`";
+            reject(Rejection::Unauthenticated, StatusCode::UNAUTHORIZED, detail)
+        }
+    }
+}
+
+/// Whatever is not known to be harmless needs a role, so that a new route cannot be left open by mistake.
+fn role_for(method: &Method, path: &str) -> Option<Role> {
+    let is_open = matches!(path, "/" | "/health/ready" | "/openapi.json" | "/favicon.ico")
+        || path.starts_with("/dashboard/");
+    match *method {
+        Method::GET | Method::HEAD if is_open => None,
+        Method::GET | Method::HEAD => Some(Role::Read),
+        _ if path.starts_with("/v1/carts/") || path.starts_with("/v1/objects/") => Some(Role::Write),
+        _ => Some(Role::Admin),
+    }
+}
+
+/// Whether no stranger can own this name: an address, a name with no domain, or one that we were told.
+fn is_ours(host: &str, options: &Options) -> bool {
+    let Ok(authority) = host.parse::<Authority>() else { return false };
+    let host = authority.host();
+    let advertised = options.advertise_http.as_deref().and_then(split).map(|(host, _)| host);
+    let mut allowed = options.allowed_host.iter().map(String::as_str).chain(advertised);
+    !host.contains('.')
+        || host.parse::<IpAddr>().is_ok()
+        || allowed.any(|name| name.eq_ignore_ascii_case(host))
+}

@@ -1,0 +1,70 @@
+//! The flags of `cartwheel node` that concern clients.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+#[derive(Debug, Clone, clap::Args)]
+#[group(id = "clients")]
+#[command(next_help_heading = "Clients")]
+pub struct Options {
+    /// Where to listen for HTTP
+    #[arg(long, value_name = "IP:PORT")]
+    pub http_addr: SocketAddr,
+
+    /// Where to listen for the Redis protocol
+    #[arg(long, value_name = "IP:PORT")]
+    pub redis_addr: Option<SocketAddr>,
+
+    /// The HTTP address that clients are told, if not the one listened on
+    #[arg(long, value_name = "HOST:PORT", value_parser = host_and_port)]
+    pub advertise_http: Option<String>,
+
+    /// The Redis address that clients are told, if not the one listened on
+    #[arg(long, value_name = "HOST:PORT", value_parser = host_and_port, requires = "redis_addr")]
+    pub advertise_redis: Option<String>,
+
+    /// Require the tokens in this file, which `cartwheel token` writes. Changes take effect by themselves
+    #[arg(long, value_name = "FILE")]
+    pub tokens_file: Option<PathBuf>,
+
+    /// Listen beyond loopback with no tokens: whoever can connect can do anything
+    #[arg(long, conflicts_with = "tokens_file")]
+    pub allow_unauthenticated: bool,
+
+    /// A DNS name by which HTTP clients reach a node that has no tokens
+    #[arg(long, value_name = "HOST")]
+    pub allowed_host: Vec<String>,
+
+    /// Speak only TLS to clients, with this PEM certificate chain. Changes take effect by themselves
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    pub tls_cert: Option<PathBuf>,
+
+    /// The certificate's PEM private key
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    pub tls_key: Option<PathBuf>,
+
+    /// The most connections to each listener
+    #[arg(long, value_name = "N", default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub max_connections: u32,
+
+    /// Memory for large requests, deep pipelines and unread replies, for all connections together
+    #[arg(long, value_name = "MIB", default_value_t = 256, value_parser = clap::value_parser!(u32).range(32..))]
+    pub client_buffer_mib: u32,
+
+    /// How long a client may take to finish a request that it has begun, or leave a reply unread
+    #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
+    pub client_timeout: u32,
+}
+
+fn host_and_port(address: &str) -> Result<String, &'static str> {
+    split(address).map(|_| address.to_owned()).ok_or("it must look like carts-1.example.com:6379")
+}
+
+/// An address's host, with no brackets, and its port. Hosts go into replies as they are, so only plain
+/// ones pass.
+pub(crate) fn split(address: &str) -> Option<(&str, u16)> {
+    let (host, port) = address.rsplit_once(':')?;
+    let host = host.trim_start_matches('[').trim_end_matches(']');
+    let is_plain = host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.:".contains(&byte));
+    (is_plain && !host.is_empty()).then_some((host, port.parse().ok()?))
+}

@@ -1,0 +1,144 @@
+//! `CLUSTER`: this data center, described as a Redis Cluster of masters.
+//!
+//! The map is only advice, since any node serves any key. But clients reject one with a gap, and wait
+//! on one that names a dead node, so every slot goes to the first live member with a claim to it.
+
+use std::fmt::Write;
+use std::sync::Arc;
+
+use cartwheel_protocol::Node;
+use cartwheel_ring::{Member, NodeId, SLOTS, slot_of};
+
+use super::commands::{Args, Command, is, unknown_subcommand};
+use super::reply::Reply;
+use crate::check::{Checker, Wrong};
+use crate::options::split;
+use crate::store::{Failure, Store};
+
+#[derive(Debug, Clone, Copy)]
+pub enum Question {
+    Slots,
+    Shards,
+    Nodes,
+    Info,
+    MyId,
+    KeySlot(u16),
+}
+
+impl Question {
+    pub fn parse(_: &Checker, args: Args) -> Result<Command, Wrong> {
+        Ok(Command::Cluster(match args {
+            [what] if is(what, "slots") => Self::Slots,
+            [what] if is(what, "shards") => Self::Shards,
+            [what] if is(what, "nodes") => Self::Nodes,
+            [what] if is(what, "info") => Self::Info,
+            [what] if is(what, "myid") => Self::MyId,
+            [what, key] if is(what, "keyslot") => Self::KeySlot(slot_of(key)),
+            _ => {
+                return unknown_subcommand(
+                    args[0],
+                    "CLUSTER",
+                    "SLOTS, SHARDS, NODES, INFO, MYID and KEYSLOT",
+                );
+            }
+        }))
+    }
+
+    pub async fn run(self, store: &Store, reply: &mut Reply) -> Result<(), Failure> {
+        let masters =
+            async || store.handle.with_node(|node, _| masters(node)).await.or(Err(Failure::ReadStopped));
+        match self {
+            Self::Slots => slots(&masters().await?, reply),
+            Self::Shards => shards(&masters().await?, reply),
+            Self::Nodes => _ = reply.text(&nodes(&masters().await?)),
+            Self::Info => _ = reply.text(&info(masters().await?.len())),
+            Self::MyId => _ = reply.optional(masters().await?.first().map(|me| &me.id)),
+            Self::KeySlot(slot) => _ = reply.integer(slot),
+        }
+        Ok(())
+    }
+}
+
+struct Master {
+    id: String,
+    host: String,
+    port: u16,
+    /// First and last slots.
+    ranges: Vec<(u16, u16)>,
+}
+
+impl Master {
+    fn of(member: &Member) -> Option<Self> {
+        let (host, port) = split(member.redis_addr.as_deref()?)?;
+        let id = blake3::hash(member.name.as_bytes()).to_hex()[..40].to_owned();
+        Some(Self { id, host: host.to_owned(), port, ranges: Vec::new() })
+    }
+}
+
+/// The live members of this data center that speak the Redis protocol, this node first.
+fn masters(node: &Node) -> Vec<Master> {
+    let Some(me) = node.members().get(node.id()) else { return Vec::new() };
+    let is_neighbour = |(id, member): &(NodeId, &Arc<Member>)| {
+        *id != node.id() && member.dc == me.dc && node.is_reachable(*id)
+    };
+    let members = [(node.id(), me)].into_iter().chain(node.members().present().filter(is_neighbour));
+    let (ids, mut masters): (Vec<_>, Vec<_>) =
+        members.filter_map(|(id, member)| Some((id, Master::of(member)?))).unzip();
+    let places: foldhash::HashMap<_, _> = ids.into_iter().zip(0..).collect();
+
+    let Some(dc) = node.layout().dc_index(&me.dc).filter(|_| !masters.is_empty()) else { return masters };
+    for slot in 0..SLOTS {
+        let partition = node.layout().partition_of_slot(slot);
+        let place = |id| places.get(&id).copied();
+        let home = node.ring().homes_in(dc, partition).find_map(place);
+        let place = home.or_else(|| node.ring().preference_list(dc, partition).find_map(place)).unwrap_or(0);
+        let ranges = &mut masters[place].ranges;
+        match ranges.last_mut() {
+            Some((_, last)) if *last + 1 == slot => *last = slot,
+            _ => ranges.push((slot, slot)),
+        }
+    }
+    masters
+}
+
+fn slots(masters: &[Master], reply: &mut Reply) {
+    let mut ranges: Vec<_> =
+        masters.iter().flat_map(|master| master.ranges.iter().map(move |range| (*range, master))).collect();
+    ranges.sort_unstable_by_key(|(range, _)| *range);
+    reply.array(ranges.len());
+    for ((first, last), Master { id, host, port, .. }) in ranges {
+        reply.array(3).integer(first).integer(last).array(3).bulk(host).integer(*port).bulk(id);
+    }
+}
+
+fn shards(masters: &[Master], reply: &mut Reply) {
+    reply.array(masters.len());
+    for Master { id, host, port, ranges } in masters {
+        reply.map(2).bulk("slots").array(2 * ranges.len());
+        ranges.iter().for_each(|(first, last)| _ = reply.integer(*first).integer(*last));
+        reply.bulk("nodes").array(1).map(7).bulk("id").bulk(id).bulk("port").integer(*port);
+        reply.bulk("ip").bulk(host).bulk("endpoint").bulk(host).bulk("role").bulk("master");
+        reply.bulk("replication-offset").integer(0).bulk("health").bulk("online");
+    }
+}
+
+fn nodes(masters: &[Master]) -> String {
+    let mut text = String::new();
+    for (place, Master { id, host, port, ranges }) in masters.iter().enumerate() {
+        let myself = if place == 0 { "myself," } else { "" };
+        let _ = write!(text, "{id} {host}:{port}@0 {myself}master - 0 0 1 connected");
+        for (first, last) in ranges {
+            let _ = if first == last { write!(text, " {first}") } else { write!(text, " {first}-{last}") };
+        }
+        text.push('\n');
+    }
+    text
+}
+
+fn info(size: usize) -> String {
+    format!(
+        "cluster_state:ok\r\ncluster_slots_assigned:{SLOTS}\r\ncluster_slots_ok:{SLOTS}\r\n\
+         cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{size}\r\n\
+         cluster_size:{size}\r\ncluster_current_epoch:1\r\ncluster_my_epoch:1\r\n"
+    )
+}

@@ -1,0 +1,185 @@
+//! The table of commands. It drives both the parser and `COMMAND`, by which clients learn where the keys are.
+
+use super::cluster::Question;
+use super::hashes::{self, HashCommand};
+use super::own::{self, OwnCommand};
+use super::reply::Reply;
+use super::{quote, syntax};
+use crate::check::{Checker, Wrong};
+use crate::tokens::Role;
+
+/// The words after a command's name.
+pub type Args<'a> = &'a [&'a [u8]];
+
+/// A command that has been checked, and owns its words.
+pub enum Command {
+    Hash(HashCommand),
+    /// `DEL` or `EXISTS` of several keys.
+    Sum(Vec<HashCommand>),
+    Own(OwnCommand),
+    Cluster(Question),
+    /// It needs nothing of the node, so the session answers it from its words.
+    Session(Chore),
+}
+
+#[derive(Debug, Clone, Copy)]
+pub enum Chore {
+    Auth,
+    Client,
+    Command,
+    Echo,
+    Hello,
+    Info,
+    Ok,
+    Ping,
+    Quit,
+    Select,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Keys {
+    None,
+    First,
+    All,
+}
+
+#[derive(Clone, Copy)]
+enum Parser {
+    Node(fn(&Checker, Args) -> Result<Command, Wrong>),
+    Session(Chore),
+}
+
+pub struct Spec {
+    pub name: &'static str,
+    /// As in Redis: the number of words, the name among them. A negative number is a minimum.
+    arity: i8,
+    /// `None` if it may come before `AUTH`.
+    pub role: Option<Role>,
+    keys: Keys,
+    parser: Parser,
+}
+
+/// The busiest come first: they are searched in order.
+static SPECS: [Spec; 33] = [
+    keyed("cart.get", -2, Role::Read, own::cart_get),
+    keyed("cart.write", -3, Role::Write, own::cart_write),
+    keyed("hgetall", 2, Role::Read, hashes::hgetall),
+    keyed("hincrby", 4, Role::Write, hashes::hincrby),
+    keyed("cart.add", -4, Role::Write, own::cart_add),
+    keyed("hset", -4, Role::Write, hashes::hset),
+    keyed("hdel", -3, Role::Write, hashes::hdel),
+    Spec { keys: Keys::All, ..keyed("del", -2, Role::Write, hashes::del) },
+    keyed("hget", 3, Role::Read, hashes::hget),
+    keyed("hmget", -3, Role::Read, hashes::hmget),
+    keyed("hkeys", 2, Role::Read, hashes::hkeys),
+    keyed("hvals", 2, Role::Read, hashes::hvals),
+    keyed("hlen", 2, Role::Read, hashes::hlen),
+    keyed("hexists", 3, Role::Read, hashes::hexists),
+    Spec { keys: Keys::All, ..keyed("exists", -2, Role::Read, hashes::exists) },
+    keyed("hmset", -4, Role::Write, hashes::hmset),
+    Spec { keys: Keys::All, ..keyed("unlink", -2, Role::Write, hashes::del) },
+    keyed("obj.get", -2, Role::Read, own::obj_get),
+    keyed("obj.put", -3, Role::Write, own::obj_put),
+    keyed("obj.del", -3, Role::Write, own::obj_del),
+    Spec { keys: Keys::None, ..keyed("cluster", -2, Role::Read, Question::parse) },
+    Spec { role: None, ..chore("auth", -2, Chore::Auth) },
+    Spec { role: None, ..chore("hello", -1, Chore::Hello) },
+    Spec { role: None, ..chore("quit", -1, Chore::Quit) },
+    chore("ping", -1, Chore::Ping),
+    chore("echo", 2, Chore::Echo),
+    chore("client", -2, Chore::Client),
+    chore("command", -1, Chore::Command),
+    chore("info", -1, Chore::Info),
+    chore("select", 2, Chore::Select),
+    // Any node serves any key, so these have nothing to switch.
+    chore("readonly", 1, Chore::Ok),
+    chore("readwrite", 1, Chore::Ok),
+    chore("asking", 1, Chore::Ok),
+];
+
+const fn keyed(
+    name: &'static str,
+    arity: i8,
+    role: Role,
+    parse: fn(&Checker, Args) -> Result<Command, Wrong>,
+) -> Spec {
+    Spec { name, arity, role: Some(role), keys: Keys::First, parser: Parser::Node(parse) }
+}
+
+const fn chore(name: &'static str, arity: i8, chore: Chore) -> Spec {
+    Spec { name, arity, role: Some(Role::Read), keys: Keys::None, parser: Parser::Session(chore) }
+}
+
+impl Spec {
+    pub fn find(name: &[u8]) -> Option<&'static Self> {
+        SPECS.iter().find(|spec| is(name, spec.name))
+    }
+
+    /// Parsers may index as many words as the arity promises.
+    pub fn parse(&self, checker: &Checker, args: Args) -> Result<Command, Wrong> {
+        let (words, arity) = (args.len() + 1, usize::from(self.arity.unsigned_abs()));
+        if words < arity || (words > arity && self.arity > 0) {
+            return wrong_arity(self.name);
+        }
+        match self.parser {
+            Parser::Node(parse) => parse(checker, args),
+            Parser::Session(chore) => Ok(Command::Session(chore)),
+        }
+    }
+
+    fn describe(&self, reply: &mut Reply) {
+        let (flag, category) = match (self.keys, self.role) {
+            (Keys::None, _) => ("fast", "@connection"),
+            (_, Some(Role::Write)) => ("write", "@write"),
+            _ => ("readonly", "@read"),
+        };
+        let (first, last, step) = match self.keys {
+            Keys::None => (0, 0, 0),
+            Keys::First => (1, 1, 1),
+            Keys::All => (1, -1, 1),
+        };
+        reply.array(10).bulk(self.name).integer(self.arity).array(1).status(flag);
+        reply.integer(first).integer(last).integer(step).array(1).status(category);
+        reply.array(0).array(0).array(0);
+    }
+}
+
+/// Answers `COMMAND`.
+pub fn describe(args: Args, reply: &mut Reply) -> Result<(), Wrong> {
+    match args {
+        [what] if is(what, "count") => _ = reply.integer(SPECS.len()),
+        [what, ..] if is(what, "docs") => _ = reply.map(0),
+        [what, ..] if !is(what, "info") => {
+            return unknown_subcommand(what, "COMMAND", "COUNT, DOCS and INFO");
+        }
+        [] | [_] => {
+            reply.array(SPECS.len());
+            SPECS.iter().for_each(|spec| spec.describe(reply));
+        }
+        [_, names @ ..] => {
+            reply.array(names.len());
+            for name in names {
+                match Spec::find(name) {
+                    Some(spec) => spec.describe(reply),
+                    None => _ = reply.optional(None::<&str>),
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+pub fn is(word: &[u8], keyword: &str) -> bool {
+    word.eq_ignore_ascii_case(keyword.as_bytes())
+}
+
+pub fn wrong_arity<T>(name: &str) -> Result<T, Wrong> {
+    syntax(format!("wrong number of arguments for '{name}' command"))
+}
+
+pub fn unknown_subcommand<T>(word: &[u8], command: &str, known: &str) -> Result<T, Wrong> {
+    syntax(format!(
+        "unknown subcommand {}, or wrong arguments; of {command}, Cartwheel has {known}",
+        quote(word)
+    ))
+}

@@ -1,0 +1,218 @@
+//! One Redis connection: many commands at once, replies in order.
+//!
+//! It is a single task that goes round: read what has come, start the commands in it, gather the replies
+//! that are ready, and write them in one call. When it holds too much it stops reading, and TCP slows
+//! the client down.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::io;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
+
+use bytes::{Buf, BufMut, BytesMut};
+use futures_util::stream::FuturesOrdered;
+use futures_util::{FutureExt, StreamExt};
+use tokio::io::AsyncReadExt;
+use tokio::task::coop::unconstrained;
+use tokio::time::{Sleep, sleep};
+
+use super::frame::{Frame, NoFrame};
+use super::session::{Job, Session};
+use crate::bounds::{BUDGET_RETRY, Move, Share, Watch};
+use crate::check::MAX_REQUEST_BYTES;
+use crate::doors::{Shared, Stream};
+
+const READ_BYTES: usize = 16 << 10;
+const MAX_JOBS: usize = 1024;
+/// What a job takes while it runs, apart from its words and its reply.
+const JOB_BYTES: usize = 2048;
+/// Generous, since some clients send a whole pipeline before they read any of its replies.
+const MAX_HELD_BYTES: usize = 16 << 20;
+
+pub async fn converse(
+    stream: &mut dyn Stream,
+    shared: &Shared,
+    watch: &Watch,
+    stopping: impl Future<Output = ()>,
+) {
+    let mut connection = Connection {
+        stream,
+        watch,
+        session: Session::new(shared),
+        share: shared.share(),
+        input: BytesMut::new(),
+        needed: 1,
+        has_large_room: false,
+        has_ended: false,
+        run: |job: Job| job.run(&shared.store),
+        jobs: FuturesOrdered::new(),
+        weights: VecDeque::new(),
+        weight: 0,
+        reply_bytes: 0,
+        output: BytesMut::new(),
+        retry: None,
+    };
+    let mut stopping = pin!(stopping.fuse());
+    let rounds = poll_fn(|cx| {
+        connection.session.is_over |= stopping.poll_unpin(cx).is_ready();
+        connection.go_round(cx)
+    });
+    // A round is bounded, and yields at its end. Tokio's own budget would cut it after 128 replies.
+    let _ = unconstrained(rounds).await;
+}
+
+struct Connection<'a, Run, Running: Future> {
+    stream: &'a mut dyn Stream,
+    watch: &'a Watch,
+    session: Session<'a>,
+    share: Share,
+
+    input: BytesMut,
+    /// The least that `input` must hold for there to be a whole command in it.
+    needed: usize,
+    /// Room has been drawn for the largest command that there can be.
+    has_large_room: bool,
+    /// The client will send no more, but may be waiting for its replies.
+    has_ended: bool,
+
+    run: Run,
+    jobs: FuturesOrdered<Running>,
+    /// The memory set aside for each job, and their sum.
+    weights: VecDeque<usize>,
+    weight: usize,
+    /// The size of recent replies: the best guess at the next.
+    reply_bytes: usize,
+
+    output: BytesMut,
+    /// Set while waiting for room in the budget.
+    retry: Option<Pin<Box<Sleep>>>,
+}
+
+impl<Run: Fn(Job) -> Running, Running: Future<Output = Vec<u8>>> Connection<'_, Run, Running> {
+    fn go_round(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        let is_waiting = self.read(cx)?.is_pending();
+        let has_started = self.start_jobs();
+        let has_gathered = self.gather(cx);
+        let (has_written, is_flushed) = self.write(cx)?;
+
+        let is_quiet = self.jobs.is_empty() && is_flushed;
+        let lacks_input = self.input.len() < self.needed;
+        if is_quiet && (self.session.is_over || (self.has_ended && lacks_input)) {
+            return Poll::Ready(Ok(()));
+        }
+        if is_quiet && self.input.is_empty() {
+            self.session.is_in_multi = false;
+        }
+        self.share.hold(self.held());
+
+        let is_stranger = self.session.role().is_none();
+        let is_mid_command = lacks_input && !self.input.is_empty() && self.retry.is_none();
+        self.watch.set(if is_stranger || is_mid_command || !is_flushed {
+            Move::Client
+        } else {
+            Move::Nobody
+        });
+        if (has_started || has_written) && !is_stranger {
+            self.watch.restart();
+        }
+
+        // Nothing else would wake this task to read on, or to start the commands that there is now room for.
+        if (self.wants_input() && !is_waiting) || (!lacks_input && (has_gathered || has_written)) {
+            cx.waker().wake_by_ref();
+        }
+        Poll::Pending
+    }
+
+    fn held(&self) -> usize {
+        self.weight
+            + self.output.len()
+            + if self.has_large_room { MAX_REQUEST_BYTES } else { self.input.len() }
+    }
+
+    fn wants_input(&self) -> bool {
+        !self.has_ended && !self.session.is_over && self.input.len() < self.needed
+    }
+
+    fn read(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.retry = None;
+        if !self.wants_input() {
+            return Poll::Ready(Ok(()));
+        }
+        if self.needed > READ_BYTES && !self.has_large_room {
+            // All the room at once: connections that each held some and waited for more could wait for ever.
+            if !self.share.try_hold(self.held() + MAX_REQUEST_BYTES) {
+                return self.retry.insert(Box::pin(sleep(BUDGET_RETRY))).poll_unpin(cx).map(Ok);
+            }
+            self.has_large_room = true;
+        }
+        let room = READ_BYTES.max(self.needed - self.input.len());
+        self.input.reserve(room);
+        let length = ready!(pin!(self.stream.read_buf(&mut (&mut self.input).limit(room))).poll(cx))?;
+        self.has_ended = length == 0;
+        Poll::Ready(Ok(()))
+    }
+
+    fn start_jobs(&mut self) -> bool {
+        let mut has_started = false;
+        while self.input.len() >= self.needed && !self.session.is_over && self.has_room() {
+            let (job, length) = match Frame::parse(&self.input, self.session.limits()) {
+                Ok(Frame { words, length }) => {
+                    (words.split_first().map(|(name, args)| self.session.start(name, args)), length)
+                }
+                Err(NoFrame::Incomplete(needed)) => {
+                    self.needed = needed;
+                    break;
+                }
+                Err(why) => (Some(self.session.give_up(why)), 0),
+            };
+            self.input.advance(length);
+            (self.needed, self.has_large_room, has_started) = (1, false, true);
+            if length > READ_BYTES {
+                self.input = BytesMut::from(&self.input[..]);
+            }
+            if let Some(job) = job {
+                let weight = JOB_BYTES + 2 * length + job.reply_bytes().max(self.reply_bytes);
+                self.weights.push_back(weight);
+                self.weight += weight;
+                self.jobs.push_back((self.run)(job));
+            }
+        }
+        has_started
+    }
+
+    /// There is always room for one job, so a spent budget slows a connection and never stops it.
+    fn has_room(&mut self) -> bool {
+        let held = self.held();
+        let is_idle = self.jobs.is_empty() && self.output.is_empty();
+        let may_draw = self.session.role().is_some();
+        is_idle
+            || (may_draw && self.jobs.len() < MAX_JOBS && held < MAX_HELD_BYTES && self.share.try_hold(held))
+    }
+
+    fn gather(&mut self, cx: &mut Context) -> bool {
+        let before = self.jobs.len();
+        while let Poll::Ready(Some(reply)) = self.jobs.poll_next_unpin(cx) {
+            self.weight -= self.weights.pop_front().unwrap_or_default();
+            self.reply_bytes = reply.len().max(self.reply_bytes / 2);
+            self.output.extend_from_slice(&reply);
+        }
+        self.jobs.len() < before
+    }
+
+    /// Says whether anything was written, and whether everything has been.
+    fn write(&mut self, cx: &mut Context) -> io::Result<(bool, bool)> {
+        let before = self.output.len();
+        while !self.output.is_empty() {
+            match Pin::new(&mut *self.stream).poll_write(cx, &self.output)? {
+                Poll::Ready(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Poll::Ready(length) => self.output.advance(length),
+                Poll::Pending => return Ok((self.output.len() < before, false)),
+            }
+        }
+        if self.output.try_reclaim(4 * READ_BYTES) {
+            self.output = BytesMut::new();
+        }
+        Ok((before > 0, Pin::new(&mut *self.stream).poll_flush(cx)?.is_ready()))
+    }
+}

@@ -1,0 +1,35 @@
+//! The Redis door. A cart is a hash, and a data center looks like a Redis Cluster.
+//!
+//! ```text
+//! bytes ─frame─▶ words ─commands─▶ Command ─session─▶ Job ─hashes, own, cluster─▶ reply
+//! ```
+//!
+//! `connection` runs many jobs at once and replies in order; `turns` orders those on one hash.
+
+mod cluster;
+mod commands;
+mod connection;
+mod frame;
+mod hashes;
+mod own;
+mod reply;
+mod session;
+mod turns;
+
+pub use commands::Spec;
+pub use connection::converse;
+pub use frame::{Frame, Limits};
+
+use crate::check::Wrong;
+
+pub const TOO_MANY_CONNECTIONS: &str =
+    "-ERR max number of clients reached; reuse connections, or raise --max-connections\r\n";
+
+fn syntax<T>(complaint: impl Into<String>) -> Result<T, Wrong> {
+    Err(Wrong::Syntax(complaint.into()))
+}
+
+/// A client's word, made safe to put in an error.
+fn quote(word: &[u8]) -> String {
+    format!("'{}'", word[..word.len().min(40)].escape_ascii())
+}

@@ -1,0 +1,176 @@
+//! Cartwheel's own commands: all that HTTP offers, in words that any Redis client can send.
+//!
+//! Their replies are plain arrays in RESP3 too, so one recipe suits either protocol.
+
+use bytes::Bytes;
+use cartwheel_causal::Change;
+use cartwheel_protocol::{Edit, Read, Write};
+use cartwheel_ring::{Key, Space};
+
+use super::commands::{Args, Command, is};
+use super::reply::Reply;
+use super::{hashes, quote, syntax};
+use crate::check::{self, Checker, Wrong};
+use crate::store::{self, Failure, Store};
+
+const CART_GET: &str = "CART.GET key [R n] [STRICT] [AFTER token]...";
+const CART_WRITE: &str =
+    "CART.WRITE key [CONTEXT c] [W n] [ID k] (ADD item n | SET item n | REMOVE item | CLEAR)...";
+const CART_ADD: &str = "CART.ADD key item n [ID k] [W n]";
+const OBJ_GET: &str = "OBJ.GET key [R n] [STRICT] [AFTER token]... [PAGE p]";
+const OBJ_PUT: &str = "OBJ.PUT key value [CONTEXT c] [W n] [ID k]";
+const OBJ_DEL: &str = "OBJ.DEL key context [W n] [ID k]";
+
+pub enum OwnCommand {
+    Get(Read),
+    Write(Write),
+    /// A write that answers as `HINCRBY` does.
+    Add(Write),
+}
+
+impl OwnCommand {
+    pub fn reads_an_object(&self) -> bool {
+        matches!(self, Self::Get(read) if read.key.space() == Space::Object)
+    }
+
+    pub async fn run(self, store: &Store, reply: &mut Reply) -> Result<(), Failure> {
+        match self {
+            Self::Get(read) => {
+                let key = read.key.clone();
+                let found = store.read(read).await?;
+                let context = store.context(&key, &found);
+                if key.space() == Space::Cart {
+                    let cart = store::cart(&found);
+                    let lines = cart.lines();
+                    reply.array(3).flag(found.degraded).bulk(context).array(2 * lines.len());
+                    lines.for_each(|(item, quantity)| _ = reply.bulk(item).integer(quantity));
+                } else {
+                    reply
+                        .array(4)
+                        .flag(found.degraded)
+                        .bulk(context)
+                        .optional(found.next.map(check::encode_page));
+                    reply.array(found.values.len());
+                    found.values.iter().for_each(|value| _ = reply.bulk(value));
+                }
+            }
+            Self::Write(write) => {
+                let key = write.key.clone();
+                let saved = store.write(write).await?;
+                let (token, context) = store.receipt(&key, &saved);
+                reply.array(3).flag(saved.degraded).bulk(token).optional(context);
+            }
+            Self::Add(write) => _ = reply.integer(hashes::add(store, write).await?),
+        }
+        Ok(())
+    }
+}
+
+type Parsed = Result<Command, Wrong>;
+
+pub fn cart_get(checker: &Checker, args: Args) -> Parsed {
+    get(checker, Key::new(Space::Cart, args[0])?, &args[1..], CART_GET)
+}
+
+pub fn obj_get(checker: &Checker, args: Args) -> Parsed {
+    get(checker, Key::new(Space::Object, args[0])?, &args[1..], OBJ_GET)
+}
+
+fn get(checker: &Checker, key: Key, mut args: Args, usage: &str) -> Parsed {
+    let (mut read, mut tokens) = (Read::of(key), Vec::new());
+    while let [word, rest @ ..] = args {
+        args = match rest {
+            rest if is(word, "strict") => {
+                read.strict = true;
+                rest
+            }
+            [token, rest @ ..] if is(word, "after") => {
+                tokens.push(token);
+                rest
+            }
+            [r, rest @ ..] if is(word, "r") => {
+                read.r = Some(checker.quorum('R', r)?);
+                rest
+            }
+            [page, rest @ ..] if is(word, "page") && read.key.space() == Space::Object => {
+                read.page = check::decode_page(page)?;
+                rest
+            }
+            _ => return out_of_place(word, usage),
+        };
+    }
+    read.after = checker.after(&read.key, &tokens)?;
+    Ok(Command::Own(OwnCommand::Get(read)))
+}
+
+pub fn cart_write(checker: &Checker, args: Args) -> Parsed {
+    let (key, mut args) = (Key::new(Space::Cart, args[0])?, &args[1..]);
+    let (mut options, mut changes) = (Options::default(), Vec::new());
+    while let [word, rest @ ..] = options.take(checker, args)? {
+        let (change, rest) = match rest {
+            [item, n, rest @ ..] if is(word, "add") => (check::add(item, check::integer(n))?, rest),
+            [item, n, rest @ ..] if is(word, "set") => (check::set(item, check::integer(n))?, rest),
+            [item, rest @ ..] if is(word, "remove") => (Change::Remove { item: check::item(item)? }, rest),
+            rest if is(word, "clear") => (Change::Clear, rest),
+            _ => return out_of_place(word, CART_WRITE),
+        };
+        changes.push(change);
+        args = rest;
+    }
+    options.write(checker, key, Edit::Cart(changes)).map(OwnCommand::Write).map(Command::Own)
+}
+
+pub fn cart_add(checker: &Checker, args: Args) -> Parsed {
+    let (key, change) = (Key::new(Space::Cart, args[0])?, check::add(args[1], check::integer(args[2]))?);
+    let options = Options::default().and(checker, &args[3..], CART_ADD)?;
+    options.write(checker, key, Edit::Cart(vec![change])).map(OwnCommand::Add).map(Command::Own)
+}
+
+pub fn obj_put(checker: &Checker, args: Args) -> Parsed {
+    let (key, edit) = (Key::new(Space::Object, args[0])?, Edit::Put(Bytes::copy_from_slice(args[1])));
+    let options = Options::default().and(checker, &args[2..], OBJ_PUT)?;
+    options.write(checker, key, edit).map(OwnCommand::Write).map(Command::Own)
+}
+
+pub fn obj_del(checker: &Checker, args: Args) -> Parsed {
+    let key = Key::new(Space::Object, args[0])?;
+    let options =
+        Options { context: Some(args[1]), ..Options::default() }.and(checker, &args[2..], OBJ_DEL)?;
+    options.write(checker, key, Edit::Delete).map(OwnCommand::Write).map(Command::Own)
+}
+
+/// What any write may be given, once each.
+#[derive(Default)]
+struct Options<'a> {
+    context: Option<&'a [u8]>,
+    w: Option<usize>,
+    id: Option<&'a [u8]>,
+}
+
+impl<'a> Options<'a> {
+    /// Takes options off the front of `args`, and returns what is left.
+    fn take(&mut self, checker: &Checker, mut args: Args<'a>) -> Result<Args<'a>, Wrong> {
+        while let [word, value, rest @ ..] = args {
+            match self {
+                Self { context: context @ None, .. } if is(word, "context") => *context = Some(value),
+                Self { id: id @ None, .. } if is(word, "id") => *id = Some(value),
+                Self { w: w @ None, .. } if is(word, "w") => *w = Some(checker.quorum('W', value)?),
+                _ => break,
+            }
+            args = rest;
+        }
+        Ok(args)
+    }
+
+    fn and(mut self, checker: &Checker, args: Args<'a>, usage: &str) -> Result<Self, Wrong> {
+        self.take(checker, args)?.first().map_or(Ok(self), |word| out_of_place(word, usage))
+    }
+
+    fn write(self, checker: &Checker, key: Key, edit: Edit) -> Result<Write, Wrong> {
+        checker.write(key, edit, self.context, self.w, self.id)
+    }
+}
+
+fn out_of_place<T>(word: &[u8], usage: &str) -> Result<T, Wrong> {
+    syntax(format!("syntax error at {}; use {usage}", quote(word)))
+}

@@ -1,0 +1,103 @@
+//! Writes replies in RESP2 or RESP3.
+
+use std::fmt::Display;
+
+use cartwheel_protocol::Refusal;
+
+use crate::store::Failure;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Protocol {
+    Resp2 = 2,
+    Resp3 = 3,
+}
+
+pub struct Reply {
+    pub bytes: Vec<u8>,
+    protocol: Protocol,
+}
+
+impl Reply {
+    pub fn new(protocol: Protocol) -> Self {
+        Self { bytes: Vec::new(), protocol }
+    }
+
+    pub fn status(&mut self, text: &str) -> &mut Self {
+        self.line(b'+', text.as_bytes())
+    }
+
+    pub fn integer(&mut self, number: impl itoa::Integer) -> &mut Self {
+        self.number(b':', number)
+    }
+
+    pub fn flag(&mut self, flag: bool) -> &mut Self {
+        self.integer(u8::from(flag))
+    }
+
+    pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) -> &mut Self {
+        let bytes = bytes.as_ref();
+        self.number(b'$', bytes.len());
+        self.bytes.reserve(bytes.len() + 2);
+        self.bytes.extend_from_slice(bytes);
+        self.bytes.extend_from_slice(b"\r\n");
+        self
+    }
+
+    pub fn optional(&mut self, bytes: Option<impl AsRef<[u8]>>) -> &mut Self {
+        match (bytes, self.protocol) {
+            (Some(bytes), _) => self.bulk(bytes),
+            (None, Protocol::Resp2) => self.line(b'$', b"-1"),
+            (None, Protocol::Resp3) => self.line(b'_', b""),
+        }
+    }
+
+    /// Lines for people to read.
+    pub fn text(&mut self, text: &str) -> &mut Self {
+        match self.protocol {
+            Protocol::Resp2 => self.bulk(text),
+            Protocol::Resp3 => self.number(b'=', text.len() + 4).line(b't', format!("xt:{text}").as_bytes()),
+        }
+    }
+
+    pub fn array(&mut self, length: usize) -> &mut Self {
+        self.number(b'*', length)
+    }
+
+    pub fn map(&mut self, pairs: usize) -> &mut Self {
+        match self.protocol {
+            Protocol::Resp2 => self.array(2 * pairs),
+            Protocol::Resp3 => self.number(b'%', pairs),
+        }
+    }
+
+    pub fn error(&mut self, code: &str, detail: impl Display) -> &mut Self {
+        self.line(b'-', format!("{code} {detail}").replace(['\r', '\n'], " ").as_bytes())
+    }
+
+    /// The codes are our own: on `TRYAGAIN` or `CLUSTERDOWN`, stock clients would quietly resend the write.
+    pub fn failure(&mut self, failure: &Failure) -> &mut Self {
+        let code = match failure {
+            Failure::Wrong(_) | Failure::Refused(Refusal::IdempotencyKeyReused) => "ERR",
+            Failure::Refused(Refusal::Unconfirmed { .. }) | Failure::WriteStopped => "UNCONFIRMED",
+            Failure::Refused(Refusal::Unavailable | Refusal::OnlyDegraded) | Failure::ReadStopped => {
+                "UNAVAILABLE"
+            }
+        };
+        self.error(code, failure)
+    }
+
+    fn number(&mut self, marker: u8, number: impl itoa::Integer) -> &mut Self {
+        self.line(marker, itoa::Buffer::new().format(number).as_bytes())
+    }
+
+    fn line(&mut self, marker: u8, text: &[u8]) -> &mut Self {
+        if self.bytes.capacity() == 0 {
+            // Enough for an ordinary cart and its context, so that most replies allocate once.
+            self.bytes.reserve(512);
+        }
+        self.bytes.push(marker);
+        self.bytes.extend_from_slice(text);
+        self.bytes.extend_from_slice(b"\r\n");
+        self
+    }
+}

@@ -1,0 +1,65 @@
+//! The node, as the doors see it: checked requests in, sealed answers out.
+
+use cartwheel_causal::{Purpose, Row, Sealer};
+use cartwheel_protocol::{Found, Read, Refusal, Reply, Request, Saved, Write};
+use cartwheel_ring::Key;
+use cartwheel_runtime::Handle;
+
+use crate::check::{Checker, Wrong};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error(transparent)]
+    Wrong(#[from] Wrong),
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("this node is stopping; ask another")]
+    ReadStopped,
+    #[error(
+        "this node is stopping, and the write may still appear; retry on another with the same idempotency key"
+    )]
+    WriteStopped,
+}
+
+pub struct Store {
+    pub handle: Handle,
+    pub checker: Checker,
+}
+
+impl Store {
+    pub fn new(handle: Handle) -> Self {
+        let cluster = handle.cluster();
+        let checker = Checker { sealer: Sealer::new(cluster.context_key.0), replicas: cluster.replicas() };
+        Self { handle, checker }
+    }
+
+    pub async fn read(&self, read: Read) -> Result<Found, Failure> {
+        match self.handle.call(Request::Read(read)).await.or(Err(Failure::ReadStopped))? {
+            Reply::Found(found) => Ok(found),
+            Reply::Refused(refusal) => Err(refusal.into()),
+            Reply::Saved(_) | Reply::Inspected(_) => unreachable!("a read is found or refused"),
+        }
+    }
+
+    pub async fn write(&self, write: Write) -> Result<Saved, Failure> {
+        match self.handle.call(Request::Write(write)).await.or(Err(Failure::WriteStopped))? {
+            Reply::Saved(saved) => Ok(saved),
+            Reply::Refused(refusal) => Err(refusal.into()),
+            Reply::Found(_) | Reply::Inspected(_) => unreachable!("a write is saved or refused"),
+        }
+    }
+
+    pub fn context(&self, key: &Key, found: &Found) -> String {
+        self.checker.sealer.seal(Purpose::Context, key.as_bytes(), &found.row)
+    }
+
+    /// A write's token, and its updated context if it had one.
+    pub fn receipt(&self, key: &Key, saved: &Saved) -> (String, Option<String>) {
+        let seal = |purpose, row: &Row| self.checker.sealer.seal(purpose, key.as_bytes(), &row.encode());
+        (seal(Purpose::Token, &saved.token), saved.context.as_ref().map(|row| seal(Purpose::Context, row)))
+    }
+}
+
+pub fn cart(found: &Found) -> Row {
+    Row::decode(&found.row).expect("the node checks a row before it answers with it")
+}
