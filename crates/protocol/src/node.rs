@@ -223,12 +223,15 @@ impl Node {
     }
 
     fn finish(&mut self) {
-        while let Some(body) = self.local.loopback.pop_front() {
+        loop {
+            // Before anything else is handled: an issuer that kept its actors but lost sight of its
+            // rows would issue their dots again.
+            if let Some(error) = self.local.store.take_failure() {
+                self.local.drop_disk();
+                self.local.outputs.push_back(Output::DiskFailed(error));
+            }
+            let Some(body) = self.local.loopback.pop_front() else { break };
             self.route(Asker { node: self.local.me, traffic: Traffic::Request }, body);
-        }
-        if let Some(error) = self.local.store.take_failure() {
-            self.local.drop_disk();
-            self.local.outputs.push_back(Output::DiskFailed(error));
         }
         if self.coordinator.in_flight() > 0 {
             self.next_tick = self.next_tick.min(self.local.real_now + BUSY_TICK);

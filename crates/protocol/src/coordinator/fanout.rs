@@ -10,7 +10,7 @@ use cartwheel_ring::{Homes, NodeId, Partition, Phase};
 use smallvec::SmallVec;
 
 use crate::local::Local;
-use crate::membership::Wait;
+use crate::membership::{Wait, probe};
 use crate::message::Ask;
 use crate::time::millis;
 use crate::{Time, Traffic};
@@ -23,6 +23,8 @@ const SLOW_PATIENCE: Duration = millis(500);
 const LONGEST_PAUSE: Duration = millis(400);
 /// With W in hand, the search for the remaining copies stops after this many waves.
 const SPARE_WAVES: u32 = 3;
+/// Nodes that have been dead for seconds are tried too, but only a few: probes find the one that returns.
+const MAX_UNREACHABLE_TRIED: usize = 16;
 const RECHECK: Duration = millis(8);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -69,6 +71,8 @@ pub(super) struct Fanout {
     /// The homes come first.
     targets: SmallVec<[Target; 4]>,
     waves: u32,
+    /// After a search that found nobody, when to look again.
+    next_search: Time,
 }
 
 impl Fanout {
@@ -85,7 +89,7 @@ impl Fanout {
         };
         let (targets, allowance) =
             (homes.iter().map(target).collect(), Duration::from_micros(bytes as u64 / 8));
-        Self { partition, homes, w, allowance, targets, waves: 0 }
+        Self { partition, homes, w, allowance, targets, waves: 0, next_search: local.now }
     }
 
     /// `homes` is the ring that the node confirmed under, if it did so as a home.
@@ -149,7 +153,10 @@ impl Fanout {
         let mut tally = self.tally(local);
         let prospects = tally.confirmed + tally.expected;
         let is_desperate = prospects < self.w;
-        if prospects < self.copies() && (is_desperate || self.waves < SPARE_WAVES) {
+        if prospects < self.copies()
+            && (is_desperate || self.waves < SPARE_WAVES)
+            && local.now >= self.next_search
+        {
             let missing = self.copies() - prospects;
             self.add_stand_ins(
                 local,
@@ -173,6 +180,9 @@ impl Fanout {
                 let patience = local.liveness.patience(target.node, Wait::NetworkAndDisk) + self.allowance;
                 target.due =
                     local.now + (patience * (1 << target.tries.min(4))).min(LONGEST_PAUSE.max(patience));
+                if target.tries > 0 {
+                    probe(local, target.node);
+                }
                 target.tries += 1;
             }
             let is_on_first_try = target.tries <= 1 && local.now < target.due;
@@ -192,7 +202,10 @@ impl Fanout {
         let likely = everyone().filter(|node| !local.is_suspect(*node) && is_staying(*node));
         // Only after a wave has failed: in a data center that is cut off, every write starts desperate.
         let myself = (is_desperate && self.waves > 0).then_some(local.me);
-        let unlikely = is_desperate.then(everyone).into_iter().flatten();
+        let is_reachable = |node: &NodeId| local.liveness.is_reachable(*node, local.now);
+        let unreachable = everyone().filter(|node| !is_reachable(node)).take(MAX_UNREACHABLE_TRIED);
+        let unlikely =
+            is_desperate.then(|| everyone().filter(is_reachable).chain(unreachable)).into_iter().flatten();
 
         let before = self.targets.len();
         for node in myself.into_iter().chain(likely).chain(unlikely) {
@@ -209,6 +222,10 @@ impl Fanout {
                 break;
             }
         }
-        self.waves += u32::from(self.targets.len() > before);
+        if self.targets.len() > before {
+            self.waves += 1;
+        } else {
+            self.next_search = local.now + LEAST_SILENCE;
+        }
     }
 }

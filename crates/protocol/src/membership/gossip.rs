@@ -240,6 +240,14 @@ impl Gossip {
     }
 }
 
+/// Pings a node that is late with a write, unless that was just done. A pong needs no disk, so it tells a
+/// slow sync from a dead node before the write is degraded for nothing.
+pub(crate) fn probe(local: &mut Local, node: NodeId) {
+    if local.liveness.take_probe(node, local.now) {
+        ping(local, node);
+    }
+}
+
 /// Starts to bring two nodes' lists into agreement.
 pub(crate) fn reconcile(local: &mut Local, with: NodeId) {
     let buckets = local.view.members().buckets().map(Digest).to_vec();

@@ -20,6 +20,7 @@ const SHORT_SILENCE: Duration = millis(40);
 const LONG_SILENCE: Duration = millis(350);
 const UNREACHABLE_SILENCE: Duration = millis(2500);
 
+const EARLY_PROBE_INTERVAL: Duration = millis(20);
 const SUSPECT_PROBE_INTERVAL: Duration = millis(90);
 const UNREACHABLE_PROBE_INTERVAL: Duration = millis(400);
 
@@ -167,6 +168,15 @@ impl Liveness {
     /// How long it has left a request unanswered without replying to anything else either.
     pub fn silence(&self, node: NodeId, now: Time) -> Duration {
         self.peers.get(&node).and_then(|peer| peer.silent_since).map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// Whether a peer that has only just fallen silent is due an early probe, which is then taken as sent.
+    pub fn take_probe(&mut self, node: NodeId, now: Time) -> bool {
+        let is_due = |peer: &&mut Peer| {
+            peer.silent_since.is_some_and(|since| now - since < LONG_SILENCE)
+                && now - peer.probed >= EARLY_PROBE_INTERVAL
+        };
+        self.peers.get_mut(&node).filter(is_due).map(|peer| peer.probed = now).is_some()
     }
 
     pub fn is_awaited(&self, node: NodeId) -> bool {

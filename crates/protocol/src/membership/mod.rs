@@ -7,6 +7,6 @@ mod gossip;
 mod liveness;
 mod view;
 
-pub(crate) use gossip::{Gossip, reconcile};
+pub(crate) use gossip::{Gossip, probe, reconcile};
 pub(crate) use liveness::{Liveness, Wait};
 pub(crate) use view::View;
