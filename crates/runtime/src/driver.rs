@@ -9,16 +9,15 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use cartwheel_disk::DiskError;
 use cartwheel_peers::{Card, Carrier, Peers, Sockets, To, Traffic};
-use cartwheel_protocol::{self as protocol, Message, Node, Output, Reply, Settings, Ticket, Time};
+use cartwheel_protocol::{self as protocol, Message, Node, Output, Settings, Ticket, Time};
 use cartwheel_ring::NodeId;
 use cartwheel_storage::Storage;
 use foldhash::HashMap;
-use tokio::sync::oneshot;
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::directory::{Directory, Seed};
 use crate::disk::{DiskEvent, DiskThreads, Scrub};
-use crate::handle::{Errand, Handle, Mailbox, Submitted};
+use crate::handle::{Client, Errand, Handle, Mailbox, Submitted};
 use crate::{ClusterFile, clock};
 
 const _: () = assert!(cartwheel_peers::WIRE_VERSION as u64 == protocol::WIRE_VERSION as u64);
@@ -48,7 +47,7 @@ pub struct Driver {
     disk: DiskThreads,
     handle: Handle,
     mailbox: Mailbox,
-    waiting: HashMap<Ticket, oneshot::Sender<Reply>>,
+    waiting: HashMap<Ticket, Client>,
     tickets_issued: u64,
     timer: Pin<Box<Sleep>>,
     /// The tick and the flush that the timer was set for.
@@ -174,10 +173,11 @@ impl Driver {
                 return false;
             }
             let now = clock::now();
-            for (request, reply) in self.submitted.drain(..) {
+            for (request, client) in self.submitted.drain(..) {
                 self.tickets_issued += 1;
                 let ticket = Ticket(self.tickets_issued);
-                self.waiting.insert(ticket, reply);
+                self.waiting.insert(ticket, client);
+                self.handle.meter().started(now, request.key());
                 self.node.request(now, ticket, request);
             }
         }
@@ -196,7 +196,10 @@ impl Driver {
                 }
                 Output::Reply { ticket, reply } => {
                     if let Some(client) = self.waiting.remove(&ticket) {
-                        _ = client.send(reply);
+                        let Client { since, is_write, .. } = client;
+                        self.handle
+                            .with_meter(|meter, now| meter.finished(now, is_write, &reply, now - since));
+                        _ = client.reply.send(reply);
                     }
                 }
                 Output::DiskFailed(error) => self.reopen_disk(&error),

@@ -1,7 +1,7 @@
 //! How everything else in the process reaches the node.
 
 use std::pin::Pin;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
@@ -11,7 +11,8 @@ use cartwheel_ring::NodeId;
 use cartwheel_storage::Storage;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::ClusterFile;
+use crate::meter::Meter;
+use crate::{ClusterFile, clock};
 
 /// When the node is backlogged this many requests wait for it, and then their senders do.
 const MAX_WAITING_REQUESTS: usize = 1024;
@@ -28,6 +29,7 @@ struct Shared {
     errands: mpsc::Sender<Errand>,
     asides: Mutex<Option<mpsc::Receiver<Aside>>>,
     stopping: watch::Sender<bool>,
+    meter: Mutex<Meter>,
     cluster: ClusterFile,
     storage: Storage,
     peers: Control,
@@ -36,7 +38,15 @@ struct Shared {
 /// A message between two nodes' admin interfaces, which no protocol sees, and the node at its other end.
 pub type Aside = (NodeId, Bytes);
 
-pub(crate) type Submitted = (Request, oneshot::Sender<Reply>);
+pub(crate) type Submitted = (Request, Client);
+
+/// Someone who waits for a reply.
+pub(crate) struct Client {
+    pub reply: oneshot::Sender<Reply>,
+    /// From before the request queued for the node, so that a backlog shows in the latency.
+    pub since: Time,
+    pub is_write: bool,
+}
 
 type Work = dyn FnOnce(&mut Node, Time) + Send;
 
@@ -77,6 +87,7 @@ impl Handle {
             errands: to_errands,
             asides: Mutex::new(Some(from_asides)),
             stopping: watch::Sender::new(false),
+            meter: Mutex::default(),
             cluster,
             storage,
             peers,
@@ -87,8 +98,9 @@ impl Handle {
     /// Waits, in turn, until there is room for the request. If this is dropped first, it was not submitted.
     pub async fn submit(&self, request: Request) -> Pending {
         let (reply, pending) = oneshot::channel();
+        let client = Client { reply, since: clock::now(), is_write: matches!(request, Request::Write(_)) };
         // If the node has stopped, `reply` is dropped here, which is how `Pending` comes to know.
-        _ = self.0.requests.send((request, reply)).await;
+        _ = self.0.requests.send((request, client)).await;
         Pending(pending)
     }
 
@@ -105,6 +117,14 @@ impl Handle {
         let errand = Errand::Run(Box::new(|node, now| _ = reply.send(work(node, now))));
         self.0.errands.send(errand).await.map_err(|_| Stopped)?;
         result.await.map_err(|_| Stopped)
+    }
+
+    pub fn with_meter<T>(&self, work: impl FnOnce(&mut Meter, Time) -> T) -> T {
+        work(&mut self.meter(), clock::now())
+    }
+
+    pub(crate) fn meter(&self) -> MutexGuard<'_, Meter> {
+        self.0.meter.lock().unwrap()
     }
 
     /// Sends bytes to a member's [`Self::asides`], which may be this node's. They may be lost.

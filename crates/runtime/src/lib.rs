@@ -9,6 +9,7 @@ mod directory;
 mod disk;
 mod driver;
 mod handle;
+pub mod meter;
 
 pub use cartwheel_peers::{Carrier, Control, Dropped, Link, Sent, Sockets, Traffic, WrongLink};
 pub use cluster_file::{ClusterFile, ClusterFileError, Secret, check_name};
