@@ -6,6 +6,7 @@ mod node;
 mod secret;
 mod token;
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -36,6 +37,10 @@ enum Command {
     Token(token::Args),
     /// Load a running cluster with shoppers, check every answer, and report speed and latency
     Bench(cartwheel_bench::Options),
+    #[command(flatten)]
+    Console(cartwheel_console::Command),
+    /// Print a script that has a shell complete these commands
+    Completions { shell: clap_complete::Shell },
 }
 
 fn main() -> ExitCode {
@@ -66,5 +71,11 @@ fn run(command: Command) -> Result<()> {
         Command::Secret(args) => secret::run(args),
         Command::Token(args) => token::run(args),
         Command::Bench(options) => cartwheel_bench::run(&options),
+        Command::Console(command) => cartwheel_console::run(command),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "cartwheel", &mut script);
+            Ok(std::io::stdout().write_all(&script)?)
+        }
     }
 }

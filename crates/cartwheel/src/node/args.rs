@@ -56,6 +56,8 @@ pub struct Args {
     #[command(flatten)]
     pub clients: cartwheel_clients::Options,
     #[command(flatten)]
+    pub admin: cartwheel_admin::Options,
+    #[command(flatten)]
     pub memory: Memory,
     #[command(flatten)]
     background: Background,

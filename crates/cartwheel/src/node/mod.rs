@@ -74,7 +74,9 @@ async fn serve(args: Args, parts: Parts, doors: Doors) -> Result<()> {
         });
     }
 
-    driver.run_until(tokio::spawn(doors.serve(handle, Default::default()))).await??;
+    let admin =
+        cartwheel_admin::start(&args.name, &args.data_dir, args.admin, handle.clone(), doors.meters());
+    driver.run_until(tokio::spawn(doors.serve(handle, admin))).await??;
     driver.run_until(sleep(LINGER)).await;
     Ok(())
 }

@@ -1,0 +1,136 @@
+//! What one node says, about itself and about the members and keys that it knows.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::Pacing;
+
+/// The cluster as one node sees it.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The node that answered.
+    pub node: String,
+    #[serde(flatten)]
+    pub shape: Shape,
+    /// Those on the ring.
+    pub members: Vec<Member>,
+    /// Whether the node knows that its member list is the real cluster's.
+    pub founded: bool,
+    #[serde(flatten)]
+    pub vitals: Vitals,
+}
+
+/// What the cluster file fixes.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Shape {
+    pub cluster: String,
+    /// N.
+    pub replicas: usize,
+    pub r: usize,
+    pub w: usize,
+    pub partitions: usize,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Member {
+    pub name: String,
+    pub dc: String,
+    pub reachable: bool,
+    /// Home to nothing any more, but still handing over what it holds.
+    pub leaving: bool,
+    pub peer_addr: String,
+    pub http_addr: String,
+    pub redis_addr: Option<String>,
+    pub round_trip_ms: Option<f64>,
+}
+
+/// How one node is doing.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Vitals {
+    pub version: String,
+    pub uptime_seconds: u64,
+    /// The node has nothing to catch up on, hand off or move.
+    pub settled: bool,
+    pub disk_works: bool,
+    /// Rows in home partitions, deleted keys included.
+    pub rows: u64,
+    pub disk_bytes: u64,
+    pub backlog: Backlog,
+    pub done: Done,
+    pub pacing: Pacing,
+    /// The rate of background work that the pacer allows just now.
+    pub pace_bytes_per_second: u64,
+}
+
+/// The background work that a node has yet to do.
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
+pub struct Backlog {
+    /// Home partitions in which it does not vote yet.
+    pub catching_up: u64,
+    /// Those of them for which it is also new, or has lost its disk.
+    pub moving_in: u64,
+    /// Partitions that it was home to and has yet to hand over.
+    pub moving_out: u64,
+    /// Rows that it holds as a stand-in.
+    pub hints: u64,
+    /// Partitions known to differ from another replica's.
+    pub syncing: u64,
+}
+
+/// The background work that a node has done since it started.
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
+pub struct Done {
+    /// Comparisons of Merkle trees finished for repair.
+    pub repairs: u64,
+    pub rows_mended: u64,
+    /// Rows let go after every home had them on disk.
+    pub rows_released: u64,
+}
+
+/// Each home's own copy of a cart, with no merge and no repair.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct CartReplicas {
+    pub replicas: Vec<CartReplica>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct CartReplica {
+    #[serde(flatten)]
+    pub home: Home,
+    /// Null if the home is unreachable.
+    pub items: Option<BTreeMap<String, u64>>,
+    /// How long the context of a read of this copy would be.
+    pub context_bytes: Option<usize>,
+}
+
+/// Each home's own copy of an object, with no merge and no repair.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct ObjectReplicas {
+    pub replicas: Vec<ObjectReplica>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct ObjectReplica {
+    #[serde(flatten)]
+    pub home: Home,
+    /// Those of every page. Null if the home is unreachable.
+    pub versions: Option<Vec<StoredVersion>>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StoredVersion {
+    /// In base64.
+    pub value: String,
+}
+
+/// A home of a key, and the state of its copy. All but the name are null if it is unreachable.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Home {
+    pub node: String,
+    /// Whether it has caught up in the key's partition.
+    pub votes: Option<bool>,
+    /// The size of the encoded row and its values.
+    pub bytes: Option<u64>,
+}

@@ -1,0 +1,139 @@
+//! What an operator can ask for, and what comes of it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// What each member said to an order.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Outcomes<T> {
+    pub nodes: Vec<Outcome<T>>,
+    /// The members that did not reply. They may or may not have obeyed.
+    pub unreachable: Vec<String>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Outcome<T> {
+    pub node: String,
+    pub outcome: T,
+}
+
+/// How fast a node takes in replay, repair and moves.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct Pacing {
+    /// Off, background work goes as fast as it can.
+    pub enabled: bool,
+    pub floor_bytes_per_second: u64,
+    pub ceiling_bytes_per_second: u64,
+    /// For all the nodes of a pair of data centers, both ways together. It overrules the floor.
+    pub link_cap_bytes_per_second: u64,
+    /// A reply that takes this much longer than the link requires slows the pace.
+    pub tolerance_ms: u64,
+}
+
+impl From<cartwheel_protocol::Pacing> for Pacing {
+    fn from(pacing: cartwheel_protocol::Pacing) -> Self {
+        Self {
+            enabled: pacing.enabled,
+            floor_bytes_per_second: pacing.floor_bytes_per_second,
+            ceiling_bytes_per_second: pacing.ceiling_bytes_per_second,
+            link_cap_bytes_per_second: pacing.link_cap_bytes_per_second,
+            tolerance_ms: pacing.tolerance.as_millis() as u64,
+        }
+    }
+}
+
+/// The pacing settings to change. The rest stay as they are, but the floor never exceeds the ceiling.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Retune {
+    pub enabled: Option<bool>,
+    #[schema(minimum = 1024, maximum = 1_000_000_000_000_u64)]
+    pub floor_bytes_per_second: Option<u64>,
+    #[schema(minimum = 1024, maximum = 1_000_000_000_000_u64)]
+    pub ceiling_bytes_per_second: Option<u64>,
+    #[schema(minimum = 1024, maximum = 1_000_000_000_000_u64)]
+    pub link_cap_bytes_per_second: Option<u64>,
+    #[schema(minimum = 1, maximum = 60_000)]
+    pub tolerance_ms: Option<u64>,
+}
+
+impl Retune {
+    pub(crate) fn check(&self) -> Result<(), &'static str> {
+        let rates =
+            [self.floor_bytes_per_second, self.ceiling_bytes_per_second, self.link_cap_bytes_per_second];
+        if rates.iter().flatten().any(|rate| !(1024..=1_000_000_000_000).contains(rate)) {
+            return Err("a rate must be from 1 KiB to 1 TB a second, so that background work always ends");
+        }
+        if self.tolerance_ms.is_some_and(|ms| !(1..=60_000).contains(&ms)) {
+            return Err("the tolerance must be from 1 to 60,000 ms");
+        }
+        Ok(())
+    }
+
+    pub(crate) fn applied_to(&self, old: cartwheel_protocol::Pacing) -> cartwheel_protocol::Pacing {
+        let ceiling = self.ceiling_bytes_per_second.unwrap_or(old.ceiling_bytes_per_second);
+        cartwheel_protocol::Pacing {
+            enabled: self.enabled.unwrap_or(old.enabled),
+            floor_bytes_per_second: self
+                .floor_bytes_per_second
+                .unwrap_or(old.floor_bytes_per_second)
+                .min(ceiling),
+            ceiling_bytes_per_second: ceiling,
+            link_cap_bytes_per_second: self
+                .link_cap_bytes_per_second
+                .unwrap_or(old.link_cap_bytes_per_second),
+            tolerance: self.tolerance_ms.map_or(old.tolerance, Duration::from_millis),
+        }
+    }
+}
+
+/// How far a node has got with a backup.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "state", rename_all = "snake_case")]
+pub enum Backup {
+    Running,
+    Saved {
+        /// On the node's own machine.
+        path: String,
+        /// The node's count of released rows once the copy was made. If it has not risen since before
+        /// the backup was ordered, no row slipped from this node's copy into a home's too late.
+        rows_released: u64,
+    },
+    Failed {
+        reason: String,
+    },
+}
+
+/// What a join, leave or removal would do to the ring.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Preview {
+    pub dc: String,
+    /// Partitions that would gain a new home, which must copy them.
+    pub moving: usize,
+    /// Estimated from the partitions of the node that answered.
+    pub rows: u64,
+    pub bytes: u64,
+    /// The members whose share would change.
+    pub shares: Vec<Share>,
+    /// Partitions that would have fewer than N homes, because the data center would be short of nodes.
+    pub short_of_homes: usize,
+    /// The member's partitions, counted by how many of their other homes are reachable: none first.
+    pub by_other_homes: Vec<usize>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Share {
+    pub node: String,
+    /// Partitions that it is home to now.
+    pub before: usize,
+    pub gains: usize,
+    pub loses: usize,
+}
+
+/// An order that was taken, and will be carried out in the background.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Accepted {
+    pub accepted: bool,
+}

@@ -1,0 +1,134 @@
+//! The whole cluster at a glance: what the dashboard and `cartwheel status` show.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Shape, Vitals};
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Overview {
+    /// The node that gathered this. "Unreachable" means from there.
+    pub node: String,
+    #[serde(flatten)]
+    pub shape: Shape,
+    pub health: Health,
+    /// Whether every node that replied has the same member list.
+    pub rings_agree: bool,
+    #[serde(flatten)]
+    pub load: Load,
+    pub datacenters: Vec<Datacenter>,
+    /// The partitions, counted by how many of their homes are up with a working disk: none first, N last.
+    pub by_homes_up: Vec<usize>,
+    pub work: Vec<Work>,
+    pub hot_keys: Vec<HotKey>,
+}
+
+impl Overview {
+    pub fn nodes(&self) -> impl Iterator<Item = &Node> {
+        self.datacenters.iter().flat_map(|dc| &dc.nodes)
+    }
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Health {
+    pub level: Level,
+    /// Why, in sentences, the worst first.
+    pub reasons: Vec<String>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Level {
+    /// Every node is up and has nothing to catch up on, hand off or move.
+    Settled,
+    /// Every node is up, and background work is under way.
+    Settling,
+    /// Something is down or slow, but every request can be served.
+    Impaired,
+    /// Some requests are being refused, or would be.
+    Failing,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Datacenter {
+    pub name: String,
+    #[serde(flatten)]
+    pub load: Load,
+    pub nodes: Vec<Node>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Node {
+    pub name: String,
+    pub state: State,
+    pub leaving: bool,
+    pub http_addr: String,
+    /// The partitions that it is home to.
+    pub partitions: usize,
+    #[serde(flatten)]
+    pub load: Load,
+    /// Null if it is unreachable.
+    pub vitals: Option<Vitals>,
+}
+
+/// The most pressing thing to know about a node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    Unreachable,
+    DiskFailed,
+    Leaving,
+    Moving,
+    CatchingUp,
+    HoldingHints,
+    Settled,
+}
+
+/// The requests coordinated in the last few seconds.
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
+pub struct Load {
+    pub reads: Flow,
+    pub writes: Flow,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
+pub struct Flow {
+    pub per_second: f64,
+    pub degraded_per_second: f64,
+    pub refused_per_second: f64,
+    /// Measured at the coordinator. Null if there were no requests.
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+}
+
+/// One kind of background work, added up over the nodes that replied.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Work {
+    pub kind: WorkKind,
+    /// In rows for hints, and otherwise in partitions.
+    pub left: u64,
+    /// The most that was seen to be left since there was last none.
+    pub peak: u64,
+    /// At the recent rate. Null unless what is left has been seen to fall.
+    pub seconds_left: Option<u64>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum WorkKind {
+    Hints,
+    CatchingUp,
+    MovingIn,
+    MovingOut,
+    Repair,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct HotKey {
+    /// `cart` or `object`.
+    pub space: String,
+    /// Cut short if it is long.
+    pub key: String,
+    /// Estimated from a sample, and likelier too low than too high.
+    pub per_second: f64,
+}

@@ -1,0 +1,102 @@
+//! Says, in words, whether the cluster is safe.
+
+use crate::api::{Health, Level, Node, Overview, State};
+
+const READ_LIMIT_MS: f64 = 50.0;
+const WRITE_LIMIT_MS: f64 = 100.0;
+/// Below this many requests a second, a p99 is one or two requests, and says little.
+const TELLING_RATE: f64 = 25.0;
+const NAMES_SHOWN: usize = 3;
+
+pub(crate) fn judge(overview: &Overview) -> Health {
+    let mut findings = Vec::new();
+    let mut note = |level, reason: String| findings.push((level, reason));
+    let Overview { shape, load, by_homes_up, .. } = overview;
+    let in_state = |state| overview.nodes().filter(move |node| node.state == state);
+
+    let writable = overview.nodes().filter(|node| node.state > State::DiskFailed).count();
+    if writable < shape.w {
+        note(Level::Failing, format!("Writes need {} nodes, and {writable} can take them.", shape.w));
+    }
+    if by_homes_up[0] > 0 {
+        note(
+            Level::Failing,
+            format!("{} of the keys have no home up, and cannot be read.", share(by_homes_up[0], overview)),
+        );
+    }
+    for (flow, what) in [(&load.writes, "writes"), (&load.reads, "reads")] {
+        if flow.refused_per_second > 0.0 {
+            note(
+                Level::Failing,
+                format!("{:.1} {what} a second are being refused.", flow.refused_per_second),
+            );
+        }
+    }
+
+    let mut unreachable = Vec::new();
+    for dc in &overview.datacenters {
+        let down: Vec<_> = dc.nodes.iter().filter(|node| node.state == State::Unreachable).collect();
+        match down.len() {
+            _ if dc.nodes.is_empty() => {
+                note(Level::Impaired, format!("Data center {} has no nodes.", dc.name))
+            }
+            all if all == dc.nodes.len() => {
+                note(Level::Impaired, format!("Data center {} is unreachable.", dc.name))
+            }
+            _ => unreachable.extend(down),
+        }
+        for (flow, what, limit) in
+            [(&dc.load.reads, "Read", READ_LIMIT_MS), (&dc.load.writes, "Write", WRITE_LIMIT_MS)]
+        {
+            if let Some(p99) = flow.p99_ms.filter(|p99| *p99 > limit && flow.per_second >= TELLING_RATE) {
+                note(
+                    Level::Impaired,
+                    format!("{what} p99 in {} is {p99:.0} ms, over the {limit} ms limit.", dc.name),
+                );
+            }
+        }
+    }
+    for (level, nodes, what) in [
+        (Level::Impaired, unreachable, "Unreachable"),
+        (Level::Impaired, in_state(State::DiskFailed).collect(), "Disk failed"),
+        (Level::Settling, in_state(State::Leaving).collect(), "Leaving"),
+        (Level::Settling, in_state(State::Moving).collect(), "Moving partitions"),
+        (Level::Settling, in_state(State::CatchingUp).collect(), "Catching up"),
+        (Level::Settling, in_state(State::HoldingHints).collect(), "Holding hints"),
+    ] {
+        if !nodes.is_empty() {
+            note(level, format!("{what}: {}.", names(&nodes)));
+        }
+    }
+    let below_quorum: usize = by_homes_up[1..shape.r].iter().sum();
+    if below_quorum > 0 {
+        let keys = share(below_quorum, overview);
+        note(
+            Level::Impaired,
+            format!("{keys} of the keys have fewer than {} homes up, so their reads are degraded.", shape.r),
+        );
+    }
+    if !overview.rings_agree {
+        note(Level::Settling, "News of a change to the ring is still spreading.".into());
+    }
+
+    findings.sort_by_key(|(level, _)| std::cmp::Reverse(*level));
+    let level = findings.first().map_or(Level::Settled, |(level, _)| *level);
+    if findings.is_empty() {
+        findings.push((level, format!("Every node is up, and every key has its {} homes.", shape.replicas)));
+    }
+    Health { level, reasons: findings.into_iter().map(|(_, reason)| reason).collect() }
+}
+
+/// Rounded up, so that a few keys never read as none.
+fn share(partitions: usize, overview: &Overview) -> String {
+    format!("{}%", (partitions * 1000).div_ceil(overview.shape.partitions) as f64 / 10.0)
+}
+
+fn names(nodes: &[&Node]) -> String {
+    let shown: Vec<_> = nodes.iter().take(NAMES_SHOWN).map(|node| node.name.as_str()).collect();
+    match nodes.len() - shown.len() {
+        0 => shown.join(", "),
+        more => format!("{} and {more} more", shown.join(", ")),
+    }
+}

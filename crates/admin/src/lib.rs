@@ -1,0 +1,114 @@
+//! What an operator sees and does, through any node: the admin API, the metrics and the dashboard.
+//!
+//! Whatever concerns the whole cluster is done by the node that was asked, which calls the roll of
+//! the members (`roll_call`). So there is no monitoring node, and nothing runs while nobody looks.
+
+pub mod api;
+mod backup;
+mod dashboard;
+mod forecast;
+mod health;
+mod members;
+mod metrics;
+mod orders;
+mod overview;
+mod replicas;
+mod report;
+mod roll_call;
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::{Instant, SystemTime};
+
+use cartwheel_clients::Meters;
+use cartwheel_clients::http::Problem;
+use cartwheel_runtime::Handle;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+pub use backup::create_whole;
+
+#[derive(Debug, Clone, clap::Args)]
+#[group(id = "admin")]
+#[command(next_help_heading = "Operating")]
+pub struct Options {
+    /// Where `cartwheel backup` puts this node's copies [default: backups, in the data directory]
+    #[arg(long, value_name = "DIR")]
+    pub backup_dir: Option<PathBuf>,
+    /// Let the admin API delay, drop and cut what this node sends to its peers. For tests only
+    #[arg(long)]
+    pub allow_faults: bool,
+}
+
+struct Admin {
+    name: String,
+    handle: Handle,
+    clients: Arc<Meters>,
+    data_dir: PathBuf,
+    backup_dir: PathBuf,
+    allow_faults: bool,
+    started: Instant,
+    started_at: SystemTime,
+    calls: roll_call::Calls,
+    gathered: Arc<tokio::sync::Mutex<overview::Gathered>>,
+    latest_backup: Mutex<Option<(String, api::Backup)>>,
+}
+
+/// Starts answering other nodes' roll calls, and returns the routes for the HTTP listener, which
+/// checks credentials and origins. Must be called once, within the node's tokio runtime.
+pub fn start(
+    name: &str,
+    data_dir: &Path,
+    options: Options,
+    handle: Handle,
+    clients: Arc<Meters>,
+) -> OpenApiRouter {
+    let admin = Arc::new(Admin {
+        name: name.into(),
+        handle,
+        clients,
+        data_dir: data_dir.into(),
+        backup_dir: options.backup_dir.unwrap_or_else(|| data_dir.join("backups")),
+        allow_faults: options.allow_faults,
+        started: Instant::now(),
+        started_at: SystemTime::now(),
+        calls: roll_call::Calls::new(),
+        gathered: Arc::default(),
+        latest_backup: Mutex::default(),
+    });
+    tokio::spawn(admin.clone().hear_asides());
+    OpenApiRouter::new()
+        .routes(routes!(metrics::metrics))
+        .routes(routes!(members::status))
+        .routes(routes!(overview::overview))
+        .routes(routes!(members::preview))
+        .routes(routes!(members::leave))
+        .routes(routes!(members::remove))
+        .routes(routes!(replicas::cart_replicas))
+        .routes(routes!(replicas::object_replicas))
+        .routes(routes!(orders::start_repair))
+        .routes(routes!(orders::retune))
+        .routes(routes!(orders::back_up))
+        .routes(routes!(orders::links, orders::set_links))
+        .with_state(admin)
+        .merge(dashboard::router().into())
+}
+
+impl Admin {
+    fn shape(&self) -> api::Shape {
+        let file = self.handle.cluster();
+        api::Shape {
+            cluster: file.id.clone(),
+            replicas: file.replicas(),
+            r: file.r,
+            w: file.w,
+            partitions: file.partitions,
+        }
+    }
+}
+
+/// The handlers share a thread with the node, so whatever takes milliseconds is done elsewhere.
+async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Problem> {
+    let outcome = tokio::task::spawn_blocking(work).await;
+    outcome.map_err(|_| cartwheel_runtime::Stopped.into())
+}

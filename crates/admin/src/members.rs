@@ -1,0 +1,167 @@
+//! Who is on the ring, what a change would move, and making the change.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use cartwheel_clients::http::Problem;
+use cartwheel_protocol::{MemberStatus, WrongMember};
+use cartwheel_ring::{Layout, Member, Members, NodeId, Phase, Ring};
+use cartwheel_runtime::check_name;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use crate::api::{self, Accepted, Preview, Share};
+use crate::{Admin, off_thread};
+
+/// The members, and this node's own state
+#[utoipa::path(get, path = "/v1/admin/status", tag = "admin", responses((status = 200, description = "As this node sees it", body = api::Status), Problem))]
+pub(crate) async fn status(State(admin): State<Arc<Admin>>) -> Result<Json<api::Status>, Problem> {
+    let (status, counters) = admin.handle.with_node(|node, _| (node.status(), node.counters())).await?;
+    let mut members: Vec<_> = status.members.iter().map(member).collect();
+    members.sort_by(|a, b| (&a.dc, &a.name).cmp(&(&b.dc, &b.name)));
+    let vitals = admin.vitals(&status, &counters);
+    Ok(Json(api::Status {
+        node: admin.name.clone(),
+        shape: admin.shape(),
+        members,
+        founded: status.founded,
+        vitals,
+    }))
+}
+
+fn member(MemberStatus { member, reachable, round_trip }: &MemberStatus) -> api::Member {
+    api::Member {
+        name: member.name.clone(),
+        dc: member.dc.clone(),
+        reachable: *reachable,
+        leaving: member.phase == Phase::Leaving,
+        peer_addr: member.peer_addr.clone(),
+        http_addr: member.http_addr.clone(),
+        redis_addr: member.redis_addr.clone(),
+        round_trip_ms: round_trip.map(|time| time.as_micros() as f64 / 1000.0),
+    }
+}
+
+/// Tell a member to hand everything over and exit
+#[utoipa::path(post, path = "/v1/admin/members/{name}/leave", tag = "admin", params(("name" = String, Path)), responses(
+    (status = 200, description = "The member is leaving", body = Accepted),
+    (status = 404, description = "There is no such member", body = Problem, content_type = "application/problem+json"),
+    (status = 409, description = "It is the last member", body = Problem, content_type = "application/problem+json"),
+    Problem,
+))]
+pub(crate) async fn leave(
+    State(admin): State<Arc<Admin>>,
+    Path(name): Path<String>,
+) -> Result<Json<Accepted>, Problem> {
+    tracing::info!(name, "an operator asked a member to leave");
+    accepted(admin.handle.with_node(move |node, now| node.leave(now, &name)).await?)
+}
+
+/// Take a dead member off the ring, giving up whatever only it held
+#[utoipa::path(post, path = "/v1/admin/members/{name}/remove", tag = "admin", params(("name" = String, Path)), responses(
+    (status = 200, description = "The member is off the ring", body = Accepted),
+    (status = 404, description = "There is no such member", body = Problem, content_type = "application/problem+json"),
+    (status = 409, description = "It is the last member", body = Problem, content_type = "application/problem+json"),
+    Problem,
+))]
+pub(crate) async fn remove(
+    State(admin): State<Arc<Admin>>,
+    Path(name): Path<String>,
+) -> Result<Json<Accepted>, Problem> {
+    tracing::info!(name, "an operator asked to remove a member");
+    accepted(admin.handle.with_node(move |node, now| node.remove(now, &name)).await?)
+}
+
+fn accepted(result: Result<(), WrongMember>) -> Result<Json<Accepted>, Problem> {
+    result.map(|()| Json(Accepted { accepted: true })).map_err(wrong_member)
+}
+
+fn wrong_member(error: WrongMember) -> Problem {
+    let status = match error {
+        WrongMember::Unknown(_) => StatusCode::NOT_FOUND,
+        WrongMember::Last(_) => StatusCode::CONFLICT,
+    };
+    Problem::new(status, error.to_string())
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Change {
+    /// The data center that the node would join. Without it, the member would leave or be removed.
+    join: Option<String>,
+}
+
+/// What would move if this node joined, left or were removed
+#[utoipa::path(get, path = "/v1/admin/members/{name}/preview", tag = "admin", params(("name" = String, Path), Change), responses(
+    (status = 200, description = "Nothing was changed", body = Preview),
+    (status = 404, description = "There is no such member or data center", body = Problem, content_type = "application/problem+json"),
+    (status = 409, description = "It is a member already", body = Problem, content_type = "application/problem+json"),
+    Problem,
+))]
+pub(crate) async fn preview(
+    State(admin): State<Arc<Admin>>,
+    Path(name): Path<String>,
+    Query(Change { join }): Query<Change>,
+) -> Result<Json<Preview>, Problem> {
+    check_name("a node's name", &name).map_err(|reason| Problem::new(StatusCode::NOT_FOUND, reason))?;
+    let (layout, status) = admin.handle.with_node(|node, _| (node.layout().clone(), node.status())).await?;
+    let known = status.members.iter().find(|known| known.member.name == name);
+    let changed = match (known, join) {
+        (Some(known), None) => Member { phase: Phase::Left, ..Member::clone(&known.member) },
+        (None, Some(dc)) if layout.dc_index(&dc).is_some() => Member::new(&name, &dc),
+        (None, Some(dc)) => {
+            let detail =
+                format!("no data center is called {dc:?}; there are {}", layout.datacenters.join(", "));
+            return Err(Problem::new(StatusCode::NOT_FOUND, detail));
+        }
+        (None, None) => return Err(wrong_member(WrongMember::Unknown(name))),
+        (Some(_), Some(_)) => {
+            return Err(Problem::new(StatusCode::CONFLICT, format!("{name} is a member already")));
+        }
+    };
+    let disk_bytes = admin.handle.storage().stats().table_bytes;
+    off_thread(move || {
+        let preview = compare(&layout, &status.members, changed);
+        let scale =
+            |own: u64| own.saturating_mul(preview.moving as u64) / status.home_partitions.max(1) as u64;
+        Json(Preview { rows: scale(status.home_rows), bytes: scale(disk_bytes), ..preview })
+    })
+    .await
+}
+
+/// Draws the ring before and after one record changes. The sizes are left at zero.
+fn compare(layout: &Layout, known: &[MemberStatus], changed: Member) -> Preview {
+    let (id, dc) = (changed.id(), changed.dc.clone());
+    let reachable: HashSet<_> =
+        known.iter().filter(|known| known.reachable).map(|known| known.member.id()).collect();
+    let mut members: Members = known.iter().map(|known| Member::clone(&known.member)).collect();
+    let before = Ring::new(layout, &members);
+    members.merge(Arc::new(changed));
+    let after = Ring::new(layout, &members);
+
+    let blank = |member: &Member| Share { node: member.name.clone(), before: 0, gains: 0, loses: 0 };
+    let mut shares: BTreeMap<NodeId, Share> = members.all().map(|(id, member)| (id, blank(member))).collect();
+    let (mut moving, mut short_of_homes, mut by_other_homes) = (0, 0, vec![0; layout.replicas()]);
+    for partition in layout.all_partitions() {
+        let (old, new) = (before.homes(partition), after.homes(partition));
+        for home in old.iter() {
+            let share = shares.get_mut(home).expect("homes are members");
+            share.before += 1;
+            share.loses += usize::from(!new.contains(home));
+        }
+        for home in new.iter().filter(|home| !old.contains(home)) {
+            shares.get_mut(home).expect("homes are members").gains += 1;
+            moving += 1;
+        }
+        short_of_homes += usize::from(new.len() < layout.replicas());
+        if old.contains(&id) {
+            by_other_homes[old.iter().filter(|home| **home != id && reachable.contains(home)).count()] += 1;
+        }
+    }
+    let mut shares: Vec<_> = shares.into_values().filter(|share| share.gains + share.loses > 0).collect();
+    shares.sort_by_key(|share| std::cmp::Reverse(share.gains + share.loses));
+    Preview { dc, moving, rows: 0, bytes: 0, shares, short_of_homes, by_other_homes }
+}

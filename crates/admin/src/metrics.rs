@@ -1,0 +1,228 @@
+//! `/metrics`. Every figure is kept by the part that owns it, as a plain number, and is only read here.
+//! No label names a peer or a key, so a page is as long at 600 nodes as at three.
+
+use std::fmt::{Display, Write};
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use cartwheel_clients::http::Problem;
+use cartwheel_protocol::Status;
+use cartwheel_runtime::Dropped;
+use cartwheel_runtime::meter::{LATENCY_BOUNDS_MICROS, Tallies};
+use rustix::process::{Resource, getrlimit};
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::{Admin, off_thread};
+
+/// This node's metrics, in Prometheus's text format
+#[utoipa::path(get, path = "/metrics", tag = "admin",
+    responses((status = 200, description = "The metrics", body = String, content_type = "text/plain"), Problem))]
+pub(crate) async fn metrics(State(admin): State<Arc<Admin>>) -> Result<impl IntoResponse, Problem> {
+    let (status, counters) = admin.handle.with_node(|node, _| (node.status(), node.counters())).await?;
+    let tallies = admin.handle.with_meter(|meter, _| meter.since_start());
+    let text = off_thread(move || {
+        let mut page = Page::default();
+        page.identity(&admin, &status);
+        page.node(&status);
+        for (name, help, value) in counters.iter() {
+            page.counter(&format!("cartwheel_{name}_total"), help).is(value);
+        }
+        page.latencies(&tallies);
+        page.clients(&admin);
+        page.peers(&admin);
+        page.disk(&admin);
+        page.process(&admin);
+        page.text
+    });
+    Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text.await?))
+}
+
+#[derive(Default)]
+struct Page {
+    text: String,
+    /// The metric that samples are being written for.
+    name: String,
+}
+
+impl Page {
+    fn identity(&mut self, admin: &Admin, status: &Status) {
+        let me = status.members.iter().find(|known| known.member.name == admin.name);
+        let labels = [
+            ("cluster", admin.handle.cluster().id.as_str()),
+            ("node", &admin.name),
+            ("dc", me.map_or("", |me| &me.member.dc)),
+            ("version", env!("CARGO_PKG_VERSION")),
+        ];
+        self.gauge("cartwheel_info", "Always 1; the labels say which node this is").with(&labels, 1);
+        for (name, help, only_unreachable) in [
+            ("cartwheel_members", "Members on the ring", false),
+            ("cartwheel_unreachable_members", "Members that this node cannot reach", true),
+        ] {
+            self.gauge(name, help);
+            for dc in &admin.handle.cluster().datacenters {
+                let local = status.members.iter().filter(|known| known.member.dc == *dc);
+                self.with(
+                    &[("dc", dc)],
+                    local.filter(|known| !(only_unreachable && known.reachable)).count(),
+                );
+            }
+        }
+    }
+
+    #[rustfmt::skip]
+    fn node(&mut self, status: &Status) {
+        let pacing = status.pacing;
+        for (name, help, value) in [
+            ("founded", "1 once the node knows that its member list is the real cluster's", status.founded.into()),
+            ("settled", "1 if the node has nothing to catch up on, hand off or move", status.settled.into()),
+            ("disk_works", "0 while the disk has failed, and the node confirms no write", status.disk_works.into()),
+            ("home_partitions", "Partitions that this node is home to", status.home_partitions as u64),
+            ("catching_up_partitions", "Home partitions in which it does not vote yet", status.catching_up as u64),
+            ("moving_in_partitions", "Home partitions that it has yet to copy", status.moving_in as u64),
+            ("moving_out_partitions", "Former home partitions that it has yet to hand over", status.moving_out as u64),
+            ("hinted_partitions", "Partitions in which it holds hints", status.hinted_partitions as u64),
+            ("syncing_partitions", "Partitions known to differ from another replica's", status.syncing as u64),
+            ("home_rows", "Rows in home partitions, deleted keys included", status.home_rows),
+            ("moving_out_rows", "Rows that it has yet to hand over to their new homes", status.moving_out_rows),
+            ("hints", "Rows held as a stand-in", status.hints),
+            ("pacing_enabled", "0 if background work goes as fast as it can", pacing.enabled.into()),
+            ("pace_bytes_per_second", "The rate of background work allowed just now", status.pace_bytes_per_second),
+            ("requests_in_flight", "Requests being coordinated", status.requests_in_flight as u64),
+            ("unsynced_bytes", "Bytes waiting for the disk", status.unsynced_bytes as u64),
+            ("cached_bytes", "Bytes of rows kept in memory", status.cached_bytes as u64),
+            ("leased_keys", "Keys with leased dots that this node's own row does not show", status.leased_keys as u64),
+        ] {
+            self.gauge(&format!("cartwheel_{name}"), help).is(value);
+        }
+    }
+
+    fn latencies(&mut self, Tallies { reads, writes }: &Tallies) {
+        let name = "cartwheel_request_duration_seconds";
+        self.family(name, "histogram", "From a request's arrival to its answer, at the coordinator");
+        for (kind, tally) in [("read", reads), ("write", writes)] {
+            let bounds = LATENCY_BOUNDS_MICROS.iter().map(|micros| (*micros as f64 / 1e6).to_string());
+            let mut so_far = 0;
+            self.name = format!("{name}_bucket");
+            for (bound, count) in bounds.chain(["+Inf".into()]).zip(tally.latencies) {
+                so_far += count;
+                self.with(&[("kind", kind), ("le", &bound)], so_far);
+            }
+            self.name = format!("{name}_sum");
+            self.with(&[("kind", kind)], tally.total_micros as f64 / 1e6);
+            self.name = format!("{name}_count");
+            self.with(&[("kind", kind)], so_far);
+        }
+    }
+
+    fn clients(&mut self, admin: &Admin) {
+        let reading = admin.clients.read();
+        self.gauge("cartwheel_client_connections", "Open client connections")
+            .with(&[("protocol", "http")], reading.http_connections)
+            .with(&[("protocol", "redis")], reading.redis_connections);
+        self.gauge(
+            "cartwheel_client_buffered_bytes",
+            "Bytes of clients' requests and replies held in memory",
+        )
+        .is(reading.buffered_bytes);
+        self.counter("cartwheel_client_rejections_total", "Connections and requests turned away");
+        for (reason, count) in reading.rejected {
+            self.with(&[("reason", reason)], count);
+        }
+    }
+
+    fn peers(&mut self, admin: &Admin) {
+        let peers = admin.handle.peers();
+        self.counter(
+            "cartwheel_peer_sent_bytes_total",
+            "Bytes sent to peers, headers included, by destination",
+        );
+        for sent in peers.sent() {
+            self.with(&[("traffic", sent.traffic.name()), ("dc", sent.dc)], sent.bytes);
+        }
+        self.counter("cartwheel_peer_sent_packets_total", "Packets sent to peers, by destination");
+        for sent in peers.sent() {
+            self.with(&[("traffic", sent.traffic.name()), ("dc", sent.dc)], sent.packets);
+        }
+        self.counter("cartwheel_peer_dropped_total", "Messages and packets that went no further");
+        for reason in Dropped::ALL {
+            self.with(&[("reason", reason.name())], peers.dropped(reason));
+        }
+        self.gauge("cartwheel_peer_streams", "Open connections to and from peers").is(peers.streams());
+        self.gauge("cartwheel_peer_queued_bytes", "Bytes waiting to be written to peers")
+            .is(peers.queued_bytes());
+    }
+
+    fn disk(&mut self, admin: &Admin) {
+        let stats = admin.handle.storage().stats();
+        for (name, help, value) in [
+            ("table_bytes", "Size of the engine's table files", stats.table_bytes),
+            ("write_buffer_bytes", "Memory in the engine's write buffers", stats.write_buffer_bytes),
+            ("cache_bytes", "Memory in the engine's block cache", stats.cache_bytes),
+            (
+                "pending_compaction_bytes",
+                "Bytes that compaction has yet to rewrite",
+                stats.pending_compaction_bytes,
+            ),
+        ] {
+            self.gauge(&format!("cartwheel_disk_{name}"), help).is(value);
+        }
+        self.counter("cartwheel_disk_committed_bytes_total", "Bytes of the batches synced")
+            .is(stats.committed_bytes);
+        if let Ok(volume) = rustix::fs::statvfs(&admin.data_dir) {
+            self.gauge("cartwheel_disk_free_bytes", "Room left on the data directory's file system")
+                .is(volume.f_bavail * volume.f_frsize);
+            self.gauge("cartwheel_disk_size_bytes", "Size of the data directory's file system")
+                .is(volume.f_blocks * volume.f_frsize);
+        }
+    }
+
+    fn process(&mut self, admin: &Admin) {
+        let cpu = clock_gettime(ClockId::ProcessCPUTime);
+        self.counter("process_cpu_seconds_total", "User and system CPU time")
+            .is(cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9);
+        self.gauge("process_start_time_seconds", "When the node started, in Unix time").is(admin
+            .started_at
+            .duration_since(UNIX_EPOCH)
+            .unwrap_or_default()
+            .as_secs());
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let field = |name| status.lines().find_map(|line| line.strip_prefix(name))?.split_whitespace().next();
+        if let Some(Ok(kib)) = field("VmRSS:").map(str::parse::<u64>) {
+            self.gauge("process_resident_memory_bytes", "Resident memory").is(kib * 1024);
+        }
+        if let Ok(files) = std::fs::read_dir("/proc/self/fd") {
+            self.gauge("process_open_fds", "Open file descriptors").is(files.count());
+        }
+        if let Some(most) = getrlimit(Resource::Nofile).current {
+            self.gauge("process_max_fds", "The limit on open file descriptors").is(most);
+        }
+    }
+
+    fn counter(&mut self, name: &str, help: &str) -> &mut Self {
+        self.family(name, "counter", help)
+    }
+
+    fn gauge(&mut self, name: &str, help: &str) -> &mut Self {
+        self.family(name, "gauge", help)
+    }
+
+    fn family(&mut self, name: &str, kind: &str, help: &str) -> &mut Self {
+        _ = writeln!(self.text, "# HELP {name} {help}\n# TYPE {name} {kind}");
+        self.name = name.into();
+        self
+    }
+
+    fn is(&mut self, value: impl Display) {
+        _ = writeln!(self.text, "{} {value}", self.name);
+    }
+
+    /// Label values need no escaping: they are our own words, or names that `check_name` has passed.
+    fn with(&mut self, labels: &[(&str, &str)], value: impl Display) -> &mut Self {
+        let labels: Vec<_> = labels.iter().map(|(label, text)| format!("{label}=\"{text}\"")).collect();
+        _ = writeln!(self.text, "{}{{{}}} {value}", self.name, labels.join(","));
+        self
+    }
+}

@@ -1,0 +1,84 @@
+//! The endpoints that tell nodes to do something other than change the ring.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use cartwheel_clients::http::Problem;
+use cartwheel_runtime::Link;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Admin;
+use crate::api::{Accepted, Backup, Outcomes, Pacing, Retune};
+use crate::backup::check_backup_name;
+use crate::roll_call::Order;
+
+/// Have every member compare its Merkle trees with the other replicas' now
+#[utoipa::path(post, path = "/v1/admin/repair", tag = "admin",
+    responses((status = 200, description = "Who has begun", body = Outcomes<Accepted>), Problem))]
+pub(crate) async fn start_repair(
+    State(admin): State<Arc<Admin>>,
+) -> Result<Json<Outcomes<Accepted>>, Problem> {
+    Ok(Json(admin.call_roll(Order::Repair).await?.into()))
+}
+
+/// Change the pacing of background work on every member, until it restarts
+#[utoipa::path(patch, path = "/v1/admin/pacing", tag = "admin", request_body = Retune,
+    responses((status = 200, description = "Each member's pacing now", body = Outcomes<Pacing>), Problem))]
+pub(crate) async fn retune(
+    State(admin): State<Arc<Admin>>,
+    Json(retune): Json<Retune>,
+) -> Result<Json<Outcomes<Pacing>>, Problem> {
+    retune.check().map_err(|reason| Problem::new(StatusCode::BAD_REQUEST, reason))?;
+    Ok(Json(admin.call_roll(Order::Retune(retune)).await?.into()))
+}
+
+/// Have every member copy its data to its backup directory. Repeat the request to see how far each has got
+#[utoipa::path(put, path = "/v1/admin/backups/{name}", tag = "admin",
+    params(("name" = String, Path, pattern = "^[A-Za-z0-9_-][A-Za-z0-9_.-]{0,62}$")),
+    responses((status = 200, description = "The state of each member's copy", body = Outcomes<Backup>), Problem))]
+pub(crate) async fn back_up(
+    State(admin): State<Arc<Admin>>,
+    Path(name): Path<String>,
+) -> Result<Json<Outcomes<Backup>>, Problem> {
+    check_backup_name(&name).map_err(|reason| Problem::new(StatusCode::BAD_REQUEST, reason))?;
+    Ok(Json(admin.call_roll(Order::Backup(name)).await?.into()))
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Links {
+    /// Each has `to` (a data center or a node), and any of `delay_ms`, `jitter_ms`, `loss` and `cut`.
+    #[schema(value_type = Vec<Object>, example = json!([{"to": "west", "delay_ms": 14, "loss": 0.001}]))]
+    links: Vec<Link>,
+}
+
+/// The shaping of what this node sends to its peers
+#[utoipa::path(get, path = "/v1/admin/links", tag = "admin",
+    responses((status = 200, description = "Empty unless it has been set", body = Links), Problem))]
+pub(crate) async fn links(State(admin): State<Arc<Admin>>) -> Json<Links> {
+    Json(Links { links: admin.handle.peers().links() })
+}
+
+/// Delay, drop or cut what this node sends to its peers. Needs `--allow-faults`
+#[utoipa::path(put, path = "/v1/admin/links", tag = "admin", request_body = Links, responses(
+    (status = 200, description = "These have replaced the old shaping", body = Links),
+    (status = 403, description = "Faults are not allowed", body = Problem, content_type = "application/problem+json"),
+    Problem,
+))]
+pub(crate) async fn set_links(
+    State(admin): State<Arc<Admin>>,
+    Json(new): Json<Links>,
+) -> Result<Json<Links>, Problem> {
+    if !admin.allow_faults {
+        return Err(Problem::new(
+            StatusCode::FORBIDDEN,
+            "link shaping is for tests: start the node with --allow-faults",
+        ));
+    }
+    let peers = admin.handle.peers();
+    peers.set_links(new.links).map_err(|wrong| Problem::new(StatusCode::BAD_REQUEST, wrong.to_string()))?;
+    Ok(Json(Links { links: peers.links() }))
+}

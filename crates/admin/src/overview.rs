@@ -1,0 +1,140 @@
+//! Puts the members' reports together. Nothing is gathered unless somebody asks.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::extract::State as With;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use bytes::Bytes;
+use cartwheel_clients::http::Problem;
+use cartwheel_ring::{Layout, Member, NodeId, Phase, Ring};
+
+use crate::api::{Backlog, Datacenter, Health, HotKey, Level, Load, Node, Overview, Shape, State, WorkKind};
+use crate::forecast::Forecast;
+use crate::report::{HOT_KEYS, Recent, Report};
+use crate::roll_call::{Order, Roll};
+use crate::{Admin, health, off_thread};
+
+/// However many are looking, the members are asked no more often than this.
+const FRESH: Duration = Duration::from_secs(1);
+
+type Measure = fn(&Backlog) -> u64;
+const WORK: [(WorkKind, Measure); 5] = [
+    (WorkKind::Hints, |backlog| backlog.hints),
+    (WorkKind::CatchingUp, |backlog| backlog.catching_up.saturating_sub(backlog.moving_in)),
+    (WorkKind::MovingIn, |backlog| backlog.moving_in),
+    (WorkKind::MovingOut, |backlog| backlog.moving_out),
+    (WorkKind::Repair, |backlog| backlog.syncing),
+];
+
+#[derive(Default)]
+pub(crate) struct Gathered {
+    latest: Option<(Instant, Bytes)>,
+    forecasts: [Forecast; WORK.len()],
+}
+
+/// Every member's state, load and backlog, gathered by the node that is asked
+#[utoipa::path(get, path = "/v1/admin/overview", tag = "admin", responses((status = 200, description = "At most a second old", body = Overview), Problem))]
+pub(crate) async fn overview(With(admin): With<Arc<Admin>>) -> Result<impl IntoResponse, Problem> {
+    let json = |bytes| ([(CONTENT_TYPE, "application/json")], bytes);
+    let mut gathered = admin.gathered.clone().lock_owned().await;
+    if let Some((_, bytes)) = gathered.latest.as_ref().filter(|(at, _)| at.elapsed() < FRESH) {
+        return Ok(json(bytes.clone()));
+    }
+    let roll = admin.call_roll(Order::Report).await?;
+    let layout = admin.handle.with_node(|node, _| node.layout().clone()).await?;
+    let bytes = off_thread(move || {
+        let overview = summarise(&admin.name, admin.shape(), &layout, &roll, &mut gathered.forecasts);
+        let bytes = Bytes::from(serde_json::to_vec(&overview).expect("the overview is plain data"));
+        gathered.latest = Some((Instant::now(), bytes.clone()));
+        bytes
+    });
+    Ok(json(bytes.await?))
+}
+
+fn summarise(
+    me: &str,
+    shape: Shape,
+    layout: &Layout,
+    roll: &Roll<Report>,
+    forecasts: &mut [Forecast],
+) -> Overview {
+    let Roll { members, replies: reports } = roll;
+    let ring = Ring::new(layout, members);
+    let mut shares = HashMap::<NodeId, usize>::new();
+    let mut by_homes_up = vec![0; layout.replicas() + 1];
+    for homes in layout.all_partitions().map(|partition| ring.homes(partition)) {
+        homes.iter().for_each(|home| *shares.entry(*home).or_default() += 1);
+        let is_up = |home: &&NodeId| reports.get(home).is_some_and(|report| report.vitals.disk_works);
+        by_homes_up[homes.iter().filter(is_up).count()] += 1;
+    }
+
+    let node = |(id, member): &(NodeId, &Arc<Member>)| Node {
+        name: member.name.clone(),
+        state: state(member, reports.get(id)),
+        leaving: member.phase == Phase::Leaving,
+        http_addr: member.http_addr.clone(),
+        partitions: shares.get(id).copied().unwrap_or(0),
+        load: load(reports.get(id).into_iter()),
+        vitals: reports.get(id).map(|report| report.vitals.clone()),
+    };
+    let datacenter = |name: &String| {
+        let mut local: Vec<_> = members.present().filter(|(_, member)| member.dc == *name).collect();
+        // Shorter names first puts east-9 before east-10.
+        local.sort_by_key(|(_, member)| (member.name.len(), &member.name));
+        let load = load(local.iter().filter_map(|(id, _)| reports.get(id)));
+        Datacenter { name: name.clone(), load, nodes: local.iter().map(node).collect() }
+    };
+    let work = WORK.iter().zip(forecasts).map(|((kind, measure), forecast)| {
+        let left = reports.values().map(|report| measure(&report.vitals.backlog)).sum();
+        forecast.update(Instant::now(), *kind, left)
+    });
+
+    let mut overview = Overview {
+        node: me.into(),
+        shape,
+        health: Health { level: Level::Settled, reasons: Vec::new() },
+        rings_agree: reports.values().all(|report| report.members_digest == members.digest()),
+        load: load(reports.values()),
+        datacenters: layout.datacenters.iter().map(datacenter).collect(),
+        by_homes_up,
+        work: work.collect(),
+        hot_keys: hot_keys(reports.values()),
+    };
+    overview.health = health::judge(&overview);
+    overview
+}
+
+fn state(member: &Member, report: Option<&Report>) -> State {
+    let Some(Report { vitals, .. }) = report else { return State::Unreachable };
+    match &vitals.backlog {
+        _ if !vitals.disk_works => State::DiskFailed,
+        _ if member.phase == Phase::Leaving => State::Leaving,
+        _ if vitals.settled => State::Settled,
+        backlog if backlog.moving_in + backlog.moving_out > 0 => State::Moving,
+        Backlog { catching_up: 0, hints: 1.., .. } => State::HoldingHints,
+        _ => State::CatchingUp,
+    }
+}
+
+fn load<'a>(reports: impl Iterator<Item = &'a Report> + Clone) -> Load {
+    Load {
+        reads: Recent::flow(reports.clone().map(|report| &report.reads)),
+        writes: Recent::flow(reports.map(|report| &report.writes)),
+    }
+}
+
+fn hot_keys<'a>(reports: impl Iterator<Item = &'a Report>) -> Vec<HotKey> {
+    let mut sums = BTreeMap::new();
+    for hot in reports.flat_map(|report| &report.hot_keys) {
+        sums.entry((&hot.space, &hot.key))
+            .and_modify(|sum: &mut HotKey| sum.per_second += hot.per_second)
+            .or_insert_with(|| hot.clone());
+    }
+    let mut hot: Vec<_> = sums.into_values().collect();
+    hot.sort_by(|a, b| b.per_second.total_cmp(&a.per_second));
+    hot.truncate(HOT_KEYS);
+    hot
+}

@@ -1,0 +1,144 @@
+//! One key as each of its homes holds it.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Query, State};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD as BASE64;
+use bytes::Bytes;
+use cartwheel_causal::{Dot, Purpose, Sealer};
+use cartwheel_clients::http::{CartKey, ObjectKey, Problem, items};
+use cartwheel_protocol::{Found, Inspected, Reply, Request};
+use cartwheel_ring::{Key, NodeId};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use crate::Admin;
+use crate::api::{CartReplica, CartReplicas, Home, ObjectReplica, ObjectReplicas, StoredVersion};
+
+/// All the copies of one object are held in memory together, and blind puts have no limit.
+const MAX_SHOWN_BYTES: u64 = 256 << 20;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Scope {
+    /// Show only this node's copy, even if it is a stand-in's.
+    #[serde(default)]
+    local: bool,
+}
+
+/// Each home's own copy of a cart, with no merge and no repair
+#[utoipa::path(
+    get, path = "/v1/admin/replicas/carts/{key}", tag = "admin",
+    params(("key" = String, Path, min_length = 1, max_length = 1024), Scope),
+    responses((status = 200, description = "One entry for each home", body = CartReplicas), Problem),
+)]
+pub(crate) async fn cart_replicas(
+    State(admin): State<Arc<Admin>>,
+    CartKey(key): CartKey,
+    Query(Scope { local }): Query<Scope>,
+) -> Result<Json<CartReplicas>, Problem> {
+    let copies =
+        if local { vec![admin.own_copy(key.clone()).await?] } else { admin.copies(key.clone()).await? };
+    let sealer = Sealer::new(admin.handle.cluster().context_key.0);
+    let replica = |(home, copy): (Home, Option<Copy>)| CartReplica {
+        home,
+        items: copy.as_ref().map(|copy| items(&copy.first)),
+        context_bytes: copy.map(|copy| sealer.seal(Purpose::Context, key.as_bytes(), &copy.first.row).len()),
+    };
+    Ok(Json(CartReplicas { replicas: copies.into_iter().map(replica).collect() }))
+}
+
+/// Each home's own copy of an object, with no merge and no repair
+#[utoipa::path(get, path = "/v1/admin/replicas/objects/{key}", tag = "admin", params(("key" = String, Path, min_length = 1, max_length = 1024)),
+    responses((status = 200, description = "One entry for each home", body = ObjectReplicas), Problem))]
+pub(crate) async fn object_replicas(
+    State(admin): State<Arc<Admin>>,
+    ObjectKey(key): ObjectKey,
+) -> Result<Response, Problem> {
+    let copies = admin.copies(key).await?.into_iter();
+    crate::off_thread(|| {
+        let versions = |copy: Copy| {
+            copy.values.iter().map(|value| StoredVersion { value: BASE64.encode(value) }).collect()
+        };
+        let replicas = copies.map(|(home, copy)| ObjectReplica { home, versions: copy.map(versions) });
+        Json(ObjectReplicas { replicas: replicas.collect() }).into_response()
+    })
+    .await
+}
+
+/// One home's copy, as far as it has been read.
+struct Copy {
+    first: Found,
+    values: Vec<Bytes>,
+    bytes: u64,
+    next: Option<Dot>,
+}
+
+impl Copy {
+    fn new(first: Found) -> Self {
+        Self { first: first.clone(), values: Vec::new(), bytes: 0, next: None }.with(first)
+    }
+
+    fn with(mut self, page: Found) -> Self {
+        self.bytes += (page.row.len() + page.values.iter().map(Bytes::len).sum::<usize>()) as u64;
+        self.values.extend(page.values);
+        self.next = page.next;
+        self
+    }
+}
+
+impl Admin {
+    async fn copies(&self, key: Key) -> Result<Vec<(Home, Option<Copy>)>, Problem> {
+        let first = self.inspect(&key, Dot::FIRST).await?;
+        let mut copies: Vec<_> =
+            first.into_iter().map(|home| (home.node, home.copy.map(Copy::new))).collect();
+
+        // Homes that differ break their pages at different dots, so each follows its own trail.
+        let next_of = |copy: &Option<Copy>| copy.as_ref()?.next;
+        while let Some(page) = copies.iter().filter_map(|(_, copy)| next_of(copy)).min() {
+            if copies.iter().flat_map(|(_, copy)| copy).map(|copy| copy.bytes).sum::<u64>() > MAX_SHOWN_BYTES
+            {
+                let detail = "this object's copies are too large to show at once; read it in pages instead";
+                return Err(Problem::new(StatusCode::UNPROCESSABLE_ENTITY, detail));
+            }
+            let mut pages = self.inspect(&key, page).await?;
+            for (node, copy) in copies.iter_mut().filter(|(_, copy)| next_of(copy) == Some(page)) {
+                let found =
+                    pages.iter_mut().find(|home| home.node == *node).and_then(|home| home.copy.take());
+                *copy = copy.take().zip(found).map(|(copy, found)| copy.with(found));
+            }
+        }
+
+        let homes = self.handle.with_node(|node, _| {
+            let name =
+                |id: NodeId| node.members().get(id).map_or(format!("{id:?}"), |member| member.name.clone());
+            let home = |id, copy: Option<&Copy>| Home {
+                node: name(id),
+                votes: copy.map(|copy| !copy.first.degraded),
+                bytes: copy.map(|copy| copy.bytes),
+            };
+            copies.into_iter().map(|(id, copy)| (home(id, copy.as_ref()), copy)).collect()
+        });
+        Ok(homes.await?)
+    }
+
+    async fn own_copy(&self, key: Key) -> Result<(Home, Option<Copy>), Problem> {
+        let row = self.handle.with_node(move |node, _| node.own_row(&key)).await?;
+        let copy = row.map(|row| Copy::new(Found { row, values: Vec::new(), next: None, degraded: false }));
+        Ok((Home { node: self.name.clone(), votes: None, bytes: copy.as_ref().map(|copy| copy.bytes) }, copy))
+    }
+
+    async fn inspect(&self, key: &Key, page: Dot) -> Result<Vec<Inspected>, Problem> {
+        match self.handle.call(Request::Inspect { key: key.clone(), page }).await? {
+            Reply::Inspected(homes) => Ok(homes),
+            _ => Err(Problem::new(
+                StatusCode::SERVICE_UNAVAILABLE,
+                "the homes could not be asked; try again shortly",
+            )),
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! Watching the cluster until something is done. Interrupting the watch never stops the work.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use cartwheel_admin::api::{Level, Overview, WorkKind};
+use indicatif::{ProgressBar, ProgressStyle};
+
+use crate::client::Client;
+use crate::text::{count, duration};
+
+/// A little longer than a node keeps an overview, so that each look is a fresh one.
+const PAUSE: Duration = Duration::from_millis(1050);
+/// How many other members are tried when the node being asked stops answering, as one that leaves does.
+const FALLBACKS: usize = 3;
+
+pub enum Progress {
+    /// The work has not shown itself yet, for this reason.
+    Waiting(String),
+    Working,
+    Done,
+}
+
+/// Draws a bar for these kinds of work, or prints a line for each change if there is no terminal.
+pub fn watch(
+    client: &Client,
+    kinds: &[WorkKind],
+    mut judge: impl FnMut(&Overview) -> Progress,
+) -> Result<Overview> {
+    let look = ProgressStyle::with_template("{bar:30.green/dim} {percent:>3}%  {wide_msg}")?;
+    let bar = ProgressBar::new(1).with_style(look.progress_chars("━━─"));
+    let (mut client, mut most) = (client.clone(), 1);
+    let mut overview = client.overview()?;
+    loop {
+        let work = || overview.work.iter().filter(|work| kinds.contains(&work.kind) && work.left > 0);
+        let message = match judge(&overview) {
+            Progress::Done => break,
+            Progress::Waiting(reason) => reason,
+            Progress::Working => {
+                let left = work().map(|work| work.left).sum::<u64>();
+                most = most.max(left);
+                bar.set_length(most);
+                bar.set_position(most - left);
+                let mut words: Vec<_> = work().map(describe).collect();
+                if words.is_empty() || overview.health.level > Level::Settling {
+                    words.push(overview.health.reasons[0].clone());
+                }
+                words.join("; ")
+            }
+        };
+        if bar.is_hidden() && message != bar.message() {
+            eprintln!("{message}");
+        }
+        bar.set_message(message);
+        std::thread::sleep(PAUSE);
+        overview = client.overview().or_else(|error| {
+            let others = overview.nodes().filter(|node| node.vitals.is_some() && node.name != overview.node);
+            let mut others = others.take(FALLBACKS).map(|node| client.at(&node.http_addr));
+            let (other, fresh) =
+                others.find_map(|other| Some((other.clone(), other.overview().ok()?))).ok_or(error)?;
+            client = other;
+            anyhow::Ok(fresh)
+        })?;
+    }
+    bar.finish_and_clear();
+    Ok(overview)
+}
+
+pub fn left(overview: &Overview, kinds: &[WorkKind]) -> u64 {
+    overview.work.iter().filter(|work| kinds.contains(&work.kind)).map(|work| work.left).sum()
+}
+
+pub fn describe(work: &cartwheel_admin::api::Work) -> String {
+    let what = match work.kind {
+        WorkKind::Hints => "hints held",
+        WorkKind::CatchingUp => "partitions catching up",
+        WorkKind::MovingIn => "partitions moving in",
+        WorkKind::MovingOut => "partitions moving out",
+        WorkKind::Repair => "partitions syncing",
+    };
+    let outlook = work.seconds_left.map(|seconds| format!(", about {} left", duration(seconds)));
+    format!("{} {what}{}", count(work.left), outlook.unwrap_or_default())
+}

@@ -1,0 +1,140 @@
+//! `cartwheel repair` and `cartwheel pacing`.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use cartwheel_admin::api::{Accepted, Outcome, Outcomes, Overview, Pacing, Retune, WorkKind};
+use serde_json::json;
+
+use crate::client::{Connection, JSON};
+use crate::progress::{self, Progress};
+use crate::text::{bytes, count, table, warn};
+
+/// Trees are compared before anything is seen to differ, so one quiet look proves nothing.
+const QUIET_LOOKS: usize = 3;
+
+#[derive(clap::Args)]
+pub struct Repair {
+    /// Only start it
+    #[arg(long)]
+    no_wait: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Repair {
+    pub fn run(self) -> Result<()> {
+        let client = self.connection.open()?;
+        let before = client.overview()?;
+        let started: Outcomes<Accepted> = client.send("POST", "/v1/admin/repair", &[], &[])?;
+        if !started.unreachable.is_empty() {
+            warn(format!(
+                "These are unreachable, and will be repaired when they are back: {}.",
+                started.unreachable.join(", ")
+            ));
+        }
+        let nodes = started.nodes.len();
+        if self.no_wait {
+            self.connection.show(&started, |_| say!("Repair has begun on {nodes} nodes."));
+            return Ok(());
+        }
+        let mut quiet = 0;
+        let after = progress::watch(&client, &[WorkKind::Repair], |overview| {
+            quiet = if progress::left(overview, &[WorkKind::Repair]) == 0 { quiet + 1 } else { 0 };
+            match quiet {
+                0 => Progress::Working,
+                QUIET_LOOKS.. => Progress::Done,
+                _ => Progress::Waiting("comparing trees".into()),
+            }
+        })?;
+        let mended = |overview: &Overview| -> u64 {
+            overview.nodes().flat_map(|node| &node.vitals).map(|vitals| vitals.done.rows_mended).sum()
+        };
+        let mended = mended(&after).saturating_sub(mended(&before));
+        let result = json!({"nodes": nodes, "rows_mended": mended, "unreachable": started.unreachable});
+        self.connection.show(&result, |_| {
+            say!("{nodes} nodes know of no difference; {} rows were mended.", count(mended))
+        });
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "A rate is in bytes a second, such as 20MiB. A change lasts until a node restarts.")]
+pub struct Pace {
+    /// Let background work go as fast as it can, whatever that does to requests
+    #[arg(long)]
+    off: bool,
+    /// Pace it again
+    #[arg(long, conflicts_with = "off")]
+    on: bool,
+    /// The rate that each node is always allowed, so that the work ends
+    #[arg(long, value_name = "RATE")]
+    floor: Option<ByteSize>,
+    /// The rate that no node exceeds
+    #[arg(long, value_name = "RATE")]
+    ceiling: Option<ByteSize>,
+    /// The rate that is never exceeded between two data centers, all nodes together
+    #[arg(long, value_name = "RATE")]
+    link_cap: Option<ByteSize>,
+    /// How much longer than the link requires a reply may take before the pace is cut
+    #[arg(long, value_name = "MS")]
+    tolerance: Option<u64>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Pace {
+    pub fn run(self) -> Result<()> {
+        let retune = Retune {
+            enabled: (self.on || self.off).then_some(self.on),
+            floor_bytes_per_second: self.floor.map(|rate| rate.as_u64()),
+            ceiling_bytes_per_second: self.ceiling.map(|rate| rate.as_u64()),
+            link_cap_bytes_per_second: self.link_cap.map(|rate| rate.as_u64()),
+            tolerance_ms: self.tolerance,
+        };
+        let client = self.connection.open()?;
+        let is_change = retune != Retune::default();
+        let outcomes = match is_change {
+            true => client.send("PATCH", "/v1/admin/pacing", &[JSON], &serde_json::to_vec(&retune)?)?,
+            false => pacing_in(&client.overview()?),
+        };
+        self.connection.show(&outcomes, print_pacing);
+        let missed = outcomes.unreachable.join(", ");
+        ensure!(
+            !is_change || missed.is_empty(),
+            "these did not reply, and may keep their old pace: {missed}"
+        );
+        Ok(())
+    }
+}
+
+fn pacing_in(overview: &Overview) -> Outcomes<Pacing> {
+    let mut outcomes = Outcomes { nodes: Vec::new(), unreachable: Vec::new() };
+    for node in overview.nodes() {
+        match &node.vitals {
+            Some(vitals) => outcomes.nodes.push(Outcome { node: node.name.clone(), outcome: vitals.pacing }),
+            None => outcomes.unreachable.push(node.name.clone()),
+        }
+    }
+    outcomes
+}
+
+/// One line for all the nodes that have the same settings.
+fn print_pacing(outcomes: &Outcomes<Pacing>) {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    outcomes.nodes.iter().for_each(|said| groups.entry(said.outcome).or_default().push(said.node.as_str()));
+    let rows = groups.into_iter().map(|(pacing, nodes)| {
+        let rate = |rate| format!("{}/s", bytes(rate));
+        [
+            if nodes.len() <= 3 { nodes.join(", ") } else { format!("{} nodes", nodes.len()) },
+            if pacing.enabled { "on" } else { "off" }.into(),
+            rate(pacing.floor_bytes_per_second),
+            rate(pacing.ceiling_bytes_per_second),
+            rate(pacing.link_cap_bytes_per_second),
+            format!("{} ms", pacing.tolerance_ms),
+        ]
+    });
+    say!("{}", table(["NODES", "PACING", ">FLOOR", ">CEILING", ">LINK CAP", ">TOLERANCE"], rows));
+}
