@@ -2,4 +2,6 @@
 
 | What | Found by | Fix |
 |---|---|---|
-| A read error closed the store in the middle of an event. Until the event ended, the node could lease to itself from an empty row under its old actor, and so issue a dot twice. | Reading the code | The failure is acted on before each message that the node sends itself |
+| A read error closed the store in the middle of an event. Until the event ended, the node could lease to itself from an empty row under its old actor, and so issue a dot twice. | Reading the code; and the simulator, in its first 7,000 seeds | The failure is acted on before each message that the node sends itself |
+| Three attempts at one idempotent write, one already saved: the other two swapped dots with each other until they ran out of rounds, then took the lowest, which were not the saved one's. The add counted twice. | Simulator, 2 seeds in 30,000 (history checker) | A replica names the rival whose delta it already has; failing that, all take the dots of the rival that has stood still longest |
+| A leaver took another leaver's word that the cluster knew it had left. Both exited, and it stayed listed as leaving for ever, which blocks every census. | Simulator, 1 seed in 60,000 (never settled) | Only an active member's echo counts |

@@ -155,6 +155,7 @@ pub(crate) enum Ask {
     },
     Claim {
         id: Id,
+        key: Key,
         receipt: ReceiptId,
         claim: Claim,
     },
@@ -186,10 +187,12 @@ pub(crate) enum Answer {
         dots: Row,
         dead: Row,
     },
+    /// `applied` is the dots of a rival whose delta this replica has.
     Claimed {
         id: Id,
         round: u8,
         rivals: Vec<Claim>,
+        applied: Option<Row>,
     },
     /// The delta is on disk. No `homes` from a node that keeps it as a stand-in.
     Stored {

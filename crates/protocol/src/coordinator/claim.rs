@@ -7,14 +7,17 @@
 //! An attempt records a claim to its dots on the homes, and goes ahead once a majority have it on disk
 //! and know of no rival with other dots. Any two majorities share a home, which recorded one claim first
 //! and told the other; and an attempt that has gone ahead never changes its claim. So two cannot go ahead
-//! with different dots. An attempt that meets a rival takes the rival's dots and claims again.
+//! with different dots. An attempt that meets a rival claims again, with the dots that all can settle on:
+//! those of a delta that some replica already has; or else of the rival that has stood still the longest,
+//! since it has gone ahead or its coordinator has stopped; or else the lowest.
 //!
 //! Without a majority the write must still be saved, so it goes by whatever nodes it can reach.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use cartwheel_causal::Row;
-use cartwheel_ring::{NodeId, Partition};
+use cartwheel_ring::{Key, NodeId};
 
 use super::fanout::{Fanout, Tally};
 use crate::Time;
@@ -36,41 +39,50 @@ pub(super) enum Outcome {
 }
 
 pub(super) struct Claiming {
-    partition: Partition,
+    key: Key,
     w: usize,
     receipt: ReceiptId,
     claim: Claim,
     began: Time,
     fanout: Fanout,
-    /// Each other attempt's latest claim.
-    rivals: Vec<Claim>,
-    /// The rival that this attempt last gave time to change its mind.
-    awaited: Option<Claim>,
+    /// Each other attempt's latest claim, with the number of this attempt's rounds that it has outlasted.
+    rivals: Vec<(Claim, u8)>,
+    applied: Option<Row>,
 }
 
 impl Claiming {
     pub fn new(
         local: &Local,
         id: Id,
-        partition: Partition,
+        key: Key,
         w: usize,
         (receipt, request): (ReceiptId, Digest),
         dots: Row,
     ) -> Self {
-        let (claim, fanout) =
-            (Claim { attempt: id, round: 0, request, dots }, Fanout::new(local, partition, w, 0));
-        Self { partition, w, receipt, claim, began: local.now, fanout, rivals: Vec::new(), awaited: None }
+        let (claim, fanout) = (
+            Claim { attempt: id, round: 0, request, dots },
+            Fanout::new(local, local.partition_of(&key), w, 0),
+        );
+        Self { key, w, receipt, claim, began: local.now, fanout, rivals: Vec::new(), applied: None }
     }
 
-    pub fn claimed(&mut self, local: &mut Local, from: NodeId, round: u8, rivals: Vec<Claim>) {
+    pub fn claimed(
+        &mut self,
+        local: &mut Local,
+        from: NodeId,
+        round: u8,
+        rivals: Vec<Claim>,
+        applied: Option<Row>,
+    ) {
+        self.applied = self.applied.take().or(applied);
         if round == self.claim.round {
             self.fanout.confirmed(local, from, Some(self.fanout.homes.digest()));
         }
         for rival in rivals {
-            match self.rivals.iter_mut().find(|known| known.attempt == rival.attempt) {
-                Some(known) if known.round < rival.round => *known = rival,
+            match self.rivals.iter_mut().find(|(known, _)| known.attempt == rival.attempt) {
+                Some(known) if known.0.round < rival.round => *known = (rival, 0),
                 Some(_) => {}
-                None => self.rivals.push(rival),
+                None => self.rivals.push((rival, 0)),
             }
         }
     }
@@ -80,14 +92,18 @@ impl Claiming {
     }
 
     pub fn advance(&mut self, local: &mut Local) -> Outcome {
-        if self.rivals.iter().any(|rival| rival.request != self.claim.request) {
+        if self.rivals.iter().any(|(rival, _)| rival.request != self.claim.request) {
             return Outcome::KeyReused;
         }
         if local.now < self.began {
             return Outcome::Pending(self.fanout.tally(local), self.began);
         }
-        let message =
-            || Ask::Claim { id: self.claim.attempt, receipt: self.receipt, claim: self.claim.clone() };
+        let message = || Ask::Claim {
+            id: self.claim.attempt,
+            key: self.key.clone(),
+            receipt: self.receipt,
+            claim: self.claim.clone(),
+        };
         let (tally, wake) = self.fanout.advance(local, message);
 
         // Everyone who may reply is heard out, because any one of them may know of the first attempt.
@@ -98,28 +114,29 @@ impl Claiming {
             return Outcome::Pending(tally, wake);
         }
 
-        let others = self.rivals.iter().filter(|rival| rival.dots != self.claim.dots);
-        let Some(rival) = others.min_by_key(|rival| rival.dots.live_spans().next()).cloned() else {
+        if self.rivals.iter().all(|(rival, _)| rival.dots == self.claim.dots) {
             return Outcome::Agreed(std::mem::take(&mut self.claim.dots));
-        };
+        }
         local.counters.claim_conflicts += 1;
-        let is_lower = rival.dots.live_spans().next() < self.claim.dots.live_spans().next();
-        if self.claim.round == MAX_ROUNDS {
-            return Outcome::Agreed(if is_lower { rival.dots } else { std::mem::take(&mut self.claim.dots) });
+        let favourite = self.favourite();
+        let gives_way = favourite != self.claim.dots;
+        local.counters.retries_recognised += u64::from(gives_way);
+        if self.applied.is_some() || self.claim.round == MAX_ROUNDS {
+            return Outcome::Agreed(favourite);
         }
 
-        // If both gave way they would only swap. The lower dots win, unless their rival stands still,
-        // which means that it has gone ahead or its coordinator has stopped.
-        self.began = local.now;
-        if is_lower || self.awaited.as_ref() == Some(&rival) {
-            local.counters.retries_recognised += 1;
-            self.claim.dots = rival.dots;
-        } else {
-            self.awaited = Some(rival);
-            self.began += millis(local.rng.u64(5..40));
-        }
-        self.claim.round += 1;
-        self.fanout = Fanout::new(local, self.partition, self.w, 0);
+        // One that keeps its dots gives the others a moment to take them.
+        self.began = local.now + millis(if gives_way { 0 } else { local.rng.u64(5..40) });
+        (self.claim.dots, self.claim.round) = (favourite, self.claim.round + 1);
+        self.rivals.iter_mut().for_each(|(_, stood)| *stood += 1);
+        self.fanout = Fanout::new(local, local.partition_of(&self.key), self.w, 0);
         self.advance(local)
+    }
+
+    fn favourite(&self) -> Row {
+        let claims = self.rivals.iter().map(|(rival, stood)| (&rival.dots, *stood));
+        let rank = |(dots, stood): &(&Row, u8)| (Reverse(*stood), dots.live_spans().next());
+        let best = claims.fold((&self.claim.dots, 0), |best, next| std::cmp::min_by_key(best, next, rank));
+        self.applied.as_ref().unwrap_or(best.0).clone()
     }
 }

@@ -91,15 +91,8 @@ impl Writing {
         self.issuers_dead = dead.dead();
         self.stage = match self.receipt {
             Some(receipt) => {
-                let partition = local.partition_of(&self.intent.key);
-                Stage::Claiming(Box::new(Claiming::new(
-                    local,
-                    self.id,
-                    partition,
-                    self.intent.w,
-                    receipt,
-                    dots,
-                )))
+                let (key, w) = (self.intent.key.clone(), self.intent.w);
+                Stage::Claiming(Box::new(Claiming::new(local, self.id, key, w, receipt, dots)))
             }
             None => self.intent.store(local, &dots),
         };
@@ -109,8 +102,8 @@ impl Writing {
     pub fn answered(&mut self, local: &mut Local, from: NodeId, answer: Answer) {
         match (&mut self.stage, answer) {
             (Stage::Leasing(leasing, _), Answer::Declined { .. }) => leasing.declined(from),
-            (Stage::Claiming(claiming), Answer::Claimed { round, rivals, .. }) => {
-                claiming.claimed(local, from, round, rivals)
+            (Stage::Claiming(claiming), Answer::Claimed { round, rivals, applied, .. }) => {
+                claiming.claimed(local, from, round, rivals, applied)
             }
             (Stage::Claiming(claiming), Answer::Declined { .. }) => claiming.declined(from),
             (Stage::Storing(storing), Answer::Stored { round, homes, row, .. }) => {

@@ -47,7 +47,8 @@ pub(crate) struct Gossip {
     changed: Time,
     next_ping: Time,
     next_seed_ping: Time,
-    /// Whether another member has been seen to hold the same list, since it last changed.
+    /// Whether an active member has been seen to hold the same list, since it last changed. A leaving
+    /// one might exit before it had told anybody.
     is_echoed: bool,
     has_left: bool,
 }
@@ -140,7 +141,7 @@ impl Gossip {
         }
         let agrees = theirs.members == local.view.digest();
         if agrees && from != local.me {
-            self.is_echoed |= !theirs.sender.phase.is_gone();
+            self.is_echoed |= theirs.sender.phase == Phase::Active;
             if theirs.founded {
                 self.may_rejoin = false;
                 found(local);

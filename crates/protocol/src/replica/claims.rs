@@ -37,6 +37,7 @@ pub(super) fn record(
     local: &mut Local,
     from: Asker,
     id: Id,
+    key: &Key,
     receipt: ReceiptId,
     claim: Claim,
 ) -> Result<(), NoDisk> {
@@ -44,8 +45,10 @@ pub(super) fn record(
         return Err(NoDisk);
     }
     let mut claims = local.store.claims(receipt)?;
-    let rivals = claims.iter().filter(|other| other.attempt != claim.attempt).cloned().collect();
-    let answer = Answer::Claimed { id, round: claim.round, rivals };
+    let rivals: Vec<_> = claims.iter().filter(|other| other.attempt != claim.attempt).cloned().collect();
+    let row = if rivals.is_empty() { Row::default() } else { local.store.row(key)? };
+    let applied = rivals.iter().find(|rival| row.covers(&rival.dots)).map(|rival| rival.dots.clone());
+    let answer = Answer::Claimed { id, round: claim.round, rivals, applied };
 
     // A different request under the same key is refused, and must not spoil the first one's retries.
     if claims.first().is_none_or(|first| first.request == claim.request) {

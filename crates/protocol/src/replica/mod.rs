@@ -38,7 +38,9 @@ impl Replica {
             Ask::Lease { id, key, needs, receipt, with_dead } => {
                 (id, lease(local, from, id, &key, &needs, receipt, with_dead))
             }
-            Ask::Claim { id, receipt, claim } => (id, claims::record(local, from, id, receipt, claim)),
+            Ask::Claim { id, key, receipt, claim } => {
+                (id, claims::record(local, from, id, &key, receipt, claim))
+            }
             Ask::Store { id, round, delta, report } => {
                 (id, self.store(local, from, id, round, &delta, report))
             }
