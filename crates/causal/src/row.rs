@@ -11,6 +11,7 @@
 //! replicas that agree hold the same bytes and can be compared by hash.
 
 use std::cmp::Ordering;
+use std::fmt;
 
 use smallvec::SmallVec;
 
@@ -30,7 +31,7 @@ pub(crate) struct Run {
     pub state: State,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub struct Row {
     pub(crate) items: Vec<Item>,
     pub(crate) runs: Vec<Run>,
@@ -199,6 +200,24 @@ impl Row {
             }
         }
         Self { items, runs }
+    }
+}
+
+/// As in the example above, with each actor cut to four digits: `[7f3a/0: 0..2 dead 2..3 "mug"]`.
+impl fmt::Debug for Row {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut lanes = f.debug_list();
+        for runs in self.runs.chunk_by(|a, b| a.span.lane == b.span.lane) {
+            lanes.entry(&fmt::from_fn(|f| {
+                let lane = runs[0].span.lane;
+                write!(f, "{:04x}/{}:", lane.0 >> 48, lane.number())?;
+                runs.iter().try_for_each(|Run { span, state }| match self.items.get(*state as usize) {
+                    Some(item) => write!(f, " {}..{} \"{}\"", span.start, span.end, item.escape_ascii()),
+                    None => write!(f, " {}..{} dead", span.start, span.end),
+                })
+            }));
+        }
+        lanes.finish()
     }
 }
 

@@ -34,6 +34,7 @@ pub use output::{Destination, Output, Traffic};
 pub use request::{Edit, Found, Inspected, Read, Refusal, Reply, Request, Saved, Ticket, Write};
 pub use settings::{Pacing, Settings};
 pub use status::{MemberStatus, Status, WrongMember};
+pub use store::StoredCopy;
 pub use time::Time;
 
 /// Hashed with a fixed seed, so that a run can be repeated, order of iteration and all.

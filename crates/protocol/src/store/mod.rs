@@ -6,6 +6,7 @@
 //! When the disk fails, the store closes: every call then gives [`NoDisk`], until it is opened again.
 
 mod cache;
+mod copy;
 mod layout;
 mod parcel;
 mod receipts;
@@ -19,6 +20,7 @@ use cartwheel_causal::Row;
 use cartwheel_disk::{Batch, DiskError};
 use cartwheel_ring::{Key, Layout, Member, Partition, Space};
 
+pub use self::copy::StoredCopy;
 pub(crate) use self::parcel::{Bookmark, Page, Parcel};
 pub(crate) use self::staging::NoDisk;
 pub(crate) use self::survey::{Description, Entry};

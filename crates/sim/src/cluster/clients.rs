@@ -1,0 +1,213 @@
+//! The clients' side: requests go in as the history describes them, and answers are written there.
+//!
+//! Contexts and tokens are sealed and opened on the way, as a front door would.
+
+use bytes::Bytes;
+use cartwheel_causal::{self as causal, Dot, Item, Purpose, Row, Sealer};
+use cartwheel_history::{self as history, Change, Contents, Operation, OperationId, Outcome};
+use cartwheel_protocol::{Edit, Found, Read, Refusal, Reply, Request, Ticket, Write};
+use cartwheel_ring::{Key, Space};
+
+use super::{Cluster, Event, Host};
+use crate::ledger::Asked;
+use crate::seconds;
+
+const SEALER_SECRET: [u8; 32] = [7; 32];
+
+#[derive(Default)]
+pub(super) struct Clients {
+    /// One for each operation in the history, whose id is also its ticket.
+    calls: Vec<Call>,
+    /// Operations that have ended since this was last emptied.
+    ended: Vec<OperationId>,
+}
+
+#[derive(Default)]
+struct Call {
+    /// Until the node replies or stops, even if the client has given up.
+    under_way: Option<(Host, Asked)>,
+    context: Option<String>,
+    token: Option<String>,
+    next_page: Option<Dot>,
+}
+
+impl Cluster {
+    /// Sends a request, and does not wait.
+    pub fn submit(&mut self, host: Host, key: &Key, request: history::Request) -> OperationId {
+        let id = self.history.operations.len() as OperationId;
+        trace!(self, "{} is asked #{id}: {key:?} {request:?}", self.name(host));
+        let opened = self.open(key, &request);
+        let (start, coordinator) = (self.stamp(), self.name(host).into());
+        let (end, outcome) = (history::Time::MAX, Outcome::Unanswered);
+        self.history.operations.push(Operation {
+            id,
+            coordinator,
+            key: describe(key),
+            start,
+            end,
+            request,
+            outcome,
+        });
+        self.clients.calls.push(Call::default());
+        match opened.filter(|_| self.node(host).is_some()) {
+            None => self.conclude(id, Outcome::NotSent),
+            Some(request) => {
+                self.clients.calls[id as usize].under_way = Some((host, self.ledger.asked(&request)));
+                self.handle(host, Event::Request(Ticket(id), Box::new(request)));
+            }
+        }
+        id
+    }
+
+    pub fn wait(&mut self, id: OperationId) -> &Outcome {
+        assert!(self.run_until(seconds(30), |cluster| cluster.outcome(id).is_some()), "#{id} got no answer");
+        &self.operation(id).outcome
+    }
+
+    pub fn operation(&self, id: OperationId) -> &Operation {
+        &self.history.operations[id as usize]
+    }
+
+    /// None while the client is waiting.
+    pub fn outcome(&self, id: OperationId) -> Option<&Outcome> {
+        Some(self.operation(id)).filter(|operation| operation.end != history::Time::MAX).map(|it| &it.outcome)
+    }
+
+    /// The client stops waiting. The node does not know.
+    pub fn give_up(&mut self, id: OperationId) {
+        self.conclude(id, Outcome::Unanswered);
+    }
+
+    pub(crate) fn take_ended(&mut self) -> Vec<OperationId> {
+        std::mem::take(&mut self.clients.ended)
+    }
+
+    pub(super) fn unanswered(&self) -> Option<usize> {
+        self.clients.calls.iter().position(|call| call.under_way.is_some())
+    }
+
+    pub(super) fn hang_up(&mut self, host: Host) {
+        for id in 0..self.clients.calls.len() {
+            if self.clients.calls[id].under_way.take_if(|(asked, _)| *asked == host).is_some() {
+                self.give_up(id as OperationId);
+            }
+        }
+    }
+
+    /// None if a context or token is not this key's.
+    fn open(&self, key: &Key, request: &history::Request) -> Option<Request> {
+        let call = |id: OperationId| &self.clients.calls[id as usize];
+        let open = |purpose, sealed: &Option<String>| {
+            let sealed = sealed.as_ref().expect("the earlier operation returned one");
+            Sealer::new(SEALER_SECRET).open(purpose, key.as_bytes(), sealed.as_bytes()).ok()
+        };
+        Some(match request {
+            history::Request::Read(read) => {
+                let mut after = Row::default();
+                for id in &read.after {
+                    after = after.merge(&open(Purpose::Token, &call(*id).token)?);
+                }
+                let page = read.page.and_then(|id| call(id).next_page).unwrap_or(Dot::FIRST);
+                Request::Read(Read {
+                    key: key.clone(),
+                    r: Some(read.r.into()),
+                    strict: read.strict,
+                    after,
+                    page,
+                })
+            }
+            history::Request::Write(write) => Request::Write(Write {
+                context: match write.context {
+                    Some(id) => Some(open(Purpose::Context, &call(id).context)?),
+                    None => None,
+                },
+                w: Some(write.w.into()),
+                idempotency_key: write.idempotency_key.map(|key| key.to_string().into()),
+                ..Write::of(key.clone(), edit(&write.changes))
+            }),
+        })
+    }
+
+    pub(super) fn answer(&mut self, host: Host, Ticket(id): Ticket, reply: Reply) {
+        trace!(self, "{} answers #{id}: {:.600}", self.name(host), format!("{reply:?}"));
+        let call = &mut self.clients.calls[id as usize];
+        let (_, asked) = call.under_way.take().expect("a request was answered twice");
+        let seal =
+            |purpose, row: &[u8]| Sealer::new(SEALER_SECRET).seal(purpose, asked.key().as_bytes(), row);
+        let outcome = match &reply {
+            Reply::Found(found) => {
+                (call.context, call.next_page) = (Some(seal(Purpose::Context, &found.row)), found.next);
+                let contents = contents(asked.key(), found);
+                Outcome::Shown { contents, degraded: found.degraded, more: found.next.is_some() }
+            }
+            Reply::Saved(saved) => {
+                call.context =
+                    saved.context.as_ref().map(|context| seal(Purpose::Context, &context.encode()));
+                call.token = Some(seal(Purpose::Token, &saved.token.encode()));
+                Outcome::Saved { degraded: saved.degraded }
+            }
+            Reply::Refused(Refusal::IdempotencyKeyReused) => Outcome::Rejected,
+            Reply::Refused(_) => Outcome::Refused,
+            Reply::Inspected(_) => panic!("nobody asked for an inspection"),
+        };
+        self.ledger.answered(id, asked, &reply);
+        self.conclude(id, outcome);
+    }
+
+    fn conclude(&mut self, id: OperationId, outcome: Outcome) {
+        if self.outcome(id).is_none() {
+            trace!(self, "#{id} ends {outcome:?}");
+            let end = self.stamp();
+            let operation = &mut self.history.operations[id as usize];
+            (operation.end, operation.outcome) = (end, outcome);
+            self.clients.ended.push(id);
+        }
+    }
+}
+
+fn edit(changes: &[Change]) -> Edit {
+    let item = |name: &String| Item::from_slice(name.as_bytes());
+    let mut cart = Vec::new();
+    for change in changes {
+        cart.push(match change {
+            Change::Put(name) => return Edit::Put(value_of(name)),
+            Change::Delete => return Edit::Delete,
+            Change::Add(name, units) => causal::Change::Add { item: item(name), quantity: *units as u32 },
+            Change::Set(name, units) => causal::Change::Set { item: item(name), quantity: *units as u32 },
+            Change::Remove(name) => causal::Change::Remove { item: item(name) },
+            Change::Clear => causal::Change::Clear,
+        });
+    }
+    Edit::Cart(cart)
+}
+
+/// A name that begins with "large" stands for a value of the greatest size, so that a few fill a page.
+fn value_of(name: &str) -> Bytes {
+    let mut value = name.as_bytes().to_vec();
+    if name.starts_with("large") {
+        value.resize(1 << 20, 0);
+    }
+    value.into()
+}
+
+pub(super) fn name_of(value: &[u8]) -> String {
+    String::from_utf8_lossy(value.split(|byte| *byte == 0).next().unwrap_or_default()).into()
+}
+
+pub(super) fn lines(row: &Row) -> Contents {
+    row.lines().map(|(item, units)| (name_of(item), units)).collect()
+}
+
+fn contents(key: &Key, found: &Found) -> Contents {
+    match key.space() {
+        Space::Cart => lines(&Row::decode(&found.row).expect("a read returned what is not a row")),
+        Space::Object => found.values.iter().map(|value| (name_of(value), 1)).collect(),
+    }
+}
+
+pub(super) fn describe(key: &Key) -> history::Key {
+    match key.space() {
+        Space::Cart => history::Key::Cart(name_of(key.name())),
+        Space::Object => history::Key::Object(name_of(key.name())),
+    }
+}

@@ -1,0 +1,141 @@
+//! A disk in memory, which takes every liberty that the [`Disk`] seam allows.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use cartwheel_disk::{Batch, Disk, DiskError, Edit, Visitor};
+use fastrand::Rng;
+
+pub type Entries = BTreeMap<Bytes, Bytes>;
+
+/// Clones are handles to the same disk.
+#[derive(Clone, Default)]
+pub struct VirtualDisk(Rc<RefCell<State>>);
+
+#[derive(Default)]
+struct State {
+    /// What reads see, which may include the batch in flight.
+    entries: Entries,
+    in_flight: Option<InFlight>,
+    is_unreadable: bool,
+    is_salvaged: bool,
+}
+
+enum InFlight {
+    Hidden(Batch),
+    /// Readable before it is synced, with what it replaced.
+    Showing(Vec<(Bytes, Option<Bytes>)>),
+}
+
+impl VirtualDisk {
+    pub fn holding(entries: Entries, is_salvaged: bool) -> Self {
+        Self(Rc::new(RefCell::new(State { entries, is_salvaged, ..State::default() })))
+    }
+
+    pub fn begin(&self, batch: Batch, shows_early: bool) {
+        let state = &mut *self.0.borrow_mut();
+        assert!(state.in_flight.is_none(), "two batches are in flight");
+        state.in_flight = Some(match shows_early {
+            true => InFlight::Showing(apply(&mut state.entries, batch)),
+            false => InFlight::Hidden(batch),
+        });
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.0.borrow().in_flight.is_some()
+    }
+
+    /// Ends the batch in flight: all of it is on disk, or none.
+    pub fn end(&self, lands: bool) {
+        let state = &mut *self.0.borrow_mut();
+        match state.in_flight.take() {
+            Some(InFlight::Hidden(batch)) if lands => drop(apply(&mut state.entries, batch)),
+            Some(InFlight::Showing(replaced)) if !lands => undo(&mut state.entries, &replaced),
+            _ => {}
+        }
+    }
+
+    /// What would survive a power cut now.
+    pub fn synced(&self) -> Entries {
+        let state = self.0.borrow();
+        let mut entries = state.entries.clone();
+        if let Some(InFlight::Showing(replaced)) = &state.in_flight {
+            undo(&mut entries, replaced);
+        }
+        entries
+    }
+
+    /// What a salvage might leave: each entry missing, or as it was in `older`, by the given chance.
+    pub fn salvage(&self, older: &Entries, chance: f64, rng: &mut Rng) -> Self {
+        let mut entries = self.synced();
+        entries.retain(|_, _| rng.f64() >= chance);
+        let stale = older.iter().filter(|_| rng.f64() < chance);
+        entries.extend(stale.map(|(key, value)| (key.clone(), value.clone())));
+        Self::holding(entries, true)
+    }
+
+    pub fn set_unreadable(&self, is_unreadable: bool) {
+        self.0.borrow_mut().is_unreadable = is_unreadable;
+    }
+
+    /// Reads as the ledger does, whatever trouble the node is having.
+    pub fn look<T>(&self, read: impl FnOnce(&dyn Disk) -> T) -> T {
+        let was_unreadable = std::mem::take(&mut self.0.borrow_mut().is_unreadable);
+        let result = read(self);
+        self.set_unreadable(was_unreadable);
+        result
+    }
+
+    fn check(&self) -> Result<(), DiskError> {
+        match self.0.borrow().is_unreadable {
+            true => Err(DiskError::Failed("simulated".into())),
+            false => Ok(()),
+        }
+    }
+}
+
+impl Disk for VirtualDisk {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        self.check()?;
+        Ok(self.0.borrow().entries.get(key).cloned())
+    }
+
+    fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), DiskError> {
+        self.check()?;
+        let state = self.0.borrow();
+        let entries = state.entries.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
+        let _ = entries.take_while(|(key, _)| *key < until).try_for_each(|(key, value)| visit(key, value));
+        Ok(())
+    }
+
+    fn is_salvaged(&self) -> bool {
+        self.0.borrow().is_salvaged
+    }
+}
+
+fn apply(entries: &mut Entries, batch: Batch) -> Vec<(Bytes, Option<Bytes>)> {
+    let mut replaced = Vec::with_capacity(batch.edits.len());
+    for edit in batch.edits {
+        match edit {
+            Edit::Put { key, value } => replaced.push((key.clone(), entries.insert(key, value))),
+            Edit::Delete { key } => replaced.push((key.clone(), entries.remove(&key))),
+            Edit::DeleteRange { from, until } => {
+                replaced
+                    .extend(entries.extract_if(from..until, |_, _| true).map(|(key, old)| (key, Some(old))));
+            }
+        }
+    }
+    replaced
+}
+
+fn undo(entries: &mut Entries, replaced: &[(Bytes, Option<Bytes>)]) {
+    for (key, old) in replaced.iter().rev() {
+        match old {
+            Some(value) => entries.insert(key.clone(), value.clone()),
+            None => entries.remove(key),
+        };
+    }
+}

@@ -1,0 +1,275 @@
+//! Everything that can be done to a cluster. Each fault is written in the history, since the checker
+//! must know what it may excuse. Doing one twice, or undoing one that is over, does nothing.
+
+use std::time::Duration;
+
+use cartwheel_history::{self as history, Fault, FaultKind};
+use cartwheel_protocol::Node;
+
+use super::disk::{Entries, VirtualDisk};
+use super::machine::{Pause, Process};
+use super::network::Cut;
+use super::{Cluster, Event, Host, Packet, Weather, add};
+use crate::millis;
+
+pub(super) const SYNC_TIME: Duration = millis(4);
+const SEEDS: usize = 5;
+
+/// A copy of one disk.
+#[derive(Clone)]
+pub struct Snapshot {
+    host: Host,
+    pub(crate) entries: Entries,
+    pub(crate) is_salvaged: bool,
+    taken: history::Time,
+}
+
+impl Cluster {
+    pub fn start(&mut self, host: Host) {
+        if self.node(host).is_some() {
+            return;
+        }
+        trace!(self, "{} STARTS", self.name(host));
+        let down = self.machines[host].down.take();
+        self.end_fault(down);
+        let seeds: Vec<Host> =
+            self.hosts().filter(|seed| self.standing(*seed).is_staying()).take(SEEDS).collect();
+        let settings = self.settings(host, seeds.len());
+        let machine = &mut self.machines[host];
+        let disk = Box::new(machine.disk.clone());
+        let node = Node::new(settings, disk, self.rng.u64(..), machine.clock.read(self.now));
+        machine.process = Some(Process { node, seeds, tick_at: None, pause: None });
+        self.drive(host, |_, _| ());
+    }
+
+    /// A power cut. What the node has already sent still arrives.
+    pub fn crash(&mut self, host: Host) {
+        if self.node(host).is_some() {
+            trace!(self, "{} CRASHES", self.name(host));
+            self.faults.count("crash");
+            self.stop(host);
+        }
+    }
+
+    pub fn restart(&mut self, host: Host) {
+        self.crash(host);
+        self.start(host);
+    }
+
+    pub(super) fn stop(&mut self, host: Host) {
+        let Some(process) = self.machines[host].process.take() else { return };
+        add(&mut self.past_counters, &process.node.counters());
+        self.end_fault(process.pause.map(|pause| pause.fault));
+        self.machines[host].down = Some(self.begin_fault(FaultKind::Down(self.name(host).into())));
+        self.abandon_batch(host);
+        self.hang_up(host);
+    }
+
+    /// SIGSTOP. Messages, requests and the end of a sync all wait for it.
+    pub fn pause(&mut self, host: Host) {
+        if !self.is_awake(host) {
+            return;
+        }
+        trace!(self, "{} PAUSES", self.name(host));
+        self.faults.count("pause");
+        let fault = self.begin_fault(FaultKind::Paused(self.name(host).into()));
+        if let Some(process) = &mut self.machines[host].process {
+            process.pause = Some(Pause { waiting: Vec::new(), fault });
+        }
+    }
+
+    pub fn resume(&mut self, host: Host) {
+        let Some(pause) = self.machines[host].process.as_mut().and_then(|process| process.pause.take())
+        else {
+            return;
+        };
+        trace!(self, "{} RESUMES", self.name(host));
+        self.end_fault(Some(pause.fault));
+        pause.waiting.into_iter().for_each(|event| self.handle(host, event));
+    }
+
+    /// Only forwards: nodes are given a monotonic clock, and never read the wall's.
+    pub fn jump_clock(&mut self, host: Host, by: Duration) {
+        trace!(self, "{}'s CLOCK JUMPS {by:?}", self.name(host));
+        self.faults.count("clock jump");
+        self.machines[host].clock.ahead += by;
+    }
+
+    /// Drops what `from` sends to `to`, one way, until [`Cluster::mend`] is given the result.
+    pub fn cut(&mut self, from: &[Host], to: &[Host]) -> usize {
+        let names = |hosts: &[Host]| hosts.iter().map(|host| self.name(*host).to_owned()).collect();
+        let kind = FaultKind::Cut { from: names(from), to: names(to) };
+        trace!(self, "CUT {kind:?}");
+        let fault = self.begin_fault(kind);
+        self.network.cuts.push(Cut { from: from.into(), to: to.into(), fault });
+        fault
+    }
+
+    /// Cuts `side` off from all the others, both ways.
+    pub fn isolate(&mut self, side: &[Host]) -> [usize; 2] {
+        let others: Vec<Host> = self.hosts().filter(|host| !side.contains(host)).collect();
+        [self.cut(side, &others), self.cut(&others, side)]
+    }
+
+    pub fn mend(&mut self, cut: usize) {
+        if let Some(index) = self.network.cuts.iter().position(|other| other.fault == cut) {
+            trace!(self, "MENDED {:?}", self.history.faults[cut].kind);
+            self.network.cuts.remove(index);
+            self.end_fault(Some(cut));
+        }
+    }
+
+    pub fn mend_all(&mut self) {
+        while let Some(cut) = self.network.cuts.last() {
+            self.mend(cut.fault);
+        }
+    }
+
+    /// Everyday weather, which excuses nothing.
+    pub fn set_weather(&mut self, weather: Weather) {
+        self.network.weather = weather;
+    }
+
+    /// Weather so bad that any node may count as unreachable; or the end of it.
+    pub fn set_storm(&mut self, storm: Option<Weather>) {
+        trace!(self, "STORM {storm:?}");
+        let over = self.network.storm.take();
+        self.end_fault(over.map(|(_, fault)| fault));
+        self.network.storm = storm.map(|storm| (storm, self.begin_trouble_everywhere()));
+    }
+
+    /// From now on, keeps back the messages that `rule` picks, in place of any earlier rule.
+    pub fn hold(&mut self, rule: impl Fn(&Packet) -> bool + 'static) {
+        let fault = self.network.holding.take().map(|(_, fault)| fault);
+        let fault = fault.unwrap_or_else(|| self.begin_trouble_everywhere());
+        self.network.holding = Some((Box::new(rule), fault));
+    }
+
+    pub fn held(&self) -> &[Packet] {
+        &self.network.held
+    }
+
+    /// Hands over the messages held so far, to be delivered or lost.
+    pub fn take_held(&mut self) -> Vec<Packet> {
+        std::mem::take(&mut self.network.held)
+    }
+
+    /// Stops holding messages, and delivers those that are still held.
+    pub fn release(&mut self) {
+        let over = self.network.holding.take();
+        self.end_fault(over.map(|(_, fault)| fault));
+        self.take_held().into_iter().for_each(|packet| self.deliver(packet));
+    }
+
+    /// At once, through any cut.
+    pub fn deliver(&mut self, packet: Packet) {
+        self.handle(packet.to, Event::Packet(packet));
+    }
+
+    /// Shows `tamper` every message as it is sent, to count or to change.
+    pub fn tamper(&mut self, tamper: impl FnMut(&mut Packet) + 'static) {
+        self.network.tamper = Some(Box::new(tamper));
+    }
+
+    /// Every sync fails, and may or may not have written its batch.
+    pub fn fill_disk(&mut self, host: Host) {
+        self.begin_disk_trouble(host, "disk full");
+        self.machines[host].is_full = true;
+    }
+
+    pub fn fail_reads(&mut self, host: Host) {
+        self.begin_disk_trouble(host, "disk unreadable");
+        self.machines[host].disk.set_unreadable(true);
+    }
+
+    pub fn slow_disk(&mut self, host: Host, sync_time: Duration) {
+        self.begin_disk_trouble(host, "disk slow");
+        self.machines[host].sync_time = sync_time;
+    }
+
+    pub fn mend_disk(&mut self, host: Host) {
+        let machine = &mut self.machines[host];
+        let Some(fault) = machine.disk_failing.take() else { return };
+        // A slow sync may have just begun, and a disk that was let go has yet to be opened.
+        let lingers = std::mem::replace(&mut machine.sync_time, SYNC_TIME) + super::REOPEN_DELAY;
+        machine.is_full = false;
+        machine.disk.set_unreadable(false);
+        trace!(self, "{}'s DISK IS WELL", self.name(host));
+        self.history.faults[fault].end = self.stamp() + lingers.as_nanos() as u64;
+    }
+
+    pub fn snapshot(&mut self, host: Host) -> Snapshot {
+        let disk = &self.machines[host].disk;
+        let (entries, is_salvaged) = (disk.synced(), disk.look(|disk| disk.is_salvaged()));
+        Snapshot { host, entries, is_salvaged, taken: self.stamp() }
+    }
+
+    /// Crashes the node and gives it an empty disk.
+    pub fn wipe(&mut self, host: Host) {
+        self.crash(host);
+        self.swap_disk(host, VirtualDisk::default(), 0, "disk wiped");
+    }
+
+    /// Crashes the node and gives it its old disk.
+    pub fn roll_back(&mut self, Snapshot { host, entries, is_salvaged, taken }: Snapshot) {
+        self.crash(host);
+        self.swap_disk(host, VirtualDisk::holding(entries, is_salvaged), taken, "disk rolled back");
+    }
+
+    /// The scrub finds damage under a running node. In what is salvaged each entry is, by `chance`,
+    /// missing or as old as the snapshot.
+    pub fn damage(&mut self, older: &Snapshot, chance: f64) {
+        let host = older.host;
+        self.resume(host);
+        if self.node(host).is_some() {
+            self.unmount(host);
+            self.drive(host, Node::disk_failed);
+        }
+        let salvaged = self.machines[host].disk.salvage(&older.entries, chance, &mut self.rng);
+        self.swap_disk(host, salvaged, 0, "disk damaged and salvaged");
+    }
+
+    pub(super) fn swap_disk(
+        &mut self,
+        host: Host,
+        disk: VirtualDisk,
+        since: history::Time,
+        how: &'static str,
+    ) {
+        trace!(self, "{}: {}", self.name(host), how.to_uppercase());
+        self.faults.count(how);
+        let fault = self.begin_fault(FaultKind::DiskLost { node: self.name(host).into(), since });
+        self.history.faults[fault].end = self.stamp() + super::REOPEN_DELAY.as_nanos() as u64;
+        self.ledger.disk_lost(host, &disk);
+        self.machines[host].disk = disk;
+    }
+
+    pub(crate) fn count_fault(&mut self, what: &'static str) {
+        self.faults.count(what);
+    }
+
+    fn begin_disk_trouble(&mut self, host: Host, what: &'static str) {
+        self.mend_disk(host);
+        trace!(self, "{}: {}", self.name(host), what.to_uppercase());
+        self.faults.count(what);
+        self.machines[host].disk_failing =
+            Some(self.begin_fault(FaultKind::DiskFailing(self.name(host).into())));
+    }
+
+    fn begin_trouble_everywhere(&mut self) -> usize {
+        let all = self.history.setup.nodes.clone();
+        self.begin_fault(FaultKind::Cut { from: all.clone(), to: all })
+    }
+
+    pub(super) fn begin_fault(&mut self, kind: FaultKind) -> usize {
+        let start = self.stamp();
+        self.history.faults.push(Fault { start, end: history::Time::MAX, kind });
+        self.history.faults.len() - 1
+    }
+
+    pub(super) fn end_fault(&mut self, fault: Option<usize>) {
+        if let Some(fault) = fault {
+            self.history.faults[fault].end = self.stamp();
+        }
+    }
+}

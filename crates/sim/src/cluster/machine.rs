@@ -1,0 +1,81 @@
+//! One machine: a clock, a disk, and perhaps a running node.
+
+use std::time::Duration;
+
+use cartwheel_protocol::{Node, Time};
+use cartwheel_ring::Member;
+
+use super::Event;
+use super::disk::VirtualDisk;
+
+/// A machine's place in its cluster, for good.
+pub type Host = usize;
+
+pub struct Machine {
+    pub member: Member,
+    pub dc: usize,
+    pub clock: Clock,
+    pub disk: VirtualDisk,
+    /// The longest that a sync takes.
+    pub sync_time: Duration,
+    /// While set, no batch can be synced.
+    pub is_full: bool,
+    /// Rises whenever the node lets go of the disk, which voids what was pending on it.
+    pub mount: u32,
+    pub process: Option<Process>,
+    pub standing: Standing,
+    /// The entries in the history for what is wrong with it now.
+    pub down: Option<usize>,
+    pub disk_failing: Option<usize>,
+}
+
+/// What the operator means a machine to be.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    Member,
+    /// Has gone before and was started afresh, so it may yet hear the old order to go.
+    Rejoined,
+    Leaving,
+    Removed,
+    /// Said that it could exit, and its disk was thrown away.
+    Left,
+}
+
+impl Standing {
+    pub fn is_staying(self) -> bool {
+        matches!(self, Self::Member | Self::Rejoined)
+    }
+}
+
+pub struct Process {
+    pub node: Node,
+    pub seeds: Vec<Host>,
+    /// The tick that is on the agenda, if any. Others that turn up are stale.
+    pub tick_at: Option<Time>,
+    pub pause: Option<Pause>,
+}
+
+pub struct Pause {
+    pub waiting: Vec<Event>,
+    pub fault: usize,
+}
+
+/// No two machines agree on the time, or on how fast it passes.
+#[derive(Debug, Clone, Copy)]
+pub struct Clock {
+    pub ahead: Duration,
+    /// Its microseconds in a true millisecond.
+    pub rate: u64,
+}
+
+impl Clock {
+    pub fn read(self, now: Time) -> Time {
+        Time::from_micros(now.as_micros() * self.rate / 1000) + self.ahead
+    }
+
+    /// When it will first show `reading`.
+    pub fn reaches(self, reading: Time) -> Time {
+        let micros = reading.as_micros().saturating_sub(self.ahead.as_micros() as u64);
+        Time::from_micros((micros * 1000).div_ceil(self.rate))
+    }
+}

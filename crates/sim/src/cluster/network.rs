@@ -1,0 +1,77 @@
+//! What becomes of a message. Each travels alone, so jitter is enough to reorder them.
+
+use std::time::Duration;
+
+use cartwheel_protocol::Traffic;
+use fastrand::Rng;
+
+use super::Host;
+use crate::{Tally, any_duration, millis, seconds};
+
+#[derive(Debug, Clone)]
+pub struct Packet {
+    pub from: Host,
+    pub to: Host,
+    pub traffic: Traffic,
+    /// [`Message::kind`](cartwheel_protocol::Message::kind).
+    pub kind: &'static str,
+    pub bytes: Vec<u8>,
+}
+
+/// The chance of each mishap, for every message.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Weather {
+    pub loss: f64,
+    pub duplication: f64,
+    /// Arriving up to ten seconds late: after a restart, a wipe or a change of ring.
+    pub straggling: f64,
+}
+
+/// Drops what one group sends to another.
+pub struct Cut {
+    pub from: Vec<Host>,
+    pub to: Vec<Host>,
+    /// Its entry in the history.
+    pub fault: usize,
+}
+
+type Rule = Box<dyn Fn(&Packet) -> bool>;
+type Tamper = Box<dyn FnMut(&mut Packet)>;
+
+#[derive(Default)]
+pub struct Network {
+    pub weather: Weather,
+    /// Worse weather that prevails for now, with its entry in the history.
+    pub storm: Option<(Weather, usize)>,
+    pub cuts: Vec<Cut>,
+    /// Picks out messages to be kept in `held`.
+    pub holding: Option<(Rule, usize)>,
+    pub held: Vec<Packet>,
+    pub tamper: Option<Tamper>,
+}
+
+impl Network {
+    pub fn is_cut(&self, from: Host, to: Host) -> bool {
+        self.cuts.iter().any(|cut| cut.from.contains(&from) && cut.to.contains(&to))
+    }
+
+    /// How long each copy of a message takes, if it arrives at all.
+    pub fn delays(&self, one_way: Duration, rng: &mut Rng, faults: &mut Tally) -> [Option<Duration>; 2] {
+        let weather = self.storm.map_or(self.weather, |(storm, _)| storm);
+        let mut happens = |chance: f64, what| {
+            let happens = chance > 0.0 && rng.f64() < chance;
+            if happens {
+                faults.count(what);
+            }
+            happens
+        };
+        if happens(weather.loss, "message lost") {
+            return [None, None];
+        }
+        let is_late = happens(weather.straggling, "message delayed by up to 10 s");
+        let is_doubled = happens(weather.duplication, "message duplicated");
+        let jitter = Duration::from_micros(rng.u64(..=one_way.as_micros().min(1000) as u64));
+        let mut detour = || any_duration(rng, millis(1), seconds(10));
+        [Some(one_way + if is_late { detour() } else { jitter }), is_doubled.then(|| one_way + detour())]
+    }
+}

@@ -1,0 +1,144 @@
+//! Joins, leaves and removals, as an operator would make them.
+
+use cartwheel_history::{self as history, FaultKind};
+use cartwheel_ring::{Member, Phase};
+
+use super::disk::VirtualDisk;
+use super::faults::SYNC_TIME;
+use super::machine::{Clock, Machine};
+use super::{Cluster, DATACENTERS, Host, Standing};
+use crate::{any_duration, millis, seconds};
+
+impl Cluster {
+    pub(super) fn add_machine(&mut self, dc: usize) -> Host {
+        let host = self.machines.len();
+        let number = 1 + self.machines.iter().filter(|machine| machine.dc == dc).count();
+        let mut member = Member::new(&format!("{}{number}", DATACENTERS[dc]), DATACENTERS[dc]);
+        // Addresses of the usual length, so that gossip weighs what it would.
+        let address = |port| format!("10.{dc}.{}.{}:{port}", number / 250, number % 250);
+        (member.peer_addr, member.http_addr, member.redis_addr) =
+            (address(7000), address(8080), Some(address(6379)));
+
+        self.hosts.insert(member.id(), host);
+        self.history.setup.nodes.push(member.name.clone());
+        let down = Some(self.begin_fault(FaultKind::Down(member.name.clone())));
+        self.begin_fault(FaultKind::Joining(member.name.clone()));
+        let ahead = any_duration(&mut self.rng, millis(1), seconds(1 << 24));
+        self.machines.push(Machine {
+            member,
+            dc,
+            clock: Clock { ahead, rate: self.rng.u64(990..=1010) },
+            disk: VirtualDisk::default(),
+            sync_time: SYNC_TIME,
+            is_full: false,
+            mount: 0,
+            process: None,
+            standing: Standing::Member,
+            down,
+            disk_failing: None,
+        });
+        host
+    }
+
+    pub(crate) fn standing(&self, host: Host) -> Standing {
+        self.machines[host].standing
+    }
+
+    pub fn join(&mut self, dc: usize) -> Host {
+        self.faults.count("join");
+        let host = self.add_machine(dc);
+        self.start(host);
+        host
+    }
+
+    /// Starts a machine that has left, under its old name and with an empty disk.
+    pub fn rejoin(&mut self, host: Host) {
+        assert_eq!(self.standing(host), Standing::Left);
+        self.faults.count("join under an old name");
+        self.machines[host].standing = Standing::Rejoined;
+        self.begin_fault(FaultKind::Joining(self.name(host).into()));
+        self.start(host);
+    }
+
+    /// Tells `via` that `host` is to leave. Says whether it took the order.
+    pub fn leave(&mut self, host: Host, via: Host) -> bool {
+        let is_taken = self.order(host, Standing::Leaving, via);
+        self.faults.add("leave", is_taken.into());
+        is_taken
+    }
+
+    /// Crashes `host` and tells `via` to remove it. What only its disk held counts as lost, even if it
+    /// is started again.
+    pub fn remove(&mut self, host: Host, via: Host) -> bool {
+        self.crash(host);
+        let is_taken = self.order(host, Standing::Removed, via);
+        if is_taken {
+            let disk = self.machines[host].disk.clone();
+            self.swap_disk(host, VirtualDisk::default(), 0, "removal");
+            self.machines[host].disk = disk;
+        }
+        is_taken
+    }
+
+    fn order(&mut self, host: Host, standing: Standing, via: Host) -> bool {
+        let name = self.name(host).to_owned();
+        let is_taken = self.is_awake(via)
+            && self.drive(via, |node, now| match standing {
+                Standing::Removed => node.remove(now, &name).is_ok(),
+                _ => node.leave(now, &name).is_ok(),
+            });
+        if is_taken && self.standing(host) != Standing::Left {
+            trace!(self, "{} is told that {name} is {standing:?}", self.name(via));
+            self.machines[host].standing = standing;
+            self.begin_fault(FaultKind::Leaving(name));
+        }
+        is_taken
+    }
+
+    /// An order dies with the only node that had heard it, so the operator looks, and gives it again.
+    pub(super) fn repeat_orders(&mut self) {
+        let Some(via) =
+            self.hosts().find(|via| self.standing(*via) == Standing::Member && self.is_awake(*via))
+        else {
+            return;
+        };
+        for host in self.hosts() {
+            let record = self.node(via).and_then(|node| node.members().get(self.machines[host].member.id()));
+            match (self.standing(host), record.map(|record| record.phase)) {
+                (Standing::Leaving, Some(Phase::Active)) => self.order(host, Standing::Leaving, via),
+                (Standing::Removed, Some(Phase::Active | Phase::Leaving)) => {
+                    self.order(host, Standing::Removed, via)
+                }
+                _ => continue,
+            };
+        }
+    }
+
+    /// The node says that it has handed everything over, and the operator takes its word.
+    pub(super) fn exit(&mut self, host: Host) {
+        trace!(self, "{} HAS LEFT", self.name(host));
+        assert!(
+            self.standing(host) != Standing::Member || !self.shape.audit,
+            "{} left unasked",
+            self.name(host)
+        );
+        self.stop(host);
+        self.machines[host].standing = Standing::Left;
+        self.machines[host].disk = VirtualDisk::default();
+        self.observe(host);
+    }
+
+    /// A new node counts as reachable once every running node has heard of it.
+    pub(crate) fn note_joins(&mut self) {
+        for index in 0..self.history.faults.len() {
+            let fault = &self.history.faults[index];
+            let (FaultKind::Joining(name), history::Time::MAX) = (&fault.kind, fault.end) else { continue };
+            let id = cartwheel_ring::NodeId::of(name);
+            let Some(own) = self.node(self.hosts[&id]).map(|node| node.members().digest()) else { continue };
+            let agrees = |host| self.node(host).is_some_and(|node| node.members().digest() == own);
+            if self.hosts().filter(|host| self.standing(*host).is_staying()).all(agrees) {
+                self.end_fault(Some(index));
+            }
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! The end of every run: heal everything, let the nodes work with no reads to help, and check.
+
+use std::time::Duration;
+
+use cartwheel_causal::Row;
+use cartwheel_history::{Coverage, FinalCopy};
+use cartwheel_protocol::Status;
+use cartwheel_ring::{Key, Space};
+
+use super::clients::{describe, lines, name_of};
+use super::{Cluster, Host, Standing, Weather};
+use crate::{millis, seconds};
+
+/// P5 allows two hours. With so little data, needing more than this is a bug.
+const PATIENCE: Duration = seconds(120);
+const LOOK_EVERY: Duration = millis(200);
+
+impl Cluster {
+    /// Heals, settles, and panics if any promise was broken.
+    pub fn finish(&mut self) -> Coverage {
+        self.heal();
+        self.settle();
+        for key in self.ledger.keys() {
+            let homes = self.homes(&key);
+            self.ledger.check_end(&key, homes[0]);
+            for home in homes {
+                let stored = self.machines[home].disk.look(|disk| self.ledger.read(disk, &key));
+                let contents = match key.space() {
+                    Space::Cart => lines(&stored.row),
+                    Space::Object => stored.values.iter().map(|value| (name_of(value), 1)).collect(),
+                };
+                self.history.copies.push(FinalCopy {
+                    key: describe(&key),
+                    node: self.name(home).into(),
+                    contents,
+                });
+            }
+        }
+        let verdict = cartwheel_history::check(&self.history);
+        assert!(verdict.passed(), "the history checker found: {verdict}");
+        verdict.coverage
+    }
+
+    pub fn heal(&mut self) {
+        trace!(self, "HEALING");
+        self.mend_all();
+        self.release();
+        self.set_storm(None);
+        self.set_weather(Weather::default());
+        for host in self.hosts() {
+            self.mend_disk(host);
+            self.resume(host);
+            if !matches!(self.standing(host), Standing::Removed | Standing::Left) {
+                self.start(host);
+            }
+        }
+    }
+
+    /// Runs until every key is on exactly its homes, which agree, and no node has anything left to do.
+    pub fn settle(&mut self) {
+        let deadline = self.now + PATIENCE;
+        while let Err(why) = self.check_settled() {
+            assert!(self.now < deadline, "the cluster never settles: {why}");
+            self.repeat_orders();
+            self.run_for(LOOK_EVERY);
+        }
+        self.note_joins();
+        let now = self.stamp();
+        self.history.repaired.push(now);
+    }
+
+    /// A key's homes, according to the first member that is running.
+    pub fn homes(&self, key: &Key) -> Vec<Host> {
+        let first = self.hosts().find(|host| self.standing(*host).is_staying() && self.node(*host).is_some());
+        self.homes_at(first.expect("some member is running"), key)
+    }
+
+    /// What a machine has synced of a key.
+    pub fn stored(&self, host: Host, key: &Key) -> Row {
+        self.ledger.row(host, key)
+    }
+
+    fn check_settled(&self) -> Result<(), String> {
+        let running = || self.hosts().filter_map(|host| Some((host, self.node(host)?)));
+        let (_, first) = running().next().ok_or("nothing is running")?;
+        for (host, node) in running() {
+            let name = self.name(host);
+            if node.members().digest() != first.members().digest() {
+                return Err(format!("{name} has its own member list"));
+            }
+            let status = Status { members: Vec::new(), ..node.status() };
+            if !self.standing(host).is_staying() || !status.settled {
+                return Err(format!("{name} is {:?}, with {status:?}", self.standing(host)));
+            }
+        }
+        if !first.members().present().map(|(id, _)| self.hosts[&id]).all(|host| self.node(host).is_some()) {
+            return Err("a member is listed and is not running".into());
+        }
+        if let Some(id) = self.unanswered() {
+            return Err(format!("#{id} has no answer"));
+        }
+        for key in self.ledger.keys() {
+            let homes = self.homes(&key);
+            for (host, _) in running() {
+                let expected =
+                    if homes.contains(&host) { self.stored(homes[0], &key) } else { Row::default() };
+                if self.stored(host, &key) != expected {
+                    return Err(format!(
+                        "{} holds {:?} of {key:?}, not {expected:?}",
+                        self.name(host),
+                        self.stored(host, &key)
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,226 @@
+//! What is really on every disk, and the invariants that only such a view can check.
+//!
+//! The history checker sees what clients see, so it must allow for doubt. The ledger sees dots:
+//!
+//! - a write is confirmed only once W distinct disks have synced it;
+//! - it stays on W disks, less those that were destroyed, whatever is handed off;
+//! - no dot is issued twice, and none dies unless some write's context held it;
+//! - a read that is not degraded covers every write that it must, and its tokens.
+
+use std::collections::BTreeMap;
+
+use cartwheel_causal::{Dot, Row};
+use cartwheel_disk::Disk;
+use cartwheel_history::OperationId;
+use cartwheel_protocol::{Found, Read, Reply, Request, Saved, StoredCopy, Write};
+use cartwheel_ring::{Key, Layout};
+
+use crate::Host;
+
+pub struct Ledger {
+    layout: Layout,
+    /// The cluster's W.
+    w: usize,
+    /// Off, the ledger only keeps track of the rows.
+    audits: bool,
+    accounts: BTreeMap<Key, Account>,
+}
+
+/// Everything known about one key.
+#[derive(Default)]
+struct Account {
+    /// Each disk's row now, and the merge of all that it ever held.
+    rows: BTreeMap<Host, Row>,
+    ever: BTreeMap<Host, Row>,
+    /// The merge of all of those.
+    anywhere: Row,
+    /// The merge of the contexts that writes have carried.
+    contexts: Row,
+    confirmed: Vec<Confirmed>,
+    /// A disk's row before and after each fault that took something from it.
+    losses: Vec<(Row, Row)>,
+}
+
+struct Confirmed {
+    id: OperationId,
+    token: Row,
+    /// The dots that were issued for it.
+    fresh: Row,
+    idempotency_key: Option<bytes::Bytes>,
+    w: usize,
+    degraded: bool,
+}
+
+/// A request that is under way.
+pub struct Asked {
+    request: Request,
+    /// How many of the key's writes had been confirmed when it was made.
+    confirmed: usize,
+}
+
+impl Asked {
+    pub fn key(&self) -> &Key {
+        self.request.key()
+    }
+}
+
+impl Ledger {
+    pub fn new(layout: Layout, w: usize, audits: bool) -> Self {
+        Self { layout, w, audits, accounts: BTreeMap::new() }
+    }
+
+    pub fn keys(&self) -> Vec<Key> {
+        self.accounts.keys().cloned().collect()
+    }
+
+    pub fn row(&self, host: Host, key: &Key) -> Row {
+        self.accounts.get(key).and_then(|account| account.rows.get(&host)).cloned().unwrap_or_default()
+    }
+
+    pub fn read(&self, disk: &dyn Disk, key: &Key) -> StoredCopy {
+        let copy = StoredCopy::read(disk, &self.layout, key);
+        assert!(copy.is_ok() || !self.audits, "a node stored what cannot be read");
+        copy.unwrap_or_default()
+    }
+
+    /// The rows on a disk that are not as they were.
+    pub fn changes(&self, host: Host, disk: &dyn Disk) -> Vec<(Key, Row)> {
+        let change = |(key, account): (&Key, &Account)| {
+            let row = self.read(disk, key).row;
+            account.rows.get(&host).map_or(!row.is_empty(), |old| *old != row).then(|| (key.clone(), row))
+        };
+        self.accounts.iter().filter_map(change).collect()
+    }
+
+    /// A node has changed a row on its disk.
+    pub fn stored(&mut self, host: Host, key: &Key, row: Row) {
+        let account = self.accounts.get_mut(key).expect("only known keys change");
+        if !self.audits {
+            return drop(account.rows.insert(host, row));
+        }
+        if !account.anywhere.covers(&row) {
+            let killed = row.dead().without(&account.contexts);
+            assert!(killed.is_empty(), "dots of {key:?} are dead that no context held: {killed:?}");
+        }
+        let (theirs, ours) = (live_in_both(&row, &account.anywhere), live_in_both(&account.anywhere, &row));
+        assert!(theirs == ours, "a dot of {key:?} was issued twice: {theirs:?} and {ours:?}");
+        account.anywhere = account.anywhere.merge(&row);
+        let ever = account.ever.entry(host).or_default();
+        *ever = ever.merge(&row);
+
+        let old = account.rows.insert(host, row.clone()).unwrap_or_default();
+        if !row.covers(&old) {
+            for write in account.confirmed.iter().filter(|write| old.covers(&write.token)) {
+                account.check_copies(key, write);
+            }
+        }
+    }
+
+    /// A fault has replaced a disk.
+    pub fn disk_lost(&mut self, host: Host, disk: &dyn Disk) {
+        for (key, after) in self.changes(host, disk) {
+            let account = self.accounts.get_mut(&key).expect("only known keys change");
+            let before = account.rows.insert(host, after.clone()).unwrap_or_default();
+            account.losses.push((before, after));
+        }
+    }
+
+    pub fn asked(&mut self, request: &Request) -> Asked {
+        let account = self.accounts.entry(request.key().clone()).or_default();
+        if let Request::Write(Write { context: Some(context), .. }) = request {
+            account.contexts = account.contexts.merge(context);
+        }
+        Asked { request: request.clone(), confirmed: account.confirmed.len() }
+    }
+
+    pub fn answered(&mut self, id: OperationId, asked: Asked, reply: &Reply) {
+        match (asked.request, reply) {
+            _ if !self.audits => {}
+            (Request::Write(write), Reply::Saved(saved)) => self.confirm(id, write, saved),
+            (Request::Read(read), Reply::Found(found)) if !found.degraded => {
+                self.check_fresh(id, &read, asked.confirmed, found);
+            }
+            _ => {}
+        }
+    }
+
+    /// `home` has the row that all the homes agree on.
+    pub fn check_end(&self, key: &Key, home: Host) {
+        let (account, row) = (&self.accounts[key], self.row(home, key));
+        for write in account.confirmed.iter().filter(|write| !row.covers(&write.token)) {
+            assert!(account.destroyed(write) >= write.w, "write #{} to {key:?} is lost", write.id);
+        }
+    }
+
+    fn confirm(&mut self, id: OperationId, write: Write, saved: &Saved) {
+        let Write { key, context, w, idempotency_key, .. } = write;
+        let account = self.accounts.get_mut(&key).expect("it was asked for");
+        let (w, token) = (w.unwrap_or(self.w), saved.token.clone());
+        let synced = account.ever.values().filter(|row| row.covers(&token)).count();
+        assert!(
+            token.is_empty() || synced >= w,
+            "write #{id} was confirmed with w={w} when {synced} disks had it"
+        );
+
+        let fresh = token.without(&context.unwrap_or_default());
+        for other in &account.confirmed {
+            let is_retry = idempotency_key.is_some() && idempotency_key == other.idempotency_key;
+            let is_apart = || fresh.without(&other.fresh) == fresh;
+            assert!(is_retry || is_apart(), "a dot was issued twice, to writes #{} and #{id}", other.id);
+        }
+        let write = Confirmed { id, token, fresh, idempotency_key, w, degraded: saved.degraded };
+        account.check_copies(&key, &write);
+        account.confirmed.push(write);
+    }
+
+    fn check_fresh(&self, id: OperationId, read: &Read, confirmed: usize, found: &Found) {
+        let account = &self.accounts[&read.key];
+        let row = Row::decode(&found.row).expect("a read returned what is not a row");
+        let is_whole = read.page == Dot::FIRST && found.next.is_none();
+        let shows = |token: &Row| match is_whole {
+            true => row.covers(token),
+            false => row.covers(&token.page(read.page, found.next)),
+        };
+        assert!(shows(&read.after), "read #{id} is not degraded, yet lacks a write whose token it sent");
+
+        let must_meet =
+            |write: &&Confirmed| !write.degraded && write.w + read.r.unwrap_or(0) > self.layout.replicas();
+        for write in
+            account.confirmed[..confirmed].iter().filter(must_meet).filter(|write| !shows(&write.token))
+        {
+            // Catching up looks only as far as it must to find a write saved at the cluster's W.
+            let copies = if write.w < self.w { 1 } else { write.w };
+            assert!(
+                account.destroyed(write) >= copies,
+                "read #{id} is not degraded, yet lacks write #{}",
+                write.id
+            );
+        }
+    }
+}
+
+impl Account {
+    /// How many copies of a write faults have destroyed.
+    fn destroyed(&self, write: &Confirmed) -> usize {
+        self.losses
+            .iter()
+            .filter(|(before, after)| before.covers(&write.token) && !after.covers(&write.token))
+            .count()
+    }
+
+    fn check_copies(&self, key: &Key, write: &Confirmed) {
+        let copies = self.rows.values().filter(|row| row.covers(&write.token)).count();
+        assert!(
+            write.token.is_empty() || copies >= write.w || copies + self.destroyed(write) >= write.w,
+            "write #{} to {key:?} was saved with w={}, but was let go until {copies} disks had it",
+            write.id,
+            write.w,
+        );
+    }
+}
+
+/// The dots that are live in both rows, with the items that the first has them for.
+fn live_in_both(row: &Row, other: &Row) -> Row {
+    let live = row.without(&row.dead()).without(&other.dead());
+    live.without(&live.without(other))
+}

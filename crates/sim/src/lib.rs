@@ -1,0 +1,41 @@
+//! Whole clusters in one thread, on a virtual clock, network and disk.
+//!
+//! The nodes are the server's own [`cartwheel_protocol::Node`], and their messages cross the network as
+//! bytes. Everything else is drawn from one seed, so any run can be repeated exactly. A broken promise
+//! is a panic, like a broken assertion inside a node.
+//!
+//! - `cluster`: the machines, what can be done to them, and their clients. Scenarios drive it by hand.
+//! - `ledger`: watches every disk, and holds each answer to what is really stored.
+//! - `search`: random shoppers and random faults, for as many seeds as there is time for.
+//! - `by_hand`: the short words that scenarios are written in.
+//! - `fuzz`: hostile bytes, for the decoders and the nodes behind them.
+//! - `measure`: gossip among thousands of nodes, and a cart's metadata over a year.
+
+mod by_hand;
+mod cluster;
+pub mod fuzz;
+mod ledger;
+pub mod measure;
+pub mod search;
+mod tally;
+
+use std::time::Duration;
+
+pub use by_hand::{add, cart, object, put, remove, set};
+pub use cluster::{Cluster, Host, Packet, Shape, Snapshot, Weather};
+pub use tally::Tally;
+
+pub const fn millis(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+pub const fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+/// Evenly spread over the orders of magnitude from `least` to `most`: races hide at all of them.
+fn any_duration(rng: &mut fastrand::Rng, least: Duration, most: Duration) -> Duration {
+    let (least, most) = (least.as_micros() as u64, most.as_micros() as u64);
+    let floor = least << rng.u32(..=(most / least).ilog2());
+    Duration::from_micros(rng.u64(floor..=most.min(2 * floor)))
+}

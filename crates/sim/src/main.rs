@@ -1,0 +1,75 @@
+//! The simulator's command. `scripts/simulate` builds and runs it.
+
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use cartwheel_sim::{measure, search};
+use clap::Parser;
+
+#[derive(Parser)]
+#[command(name = "scripts/simulate", about = "Runs Cartwheel's nodes in simulated clusters")]
+enum Command {
+    /// Try many seeds, and report what they reached
+    Search {
+        #[arg(default_value_t = 2000)]
+        seeds: u64,
+        /// The first seed
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        /// One for each core by default
+        #[arg(long)]
+        threads: Option<usize>,
+        /// Stop after this long
+        #[arg(long)]
+        minutes: Option<u64>,
+        /// Stop after this many failures
+        #[arg(long, default_value_t = 10)]
+        failures: usize,
+    },
+    /// Run one seed, and print all that happens
+    Replay { seed: u64 },
+    /// Measure gossip in clusters of these sizes
+    Scale {
+        #[arg(default_values_t = [60, 600, 3000])]
+        nodes: Vec<usize>,
+    },
+    /// Measure a busy cart's metadata through a year's restarts and churn
+    Growth,
+}
+
+fn main() -> ExitCode {
+    match Command::parse() {
+        Command::Search { seeds, from, threads, minutes, failures } => {
+            let threads =
+                threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+            let deadline = minutes.map(|minutes| Instant::now() + Duration::from_secs(60 * minutes));
+            // Each failure is printed below, with its seed.
+            std::panic::set_hook(Box::new(|_| ()));
+            let report = search::search(from..from + seeds, threads, |report| {
+                if report.seeds % 10_000 == 0 {
+                    eprintln!("{} seeds, {} failed", report.seeds, report.failures.len());
+                }
+                report.failures.len() >= failures
+                    || deadline.is_some_and(|deadline| Instant::now() > deadline)
+            });
+            println!("{report}");
+            report.failures.iter().for_each(|failure| println!("{failure}"));
+            if !report.failures.is_empty() {
+                return ExitCode::FAILURE;
+            }
+        }
+        Command::Replay { seed } => {
+            search::run(seed, true);
+            println!("seed {seed} passed");
+        }
+        Command::Scale { nodes } => {
+            println!("{}", measure::Gossip::HEADING);
+            nodes.into_iter().for_each(|nodes| println!("{}", measure::gossip(nodes)));
+        }
+        Command::Growth => {
+            println!("{}", measure::Growth::HEADING);
+            measure::YEARS.iter().for_each(|year| println!("{}", measure::growth(year)));
+        }
+    }
+    ExitCode::SUCCESS
+}

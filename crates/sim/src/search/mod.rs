@@ -1,0 +1,135 @@
+//! Random search. A seed picks a cluster, its shoppers and its faults; then the run heals and is checked.
+//!
+//! Each seed allows only some kinds of fault, so that the rare kinds are not always drowned by the
+//! common ones, and some runs are mild enough for the checker to excuse nothing.
+
+mod nemesis;
+mod report;
+mod shoppers;
+
+use std::time::Duration;
+
+use cartwheel_history::Coverage;
+use cartwheel_protocol::Time;
+use fastrand::Rng;
+
+use nemesis::Nemesis;
+pub use report::{Failure, Report, search};
+use shoppers::Shoppers;
+
+use crate::cluster::Agenda;
+use crate::{Cluster, Shape, Tally, Weather, any_duration, millis, seconds};
+
+/// What one seed reached.
+pub struct Run {
+    pub faults: Tally,
+    pub counters: Tally,
+    pub coverage: Coverage,
+    pub simulated: Duration,
+    pub fingerprint: u64,
+}
+
+type Action = Box<dyn FnOnce(&mut World)>;
+
+struct World {
+    cluster: Cluster,
+    rng: Rng,
+    plans: Agenda<Action>,
+    shoppers: Shoppers,
+    nemesis: Nemesis,
+}
+
+/// Panics if a promise is broken.
+pub fn run(seed: u64, trace: bool) -> Run {
+    let mut rng = Rng::with_seed(seed);
+    let shape = Shape { trace, ..any_shape(&mut rng) };
+    if trace {
+        println!("seed {seed}: {shape:?}");
+    }
+    let mut cluster = Cluster::new(shape, rng.u64(..));
+    // Now and then the trouble starts before the cluster is even founded.
+    if rng.u8(..16) > 0 {
+        cluster.settle();
+    }
+    if rng.bool() {
+        cluster.set_weather(Weather {
+            loss: 0.01 * rng.f64(),
+            duplication: 0.05 * rng.f64(),
+            straggling: 0.01 * rng.f64(),
+        });
+    }
+
+    let (shoppers, nemesis) = (Shoppers::new(&mut rng), Nemesis::new(&mut rng));
+    let mut world = World { cluster, rng, plans: Agenda::default(), shoppers, nemesis };
+    let length = seconds(world.rng.u64(4..=16));
+    world.plan_faults(length);
+    world.plan_shopping(length);
+    world.run_until(world.cluster.now() + length);
+
+    let mut cluster = world.cluster;
+    let coverage = cluster.finish();
+    let (faults, counters) = (cluster.faults().clone(), cluster.counters());
+    Run {
+        faults,
+        counters,
+        coverage,
+        simulated: cluster.now() - Time::default(),
+        fingerprint: cluster.fingerprint(),
+    }
+}
+
+fn any_shape(rng: &mut Rng) -> Shape {
+    let replicas_per_dc = if rng.u8(..4) == 0 { 2 } else { 1 };
+    let (r, w) = match (replicas_per_dc, rng.u8(..8)) {
+        (1, 0) => (1, 3),
+        (1, 1) => (3, 1),
+        (2, 0..4) => (3, 4),
+        (2, 4) => (4, 3),
+        _ => (2, 2),
+    };
+    Shape {
+        nodes_per_dc: rng.usize(replicas_per_dc..=3),
+        replicas_per_dc,
+        partitions: 1 << rng.u8(1..=4),
+        r,
+        w,
+        round_trips: pick(rng, &[[12, 20, 28], [12, 20, 28], [40, 60, 80], [1, 1, 2]]).map(millis),
+        cache_bytes: pick(rng, &[0, 1 << 10, 1 << 20]),
+        repair_interval: seconds(pick(rng, &[2, 10])),
+        ..Shape::default()
+    }
+}
+
+fn pick<T: Clone>(rng: &mut Rng, among: &[T]) -> T {
+    among[rng.usize(..among.len())].clone()
+}
+
+impl World {
+    fn after(&mut self, delay: Duration, action: impl FnOnce(&mut Self) + 'static) {
+        self.plans.schedule(self.cluster.now() + delay, Box::new(action));
+    }
+
+    /// At some time between a millisecond and `most` from now.
+    fn within(&mut self, most: Duration, action: impl FnOnce(&mut Self) + 'static) {
+        let delay = any_duration(&mut self.rng, millis(1), most);
+        self.after(delay, action);
+    }
+
+    fn any_time_in(&mut self, length: Duration) -> Duration {
+        Duration::from_micros(self.rng.u64(..length.as_micros() as u64))
+    }
+
+    fn run_until(&mut self, end: Time) {
+        loop {
+            let until = self.plans.next_time().map_or(end, |next| next.min(end));
+            if !self.cluster.step(until) {
+                let Some((_, action)) = self.plans.pop_until(until) else { return };
+                self.cluster.note_joins();
+                action(self);
+            }
+            for id in self.cluster.take_ended() {
+                self.react(id);
+            }
+        }
+    }
+}

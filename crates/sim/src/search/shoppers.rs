@@ -1,0 +1,202 @@
+//! Shoppers who crowd onto a few keys, use old contexts, lose patience and retry.
+
+use std::time::Duration;
+
+use cartwheel_history::{Change, OperationId, Outcome, Read, Request, Write};
+use cartwheel_ring::{Key, Space};
+use fastrand::Rng;
+
+use super::{World, pick};
+use crate::{Host, millis, seconds};
+
+const ATTEMPTS: usize = 3;
+
+pub struct Shoppers {
+    shelves: Vec<Shelf>,
+    /// For each operation, its shelf and how many attempts at it came before.
+    operations: Vec<(usize, usize)>,
+    names: u64,
+    has_large_values: bool,
+}
+
+/// One key, and the answers about it that shoppers may use again.
+struct Shelf {
+    key: Key,
+    contexts: Vec<OperationId>,
+    tokens: Vec<OperationId>,
+}
+
+impl Shoppers {
+    pub fn new(rng: &mut Rng) -> Self {
+        let shelf = |number| {
+            let space = if rng.u8(..3) == 0 { Space::Object } else { Space::Cart };
+            // Keys with one tag share a partition, and so their actors.
+            let name = format!("{{{}}}{number}", rng.u8(..4));
+            let key = Key::new(space, name.as_bytes()).expect("the name is short");
+            Shelf { key, contexts: Vec::new(), tokens: Vec::new() }
+        };
+        let mut shelves: Vec<Shelf> = (0..6).map(shelf).collect();
+        shelves.truncate(rng.usize(1..=6));
+        Self { shelves, operations: Vec::new(), names: 0, has_large_values: rng.u8(..64) == 0 }
+    }
+
+    fn new_name(&mut self) -> u64 {
+        self.names += 1;
+        self.names
+    }
+}
+
+impl World {
+    pub(super) fn plan_shopping(&mut self, length: Duration) {
+        for _ in 0..self.rng.usize(20..100) {
+            let at = self.any_time_in(length);
+            self.after(at, Self::shop);
+        }
+        if self.rng.u8(..8) == 0 {
+            let at = self.any_time_in(length);
+            self.after(at, Self::stampede);
+        }
+    }
+
+    /// A few requests close together, to race with each other and with whatever happens next.
+    pub(super) fn flurry(&mut self) {
+        for _ in 0..self.rng.usize(..6) {
+            self.within(millis(60), Self::shop);
+        }
+    }
+
+    /// Many adds to one key.
+    fn stampede(&mut self) {
+        for _ in 0..60 {
+            let at = self.any_time_in(millis(300));
+            self.after(at, |world| {
+                let change = match world.shoppers.shelves[0].key.space() {
+                    Space::Cart => Change::Add(pick(&mut world.rng, &["mug", "pen"]).into(), 1),
+                    Space::Object => Change::Put(format!("v{}", world.shoppers.new_name())),
+                };
+                let w = world.cluster.shape().w as u8;
+                world.send(0, 0, Request::Write(Write { w, changes: vec![change], ..Write::default() }));
+            });
+        }
+    }
+
+    fn shop(&mut self) {
+        let shelf = self.rng.usize(..self.shoppers.shelves.len());
+        let request = if self.rng.bool() { self.any_read(shelf) } else { self.any_write(shelf) };
+        self.send(shelf, 0, request);
+    }
+
+    fn any_read(&mut self, shelf: usize) -> Request {
+        let tokens = &self.shoppers.shelves[shelf].tokens;
+        let after = recent(&mut self.rng, tokens).filter(|_| self.rng.u8(..4) == 0).into_iter().collect();
+        let r = self.any_quorum(self.cluster.shape().r);
+        Request::Read(Read { r, strict: self.rng.u8(..8) == 0, after, page: None })
+    }
+
+    fn any_write(&mut self, shelf: usize) -> Request {
+        let Shelf { key, contexts, .. } = &self.shoppers.shelves[shelf];
+        let context = recent(&mut self.rng, contexts).filter(|_| self.rng.u8(..5) < 3);
+        let changes = match key.space() {
+            Space::Cart => {
+                (0..pick(&mut self.rng, &[1, 1, 1, 2, 3])).map(|_| self.any_change(context)).collect()
+            }
+            Space::Object if context.is_some() && self.rng.u8(..3) == 0 => vec![Change::Delete],
+            Space::Object => {
+                let size =
+                    if self.shoppers.has_large_values && self.rng.u8(..3) == 0 { "large" } else { "v" };
+                vec![Change::Put(format!("{size}{}", self.shoppers.new_name()))]
+            }
+        };
+        let idempotency_key = self.rng.bool().then(|| self.shoppers.new_name());
+        Request::Write(Write {
+            w: self.any_quorum(self.cluster.shape().w),
+            context,
+            idempotency_key,
+            changes,
+        })
+    }
+
+    /// The checker is exact about items that one write creates, and keeps bounds on shared ones.
+    fn any_change(&mut self, context: Option<OperationId>) -> Change {
+        let shown = match context.and_then(|id| self.cluster.outcome(id)) {
+            Some(Outcome::Shown { contents, .. }) if !contents.is_empty() => {
+                Some(pick(&mut self.rng, contents).0)
+            }
+            _ => None,
+        };
+        let shared = pick(&mut self.rng, &["mug", "pen"]).to_owned();
+        match self.rng.u8(..if context.is_some() { 12 } else { 4 }) {
+            0..2 => Change::Add(format!("i{}", self.shoppers.new_name()), self.rng.u64(1..4)),
+            2..4 => Change::Add(shared, self.rng.u64(1..4)),
+            4..8 => Change::Set(shown.unwrap_or(shared), self.rng.u64(..5)),
+            8..11 => Change::Remove(shown.unwrap_or(shared)),
+            _ => Change::Clear,
+        }
+    }
+
+    fn any_quorum(&mut self, usual: usize) -> u8 {
+        let n = self.cluster.layout().replicas();
+        (if self.rng.u8(..5) == 0 { self.rng.usize(1..=n) } else { usual }) as u8
+    }
+
+    /// Through a home, as a ring-aware client would, or through any node.
+    fn any_coordinator(&mut self, key: &Key) -> Option<Host> {
+        let host = self.any_host(|cluster, host| cluster.node(host).is_some())?;
+        let homes = self.cluster.homes_at(host, key);
+        Some(if homes.is_empty() || self.rng.bool() { host } else { pick(&mut self.rng, &homes) })
+    }
+
+    fn send(&mut self, shelf: usize, attempts: usize, request: Request) {
+        let key = self.shoppers.shelves[shelf].key.clone();
+        let Some(host) = self.any_coordinator(&key) else { return };
+        let is_write = matches!(request, Request::Write(_));
+        self.shoppers.operations.push((shelf, attempts));
+        let id = self.cluster.submit(host, &key, request);
+        if self.rng.u8(..6) == 0 {
+            self.within(seconds(1), move |world| world.cluster.give_up(id));
+        }
+        if is_write {
+            self.ambush(host, &key);
+        }
+    }
+
+    pub(super) fn react(&mut self, id: OperationId) {
+        let (shelf, attempts) = self.shoppers.operations[id as usize];
+        let operation = self.cluster.operation(id);
+        let Shelf { contexts, tokens, .. } = &mut self.shoppers.shelves[shelf];
+        match (operation.request.clone(), &operation.outcome) {
+            (Request::Read(read), &Outcome::Shown { more, .. }) => {
+                contexts.push(id);
+                if more {
+                    self.send(shelf, 0, Request::Read(Read { page: Some(id), ..read }));
+                }
+            }
+            (Request::Read(_), _) => {}
+            (Request::Write(write), outcome) => {
+                let is_saved = matches!(outcome, Outcome::Saved { .. });
+                if is_saved {
+                    tokens.push(id);
+                    contexts.extend(write.context.map(|_| id));
+                }
+                // A read on the heels of a write is the one most likely to miss it.
+                if is_saved && self.rng.u8(..3) == 0 {
+                    let read = self.any_read(shelf);
+                    self.send(shelf, 0, read);
+                }
+                // The answer to a saved write can be lost on its way too.
+                let retries = !is_saved || self.rng.u8(..8) == 0;
+                if retries && write.idempotency_key.is_some() && attempts + 1 < ATTEMPTS {
+                    self.within(seconds(4), move |world| {
+                        world.send(shelf, attempts + 1, Request::Write(write))
+                    });
+                }
+            }
+        }
+    }
+}
+
+/// Usually one of the last few, but a context is exact at any age.
+fn recent(rng: &mut Rng, answers: &[OperationId]) -> Option<OperationId> {
+    let reach = if rng.u8(..5) == 0 { answers.len() } else { answers.len().min(2) };
+    rng.choice(&answers[answers.len() - reach..]).copied()
+}

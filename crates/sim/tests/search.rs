@@ -1,0 +1,37 @@
+//! Random search, as CI runs it.
+
+use cartwheel_sim::search::{run, search};
+
+#[test]
+fn two_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let report = search(0..2000, threads, |report| report.failures.len() >= 3);
+    let failures: Vec<String> = report.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+
+    for rare in [
+        "actors_retired",
+        "caught_up_from_homes",
+        "claim_conflicts",
+        "leases_returned",
+        "partial_handoffs",
+        "rows_salvaged",
+        "write_rounds_expired",
+        "cold start of everything",
+        "disk rolled back",
+        "fsync failed",
+        "join under an old name",
+        "removal",
+        "unsynced batch lost",
+    ] {
+        assert!(report.runs_reaching(rare) >= 10, "the search no longer reaches {rare}\n{report}");
+    }
+}
+
+#[test]
+fn a_seed_always_gives_the_same_run() {
+    let fingerprints = || (0..20).map(|seed| run(seed, false).fingerprint).collect::<Vec<_>>();
+    let (first, second) = (fingerprints(), std::thread::spawn(fingerprints).join().unwrap());
+    assert_eq!(first, second);
+    assert_ne!(first[0], first[1]);
+}
