@@ -4,8 +4,6 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use cartwheel_bench::{Bench, Load};
-use cartwheel_harness::Cluster;
-use serde_json::json;
 
 use crate::copies;
 use crate::findings::{Findings, megabytes};
@@ -60,8 +58,9 @@ pub fn run(args: &Args) -> Result<Findings> {
     let load = Load::from_flags(&format!(
         "--workload {workload} --rate {rate} --carts {carts} --warm-up {WARM_UP} --seconds {seconds} --threads 3"
     ))?;
-    let cluster = args.stage.start(3, 0)?;
-    pace(&cluster, args)?;
+    let pacing =
+        if args.no_pacing { "--no-pacing".into() } else { format!("--link-cap={:.0}", args.link_cap * 1e6) };
+    let cluster = args.stage.start_with(&[pacing], 3, 0)?;
     let mut bench = Bench::preload(&addresses(&cluster), &load)?;
     bench.note_writes(before..healing);
     let (nodes, out) = (cluster.names().len(), cluster.names_in(OUT));
@@ -84,7 +83,6 @@ pub fn run(args: &Args) -> Result<Findings> {
     } else {
         show.cluster.restart_all(&out)?
     }
-    pace(&show.cluster, args)?;
 
     // Under load some node may always hold a fresh hint, so each need only have been settled once.
     let mut unsettled: BTreeSet<String> = show.cluster.names().into_iter().collect();
@@ -192,13 +190,4 @@ pub fn run(args: &Args) -> Result<Findings> {
     findings.plot = Some(plot);
     show.conclude(&args.stage, &mut findings)?;
     Ok(findings)
-}
-
-fn pace(cluster: &Cluster, args: &Args) -> Result<()> {
-    let pacing =
-        json!({"enabled": !args.no_pacing, "link_cap_bytes_per_second": (args.link_cap * 1e6) as u64});
-    for name in cluster.names_in(OUT).iter().chain(&cluster.names_in("east")[..1]) {
-        cluster.client(name).send_json("PATCH", "/v1/admin/pacing", &[], &pacing)?.json()?;
-    }
-    Ok(())
 }

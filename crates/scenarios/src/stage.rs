@@ -40,7 +40,7 @@ pub struct Stage {
     #[arg(long, requires = "node_cores")]
     load_cores: Option<String>,
 
-    /// A flag for every node, such as --node-arg=--cache-mib=64
+    /// A flag for every node, such as --node-arg=--row-cache-mib=64
     #[arg(long, allow_hyphen_values = true)]
     node_arg: Vec<String>,
 
@@ -65,6 +65,15 @@ enum Distance {
 impl Stage {
     /// Starts the cluster, and moves this thread, with those it will start, to the load's cores.
     pub fn start(&self, default_nodes_per_dc: usize, joiners: usize) -> Result<Cluster> {
+        self.start_with(&[], default_nodes_per_dc, joiners)
+    }
+
+    pub fn start_with(
+        &self,
+        flags: &[String],
+        default_nodes_per_dc: usize,
+        joiners: usize,
+    ) -> Result<Cluster> {
         let nodes_per_dc = self.nodes_per_dc.unwrap_or(default_nodes_per_dc);
         let mut links = match self.links {
             Distance::Regional => Links::REGIONAL,
@@ -86,7 +95,7 @@ impl Stage {
             nodes_per_dc,
             replicas_per_dc: self.replicas_per_dc,
             links,
-            node_args: self.node_arg.clone(),
+            node_args: [flags, &self.node_arg].concat(),
             cpus,
             patience: Duration::from_secs(300),
             ..Spec::new(&self.binary)
