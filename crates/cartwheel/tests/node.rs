@@ -1,0 +1,201 @@
+//! `cartwheel node` as an operator meets it: its settings, its refusals, and its peer port.
+
+use std::fs;
+use std::io::Write;
+use std::net::{TcpStream, UdpSocket};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Result, ensure};
+use cartwheel_harness::{Cluster, Spec};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use serde_json::json;
+
+const CARTWHEEL: &str = env!("CARGO_BIN_EXE_cartwheel");
+const NODE: &str = "node --cluster cluster.toml --name east-1 --dc east --data-dir data \
+    --peer-addr 127.0.0.1:0 --http-addr 127.0.0.1:0 --stop-with-stdin";
+
+fn cartwheel(dir: &Path, line: &str) -> Command {
+    let mut command = Command::new(CARTWHEEL);
+    command.current_dir(dir).args(line.split_whitespace()).stdin(Stdio::null());
+    command
+}
+
+/// With no input, a node that does start stops again at once. Gives what it logged.
+fn succeeds(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    let log = String::from_utf8_lossy(&output.stderr).into_owned();
+    assert!(output.status.success(), "{command:?} failed: {log}");
+    log
+}
+
+fn fails(command: &mut Command, complaint: &str) {
+    let output = command.output().unwrap();
+    let log = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && log.contains(complaint), "{command:?} said: {log}");
+}
+
+fn three_nodes() -> Result<Cluster> {
+    Cluster::start(Spec { nodes_per_dc: 1, ..Spec::new(CARTWHEEL) })
+}
+
+/// Only if every node can talk to both others, by datagram and by stream.
+fn everyone_confirms(cluster: &Cluster) -> Result<()> {
+    for name in cluster.names() {
+        for size in [10, 100_000] {
+            let path = format!("/v1/objects/{name}-{size}?w=3");
+            cluster.client(&name).send("PUT", &path, &[], &vec![7; size])?.json()?;
+        }
+    }
+    Ok(())
+}
+
+fn log_of(cluster: &Cluster, name: &str) -> String {
+    fs::read_to_string(&cluster.node(name).log).unwrap()
+}
+
+/// A node that the cluster's seeds may or may not accept. It stops when this is dropped.
+fn start_outsider(cluster: &Cluster, file: &str) -> Result<Child> {
+    let line = NODE.replace("cluster.toml", file).replace("east-1", "outsider");
+    let mut command = cartwheel(cluster.dir(), &line);
+    command.args(cluster.nodes().map(|node| format!("--seed={}", node.peer_addr)));
+    Ok(command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn()?)
+}
+
+fn expect_outsider_refused(cluster: &mut Cluster, file: &str) -> Result<()> {
+    let mut outsider = start_outsider(cluster, file)?;
+    cluster.wait_for("a refusal", |cluster| {
+        ensure!(cluster.names().iter().any(|name| log_of(cluster, name).contains("refused a stranger")));
+        Ok(())
+    })?;
+    outsider.wait()?;
+    cluster.settle()
+}
+
+#[test]
+fn wrong_settings_are_explained_and_change_nothing() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let dir = dir.path();
+    fails(&mut cartwheel(dir, NODE), "run `cartwheel init`");
+    fails(&mut cartwheel(dir, "init --datacenters east,west -w 3 cluster.toml"), "w must be from 1 to 2");
+    succeeds(&mut cartwheel(dir, "init --datacenters east,west cluster.toml"));
+    fails(&mut cartwheel(dir, "init --datacenters east,west cluster.toml"), "already exists");
+    fs::write(dir.join("typo.toml"), "sead = 'a:1'")?;
+    fs::write(dir.join("range.toml"), "row-cache-mib = 0")?;
+    let taken = UdpSocket::bind("127.0.0.1:0")?;
+    let at_taken_port = format!("--peer-addr {}", taken.local_addr()?);
+
+    for (right, wrong, complaint) in [
+        ("--dc east", "--dc north", "give --dc one of east, west"),
+        ("east-1", "east/1", "letters, digits"),
+        ("--peer-addr 127.0.0.1:0", &*at_taken_port, "choose another --peer-addr"),
+        ("--peer-addr 127.0.0.1:0", "--peer-addr 0.0.0.0:0", "give --advertise-peer"),
+        ("node", "node --seed east-2", "as HOST:PORT"),
+        ("node", "node --config typo.toml", "no setting called `sead`"),
+        ("node", "node --config range.toml", "--row-cache-mib"),
+        ("node", "node --config missing.toml", "cannot use the config file missing.toml"),
+    ] {
+        fails(&mut cartwheel(dir, &NODE.replace(right, wrong)), complaint);
+        assert!(!dir.join("data").exists());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_flag_wins_over_a_variable_and_that_over_the_file() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let dir = dir.path();
+    succeeds(&mut cartwheel(dir, "init --datacenters east,central,west cluster.toml"));
+    fs::write(
+        dir.join("node.toml"),
+        "cluster = 'cluster.toml'\nname = 'from-file'\ndc = 'east'\ndata_dir = 'data'\nlog-format = 'json'\n\
+         peer-addr = '0.0.0.0:0'\nhttp-addr = '127.0.0.1:0'\nseed = ['localhost:1', '127.0.0.1:2']\n\
+         stop-with-stdin = true\nno-pacing = false\nrow-cache-mib = 8",
+    )?;
+    let variables =
+        [("CARTWHEEL_CONFIG", "node.toml"), ("CARTWHEEL_NAME", "from-env"), ("CARTWHEEL_DC", "central")];
+    let log = succeeds(cartwheel(dir, "node --dc west").envs(variables));
+
+    let lines = log.lines().map(serde_json::from_str).collect::<Result<Vec<serde_json::Value>, _>>()?;
+    let start = lines.iter().find(|line| line["message"] == "starting").unwrap();
+    assert_eq!((&start["name"], &start["dc"]), (&json!("from-env"), &json!("west")));
+    assert!(start["peer_addr"].as_str().unwrap().starts_with("127.0.0.1:"), "the IP that reaches a seed");
+    Ok(())
+}
+
+#[test]
+fn a_data_directory_serves_one_node_of_one_cluster() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    cluster.client("east-1").add("ada", "mug", 2)?.json()?;
+    let (dir, intruder) = (cluster.dir().to_owned(), NODE.replace("--data-dir data", "--data-dir east-1"));
+    fails(&mut cartwheel(&dir, &intruder), "is in use by another node");
+
+    assert!(cluster.stop("east-1")?.success());
+    succeeds(&mut cartwheel(&dir, "init --datacenters east,central,west other.toml"));
+    fails(
+        &mut cartwheel(&dir, &intruder.replace("cluster.toml", "other.toml")),
+        "belongs to another cluster",
+    );
+    fails(
+        &mut cartwheel(&dir, &intruder.replace("--name east-1", "--name east-2")),
+        "start with --name east-1",
+    );
+
+    cluster.restart("east-1")?;
+    cluster.settle()?;
+    assert_eq!(cluster.client("east-1").cart("ada")?.json()?["items"], json!({"mug": 2}));
+    Ok(())
+}
+
+#[test]
+fn another_clusters_node_and_garbage_get_nowhere() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    succeeds(&mut cartwheel(cluster.dir(), "init --datacenters east,central,west other.toml"));
+    expect_outsider_refused(&mut cluster, "other.toml")?;
+
+    let (udp, mut silent) = (UdpSocket::bind("127.0.0.1:0")?, Vec::new());
+    for (round, node) in (0..100_u8).flat_map(|round| cluster.nodes().map(move |node| (round, node))) {
+        let garbage: Vec<u8> =
+            (0..usize::from(round) * 40).map(|n| (n as u8).wrapping_mul(round) ^ 1).collect();
+        udp.send_to(&garbage, node.peer_addr)?;
+        TcpStream::connect(node.peer_addr)?.write_all(&garbage)?;
+        silent.push(TcpStream::connect(node.peer_addr)?);
+    }
+    everyone_confirms(&cluster)?;
+    cluster.settle()
+}
+
+#[test]
+fn the_secret_rotates_with_no_write_refused_and_no_context_voided() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let before = fs::read_to_string(cluster.cluster_file())?;
+    fs::write(cluster.dir().join("before.toml"), &before)?;
+    cluster.client("east-1").add("ada", "mug", 2)?.json()?;
+    let context = cluster.client("east-1").cart("ada")?.json()?["context"].clone();
+
+    fails(&mut cartwheel(cluster.dir(), "secret retire cluster.toml"), "run `cartwheel secret use` first");
+    for (done, step) in ["add", "use", "retire"].into_iter().enumerate() {
+        succeeds(&mut cartwheel(cluster.dir(), &format!("secret {step} cluster.toml")));
+        for name in cluster.names() {
+            kill(Pid::from_raw(cluster.node(&name).pid().unwrap() as i32), Signal::SIGHUP)?;
+            cluster.wait_for("the node to read the file", |cluster| {
+                ensure!(log_of(cluster, &name).matches("read the cluster's secrets again").count() > done);
+                Ok(())
+            })?;
+            everyone_confirms(&cluster)?;
+        }
+    }
+    expect_outsider_refused(&mut cluster, "before.toml")?;
+
+    cluster.stop("west-1")?;
+    cluster.restart("west-1")?;
+    cluster.client("west-1").change("ada", &context, json!({"op": "clear"}))?.json()?;
+    assert_eq!(cluster.client("east-1").cart("ada")?.json()?["items"], json!({}));
+
+    let files = before + &fs::read_to_string(cluster.cluster_file())?;
+    let keys: Vec<_> = files.split('"').filter(|word| word.len() == 44).collect();
+    let logs: String = cluster.names().iter().map(|name| log_of(&cluster, name)).collect();
+    assert!(keys.len() == 4 && !keys.iter().any(|key| logs.contains(key)));
+    Ok(())
+}
