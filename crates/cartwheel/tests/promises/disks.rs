@@ -1,0 +1,70 @@
+//! Disks that fail, fill up or rot.
+
+use anyhow::{Result, ensure};
+use cartwheel_harness::{Client, Cluster};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use serde_json::json;
+
+use crate::{NO_CONTEXT, each_cart, expect_on_all_homes, keys, spec};
+
+#[test]
+fn a_node_that_cannot_write_to_its_disk_confirms_nothing_and_recovers() -> Result<()> {
+    let mut cluster = Cluster::start(spec(1))?;
+    let mut east = cluster.client("east-1");
+    cluster.fail_disk("east-1")?;
+    keys(20).try_for_each(|key| east.add(&key, "mug", 1)?.json().map(drop))?;
+    cluster.fail_disk("west-1")?;
+    for name in cluster.names() {
+        assert_eq!(cluster.client(&name).add("refused", "mug", 1)?.status, 503, "through {name}");
+    }
+
+    cluster.mend_disk("east-1")?;
+    cluster.mend_disk("west-1")?;
+    expect_on_all_homes(&mut cluster, each_cart(keys(20), json!({"mug": 1})))?;
+    cluster.wait_for("all three to save a write", |_| east.add("again?w=3", "mug", 1)?.json())?;
+    cluster.settle()
+}
+
+#[test]
+fn a_full_disk_loses_nothing_that_it_confirmed() -> Result<()> {
+    let mut cluster = Cluster::plan(spec(1))?;
+    let mounted = cluster.mount_small_disk("east-1")?;
+    cluster.restart_all(&cluster.names())?;
+    cluster.settle()?;
+    cluster.kill("west-1")?;
+
+    // Both remaining nodes must confirm each write, until one has no room left.
+    let (mut client, mut saved) = (cluster.client("central-1"), Vec::new());
+    for (number, key) in keys(400).enumerate() {
+        if number == 3 {
+            if mounted { cluster.fill_disk("east-1")? } else { cluster.fail_disk("east-1")? }
+        }
+        match client.put(&key, NO_CONTEXT, &noise(number as u64, 1 << 19))?.status {
+            200 => saved.push(key),
+            status => {
+                assert_eq!(status, 503);
+                break;
+            }
+        }
+    }
+    assert!((3..400).contains(&saved.len()), "{} writes were saved", saved.len());
+
+    cluster.kill("central-1")?;
+    cluster.wipe("central-1")?;
+    cluster.mend_disk("east-1")?;
+    cluster.restart_all(&["central-1", "west-1"])?;
+    cluster.settle()?;
+    for (number, key) in saved.iter().enumerate() {
+        let read = client.object(&format!("{key}?strict=true"))?.json()?;
+        ensure!(Client::values(&read["versions"])? == [noise(number as u64, 1 << 19)], "{key} was lost");
+    }
+    Ok(())
+}
+
+/// Bytes that will not compress.
+fn noise(seed: u64, length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    StdRng::seed_from_u64(seed).fill(&mut bytes[..]);
+    bytes
+}

@@ -1,0 +1,93 @@
+//! P1 and P2: any W nodes save a write, and what they saved stays saved.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::Result;
+use cartwheel_harness::{Cluster, Links, Recorder, Spec, Workload};
+use serde_json::json;
+
+use crate::{NO_CONTEXT, each_cart, expect_on_all_homes, expect_promises_kept, keys, spec, versions};
+
+#[test]
+fn the_last_two_of_nine_save_every_write_and_one_of_them_is_enough_to_keep_it() -> Result<()> {
+    let mut cluster = Cluster::start(spec(3))?;
+    let survivors = ["east-2", "west-3"];
+    cluster.kill_all(&cluster.names_except(&survivors))?;
+    // All at once, so that each write meets a cluster that still believes in the dead.
+    std::thread::scope(|scope| {
+        for (number, key) in keys(40).enumerate() {
+            let mut client = cluster.client(survivors[number % 2]);
+            client.timeout = Duration::from_secs(2);
+            scope.spawn(move || {
+                client.add(&key, "mug", 2).unwrap().json().unwrap();
+                client.put(&key, NO_CONTEXT, b"saved").unwrap().json().unwrap();
+            });
+        }
+    });
+
+    cluster.kill("west-3")?;
+    assert_eq!(cluster.client("east-2").add("alone", "mug", 1)?.status, 503);
+    cluster.client("east-2").add("alone-with-w-1?w=1", "mug", 1)?.json()?;
+
+    cluster.wipe("west-3")?;
+    cluster.restart_all(&cluster.names_except(&["east-2"]))?;
+    expect_on_all_homes(&mut cluster, each_cart(keys(40), json!({"mug": 2})))?;
+    expect_on_all_homes(&mut cluster, keys(40).map(|key| (format!("objects/{key}"), versions(&["saved"]))))?;
+    expect_on_all_homes(&mut cluster, each_cart(["alone-with-w-1".into()], json!({"mug": 1})))?;
+    cluster.settle()
+}
+
+#[test]
+fn two_nodes_save_every_write_when_the_others_fall_silent() -> Result<()> {
+    let mut cluster = Cluster::start(spec(3))?;
+    let silent = cluster.names_except(&["central-1", "central-3"]);
+    // A killed process has its connections reset. A paused one, like a dead machine, says nothing.
+    silent.iter().try_for_each(|name| cluster.pause(name))?;
+    std::thread::scope(|scope| {
+        for key in keys(40) {
+            let mut client = cluster.client("central-1");
+            client.timeout = Duration::from_secs(2);
+            scope.spawn(move || client.add(&key, "mug", 1).unwrap().json().unwrap());
+        }
+    });
+
+    // Waking, they find the requests that the coordinator gave up on. None may count twice.
+    silent.iter().try_for_each(|name| cluster.resume(name))?;
+    cluster.settle()?;
+    expect_on_all_homes(&mut cluster, each_cart(keys(40), json!({"mug": 1})))
+}
+
+#[test]
+fn every_saved_write_survives_killing_every_node() -> Result<()> {
+    let mut cluster = Cluster::start(Spec { links: Links::REGIONAL, ..spec(3) })?;
+    let recorder = Recorder::start(cluster.targets(), Workload::default());
+    for _ in 0..2 {
+        sleep(Duration::from_secs(2));
+        cluster.kill_all(&cluster.names())?;
+        cluster.restart_all(&cluster.names())?;
+        cluster.settle()?;
+    }
+    assert_eq!(expect_promises_kept(&mut cluster, recorder)?.excused_writes, 0);
+    Ok(())
+}
+
+#[test]
+fn a_stand_in_keeps_its_hint_until_every_home_has_it() -> Result<()> {
+    let mut cluster = Cluster::start(spec(2))?;
+    let (homes, stand_ins) = (["east-1", "central-1", "west-1"], ["east-2", "west-2"]);
+    let keys = crate::keys_homed_on(&cluster, &homes, 10)?;
+    cluster.kill_all(&cluster.names_except(&stand_ins))?;
+    for key in &keys {
+        assert_eq!(cluster.client("east-2").add(key, "mug", 1)?.json()?["degraded"], true);
+    }
+
+    // One home takes the hints and dies with them. The stand-ins must not have let go.
+    cluster.restart("east-1")?;
+    sleep(crate::LONG_ENOUGH);
+    cluster.kill_all(&["east-1", "east-2", "west-2"])?;
+    cluster.wipe("east-1")?;
+    cluster.wipe("west-2")?;
+    cluster.restart_all(&cluster.names())?;
+    expect_on_all_homes(&mut cluster, each_cart(keys, json!({"mug": 1})))
+}

@@ -1,0 +1,96 @@
+//! The promises of `docs/promises.md`, tested from outside on real processes.
+
+mod carts;
+mod catching_up;
+mod disks;
+mod durability;
+mod membership;
+mod objects;
+mod partitions;
+mod retries;
+mod under_load;
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use cartwheel_harness::{Client, Cluster, Recorder, Spec};
+use cartwheel_history::{Coverage, check};
+use serde_json::{Value, json};
+
+const NO_CONTEXT: &Value = &Value::Null;
+
+/// Longer than a node takes to catch up, or a cluster to be founded, when nothing stands in the way.
+/// A test that waits for something *not* to happen waits this long.
+const LONG_ENOUGH: Duration = Duration::from_secs(6);
+
+/// Three data centers, with N=3.
+fn spec(nodes_per_dc: usize) -> Spec {
+    Spec { nodes_per_dc, ..Spec::new(env!("CARGO_BIN_EXE_cartwheel")) }
+}
+
+fn keys(count: usize) -> impl Iterator<Item = String> + Clone {
+    (0..count).map(|number| format!("key-{number}"))
+}
+
+/// Keys whose homes are exactly these nodes.
+fn keys_homed_on(cluster: &Cluster, homes: &[&str], count: usize) -> Result<Vec<String>> {
+    let mut found = Vec::new();
+    for key in keys(10_000) {
+        if cluster.homes(&format!("carts/{key}"))?.iter().all(|home| homes.contains(&home.as_str())) {
+            found.push(key);
+        }
+        if found.len() == count {
+            break;
+        }
+    }
+    ensure!(found.len() == count, "too few keys have the homes {homes:?}");
+    Ok(found)
+}
+
+fn versions(values: &[&str]) -> Value {
+    json!(values)
+}
+
+/// A list of versions as sorted text, to compare with [`versions`].
+fn texts(listed: &Value) -> Result<Value> {
+    Ok(Client::values(listed)?.iter().map(|value| String::from_utf8_lossy(value)).collect())
+}
+
+/// What one node holds of a cart, whether or not it can reach the others.
+fn own_copy(cluster: &Cluster, node: &str, key: &str) -> Result<Value> {
+    let copies = cluster.client(node).replicas(&format!("carts/{key}"))?;
+    Ok(copies.into_iter().find(|(home, _)| home == node).map(|(_, copy)| copy).unwrap_or_default())
+}
+
+/// Waits until every home's own copy of each path is as expected. No read helps them.
+fn expect_on_all_homes(
+    cluster: &mut Cluster,
+    expected: impl IntoIterator<Item = (String, Value)>,
+) -> Result<()> {
+    let asked = cluster.nodes().find(|node| node.is_running()).expect("no node runs").name.clone();
+    let mut client = cluster.client(&asked);
+    for (path, contents) in expected {
+        cluster.wait_for(&format!("every home of {path} to hold {contents}"), |cluster| {
+            let copies = client.replicas(&path)?;
+            ensure!(copies.len() == cluster.n(), "its homes are {copies:?}");
+            for (home, copy) in copies {
+                let copy = if copy.is_array() { texts(&copy)? } else { copy };
+                ensure!(copy == contents, "{home} holds {copy}");
+            }
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+fn each_cart(keys: impl IntoIterator<Item = String>, items: Value) -> impl Iterator<Item = (String, Value)> {
+    keys.into_iter().map(move |key| (format!("carts/{key}"), items.clone()))
+}
+
+/// Checks all that the shoppers saw, and that they saw enough for the check to mean something.
+fn expect_promises_kept(cluster: &mut Cluster, recorder: Recorder) -> Result<Coverage> {
+    let verdict = check(&cluster.conclude(recorder.stop())?);
+    ensure!(verdict.passed(), "{verdict}");
+    ensure!(verdict.coverage.saved_writes > 100 && verdict.coverage.fresh_reads > 100, "{verdict}");
+    Ok(verdict.coverage)
+}

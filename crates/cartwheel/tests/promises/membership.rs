@@ -1,0 +1,60 @@
+//! Nodes join, leave and are removed while shoppers go on shopping.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use cartwheel_harness::{Cluster, Recorder, Spec, Workload};
+use serde_json::json;
+
+use crate::{each_cart, expect_on_all_homes, expect_promises_kept, keys, spec};
+
+#[test]
+fn nodes_join_leave_and_are_removed_while_serving() -> Result<()> {
+    churn(spec(2))
+}
+
+#[test]
+fn nodes_join_leave_and_are_removed_while_serving_six_homes() -> Result<()> {
+    churn(Spec { replicas_per_dc: 2, ..spec(3) })
+}
+
+fn churn(spec: Spec) -> Result<()> {
+    let mut cluster = Cluster::start(spec)?;
+    // Nobody touches these again, so only the moves can take them to their new homes.
+    keys(200).try_for_each(|key| cluster.client("east-1").add(&key, "mug", 1)?.json().map(drop))?;
+    let recorder = Recorder::start(cluster.targets(), Workload::default());
+
+    // In all three data centers at once, so that some keys change every home.
+    cluster.join("east")?;
+    cluster.join("central")?;
+    cluster.leave("west-2")?;
+    cluster.leave("east-2")?;
+    cluster.settle()?;
+    recorder.retarget(cluster.targets());
+
+    cluster.kill("central-2")?;
+    cluster.remove("central-2")?;
+    cluster.settle()?;
+    expect_promises_kept(&mut cluster, recorder)?;
+
+    expect_on_all_homes(&mut cluster, each_cart(keys(200), json!({"mug": 1})))?;
+    let homes = keys(200).map(|key| cluster.homes(&format!("carts/{key}"))).collect::<Result<Vec<_>>>()?;
+    assert_eq!(BTreeSet::from_iter(homes.concat()), BTreeSet::from_iter(cluster.names()));
+    Ok(())
+}
+
+#[test]
+fn a_whole_cluster_can_be_replaced_at_once() -> Result<()> {
+    let mut cluster = Cluster::start(spec(1))?;
+    keys(200).try_for_each(|key| cluster.client("east-1").add(&key, "mug", 1)?.json().map(drop))?;
+    let old = cluster.names();
+    for dc in ["east", "central", "west"] {
+        cluster.join(dc)?;
+    }
+    let recorder = Recorder::start(cluster.targets(), Workload::default());
+    // The newcomers have had no time to move in.
+    old.iter().try_for_each(|name| cluster.leave(name))?;
+    cluster.settle()?;
+    expect_promises_kept(&mut cluster, recorder)?;
+    expect_on_all_homes(&mut cluster, each_cart(keys(200), json!({"mug": 1})))
+}

@@ -1,0 +1,122 @@
+//! P3 and P5 across a split: both sides serve and say what they cannot know, and repair does the rest.
+
+use anyhow::{Result, ensure};
+use cartwheel_harness::{Cluster, Spec};
+use serde_json::json;
+
+use crate::{NO_CONTEXT, each_cart, expect_on_all_homes, keys, keys_homed_on, own_copy, spec, versions};
+
+const HOMES: [&str; 3] = ["east-1", "central-1", "west-1"];
+
+#[test]
+fn both_sides_of_a_split_write_and_all_homes_agree_after_it() -> Result<()> {
+    split_and_heal(spec(3))
+}
+
+#[test]
+fn both_sides_of_a_split_write_and_all_six_homes_agree_after_it() -> Result<()> {
+    split_and_heal(Spec { replicas_per_dc: 2, ..spec(3) })
+}
+
+fn split_and_heal(spec: Spec) -> Result<()> {
+    let mut cluster = Cluster::start(spec)?;
+    let (mut east, mut west, all) = (cluster.client("east-1"), cluster.client("west-2"), cluster.n());
+    let mut contexts = Vec::new();
+    for key in keys(12) {
+        east.add(&format!("{key}?w={all}"), "mug", 3)?.json()?;
+        east.put(&format!("{key}?w={all}"), NO_CONTEXT, b"old")?.json()?;
+        let everywhere = format!("{key}?r={all}");
+        contexts.push((key, east.cart(&everywhere)?.json()?, east.object(&everywhere)?.json()?));
+    }
+
+    cluster.cut_off(&cluster.names_in("west"))?;
+    for (key, cart, object) in &contexts {
+        east.change(key, &cart["context"], json!({"op": "remove", "item": "mug"}))?.json()?;
+        east.add(key, "cup", 1)?.json()?;
+        east.put(key, &object["context"], b"east")?.json()?;
+        west.add(key, "mug", 1)?.json()?;
+        west.add(key, "cup", 2)?.json()?;
+        west.put(key, &object["context"], b"west")?.json()?;
+    }
+
+    cluster.heal()?;
+    expect_on_all_homes(&mut cluster, each_cart(keys(12), json!({"mug": 1, "cup": 3})))?;
+    let siblings = keys(12).map(|key| (format!("objects/{key}"), versions(&["east", "west"])));
+    expect_on_all_homes(&mut cluster, siblings)?;
+    cluster.settle()
+}
+
+#[test]
+fn the_small_side_of_a_split_says_that_it_is_degraded() -> Result<()> {
+    let mut cluster = Cluster::start(spec(2))?;
+    let (mut east, mut west) = (cluster.client("east-1"), cluster.client("west-1"));
+    east.add("cart?w=3", "old", 1)?.json()?;
+    expect_on_all_homes(&mut cluster, each_cart(["cart".into()], json!({"old": 1})))?;
+
+    cluster.cut_off(&cluster.names_in("west"))?;
+    let token = east.add("cart", "east", 1)?.json()?["token"].take();
+    assert_eq!(west.add("cart", "west", 1)?.json()?["degraded"], true);
+    let read = west.cart("cart")?.json()?;
+    assert_eq!((&read["items"], &read["degraded"]), (&json!({"old": 1, "west": 1}), &json!(true)));
+    assert_eq!(west.cart("cart?strict=true")?.status, 503);
+    assert_eq!(east.cart("cart?strict=true")?.json()?["items"], json!({"old": 1, "east": 1}));
+
+    // One home is a quorum of one, until a token shows that it is behind.
+    let after = format!("cart?r=1&after={}", token.as_str().unwrap_or_default());
+    assert_eq!(west.cart("cart?r=1")?.json()?["degraded"], false);
+    assert_eq!(west.cart(&after)?.json()?["degraded"], true);
+    cluster.heal()?;
+    cluster.wait_for("the token to be honoured", |_| {
+        let read = west.cart(&after)?.json()?;
+        ensure!(read["degraded"] == false, "still degraded");
+        assert_eq!(read["items"]["east"], 1);
+        Ok(())
+    })
+}
+
+#[test]
+fn repair_alone_mends_a_home_whose_hints_were_destroyed() -> Result<()> {
+    let mut cluster = Cluster::start(spec(2))?;
+    let keys = keys_homed_on(&cluster, &HOMES, 20)?;
+    // Cut off and not restarted, so that catching up plays no part.
+    cluster.cut_off(&["east-1"])?;
+    for key in &keys {
+        cluster.client("central-2").add(key, "mug", 1)?.json()?;
+    }
+    for (key, home) in keys.iter().flat_map(|key| [(key, "central-1"), (key, "west-1")]) {
+        cluster.wait_for("the other homes", |c| {
+            ensure!(own_copy(c, home, key)? == json!({"mug": 1}));
+            Ok(())
+        })?;
+    }
+
+    // The coordinator and every possible stand-in lose their disks, and stay down.
+    let others = cluster.names_except(&HOMES);
+    cluster.kill_all(&others)?;
+    others.iter().try_for_each(|name| cluster.wipe(name))?;
+    assert_eq!(own_copy(&cluster, "east-1", &keys[0])?, json!({}));
+    cluster.heal()?;
+    expect_on_all_homes(&mut cluster, each_cart(keys, json!({"mug": 1})))
+}
+
+#[test]
+fn a_read_repairs_homes_that_cannot_reach_each_other() -> Result<()> {
+    let mut cluster = Cluster::start(spec(2))?;
+    let key = keys_homed_on(&cluster, &HOMES, 1)?.remove(0);
+    cluster.cut_off(&["east-1"])?;
+    cluster.client("east-1").add(&format!("{key}?w=1"), "mug", 1)?.json()?;
+
+    // Only a coordinator that is no home can now carry anything out of east-1.
+    cluster.kill_all(&["central-1", "west-1"])?;
+    cluster.heal()?;
+    cluster.cut_one_way(&["east-1"], &["central-1", "west-1"])?;
+    cluster.restart_all(&["central-1", "west-1"])?;
+    assert_eq!(own_copy(&cluster, "west-1", &key)?, json!({}));
+
+    let mut reader = cluster.client("central-2");
+    cluster.wait_for("a read to repair west-1", |cluster| {
+        reader.cart(&format!("{key}?r=3"))?.json()?;
+        ensure!(own_copy(cluster, "west-1", &key)? == json!({"mug": 1}));
+        Ok(())
+    })
+}
