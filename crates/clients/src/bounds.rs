@@ -6,9 +6,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
+use bytes::Bytes;
+
 /// What a connection may hold without drawing on the budget, so that ordinary requests never wait
 /// for it. The limit on connections bounds these.
 const ALLOWANCE_BYTES: usize = 64 << 10;
+
+/// What is set aside for a page of an object's versions, until its size is known.
+pub const PAGE_GUESS_BYTES: usize = 1 << 20;
 
 /// How often a connection that found the budget spent tries again.
 pub const BUDGET_RETRY: Duration = Duration::from_millis(10);
@@ -92,6 +97,28 @@ impl Share {
             false => self.meters.count(Rejection::BuffersFull),
         }
         fits
+    }
+
+    /// Ask for all the room at once: those that each held some and waited for more could wait for ever.
+    pub async fn wait_to_hold(&mut self, bytes: usize) {
+        while !self.try_hold(bytes) {
+            tokio::time::sleep(BUDGET_RETRY).await;
+        }
+    }
+
+    /// Bytes that count against the budget for as long as they live.
+    pub fn cover(mut self, bytes: Vec<u8>) -> Bytes {
+        struct Covered {
+            bytes: Vec<u8>,
+            _share: Share,
+        }
+        impl AsRef<[u8]> for Covered {
+            fn as_ref(&self) -> &[u8] {
+                &self.bytes
+            }
+        }
+        self.hold(bytes.len());
+        if self.drawn == 0 { bytes.into() } else { Bytes::from_owner(Covered { bytes, _share: self }) }
     }
 
     /// Records what the connection holds, whether or not there was room.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Request, State};
+use axum::response::Response;
 use cartwheel_causal::Change;
 use cartwheel_protocol::{Edit, Found, Write};
 use cartwheel_ring::Key;
@@ -14,7 +15,7 @@ use utoipa::ToSchema;
 
 use super::extract::{self, CartKey, IDEMPOTENCY_KEY, Query};
 use super::parameters::{KeyPath, ReadQuery, WriteHeaders, WriteQuery};
-use super::{Problem, Receipt, save};
+use super::{Problem, Receipt, large_json, save};
 use crate::check::{self, Checker, MAX_REQUEST_BYTES, Wrong};
 use crate::doors::Shared;
 use crate::store;
@@ -44,10 +45,11 @@ pub async fn read_cart(
     State(shared): State<Arc<Shared>>,
     CartKey(key): CartKey,
     query: Query,
-) -> Result<Json<Cart>, Problem> {
+) -> Result<Response, Problem> {
     let store = &shared.store;
     let found = store.read(query.read(&store.checker, key.clone())?).await?;
-    Ok(Json(Cart { items: items(&found), context: store.context(&key, &found), degraded: found.degraded }))
+    let cart = Cart { items: items(&found), context: store.context(&key, &found), degraded: found.degraded };
+    Ok(large_json(shared.share(), &cart))
 }
 
 /// Change a cart

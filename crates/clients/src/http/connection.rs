@@ -1,7 +1,7 @@
 //! One HTTP connection, under watch.
 
 use std::convert::Infallible;
-use std::io;
+use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
 
@@ -47,7 +47,8 @@ pub async fn converse(
         }
     });
     let mut builder = http1::Builder::new();
-    builder.max_buf_size(MAX_HEAD_BYTES).half_close(true).writev(false);
+    // Without `writev`, every connection would keep a buffer the size of its largest response.
+    builder.max_buf_size(MAX_HEAD_BYTES).half_close(true).writev(true);
     let mut connection = pin!(builder.serve_connection(TokioIo::new(Watched { stream, watch }), service));
     let outcome = tokio::select! {
         biased;
@@ -91,8 +92,16 @@ impl AsyncRead for Watched<'_> {
 }
 
 impl AsyncWrite for Watched<'_> {
-    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        let poll = Pin::new(&mut *self.stream).poll_write(cx, bytes);
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        parts: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        let poll = Pin::new(&mut *self.stream).poll_write_vectored(cx, parts);
         if !self.watch.is(Move::Node) {
             self.watch.set(if poll.is_ready() { Move::Nobody } else { Move::Client });
         }

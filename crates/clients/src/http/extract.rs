@@ -13,7 +13,7 @@ use cartwheel_ring::{Key, Space};
 use http_body_util::BodyExt;
 
 use super::Problem;
-use crate::bounds::{BUDGET_RETRY, Rejection, Share};
+use crate::bounds::{Rejection, Share};
 use crate::check::{self, Checker, Wrong};
 use crate::doors::Shared;
 
@@ -128,11 +128,8 @@ pub async fn body(shared: &Shared, mut body: Body, limit: usize) -> Result<(Byte
     if declared.is_some_and(|length| length > limit) {
         return Err(too_large());
     }
-    // All the room at once: requests that each held some and waited for more could wait for ever.
     let mut share = shared.share();
-    while !share.try_hold(declared.unwrap_or(limit)) {
-        tokio::time::sleep(BUDGET_RETRY).await;
-    }
+    share.wait_to_hold(declared.unwrap_or(limit)).await;
     let collect = async {
         let mut bytes = Vec::with_capacity(declared.unwrap_or_default());
         while let Some(frame) = body.frame().await {

@@ -10,8 +10,10 @@ mod problem;
 
 use std::sync::Arc;
 
-use axum::http::StatusCode;
+use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use bytes::Bytes;
@@ -29,6 +31,7 @@ pub use self::extract::{CartKey, ObjectKey};
 pub(crate) use self::extract::{Query, key_in};
 pub use self::objects::{Version, versions};
 pub use self::problem::Problem;
+use crate::bounds::Share;
 pub use crate::check::{decode_page, encode_page};
 use crate::doors::Shared;
 
@@ -87,6 +90,12 @@ struct Receipt {
     context: Option<String>,
     /// A stand-in counted toward W, or those that confirmed disagree about the ring.
     degraded: bool,
+}
+
+/// An answer that may be large, and so counts against the budget until the client has taken it.
+fn large_json(share: Share, answer: &impl Serialize) -> Response {
+    let body = share.cover(serde_json::to_vec(answer).expect("an answer is plain data"));
+    ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], Body::from(body)).into_response()
 }
 
 async fn save(shared: &Shared, write: Write) -> Result<Json<Receipt>, Problem> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Request, State};
 use axum::http::HeaderMap;
+use axum::response::Response;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use cartwheel_protocol::{Edit, Found};
@@ -14,7 +15,8 @@ use utoipa::ToSchema;
 
 use super::extract::{self, IDEMPOTENCY_KEY, ObjectKey, Query};
 use super::parameters::{KeyPath, ReadQuery, WriteHeaders, WriteQuery};
-use super::{Problem, Receipt, save};
+use super::{Problem, Receipt, large_json, save};
+use crate::bounds::PAGE_GUESS_BYTES;
 use crate::check::{MAX_VALUE_BYTES, encode_page};
 use crate::doors::Shared;
 
@@ -60,15 +62,18 @@ pub async fn read_object(
     State(shared): State<Arc<Shared>>,
     ObjectKey(key): ObjectKey,
     query: Query,
-) -> Result<Json<Page>, Problem> {
+) -> Result<Response, Problem> {
     let store = &shared.store;
-    let found = store.read(query.read(&store.checker, key.clone())?).await?;
-    Ok(Json(Page {
+    let (read, mut share) = (query.read(&store.checker, key.clone())?, shared.share());
+    share.wait_to_hold(PAGE_GUESS_BYTES).await;
+    let found = store.read(read).await?;
+    let page = Page {
         versions: versions(&found),
         context: store.context(&key, &found),
         degraded: found.degraded,
         next: found.next.map(encode_page),
-    }))
+    };
+    Ok(large_json(share, &page))
 }
 
 /// Put a version

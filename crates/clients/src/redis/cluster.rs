@@ -15,6 +15,9 @@ use crate::check::{Checker, Wrong};
 use crate::options::split;
 use crate::store::{Failure, Store};
 
+/// A map with a range for every slot.
+pub const MAP_GUESS_BYTES: usize = 80 * SLOTS as usize;
+
 #[derive(Debug, Clone, Copy)]
 pub enum Question {
     Slots,

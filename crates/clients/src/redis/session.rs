@@ -2,7 +2,7 @@
 
 use futures_util::{StreamExt, stream};
 
-use super::cluster::Question;
+use super::cluster::{self, Question};
 use super::commands::{self, Args, Chore, Command, Spec, is, unknown_subcommand, wrong_arity};
 use super::frame::{Limits, NoFrame};
 use super::hashes::HashCommand;
@@ -10,7 +10,7 @@ use super::own::OwnCommand;
 use super::reply::{Protocol, Reply};
 use super::turns::{Turn, Turns};
 use super::{quote, syntax};
-use crate::bounds::Rejection;
+use crate::bounds::{PAGE_GUESS_BYTES, Rejection};
 use crate::check::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES, Wrong};
 use crate::doors::Shared;
 use crate::store::{Failure, Store};
@@ -54,8 +54,8 @@ impl Job {
     /// How large its reply may well be, if that is known to be large.
     pub fn reply_bytes(&self) -> usize {
         match &self.work {
-            Work::Own(command) if command.reads_an_object() => MAX_VALUE_BYTES / 4,
-            Work::Cluster(_) => 1 << 20,
+            Work::Own(command) if command.reads_an_object() => PAGE_GUESS_BYTES,
+            Work::Cluster(_) => cluster::MAP_GUESS_BYTES,
             _ => self.reply.bytes.len(),
         }
     }
