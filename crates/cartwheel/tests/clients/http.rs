@@ -1,0 +1,120 @@
+//! The HTTP interface, shape by shape.
+
+use anyhow::{Context, Result};
+use cartwheel_harness::Client;
+use serde_json::{Value, json};
+
+use crate::{NODE, assert_has, one_node, three_nodes};
+
+fn text(value: &Value) -> &str {
+    value.as_str().expect("a string")
+}
+
+#[test]
+fn a_cart_is_edited_with_contexts_tokens_and_idempotency_keys() -> Result<()> {
+    let cluster = three_nodes()?;
+    let (mut east, mut west) = (cluster.client(NODE), cluster.client("west-1"));
+
+    let empty = east.cart("alice")?.json()?;
+    assert_eq!(empty, json!({"items": {}, "context": text(&empty["context"]), "degraded": false}));
+    let changes = json!([
+        {"op": "add", "item": "gone", "quantity": 1},
+        {"op": "clear"},
+        {"op": "set", "item": "mug", "quantity": 3},
+        {"op": "add", "item": "thé \"vert\"", "quantity": 1_000_000},
+    ]);
+    let body = json!({"context": empty["context"], "changes": changes});
+    let saved = east.send_json("POST", "/v1/carts/alice?w=3", &[], &body)?.json()?;
+
+    // With no Content-Type, and twice.
+    let add = br#"{"changes": [{"op": "add", "item": "mug", "quantity": 1}]}"#;
+    let once = [("Idempotency-Key", "click-1")];
+    let added = west.send("POST", "/v1/carts/alice", &once, add)?.json()?;
+    assert_eq!(added, json!({"token": text(&added["token"]), "degraded": false}));
+    east.send("POST", "/v1/carts/alice", &once, add)?.json()?;
+    let other = br#"{"changes": [{"op": "add", "item": "mug", "quantity": 2}]}"#;
+    assert_eq!(west.send("POST", "/v1/carts/alice", &once, other)?.status, 422);
+
+    // The updated context has not seen west's mug.
+    let removed = east.change("alice", &saved["context"], json!({"op": "remove", "item": "mug"}))?.json()?;
+    let query =
+        format!("alice?r=1&strict=true&after={}&after={}", text(&added["token"]), text(&removed["token"]));
+    assert_eq!(west.cart(&query)?.json()?["items"], json!({"mug": 1, "thé \"vert\"": 1_000_000}));
+    assert_eq!(west.object("alice")?.json()?["versions"], json!([]));
+    Ok(())
+}
+
+#[test]
+fn a_key_is_any_bytes_and_a_cart_any_size() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let mut client = cluster.client(NODE);
+    let keys = ["%00", "%FF", "%FE", "a%2Fb", "a+b", "a%20b", "%2541", "A", &"%80".repeat(1024)];
+    for (key, quantity) in keys.iter().zip(1..) {
+        client.add(key, "", quantity)?.json()?;
+    }
+    for (key, quantity) in keys.iter().zip(1..) {
+        assert_eq!(client.cart(key)?.json()?["items"], json!({"": quantity}), "{key}");
+    }
+
+    // The largest write there is. Its context has over a megabyte, and its token must still fit in a URL.
+    let add = |n| json!({"op": "add", "item": format!("{n:01024}"), "quantity": 2});
+    let body = json!({"changes": (0..1000).map(add).collect::<Vec<_>>()});
+    let saved = client.send_json("POST", "/v1/carts/large", &[], &body)?.json()?;
+    let cart = client.cart(&format!("large?after={}", text(&saved["token"])))?.json()?;
+    assert_eq!(cart["items"].as_object().context("no items")?.len(), 1000);
+    client.change("large", &cart["context"], json!({"op": "clear"}))?.json()?;
+    assert_eq!(client.cart("large")?.json()?["items"], json!({}));
+    Ok(())
+}
+
+#[test]
+fn siblings_are_read_in_pages_and_deleted_by_each_page_s_context() -> Result<()> {
+    let cluster = three_nodes()?;
+    let mut client = cluster.client(NODE);
+    let mut values: Vec<_> = (0..12).map(|n| vec![n; 1 << 20]).chain([Vec::new()]).collect();
+    for value in &values {
+        client.put("photo", &Value::Null, value)?.json()?;
+    }
+
+    let (mut read, mut path, mut pages) = (Vec::new(), Some("photo".to_owned()), 0);
+    while let Some(this) = path {
+        let page = client.object(&this)?.json()?;
+        read.extend(Client::values(&page["versions"])?);
+        assert!(client.delete("photo", &page["context"])?.json()?["context"].is_string());
+        path = page["next"].as_str().map(|next| format!("photo?page={next}"));
+        pages += 1;
+    }
+    read.sort();
+    values.sort();
+    assert!(pages > 1 && read == values, "{} versions on {pages} pages", read.len());
+    let none = client.object("photo")?.json()?;
+    assert_eq!(
+        none,
+        json!({"versions": [], "context": text(&none["context"]), "degraded": false, "next": null})
+    );
+    Ok(())
+}
+
+#[test]
+fn both_doors_say_when_too_few_nodes_answer() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let (mut client, mut redis) = (cluster.client(NODE), crate::redis(&cluster)?);
+    client.add("alice?w=3", "mug", 1)?.json()?;
+    cluster.kill_all(&["central-1", "west-1"])?;
+
+    assert_eq!(client.cart("alice")?.json()?["degraded"], true);
+    assert_eq!(client.cart("alice?strict=true")?.status, 503);
+    let refused = client.add("bob", "mug", 1)?;
+    assert_eq!(refused.status, 503);
+    assert_has(String::from_utf8(refused.body)?, "may still appear");
+
+    assert_has(redis.say("CART.GET alice")?, "[:1 ");
+    assert_has(redis.say("CART.GET alice STRICT")?, "-UNAVAILABLE ");
+    assert_eq!(redis.say("HGETALL alice")?, "[mug 1]");
+    assert_eq!(redis.say("CART.ADD alice mug 1 W 1")?, ":2");
+    // The second finds nothing to remove, but only because of the first, which was not saved.
+    for write in ["HINCRBY bob mug 1", "HDEL alice mug", "HDEL alice mug"] {
+        assert_has(redis.say(write)?, "-UNCONFIRMED ");
+    }
+    Ok(())
+}

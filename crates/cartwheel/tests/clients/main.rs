@@ -1,0 +1,58 @@
+//! The front doors of real nodes, as clients find them.
+
+mod bad_input;
+mod bounds;
+mod http;
+mod redis;
+mod resp;
+mod security;
+mod stock;
+mod versus_redis;
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::time::Duration;
+
+use anyhow::Result;
+use cartwheel_harness::{Cluster, Spec};
+
+use crate::resp::Redis;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_cartwheel");
+const NODE: &str = "east-1";
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// One node in each of three data centers.
+fn three_nodes() -> Result<Cluster> {
+    Cluster::start(Spec { nodes_per_dc: 1, ..Spec::new(BINARY) })
+}
+
+fn one_node(flags: &[&str]) -> Result<Cluster> {
+    let node_args = flags.iter().map(ToString::to_string).collect();
+    Cluster::start(Spec { datacenters: vec!["east".into()], nodes_per_dc: 1, node_args, ..Spec::new(BINARY) })
+}
+
+fn redis(cluster: &Cluster) -> Result<Redis> {
+    Redis::connect(cluster.node(NODE).redis_addr)
+}
+
+fn connect(address: SocketAddr) -> Result<TcpStream> {
+    let socket = TcpStream::connect(address)?;
+    socket.set_read_timeout(Some(PATIENCE))?;
+    socket.set_write_timeout(Some(PATIENCE))?;
+    Ok(socket)
+}
+
+/// Sends bytes, and gives all that comes back. It fails unless the node closes the connection.
+fn last_words(address: SocketAddr, bytes: impl AsRef<[u8]>) -> Result<String> {
+    let (mut socket, mut answer) = (connect(address)?, Vec::new());
+    socket.write_all(bytes.as_ref())?;
+    socket.read_to_end(&mut answer)?;
+    Ok(String::from_utf8_lossy(&answer).into())
+}
+
+#[track_caller]
+fn assert_has(text: impl ToString, part: &str) {
+    let text = text.to_string();
+    assert!(text.contains(part), "{text:.500} lacks {part:?}");
+}

@@ -1,0 +1,145 @@
+//! What the Redis door does that Redis does not. `versus_redis` has the rest.
+
+use std::collections::BTreeSet;
+use std::net::Shutdown;
+
+use anyhow::{Result, ensure};
+use cartwheel_harness::{Cluster, Spec};
+use serde_json::json;
+
+use crate::resp::Redis;
+use crate::{BINARY, NODE, assert_has, one_node, redis, three_nodes};
+
+#[test]
+fn our_own_commands_offer_what_http_does_on_the_same_data() -> Result<()> {
+    let cluster = three_nodes()?;
+    let (mut redis, mut http) = (redis(&cluster)?, cluster.client("west-1"));
+
+    assert_eq!(redis.say("CART.ADD alice mug 3 ID click-1")?, ":3");
+    assert_eq!(redis.say("cart.add alice mug 3 w 3 id click-1")?, ":3");
+    assert_has(redis.say("CART.ADD alice mug 4 ID click-1")?, "-ERR this idempotency key");
+    let context = http.cart("alice")?.json()?["context"].as_str().unwrap().to_owned();
+    assert_eq!(redis.say("CART.GET alice R 3 STRICT")?, format!("[:0 {context} [mug :3]]"));
+
+    assert_has(redis.say("CART.WRITE alice ADD mug 1")?, " $-1]");
+    let saved =
+        redis.call(&format!("CART.WRITE alice CONTEXT {context} W 2 REMOVE mug ADD id 2 SET clear 5"))?;
+    let [_, token, context] = saved.parts() else { panic!("{saved}") };
+    let cart = http.cart(&format!("alice?after={token}"))?.json()?;
+    assert_eq!(cart["items"], json!({"mug": 1, "id": 2, "clear": 5}));
+    let token = redis.call(&format!("CART.WRITE alice CONTEXT {context} CLEAR"))?.parts()[1].to_string();
+    assert_has(redis.say(&format!("CART.GET alice R 1 AFTER {token}"))?, " [mug :1]]");
+
+    redis.pipeline(&["OBJ.PUT alice same", "OBJ.PUT alice same ID put-1"])?;
+    let page = redis.call("OBJ.GET alice")?;
+    assert_has(&page, " $-1 [same same]]");
+    let saved = redis.call(&format!("OBJ.PUT alice new CONTEXT {}", page.parts()[1]))?;
+    assert_eq!(http.object("alice")?.json()?["versions"], json!([{"value": "bmV3"}]));
+    redis.call(&format!("OBJ.DEL alice {}", saved.parts()[2]))?;
+    assert_has(redis.say("OBJ.GET alice")?, " $-1 []]");
+    Ok(())
+}
+
+#[test]
+fn a_pipeline_of_any_depth_is_answered_in_order() -> Result<()> {
+    let cluster = three_nodes()?;
+    let mut redis = redis(&cluster)?;
+    // Far more commands than run at once, and more bytes of replies than the sockets hold.
+    let padding = "x".repeat(1000);
+    let steps = |n: usize| {
+        [format!("HINCRBY {} mug 1", n % 100), format!("HGET {} mug", n % 100), format!("ECHO {padding}")]
+    };
+    let replies = redis.pipeline(&(0..10_000).flat_map(steps).collect::<Vec<_>>())?;
+    for (n, replies) in replies.chunks(3).enumerate() {
+        let quantity = n / 100 + 1;
+        assert_eq!(format!("{} {}", replies[0], replies[1]), format!(":{quantity} {quantity}"));
+    }
+
+    redis.pipeline(&["HINCRBY hot mug 1"; 5000])?;
+    // Typed by hand, a byte at a time, by a client that then has nothing more to say.
+    "HINCRBY hot mug 1\r\n\r\nHGET hot mug\n".bytes().try_for_each(|byte| redis.send(&[byte]))?;
+    redis.0.get_ref().shutdown(Shutdown::Write)?;
+    assert_eq!(format!("{} {}", redis.receive()?, redis.receive()?), ":5001 5001");
+    assert!(redis.receive().is_err());
+    Ok(())
+}
+
+#[test]
+fn what_is_not_supported_is_an_error_and_does_nothing() -> Result<()> {
+    let cluster = one_node(&["--advertise-redis=carts.example.com:7000"])?;
+    let mut redis = redis(&cluster)?;
+    for command in [
+        "SET k v",
+        "EXPIRE k 1",
+        "FLUSHALL",
+        "WAIT 1 0",
+        "SELECT 1",
+        "CLIENT TRACKING ON",
+        "CLUSTER FAILOVER",
+    ] {
+        assert_has(redis.say(command)?, "-ERR ");
+    }
+    for reply in redis.pipeline(&["MULTI", "HINCRBY k mug 1", "HSET k pen 1", "EXEC"])? {
+        assert_has(reply, "transaction");
+    }
+    assert_has(redis.say("MULTI")?, "-ERR ");
+    assert_eq!(redis.say("HINCRBY k mug 1")?, ":1");
+
+    assert_has(redis.say("HELLO 4")?, "-NOPROTO ");
+    let replies = redis.pipeline(&[
+        "HGETALL k",
+        "HELLO 3 SETNAME till",
+        "HGETALL k",
+        "HGET k pen",
+        "CLIENT GETNAME",
+    ])?;
+    assert_has(&replies[1], "proto :3");
+    assert_eq!([0, 2, 3, 4].map(|n| replies[n].to_string()), ["[mug 1]", "{mug 1}", "_", "till"]);
+    assert_has(redis.say("CLUSTER SLOTS")?, "[[:0 :16383 [carts.example.com :7000 ");
+    assert_eq!(redis.say("CLUSTER KEYSLOT {foo}bar")?, ":12182");
+    Ok(())
+}
+
+/// The address that serves each slot. It fails on a gap.
+fn slots(redis: &mut Redis) -> Result<Vec<String>> {
+    let mut slots = Vec::new();
+    for range in redis.call("CLUSTER SLOTS")?.parts() {
+        let [first, last, node] = range.parts() else { panic!("{range}") };
+        assert_eq!(first.to_string(), format!(":{}", slots.len()));
+        slots.resize(
+            last.to_string()[1..].parse::<usize>()? + 1,
+            format!("{}{}", node.parts()[0], node.parts()[1]),
+        );
+    }
+    assert_eq!(slots.len(), 16_384);
+    Ok(slots)
+}
+
+#[test]
+fn slots_go_to_homes_in_this_data_center_and_a_dead_one_s_to_the_living() -> Result<()> {
+    let mut cluster = Cluster::start(Spec::new(BINARY))?;
+    let mut redis = redis(&cluster)?;
+    let east = cluster.names_in("east").into_iter().map(|name| cluster.node(&name).redis_addr.to_string());
+    let east: Vec<_> = east.collect();
+    let before = slots(&mut redis)?;
+    assert_eq!(BTreeSet::from_iter(&before), BTreeSet::from_iter(&east));
+    for key in 0..20 {
+        let slot: usize = redis.say(&format!("CLUSTER KEYSLOT {key}"))?[1..].parse()?;
+        let homes = cluster.homes(&format!("carts/{key}"))?;
+        assert!(homes.iter().any(|home| cluster.node(home).redis_addr.to_string() == before[slot]));
+    }
+
+    cluster.kill("east-2")?;
+    let after = cluster.wait_for("east-2's slots to move", |_| {
+        let after = slots(&mut redis)?;
+        ensure!(!after.contains(&east[1]), "it still has some");
+        Ok(after)
+    })?;
+    assert!(
+        before.iter().zip(&after).all(|(old, new)| east.contains(new) && (old == new || *old == east[1]))
+    );
+    let (id, nodes) = (redis.say("CLUSTER MYID")?, redis.say("CLUSTER NODES")?);
+    assert_has(&nodes, &format!("{id} {}@0 myself,master ", cluster.node(NODE).redis_addr));
+    assert_eq!((nodes.lines().count(), redis.call("CLUSTER SHARDS")?.parts().len()), (2, 2));
+    Ok(())
+}

@@ -1,0 +1,220 @@
+//! Other people's programs against a running cluster.
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader, Write};
+use std::path::Path;
+use std::process::{Child, ChildStdout, Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use cartwheel_harness::{Client, Cluster, Spec};
+use serde_json::json;
+
+use crate::{BINARY, NODE, assert_has, one_node};
+
+pub fn with_client(client: &str) -> Command {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let mut command = Command::new(root.join("scripts/with-client"));
+    command.current_dir(root).arg(client);
+    command
+}
+
+/// Killed when dropped.
+pub struct Program(Child, BufReader<ChildStdout>);
+
+impl Program {
+    pub fn start(command: &mut Command) -> Result<Self> {
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        let output = BufReader::new(child.stdout.take().unwrap());
+        Ok(Self(child, output))
+    }
+
+    fn tell(&mut self, line: &str) -> Result<()> {
+        Ok(writeln!(self.0.stdin.as_ref().unwrap(), "{line}")?)
+    }
+
+    fn hear(&mut self) -> Result<String> {
+        let mut line = String::new();
+        ensure!(self.1.read_line(&mut line)? > 0, "it has exited");
+        Ok(line.trim().into())
+    }
+}
+
+impl Drop for Program {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+const CARTS: usize = 20;
+const ADDS: usize = 300;
+
+/// Runs a recipe through the hash commands, then kills the node that it was started on while it adds.
+fn shop_through_a_crash(client: &str, program: &[&str]) -> Result<()> {
+    let mut cluster = Cluster::start(Spec::new(BINARY))?;
+    let address = cluster.node(NODE).redis_addr.to_string();
+    let mut shopper = Program::start(with_client(client).args(program).arg(address))?;
+    let edit = |shopper: &mut Program| -> Result<()> {
+        let story = [
+            ("add @ mug 2", "mug=2"),
+            ("set @ thé 5", "mug=2 thé=5"),
+            ("remove @ mug", "thé=5"),
+            ("clear @", ""),
+        ];
+        for (cart, (order, expected)) in (0..CARTS).flat_map(|cart| story.map(|step| (cart, step))) {
+            shopper.tell(&order.replace('@', &cart.to_string()))?;
+            assert_eq!(shopper.hear()?, expected, "after {order}");
+        }
+        Ok(())
+    };
+    edit(&mut shopper)?;
+
+    (0..ADDS).try_for_each(|n| shopper.tell(&format!("add {} pen 1", n % CARTS)))?;
+    for n in 0..ADDS {
+        assert_eq!(shopper.hear().with_context(|| format!("add {n}"))?, format!("pen={}", n / CARTS + 1));
+        if n == CARTS {
+            cluster.kill(NODE)?;
+        }
+    }
+    for cart in 0..CARTS {
+        assert_eq!(
+            cluster.client("west-1").cart(&cart.to_string())?.json()?["items"],
+            json!({"pen": ADDS / CARTS})
+        );
+        shopper.tell(&format!("clear {cart}"))?;
+        assert_eq!(shopper.hear()?, "");
+    }
+    edit(&mut shopper)
+}
+
+#[test]
+fn redis_py() -> Result<()> {
+    shop_through_a_crash("python", &["examples/recipes/python/cart.py"])
+}
+
+#[test]
+fn ioredis() -> Result<()> {
+    shop_through_a_crash("node", &["examples/recipes/node/cart.mjs"])
+}
+
+#[test]
+fn go_redis() -> Result<()> {
+    shop_through_a_crash("go", &[])
+}
+
+#[test]
+fn jedis() -> Result<()> {
+    shop_through_a_crash("java", &["-Dfile.encoding=UTF-8", "examples/recipes/java/Cart.java"])
+}
+
+#[test]
+fn redis_cli() -> Result<()> {
+    let mut cluster = Cluster::start(Spec::new(BINARY))?;
+    let url = format!("redis://{}", cluster.node(NODE).redis_addr);
+    let cli = |words: &str| -> Result<String> {
+        let output = with_client("redis-cli").args(["-c", "-u", &url]).args(words.split(' ')).output()?;
+        Ok(String::from_utf8(output.stdout)?.trim().into())
+    };
+    assert_has(cli("CLUSTER INFO")?, "cluster_known_nodes:3");
+    assert_has(cli("-3 INFO cluster")?, "cluster_enabled:1");
+    (0..10).for_each(|cart| assert_eq!(cli(&format!("HINCRBY {cart} mug 2")).unwrap(), "2"));
+    cluster.kill("east-2")?;
+    (0..10).for_each(|cart| assert_eq!(cli(&format!("--json HGETALL {cart}")).unwrap(), r#"{"mug":"2"}"#));
+    Ok(())
+}
+
+#[test]
+fn schemathesis_finds_the_openapi_document_true() -> Result<()> {
+    // It removes every member that it hears of, and the last cannot be removed.
+    let mut cluster = one_node(&[])?;
+    let url = format!("http://{}/openapi.json", cluster.node(NODE).http_addr);
+    let mut schemathesis = with_client("schemathesis");
+    schemathesis.current_dir(cluster.dir()).args([
+        "run",
+        &url,
+        "--max-examples=30",
+        "--generation-deterministic",
+    ]);
+    // No schema can say which strings are contexts, or that a quorum is at most N.
+    let output = schemathesis.args(["--checks=all", "--exclude-checks=positive_data_acceptance"]).output()?;
+    ensure!(
+        output.status.success(),
+        "{}{}",
+        String::from_utf8(output.stdout)?,
+        String::from_utf8(output.stderr)?
+    );
+    cluster.check_alive()
+}
+
+/// A browser window on the storefront.
+struct Window {
+    client: Client,
+    path: String,
+    page: String,
+}
+
+impl Window {
+    fn open(url: &str) -> Result<Self> {
+        let (address, dc) = url.trim_start_matches("http://").split_once('/').context("not a URL")?;
+        Ok(Self { client: Client::new(address.parse()?), path: format!("/{dc}"), page: String::new() })
+    }
+
+    fn reload(&mut self) -> Result<&str> {
+        self.page = String::from_utf8(self.client.get(&self.path)?.body)?;
+        Ok(&self.page)
+    }
+
+    /// Presses a button on the page as it was last loaded.
+    fn press(&mut self, label: &str, item: &str) -> Result<()> {
+        let is_it =
+            |form: &&str| form.contains(&format!(">{label}<")) && form.contains(&format!("\"{item}\""));
+        let form = self
+            .page
+            .split("<form")
+            .find(is_it)
+            .with_context(|| format!("no such button in {}", self.page))?;
+        let inputs = form.split("name=").skip(1).map(|input| input.split('"').collect::<Vec<_>>());
+        let fields: BTreeMap<_, _> = inputs.map(|parts| (parts[1], parts[3])).collect();
+        let body = fields.iter().map(|(name, value)| format!("{name}={value}")).collect::<Vec<_>>().join("&");
+        let answer = self.client.send("POST", &self.path, &[], body.as_bytes())?;
+        ensure!(answer.status == 303, "{}", String::from_utf8_lossy(&answer.body));
+        Ok(())
+    }
+}
+
+#[test]
+fn two_windows_of_the_storefront_edit_one_cart_across_a_cut() -> Result<()> {
+    let mut cluster = Cluster::start(Spec::new(BINARY))?;
+    let fronts = ["east", "west"].map(|dc| format!("{dc}={}", cluster.node(&format!("{dc}-1")).redis_addr));
+    let mut shop = Program::start(
+        with_client("python").args(["examples/storefront/shop.py", "127.0.0.1:0"]).args(fronts),
+    )?;
+    let (mut east, mut west) = (Window::open(&shop.hear()?)?, Window::open(&shop.hear()?)?);
+
+    east.reload()?;
+    east.press("Add", "mug").and(east.press("Add", "mug"))?;
+    assert_has(west.reload()?, "1 × mug");
+    cluster.wait_for("west to have the mug", |cluster| {
+        let copies = cluster.client(NODE).replicas("carts/shop:alice")?;
+        ensure!(copies.iter().all(|(_, items)| *items == json!({"mug": 1})));
+        Ok(())
+    })?;
+
+    cluster.cut_off(&cluster.names_in("west"))?;
+    assert_has(west.reload()?, "cut off");
+    west.press("Remove", "mug").and(west.press("Add", "tea"))?;
+    east.reload()?;
+    east.press("Add", "mug")?;
+    assert_has(east.reload()?, "2 × mug");
+    assert!(!west.reload()?.contains("× mug"));
+
+    cluster.heal()?;
+    cluster.wait_for("both windows to show one cart", |_| {
+        for page in [east.reload()?, west.reload()?] {
+            ensure!(
+                page.contains("1 × mug") && page.contains("1 × tea") && !page.contains("cut off"),
+                "{page}"
+            );
+        }
+        Ok(())
+    })
+}

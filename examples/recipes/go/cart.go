@@ -1,0 +1,66 @@
+// Edits carts with go-redis. Usage: cart HOST:PORT
+package main
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+// add adds once, however often it is sent. It returns the line's quantity.
+func add(ctx context.Context, store *redis.ClusterClient, cart, item string, quantity any) (int64, error) {
+	key := rand.Text()
+	// Well within the two minutes that a key is remembered.
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for {
+		total, err := store.Do(ctx, "CART.ADD", cart, item, quantity, "ID", key).Int64()
+		var reply redis.Error
+		isFinal := errors.As(err, &reply) && !redis.HasErrorPrefix(err, "UNCONFIRMED")
+		if err == nil || isFinal || ctx.Err() != nil {
+			return total, err
+		}
+		// Some versions of go-redis would go on trying a dead node for up to a minute.
+		store.ReloadState(ctx)
+		time.Sleep(200 * time.Millisecond)
+	}
+}
+
+func main() {
+	ctx := context.Background()
+	options := redis.ClusterOptions{Addrs: os.Args[1:], Password: os.Getenv("CARTWHEEL_TOKEN")}
+	store := redis.NewClusterClient(&options)
+	for input := bufio.NewScanner(os.Stdin); input.Scan(); {
+		words := strings.Fields(input.Text())
+		cart, err := words[1], fmt.Errorf("not an order: %s", words[0])
+		switch words[0] {
+		case "add":
+			_, err = add(ctx, store, cart, words[2], words[3])
+		case "set":
+			err = store.HSet(ctx, cart, words[2], words[3]).Err()
+		case "remove":
+			err = store.HDel(ctx, cart, words[2]).Err()
+		case "clear":
+			err = store.Del(ctx, cart).Err()
+		}
+		items, readErr := store.HGetAll(ctx, cart).Result()
+		if err := errors.Join(err, readErr); err != nil {
+			log.Fatal(err)
+		}
+		var lines []string
+		for item, quantity := range items {
+			lines = append(lines, item+"="+quantity)
+		}
+		slices.Sort(lines)
+		fmt.Println(strings.Join(lines, " "))
+	}
+}

@@ -1,0 +1,37 @@
+// Edits carts with ioredis. Usage: cart.mjs HOST:PORT
+
+import { randomUUID } from "node:crypto";
+import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Cluster } from "ioredis";
+
+// Adds once, however often it is sent. Returns the line's quantity.
+async function add(store, cart, item, quantity) {
+  const key = randomUUID();
+  const giveUp = Date.now() + 60_000; // well within the two minutes that a key is remembered
+  for (;;) {
+    try {
+      // ioredis cannot find the key of a command that it does not know, so this goes to any node.
+      return await store.call("CART.ADD", cart, item, quantity, "ID", key);
+    } catch (error) {
+      const isFinal = error.name === "ReplyError" && !error.message.startsWith("UNCONFIRMED");
+      if (isFinal || Date.now() > giveUp) throw error;
+      await sleep(200);
+    }
+  }
+}
+
+const store = new Cluster([process.argv[2]], { redisOptions: { password: process.env.CARTWHEEL_TOKEN } });
+const orders = {
+  add: (...words) => add(store, ...words),
+  set: (cart, item, quantity) => store.hset(cart, item, quantity),
+  remove: (cart, item) => store.hdel(cart, item),
+  clear: (cart) => store.del(cart),
+};
+for await (const line of createInterface({ input: process.stdin })) {
+  const [order, cart, ...rest] = line.split(" ");
+  await orders[order](cart, ...rest);
+  const lines = Object.entries(await store.hgetall(cart)).map(([item, quantity]) => `${item}=${quantity}`);
+  console.log(lines.sort().join(" "));
+}
+store.disconnect();
