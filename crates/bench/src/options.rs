@@ -106,8 +106,10 @@ pub struct Load {
 }
 
 impl Load {
-    /// A load as these flags would give it.
+    /// A load as these flags would give it, with a seed of its own unless they name one.
     pub fn from_flags(flags: &str) -> Result<Self, clap::Error> {
+        // The default is drawn only once in a process.
+        let flags = format!("--seed {} {flags}", rand::random::<u32>());
         let command =
             Self::augment_args(clap::Command::new("load").no_binary_name(true).args_override_self(true));
         clap::FromArgMatches::from_arg_matches(&command.try_get_matches_from(flags.split_whitespace())?)
