@@ -127,8 +127,7 @@ impl Admin {
     }
 
     async fn own_copy(&self, key: Key) -> Result<(Home, Option<Copy>), Problem> {
-        let row = self.handle.with_node(move |node, _| node.own_row(&key)).await?;
-        let copy = row.map(|row| Copy::new(Found { row, values: Vec::new(), next: None, degraded: false }));
+        let copy = self.handle.with_node(move |node, _| node.own_copy(&key)).await?.map(Copy::new);
         Ok((Home { node: self.name.clone(), votes: None, bytes: copy.as_ref().map(|copy| copy.bytes) }, copy))
     }
 

@@ -87,7 +87,7 @@ pub fn apply(context: &Row, changes: &[Change], fresh: &Row) -> Row {
     // Backwards, so that a line keeps its highest dots: two devices that lower it alike then kill the
     // same units, and a busy line stays one live run behind one dead one.
     for &Run { span, state } in context.runs.iter().rev() {
-        let line = context.items.get(state as usize).and_then(|item| lines.get_mut(item.as_slice()));
+        let line = context.items.get(state).and_then(|item| lines.get_mut(item));
         let Some(line) = line else {
             if state == DEAD || cleared {
                 runs.push(Run { span, state: DEAD });

@@ -13,8 +13,9 @@
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::items::Items;
 use crate::row::{DEAD, Run, State};
-use crate::{Item, Lane, Row, Span};
+use crate::{Lane, Row, Span};
 
 const HAS_GAP: u64 = 1;
 const HAS_LANE_STEP: u64 = 2;
@@ -29,13 +30,9 @@ impl Row {
         if self.is_empty() {
             return Vec::new();
         }
-        let names: usize = self.items.iter().map(|item| item.len() + 1).sum();
-        let mut out = Vec::with_capacity(names + 4 * self.runs.len() + 32);
+        let mut out = Vec::with_capacity(self.items.encoded().len() + 4 * self.runs.len() + 32);
         put(&mut out, self.items.len() as u64);
-        for item in &self.items {
-            put(&mut out, item.len() as u64);
-            out.extend_from_slice(item);
-        }
+        out.extend_from_slice(self.items.encoded());
         let mut last = NOWHERE;
         for &Run { span, state } in &self.runs {
             let lane_step = span.lane.0 - last.lane.0;
@@ -58,9 +55,9 @@ impl Row {
         if bytes.is_empty() {
             return Ok(Self::default());
         }
-        let items = take_items(&mut bytes)?;
+        let items = Items::decode(take(&mut bytes)?, &mut bytes)?;
         let mut in_use = smallvec::SmallVec::<[bool; 64]>::from_elem(false, items.len());
-        let mut runs: Vec<Run> = Vec::with_capacity(bytes.len() / 3);
+        let mut runs: Vec<Run> = Vec::with_capacity(bytes.len() / 2);
         while !bytes.is_empty() {
             let run = take_run(&mut bytes, runs.last().map_or(NOWHERE, |run| run.span))?;
             if run.state != DEAD {
@@ -81,20 +78,7 @@ impl Row {
     }
 }
 
-fn take_items(bytes: &mut &[u8]) -> Result<Vec<Item>, Malformed> {
-    let count = take(bytes)?;
-    let mut items: Vec<Item> = Vec::with_capacity(count.min(1024) as usize);
-    for _ in 0..count {
-        let length = usize::try_from(take(bytes)?).map_err(|_| Malformed)?;
-        let item = bytes.split_off(..length).ok_or(Malformed)?;
-        if items.last().is_some_and(|last| last.as_slice() >= item) {
-            return Err(Malformed);
-        }
-        items.push(Item::from_slice(item));
-    }
-    Ok(items)
-}
-
+#[inline(always)]
 fn take_run(bytes: &mut &[u8], last: Span) -> Result<Run, Malformed> {
     let head = take(bytes)?;
     let state = State::try_from(head >> 2).map_err(|_| Malformed)?.wrapping_sub(1);
@@ -110,11 +94,13 @@ fn take_run(bytes: &mut &[u8], last: Span) -> Result<Run, Malformed> {
 }
 
 /// Reads a step, which is never zero, and takes it.
+#[inline(always)]
 fn advance(bytes: &mut &[u8], from: u64) -> Result<u64, Malformed> {
     from.checked_add(take(bytes)?).filter(|to| *to > from).ok_or(Malformed)
 }
 
-fn put(out: &mut Vec<u8>, mut number: u64) {
+#[inline]
+pub(crate) fn put(out: &mut Vec<u8>, mut number: u64) {
     while number >= 0x80 {
         out.push(number as u8 | 0x80);
         number >>= 7;
@@ -122,8 +108,18 @@ fn put(out: &mut Vec<u8>, mut number: u64) {
     out.push(number as u8);
 }
 
-#[inline]
-fn take(bytes: &mut &[u8]) -> Result<u64, Malformed> {
+#[inline(always)]
+pub(crate) fn take(bytes: &mut &[u8]) -> Result<u64, Malformed> {
+    match **bytes {
+        [byte @ ..0x80, ref rest @ ..] => {
+            *bytes = rest;
+            Ok(byte.into())
+        }
+        _ => take_long(bytes),
+    }
+}
+
+fn take_long(bytes: &mut &[u8]) -> Result<u64, Malformed> {
     let mut number = 0;
     for shift in (0..64).step_by(7) {
         let byte = *bytes.split_off_first().ok_or(Malformed)?;

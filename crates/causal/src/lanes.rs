@@ -18,7 +18,7 @@ impl Row {
     /// The dots for `units` more of `item`. This row must show the last dot that `actor` has issued in
     /// each lane of this key. `None` if the actor has no room left.
     pub fn next_span(&self, actor: Actor, item: &[u8], units: u32) -> Option<Span> {
-        let (runs, state) = (self.runs_of(actor), self.state_of(item));
+        let (runs, state) = (self.runs_of(actor), self.items.state_of(item));
         let after = |last: Span| Span { lane: last.lane, start: last.end, end: last.end + u64::from(units) };
         let first_of = |number| Span { lane: actor.lane(number), start: 0, end: units.into() };
         let tips = || runs.chunk_by(|a, b| a.span.lane == b.span.lane).filter_map(<[Run]>::last);
@@ -58,7 +58,7 @@ impl Row {
     /// The lowest `units` live dots of `item`, or as many as there are.
     #[must_use]
     pub fn lowest(&self, item: &[u8], mut units: u64) -> Self {
-        let state = self.state_of(item);
+        let state = self.items.state_of(item);
         self.rewrite(|run| {
             let taken = if Some(run.state) == state { units.min(run.span.units()) } else { 0 };
             units -= taken;

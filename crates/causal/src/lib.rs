@@ -14,6 +14,7 @@
 mod change;
 mod dot;
 mod encoding;
+mod items;
 mod lanes;
 mod row;
 mod seal;

@@ -15,6 +15,7 @@ use std::fmt;
 
 use smallvec::SmallVec;
 
+use crate::items::{Items, Renumbering};
 use crate::{Actor, Dot, Span};
 
 /// The name of a line in a cart. An object's versions all belong to the empty item.
@@ -33,7 +34,7 @@ pub(crate) struct Run {
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub struct Row {
-    pub(crate) items: Vec<Item>,
+    pub(crate) items: Items,
     pub(crate) runs: Vec<Run>,
 }
 
@@ -41,7 +42,7 @@ impl Row {
     /// A row in which `span` is live for `item`, and nothing else is known.
     pub fn live(item: &[u8], span: Span) -> Self {
         debug_assert!(span.is_valid());
-        Self { items: vec![Item::from_slice(item)], runs: vec![Run { span, state: 0 }] }
+        Self { items: Items::one(item), runs: vec![Run { span, state: 0 }] }
     }
 
     /// A row that knows nothing. A deleted key's row is not empty: it remembers its dead.
@@ -51,7 +52,10 @@ impl Row {
 
     #[must_use]
     pub fn merge(&self, other: &Self) -> Self {
-        let (items, mine, theirs) = unite(&self.items, &other.items);
+        if self.is_empty() || other.is_empty() {
+            return if self.is_empty() { other } else { self }.clone();
+        }
+        let (items, mine, theirs) = self.items.unite(&other.items);
         let renumber = |table: &[State], state| if state == DEAD { DEAD } else { table[state as usize] };
         let mut runs = Vec::with_capacity(self.runs.len() + other.runs.len());
         overlay(&self.runs, &other.runs, |span, a, b| {
@@ -89,11 +93,11 @@ impl Row {
             let quantity = &mut quantities[run.state as usize];
             *quantity = quantity.saturating_add(run.span.units());
         }
-        self.items.iter().map(Item::as_slice).zip(quantities)
+        self.items.iter().zip(quantities)
     }
 
     pub fn quantity(&self, item: &[u8]) -> u64 {
-        let Some(state) = self.state_of(item) else { return 0 };
+        let Some(state) = self.items.state_of(item) else { return 0 };
         let runs = self.runs.iter().filter(|run| run.state == state);
         runs.fold(0, |sum, run| sum.saturating_add(run.span.units()))
     }
@@ -110,7 +114,10 @@ impl Row {
     /// Only the dead dots.
     #[must_use]
     pub fn dead(&self) -> Self {
-        Self { items: Vec::new(), runs: self.runs.iter().filter(|run| run.state == DEAD).copied().collect() }
+        Self {
+            items: Items::default(),
+            runs: self.runs.iter().filter(|run| run.state == DEAD).copied().collect(),
+        }
     }
 
     /// All the dead dots, and the live ones in `from..until`. A page must keep every dead dot,
@@ -137,7 +144,7 @@ impl Row {
     #[must_use]
     pub fn nameless(&self) -> Self {
         let unnamed = |run: &Run| Run { span: run.span, state: if run.state == DEAD { DEAD } else { 0 } };
-        Self::tidy(vec![Item::new()], self.runs.iter().map(unnamed).collect())
+        Self::tidy(Items::one(b""), self.runs.iter().map(unnamed).collect())
     }
 
     /// How far this row has come: it rises with every merge that changes the row. Of two copies
@@ -167,16 +174,13 @@ impl Row {
         &self.runs[start..end]
     }
 
-    pub(crate) fn state_of(&self, item: &[u8]) -> Option<State> {
-        self.items.binary_search_by(|other| other.as_slice().cmp(item)).ok().map(|index| index as State)
-    }
-
     pub(crate) fn rewrite(&self, edit: impl FnMut(Run) -> Option<Run>) -> Self {
-        Self::tidy(self.items.clone(), self.runs.iter().copied().filter_map(edit).collect())
+        let runs: Vec<_> = self.runs.iter().copied().filter_map(edit).collect();
+        if runs.is_empty() { Self::default() } else { Self::tidy(self.items.clone(), runs) }
     }
 
     /// Brings sorted, disjoint runs into the one form that their state has.
-    pub(crate) fn tidy(mut items: Vec<Item>, mut runs: Vec<Run>) -> Self {
+    pub(crate) fn tidy(mut items: Items, mut runs: Vec<Run>) -> Self {
         runs.dedup_by(|next, last| {
             let joins = last.state == next.state && last.span.bound() == next.span.first();
             if joins {
@@ -193,8 +197,7 @@ impl Row {
             for (new, state) in renumbered.iter_mut().filter(|state| **state != DEAD).enumerate() {
                 *state = new as State;
             }
-            let mut fates = renumbered.iter();
-            items.retain(|_| fates.next() != Some(&DEAD));
+            items = items.only(|index| renumbered[index] != DEAD);
             for run in runs.iter_mut().filter(|run| run.state != DEAD) {
                 run.state = renumbered[run.state as usize];
             }
@@ -211,7 +214,7 @@ impl fmt::Debug for Row {
             lanes.entry(&fmt::from_fn(|f| {
                 let lane = runs[0].span.lane;
                 write!(f, "{:04x}/{}:", lane.0 >> 48, lane.number())?;
-                runs.iter().try_for_each(|Run { span, state }| match self.items.get(*state as usize) {
+                runs.iter().try_for_each(|Run { span, state }| match self.items.get(*state) {
                     Some(item) => write!(f, " {}..{} \"{}\"", span.start, span.end, item.escape_ascii()),
                     None => write!(f, " {}..{} dead", span.start, span.end),
                 })
@@ -221,40 +224,24 @@ impl fmt::Debug for Row {
     }
 }
 
-type Renumbering = SmallVec<[State; 32]>;
-
-/// The union of two sorted lists of items, and where each list's items are in it.
-fn unite(mut a: &[Item], mut b: &[Item]) -> (Vec<Item>, Renumbering, Renumbering) {
-    let mut items = Vec::with_capacity(a.len().max(b.len()) + 1);
-    let (mut from_a, mut from_b) = (Renumbering::new(), Renumbering::new());
-    loop {
-        let (order, item) = match (a.first(), b.first()) {
-            (None, None) => return (items, from_a, from_b),
-            (Some(x), None) => (Ordering::Less, x),
-            (None, Some(y)) => (Ordering::Greater, y),
-            (Some(x), Some(y)) => match x.as_slice().cmp(y) {
-                Ordering::Greater => (Ordering::Greater, y),
-                order => (order, x),
-            },
-        };
-        if order.is_le() {
-            from_a.push(items.len() as State);
-            a = &a[1..];
-        }
-        if order.is_ge() {
-            from_b.push(items.len() as State);
-            b = &b[1..];
-        }
-        items.push(Item::from_slice(item));
-    }
-}
-
 /// Walks two lists of runs together, visiting each stretch of dots over which neither changes state.
 /// `None` is unseen. Stretches that neither has seen are skipped.
 fn overlay(a: &[Run], b: &[Run], mut visit: impl FnMut(Span, Option<State>, Option<State>)) {
     let (mut a, mut b) = (a.iter().copied(), b.iter().copied());
     let (mut left, mut right) = (a.next(), b.next());
     while let (Some(x), Some(y)) = (&mut left, &mut right) {
+        // Most runs are the same in both, or wholly before the other's next.
+        if x.span == y.span {
+            visit(x.span, Some(x.state), Some(y.state));
+            (left, right) = (a.next(), b.next());
+            continue;
+        }
+        if x.span.bound() <= y.span.first() {
+            visit(x.span, Some(x.state), None);
+            left = a.next();
+            continue;
+        }
+
         // The stretch begins with whichever run begins first, and ends where either next changes.
         let order = x.span.first().cmp(&y.span.first());
         let end_before = |first: Span, second: Span| match first.lane == second.lane {

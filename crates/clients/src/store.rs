@@ -59,7 +59,3 @@ impl Store {
         (seal(Purpose::Token, &saved.token), saved.context.as_ref().map(|row| seal(Purpose::Context, row)))
     }
 }
-
-pub fn cart(found: &Found) -> Row {
-    Row::decode(&found.row).expect("the node checks a row before it answers with it")
-}

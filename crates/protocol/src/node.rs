@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use cartwheel_disk::{Batch, Disk};
 use cartwheel_ring::{Key, Layout, Members, NodeId, Phase, Ring};
 
@@ -14,7 +13,8 @@ use crate::message::Body;
 use crate::replica::Replica;
 use crate::time::millis;
 use crate::{
-    Counters, Message, Output, Pacing, Request, Settings, Status, Ticket, Time, Traffic, WrongMember, status,
+    Counters, Found, Message, Output, Pacing, Request, Settings, Status, Ticket, Time, Traffic, WrongMember,
+    status,
 };
 
 /// How often timers are looked at while requests are under way, while only background work is, and
@@ -137,11 +137,17 @@ impl Node {
         self.local.store.cold_entry(key)
     }
 
-    /// This node's own copy of a key, encoded, whether it is a home or not. For looking at only.
-    pub fn own_row(&mut self, key: &Key) -> Option<Bytes> {
-        let row = self.local.store.encoded_row(key).ok();
+    /// This node's own copy of a key, whether it is a home or not, with no values. For looking at only.
+    pub fn own_copy(&mut self, key: &Key) -> Option<Found> {
+        let decoded = self.local.store.row(key).ok();
         self.finish();
-        row
+        decoded.map(|decoded| Found {
+            row: decoded.encode().into(),
+            decoded,
+            values: Vec::new(),
+            next: None,
+            degraded: false,
+        })
     }
 
     /// Tells a member to hand everything over and exit.

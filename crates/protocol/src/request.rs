@@ -3,6 +3,8 @@
 //! By the time a request gets here it has been checked: sizes and quantities are in range, quorums lie
 //! in `1..=N`, the edit suits the key's space, and contexts and tokens have been unsealed.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use cartwheel_causal::{Change, Dot, Row};
 use cartwheel_ring::{Key, NodeId};
@@ -86,9 +88,11 @@ pub enum Reply {
 
 #[derive(Debug, Clone)]
 pub struct Found {
-    /// The encoded row, checked and ready to be sealed as the context. For a cart, decode it to get
-    /// the lines. For an object it covers this page's versions and no other live one.
+    /// The encoded row, ready to be sealed as the context. For an object it covers this page's versions
+    /// and no other live one.
     pub row: Bytes,
+    /// The same row, which has a cart's lines.
+    pub decoded: Arc<Row>,
     /// An object's versions on this page.
     pub values: Vec<Bytes>,
     pub next: Option<Dot>,

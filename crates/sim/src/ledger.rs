@@ -176,6 +176,7 @@ impl Ledger {
     fn check_fresh(&self, id: OperationId, read: &Read, confirmed: usize, found: &Found) {
         let account = &self.accounts[&read.key];
         let row = Row::decode(&found.row).expect("a read returned what is not a row");
+        assert_eq!(row, *found.decoded);
         let is_whole = read.page == Dot::FIRST && found.next.is_none();
         let shows = |token: &Row| match is_whole {
             true => row.covers(token),

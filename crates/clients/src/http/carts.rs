@@ -18,7 +18,6 @@ use super::parameters::{KeyPath, ReadQuery, WriteHeaders, WriteQuery};
 use super::{Problem, Receipt, large_json, save};
 use crate::check::{self, Checker, MAX_REQUEST_BYTES, Wrong};
 use crate::doors::Shared;
-use crate::store;
 
 #[derive(Serialize, ToSchema)]
 pub struct Cart {
@@ -32,8 +31,11 @@ pub struct Cart {
 }
 
 pub fn items(found: &Found) -> BTreeMap<String, u64> {
-    let cart = store::cart(found);
-    cart.lines().map(|(item, quantity)| (String::from_utf8_lossy(item).into_owned(), quantity)).collect()
+    found
+        .decoded
+        .lines()
+        .map(|(item, quantity)| (String::from_utf8_lossy(item).into_owned(), quantity))
+        .collect()
 }
 
 /// Read a cart

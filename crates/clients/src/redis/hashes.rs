@@ -15,7 +15,7 @@ use super::reply::Reply;
 use super::syntax;
 use super::turns::Access;
 use crate::check::{self, Checker, MAX_CHANGES, MAX_QUANTITY, Wrong};
-use crate::store::{self, Failure, Store};
+use crate::store::{Failure, Store};
 
 pub struct HashCommand {
     pub key: Key,
@@ -59,7 +59,7 @@ impl HashCommand {
 
     pub async fn run(self, store: &Store, reply: &mut Reply) -> Result<(), Failure> {
         if let Action::Show(view) = self.action {
-            view.show(&store::cart(&store.read(Read::of(self.key)).await?), reply);
+            view.show(&store.read(Read::of(self.key)).await?.decoded, reply);
             return Ok(());
         }
         let says_ok = matches!(self.action, Action::Set { says_ok: true, .. });
@@ -77,11 +77,13 @@ impl HashCommand {
         if let Action::Add(change) = action {
             return add(store, Write::of(key, Edit::Cart(vec![change]))).await;
         }
-        let cart = store::cart(&store.read(Read::of(key.clone())).await?);
+        let cart = store.read(Read::of(key.clone())).await?.decoded;
         let (changes, number) = action.plan(&cart)?;
         let makes_a_cart = changes.iter().any(|change| matches!(change, Change::Set { quantity: 1.., .. }));
         if makes_a_cart || !(changes.is_empty() || cart.is_empty()) {
-            store.write(Write { context: Some(cart), ..Write::of(key, Edit::Cart(changes)) }).await?;
+            store
+                .write(Write { context: Some(Row::clone(&cart)), ..Write::of(key, Edit::Cart(changes)) })
+                .await?;
         }
         Ok(number)
     }

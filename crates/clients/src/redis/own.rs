@@ -11,7 +11,7 @@ use super::commands::{Args, Command, is};
 use super::reply::Reply;
 use super::{hashes, quote, syntax};
 use crate::check::{self, Checker, Wrong};
-use crate::store::{self, Failure, Store};
+use crate::store::{Failure, Store};
 
 const CART_GET: &str = "CART.GET key [R n] [STRICT] [AFTER token]...";
 const CART_WRITE: &str =
@@ -40,8 +40,7 @@ impl OwnCommand {
                 let found = store.read(read).await?;
                 let context = store.context(&key, &found);
                 if key.space() == Space::Cart {
-                    let cart = store::cart(&found);
-                    let lines = cart.lines();
+                    let lines = found.decoded.lines();
                     reply.array(3).flag(found.degraded).bulk(context).array(2 * lines.len());
                     lines.for_each(|(item, quantity)| _ = reply.bulk(item).integer(quantity));
                 } else {

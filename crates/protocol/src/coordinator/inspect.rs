@@ -1,17 +1,18 @@
 //! An operator's look at each home's own copy of a key, with no merge and no repair.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use cartwheel_causal::{Dot, Row};
-use cartwheel_ring::{Key, NodeId, Space};
+use cartwheel_ring::{Key, NodeId};
 
-use super::{Progress, read::page_of};
+use super::{Progress, read::answer};
 use crate::local::Local;
 use crate::message::{Ask, Id};
 use crate::replica::Fitness;
-use crate::store::{Page, Parcel};
+use crate::store::Page;
 use crate::time::millis;
-use crate::{Found, Inspected, Read, Reply, Ticket, Time, Traffic};
+use crate::{Inspected, Read, Reply, Ticket, Time, Traffic};
 
 const ASK_EVERY: Duration = millis(150);
 /// A suspect gets this long to reply all the same, as it may only just have come back.
@@ -41,13 +42,9 @@ impl Inspection {
     pub fn found(&mut self, from: NodeId, fitness: Fitness, page: Option<Page>) {
         self.awaited.retain(|node| *node != from);
         let Some(home) = self.homes.iter_mut().find(|home| home.node == from) else { return };
-        home.copy = page.filter(|page| Row::decode(&page.row).is_ok()).map(|page| {
-            let (parcel, next) = match self.read.key.space() {
-                Space::Cart => (Parcel::bare(self.read.key.clone(), page.row), None),
-                Space::Object => page_of(&self.read, &page.row.clone(), &[page]),
-            };
-            let values = parcel.values.into_iter().map(|(_, value)| value).collect();
-            Found { row: parcel.row, values, next, degraded: fitness < Fitness::Votes }
+        home.copy = page.and_then(|page| {
+            let row = Arc::new(Row::decode(&page.row).ok()?);
+            Some(answer(&self.read, row, page.row.clone(), &[page], fitness < Fitness::Votes).0)
         });
     }
 

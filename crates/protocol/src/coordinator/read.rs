@@ -4,6 +4,7 @@
 //! in a few bytes and one that differs replies with its row. Either way it is one round trip. A reply
 //! that is late is asked for again and from the next home as well, and whichever comes first counts.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -55,6 +56,8 @@ pub(super) struct Reading {
     /// The distinct pages that have come. The coordinator's own, if it has one, is the first.
     copies: SmallVec<[Page; 2]>,
     own: Option<Digest>,
+    /// The merge of their rows.
+    merged: Option<Arc<Row>>,
 }
 
 impl Reading {
@@ -63,11 +66,14 @@ impl Reading {
         let (homes, standing) =
             (local.homes_of(&read.key), local.standings.of(local.partition_of(&read.key)));
         let (asked, copies) = (SmallVec::new(), SmallVec::new());
-        let mut reading = Self { id, ticket, read, homes, began: now, wake: now, asked, copies, own: None };
+        let mut reading =
+            Self { id, ticket, read, homes, began: now, wake: now, asked, copies, own: None, merged: None };
         if standing.is_home
             && standing.fitness > Fitness::Unfit
             && let Ok(page) = local.store.page(&reading.read.key, reading.read.page)
+            && let Ok(row) = local.store.decode(&reading.read.key, &page.row)
         {
+            reading.merged = Some(row);
             let (node, fitness, due) = (local.me, standing.fitness, now + ASK_AGAIN_AFTER);
             reading.asked.push(Asked {
                 node,
@@ -109,8 +115,12 @@ impl Reading {
             None => return,
             Some(page) => match self.copies.iter().position(|copy| copy.row == page.row) {
                 Some(copy) => copy,
-                None if Row::decode(&page.row).is_err() => return,
                 None => {
+                    let Ok(row) = Row::decode(&page.row) else { return };
+                    self.merged = Some(Arc::new(match &self.merged {
+                        Some(merged) => merged.merge(&row),
+                        None => row,
+                    }));
                     self.copies.push(page);
                     self.copies.len() - 1
                 }
@@ -124,7 +134,8 @@ impl Reading {
     pub fn advance(&mut self, local: &mut Local, repairs: &mut ReadRepairs) -> Progress {
         let r = self.read.r.unwrap_or(local.settings.r);
         let votes = self.asked.iter().filter(|asked| asked.fitness == Fitness::Votes).count();
-        let has_tokens = self.read.after.is_empty() || self.merged().covers(&self.read.after);
+        let has_tokens = self.read.after.is_empty()
+            || self.merged.as_ref().is_some_and(|row| row.covers(&self.read.after));
         if votes >= r && has_tokens {
             return self.finish(local, repairs, false);
         }
@@ -230,40 +241,44 @@ impl Reading {
         }
     }
 
-    fn merged(&self) -> Row {
-        let rows = self.copies.iter().filter_map(|copy| Row::decode(&copy.row).ok());
-        rows.reduce(|all, row| all.merge(&row)).unwrap_or_default()
-    }
-
     fn finish(&mut self, local: &mut Local, repairs: &mut ReadRepairs, degraded: bool) -> Progress {
+        let merged = self.merged.take().unwrap_or_default();
         let whole = match &*self.copies {
             [only] => only.row.clone(),
-            _ => self.merged().encode().into(),
+            _ => merged.encode().into(),
         };
-        let (parcel, next) = match self.read.key.space() {
-            Space::Cart => (Parcel::bare(self.read.key.clone(), whole.clone()), None),
-            Space::Object => page_of(&self.read, &whole, &self.copies),
-        };
+        let (found, values) = answer(&self.read, merged, whole.clone(), &self.copies, degraded);
         if self.copies.len() > 1 {
             let is_behind = |asked: &&Asked| asked.copy.is_some_and(|copy| self.copies[copy].row != whole);
             let behind = self.asked.iter().filter(is_behind).map(|asked| asked.node);
-            repairs.schedule(local, &parcel, behind.filter(|node| self.homes.contains(node)));
+            let parcel = Parcel { key: self.read.key.clone(), row: found.row.clone(), values };
+            repairs.schedule(local, parcel, behind.filter(|node| self.homes.contains(node)));
         }
 
         local.counters.reads += 1;
         local.counters.degraded_reads += u64::from(degraded);
-        let values = parcel.values.into_iter().map(|(_, value)| value).collect();
-        local.reply(self.ticket, Reply::Found(Found { row: parcel.row, values, next, degraded }));
+        local.reply(self.ticket, Reply::Found(found));
         Progress::Done
     }
 }
 
-/// An object's page, from the merged row and the replicas' pages, and where the next one starts.
+/// The answer, from the merged row in both its forms and the replicas' pages, with the dot of each value.
 ///
-/// It ends where the shortest of theirs does. Up to there, a version that is live in the merge is live
-/// on some replica and within that replica's page, so its value is at hand.
-pub(super) fn page_of(read: &Read, whole: &Bytes, copies: &[Page]) -> (Parcel, Option<Dot>) {
-    let whole = Row::decode(whole).unwrap_or_default();
+/// An object's page ends where the shortest of theirs does. Up to there, a version that is live in the
+/// merge is live on some replica and within that replica's page, so its value is at hand.
+pub(super) fn answer(
+    read: &Read,
+    whole: Arc<Row>,
+    encoded: Bytes,
+    copies: &[Page],
+    degraded: bool,
+) -> (Found, Vec<(Dot, Bytes)>) {
+    if read.key.space() == Space::Cart {
+        return (
+            Found { row: encoded, decoded: whole, values: Vec::new(), next: None, degraded },
+            Vec::new(),
+        );
+    }
     let value_of = |dot: Dot| {
         copies.iter().find_map(|copy| {
             Some(&copy.values[copy.values.binary_search_by_key(&dot, |(dot, _)| *dot).ok()?])
@@ -280,5 +295,6 @@ pub(super) fn page_of(read: &Read, whole: &Bytes, copies: &[Page]) -> (Parcel, O
             }
         }
     }
-    (Parcel { key: read.key.clone(), row: whole.page(read.page, next).encode().into(), values }, next)
+    let (page, bare) = (whole.page(read.page, next), values.iter().map(|(_, value)| value.clone()).collect());
+    (Found { row: page.encode().into(), decoded: Arc::new(page), values: bare, next, degraded }, values)
 }

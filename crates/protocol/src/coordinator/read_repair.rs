@@ -29,7 +29,7 @@ pub(super) struct ReadRepairs {
 }
 
 impl ReadRepairs {
-    pub fn schedule(&mut self, local: &mut Local, merged: &Parcel, behind: impl Iterator<Item = NodeId>) {
+    pub fn schedule(&mut self, local: &mut Local, merged: Parcel, behind: impl Iterator<Item = NodeId>) {
         if self.behind.contains_key(&merged.key) {
             return;
         }
@@ -39,7 +39,7 @@ impl ReadRepairs {
         }
         self.bytes += merged.bytes();
         self.behind.insert(merged.key.clone(), behind.collect());
-        self.due.push_back((local.now + DELAY, merged.clone()));
+        self.due.push_back((local.now + DELAY, merged));
     }
 
     pub fn send_due(&mut self, local: &mut Local) {

@@ -1,6 +1,8 @@
 //! A replica's part in applying a retried write once: it records which dots each attempt means to
 //! use, and tells each attempt about the others. `coordinator/claim.rs` has the argument.
 
+use std::sync::Arc;
+
 use cartwheel_causal::Row;
 use cartwheel_ring::Key;
 use serde::{Deserialize, Serialize};
@@ -46,7 +48,7 @@ pub(super) fn record(
     }
     let mut claims = local.store.claims(receipt)?;
     let rivals: Vec<_> = claims.iter().filter(|other| other.attempt != claim.attempt).cloned().collect();
-    let row = if rivals.is_empty() { Row::default() } else { local.store.row(key)? };
+    let row = if rivals.is_empty() { Arc::default() } else { local.store.row(key)? };
     let applied = rivals.iter().find(|rival| row.covers(&rival.dots)).map(|rival| rival.dots.clone());
     let answer = Answer::Claimed { id, round: claim.round, rivals, applied };
 

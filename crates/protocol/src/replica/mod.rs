@@ -4,6 +4,7 @@ mod claims;
 mod issuer;
 mod standing;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use cartwheel_causal::{Dot, Need, Row};
@@ -144,7 +145,7 @@ fn lease(
     // With no disk a node issues only for itself, as the last resort. It lost its actors with the disk,
     // so it remembers every dot of the present ones.
     let is_own = from.node == local.me;
-    let row = if is_own && !local.store.is_open() { Row::default() } else { local.store.row(key)? };
+    let row = if is_own && !local.store.is_open() { Arc::default() } else { local.store.row(key)? };
     let dots = match receipt.and_then(|receipt| claims::earlier_dots(local, receipt)) {
         Some(dots) => {
             local.counters.retries_recognised += 1;

@@ -7,6 +7,7 @@
 
 mod cache;
 mod copy;
+mod decoded;
 mod layout;
 mod parcel;
 mod receipts;
@@ -14,6 +15,8 @@ mod recovery;
 mod staging;
 mod survey;
 mod tree;
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use cartwheel_causal::Row;
@@ -25,7 +28,7 @@ pub(crate) use self::parcel::{Bookmark, Page, Parcel};
 pub(crate) use self::staging::NoDisk;
 pub(crate) use self::survey::{Description, Entry};
 pub(crate) use self::tree::{Digest, Stretch};
-use self::{cache::Cache, receipts::Generations, staging::Staging, tree::Forest};
+use self::{cache::Cache, decoded::Decoded, receipts::Generations, staging::Staging, tree::Forest};
 use crate::replica::Tenure;
 
 /// With this much waiting to be synced, the node turns writes away until its disk catches up.
@@ -35,13 +38,14 @@ pub(crate) struct Store {
     layout: Layout,
     staging: Staging,
     cache: Cache,
+    decoded: Decoded,
     trees: Forest,
     generations: Generations,
 }
 
 /// A copy, after a merge.
 pub(crate) struct Merged {
-    pub row: Row,
+    pub row: Arc<Row>,
     pub encoded: Bytes,
     pub changed: bool,
 }
@@ -52,6 +56,7 @@ impl Store {
         Self {
             staging: Staging::default(),
             cache: Cache::new(cache_bytes),
+            decoded: Decoded::default(),
             trees: Forest::new(layout.partitions),
             generations: Generations::default(),
             layout,
@@ -86,21 +91,21 @@ impl Store {
         Ok(row)
     }
 
-    pub fn row(&mut self, key: &Key) -> Result<Row, NoDisk> {
+    pub fn row(&mut self, key: &Key) -> Result<Arc<Row>, NoDisk> {
         let encoded = self.encoded_row(key)?;
-        self.decode(&encoded)
+        self.decode(key, &encoded)
     }
 
-    pub fn decode(&mut self, stored: &[u8]) -> Result<Row, NoDisk> {
-        Row::decode(stored).map_err(|_| self.staging.damaged("a stored row cannot be decoded"))
+    pub fn decode(&mut self, key: &Key, stored: &Bytes) -> Result<Arc<Row>, NoDisk> {
+        self.decoded.get(key, stored).map_err(|_| self.staging.damaged("a stored row cannot be decoded"))
     }
 
     /// `incoming` is the parcel's row, as [`Parcel::open`] gave it.
     pub fn merge(&mut self, parcel: &Parcel, incoming: &Row) -> Result<Merged, NoDisk> {
         let key = &parcel.key;
         let before = self.encoded_row(key)?;
-        let old = self.decode(&before)?;
-        let row = old.merge(incoming);
+        let old = self.decode(key, &before)?;
+        let row = Arc::new(old.merge(incoming));
         if row == old {
             return Ok(Merged { row, encoded: before, changed: false });
         }
@@ -108,17 +113,18 @@ impl Store {
             self.replace_values(parcel, &old, &row);
         }
         let encoded = Bytes::from(row.encode());
+        self.decoded.put(key, &encoded, &row);
         self.replace(key, &before, encoded.clone());
         Ok(Merged { row, encoded, changed: true })
     }
 
     /// Drops a row, if it still has this digest. Returns the row that was dropped.
-    pub fn release(&mut self, key: &Key, digest: Digest) -> Result<Option<Row>, NoDisk> {
+    pub fn release(&mut self, key: &Key, digest: Digest) -> Result<Option<Arc<Row>>, NoDisk> {
         let before = self.encoded_row(key)?;
         if Digest::of_row(key, &before) != digest {
             return Ok(None);
         }
-        let row = self.decode(&before)?;
+        let row = self.decode(key, &before)?;
         if key.space() == Space::Object {
             self.replace_values(&Parcel::bare(key.clone(), Bytes::new()), &row, &Row::default());
         }

@@ -74,7 +74,7 @@ impl Store {
             return Ok(page);
         }
         let partition = self.layout.partition_of(key);
-        for dot in self.decode(&page.row)?.live_dots(from) {
+        for dot in self.decode(key, &page.row)?.live_dots(from) {
             if room == 0 || page.values.len() == PAGE_VERSIONS {
                 page.until = Some(dot);
                 break;
@@ -91,7 +91,7 @@ impl Store {
     pub fn parcel(&mut self, key: &Key, from: Dot) -> Result<(Parcel, Option<Dot>), NoDisk> {
         let Page { mut row, values, until } = self.page_of_size(key, from, LOAD_BYTES)?;
         if key.space() == Space::Object {
-            row = self.decode(&row)?.page(from, until).encode().into();
+            row = self.decode(key, &row)?.page(from, until).encode().into();
         }
         Ok((Parcel { key: key.clone(), row, values }, until))
     }

@@ -88,7 +88,7 @@ impl Store {
 
     fn forget_missing_versions(&mut self, key: &Key) -> Result<bool, NoDisk> {
         let before = self.encoded_row(key)?;
-        let (row, partition) = (self.decode(&before)?, self.layout.partition_of(key));
+        let (row, partition) = (self.decode(key, &before)?, self.layout.partition_of(key));
         let mut missing = Row::default();
         for dot in row.live_dots(Dot::FIRST) {
             if self.staging.get(&layout::value(partition, key, dot))?.is_none() {

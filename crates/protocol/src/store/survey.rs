@@ -107,6 +107,6 @@ impl Store {
             }
             ControlFlow::Continue(())
         })?;
-        self.decode(&found)
+        Row::decode(&found).map_err(|_| self.staging.damaged("a stored row cannot be decoded"))
     }
 }
