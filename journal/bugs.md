@@ -5,3 +5,5 @@
 | A read error closed the store in the middle of an event. Until the event ended, the node could lease to itself from an empty row under its old actor, and so issue a dot twice. | Reading the code; and the simulator, in its first 7,000 seeds | The failure is acted on before each message that the node sends itself |
 | Three attempts at one idempotent write, one already saved: the other two swapped dots with each other until they ran out of rounds, then took the lowest, which were not the saved one's. The add counted twice. | Simulator, 2 seeds in 30,000 (history checker) | A replica names the rival whose delta it already has; failing that, all take the dots of the rival that has stood still longest |
 | A leaver took another leaver's word that the cluster knew it had left. Both exited, and it stayed listed as leaving for ever, which blocks every census. | Simulator, 1 seed in 60,000 (never settled) | Only an active member's echo counts |
+| A node with an empty disk that had yet to meet the cluster took itself for a key's only home, so its own claim was a majority and a retry through it doubled. | Simulator, 3 seeds in 150,000 (history checker) | The majority is of N; the claim follows the ring, and holds out while the node does not know the cluster |
+| A node back on an old disk, and so on an old ring, confirmed writes as a home before catching up. They were not marked degraded, yet no reader would ask that node. | Simulator, 1 seed in 150,000 (ledger) | Only a home that votes confirms as a home |

@@ -98,6 +98,10 @@ impl Claiming {
         if local.now < self.began {
             return Outcome::Pending(self.fanout.tally(local), self.began);
         }
+        // A node with an empty disk learns who the homes are only after it has begun to take writes.
+        if self.fanout.homes != local.homes_of(&self.key) {
+            self.fanout = Fanout::new(local, local.partition_of(&self.key), self.w, 0);
+        }
         let message = || Ask::Claim {
             id: self.claim.attempt,
             key: self.key.clone(),
@@ -107,9 +111,9 @@ impl Claiming {
         let (tally, wake) = self.fanout.advance(local, message);
 
         // Everyone who may reply is heard out, because any one of them may know of the first attempt.
-        let majority = self.fanout.homes.len() / 2 + 1;
-        let is_hopeless =
-            tally.at_home + tally.homes_alive < majority || local.now - self.began >= MAJORITY_PATIENCE;
+        let majority = local.settings.layout.replicas() / 2 + 1;
+        let is_hopeless = local.view.founded && tally.at_home + tally.homes_alive < majority
+            || local.now - self.began >= MAJORITY_PATIENCE;
         if tally.expected > 0 || !(tally.at_home >= majority || is_hopeless && tally.confirmed >= self.w) {
             return Outcome::Pending(tally, wake);
         }

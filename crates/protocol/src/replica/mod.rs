@@ -88,8 +88,9 @@ impl Replica {
         let standing = local.standings.of(local.partition_of(key));
         local.counters.hints_stored += u64::from(!standing.is_home);
 
-        // A home that has not moved in is one that readers on the old ring do not know to ask.
-        let homes = (standing.tenure == Tenure::MovedIn).then(|| local.homes_of(key).digest());
+        // A home that does not vote yet may be one that readers do not know to ask: it is new, or its
+        // disk is old and so is its ring.
+        let homes = (standing.fitness == Fitness::Votes).then(|| local.homes_of(key).digest());
         let is_news = report.is_some_and(|known| known != Digest::of_row(key, &merged.encoded));
         local.answer_when_synced(
             from,
