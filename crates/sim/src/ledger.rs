@@ -39,6 +39,8 @@ struct Account {
     confirmed: Vec<Confirmed>,
     /// A disk's row before and after each fault that took something from it.
     losses: Vec<(Row, Row)>,
+    /// The fewest that it has been handed to. Less than N while a data center is short of members.
+    fewest_homes: Option<usize>,
 }
 
 struct Confirmed {
@@ -92,8 +94,8 @@ impl Ledger {
         self.accounts.iter().filter_map(change).collect()
     }
 
-    /// A node has changed a row on its disk.
-    pub fn stored(&mut self, host: Host, key: &Key, row: Row) {
+    /// A node has changed a row on its disk. `homes` is how many it believes the key to have.
+    pub fn stored(&mut self, host: Host, key: &Key, row: Row, homes: Option<usize>) {
         let account = self.accounts.get_mut(key).expect("only known keys change");
         if !self.audits {
             return drop(account.rows.insert(host, row));
@@ -110,6 +112,7 @@ impl Ledger {
 
         let old = account.rows.insert(host, row.clone()).unwrap_or_default();
         if !row.covers(&old) {
+            account.fewest_homes = account.fewest_homes.into_iter().chain(homes).min();
             for write in account.confirmed.iter().filter(|write| old.covers(&write.token)) {
                 account.check_copies(key, write);
             }
@@ -148,7 +151,11 @@ impl Ledger {
     pub fn check_end(&self, key: &Key, home: Host) {
         let (account, row) = (&self.accounts[key], self.row(home, key));
         for write in account.confirmed.iter().filter(|write| !row.covers(&write.token)) {
-            assert!(account.destroyed(write) >= write.w, "write #{} to {key:?} is lost", write.id);
+            assert!(
+                account.destroyed(write) >= account.copies_due(write),
+                "write #{} to {key:?} is lost",
+                write.id
+            );
         }
     }
 
@@ -190,7 +197,7 @@ impl Ledger {
             account.confirmed[..confirmed].iter().filter(must_meet).filter(|write| !shows(&write.token))
         {
             // Catching up looks only as far as it must to find a write saved at the cluster's W.
-            let copies = if write.w < self.w { 1 } else { write.w };
+            let copies = if write.w < self.w { 1 } else { account.copies_due(write) };
             assert!(
                 account.destroyed(write) >= copies,
                 "read #{id} is not degraded, yet lacks write #{}",
@@ -201,6 +208,10 @@ impl Ledger {
 }
 
 impl Account {
+    fn copies_due(&self, write: &Confirmed) -> usize {
+        self.fewest_homes.map_or(write.w, |homes| homes.min(write.w))
+    }
+
     /// How many copies of a write faults have destroyed.
     fn destroyed(&self, write: &Confirmed) -> usize {
         self.losses
@@ -212,7 +223,9 @@ impl Account {
     fn check_copies(&self, key: &Key, write: &Confirmed) {
         let copies = self.rows.values().filter(|row| row.covers(&write.token)).count();
         assert!(
-            write.token.is_empty() || copies >= write.w || copies + self.destroyed(write) >= write.w,
+            write.token.is_empty()
+                || copies >= write.w
+                || copies + self.destroyed(write) >= self.copies_due(write),
             "write #{} to {key:?} was saved with w={}, but was let go until {copies} disks had it",
             write.id,
             write.w,

@@ -48,6 +48,8 @@ const REOPEN_DELAY: Duration = seconds(1);
 /// A cluster as it is founded.
 #[derive(Debug, Clone)]
 pub struct Shape {
+    /// At most three.
+    pub datacenters: usize,
     pub nodes_per_dc: usize,
     pub replicas_per_dc: usize,
     pub partitions: u16,
@@ -67,6 +69,7 @@ impl Default for Shape {
     /// Nine nodes on regional links.
     fn default() -> Self {
         Self {
+            datacenters: 3,
             nodes_per_dc: 3,
             replicas_per_dc: 1,
             partitions: 8,
@@ -127,7 +130,7 @@ impl Cluster {
 
     /// Hosts are numbered across the data centers: a1, b1, c1, a2 and so on.
     pub fn unstarted(shape: Shape, seed: u64) -> Self {
-        let datacenters = DATACENTERS.map(String::from).into();
+        let datacenters = DATACENTERS[..shape.datacenters].iter().map(ToString::to_string).collect();
         let layout =
             Layout { datacenters, replicas_per_dc: shape.replicas_per_dc, partitions: shape.partitions };
         let setup = history::Setup { n: layout.replicas() as u8, w: shape.w as u8, ..Default::default() };
@@ -149,8 +152,8 @@ impl Cluster {
             gossip_bytes: 0,
             fingerprint: 0,
         };
-        for host in 0..DATACENTERS.len() * cluster.shape.nodes_per_dc {
-            cluster.add_machine(host % DATACENTERS.len());
+        for host in 0..cluster.shape.datacenters * cluster.shape.nodes_per_dc {
+            cluster.add_machine(host % cluster.shape.datacenters);
         }
         cluster
     }
@@ -400,7 +403,8 @@ impl Cluster {
     fn observe(&mut self, host: Host) {
         for (key, row) in self.machines[host].disk.look(|disk| self.ledger.changes(host, disk)) {
             trace!(self, "{} has {key:?} on disk as {row:?}", self.name(host));
-            self.ledger.stored(host, &key, row);
+            let homes = self.node(host).map(|node| node.ring().homes(self.layout.partition_of(&key)).len());
+            self.ledger.stored(host, &key, row, homes);
         }
     }
 

@@ -20,6 +20,7 @@ impl Cluster {
     pub fn finish(&mut self) -> Coverage {
         self.heal();
         self.settle();
+        self.history.copies.clear();
         for key in self.ledger.keys() {
             let homes = self.homes(&key);
             self.ledger.check_end(&key, homes[0]);

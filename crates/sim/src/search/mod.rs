@@ -88,7 +88,8 @@ fn any_shape(rng: &mut Rng) -> Shape {
         _ => (2, 2),
     };
     Shape {
-        nodes_per_dc: rng.usize(replicas_per_dc..=3),
+        // Now and then, more than a newcomer counts as its neighbours.
+        nodes_per_dc: if rng.u8(..32) == 0 { 8 } else { rng.usize(replicas_per_dc..=3) },
         replicas_per_dc,
         partitions: 1 << rng.u8(1..=4),
         r,

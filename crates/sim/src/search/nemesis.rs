@@ -10,7 +10,7 @@ use crate::cluster::Standing;
 use crate::{Cluster, Host, Snapshot, Weather, any_duration, millis, seconds};
 
 const LONGEST: Duration = seconds(10);
-const MOST_MACHINES: usize = 14;
+const MOST_JOINERS: u64 = 6;
 
 type Fault = fn(&mut World, Host);
 
@@ -44,22 +44,31 @@ pub struct Nemesis {
     ambushes: usize,
     /// With too many lost, the promises would cover nothing.
     disks_to_lose: usize,
+    /// Whether the first data center may be left with fewer members than it has replicas.
+    may_run_short: bool,
 }
 
 impl Nemesis {
     pub fn new(rng: &mut Rng) -> Self {
         // The most that an idempotency key is promised to survive.
         if rng.u8(..10) == 0 {
-            return Self { allowed: FAULTS[..2].into(), planned: 0, ambushes: 1, disks_to_lose: 0 };
+            return Self {
+                allowed: FAULTS[..2].into(),
+                planned: 0,
+                ambushes: 1,
+                disks_to_lose: 0,
+                may_run_short: false,
+            };
         }
-        let mut allowed = FAULTS.to_vec();
+        let (mut allowed, may_run_short) = (FAULTS.to_vec(), rng.u8(..8) == 0);
         rng.shuffle(&mut allowed);
         allowed.truncate(pick(rng, &[2, 3, 5, 8, FAULTS.len()]));
         Self {
             allowed,
             planned: rng.usize(2..14),
             ambushes: rng.usize(..4),
-            disks_to_lose: pick(rng, &[1, 1, 2, 4]),
+            disks_to_lose: if may_run_short { 1 } else { pick(rng, &[1, 1, 2, 4]) },
+            may_run_short,
         }
     }
 }
@@ -259,7 +268,7 @@ impl World {
     fn join(&mut self, beside: Host) {
         match self.any_host(|cluster, host| cluster.standing(host) == Standing::Left) {
             Some(host) if self.rng.bool() => self.cluster.rejoin(host),
-            _ if self.cluster.hosts().len() < MOST_MACHINES => {
+            _ if self.cluster.faults().get("join") < MOST_JOINERS => {
                 self.cluster.join(self.cluster.dc(beside));
             }
             _ => {}
@@ -270,7 +279,8 @@ impl World {
     fn may_go(&mut self, host: Host) -> Option<Host> {
         let stays = |other: &&Host| **other != host && self.cluster.standing(**other) == Standing::Member;
         let others = self.neighbours(host).iter().filter(stays).count();
-        let can_be_spared = others >= self.cluster.shape().replicas_per_dc;
+        let can_be_spared = others >= self.cluster.shape().replicas_per_dc
+            || self.nemesis.may_run_short && self.cluster.dc(host) == 0;
         self.any_host(Cluster::is_awake).filter(|_| can_be_spared)
     }
 

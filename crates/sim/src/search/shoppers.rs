@@ -10,6 +10,9 @@ use super::{World, pick};
 use crate::{Host, millis, seconds};
 
 const ATTEMPTS: usize = 3;
+/// Any keys after these are written only once or twice.
+const BUSY_KEYS: usize = 6;
+const MOST_KEYS: usize = 400;
 
 pub struct Shoppers {
     shelves: Vec<Shelf>,
@@ -31,12 +34,17 @@ impl Shoppers {
         let shelf = |number| {
             let space = if rng.u8(..3) == 0 { Space::Object } else { Space::Cart };
             // Keys with one tag share a partition, and so their actors.
-            let name = format!("{{{}}}{number}", rng.u8(..4));
+            let name = format!("{{{}}}{number}", if number < BUSY_KEYS { rng.u8(..4) } else { 0 });
             let key = Key::new(space, name.as_bytes()).expect("the name is short");
             Shelf { key, contexts: Vec::new(), tokens: Vec::new() }
         };
-        let mut shelves: Vec<Shelf> = (0..6).map(shelf).collect();
-        shelves.truncate(rng.usize(1..=6));
+        let mut shelves: Vec<Shelf> = (0..MOST_KEYS).map(shelf).collect();
+        // Enough keys, sometimes, for deep Merkle trees and for handoffs in several chunks.
+        shelves.truncate(match rng.u16(..512) {
+            0 => MOST_KEYS,
+            1..32 => 40,
+            _ => rng.usize(1..=BUSY_KEYS),
+        });
         Self { shelves, operations: Vec::new(), names: 0, has_large_values: rng.u8(..64) == 0 }
     }
 
@@ -51,6 +59,15 @@ impl World {
         for _ in 0..self.rng.usize(20..100) {
             let at = self.any_time_in(length);
             self.after(at, Self::shop);
+        }
+        for shelf in BUSY_KEYS..self.shoppers.shelves.len() {
+            for _ in 0..self.rng.u8(1..=2) {
+                let at = self.any_time_in(length);
+                self.after(at, move |world| {
+                    let write = world.any_write(shelf);
+                    world.send(shelf, 0, write);
+                });
+            }
         }
         if self.rng.u8(..8) == 0 {
             let at = self.any_time_in(length);
@@ -67,7 +84,7 @@ impl World {
 
     /// Many adds to one key.
     fn stampede(&mut self) {
-        for _ in 0..60 {
+        for _ in 0..pick(&mut self.rng, &[30, 30, 150]) {
             let at = self.any_time_in(millis(300));
             self.after(at, |world| {
                 let change = match world.shoppers.shelves[0].key.space() {
@@ -81,7 +98,7 @@ impl World {
     }
 
     fn shop(&mut self) {
-        let shelf = self.rng.usize(..self.shoppers.shelves.len());
+        let shelf = self.rng.usize(..self.shoppers.shelves.len().min(BUSY_KEYS));
         let request = if self.rng.bool() { self.any_read(shelf) } else { self.any_write(shelf) };
         self.send(shelf, 0, request);
     }

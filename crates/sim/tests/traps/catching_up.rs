@@ -1,0 +1,143 @@
+//! A node cannot tell that its disk is old, so it catches up before it answers or votes.
+
+use cartwheel_history::Read;
+use cartwheel_protocol::Traffic;
+use cartwheel_sim::{add, cart, millis, seconds};
+
+use crate::{cart_bound_for, may_bring_rows, three};
+
+#[test]
+fn a_node_that_restarts_alone_takes_writes_and_serves_no_reads() {
+    let (key, (mut cluster, [a, ..])) = (cart("k"), three());
+    cluster.save(a, &key, add("mug", 1));
+    cluster.isolate(&[a]);
+    cluster.restart(a);
+    cluster.run_for(seconds(10));
+    cluster.save(a, &key, cartwheel_history::Write { w: 1, ..add("pen", 1) });
+    assert_eq!(cluster.shows(a, &key), "refused");
+    cluster.finish();
+}
+
+#[test]
+fn an_old_disk_answers_after_one_sync_and_votes_only_after_two() {
+    let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
+    let old = cluster.snapshot(a);
+    cluster.isolate(&[c]);
+    cluster.save(a, &key, add("mug", 1));
+    cluster.run_for(seconds(3));
+
+    // Only b has the write now, and a can reach only c.
+    cluster.roll_back(old);
+    cluster.mend_all();
+    cluster.isolate(&[b]);
+    cluster.start(a);
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.shows(a, &key), "nothing (degraded)");
+    cluster.finish();
+    assert_eq!(cluster.shows(a, &key), "1 mug");
+}
+
+#[test]
+fn an_acknowledgement_from_before_a_wipe_does_not_complete_a_write_after_the_sync() {
+    for wait in [500, 1500, 2500, 4000] {
+        let mut cluster = cartwheel_sim::Cluster::settled(cartwheel_sim::Shape::default(), 0);
+        let key = cart("k");
+        let [a, b, c] = cluster.homes(&key)[..] else { unreachable!() };
+        let coordinator = cluster.strangers(&key)[0];
+        cluster.hold(move |packet| packet.kind == "store" && packet.to != a);
+        let write = cluster.begin(coordinator, &key, add("mug", 1));
+        cluster.run_for(millis(50));
+        assert_eq!(cluster.holders(&key), [a]);
+        cluster.pause(coordinator);
+        let late = cluster.take_held().into_iter().find(|packet| packet.to == b).unwrap();
+
+        cluster.wipe(a);
+        cluster.start(a);
+        cluster.run_for(millis(wait));
+        cluster.hold(|packet| packet.kind == "store");
+        cluster.deliver(late);
+        cluster.run_for(millis(50));
+        cluster.resume(coordinator);
+        cluster.run_for(millis(50));
+
+        // If the write counts as saved, a and c must not agree that there is none.
+        cluster.isolate(&[b]);
+        let (saved, shown) = (cluster.says(write), cluster.shows(c, &key));
+        assert!(saved != "saved" || shown != "nothing", "after {wait} ms");
+        cluster.finish();
+    }
+}
+
+#[test]
+fn a_cold_start_of_everything_ends_in_service() {
+    let (key, (mut cluster, homes)) = (cart("k"), three());
+    cluster.save(homes[0], &key, add("mug", 1));
+    homes.into_iter().for_each(|home| cluster.crash(home));
+    homes.into_iter().for_each(|home| cluster.start(home));
+    cluster.run_for(seconds(4));
+    assert_eq!(cluster.shows(homes[2], &key), "1 mug");
+    cluster.finish();
+}
+
+#[test]
+fn a_restart_during_an_outage_ends_in_degraded_service() {
+    let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
+    cluster.save(a, &key, add("mug", 1));
+    cluster.crash(c);
+    cluster.restart(a);
+    cluster.restart(b);
+    cluster.run_for(seconds(4));
+    assert_eq!(cluster.shows(a, &key), "1 mug (degraded)");
+    cluster.finish();
+}
+
+#[test]
+fn a_coordinator_on_an_old_ring_gets_only_degraded_answers() {
+    let (mut cluster, [a, b, _]) = three();
+    let key = cart_bound_for(&cluster, &["a2"]);
+    cluster.hold(move |packet| packet.to == a && packet.traffic == Traffic::Gossip);
+    cluster.join(0);
+    cluster.run_for(millis(300));
+    assert_ne!(cluster.homes_at(a, &key), cluster.homes_at(b, &key));
+
+    let write = cluster.save(a, &key, add("mug", 1));
+    assert_eq!([cluster.says(write), cluster.shows(a, &key)], ["saved (degraded)", "1 mug (degraded)"]);
+    cluster.finish();
+}
+
+#[test]
+fn new_homes_do_not_vote_on_the_word_of_predecessors_that_never_moved_in() {
+    let (mut cluster, old) = three();
+    let key = cart_bound_for(&cluster, &["a2", "b2", "c2"]);
+    cluster.save(old[0], &key, add("mug", 1));
+    cluster.hold(move |packet| old.contains(&packet.from) && may_bring_rows(packet));
+    let second = [0, 1, 2].map(|dc| cluster.join(dc));
+    cluster.run_for(seconds(5));
+
+    let third = [0, 1, 2].map(|dc| cluster.join(dc));
+    cluster.run_for(seconds(1));
+    old.into_iter().chain(second).for_each(|host| assert!(cluster.leave(host, third[0])));
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.homes_at(third[0], &key), third);
+    let strict = cluster.read_with(third[0], &key, Read { r: 2, strict: true, ..Read::default() });
+    assert_eq!(cluster.says(strict), "refused");
+    cluster.finish();
+    assert_eq!(cluster.shows(third[0], &key), "1 mug");
+}
+
+/// Found by random search. No reader would ask this node, so the write must not claim that they will.
+#[test]
+fn a_former_home_on_an_old_disk_does_not_confirm_a_write_as_a_home() {
+    let (mut cluster, [a, ..]) = three();
+    let key = cart_bound_for(&cluster, &["a2"]);
+    cluster.run_for(millis(100));
+    let old = cluster.snapshot(a);
+    cluster.join(0);
+    cluster.settle();
+    cluster.roll_back(old);
+    cluster.isolate(&[a]);
+    cluster.start(a);
+    let write = cluster.save(a, &key, cartwheel_history::Write { w: 1, ..add("mug", 1) });
+    assert_eq!(cluster.says(write), "saved (degraded)");
+    cluster.finish();
+}

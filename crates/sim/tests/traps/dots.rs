@@ -1,0 +1,118 @@
+//! No dot is issued twice: if one were, two adds would merge into one.
+
+use cartwheel_sim::{add, cart, millis, seconds};
+
+use crate::{may_bring_rows, neighbours, nine, three};
+
+#[test]
+fn an_issuer_on_an_old_disk_does_not_repeat_its_dots() {
+    let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
+    cluster.save(a, &key, add("mug", 1));
+    let old = cluster.snapshot(a);
+    cluster.save(a, &key, add("mug", 1));
+    cluster.roll_back(old);
+    cluster.start(a);
+    cluster.save(a, &key, add("mug", 1));
+    cluster.finish();
+    assert_eq!(cluster.shows(b, &key), "3 mug");
+}
+
+#[test]
+fn an_issuer_remembers_leases_that_its_row_does_not_show() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    cluster.hold(move |packet| packet.to == a && may_bring_rows(packet));
+    for coordinator in neighbours(&cluster, a) {
+        cluster.save(coordinator, &key, add("mug", 1));
+    }
+    assert!(cluster.stored(a, &key).is_empty());
+    cluster.finish();
+    assert_eq!(cluster.shows(a, &key), "2 mug");
+}
+
+#[test]
+fn a_stand_in_that_has_handed_over_does_not_count_from_zero_again() {
+    let key = cart("k");
+    let (mut cluster, homes) = nine(&key);
+    let [coordinator, _] = neighbours(&cluster, homes[0]);
+    for _ in 0..2 {
+        cluster.isolate(&homes);
+        cluster.save(coordinator, &key, add("mug", 1));
+        cluster.finish();
+    }
+    assert_eq!(cluster.counters().get("actors_retired"), 2);
+    assert_eq!(cluster.shows(coordinator, &key), "2 mug");
+}
+
+#[test]
+fn an_issuer_with_no_room_for_more_leases_takes_a_new_actor() {
+    let key = cart("{tag}k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    let [coordinator, flooder] = neighbours(&cluster, a);
+    cluster.hold(move |packet| packet.to == flooder || packet.to == a && may_bring_rows(packet));
+    cluster.save(coordinator, &key, add("mug", 1));
+
+    for number in 0..17_000 {
+        cluster.begin(flooder, &cart(&format!("{{tag}}{number}")), add("pen", 1));
+    }
+    cluster.crash(flooder);
+    cluster.run_for(millis(5));
+    assert!(cluster.node(a).unwrap().status().leased_keys < 1000);
+
+    cluster.save(coordinator, &key, add("mug", 1));
+    cluster.finish();
+    assert_eq!(cluster.shows(a, &key), "2 mug");
+}
+
+#[test]
+fn a_return_that_arrives_twice_is_honoured_once() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    let [impatient, other] = neighbours(&cluster, a);
+    cluster.hold(move |packet| packet.from == a && packet.kind == "leased");
+    cluster.save(impatient, &key, add("mug", 1));
+    let late = cluster.take_held();
+    cluster.hold(|packet| packet.kind == "return");
+    late.into_iter().for_each(|packet| cluster.deliver(packet));
+
+    let given_back = cluster.take_held().remove(0);
+    for _ in 0..2 {
+        cluster.deliver(given_back.clone());
+        cluster.save(other, &key, add("mug", 1));
+    }
+    cluster.finish();
+    assert_eq!(cluster.shows(a, &key), "3 mug");
+    assert_eq!(cluster.counters().get("leases_returned"), 1);
+    assert_eq!(cluster.stored(a, &key).gaps(), 0, "the returned dot was used");
+}
+
+/// A design that forwards the write to a replica would add it twice here.
+#[test]
+fn a_replica_that_stores_a_write_and_falls_silent_does_not_double_it() {
+    let key = cart("k");
+    let (mut cluster, [a, b, _]) = nine(&key);
+    let [coordinator, _] = neighbours(&cluster, a);
+    cluster.hold(move |packet| packet.from == a && packet.kind != "leased");
+    cluster.save(coordinator, &key, add("mug", 1));
+    cluster.run_for(seconds(1));
+    assert!(cluster.holders(&key).contains(&a));
+    cluster.finish();
+    assert_eq!(cluster.shows(b, &key), "1 mug");
+}
+
+/// Found by random search.
+#[test]
+fn a_node_whose_disk_fails_during_its_own_lease_takes_a_new_actor() {
+    let shape = cartwheel_sim::Shape { nodes_per_dc: 1, cache_bytes: 0, ..Default::default() };
+    let (key, mut cluster) = (cart("k"), cartwheel_sim::Cluster::settled(shape, 0));
+    cluster.save(0, &key, add("mug", 1));
+    cluster.crash(1);
+    cluster.crash(2);
+    cluster.run_for(seconds(3));
+    cluster.fail_reads(0);
+    cluster.begin(0, &key, add("mug", 1));
+    cluster.start(1);
+    cluster.start(2);
+    cluster.finish();
+    assert_eq!(cluster.shows(1, &key), "2 mug");
+}

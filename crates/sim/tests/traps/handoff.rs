@@ -1,0 +1,153 @@
+//! A row is let go only when every home has it, and replicas come together with no reads to help.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use cartwheel_history::Write;
+use cartwheel_protocol::Traffic;
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, add, cart, millis, seconds};
+
+use crate::{cart_bound_for, may_bring_rows, neighbours, nine, three};
+
+/// A write that only stand-ins have. The homes are still cut off.
+fn hinted(key: &Key) -> (Cluster, [Host; 3], Vec<Host>) {
+    let (mut cluster, homes) = nine(key);
+    cluster.isolate(&homes);
+    let saved = cluster.save(neighbours(&cluster, homes[0])[0], key, add("mug", 1));
+    assert_eq!(cluster.says(saved), "saved (degraded)");
+    cluster.run_for(seconds(2));
+    let stand_ins = cluster.holders(key);
+    (cluster, homes, stand_ins)
+}
+
+/// How many messages of a kind are sent from now on.
+fn count(cluster: &mut Cluster, kind: &'static str) -> Rc<Cell<usize>> {
+    let sent = Rc::new(Cell::new(0));
+    let counter = sent.clone();
+    cluster.tamper(move |packet| counter.update(|sent| sent + usize::from(packet.kind == kind)));
+    sent
+}
+
+#[test]
+fn a_stand_in_keeps_its_hint_until_every_home_has_it() {
+    let key = cart("k");
+    let (mut cluster, [a, b, c], stand_ins) = hinted(&key);
+    cluster.crash(c);
+    cluster.mend_all();
+    cluster.run_for(seconds(10));
+    assert!([a, b].iter().chain(&stand_ins).all(|host| cluster.holders(&key).contains(host)));
+
+    cluster.wipe(a);
+    cluster.wipe(b);
+    cluster.finish();
+    assert_eq!(cluster.shows(c, &key), "1 mug");
+}
+
+#[test]
+fn a_hint_never_expires() {
+    let key = cart("k");
+    let (mut cluster, [a, ..], _) = hinted(&key);
+    // Cassandra gives up after three hours.
+    cluster.run_for(seconds(4 * 3600));
+    cluster.finish();
+    assert_eq!(cluster.shows(a, &key), "1 mug");
+}
+
+#[test]
+fn a_write_that_arrives_during_a_handoff_is_not_let_go_with_it() {
+    let key = cart("k");
+    let (mut cluster, homes, stand_ins) = hinted(&key);
+    cluster.mend_all();
+    cluster.hold(move |packet| packet.kind == "give" || packet.kind == "store" && homes.contains(&packet.to));
+    cluster.run_for(seconds(1));
+    let gives = cluster.take_held();
+
+    cluster.save(stand_ins[0], &key, add("pen", 1));
+    cluster.run_for(millis(100));
+    gives.into_iter().for_each(|packet| cluster.deliver(packet));
+    cluster.run_for(seconds(2));
+    cluster.take_held();
+    cluster.finish();
+    assert_eq!(cluster.shows(homes[0], &key), "1 mug, 1 pen");
+}
+
+#[test]
+fn two_groups_that_each_take_the_other_for_the_homes_do_not_both_let_go() {
+    let (mut cluster, old) = three();
+    let key = cart_bound_for(&cluster, &["a2", "b2", "c2"]);
+    cluster.save(old[0], &key, Write { w: 3, ..add("mug", 1) });
+    cluster.hold(|packet| packet.kind == "survey");
+    let new = [0, 1, 2].map(|dc| cluster.join(dc));
+    cluster.run_for(seconds(5));
+    assert_eq!(cluster.holders(&key).len(), 6);
+
+    // The newcomers are told to leave again, and the old homes do not hear of it.
+    cluster.hold(move |packet| match packet.traffic {
+        Traffic::Gossip => old.contains(&packet.to),
+        _ => matches!(packet.kind, "survey" | "handed"),
+    });
+    new.iter().for_each(|host| assert!(cluster.leave(*host, new[0])));
+    for kind in ["survey", "handed"] {
+        cluster.run_for(millis(150));
+        let held = cluster.take_held().into_iter().filter(|packet| packet.kind == kind);
+        held.for_each(|packet| cluster.deliver(packet));
+    }
+    cluster.finish();
+    assert_eq!(cluster.shows(old[0], &key), "1 mug");
+}
+
+#[test]
+fn hints_merge_on_disk_and_are_replayed_once_for_each_key() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    cluster.isolate(&[c]);
+    for _ in 0..100 {
+        cluster.save(a, &key, add("mug", 1));
+    }
+    cluster.run_for(seconds(2));
+    let hints: u64 = cluster.hosts().map(|host| cluster.node(host).unwrap().status().hints).sum();
+    assert_eq!(hints, 1);
+
+    let gives = count(&mut cluster, "give");
+    cluster.finish();
+    assert!(gives.get() <= 1, "the homes that have the row are only offered it");
+}
+
+#[test]
+fn merkle_repair_alone_mends_a_replica_that_missed_writes() {
+    let (mut cluster, [a, _, c]) = three();
+    let keys: Vec<_> = (0..200).map(|number| cart(&format!("{{tag}}{number}"))).collect();
+    keys.iter().for_each(|key| _ = cluster.save(a, key, Write { w: 3, ..add("mug", 1) }));
+    cluster.isolate(&[c]);
+    keys[..3].iter().for_each(|key| _ = cluster.save(a, key, add("pen", 1)));
+    cluster.run_for(seconds(3));
+
+    cluster.finish();
+    assert_eq!(cluster.counters().get("rows_fetched"), 3, "only the rows that differ are sent");
+}
+
+#[test]
+fn a_read_mends_the_replica_that_it_found_behind() {
+    let (key, (mut cluster, [a, _, c])) = (cart("k"), three());
+    cluster.hold(move |packet| packet.to == c && may_bring_rows(packet));
+    cluster.save(a, &key, add("mug", 1));
+    assert_eq!(cluster.shows(c, &key), "1 mug");
+    cluster.run_for(millis(200));
+    assert!(!cluster.stored(c, &key).is_empty());
+    cluster.finish();
+}
+
+#[test]
+fn a_new_home_copies_each_row_once_from_its_own_data_center() {
+    let (mut cluster, [a, ..]) = three();
+    let tag = String::from_utf8(cart_bound_for(&cluster, &["a2"]).name().into()).unwrap();
+    for number in 0..300 {
+        cluster.save(a, &cart(&format!("{{{tag}}}{number}")), Write { w: 3, ..add("mug", 1) });
+    }
+    cluster.tamper(move |packet| assert!(!matches!(packet.kind, "fetched" | "give") || packet.from == a));
+    cluster.join(0);
+    cluster.finish();
+    let counters = cluster.counters();
+    assert_eq!((counters.get("rows_fetched"), counters.get("handoff_sent_bytes")), (300, 0));
+}

@@ -1,0 +1,53 @@
+//! Each trap that the design names, as a story. Random search missed real flaws in an earlier design
+//! that stories like these then found.
+//!
+//! The ledger watches throughout, and [`Cluster::finish`] heals the cluster and checks every promise.
+//! To see all that happens in one, run it with `CARTWHEEL_TRACE=1` and `--nocapture`.
+
+mod catching_up;
+mod contexts;
+mod dots;
+mod handoff;
+mod hot_carts;
+mod membership;
+mod quorums;
+mod retries;
+
+use cartwheel_protocol::Traffic;
+use cartwheel_ring::{Key, Member, Members, NodeId, Ring};
+use cartwheel_sim::{Cluster, Host, Packet, Shape, cart};
+
+/// Nine nodes, and the homes of `key` in data centers a, b and c.
+fn nine(key: &Key) -> (Cluster, [Host; 3]) {
+    let cluster = Cluster::settled(Shape::default(), 0);
+    let homes = cluster.homes(key).try_into().unwrap();
+    (cluster, homes)
+}
+
+/// Three nodes, each home to everything, so that there are no stand-ins.
+fn three() -> (Cluster, [Host; 3]) {
+    (Cluster::settled(Shape { nodes_per_dc: 1, partitions: 64, ..Shape::default() }, 0), [0, 1, 2])
+}
+
+/// The nodes beside a home that are not homes themselves.
+fn neighbours(cluster: &Cluster, home: Host) -> [Host; 2] {
+    let beside = cluster.hosts().filter(|host| *host != home && cluster.dc(*host) == cluster.dc(home));
+    beside.collect::<Vec<_>>().try_into().unwrap()
+}
+
+/// A cart of which each of these nodes, yet to join, will be a home.
+fn cart_bound_for(cluster: &Cluster, joiners: &[&str]) -> Key {
+    let names = cluster.hosts().map(|host| cluster.name(host)).chain(joiners.iter().copied());
+    let members: Members = names.map(|name| Member::new(name, &name[..1])).collect();
+    let ring = Ring::new(cluster.layout(), &members);
+    let suits = |key: &Key| {
+        let homes = ring.homes(cluster.layout().partition_of(key));
+        joiners.iter().all(|name| homes.contains(&NodeId::of(name)))
+    };
+    (0..1000).map(|number| cart(&number.to_string())).find(suits).unwrap()
+}
+
+/// Anything but gossip and leases: whatever might bring a row.
+fn may_bring_rows(packet: &Packet) -> bool {
+    packet.traffic == Traffic::Background || matches!(packet.kind, "store" | "mend")
+}

@@ -1,0 +1,90 @@
+//! Only joins, leaves and removals change the ring, and there is only ever one cluster.
+
+use cartwheel_history::Write;
+use cartwheel_sim::{Cluster, Shape, add, cart, millis, seconds};
+
+use crate::{cart_bound_for, nine, three};
+
+#[test]
+fn being_unreachable_never_changes_the_ring() {
+    let key = cart("k");
+    let (mut cluster, homes) = nine(&key);
+    cluster.crash(homes[2]);
+    cluster.run_for(seconds(600));
+    assert_eq!(cluster.homes(&key), homes);
+    cluster.finish();
+}
+
+#[test]
+fn joins_on_both_sides_of_a_partition_need_no_leader() {
+    let key = cart("k");
+    let (mut cluster, _) = nine(&key);
+    cluster.save(0, &key, add("mug", 1));
+    let joiners = [cluster.join(0), cluster.join(1)];
+    cluster.isolate(&[0, 3, 6, joiners[0]]);
+    cluster.run_for(seconds(5));
+    joiners.into_iter().for_each(|joiner| _ = cluster.save(joiner, &key, add("mug", 1)));
+    cluster.finish();
+    assert_eq!(cluster.shows(joiners[1], &key), "3 mug");
+}
+
+#[test]
+fn a_former_home_hands_on_a_delete_that_reaches_it_after_it_has_handed_over() {
+    let (mut cluster, [a, b, _]) = three();
+    let key = cart_bound_for(&cluster, &["a2"]);
+    cluster.save(b, &key, Write { w: 3, ..add("mug", 1) });
+    let seen = cluster.read(b, &key);
+    cluster.hold(|packet| packet.kind == "store");
+    cluster.begin(b, &key, cartwheel_sim::remove(seen, "mug"));
+    let late = cluster.take_held().into_iter().find(|packet| packet.to == a).unwrap();
+    cluster.wipe(b);
+    cluster.join(0);
+    cluster.finish();
+    assert_eq!(cluster.shows(b, &key), "1 mug");
+
+    cluster.deliver(late);
+    cluster.run_for(millis(10));
+    cluster.finish();
+    assert_eq!(cluster.shows(b, &key), "nothing");
+}
+
+#[test]
+fn wiped_nodes_that_cannot_reach_their_seeds_do_not_found_a_second_cluster() {
+    let (key, mut cluster) = (cart("k"), Cluster::settled(Shape::default(), 0));
+    // One from each data center, and one of them a seed, so that they find each other.
+    let wiped = [3, 7, 8];
+    cluster.isolate(&wiped);
+    wiped.into_iter().for_each(|host| cluster.wipe(host));
+    wiped.into_iter().for_each(|host| cluster.start(host));
+    cluster.run_for(seconds(30));
+    assert!(wiped.iter().all(|host| !cluster.node(*host).unwrap().status().founded));
+    assert_eq!(cluster.shows(7, &key), "refused");
+    cluster.save(7, &key, add("mug", 1));
+    cluster.finish();
+    assert_eq!(cluster.shows(0, &key), "1 mug");
+}
+
+/// Found by random search.
+#[test]
+fn a_leaver_does_not_exit_on_the_word_of_another_leaver() {
+    let mut cluster = Cluster::settled(Shape::default(), 0);
+    let (first, second) = (7, 8);
+    cluster.hold(|packet| packet.kind == "survey");
+    cluster.leave(first, 0);
+    cluster.leave(second, 0);
+    cluster.run_for(seconds(4));
+    // The first can hand over, but then only the second hears that it has.
+    cluster.hold(move |packet| {
+        let is_gossip = packet.traffic == cartwheel_protocol::Traffic::Gossip;
+        packet.from == second && packet.to != first && (is_gossip || packet.kind == "survey")
+            || packet.from == first && packet.to != second && is_gossip
+    });
+    let surveys = cluster.take_held().into_iter().filter(|packet| packet.from == first);
+    surveys.for_each(|packet| cluster.deliver(packet));
+    cluster.run_for(seconds(10));
+    let id = cartwheel_ring::NodeId::of(cluster.name(first));
+    assert!(cluster.node(second).unwrap().members().get(id).unwrap().phase.is_gone());
+    assert!(cluster.node(first).is_some());
+    cluster.take_held();
+    cluster.finish();
+}

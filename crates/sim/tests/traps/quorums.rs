@@ -1,0 +1,95 @@
+//! Saved means synced on W distinct nodes, and any W will do.
+
+use cartwheel_history::Read;
+use cartwheel_sim::{Weather, add, cart, millis, seconds};
+
+use crate::{nine, three};
+
+#[test]
+fn a_write_waits_for_the_sync() {
+    let (key, (mut cluster, homes)) = (cart("k"), three());
+    homes.into_iter().for_each(|home| cluster.slow_disk(home, seconds(8)));
+    let write = cluster.begin(homes[0], &key, add("mug", 1));
+    cluster.run_for(millis(900));
+    assert_eq!(cluster.says(write), "waiting");
+    homes.into_iter().for_each(|home| cluster.crash(home));
+    cluster.finish();
+}
+
+#[test]
+fn a_failed_sync_is_never_tried_again_into_an_acknowledgement() {
+    let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
+    cluster.crash(c);
+    cluster.fill_disk(b);
+    let write = cluster.begin(a, &key, add("mug", 1));
+    cluster.wait(write);
+    assert_eq!(cluster.says(write), "refused");
+    cluster.finish();
+}
+
+#[test]
+fn a_node_that_confirms_twice_counts_once() {
+    let (key, (mut cluster, [a, _, c])) = (cart("k"), three());
+    cluster.crash(c);
+    cluster.fill_disk(a);
+    cluster.set_weather(Weather { duplication: 1.0, ..Weather::default() });
+    let write = cluster.begin(a, &key, add("mug", 1));
+    cluster.wait(write);
+    assert_eq!(cluster.says(write), "refused");
+    cluster.finish();
+}
+
+#[test]
+fn the_last_two_nodes_save_a_write_before_anyone_has_noticed_the_others_die() {
+    let key = cart("k");
+    let (mut cluster, _) = nine(&key);
+    let strangers = cluster.strangers(&key);
+    let (near, far) = (strangers[0], strangers[5]);
+    cluster.hosts().filter(|host| ![near, far].contains(host)).for_each(|host| cluster.crash(host));
+    let began = cluster.now();
+    cluster.save(near, &key, add("mug", 1));
+    assert!(cluster.now() - began < seconds(2));
+
+    cluster.wipe(far);
+    let alone = cluster.begin(near, &cart("other"), add("mug", 1));
+    cluster.wait(alone);
+    assert_eq!(cluster.says(alone), "refused");
+    cluster.finish();
+    assert_eq!(cluster.shows(far, &key), "1 mug");
+}
+
+#[test]
+fn a_read_takes_one_round_trip_even_when_replicas_differ() {
+    let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
+    cluster.isolate(&[a]);
+    cluster.save(b, &key, add("mug", 1));
+    cluster.mend_all();
+    let began = cluster.now();
+    assert_eq!(cluster.shows(a, &key), "1 mug");
+    assert!(cluster.now() - began < millis(15));
+    cluster.finish();
+}
+
+#[test]
+fn with_a_data_center_out_a_lost_question_is_asked_again_within_the_latency_limit() {
+    let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
+    cluster.crash(c);
+    (0..50).for_each(|_| _ = cluster.read(a, &key));
+    cluster.hold(move |packet| packet.to == b && packet.traffic == cartwheel_protocol::Traffic::Request);
+    let began = cluster.now();
+    assert_eq!(cluster.shows(a, &key), "nothing");
+    assert!(cluster.now() - began < millis(50));
+    cluster.finish();
+}
+
+#[test]
+fn a_read_that_cannot_see_its_token_says_so() {
+    let (key, (mut cluster, [a, _, c])) = (cart("k"), three());
+    cluster.isolate(&[c]);
+    let write = cluster.save(a, &key, add("mug", 1));
+    let read = Read { r: 1, after: vec![write], ..Read::default() };
+    let lenient = cluster.read_with(c, &key, read.clone());
+    let strict = cluster.read_with(c, &key, Read { strict: true, ..read });
+    assert_eq!([cluster.says(lenient), cluster.says(strict)], ["nothing (degraded)", "refused"]);
+    cluster.finish();
+}
