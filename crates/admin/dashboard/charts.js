@@ -21,7 +21,9 @@ export function drawCharts(overview) {
   drawLatency(overview, "writes", 100);
 }
 
-function drawThroughput({ reads, writes }) {
+function drawThroughput({ reads, writes, datacenters }) {
+  const isWhole = datacenters.every((dc) => dc.nodes.every((node) => node.vitals));
+  $("#throughput h2 small").textContent = isWhole ? "" : "of the nodes that can be reached";
   const total = (reading) => reading.reads.per_second + reading.writes.per_second;
   const both = (field) => count(reads[field] + writes[field]);
   $("#throughput .figure").replaceChildren(both("per_second"), html("small", {}, "operations a second"));

@@ -31,7 +31,8 @@ export function drawNodes(overview) {
 
   datacenters.forEach((dc, index) => {
     const up = dc.nodes.filter((node) => node.vitals).length;
-    $("#datacenters").children[index].querySelector("small").textContent = `${up} of ${dc.nodes.length} up · ${rate(dc)}`;
+    const summary = `${up} of ${dc.nodes.length} up${up ? ` · ${rate(dc)}` : ""}`;
+    $("#datacenters").children[index].querySelector("small").textContent = summary;
   });
   nodes.forEach(drawNode);
   const tally = (state) => nodes.filter((node) => node.state === state).length;
@@ -91,6 +92,7 @@ function drawChosen(node) {
 }
 
 function drawRing({ datacenters, by_homes_up: byHomesUp, partitions, replicas }, nodes) {
+  $("#ring h2 small").textContent = `each node's share, with ${datacenters[0].name} outermost`;
   const band = 54 / datacenters.length;
   const arcs = datacenters.flatMap((dc, index) => {
     const radius = 100 - band * (index + 0.5);
@@ -112,7 +114,7 @@ function drawRing({ datacenters, by_homes_up: byHomesUp, partitions, replicas },
   const coverage = byHomesUp.flatMap((found, up) => {
     const percent = Math.min(Math.max((100 * found) / partitions, 0.1), found < partitions ? 99.9 : 100);
     const tone = up === replicas ? "" : up ? "warn" : "bad";
-    return found ? [[`of keys have ${up} of ${replicas} homes up`, `${Number(percent.toFixed(1))}%`, tone]] : [];
+    return found ? [[`with ${up} of ${replicas} homes up`, `${Number(percent.toFixed(1))}%`, tone]] : [];
   });
   const sum = (field) => nodes.reduce((total, node) => total + (node.vitals?.[field] ?? 0), 0);
   const held = [`rows, in ${bytes(sum("disk_bytes"))}`, count(sum("rows"))];

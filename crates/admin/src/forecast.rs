@@ -9,8 +9,7 @@ const MEMORY: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Forecast {
-    /// Since the backlog last stood higher than ever before in the memory. The overview is gathered at
-    /// most once a second, which bounds their number.
+    /// Since it began to fall. The overview is gathered at most twice a second, which bounds their number.
     readings: VecDeque<(Instant, u64)>,
     peak: u64,
 }

@@ -14,6 +14,10 @@ pub(crate) fn judge(overview: &Overview) -> Health {
     let Overview { shape, load, by_homes_up, .. } = overview;
     let in_state = |state| overview.nodes().filter(move |node| node.state == state);
 
+    if overview.nodes().flat_map(|node| &node.vitals).all(|vitals| !vitals.founded) {
+        let needs = "every data center needs its nodes, and they must reach their seeds";
+        note(Level::Failing, format!("The cluster is not founded yet: {needs}."));
+    }
     let writable = overview.nodes().filter(|node| node.state > State::DiskFailed).count();
     if writable < shape.w {
         note(Level::Failing, format!("Writes need {} nodes, and {writable} can take them.", shape.w));

@@ -23,13 +23,7 @@ pub(crate) async fn status(State(admin): State<Arc<Admin>>) -> Result<Json<api::
     let mut members: Vec<_> = status.members.iter().map(member).collect();
     members.sort_by(|a, b| (&a.dc, &a.name).cmp(&(&b.dc, &b.name)));
     let vitals = admin.vitals(&status, &counters);
-    Ok(Json(api::Status {
-        node: admin.name.clone(),
-        shape: admin.shape(),
-        members,
-        founded: status.founded,
-        vitals,
-    }))
+    Ok(Json(api::Status { node: admin.name.clone(), shape: admin.shape(), members, vitals }))
 }
 
 fn member(MemberStatus { member, reachable, round_trip }: &MemberStatus) -> api::Member {
@@ -122,7 +116,7 @@ pub(crate) async fn preview(
             return Err(Problem::new(StatusCode::CONFLICT, format!("{name} is a member already")));
         }
     };
-    let disk_bytes = admin.handle.storage().stats().table_bytes;
+    let disk_bytes = admin.disk_bytes();
     off_thread(move || {
         let preview = compare(&layout, &status.members, changed);
         let scale =

@@ -18,7 +18,7 @@ use crate::roll_call::{Order, Roll};
 use crate::{Admin, health, off_thread};
 
 /// However many are looking, the members are asked no more often than this.
-const FRESH: Duration = Duration::from_secs(1);
+const REST: Duration = Duration::from_millis(500);
 
 type Measure = fn(&Backlog) -> u64;
 const WORK: [(WorkKind, Measure); 5] = [
@@ -31,24 +31,30 @@ const WORK: [(WorkKind, Measure); 5] = [
 
 #[derive(Default)]
 pub(crate) struct Gathered {
+    /// With the time at which its gathering began.
     latest: Option<(Instant, Bytes)>,
     forecasts: [Forecast; WORK.len()],
 }
 
 /// Every member's state, load and backlog, gathered by the node that is asked
-#[utoipa::path(get, path = "/v1/admin/overview", tag = "admin", responses((status = 200, description = "At most a second old", body = Overview), Problem))]
+#[utoipa::path(get, path = "/v1/admin/overview", tag = "admin", responses((status = 200, description = "Gathered since the request came", body = Overview), Problem))]
 pub(crate) async fn overview(With(admin): With<Arc<Admin>>) -> Result<impl IntoResponse, Problem> {
     let json = |bytes| ([(CONTENT_TYPE, "application/json")], bytes);
+    let asked = Instant::now();
     let mut gathered = admin.gathered.clone().lock_owned().await;
-    if let Some((_, bytes)) = gathered.latest.as_ref().filter(|(at, _)| at.elapsed() < FRESH) {
-        return Ok(json(bytes.clone()));
+    // Never an answer from before the question: "settled" is what lets an operator stop the next node.
+    match &gathered.latest {
+        Some((began, bytes)) if *began > asked => return Ok(json(bytes.clone())),
+        Some((began, _)) => tokio::time::sleep(REST.saturating_sub(began.elapsed())).await,
+        None => {}
     }
+    let began = Instant::now();
     let roll = admin.call_roll(Order::Report).await?;
     let layout = admin.handle.with_node(|node, _| node.layout().clone()).await?;
     let bytes = off_thread(move || {
         let overview = summarise(&admin.name, admin.shape(), &layout, &roll, &mut gathered.forecasts);
         let bytes = Bytes::from(serde_json::to_vec(&overview).expect("the overview is plain data"));
-        gathered.latest = Some((Instant::now(), bytes.clone()));
+        gathered.latest = Some((began, bytes.clone()));
         bytes
     });
     Ok(json(bytes.await?))

@@ -38,15 +38,21 @@ impl Admin {
         })
     }
 
+    /// Roughly: the write buffers stand for the log, which holds the same writes.
+    pub(crate) fn disk_bytes(&self) -> u64 {
+        let stats = self.handle.storage().stats();
+        stats.table_bytes + stats.write_buffer_bytes
+    }
+
     pub(crate) fn vitals(&self, status: &Status, counters: &Counters) -> Vitals {
-        let disk = self.handle.storage().stats();
         Vitals {
             version: env!("CARGO_PKG_VERSION").into(),
             uptime_seconds: self.started.elapsed().as_secs(),
+            founded: status.founded,
             settled: status.settled,
             disk_works: status.disk_works,
             rows: status.home_rows,
-            disk_bytes: disk.table_bytes,
+            disk_bytes: self.disk_bytes(),
             backlog: Backlog {
                 catching_up: status.catching_up as u64,
                 moving_in: status.moving_in as u64,

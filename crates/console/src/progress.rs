@@ -9,8 +9,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use crate::client::Client;
 use crate::text::{count, duration};
 
-/// A little longer than a node keeps an overview, so that each look is a fresh one.
-const PAUSE: Duration = Duration::from_millis(1050);
+const PAUSE: Duration = Duration::from_millis(700);
 /// How many other members are tried when the node being asked stops answering, as one that leaves does.
 const FALLBACKS: usize = 3;
 

@@ -278,7 +278,13 @@ impl Cluster {
         Ok(())
     }
 
-    fn command(&self, name: &str) -> Vec<String> {
+    /// Runs another program until the result is dropped. It and its children end with the cluster.
+    pub fn run_beside(&self, program: &[String]) -> Result<impl Send + use<>> {
+        self.reaper.spawn(program, &self.dir().join("beside.log"))
+    }
+
+    /// The command line that starts a node.
+    pub fn command(&self, name: &str) -> Vec<String> {
         let (spec, node) = (&self.spec, self.node(name));
         let mut words = Vec::new();
         if !spec.cpus.is_empty() {
@@ -332,6 +338,12 @@ impl Cluster {
     /// Asks a node to leave. The next [`settle`](Self::settle) waits for it to exit with 0.
     pub fn leave(&mut self, name: &str) -> Result<()> {
         self.dismiss(name, "leave")
+    }
+
+    /// Waits for the exit of a node that something else has told to leave.
+    pub fn expect_departure(&mut self, name: &str) -> Result<ExitStatus> {
+        self.node_mut(name).member = false;
+        self.wait_for_exit(name)
     }
 
     /// Takes a dead node off the ring.

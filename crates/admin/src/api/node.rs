@@ -16,8 +16,6 @@ pub struct Status {
     pub shape: Shape,
     /// Those on the ring.
     pub members: Vec<Member>,
-    /// Whether the node knows that its member list is the real cluster's.
-    pub founded: bool,
     #[serde(flatten)]
     pub vitals: Vitals,
 }
@@ -51,6 +49,8 @@ pub struct Member {
 pub struct Vitals {
     pub version: String,
     pub uptime_seconds: u64,
+    /// The node knows that its member list is the real cluster's.
+    pub founded: bool,
     /// The node has nothing to catch up on, hand off or move.
     pub settled: bool,
     pub disk_works: bool,

@@ -1,0 +1,82 @@
+//! A cluster is backed up while it serves, destroyed, and restored.
+
+use std::fs;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use anyhow::{Result, ensure};
+use cartwheel_harness::{Client, Cluster, Spec, wait_for};
+use serde_json::{Value, json};
+
+use crate::{Run, cartwheel, expect_in, spec};
+
+#[test]
+fn a_destroyed_cluster_comes_back_with_every_write_saved_before_its_backup() -> Result<()> {
+    let vault = tempfile::tempdir()?;
+    let node_args = vec![format!("--backup-dir={}", vault.path().display())];
+    let mut cluster = Cluster::start(Spec { node_args, ..spec(2) })?;
+    let mut client = cluster.client("central-1");
+    client.put("note", &Value::Null, b"kept")?.json()?;
+    client.add("emptied", "mug", 1)?.json()?;
+    cartwheel(&cluster, "cart clear emptied").text()?;
+    client.add("ada", "mug", 3)?.json()?;
+    let context = client.cart("ada")?.json()?["context"].clone();
+
+    // Carts 0 to `saved` have been saved, and the writing goes on throughout.
+    let (saved, is_over) = (AtomicU64::new(0), AtomicBool::new(false));
+    let saved_before = std::thread::scope(|scope| {
+        let mut client = cluster.client("west-2");
+        let (saved, is_over) = (&saved, &is_over);
+        let writer = scope.spawn(move || {
+            while !is_over.load(Relaxed) {
+                client.add(&saved.load(Relaxed).to_string(), "mug", 1)?.json()?;
+                saved.fetch_add(1, Relaxed);
+            }
+            anyhow::Ok(())
+        });
+        // A slow home earns a hint, and a backup taken while one is handed off says to take another.
+        let mut attempts = 0;
+        let backup = wait_for("a complete backup", spec(2).patience, || {
+            let saved_before = saved.load(Relaxed);
+            ensure!(saved_before >= 300);
+            attempts += 1;
+            cartwheel(&cluster, &format!("backup take-{attempts}")).text()?;
+            Ok((format!("take-{attempts}"), saved_before))
+        });
+        is_over.store(true, Relaxed);
+        writer.join().expect("the writer panicked").and(backup)
+    });
+    let (backup, saved_before) = saved_before?;
+    client.add("too-late", "mug", 1)?.json()?;
+
+    cluster.kill("west-2")?;
+    expect_in(&cartwheel(&cluster, "backup short").complaint()?, "incomplete: it lacks west-2");
+    expect_in(&cartwheel(&cluster, &format!("backup {backup}")).complaint()?, "incomplete");
+    expect_in(&cartwheel(&cluster, "backup ../escape").complaint()?, "name must be");
+    cluster.kill_all(&cluster.names_except(&["west-2"]))?;
+
+    for node in cluster.nodes() {
+        let mut restore = cartwheel(&cluster, "restore --data-dir");
+        restore.arg(&node.data_dir).arg(vault.path().join(&backup).join(&node.name));
+        expect_in(&restore.complaint()?, "never overwritten");
+        fs::remove_dir_all(&node.data_dir)?;
+        restore.text()?;
+    }
+    cluster.restart_all(&cluster.names())?;
+    cluster.settle()?;
+
+    let mut client = cluster.client("east-2");
+    let mut items =
+        |key: &str| anyhow::Ok(client.cart(&format!("{key}?strict=true"))?.json()?["items"].clone());
+    for key in 0..saved_before {
+        assert_eq!(items(&key.to_string())?, json!({"mug": 1}), "cart {key} of {saved_before}");
+    }
+    assert_eq!((items("emptied")?, items("too-late")?), (json!({}), json!({})));
+    assert_eq!(Client::values(&client.object("note")?.json()?["versions"])?, [b"kept"]);
+    client.change("ada", &context, json!({"op": "set", "item": "mug", "quantity": 1}))?.json()?;
+    assert_eq!(
+        client.cart("ada")?.json()?["items"],
+        json!({"mug": 1}),
+        "a shopper's context outlives it all"
+    );
+    Ok(())
+}

@@ -1,0 +1,198 @@
+//! The command line.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use cartwheel_harness::{Client, Cluster, wait_for};
+use serde_json::{Value, json};
+
+use crate::{BINARY, Run, cartwheel, expect_in, spec};
+
+#[test]
+fn carts_and_objects_are_read_written_and_shown_on_every_home() -> Result<()> {
+    let mut cluster = Cluster::start(spec(1))?;
+    let run = |words| cartwheel(&cluster, words);
+    for words in ["add a/b mug 3", "add a/b pen", "add a/b \x1b[2J", "set a/b mug 2", "remove a/b pen"] {
+        cartwheel(&cluster, &format!("cart {words} -w 3")).text()?;
+    }
+    assert_eq!(run("cart get a/b").json()?["items"], json!({"mug": 2, "\x1b[2J": 1}));
+    assert!(!run("cart get a/b").text()?.contains('\x1b'), "a shopper's bytes reached the terminal");
+    expect_in(&run("replicas cart a/b").text()?, "The 3 reachable homes agree.");
+    expect_in(&run("cart add a/b mug 0").complaint()?, "quantity");
+    run("cart clear a/b").text()?;
+    expect_in(&run("cart get a/b").text()?, "empty");
+
+    // Too much for one page.
+    let values: Vec<_> = (0..7).map(|byte| vec![byte; 1 << 20]).collect();
+    for value in &values {
+        cluster.client("west-1").put("big?w=3", &Value::Null, value)?.json()?;
+    }
+    assert!(cluster.client("west-1").object("big")?.json()?["next"].is_string());
+    assert!(Client::values(&run("object get big").json()?["versions"])? == values);
+    for home in run("replicas object big").json()?["replicas"].as_array().context("no homes")? {
+        assert!(Client::values(&home["versions"])? == values, "{} shows other values", home["node"]);
+    }
+    expect_in(&run("object get big --raw").complaint()?, "7 versions");
+    run("object put big small").text()?;
+    assert_eq!(run("object get big --raw").text()?, "small");
+    run("object put big sibling --blind").text()?;
+    assert_eq!(run("object get big").text()?.lines().count(), 2);
+    run("object delete big").text()?;
+    expect_in(&run("object get big").text()?, "no versions");
+
+    cluster.kill("west-1")?;
+    let homes = cluster.client("east-1").replicas("carts/a%2Fb")?;
+    assert!(homes.contains(&("west-1".into(), Value::Null)), "{homes:?}");
+    Ok(())
+}
+
+fn shares(cluster: &Cluster) -> Result<BTreeMap<String, u64>> {
+    let share = |node: &Value| Some((node["name"].as_str()?.into(), node["partitions"].as_u64()?));
+    Ok(cartwheel(cluster, "ring").json()?["nodes"]
+        .as_array()
+        .into_iter()
+        .flatten()
+        .filter_map(share)
+        .collect())
+}
+
+/// The shares that a change's preview foretells.
+fn foretold(cluster: &Cluster, change: &str) -> Result<BTreeMap<String, u64>> {
+    let mut shares = shares(cluster)?;
+    let preview = cartwheel(cluster, &format!("{change} --dry-run")).json()?;
+    for share in preview["shares"].as_array().context("no shares")? {
+        let [gains, loses] = ["gains", "loses"].map(|field| share[field].as_u64().unwrap_or_default());
+        let held = shares.entry(share["node"].as_str().context("no node")?.into()).or_default();
+        *held = *held + gains - loses;
+    }
+    shares.retain(|_, held| *held > 0);
+    Ok(shares)
+}
+
+fn expect_carts_on_all_homes(cluster: &Cluster) -> Result<()> {
+    let mut client = cluster.client("east-1");
+    for key in 0..100 {
+        let homes = client.replicas(&format!("carts/{key}"))?;
+        ensure!(homes.len() == 3 && homes.iter().all(|(_, copy)| *copy == json!({"mug": 1})), "{homes:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_change_to_the_ring_is_previewed_exactly_and_watched_until_the_data_has_moved() -> Result<()> {
+    let mut cluster = Cluster::start(spec(2))?;
+    let mut client = cluster.client("east-1");
+    (0..100).try_for_each(|key| client.add(&format!("{key}?w=3"), "mug", 1)?.json().map(drop))?;
+
+    let expected = foretold(&cluster, "join west-3 --dc west")?;
+    let mut watcher =
+        cartwheel(&cluster, "join west-3 --dc west").stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+    cluster.join("west")?;
+    assert!(cluster.wait_for("the join", |_| watcher.try_wait()?.context("it is under way"))?.success());
+    assert_eq!(shares(&cluster)?, expected);
+    expect_carts_on_all_homes(&cluster)?;
+
+    expect_in(&cartwheel(&cluster, "leave nobody --yes").complaint()?, "no member is called");
+    expect_in(&cartwheel(&cluster, "leave west-1").complaint()?, "nothing was changed");
+    let expected = foretold(&cluster, "leave west-1")?;
+    // Through the node that is leaving, which will not be there at the end.
+    cartwheel(&cluster, &format!("leave west-1 --yes --addr {}", cluster.node("west-1").http_addr)).text()?;
+    assert!(cluster.expect_departure("west-1")?.success());
+    cluster.wait_for("the ring", |cluster| {
+        ensure!(shares(cluster)? == expected);
+        Ok(())
+    })?;
+    expect_carts_on_all_homes(&cluster)?;
+
+    cluster.kill_all(&["east-2", "central-1", "west-2"])?;
+    cluster.wait_for("a warning", |cluster| {
+        ensure!(cartwheel(cluster, "remove east-2").complaint()?.contains("their data is LOST"));
+        Ok(())
+    })?;
+    expect_in(&cartwheel(&cluster, "status").text()?, "of the keys have no home up");
+    cluster.restart_all(&["central-1", "west-2"])?;
+    cartwheel(&cluster, "remove east-2 --yes").text()?;
+    expect_carts_on_all_homes(&cluster)
+}
+
+#[test]
+fn status_pacing_and_repair_reach_every_node_through_any_one() -> Result<()> {
+    let mut cluster = Cluster::start(spec(2))?;
+    assert_eq!(cartwheel(&cluster, "status --wait").json()?["health"]["level"], "settled");
+
+    cartwheel(&cluster, "pacing --ceiling 2MiB --tolerance 5").text()?;
+    for name in cluster.names() {
+        let pacing = &cluster.client(&name).status()?["pacing"];
+        assert_eq!(
+            (&pacing["ceiling_bytes_per_second"], &pacing["tolerance_ms"]),
+            (&json!(2 << 20), &json!(5))
+        );
+    }
+    expect_in(&cartwheel(&cluster, "pacing --floor 0").complaint()?, "always ends");
+
+    let repairs = |name: &String| cluster.client(name).metric("cartwheel_repairs_total", &[]);
+    let before = cluster.names().iter().map(repairs).collect::<Result<Vec<_>>>()?;
+    assert_eq!(cartwheel(&cluster, "repair").json()?["nodes"], 6);
+    for (name, before) in cluster.names().iter().zip(before) {
+        assert!(repairs(name)? > before, "{name} compared no trees");
+    }
+
+    cluster.cut_off(&cluster.names_in("west"))?;
+    cluster.client("east-1").add("ada", "mug", 1)?.json()?;
+    cluster.wait_for("the cut to show", |cluster| {
+        let status = cartwheel(cluster, "status").text()?;
+        ensure!(
+            status.contains("Data center west is unreachable.") && status.contains("1 hints held"),
+            "{status}"
+        );
+        Ok(())
+    })?;
+    expect_in(&cartwheel(&cluster, "pacing --off").complaint()?, "west-1, west-2");
+    cluster.heal()?;
+    cartwheel(&cluster, "status --wait").text()?;
+    expect_in(&cartwheel(&cluster, "replicas cart ada").text()?, "The 3 reachable homes agree.");
+    Ok(())
+}
+
+#[test]
+fn a_node_with_tls_and_tokens_is_reached_with_them_and_not_without() -> Result<()> {
+    let cluster = Cluster::plan(spec(1))?;
+    let (node, file) = (cluster.node("east-1"), |name: &str| cluster.dir().join(name).display().to_string());
+    Command::new("openssl")
+        .args("req -x509 -newkey rsa:2048 -nodes -subj /CN=test -keyout key -out cert".split(' '))
+        .args([
+            "-addext",
+            "basicConstraints=CA:FALSE",
+            "-addext",
+            &format!("subjectAltName=IP:{}", node.http_addr.ip()),
+        ])
+        .current_dir(cluster.dir())
+        .text()?;
+    let token = |role| crate::add_token(&file("tokens"), role);
+    let (reader, admin) = (token("read")?, token("admin")?);
+    fs::write(file("admin"), admin + "\n")?;
+    let mut words = cluster.command("east-1");
+    for (flag, name) in [("--tls-cert", "cert"), ("--tls-key", "key"), ("--tokens-file", "tokens")] {
+        words.extend([flag.into(), file(name)]);
+    }
+    let _node = cluster.run_beside(&words)?;
+
+    let secure = |words: &str| cartwheel(&cluster, &format!("{words} --tls-ca {}", file("cert")));
+    wait_for("the node", spec(1).patience, || secure("status").env("CARTWHEEL_TOKEN", &reader).text())?;
+    expect_in(&secure("status").complaint()?, "--token-file");
+    expect_in(&secure("pacing --off").env("CARTWHEEL_TOKEN", &reader).complaint()?, "admin role");
+    secure("pacing --off").env("CARTWHEEL_TOKEN_FILE", file("admin")).text()?;
+    let untrusted = format!("status --addr https://{}", node.http_addr);
+    expect_in(&cartwheel(&cluster, &untrusted).env("CARTWHEEL_TOKEN", &reader).complaint()?, "certificate");
+    Ok(())
+}
+
+#[test]
+fn bash_completes_commands() -> Result<()> {
+    let script = r#"source <("$0" completions bash); COMP_WORDS=(cartwheel lea); COMP_CWORD=1
+        _cartwheel cartwheel lea cartwheel; echo "${COMPREPLY[@]}""#;
+    assert_eq!(Command::new("bash").args(["-c", script, BINARY]).text()?, "leave\n");
+    Ok(())
+}

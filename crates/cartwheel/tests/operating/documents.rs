@@ -1,0 +1,68 @@
+//! The documents say what the program does.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use cartwheel_harness::Cluster;
+
+use crate::{BINARY, Run, repository, spec};
+
+/// Whether `text` is `pattern`, in which `…` stands for anything and all white space is alike.
+fn matches(pattern: &str, text: &str) -> bool {
+    let [pattern, text] = [pattern, text].map(|text| text.split_whitespace().collect::<Vec<_>>().join(" "));
+    let mut parts = pattern.split('…');
+    let rest = text.strip_prefix(parts.next().unwrap_or_default());
+    let Some(last) = parts.next_back() else { return rest == Some("") };
+    rest.and_then(|rest| parts.try_fold(rest, |rest, part| Some(rest.split_once(part)?.1)))
+        .is_some_and(|rest| rest.ends_with(last))
+}
+
+#[test]
+fn the_readme_examples_print_what_it_says_they_do() -> Result<()> {
+    // Only for its private address and folder: the nodes are those of `cartwheel dev`.
+    let mut plan = Cluster::plan(spec(1))?;
+    let (ip, dir) = (plan.node("east-1").http_addr.ip().to_string(), plan.dir().join("dev"));
+    let _dev = plan.run_beside(&[
+        BINARY.into(),
+        "dev".into(),
+        format!("--ip={ip}"),
+        format!("--dir={}", dir.display()),
+    ])?;
+    let path = format!("{}:{}", Path::new(BINARY).with_file_name("").display(), std::env::var("PATH")?);
+    let shell = |line: &str| {
+        let line =
+            line.replace("127.0.0.1", &ip).replace("redis-cli", &format!("redis-cli --no-raw -h {ip}"));
+        let mut bash = Command::new("bash");
+        bash.args(["-c", &line]).env("PATH", &path).env("CARTWHEEL_DEV_DIR", &dir);
+        bash.env("CARTWHEEL_ADDR", format!("{ip}:8080")).text()
+    };
+    plan.wait_for("the cluster", |_| shell("cartwheel dev list"))?;
+
+    let readme = fs::read_to_string(repository().join("README.md"))?;
+    let blocks = readme.split("```console").skip(1).filter_map(|rest| rest.split("```").next());
+    let examples: Vec<_> = blocks.flat_map(|block| block.split("\n$ ").skip(1)).collect();
+    assert!(examples.len() > 5);
+    for example in examples {
+        let (line, expected) = example.split_once('\n').unwrap_or((example, ""));
+        let printed = shell(line)?.replace(&ip, "127.0.0.1");
+        ensure!(matches(expected, &printed), "`{line}` printed:\n{printed}\nThe README has:\n{expected}");
+    }
+    Ok(())
+}
+
+#[test]
+fn the_reference_names_every_command_and_setting() -> Result<()> {
+    let reference = fs::read_to_string(repository().join("docs/reference.md"))?;
+    let help = Command::new(BINARY).arg("--help").text()?;
+    let commands = help.lines().filter_map(|line| line.strip_prefix("  ")?.split(' ').next());
+    for command in commands.filter(|word| word.starts_with(char::is_alphabetic) && *word != "help") {
+        assert!(reference.contains(&format!("`{command}")), "docs/reference.md lacks the command {command}");
+    }
+    let help = Command::new(BINARY).args(["node", "--help"]).text()?;
+    for flag in help.lines().filter_map(|line| line.strip_prefix("      --")?.split(' ').next()) {
+        assert!(reference.contains(&format!("`--{flag}`")), "docs/reference.md lacks the setting --{flag}");
+    }
+    Ok(())
+}

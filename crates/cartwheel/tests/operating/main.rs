@@ -1,0 +1,78 @@
+//! What an operator does, done to real processes with the real tools.
+
+mod backup;
+mod commands;
+mod dashboard;
+mod documents;
+mod format;
+mod metrics;
+mod restart;
+
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use cartwheel_harness::{Cluster, Spec};
+use serde_json::Value;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_cartwheel");
+
+/// Three data centers, with N=3.
+fn spec(nodes_per_dc: usize) -> Spec {
+    Spec { nodes_per_dc, ..Spec::new(BINARY) }
+}
+
+fn repository() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
+}
+
+fn free_port() -> Result<u16> {
+    Ok(TcpListener::bind("127.0.0.1:0")?.local_addr()?.port())
+}
+
+/// `cartwheel` with these words, asking east-1.
+fn cartwheel(cluster: &Cluster, words: &str) -> Command {
+    let mut command = Command::new(BINARY);
+    command.args(words.split(' ')).env("CARTWHEEL_ADDR", cluster.node("east-1").http_addr.to_string());
+    command.stdin(Stdio::null());
+    command
+}
+
+trait Run {
+    /// Its standard output, if it succeeds.
+    fn text(&mut self) -> Result<String>;
+    fn json(&mut self) -> Result<Value>;
+    /// Its standard error, if it fails.
+    fn complaint(&mut self) -> Result<String>;
+}
+
+impl Run for Command {
+    fn text(&mut self) -> Result<String> {
+        let Output { status, stdout, stderr } =
+            self.output().with_context(|| format!("cannot run {self:?}"))?;
+        let (stdout, stderr) = (String::from_utf8(stdout)?, String::from_utf8(stderr)?);
+        ensure!(status.success(), "{self:?} ended with {status}:\n{stdout}{stderr}");
+        Ok(stdout)
+    }
+
+    fn json(&mut self) -> Result<Value> {
+        Ok(serde_json::from_str(&self.arg("--json").text()?)?)
+    }
+
+    fn complaint(&mut self) -> Result<String> {
+        let Output { status, stderr, .. } = self.output()?;
+        ensure!(!status.success(), "{self:?} should have failed");
+        Ok(String::from_utf8(stderr)?)
+    }
+}
+
+#[track_caller]
+fn expect_in(text: &str, wanted: &str) {
+    assert!(text.contains(wanted), "{wanted:?} is not in:\n{text}");
+}
+
+/// Adds a token to a node's tokens file, and returns its secret.
+fn add_token(file: &str, role: &str) -> Result<String> {
+    Ok(Command::new(BINARY).args(["token", "--role", role, file]).text()?.trim().into())
+}

@@ -1,0 +1,99 @@
+# One data center. Apply it once for each, with the name changed throughout, and add a node selector
+# for its zone:
+#
+#   kubectl create secret generic cartwheel --from-file=cluster.toml --from-file=tokens
+#   for dc in east central west; do sed "s/DATACENTER/$dc/" kubernetes.yaml | kubectl apply -f -; done
+apiVersion: v1
+kind: Service
+metadata:
+  name: cartwheel-DATACENTER
+spec:
+  clusterIP: None
+  # Seeds are looked up before any pod is ready.
+  publishNotReadyAddresses: true
+  selector: { app: cartwheel, dc: DATACENTER }
+  ports:
+    - { name: http, port: 8080 }
+    - { name: redis, port: 6379 }
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: cartwheel
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: { app: cartwheel }
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: DATACENTER
+spec:
+  serviceName: cartwheel-DATACENTER
+  replicas: 3
+  podManagementPolicy: Parallel
+  # A node is ready as soon as it takes writes. This gives it time to vote before the next restarts.
+  minReadySeconds: 30
+  selector:
+    matchLabels: { app: cartwheel, dc: DATACENTER }
+  template:
+    metadata:
+      labels: { app: cartwheel, dc: DATACENTER }
+    spec:
+      enableServiceLinks: false
+      automountServiceAccountToken: false
+      securityContext: { runAsNonRoot: true, fsGroup: 10001, fsGroupChangePolicy: OnRootMismatch }
+      affinity:
+        podAntiAffinity:
+          # W counts nodes, so two on one machine would be one copy passing for two.
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: { app: cartwheel }
+      containers:
+        - name: cartwheel
+          image: cartwheel:0.1.0
+          args:
+            - node
+            - --name=$(POD_NAME)
+            - --dc=DATACENTER
+            - --cluster=/etc/cartwheel/cluster.toml
+            - --tokens-file=/etc/cartwheel/tokens
+            - --data-dir=/var/lib/cartwheel/data
+            - --peer-addr=$(POD_IP):9080
+            - --http-addr=0.0.0.0:8080
+            - --redis-addr=0.0.0.0:6379
+            - --seed=east-0.cartwheel-east:9080,central-0.cartwheel-central:9080,west-0.cartwheel-west:9080
+            - --log-format=json
+          env:
+            - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+            - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+          ports:
+            - { name: http, containerPort: 8080 }
+            - { name: redis, containerPort: 6379 }
+            - { name: peer-tcp, containerPort: 9080 }
+            - { name: peer-udp, containerPort: 9080, protocol: UDP }
+          readinessProbe:
+            httpGet: { path: /health/ready, port: http }
+            periodSeconds: 2
+          resources:
+            requests: { cpu: "1", memory: 2Gi }
+            limits: { memory: 2Gi }
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: data, mountPath: /var/lib/cartwheel }
+            - { name: secrets, mountPath: /etc/cartwheel, readOnly: true }
+      volumes:
+        - name: secrets
+          secret: { secretName: cartwheel, defaultMode: 0440 }
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: { storage: 100Gi }
