@@ -1,20 +1,26 @@
 //! A data directory: whose it is, and where things are in it.
 //!
 //! ```text
-//! identity            format version, cluster and node name, with a checksum
-//! db-<fingerprint>/   the engine's files
+//! identity                    format version, cluster and node name, with a checksum
+//! db-<fingerprint>/           the engine's files
+//!     commits-<salt>.log      the two files of the log
+//!     *.sst, MANIFEST-*, ...  RocksDB's tables
+//! db-<fingerprint>.damaged/   the engine's files while they are being salvaged
+//! db-<fingerprint>.partial/   their replacement until it is complete
 //! ```
 //!
 //! The fingerprint is a hash of the identity. A folder's name outlives damage to any file, so a
 //! node that has lost its `identity` can still tell its own data from a stranger's.
 
-use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use cartwheel_disk::DiskError;
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::files::{create_private, failed, list, sync};
 
 /// The version of everything in a data directory, the protocol's keys and rows included.
 const FORMAT: &str = "1";
@@ -61,10 +67,10 @@ pub enum OpenError {
 }
 
 /// A data directory that this process has locked and found to be its own.
-pub(crate) struct Directory {
+pub struct Directory {
     root: PathBuf,
     label: Label,
-    _lock: File,
+    lock: File,
 }
 
 impl Directory {
@@ -80,7 +86,7 @@ impl Directory {
             TryLockError::Error(error) => disk(error),
         })?;
 
-        let directory = Self { root: dir(), label: Label::of(identity), _lock: lock };
+        let directory = Self { root: dir(), label: Label::of(identity), lock };
         match Label::read(root).map_err(disk)? {
             Some(found) => directory.label.expect(found, dir())?,
             None if directory.holds_a_stranger().map_err(disk)? => {
@@ -91,10 +97,6 @@ impl Directory {
         Ok(directory)
     }
 
-    pub fn root(&self) -> &Path {
-        &self.root
-    }
-
     /// The folder of the engine's files.
     pub fn engine(&self) -> PathBuf {
         self.root.join(self.label.folder())
@@ -102,15 +104,20 @@ impl Directory {
 
     /// Makes `root` a data directory of the same node, and returns where its engine's files go.
     pub fn replicate(&self, root: &Path) -> io::Result<PathBuf> {
-        create_private(root)?;
         self.label.write(root)?;
         Ok(root.join(self.label.folder()))
     }
 
     fn holds_a_stranger(&self) -> io::Result<bool> {
         let ours = self.label.folder();
-        let names = file_names(&self.root)?;
-        Ok(names.iter().any(|name| name.starts_with(ENGINE_PREFIX) && !name.starts_with(&ours)))
+        Ok(!list(&self.root, |name| name.starts_with(ENGINE_PREFIX) && !name.starts_with(&ours))?.is_empty())
+    }
+}
+
+/// Closing alone would not do: a child process that is being started shares the lock.
+impl Drop for Directory {
+    fn drop(&mut self) {
+        let _ = self.lock.unlock();
     }
 }
 
@@ -180,31 +187,4 @@ impl Label {
             Ok(())
         }
     }
-}
-
-/// Creates a folder that only its owner can enter, unless it exists, and makes its name durable.
-pub(crate) fn create_private(folder: &Path) -> io::Result<()> {
-    if folder.is_dir() {
-        return Ok(());
-    }
-    let parent = parent_of(folder);
-    create_private(parent)?;
-    DirBuilder::new().mode(0o700).recursive(true).create(folder)?;
-    sync(parent)
-}
-
-pub(crate) fn parent_of(path: &Path) -> &Path {
-    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
-}
-
-pub(crate) fn file_names(folder: &Path) -> io::Result<Vec<String>> {
-    fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
-}
-
-pub(crate) fn sync(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
-}
-
-pub(crate) fn failed(error: io::Error) -> DiskError {
-    DiskError::Failed(error.to_string())
 }

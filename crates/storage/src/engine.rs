@@ -1,108 +1,297 @@
-//! RocksDB, set up for a node with one core.
+//! The log, the buffers and the tables, working as one ordered map.
+//!
+//! A read sees three layers: the buffer that is filling, the one being flushed, and the tables.
+//! Each buffer has its own file of the log. If one fills before the last is flushed, commits wait.
 
+use std::mem;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cartwheel_disk::{Batch, DiskError, Edit, Visitor};
-use rocksdb::checkpoint::Checkpoint;
-use rocksdb::{BlockBasedOptions, Cache, DB, DBCompressionType, DBRecoveryMode, ErrorKind, LogLevel};
-use rocksdb::{ReadOptions, WriteBatch, WriteOptions};
+use cartwheel_disk::{Batch, Disk, DiskError, Visitor};
+use parking_lot::{Mutex, RwLock};
 
-use crate::directory::{create_private, failed};
+use crate::buffer::{Buffer, Change, Key};
+use crate::files::{build_folder, failed};
+use crate::log::{Contents, Log};
+use crate::tables::{MARK_KEY, Mark, Tables, give_way};
+
+/// A quiet node flushes a buffer this old, once it has this much log, and so stays small.
+const QUIET_FLUSH_AGE: Duration = Duration::from_secs(60);
+const QUIET_FLUSH_LOG_BYTES: usize = 1 << 20;
 
 /// Memory is taken as it is needed, up to these bounds.
 #[derive(Debug, Clone)]
 pub struct Options {
-    /// Blocks of table files, with their indexes and filters.
+    /// Blocks that scans have read. Indexes and filters take another 1.5% of the tables' size.
     pub cache_bytes: usize,
-    /// Recent writes, before they become a table file. A second buffer fills while one is written.
+    /// Recent writes, before they become a table. While one buffer is flushed, writes take up to
+    /// three and a half times this. The log takes up to four times this on disk.
     pub write_buffer_bytes: usize,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { cache_bytes: 128 << 20, write_buffer_bytes: 32 << 20 }
+        Self { cache_bytes: 16 << 20, write_buffer_bytes: 32 << 20 }
     }
 }
 
-pub(crate) struct Engine {
-    db: DB,
-    point_read: ReadOptions,
-    synced: WriteOptions,
+/// Figures for metrics. The counters start over when the disk is opened again.
+#[derive(Debug, Clone, Default)]
+pub struct Stats {
+    pub table_bytes: u64,
+    pub write_buffer_bytes: u64,
+    pub cache_bytes: u64,
+    /// The tables' indexes and filters, in memory.
+    pub index_bytes: u64,
+    pub pending_compaction_bytes: u64,
+    /// In the tables only.
+    pub estimated_entries: u64,
+    /// Written to the log, in whole pages.
+    pub committed_bytes: u64,
+    /// Commits that found the buffer full and had to wait for a flush.
+    pub stalled_commits: u64,
 }
 
+pub struct Engine {
+    layers: Arc<Layers>,
+    writer: Mutex<Writer>,
+    salvaged: AtomicBool,
+    write_buffer_bytes: usize,
+}
+
+struct Layers {
+    /// Readers lock it recursively, because a scan's visitor may read.
+    buffers: RwLock<Buffers>,
+    tables: Tables,
+}
+
+#[derive(Default)]
+struct Buffers {
+    filling: Buffer,
+    flushing: Arc<Buffer>,
+    committed_bytes: u64,
+    stalled_commits: u64,
+}
+
+struct Writer {
+    log: Log,
+    filling_since: Instant,
+    /// The last commit known to be in the tables.
+    flushed: u64,
+    latest_flush: Flush,
+    flusher: Option<JoinHandle<()>>,
+}
+
+/// Set when a flush ends, to the last commit that it put in the tables.
+type Flush = Arc<OnceLock<Result<u64, DiskError>>>;
+
 impl Engine {
-    pub fn open(folder: &Path, options: &Options) -> Result<Self, DiskError> {
-        create_private(folder).map_err(failed)?;
-        let mut tables = BlockBasedOptions::default();
-        tables.set_block_cache(&Cache::new_lru_cache(options.cache_bytes));
-        tables.set_bloom_filter(10.0, false);
-        let mut tuning = rocksdb::Options::default();
-        tuning.create_if_missing(true);
-        tuning.set_block_based_table_factory(&tables);
-        tuning.set_write_buffer_size(options.write_buffer_bytes);
-        tuning.set_compression_type(DBCompressionType::None);
-        tuning.set_max_file_opening_threads(1);
-        tuning.set_log_level(LogLevel::Warn);
-        tuning.set_wal_recovery_mode(DBRecoveryMode::TolerateCorruptedTailRecords);
-        let tuning = tuning.get_options_from_string("allow_fallocate=false").map_err(classify)?;
-        let mut synced = WriteOptions::default();
-        synced.set_sync(true);
-        Ok(Self {
-            db: DB::open(&tuning, folder).map_err(classify)?,
-            point_read: ReadOptions::default(),
-            synced,
+    /// Makes `folder` an engine whose tables hold what `fill` puts there, with the mark it returns.
+    pub fn create(
+        folder: &Path,
+        options: &Options,
+        fill: impl FnOnce(&Tables) -> Result<Mark, DiskError>,
+    ) -> Result<(), DiskError> {
+        build_folder(folder, |folder| {
+            let tables = Tables::create(folder, options)?;
+            let mark = fill(&tables)?;
+            tables.flush(&Buffer::default(), Some(mark))?;
+            Log::create(folder, mark.last_commit).map_err(failed)
         })
     }
 
-    pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        let value = self.db.get_pinned_opt(key, &self.point_read).map_err(classify)?;
-        Ok(value.map(|value| Bytes::copy_from_slice(&value)))
+    /// Changes nothing in the folder until the log and the tables are found to fit together.
+    pub fn open(folder: &Path, options: &Options) -> Result<Self, DiskError> {
+        let mut mark = Tables::peek(folder, options)?;
+        let contents = Contents::read(folder).map_err(failed)?;
+        let records = contents.unbroken_after(mark.last_commit).map_err(DiskError::Damaged)?;
+
+        let tables = Tables::open(folder, options)?;
+        // The last record may never have been synced. Flushing first makes it safe to show.
+        if let Some(last) = records.last() {
+            let mut buffer = Buffer::default();
+            records.iter().flat_map(|record| record.changes()).for_each(|change| buffer.apply(change));
+            mark = Mark { last_commit: last.number, salvaged: false };
+            tables.flush(&buffer, Some(mark))?;
+        }
+        let writer = Writer {
+            log: Log::resume(&contents, mark.last_commit).map_err(failed)?,
+            filling_since: Instant::now(),
+            flushed: mark.last_commit,
+            latest_flush: Arc::new(Ok(mark.last_commit).into()),
+            flusher: None,
+        };
+        Ok(Self {
+            layers: Arc::new(Layers { buffers: RwLock::default(), tables }),
+            writer: Mutex::new(writer),
+            salvaged: mark.salvaged.into(),
+            write_buffer_bytes: options.write_buffer_bytes,
+        })
     }
 
-    pub fn scan(&self, from: &[u8], until: Option<&[u8]>, visit: &mut Visitor<'_>) -> Result<(), DiskError> {
-        let mut bounds = ReadOptions::default();
-        if let Some(until) = until {
-            bounds.set_iterate_upper_bound(until);
+    pub fn commit(&self, batch: &Batch) -> Result<(), DiskError> {
+        let changes = batch.edits.iter().map(Change::from);
+        let is_mark =
+            |change| matches!(change, Change::Put { key: MARK_KEY, .. } | Change::Delete { key: MARK_KEY });
+        assert!(!changes.clone().any(is_mark), "the empty key is reserved");
+
+        let mut writer = self.writer.lock();
+        let full = self.is_full(&writer);
+        let stalled = full && writer.latest_flush.get().is_none();
+        if full {
+            self.start_flush(&mut writer)?;
         }
-        let mut entries = self.db.raw_iterator_opt(bounds);
-        entries.seek(from);
-        while entries.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
-            entries.next();
+        if let Some(flushed) = writer.latest_flush.get() {
+            writer.flushed = flushed.clone()?;
         }
-        entries.status().map_err(classify)
+        let (flushed, start) = (writer.flushed, writer.log.bytes_since_switch());
+        writer.log.append(changes.clone(), flushed).map_err(failed)?;
+        self.salvaged.store(false, Relaxed);
+
+        let mut buffers = self.layers.buffers.write();
+        changes.for_each(|change| buffers.filling.apply(change));
+        buffers.committed_bytes += (writer.log.bytes_since_switch() - start) as u64;
+        buffers.stalled_commits += u64::from(stalled);
+        Ok(())
     }
 
-    /// Returns the bytes written.
-    pub fn commit(&self, batch: &Batch) -> Result<usize, DiskError> {
-        let mut writes = WriteBatch::default();
-        for edit in &batch.edits {
-            match edit {
-                Edit::Put { key, value } => writes.put(key, value),
-                Edit::Delete { key } => writes.delete(key),
-                Edit::DeleteRange { from, until } if from < until => writes.delete_range(from, until),
-                Edit::DeleteRange { .. } => {}
+    fn is_full(&self, writer: &Writer) -> bool {
+        let log_bytes = writer.log.bytes_since_switch();
+        self.layers.buffers.read().filling.bytes() >= self.write_buffer_bytes
+            || log_bytes >= 2 * self.write_buffer_bytes
+            || log_bytes >= QUIET_FLUSH_LOG_BYTES && writer.filling_since.elapsed() >= QUIET_FLUSH_AGE
+    }
+
+    /// Waits for the last flush, and starts one for every commit since.
+    fn start_flush(&self, writer: &mut Writer) -> Result<(), DiskError> {
+        writer.flushed = writer.latest_flush.wait().clone()?;
+        let mark = Mark { last_commit: writer.log.last_commit(), salvaged: false };
+        if mark.last_commit == writer.flushed {
+            return Ok(());
+        }
+        writer.join_flusher();
+        writer.log.switch_files();
+        writer.filling_since = Instant::now();
+        let mut buffers = self.layers.buffers.write();
+        buffers.flushing = Arc::new(mem::take(&mut buffers.filling));
+
+        writer.latest_flush = Flush::default();
+        let (layers, buffer, flush) =
+            (self.layers.clone(), buffers.flushing.clone(), writer.latest_flush.clone());
+        let flusher = thread::Builder::new().name("flush".into()).spawn(move || {
+            give_way();
+            let outcome = layers.tables.flush(&buffer, Some(mark));
+            if outcome.is_ok() {
+                layers.buffers.write().flushing = Arc::default();
             }
+            flush.get_or_init(|| {
+                outcome.and_then(|()| layers.tables.wait_for_compaction()).map(|()| mark.last_commit)
+            });
+        });
+        let never_ran = |error: &DiskError| _ = writer.latest_flush.set(Err(error.clone()));
+        writer.flusher = Some(flusher.map_err(failed).inspect_err(never_ran)?);
+        Ok(())
+    }
+
+    /// Makes `folder` an engine that holds every commit so far, while others go on.
+    pub fn copy_to(&self, folder: &Path) -> Result<(), DiskError> {
+        let mut writer = self.writer.lock();
+        self.start_flush(&mut writer)?;
+        let flush = writer.latest_flush.clone();
+        drop(writer);
+        let last_commit = flush.wait().clone()?;
+        self.layers.tables.copy_to(folder)?;
+        Log::create(folder, last_commit).map_err(failed)
+    }
+
+    /// Closes the engine, and returns the changes that may not be in the tables.
+    pub fn close(self) -> Buffer {
+        self.writer.lock().join_flusher();
+        let buffers = self.layers.buffers.read();
+        let mut unflushed = Buffer::default();
+        buffers
+            .flushing
+            .changes()
+            .chain(buffers.filling.changes())
+            .for_each(|change| unflushed.apply(change));
+        unflushed
+    }
+
+    pub fn tables(&self) -> &Tables {
+        &self.layers.tables
+    }
+
+    pub fn check_log(&self) -> Result<(), DiskError> {
+        match self.writer.lock().log.lost_file().map_err(failed)? {
+            Some(path) => Err(DiskError::Damaged(format!("{} is missing or cut short", path.display()))),
+            None => Ok(()),
         }
-        let bytes = writes.size_in_bytes();
-        self.db.write_opt(writes, &self.synced).map_err(classify)?;
-        Ok(bytes)
     }
 
-    pub fn checkpoint(&self, folder: &Path) -> Result<(), DiskError> {
-        Checkpoint::new(&self.db)
-            .and_then(|checkpoint| checkpoint.create_checkpoint(folder))
-            .map_err(classify)
-    }
-
-    pub fn property(&self, name: &str) -> u64 {
-        self.db.property_int_value(name).ok().flatten().unwrap_or(0)
+    pub fn stats(&self) -> Stats {
+        let tables = self.tables();
+        let of_tables = Stats {
+            table_bytes: tables.property("rocksdb.live-sst-files-size"),
+            cache_bytes: tables.property("rocksdb.block-cache-usage"),
+            index_bytes: tables.property("rocksdb.estimate-table-readers-mem"),
+            pending_compaction_bytes: tables.property("rocksdb.estimate-pending-compaction-bytes"),
+            estimated_entries: tables.property("rocksdb.estimate-num-keys"),
+            ..Stats::default()
+        };
+        let buffers = self.layers.buffers.read_recursive();
+        Stats {
+            write_buffer_bytes: (buffers.filling.bytes() + buffers.flushing.bytes()) as u64,
+            committed_bytes: buffers.committed_bytes,
+            stalled_commits: buffers.stalled_commits,
+            ..of_tables
+        }
     }
 }
 
-fn classify(error: rocksdb::Error) -> DiskError {
-    match error.kind() {
-        ErrorKind::Corruption => DiskError::Damaged(error.into_string()),
-        _ => DiskError::Failed(error.into_string()),
+impl Disk for Engine {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        let (sought, buffers) = (Key::from(key), self.layers.buffers.read_recursive());
+        if let Some(value) = buffers.filling.get(&sought).or_else(|| buffers.flushing.get(&sought)) {
+            return Ok(value.map(Bytes::copy_from_slice));
+        }
+        drop(buffers);
+        self.tables().get(key)
+    }
+
+    /// Holds commits back until it ends, which is what makes it a snapshot.
+    fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), DiskError> {
+        if from >= until {
+            return Ok(());
+        }
+        let buffers = self.layers.buffers.read_recursive();
+        let tables =
+            |from: &[u8], until: &[u8], visit: &mut Visitor<'_>| self.tables().scan(from, until, visit);
+        let older = |from: &[u8], until: &[u8], visit: &mut Visitor<'_>| {
+            buffers.flushing.scan_over(tables, from, until, visit)
+        };
+        buffers.filling.scan_over(older, from, until, visit).map(drop)
+    }
+
+    fn is_salvaged(&self) -> bool {
+        self.salvaged.load(Relaxed)
+    }
+}
+
+impl Writer {
+    fn join_flusher(&mut self) {
+        if let Some(flusher) = self.flusher.take() {
+            flusher.join().expect("the flusher does not panic");
+        }
+    }
+}
+
+/// The flusher holds the tables open, and they must be closed before the folder is opened again.
+impl Drop for Writer {
+    fn drop(&mut self) {
+        self.join_flusher();
     }
 }

@@ -1,9 +1,25 @@
-//! The embedded engine behind the disk seam: RocksDB, in a data directory that knows its owner.
+//! The embedded engine behind the disk seam.
+//!
+//! A commit is one synced write to the `log`, and then a change to the `buffer` in memory. When the
+//! buffer is full, the newest value of each of its keys goes to RocksDB, which keeps the sorted
+//! `tables` and compacts them. A read looks in the buffer, then in the tables. `engine` ties the
+//! three together, and `journal/storage-engine.md` says why RocksDB's own log is not used.
+//!
+//! Everything on disk is checksummed. Damage is found at a start, by a read or by the `scrub`, and
+//! is never served. Opening the disk again then runs a `salvage`, which keeps whatever is readable.
 
+mod buffer;
 mod directory;
 mod engine;
+mod files;
+mod log;
+mod salvage;
+mod scrub;
 mod storage;
+mod table_file;
+mod tables;
 
 pub use directory::{Identity, OpenError};
-pub use engine::Options;
-pub use storage::{BackupError, Scrubbed, Stats, Storage};
+pub use engine::{Options, Stats};
+pub use scrub::Scrubbed;
+pub use storage::{BackupError, Storage};

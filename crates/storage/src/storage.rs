@@ -1,51 +1,46 @@
 //! The handle that a node's threads share.
 
-use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, OnceLock, RwLock};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use cartwheel_disk::{Batch, Disk, DiskError, Visitor};
+use parking_lot::{Mutex, RwLock};
 
-use crate::directory::{Directory, Identity, OpenError, failed};
-use crate::engine::{Engine, Options};
+use crate::buffer::Buffer;
+use crate::directory::{Directory, Identity, OpenError};
+use crate::engine::{Engine, Options, Stats};
+use crate::files::{build_folder, failed};
+use crate::salvage;
+use crate::scrub::{Scrub, Scrubbed};
 
 /// A node's disk. Clones share it, and the last to be dropped closes it and frees the directory.
+///
+/// After an error from a read, a commit or the scrub, all three fail until [`Self::reopen`]
+/// succeeds. So a failed sync is never retried into a success.
 #[derive(Clone)]
 pub struct Storage(Arc<Shared>);
 
 struct Shared {
-    /// `None` while it is being reopened, or if that failed.
+    /// `None` while it is being opened again, or if that failed.
     open: RwLock<Option<Open>>,
-    scrub_from: Mutex<Vec<u8>>,
-    committed_bytes: AtomicU64,
+    closed: Mutex<Closed>,
     options: Options,
+    /// Last, so that its lock outlives the engine.
     directory: Directory,
 }
 
 struct Open {
     engine: Engine,
+    scrub: Mutex<Scrub>,
     error: OnceLock<DiskError>,
 }
 
-/// What one step of the scrub did.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Scrubbed {
-    pub bytes: u64,
-    /// This step reached the end, and the next starts over.
-    pub finished_pass: bool,
-}
-
-/// Figures for metrics.
-#[derive(Debug, Clone, Default)]
-pub struct Stats {
-    pub table_bytes: u64,
-    pub write_buffer_bytes: u64,
-    pub cache_bytes: u64,
-    pub pending_compaction_bytes: u64,
-    pub estimated_entries: u64,
-    pub committed_bytes: u64,
+/// What a closed engine leaves for the next, however many attempts it takes to open that one.
+#[derive(Default)]
+struct Closed {
+    damage: Option<String>,
+    unflushed: Buffer,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -57,106 +52,92 @@ pub enum BackupError {
 }
 
 impl Storage {
-    /// Opens `dir`, which is created if it is missing.
+    /// Opens `dir`, which is created if it is missing and salvaged if it is damaged.
     pub fn open(dir: impl AsRef<Path>, identity: Identity, options: Options) -> Result<Self, OpenError> {
         let directory = Directory::claim(dir.as_ref(), &identity)?;
-        let storage = Self(Arc::new(Shared {
-            open: RwLock::default(),
-            scrub_from: Mutex::default(),
-            committed_bytes: AtomicU64::default(),
-            options,
-            directory,
-        }));
-        storage
-            .reopen()
-            .map_err(|source| OpenError::Disk { dir: storage.0.directory.root().into(), source })?;
+        let storage =
+            Self(Arc::new(Shared { open: RwLock::default(), closed: Mutex::default(), options, directory }));
+        storage.reopen().map_err(|source| OpenError::Disk { dir: dir.as_ref().into(), source })?;
         Ok(storage)
     }
 
-    /// Writes a batch, atomically, and returns once it is synced. After any error, from any call,
-    /// every commit fails until [`Self::reopen`] succeeds.
+    /// Writes a batch, atomically, and returns once it is synced. Keys must not be empty.
     pub fn commit(&self, batch: &Batch) -> Result<(), DiskError> {
-        let bytes = self.with_engine(|engine| engine.commit(batch))?;
-        self.0.committed_bytes.fetch_add(bytes as u64, Relaxed);
-        Ok(())
+        self.guarded(|open| open.engine.commit(batch))
     }
 
-    /// Closes the engine and opens it again, for every clone. Meanwhile other calls fail at once.
+    /// Closes the disk and opens it again, for every clone, salvaging it if it is damaged.
+    /// Meanwhile other calls fail at once. If this fails too, try again later.
     pub fn reopen(&self) -> Result<(), DiskError> {
-        let closing = self.0.open.write().unwrap().take();
-        drop(closing);
-        let engine = Engine::open(&self.0.directory.engine(), &self.0.options)?;
-        *self.0.open.write().unwrap() = Some(Open { engine, error: OnceLock::new() });
+        let folder = self.0.directory.engine();
+        let mut closed = self.0.closed.lock();
+        let closing = self.0.open.write().take();
+        if let Some(Open { engine, error, .. }) = closing {
+            closed.unflushed = engine.close();
+            if let Some(DiskError::Damaged(how)) = error.into_inner() {
+                closed.damage = Some(how);
+            }
+        }
+        if let Some(how) = &closed.damage {
+            salvage::set_aside(&folder, how)?;
+            closed.damage = None;
+        }
+        let engine = salvage::open(&folder, &self.0.options, &closed.unflushed)?;
+        *closed = Closed::default();
+        *self.0.open.write() = Some(Open { engine, scrub: Mutex::default(), error: OnceLock::new() });
         Ok(())
     }
 
     /// Verifies about `budget_bytes` more of the disk. The caller sets the pace.
     pub fn scrub(&self, budget_bytes: u64) -> Result<Scrubbed, DiskError> {
-        let mut from = self.0.scrub_from.lock().unwrap();
-        let (mut bytes, mut next) = (0, None);
-        self.with_engine(|engine| {
-            engine.scan(&from, None, &mut |key, value| {
-                if bytes > budget_bytes {
-                    next = Some(key.to_vec());
-                    return ControlFlow::Break(());
-                }
-                bytes += (key.len() + value.len()) as u64;
-                ControlFlow::Continue(())
-            })
-        })?;
-        let finished_pass = next.is_none();
-        *from = next.unwrap_or_default();
-        Ok(Scrubbed { bytes, finished_pass })
+        self.guarded(|open| {
+            open.engine.check_log()?;
+            open.scrub.lock().step(open.engine.tables(), budget_bytes as usize)
+        })
     }
 
-    /// Makes `dir`, which must not exist, a copy of this data directory as it is now. To restore,
-    /// start the same node on it.
+    /// Makes `dir`, which must not exist, a data directory that holds every commit so far. Commits
+    /// go on meanwhile. To restore, start the same node on it.
+    ///
+    /// On the same file system the two share their tables by hard links, and so share any damage.
     pub fn backup(&self, dir: impl AsRef<Path>) -> Result<(), BackupError> {
         let dir = dir.as_ref();
         if dir.exists() {
             return Err(BackupError::Exists(dir.into()));
         }
-        let folder = self.0.directory.replicate(dir).map_err(failed)?;
-        Ok(self.with_engine(|engine| Ok(engine.checkpoint(&folder)))??)
+        let copy = |open: &Open| {
+            build_folder(dir, |dir| open.engine.copy_to(&self.0.directory.replicate(dir).map_err(failed)?))
+        };
+        // Trouble at the destination is no reason to stop using this disk.
+        Ok(self.guarded(|open| Ok(copy(open)))??)
     }
 
+    /// All zero while the disk is unusable.
     pub fn stats(&self) -> Stats {
-        let open = self.0.open.read().unwrap();
-        let property = |name| open.as_ref().map_or(0, |open| open.engine.property(name));
-        Stats {
-            table_bytes: property("rocksdb.live-sst-files-size"),
-            write_buffer_bytes: property("rocksdb.size-all-mem-tables"),
-            cache_bytes: property("rocksdb.block-cache-usage"),
-            pending_compaction_bytes: property("rocksdb.estimate-pending-compaction-bytes"),
-            estimated_entries: property("rocksdb.estimate-num-keys"),
-            committed_bytes: self.0.committed_bytes.load(Relaxed),
-        }
+        self.guarded(|open| Ok(open.engine.stats())).unwrap_or_default()
     }
 
-    fn with_engine<T>(&self, work: impl FnOnce(&Engine) -> Result<T, DiskError>) -> Result<T, DiskError> {
+    fn guarded<T>(&self, work: impl FnOnce(&Open) -> Result<T, DiskError>) -> Result<T, DiskError> {
         let closed = || DiskError::Failed("it has not been opened again yet".into());
-        // Never queue behind a reopen: a visitor that reads from inside a scan would deadlock.
-        let open = self.0.open.try_read().map_err(|_| closed())?;
+        let open = self.0.open.try_read().ok_or_else(closed)?;
         let open = open.as_ref().ok_or_else(closed)?;
         if let Some(error) = open.error.get() {
             return Err(error.clone());
         }
-        work(&open.engine).inspect_err(|error| {
-            open.error.get_or_init(|| error.clone());
-        })
+        work(open).inspect_err(|error| _ = open.error.set(error.clone()))
     }
 }
 
 impl Disk for Storage {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        self.with_engine(|engine| engine.get(key))
+        self.guarded(|open| open.engine.get(key))
     }
 
     fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), DiskError> {
-        self.with_engine(|engine| engine.scan(from, Some(until), visit))
+        self.guarded(|open| open.engine.scan(from, until, visit))
     }
 
     fn is_salvaged(&self) -> bool {
-        false
+        self.0.open.read_recursive().as_ref().is_some_and(|open| open.engine.is_salvaged())
     }
 }

@@ -1,0 +1,135 @@
+//! Builds a sound engine from whatever can be read of a damaged one.
+//!
+//! This node may hold the only copy of a write, so nothing readable is given up. Every table block
+//! that passes its checksum is merged by age, with no help from the manifest or from any index.
+//! Over that go the log's readable records, and then the buffers if they are still in memory.
+//!
+//! It errs towards keeping. A key whose newest version is lost gets an older one, and a deleted
+//! range comes back until compaction has really removed it: without the manifest, a range
+//! tombstone cannot be told from one that reaches over newer data.
+//!
+//! The damaged folder is set aside, and only read, until the new one is whole. After a crash the
+//! salvage starts over. So it needs room for a second copy.
+
+use std::cmp::Reverse;
+use std::io;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use cartwheel_disk::DiskError;
+use itertools::Itertools;
+
+use crate::buffer::{Buffer, Change};
+use crate::engine::{Engine, Options};
+use crate::files::{self, failed};
+use crate::log::Contents;
+use crate::table_file::{Block, Entry};
+use crate::tables::{MARK_KEY, Mark, Tables};
+
+/// How much of each table is in memory during the merge.
+const RUN_BYTES: usize = 32 << 10;
+
+/// Opens the engine in `folder`, which is created if there is none and salvaged if it is damaged.
+pub fn open(folder: &Path, options: &Options, unflushed: &Buffer) -> Result<Engine, DiskError> {
+    let exists = |path: &Path| path.try_exists().map_err(failed);
+    let damaged = aside(folder);
+    if exists(folder)? {
+        files::remove_folder(&damaged).map_err(failed)?;
+        match Engine::open(folder, options) {
+            Err(DiskError::Damaged(how)) => set_aside(folder, &how)?,
+            opened => return opened,
+        }
+    }
+    if exists(&damaged)? {
+        rebuild(&damaged, folder, options, unflushed)?;
+        files::remove_folder(&damaged).map_err(failed)?;
+    } else {
+        Engine::create(folder, options, |_| Ok(Mark::default()))?;
+    }
+    Engine::open(folder, options)
+}
+
+/// Marks a closed engine as damaged, so that the next [`open`] salvages it.
+pub fn set_aside(folder: &Path, how: &str) -> Result<(), DiskError> {
+    tracing::error!(how, "the disk is damaged; salvaging what is readable");
+    if !folder.try_exists().map_err(failed)? {
+        // Someone deleted it all, which leaves nothing but what is in memory.
+        return files::create_private(&aside(folder)).map_err(failed);
+    }
+    files::rename(folder, &aside(folder)).map_err(failed)
+}
+
+fn aside(folder: &Path) -> PathBuf {
+    folder.with_added_extension("damaged")
+}
+
+fn rebuild(damaged: &Path, folder: &Path, options: &Options, unflushed: &Buffer) -> Result<(), DiskError> {
+    Engine::create(folder, options, |tables| {
+        let paths = files::list(damaged, |name| name.ends_with(".sst")).map_err(failed)?;
+        check_room(damaged, &paths)?;
+        let flushed = copy_tables(&paths, tables, options)?;
+
+        let log = Contents::read(damaged).map_err(failed)?;
+        let records = log.worth_salvaging(flushed);
+        let mut buffer = Buffer::default();
+        let changes = records.iter().flat_map(|record| record.changes()).chain(unflushed.changes());
+        changes.for_each(|change| buffer.apply(change));
+        tables.flush(&buffer, None)?;
+
+        tracing::warn!(tables = paths.len(), commits = records.len(), "salvaged the disk");
+        Ok(Mark { last_commit: 0, salvaged: true })
+    })
+}
+
+/// Saves filling the disk to the brim, again at each retry, only to find out.
+fn check_room(folder: &Path, tables: &[PathBuf]) -> Result<(), DiskError> {
+    let needed: u64 =
+        tables.iter().map(|path| Ok(path.metadata()?.len())).sum::<io::Result<_>>().map_err(failed)?;
+    let disk = rustix::fs::statvfs(folder).map_err(|error| failed(error.into()))?;
+    if disk.f_bavail * disk.f_frsize < needed {
+        let mib = needed.div_ceil(1 << 20);
+        return Err(DiskError::Failed(format!(
+            "salvaging needs {mib} MiB of free space: make room, and it will go on"
+        )));
+    }
+    Ok(())
+}
+
+/// Copies the newest readable version of each key, and returns the last commit they say they hold.
+fn copy_tables(paths: &[PathBuf], tables: &Tables, options: &Options) -> Result<u64, DiskError> {
+    let sources: Vec<_> = paths.iter().map(|path| readable_entries(path)).try_collect().map_err(failed)?;
+    let merged = sources.into_iter().kmerge_by(|a, b| match (a, b) {
+        (Ok(a), Ok(b)) => (&a.key, Reverse(a.sequence)) < (&b.key, Reverse(b.sequence)),
+        _ => a.is_err() && b.is_ok(),
+    });
+    let newest = merged.dedup_by(|a, b| matches!((a, b), (Ok(a), Ok(b)) if a.key == b.key));
+
+    let (mut buffer, mut mark) = (Buffer::default(), Mark::default());
+    for entry in newest {
+        let Entry { key, value: Some(value), .. } = entry.map_err(failed)? else { continue };
+        if key == MARK_KEY {
+            mark = Mark::decode(&value).unwrap_or_default();
+            continue;
+        }
+        buffer.apply(Change::Put { key: &key, value: &value });
+        if buffer.bytes() >= options.write_buffer_bytes {
+            tables.flush(&std::mem::take(&mut buffer), None)?;
+        }
+    }
+    tables.flush(&buffer, None)?;
+    Ok(mark.last_commit)
+}
+
+/// Finds a table's sound blocks now, and reads them again, a run at a time, as the merge asks.
+fn readable_entries(path: &Path) -> io::Result<impl Iterator<Item = io::Result<Entry>>> {
+    let bytes = files::read(path)?;
+    let join = |run: Range<usize>, next: Range<usize>| {
+        if next.end - run.start <= RUN_BYTES { Ok(run.start..next.end) } else { Err((run, next)) }
+    };
+    let runs: Vec<_> = Block::all_in(&bytes).map(|(place, _)| place).coalesce(join).collect();
+    let read = move |run| {
+        let bytes = files::read_range(path, run)?;
+        Ok(Block::all_in(&bytes).flat_map(|(_, block)| block.entries()).collect_vec())
+    };
+    Ok(runs.into_iter().map(read).flatten_ok())
+}

@@ -1,0 +1,235 @@
+//! RocksDB, as a keeper of sorted tables: it takes whole buffers, and keeps no log of its own.
+
+use std::ops::ControlFlow;
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cartwheel_disk::{DiskError, Visitor};
+use rocksdb::checkpoint::Checkpoint;
+use rocksdb::{
+    BlockBasedOptions, Cache, ChecksumType, DB, DBCompressionType, DataBlockIndexType, Env, ErrorKind,
+    LogLevel, ReadOptions, WriteBatch,
+};
+
+use crate::buffer::{Buffer, Change, Scanned};
+use crate::engine::Options;
+use crate::table_file;
+
+/// The empty key is ours. It holds the [`Mark`].
+pub const MARK_KEY: &[u8] = b"";
+
+/// At this niceness a busy background thread gets a fifth of a contended core: too little to hold
+/// up requests, yet enough that compaction is not starved into stalling writes.
+const BACKGROUND_NICENESS: i32 = 6;
+
+/// Each of these tables costs every read a look at its filter.
+const MAX_UNCOMPACTED_TABLES: u64 = 24;
+
+/// How far into the log the tables reach. It is written atomically with each buffer.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Mark {
+    pub last_commit: u64,
+    pub salvaged: bool,
+}
+
+impl Mark {
+    fn encode(self) -> Vec<u8> {
+        [&self.last_commit.to_le_bytes()[..], &[self.salvaged.into()]].concat()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (last_commit, &[salvaged]) = bytes.split_first_chunk()? else { return None };
+        Some(Self { last_commit: u64::from_le_bytes(*last_commit), salvaged: salvaged != 0 })
+    }
+}
+
+pub struct Tables {
+    db: DB,
+    point_read: ReadOptions,
+}
+
+impl Tables {
+    pub fn create(folder: &Path, options: &Options) -> Result<Self, DiskError> {
+        let mut tuning = tuning(options)?;
+        tuning.create_if_missing(true);
+        Self::around(DB::open(&tuning, folder))
+    }
+
+    pub fn open(folder: &Path, options: &Options) -> Result<Self, DiskError> {
+        Self::around(DB::open(&tuning(options)?, folder))
+    }
+
+    /// Reads the mark and changes nothing. A real open deletes the tables that the manifest does
+    /// not list, and takes a manifest that was cut short for a whole one.
+    pub fn peek(folder: &Path, options: &Options) -> Result<Mark, DiskError> {
+        let tables = Self::around(DB::open_for_read_only(&tuning(options)?, folder, false))?;
+        let mark = tables.db.get_pinned(MARK_KEY).map_err(classify)?;
+        mark.and_then(|mark| Mark::decode(&mark))
+            .ok_or_else(|| DiskError::Damaged("the tables have no mark".into()))
+    }
+
+    fn around(db: Result<DB, rocksdb::Error>) -> Result<Self, DiskError> {
+        // Rows that are read twice are in the protocol's own cache, so this one is left to scans.
+        let mut point_read = ReadOptions::default();
+        point_read.fill_cache(false);
+        Ok(Self { db: db.map_err(classify)?, point_read })
+    }
+
+    pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        let value = self.db.get_pinned_opt(key, &self.point_read).map_err(classify)?;
+        Ok(value.filter(|_| key != MARK_KEY).map(|value| Bytes::copy_from_slice(&value)))
+    }
+
+    pub fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Scanned {
+        let mut bounds = ReadOptions::default();
+        bounds.set_iterate_upper_bound(until);
+        let mut entries = self.db.raw_iterator_opt(bounds);
+        entries.seek(if from == MARK_KEY { &[0] } else { from });
+        while let Some((key, value)) = entries.item() {
+            if visit(key, value).is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+            entries.next();
+        }
+        entries.status().map(ControlFlow::Continue).map_err(classify)
+    }
+
+    /// Writes a buffer as one synced table. Readers and backups see all of it or none.
+    pub fn flush(&self, buffer: &Buffer, mark: Option<Mark>) -> Result<(), DiskError> {
+        let mut batch = WriteBatch::with_capacity_bytes(buffer.bytes());
+        for change in buffer.changes() {
+            match change {
+                Change::Put { key, value } => batch.put(key, value),
+                Change::Delete { key } => batch.delete(key),
+                Change::DeleteRange { from, until } => batch.delete_range(from, until),
+            }
+        }
+        if let Some(mark) = mark {
+            batch.put(MARK_KEY, mark.encode());
+        }
+        self.db.write_without_wal(batch).and_then(|()| self.db.flush()).map_err(classify)
+    }
+
+    /// Waits while compaction is too far behind to take another flush.
+    ///
+    /// RocksDB's own stalls are turned off, because on a full disk they never end.
+    pub fn wait_for_compaction(&self) -> Result<(), DiskError> {
+        while self.property("rocksdb.num-files-at-level0") >= MAX_UNCOMPACTED_TABLES {
+            if self.property("rocksdb.background-errors") > 0 {
+                return Err(DiskError::Failed("compaction keeps failing: is the disk full?".into()));
+            }
+            thread::sleep(Duration::from_millis(10));
+        }
+        Ok(())
+    }
+
+    /// Copies the tables to a new folder, by hard links where it can.
+    pub fn copy_to(&self, folder: &Path) -> Result<(), DiskError> {
+        Checkpoint::new(&self.db)
+            .and_then(|checkpoint| checkpoint.create_checkpoint(folder))
+            .map_err(classify)
+    }
+
+    /// The table files in use, with their sizes.
+    pub fn files(&self) -> Result<Vec<(PathBuf, usize)>, DiskError> {
+        let files = self.db.live_files().map_err(classify)?;
+        Ok(files
+            .iter()
+            .map(|file| (self.db.path().join(file.name.trim_start_matches('/')), file.size))
+            .collect())
+    }
+
+    pub fn property(&self, name: &str) -> u64 {
+        self.db.property_value(name).ok().flatten().and_then(|value| value.parse().ok()).unwrap_or(0)
+    }
+}
+
+/// Makes the calling thread, and those it starts, give way to requests.
+pub fn give_way() {
+    // Linux keeps a niceness for each thread. A refusal only means that we are nicer already.
+    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), BACKGROUND_NICENESS);
+}
+
+/// `journal/storage-engine.md` has the measurements behind these.
+fn tuning(options: &Options) -> Result<rocksdb::Options, DiskError> {
+    let mut tuning = rocksdb::Options::default();
+    tuning.set_env(&background_threads()?);
+    tuning.set_block_based_table_factory(&table_format(options));
+    tuning.set_max_background_jobs(2);
+    tuning.set_max_file_opening_threads(1);
+    // With a limit, tables are opened as they are needed rather than at the start.
+    tuning.set_max_open_files(4096);
+
+    // A buffer arrives sorted and from one thread, so each insert starts where the last one ended.
+    tuning.set_allow_concurrent_memtable_write(false);
+    tuning.set_write_buffer_size(4 * options.write_buffer_bytes);
+
+    // See `wait_for_compaction`.
+    tuning.set_level_zero_slowdown_writes_trigger(i32::MAX);
+    tuning.set_level_zero_stop_writes_trigger(i32::MAX);
+    tuning.set_soft_pending_compaction_bytes_limit(0);
+    tuning.set_hard_pending_compaction_bytes_limit(0);
+
+    tuning.set_level_zero_file_num_compaction_trigger(8);
+    tuning.set_max_bytes_for_level_base(8 * options.write_buffer_bytes as u64);
+    // Young data is rewritten too soon to be worth compressing.
+    tuning.set_compression_per_level(&[
+        DBCompressionType::None,
+        DBCompressionType::None,
+        DBCompressionType::Lz4,
+    ]);
+    // Handed-off hints leave runs of tombstones that every later scan would have to step over.
+    tuning.add_compact_on_deletion_collector_factory(16_384, 8_192, 0.0);
+    // Written out as they go, tables do not hold up the log's syncs with one big one at their end.
+    tuning.set_bytes_per_sync(1 << 20);
+
+    tuning.set_log_level(LogLevel::Warn);
+    tuning.set_keep_log_file_num(2);
+    tuning.set_max_log_file_size(1 << 20);
+    tuning.set_stats_dump_period_sec(0);
+    tuning.set_stats_persist_period_sec(0);
+    tuning.get_options_from_string("allow_fallocate=false;avoid_flush_during_shutdown=true").map_err(classify)
+}
+
+fn table_format(options: &Options) -> BlockBasedOptions {
+    let mut format = BlockBasedOptions::default();
+    // These four are what `table_file` reads.
+    format.set_format_version(table_file::FORMAT_VERSION);
+    format.set_block_restart_interval(table_file::RESTART_INTERVAL as i32);
+    format.set_checksum_type(ChecksumType::XXH3);
+    format.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
+
+    // Indexes and filters stay in memory, outside the cache: about 1.5% of the tables' size.
+    format.set_bloom_filter(10.0, false);
+    format.set_block_cache(&Cache::new_lru_cache(options.cache_bytes));
+    format
+}
+
+/// One thread to flush and one to compact, for the whole process. They inherit their niceness.
+fn background_threads() -> Result<Env, DiskError> {
+    let mut env = Env::new().map_err(classify)?;
+    thread::scope(|threads| {
+        threads.spawn(|| {
+            give_way();
+            env.set_high_priority_background_threads(1);
+            env.set_low_priority_background_threads(1);
+        });
+    });
+    Ok(env)
+}
+
+fn classify(error: rocksdb::Error) -> DiskError {
+    let says = |words| error.as_ref().contains(words);
+    let damaged = match error.kind() {
+        // The last three are what RocksDB makes of a missing CURRENT or a garbled footer.
+        ErrorKind::Corruption
+        | ErrorKind::NotFound
+        | ErrorKind::InvalidArgument
+        | ErrorKind::NotSupported => true,
+        ErrorKind::IOError => says("No such file") || says("While pread") && says("Input/output error"),
+        _ => false,
+    };
+    if damaged { DiskError::Damaged(error.into_string()) } else { DiskError::Failed(error.into_string()) }
+}

@@ -1,0 +1,62 @@
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+use std::{fs, thread};
+
+use cartwheel_disk::Disk;
+use cartwheel_storage::BackupError;
+
+use crate::fixture::*;
+
+#[test]
+fn a_backup_under_load_holds_whole_commits_and_all_earlier_ones() {
+    let (node, backups) = (Node::new(), tempfile::tempdir().unwrap());
+    let storage = open_with_buffer(node.dir.path(), 64 << 10);
+    let (commits, done) = (AtomicU32::new(0), AtomicBool::new(false));
+    let taken: Vec<_> = thread::scope(|threads| {
+        threads.spawn(|| {
+            for commit in (0..5_000).take_while(|_| !done.load(SeqCst)) {
+                storage.commit(&rows(commit * 10..commit * 10 + 10, 0)).unwrap();
+                commits.fetch_add(1, SeqCst);
+            }
+        });
+        let take = |number: u32| {
+            let (dir, saved) = (backups.path().join(number.to_string()), commits.load(SeqCst));
+            storage.backup(&dir).unwrap();
+            (dir, saved)
+        };
+        let taken = (0..8).map(take).collect();
+        done.store(true, SeqCst);
+        taken
+    });
+    drop((storage, node));
+
+    assert!(taken[7].1 > 0);
+    for (dir, saved) in taken {
+        let restored = open(&dir);
+        let found = everything(&restored).unwrap();
+        let count = found.len() as u32;
+        assert!(count >= saved * 10 && count.is_multiple_of(10) && !restored.is_salvaged());
+        assert_eq!(found, (0..count).map(|n| (key(n), value(n, 0))).collect());
+        restored.commit(&rows([0], 1)).unwrap();
+        restored.reopen().unwrap();
+        assert_eq!(restored.get(&key(0)).unwrap(), Some(value(0, 1)));
+    }
+}
+
+#[test]
+fn a_bad_destination_does_not_stop_the_disk() {
+    let (node, elsewhere) = (Node::new(), tempfile::tempdir().unwrap());
+    let storage = node.open();
+    assert!(matches!(storage.backup(elsewhere.path()), Err(BackupError::Exists(_))));
+    fs::write(elsewhere.path().join("file"), "").unwrap();
+    assert!(matches!(storage.backup(elsewhere.path().join("file/backup")), Err(BackupError::Disk(_))));
+    storage.commit(&rows([0], 0)).unwrap();
+}
+
+#[test]
+fn a_backup_of_a_salvaged_disk_is_salvaged() {
+    let (node, elsewhere) = (Node::new(), tempfile::tempdir().unwrap());
+    node.open();
+    fs::remove_file(&node.files("CURRENT")[0]).unwrap();
+    node.open().backup(elsewhere.path().join("backup")).unwrap();
+    assert!(open(&elsewhere.path().join("backup")).is_salvaged());
+}

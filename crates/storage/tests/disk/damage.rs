@@ -1,0 +1,301 @@
+//! Damage is never served, and costs only the entries that it hit.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use cartwheel_disk::{Batch, Disk, DiskError, Edit};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::fixture::*;
+
+/// The most test rows that one 4 KiB block holds.
+const BLOCK_ROWS: usize = 45;
+
+/// A copy of `node` after `harm` has been done to its `file`.
+fn harmed(node: &Node, file: &Path, harm: impl FnOnce(&Path)) -> Node {
+    let copy = node.copy();
+    harm(&copy.dir.path().join(file.strip_prefix(node.dir.path()).unwrap()));
+    copy
+}
+
+fn delete(file: &Path) {
+    fs::remove_file(file).unwrap();
+}
+
+/// Ten commits of five rows each, all still in the log alone.
+fn node_with_a_log() -> Node {
+    let mut node = Node::new();
+    let storage = node.open();
+    (0..10).for_each(|commit| node.commit(&storage, rows(commit * 5..commit * 5 + 5, 0)));
+    node
+}
+
+fn keys(numbers: impl Iterator<Item = u32>) -> Vec<Bytes> {
+    numbers.map(key).collect()
+}
+
+#[test]
+fn a_flipped_bit_in_a_table_costs_at_most_its_block() {
+    let mut node = Node::new();
+    let table = node.table_of(rows(0..500, 0));
+    let (mut random, size) = (SmallRng::seed_from_u64(1), size(&table));
+    // Anywhere, and then in the index, the filter and the footer.
+    for lowest in [0; 25].into_iter().chain([size - 1_500; 15]).chain([size - 53; 10]) {
+        let offset = random.random_range(lowest..size);
+        let copy = harmed(&node, &table, |table| flip(table, offset));
+        let (storage, found) = copy.recover();
+        let lost = copy.lost(&found).len();
+        assert!(lost <= if lowest == 0 { BLOCK_ROWS } else { 0 }, "byte {offset} cost {lost} rows");
+        assert!(lost == 0 || storage.is_salvaged());
+    }
+}
+
+#[test]
+fn a_read_of_a_bad_block_fails_and_so_does_everything_after_it() {
+    let mut node = Node::new();
+    let table = node.table_of(rows(0..500, 0));
+    flip(&table, size(&table) / 2);
+    let storage = node.open();
+    let is_bad =
+        |n: &u32| storage.get(&key(*n)).inspect(|found| assert_eq!(*found, Some(value(*n, 0)))).is_err();
+    let bad = (0..500).find(is_bad).unwrap();
+    assert!(matches!(storage.get(&key(0)), Err(DiskError::Damaged(_))));
+    assert!(matches!(storage.commit(&rows([0], 1)), Err(DiskError::Damaged(_))));
+
+    storage.reopen().unwrap();
+    assert!(storage.is_salvaged());
+    let lost = node.lost(&everything(&storage).unwrap());
+    assert!((1..=BLOCK_ROWS).contains(&lost.len()));
+    assert_eq!(lost, keys(bad..bad + lost.len() as u32));
+}
+
+#[test]
+fn the_scrub_finds_what_the_cache_hides() {
+    let harms: [fn(&Path); 3] =
+        [|table| flip(table, size(table) / 2), |table| truncate(table, 9_000), delete];
+    for harm in harms {
+        let mut node = Node::new();
+        let table = node.table_of(rows(0..500, 0));
+        let storage = node.open();
+        assert_eq!(everything(&storage).unwrap(), node.expected);
+        assert!(scrub(&storage).unwrap() > size(&table) * 9 / 10);
+        harm(&table);
+        assert!(matches!(scrub(&storage), Err(DiskError::Damaged(_))));
+    }
+}
+
+#[test]
+fn a_table_cut_short_keeps_its_whole_blocks() {
+    let mut node = Node::new();
+    let table = node.table_of(rows(0..500, 0));
+    for (size, kept) in [(size(&table) - 1, 500..501), (size(&table) / 2, 250 - BLOCK_ROWS..270), (0, 0..1)] {
+        let copy = harmed(&node, &table, |table| truncate(table, size));
+        let (storage, found) = copy.recover();
+        assert!(storage.is_salvaged() && kept.contains(&found.len()), "{} rows in {size} bytes", found.len());
+        assert_eq!(copy.lost(&found), keys(found.len() as u32..500));
+    }
+}
+
+#[test]
+fn a_missing_table_leaves_the_newest_of_the_rest() {
+    let mut node = Node::new();
+    node.table_of(rows(0..300, 0));
+    let mut batch = rows(100..200, 1);
+    batch.edits.push(Edit::Delete { key: key(0) });
+    node.table_of(batch);
+    let before = node.expected.clone();
+    delete(&node.table_of(rows(150..400, 2)));
+
+    let (storage, found) = node.recover();
+    assert!(storage.is_salvaged());
+    assert_eq!(found, before);
+}
+
+#[test]
+fn the_log_makes_up_for_a_recent_table() {
+    let node = node_with_a_log();
+    node.open();
+    node.files(".sst").iter().for_each(|table| delete(table));
+    assert_eq!(node.recover().1, node.expected);
+}
+
+#[test]
+fn records_left_from_an_earlier_turn_of_the_log_undo_nothing() {
+    let mut node = node_with_a_log();
+    // Each start flushes the log, and turns to its other file.
+    node.commit(&node.open(), rows(0..50, 1));
+    node.commit(&node.open(), Batch::default());
+    node.commit(&node.open(), Batch::default());
+    node.open();
+    node.find_in_log(&value(49, 0));
+    delete(&node.files("CURRENT")[0]);
+    assert_eq!(node.recover().1, node.expected);
+}
+
+#[test]
+fn blocks_of_every_size_are_scrubbed_and_salvaged() {
+    let mut node = Node::new();
+    let mut random = SmallRng::seed_from_u64(2);
+    let sizes = (0..20).map(|power| 2 << power).chain((65_400..65_600).step_by(7)).chain([0, 1]);
+    let put =
+        |(n, size)| Edit::Put { key: key(n), value: (0..size).map(|_| random.random::<u8>() & 3).collect() };
+    node.table_of(Batch { edits: (0..).zip(sizes).map(put).collect() });
+    scrub(&node.open()).unwrap();
+    delete(&node.files("CURRENT")[0]);
+    assert_eq!(node.recover().1, node.expected);
+}
+
+#[test]
+fn compacted_and_compressed_tables_are_scrubbed_and_salvaged() {
+    let mut node = Node::new();
+    let storage = open_with_buffer(node.dir.path(), 16 << 10);
+    let mut random = SmallRng::seed_from_u64(3);
+    for version in 0..600 {
+        let mut batch = rows((0..30).map(|_| random.random_range(0..10_000)), version);
+        batch.edits.push(Edit::Delete { key: key(random.random_range(0..10_000)) });
+        node.commit(&storage, batch);
+        storage.scrub(10_000).unwrap();
+    }
+    scrub(&storage).unwrap();
+    drop(storage);
+    let is_compressed = |table: &PathBuf| fs::read(table).unwrap()[0] != 0;
+    let table = node.files(".sst").into_iter().filter(is_compressed).max_by_key(|table| size(table)).unwrap();
+
+    let headless = harmed(&node, &node.files("CURRENT")[0], delete);
+    assert_eq!(headless.recover().1, node.expected);
+
+    let zeroed = harmed(&node, &table, |table| overwrite(table, size(table) / 3, &[0; 512]));
+    let (storage, found) = zeroed.recover();
+    let differing = node.expected.iter().filter(|(key, value)| found.get(*key) != Some(value)).count();
+    assert!(storage.is_salvaged() && differing <= 2 * BLOCK_ROWS, "{differing}");
+}
+
+#[test]
+fn a_value_that_mimics_our_files_is_not_believed() {
+    let mut stranger = node_with_a_log();
+    let log = fs::read(stranger.find_in_log(&value(0, 0)).0).unwrap();
+    let table = fs::read(stranger.table_of(rows(0..20, 0))).unwrap();
+
+    // Padded so that the stranger's records start on pages of our log.
+    let mut node = Node::new();
+    let object = [&[b'x'; PAGE as usize - 50][..], &log, &table].concat();
+    let batch = Batch { edits: vec![Edit::Put { key: "k".into(), value: object.into() }] };
+    node.commit(&node.open(), batch.clone());
+    assert_eq!(node.find_in_log(&log[..40]).1 % PAGE, 0);
+    let (storage, found) = node.recover();
+    assert!(!storage.is_salvaged() && found == node.expected);
+
+    let mut node = Node::new();
+    flip(&node.table_of(batch), 100);
+    let (storage, found) = node.recover();
+    assert!(storage.is_salvaged());
+    assert_eq!(found, Entries::new());
+}
+
+#[test]
+fn a_torn_last_record_is_no_damage() {
+    let mut node = node_with_a_log();
+    let before = node.expected.clone();
+    node.commit(&node.open(), rows(100..300, 0));
+    let (log, offset) = node.find_in_log(&key(100));
+    // Pages reach the disk in any order.
+    for page in [0, 1, 3] {
+        let mut copy =
+            harmed(&node, &log, |log| overwrite(log, (offset / PAGE + page) * PAGE, &[0; PAGE as usize]));
+        copy.expected = before.clone();
+        for version in 1..3 {
+            let (storage, found) = copy.recover();
+            assert!(!storage.is_salvaged());
+            assert_eq!(found, copy.expected);
+            copy.commit(&storage, rows([0], version));
+        }
+    }
+}
+
+#[test]
+fn a_bad_record_in_the_middle_of_the_log_costs_only_its_commit() {
+    let node = node_with_a_log();
+    for commit in [0, 4, 8] {
+        let (log, offset) = node.find_in_log(&key(commit * 5));
+        let start = offset / PAGE * PAGE;
+        // Each field of the header, and the changes.
+        for offset in [start, start + 8, start + 16, start + 24, start + 32, start + 39, offset] {
+            let copy = harmed(&node, &log, |log| flip(log, offset));
+            let (storage, found) = copy.recover();
+            assert!(storage.is_salvaged());
+            assert_eq!(copy.lost(&found), keys(commit * 5..commit * 5 + 5));
+        }
+    }
+}
+
+#[test]
+fn a_log_cut_short_or_missing_is_noticed() {
+    let node = node_with_a_log();
+    let (log, offset) = node.find_in_log(&key(35));
+    let cut = harmed(&node, &log, |log| truncate(log, offset / PAGE * PAGE));
+    for (copy, kept) in
+        [(cut, 35), (harmed(&node, &log, |log| truncate(log, 0)), 0), (harmed(&node, &log, delete), 0)]
+    {
+        let (storage, found) = copy.recover();
+        assert!(storage.is_salvaged());
+        assert_eq!(copy.lost(&found), keys(kept..50));
+    }
+}
+
+#[test]
+fn a_log_lost_under_a_running_node_costs_nothing() {
+    let harms: [fn(&Path); 3] =
+        [delete, |log| truncate(log, 100), |log| fs::remove_dir_all(log.parent().unwrap()).unwrap()];
+    for harm in harms {
+        let mut node = Node::new();
+        let storage = node.open();
+        node.commit(&storage, rows(0..50, 0));
+        harm(&node.find_in_log(&key(0)).0);
+        assert!(matches!(scrub(&storage), Err(DiskError::Damaged(_))));
+        storage.reopen().unwrap();
+        drop(storage);
+        assert_eq!(node.recover().1, node.expected);
+    }
+}
+
+#[test]
+fn harm_to_any_other_file_costs_nothing() {
+    let mut node = Node::new();
+    // Few enough tables that none is compacted, so that any prefix of the manifest makes sense.
+    let storage = open_with_buffer(node.dir.path(), 16 << 10);
+    (0..5).for_each(|commit| node.commit(&storage, rows(commit * 80..commit * 80 + 100, commit)));
+    drop(storage);
+
+    let holds_rows = |file: &PathBuf| {
+        file.extension().is_some_and(|sst| sst == "sst") || node.files("commits-").contains(file)
+    };
+    for file in node.files("").iter().filter(|file| !holds_rows(file)) {
+        let check = |harm: &dyn Fn(&Path)| {
+            assert!(harmed(&node, file, harm).recover().1 == node.expected, "{file:?}")
+        };
+        check(&delete);
+        let samples = if node.files("MANIFEST").contains(file) { 30 } else { 3 };
+        for offset in (0..size(file)).step_by((size(file) / samples).max(1) as usize) {
+            check(&|file| flip(file, offset));
+            check(&|file| truncate(file, offset));
+        }
+    }
+}
+
+#[test]
+fn it_stays_salvaged_until_the_next_commit() {
+    let node = node_with_a_log();
+    delete(&node.files("CURRENT")[0]);
+    for _ in 0..3 {
+        assert!(node.open().is_salvaged());
+    }
+    let storage = node.open();
+    storage.commit(&Batch::default()).unwrap();
+    assert!(!storage.is_salvaged());
+    drop(storage);
+    for _ in 0..2 {
+        assert!(!node.open().is_salvaged());
+    }
+}

@@ -1,0 +1,85 @@
+//! A full disk. Each test runs itself again in a private mount namespace, on a small tmpfs.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::{env, fs};
+
+use cartwheel_disk::{Disk, DiskError};
+use cartwheel_storage::{OpenError, Options, Storage};
+
+use crate::fixture::*;
+
+const SMALL_DISK: &str = "CARTWHEEL_TEST_SMALL_DISK";
+
+/// The small disk, or `None` once `test` has passed in another process that has one.
+fn small_disk(test: &str) -> Option<PathBuf> {
+    if let Some(disk) = env::var_os(SMALL_DISK) {
+        return Some(disk.into());
+    }
+    let disk = tempfile::tempdir().unwrap();
+    let script = format!(r#"mount -t tmpfs -o size=16m tmpfs "${SMALL_DISK}" && exec "$0" --exact {test}"#);
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", &script]).arg(env::current_exe().unwrap());
+    let output = command.env(SMALL_DISK, disk.path()).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
+    assert!(said.contains("ok. 1 passed"), "(this test needs user namespaces)\n{said}");
+    None
+}
+
+/// Takes all but `room` bytes, and returns the file that did.
+fn fill(disk: &Path, room: u64) -> PathBuf {
+    let ballast = disk.join("ballast");
+    fs::write(&ballast, vec![1; 17 << 20]).unwrap_err();
+    truncate(&ballast, size(&ballast) - room);
+    ballast
+}
+
+#[test]
+fn it_fails_loses_nothing_and_goes_on_once_there_is_room() {
+    let Some(disk) = small_disk("full::it_fails_loses_nothing_and_goes_on_once_there_is_room") else {
+        return;
+    };
+    // The room decides what runs out first: the log, a flush or a compaction.
+    for room in (0..20).map(|step| step * step * 8_000) {
+        let dir = disk.join("node");
+        let (storage, mut expected) = (open_with_buffer(&dir, 64 << 10), Entries::new());
+        let ballast = fill(&disk, room);
+
+        let mut batches = (0..10_000).map(|commit| rows((0..20).map(|row| row * 10_000 + commit), 0));
+        let mut fails = |batch: &_| storage.commit(batch).map(|()| apply(&mut expected, batch)).is_err();
+        let refused = batches.find(&mut fails).unwrap();
+        assert!(matches!(storage.commit(&refused), Err(DiskError::Failed(_))));
+        assert!(!matches!(storage.reopen(), Err(DiskError::Damaged(_))));
+
+        fs::remove_file(ballast).unwrap();
+        storage.reopen().unwrap();
+        assert!(!storage.is_salvaged());
+        storage.commit(&refused).unwrap();
+        apply(&mut expected, &refused);
+        assert!(everything(&storage).unwrap() == expected);
+        drop(storage);
+        fs::remove_dir_all(dir).unwrap();
+    }
+}
+
+#[test]
+fn a_start_or_a_salvage_waits_for_room() {
+    let Some(disk) = small_disk("full::a_start_or_a_salvage_waits_for_room") else { return };
+    let dir = disk.join("node");
+    let refused_with = |room| {
+        let ballast = fill(&disk, room);
+        let error = Storage::open(&dir, identity(), Options::default()).err().unwrap();
+        assert!(matches!(error, OpenError::Disk { source: DiskError::Failed(_), .. }), "{error}");
+        fs::remove_file(ballast).unwrap();
+    };
+    [0, 8_192, 16_384].into_iter().for_each(refused_with);
+    open(&dir).commit(&rows(0..5_000, 0)).unwrap();
+    [0, 100_000].into_iter().for_each(refused_with);
+    assert!(!open(&dir).is_salvaged());
+
+    fs::remove_file(files_in(&dir).iter().find(|file| file.ends_with("CURRENT")).unwrap()).unwrap();
+    [0, 100_000, 1_000_000].into_iter().for_each(refused_with);
+    let storage = open(&dir);
+    assert!(storage.is_salvaged());
+    assert!(everything(&storage).unwrap() == (0..5_000).map(|n| (key(n), value(n, 0))).collect());
+}

@@ -1,0 +1,116 @@
+//! Whatever mix of buffers, log and tables holds the data, it behaves as one ordered map.
+
+use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+
+use bytes::Bytes;
+use cartwheel_disk::{Batch, Disk, Edit};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use crate::fixture::*;
+
+#[derive(Debug, Clone)]
+enum Step {
+    Commit(Vec<Edit>),
+    Get(Bytes),
+    Scan { from: Bytes, until: Bytes, limit: usize },
+    Restart,
+}
+
+/// Few keys, many of which share their first eight bytes or differ only by trailing zeros.
+fn any_key() -> impl Strategy<Value = Bytes> {
+    (prop_oneof![Just(0), Just(7)], vec(0..3_u8, 1..4))
+        .prop_map(|(ones, tail)| [vec![1; ones], tail].concat().into())
+}
+
+fn any_bound() -> impl Strategy<Value = Bytes> {
+    prop_oneof![1 => Just(Bytes::new()), 9 => any_key()]
+}
+
+fn any_step() -> impl Strategy<Value = Step> {
+    let edit = prop_oneof![
+        12 => (any_key(), vec(any::<u8>(), 0..40)).prop_map(|(key, value)| Edit::Put { key, value: value.into() }),
+        3 => any_key().prop_map(|key| Edit::Delete { key }),
+        1 => (any_bound(), any_bound()).prop_map(|(from, until)| Edit::DeleteRange { from, until }),
+    ];
+    prop_oneof![
+        10 => vec(edit, 0..8).prop_map(Step::Commit),
+        10 => any_bound().prop_map(Step::Get),
+        10 => (any_bound(), any_bound(), 1..40_usize).prop_map(|(from, until, limit)| Step::Scan { from, until, limit }),
+        1 => Just(Step::Restart),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 48, ..ProptestConfig::default() })]
+
+    #[test]
+    fn it_is_an_ordered_map(steps in vec(any_step(), 1..200)) {
+        let mut node = Node::new();
+        // A flush every four commits.
+        let storage = open_with_buffer(node.dir.path(), 8 << 10);
+        for step in steps {
+            match step {
+                Step::Commit(edits) => node.commit(&storage, Batch { edits }),
+                Step::Get(key) => assert_eq!(storage.get(&key).unwrap().as_ref(), node.expected.get(&key)),
+                Step::Scan { from, until, limit } => {
+                    let mut found = Vec::new();
+                    storage.scan(&from, &until, &mut |key, value| {
+                        found.push((key.to_vec(), value.to_vec()));
+                        if found.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+                    }).unwrap();
+                    let expected = node.expected.range(from..).take_while(|(key, _)| **key < until).take(limit);
+                    assert_eq!(found, Vec::from_iter(expected.map(|(key, value)| (key.to_vec(), value.to_vec()))));
+                }
+                Step::Restart => storage.reopen().unwrap(),
+            }
+        }
+        scrub(&storage).unwrap();
+        assert_eq!(everything(&storage).unwrap(), node.expected);
+        assert!(!storage.is_salvaged());
+    }
+}
+
+#[test]
+fn a_scan_never_sees_part_of_a_batch_and_may_read_as_it_goes() {
+    let node = Node::new();
+    let storage = open_with_buffer(node.dir.path(), 16 << 10);
+    let set_all = |version: u32| {
+        let edits = (0..50).map(|n| Edit::Put { key: key(n), value: version.to_string().into() }).collect();
+        storage.commit(&Batch { edits }).unwrap();
+    };
+    set_all(0);
+    let done = AtomicBool::new(false);
+    thread::scope(|threads| {
+        threads.spawn(|| {
+            (1..400).for_each(set_all);
+            done.store(true, Relaxed);
+        });
+        while !done.load(Relaxed) {
+            let mut values = Vec::new();
+            let mut visit = |key: &[u8], value: &[u8]| {
+                values.extend([value.to_vec(), storage.get(key).unwrap().unwrap().to_vec()]);
+                ControlFlow::Continue(())
+            };
+            storage.scan(&key(0), &key(50), &mut visit).unwrap();
+            assert_eq!(values, vec![values[0].clone(); 100]);
+        }
+    });
+}
+
+#[test]
+fn the_log_and_the_buffers_stay_bounded() {
+    let mut node = Node::new();
+    let storage = open_with_buffer(node.dir.path(), 64 << 10);
+    for commit in 0..600 {
+        // First one hot row, which never fills a buffer, and then new ones.
+        node.commit(
+            &storage,
+            if commit < 300 { rows([0], commit) } else { rows(commit * 20..commit * 20 + 20, 0) },
+        );
+        assert!(storage.stats().write_buffer_bytes < 160 << 10);
+    }
+    assert!(node.files("commits-").iter().all(|log| size(log) <= 300 << 10));
+}
