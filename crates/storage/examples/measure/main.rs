@@ -5,7 +5,6 @@
 //!
 //! CPU times are the whole process's, so they include flushes and compactions.
 
-mod fjall_engine;
 mod workload;
 
 use std::collections::BTreeMap;
@@ -14,7 +13,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
-use cartwheel_disk::{Batch, Disk};
+use cartwheel_disk::Disk;
 use cartwheel_storage::{Identity, Options, Storage};
 use hdrhistogram::Histogram;
 use rand::Rng;
@@ -26,66 +25,66 @@ use workload::{Carts, row_key};
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-trait Engine: Disk + Sync {
-    fn open(dir: &Path) -> Self;
-    fn write(&self, batch: &Batch);
-}
-
-impl Engine for Storage {
-    fn open(dir: &Path) -> Self {
-        let identity = Identity { cluster_id: "measure".into(), node_name: "measure".into() };
-        Storage::open(dir, identity, Options::default()).unwrap()
-    }
-
-    fn write(&self, batch: &Batch) {
-        self.commit(batch).unwrap();
-    }
+fn open(dir: &Path) -> Storage {
+    let identity = Identity { cluster_id: "measure".into(), node_name: "measure".into() };
+    Storage::open(dir, identity, Options::default()).unwrap()
 }
 
 fn main() {
     let dir = env::args().nth(1).expect("name a new directory");
     let rows = env::args().nth(2).map_or(3_000_000, |rows| rows.parse().expect("a number of rows"));
     fs::create_dir(&dir).expect("the directory must be new");
-    match env::var("ENGINE").as_deref() {
-        Ok("fjall") => measure::<fjall_engine::Fjall>(dir.as_ref(), rows),
-        _ => measure::<Storage>(dir.as_ref(), rows),
-    }
+    measure(dir.as_ref(), rows);
     fs::remove_dir_all(dir).unwrap();
 }
 
-fn measure<E: Engine>(dir: &Path, rows: u64) {
-    let engine = E::open(dir);
+fn measure(dir: &Path, rows: u64) {
+    let storage = open(dir);
     idle("empty");
     let mut carts = Carts::new(rows);
     let any_cart = || rand::rng().random_range(0..rows);
     let mut costs = Costs::default();
     costs.time("new row, 100 a commit", rows, || {
-        (0..rows / 100).for_each(|_| engine.write(&carts.create(100)))
+        (0..rows / 100).for_each(|_| storage.commit(&carts.create(100)).unwrap())
     });
     // In rounds, so that reads meet every stage between one compaction and the next.
     for round in 1..=16 {
         costs.time("rewrite, 16 a commit", 160_000, || {
-            (0..10_000).for_each(|_| engine.write(&carts.rewrite(16)))
+            (0..10_000).for_each(|_| storage.commit(&carts.rewrite(16)).unwrap())
         });
-        costs.time("commit of 2 rows", 1_000, || (0..1_000).for_each(|_| engine.write(&carts.rewrite(2))));
-        costs.time("get, cold row", 20_000, || (0..20_000).for_each(|_| carts.check(&engine, any_cart())));
+        costs.time("commit of 2 rows", 1_000, || {
+            (0..1_000).for_each(|_| storage.commit(&carts.rewrite(2)).unwrap())
+        });
+        costs.time("get, cold row", 20_000, || (0..20_000).for_each(|_| carts.check(&storage, any_cart())));
         costs.time("get, no such row", 40_000, || {
             (round * rows..)
                 .take(40_000)
-                .for_each(|cart| assert_eq!(engine.get(&row_key(cart)).unwrap(), None));
+                .for_each(|cart| assert_eq!(storage.get(&row_key(cart)).unwrap(), None));
         });
-        costs.time("scan of a leaf", 2_000, || (0..2_000).for_each(|_| scan_leaf(&engine, any_cart())));
+        costs.time("scan of a leaf", 2_000, || (0..2_000).for_each(|_| scan_leaf(&storage, any_cart())));
     }
     costs.print();
-    read_tail(&engine, &mut carts, rows);
+    read_tail(&storage, &mut carts, rows);
 
     idle("loaded");
-    drop(engine);
+    drop(storage);
     println!("on disk: {:.2} bytes per stored byte", size_of(dir) as f64 / carts.stored_bytes() as f64);
     let started = Instant::now();
-    let engine = E::open(dir);
+    let storage = open(dir);
     println!("start: {:.0?}", started.elapsed());
-    (0..10_000).for_each(|_| carts.check(&engine, any_cart()));
+    (0..10_000).for_each(|_| carts.check(&storage, any_cart()));
+
+    let (mib, mut costs) = (storage.stats().table_bytes >> 20, Costs::default());
+    println!("tables: {mib} MiB, with {} MiB of indexes", storage.stats().index_bytes >> 20);
+    costs.time("scrub of a MiB", mib, || while !storage.scrub(1 << 20).unwrap().finished_pass {});
+    drop(storage);
+    for folder in fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()).filter(|path| path.is_dir()) {
+        fs::remove_file(folder.join("CURRENT")).unwrap();
+    }
+    costs.time("salvage of a MiB", mib, || assert!(open(dir).is_salvaged()));
+    costs.print();
+    let storage = open(dir);
+    (0..100_000).for_each(|_| carts.check(&storage, any_cart()));
 }
 
 fn scan_leaf(disk: &impl Disk, cart: u64) {
@@ -101,7 +100,7 @@ fn scan_leaf(disk: &impl Disk, cart: u64) {
 }
 
 /// Open-loop reads beside 16,000 rows written a second, which is a node's share of the peak.
-fn read_tail(engine: &impl Engine, carts: &mut Carts, rows: u64) {
+fn read_tail(storage: &Storage, carts: &mut Carts, rows: u64) {
     let paced = |count: u32, gap: Duration, work: &mut dyn FnMut()| {
         let (start, mut micros) = (Instant::now(), Histogram::<u64>::new(3).unwrap());
         for due in (0..count).map(|turn| start + gap * turn) {
@@ -112,11 +111,12 @@ fn read_tail(engine: &impl Engine, carts: &mut Carts, rows: u64) {
         let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|quantile| micros.value_at_quantile(quantile));
         format!("p50 {p50} µs, p99 {p99} µs, p99.9 {p999} µs, worst {} µs", micros.max())
     };
-    let mut read = || assert!(engine.get(&row_key(rand::rng().random_range(0..rows))).unwrap().is_some());
+    let mut read = || assert!(storage.get(&row_key(rand::rng().random_range(0..rows))).unwrap().is_some());
     thread::scope(|threads| {
         let reads = threads.spawn(|| paced(60_000, Duration::from_micros(500), &mut read));
-        let commits =
-            paced(30_000, Duration::from_millis(1), &mut || engine.write(&carts.rewrite_evenly(16)));
+        let commits = paced(30_000, Duration::from_millis(1), &mut || {
+            storage.commit(&carts.rewrite_evenly(16)).unwrap()
+        });
         println!("commits at peak: {commits}\nreads beside them: {}", reads.join().unwrap());
     });
 }
