@@ -161,6 +161,7 @@ impl Page {
             ("table_bytes", "Size of the engine's table files", stats.table_bytes),
             ("write_buffer_bytes", "Memory in the engine's write buffers", stats.write_buffer_bytes),
             ("cache_bytes", "Memory in the engine's block cache", stats.cache_bytes),
+            ("index_bytes", "Memory in the indexes and filters of the engine's tables", stats.index_bytes),
             (
                 "pending_compaction_bytes",
                 "Bytes that compaction has yet to rewrite",
@@ -169,8 +170,10 @@ impl Page {
         ] {
             self.gauge(&format!("cartwheel_disk_{name}"), help).is(value);
         }
-        self.counter("cartwheel_disk_committed_bytes_total", "Bytes of the batches synced")
+        self.counter("cartwheel_disk_committed_bytes_total", "Bytes written to the log, in whole pages")
             .is(stats.committed_bytes);
+        self.counter("cartwheel_disk_stalled_commits_total", "Batches that waited for a full write buffer")
+            .is(stats.stalled_commits);
         if let Ok(volume) = rustix::fs::statvfs(&admin.data_dir) {
             self.gauge("cartwheel_disk_free_bytes", "Room left on the data directory's file system")
                 .is(volume.f_bavail * volume.f_frsize);

@@ -75,8 +75,8 @@ pub struct Memory {
     /// For recently used rows
     #[arg(long, value_name = "MIB", default_value_t = 128, value_parser = mebibytes())]
     row_cache_mib: u64,
-    /// For blocks of the storage engine's files
-    #[arg(long, value_name = "MIB", default_value_t = 128, value_parser = mebibytes())]
+    /// For blocks of the storage engine's files that scans have read
+    #[arg(long, value_name = "MIB", default_value_t = 16, value_parser = mebibytes())]
     block_cache_mib: u64,
     /// For recent writes; a second buffer fills while one is written out
     #[arg(long, value_name = "MIB", default_value_t = 32, value_parser = mebibytes())]
