@@ -28,6 +28,7 @@ mod store;
 mod time;
 
 pub use counters::Counters;
+pub use membership::RollCall;
 pub use message::{Message, NotAMessage, WIRE_VERSION};
 pub use node::Node;
 pub use output::{Destination, Output, Traffic};

@@ -8,7 +8,7 @@ use cartwheel_ring::{Key, Layout, Members, NodeId, Phase, Ring};
 use crate::background::Background;
 use crate::coordinator::Coordinator;
 use crate::local::{Asker, Local};
-use crate::membership::Gossip;
+use crate::membership::{Gossip, RollCall};
 use crate::message::Body;
 use crate::replica::Replica;
 use crate::time::millis;
@@ -187,6 +187,19 @@ impl Node {
 
     pub fn is_reachable(&self, member: NodeId) -> bool {
         self.local.liveness.is_reachable(member, self.local.now)
+    }
+
+    /// Asks each member of this data center for a sign of life.
+    pub fn call_roll(&mut self, now: Time) -> RollCall {
+        self.begin(now);
+        let call = RollCall::begin(&mut self.local);
+        self.finish();
+        call
+    }
+
+    /// Those who gave one, this node first. `None` while some may still be about to.
+    pub fn present_at(&self, call: RollCall) -> Option<Vec<NodeId>> {
+        call.present(&self.local)
     }
 
     /// Takes time in proportion to the number of partitions and members.

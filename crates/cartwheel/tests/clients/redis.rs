@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::Shutdown;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use cartwheel_harness::{Cluster, Spec};
 use serde_json::json;
 
@@ -130,11 +130,8 @@ fn slots_go_to_homes_in_this_data_center_and_a_dead_one_s_to_the_living() -> Res
     }
 
     cluster.kill("east-2")?;
-    let after = cluster.wait_for("east-2's slots to move", |_| {
-        let after = slots(&mut redis)?;
-        ensure!(!after.contains(&east[1]), "it still has some");
-        Ok(after)
-    })?;
+    let after = slots(&mut redis)?;
+    assert!(!after.contains(&east[1]), "the very first map after the crash must leave it out");
     assert!(
         before.iter().zip(&after).all(|(old, new)| east.contains(new) && (old == new || *old == east[1]))
     );

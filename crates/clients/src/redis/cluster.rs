@@ -4,16 +4,19 @@
 //! on one that names a dead node, so every slot goes to the first live member with a claim to it.
 
 use std::fmt::Write;
-use std::sync::Arc;
+use std::time::Duration;
 
 use cartwheel_protocol::Node;
 use cartwheel_ring::{Member, NodeId, SLOTS, slot_of};
+use cartwheel_runtime::{Handle, Stopped};
 
 use super::commands::{Args, Command, is, unknown_subcommand};
 use super::reply::Reply;
 use crate::check::{Checker, Wrong};
 use crate::options::split;
 use crate::store::{Failure, Store};
+
+const ROLL_CALL_LOOK: Duration = Duration::from_millis(4);
 
 /// A map with a range for every slot.
 pub const MAP_GUESS_BYTES: usize = 80 * SLOTS as usize;
@@ -48,8 +51,7 @@ impl Question {
     }
 
     pub async fn run(self, store: &Store, reply: &mut Reply) -> Result<(), Failure> {
-        let masters =
-            async || store.handle.with_node(|node, _| masters(node)).await.or(Err(Failure::ReadStopped));
+        let masters = async || masters(&store.handle).await.or(Err(Failure::ReadStopped));
         match self {
             Self::Slots => slots(&masters().await?, reply),
             Self::Shards => shards(&masters().await?, reply),
@@ -79,17 +81,24 @@ impl Master {
 }
 
 /// The live members of this data center that speak the Redis protocol, this node first.
-fn masters(node: &Node) -> Vec<Master> {
-    let Some(me) = node.members().get(node.id()) else { return Vec::new() };
-    let is_neighbour = |(id, member): &(NodeId, &Arc<Member>)| {
-        *id != node.id() && member.dc == me.dc && node.is_reachable(*id)
-    };
-    let members = [(node.id(), me)].into_iter().chain(node.members().present().filter(is_neighbour));
-    let (ids, mut masters): (Vec<_>, Vec<_>) =
-        members.filter_map(|(id, member)| Some((id, Master::of(member)?))).unzip();
+async fn masters(handle: &Handle) -> Result<Vec<Master>, Stopped> {
+    let call = handle.with_node(Node::call_roll).await?;
+    loop {
+        let look = move |node: &mut Node, _| node.present_at(call).map(|live| deal_slots(node, live));
+        match handle.with_node(look).await? {
+            Some(masters) => return Ok(masters),
+            None => tokio::time::sleep(ROLL_CALL_LOOK).await,
+        }
+    }
+}
+
+fn deal_slots(node: &Node, live: Vec<NodeId>) -> Vec<Master> {
+    let master = |id| Some((id, Master::of(node.members().get(id)?)?));
+    let (ids, mut masters): (Vec<_>, Vec<_>) = live.into_iter().filter_map(master).unzip();
     let places: foldhash::HashMap<_, _> = ids.into_iter().zip(0..).collect();
 
-    let Some(dc) = node.layout().dc_index(&me.dc).filter(|_| !masters.is_empty()) else { return masters };
+    let dc = node.members().get(node.id()).and_then(|me| node.layout().dc_index(&me.dc));
+    let Some(dc) = dc.filter(|_| !masters.is_empty()) else { return masters };
     for slot in 0..SLOTS {
         let partition = node.layout().partition_of_slot(slot);
         let place = |id| places.get(&id).copied();

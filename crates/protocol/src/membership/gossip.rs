@@ -270,7 +270,7 @@ fn found(local: &mut Local) {
     }
 }
 
-fn ping(local: &mut Local, node: NodeId) {
+pub(super) fn ping(local: &mut Local, node: NodeId) {
     let ping = GossipMessage::Ping(greeting(local, local.now, None));
     local.ask(node, Traffic::Gossip, ping);
 }

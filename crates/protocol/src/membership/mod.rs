@@ -5,8 +5,10 @@
 
 mod gossip;
 mod liveness;
+mod roll;
 mod view;
 
 pub(crate) use gossip::{Gossip, probe, reconcile};
 pub(crate) use liveness::{Liveness, Wait};
+pub use roll::RollCall;
 pub(crate) use view::View;

@@ -1,0 +1,45 @@
+//! A roll call of this node's data center, for a client that asks where to send its requests.
+//!
+//! A client mostly asks because a node has just failed it. To wait until that node is found unreachable
+//! would stall the client for seconds, while to leave a live one out only costs it a hop.
+
+use std::time::Duration;
+
+use cartwheel_ring::NodeId;
+
+use super::gossip::ping;
+use crate::Time;
+use crate::local::Local;
+use crate::time::millis;
+
+/// Long enough for a lost ping to be followed by two probes.
+const PATIENCE: Duration = millis(250);
+
+#[derive(Debug, Clone, Copy)]
+pub struct RollCall(Time);
+
+impl RollCall {
+    pub(crate) fn begin(local: &mut Local) -> Self {
+        let due: Vec<_> = neighbours(local).filter(|node| !local.liveness.is_awaited(*node)).collect();
+        due.into_iter().for_each(|node| ping(local, node));
+        Self(local.now)
+    }
+
+    pub(crate) fn present(self, local: &Local) -> Option<Vec<NodeId>> {
+        let mut present = vec![local.me];
+        for node in neighbours(local) {
+            let silence = local.liveness.silence(node, local.now);
+            if !local.liveness.is_awaited(node) || silence < local.now - self.0 {
+                present.push(node);
+            } else if silence < PATIENCE {
+                return None;
+            }
+        }
+        Some(present)
+    }
+}
+
+fn neighbours(local: &Local) -> impl Iterator<Item = NodeId> {
+    let members = local.view.members().present();
+    members.filter(|(id, member)| *id != local.me && member.dc == local.settings.me.dc).map(|(id, _)| id)
+}
