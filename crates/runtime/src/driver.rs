@@ -15,15 +15,16 @@ use cartwheel_storage::Storage;
 use foldhash::HashMap;
 use tokio::time::{Instant, Sleep, sleep_until};
 
+use crate::cold::{Event, Warmer};
 use crate::directory::{Directory, Seed};
 use crate::disk::{DiskEvent, DiskThreads, Scrub};
 use crate::handle::{Client, Errand, Handle, Mailbox, Submitted};
-use crate::{ClusterFile, clock};
+use crate::{ClusterFile, Rhythm, clock};
 
 const _: () = assert!(cartwheel_peers::WIRE_VERSION as u64 == protocol::WIRE_VERSION as u64);
 
-/// One turn takes so many batches from peers, and so many from clients, and then lets others run.
-const BATCHES_PER_TURN: usize = 4;
+/// One poll takes so many batches from peers, and so many from clients, and then lets others run.
+const BATCHES_PER_POLL: usize = 4;
 const REQUESTS_PER_BATCH: usize = 64;
 /// A buffer that one giant message has stretched beyond this is given back.
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
@@ -37,6 +38,8 @@ pub struct Parts {
     pub sockets: Sockets,
     pub storage: Storage,
     pub scrub: Scrub,
+    /// The one whose runtime the driver runs on.
+    pub rhythm: Rhythm,
     pub requests_by: Carrier,
 }
 
@@ -45,12 +48,16 @@ pub struct Driver {
     peers: Peers,
     directory: Directory,
     disk: DiskThreads,
+    warmer: Warmer,
+    rhythm: Rhythm,
+    next_sync: Time,
+    is_mid_turn: bool,
     handle: Handle,
     mailbox: Mailbox,
     waiting: HashMap<Ticket, Client>,
     tickets_issued: u64,
     timer: Pin<Box<Sleep>>,
-    /// The tick and the flush that the timer was set for.
+    /// The turn and the flush that the timer was set for.
     timer_for: (Time, Instant),
     submitted: Vec<Submitted>,
     encoded: Vec<u8>,
@@ -59,7 +66,7 @@ pub struct Driver {
 impl Driver {
     /// Must be called within a tokio runtime. The node does nothing until it is run.
     pub fn new(parts: Parts) -> io::Result<Self> {
-        let Parts { cluster, mut settings, seeds, sockets, storage, scrub, requests_by } = parts;
+        let Parts { cluster, mut settings, seeds, sockets, storage, scrub, rhythm, requests_by } = parts;
         let me = &settings.me;
         let addr = me.peer_addr.parse().map_err(io::Error::other)?;
         let transport = cartwheel_peers::Settings {
@@ -73,11 +80,16 @@ impl Driver {
         let peers = Peers::start(sockets, transport)?;
         let (handle, mailbox) = Handle::new(cluster, storage.clone(), peers.control().clone());
         settings.seeds = seeds.len();
+        let warmer = Warmer::new(storage.clone());
         Ok(Self {
             peers,
             directory: Directory::new(seeds, addr.is_ipv4()),
             disk: DiskThreads::start(&storage, scrub)?,
-            node: Node::new(settings, Box::new(storage), rand::random(), clock::now()),
+            node: Node::new(settings, warmer.disk(), rand::random(), clock::now()),
+            warmer,
+            rhythm,
+            next_sync: Time::default(),
+            is_mid_turn: false,
             handle,
             mailbox,
             waiting: HashMap::default(),
@@ -103,22 +115,50 @@ impl Driver {
         .await
     }
 
+    /// A turn is two polls. What woke us may have woken clients' connections too, and they get to run
+    /// in between, so that their requests share this turn's packets.
     fn turn(&mut self, cx: &mut Context) {
+        let has_more = self.take_events(cx);
+        self.carry_out();
+        self.is_mid_turn = !self.is_mid_turn;
+        if self.is_mid_turn || self.flush(cx).is_ready() || has_more {
+            cx.waker().wake_by_ref();
+        }
+    }
+
+    /// Says whether it left some waiting.
+    fn take_events(&mut self, cx: &mut Context) -> bool {
         self.take_disk_events(cx);
         let has_more_messages = self.take_messages(cx);
+        self.take_warmed(cx);
         self.take_errands(cx);
         self.node.tick(clock::now());
         // Last, because everything before may end a backlog, and nothing else would wake us for that.
-        let has_more_requests = self.take_requests(cx);
+        // A node that is behind with work that has begun takes on little that is new.
+        let batches = if has_more_messages { 1 } else { BATCHES_PER_POLL };
+        (0..batches).all(|_| self.take_requests(cx)) || has_more_messages
+    }
 
-        self.carry_out();
-        if let Some(batch) = self.node.take_batch() {
+    /// Sends and syncs what has gathered. Ready if it is already time for another turn.
+    fn flush(&mut self, cx: &mut Context) -> Poll<()> {
+        let now = clock::now();
+        self.rhythm.review(now);
+        self.warmer.review(now);
+        self.peers.flush();
+        let mut next_turn = self.node.next_tick();
+        if now < self.next_sync {
+            next_turn = next_turn.min(self.next_sync);
+        } else if let Some(batch) = self.node.take_batch() {
+            self.next_sync = now + self.rhythm.between_syncs();
             self.disk.commit(batch);
         }
-        self.peers.flush();
-        if self.set_timer(cx).is_ready() || has_more_messages || has_more_requests {
-            cx.waker().wake_by_ref();
+
+        let next_flush = self.peers.next_flush();
+        if self.timer_for != (next_turn, next_flush) || self.timer.is_elapsed() {
+            self.timer_for = (next_turn, next_flush);
+            self.timer.as_mut().reset(next_flush.min(Instant::now() + (next_turn - clock::now())));
         }
+        self.timer.as_mut().poll(cx)
     }
 
     fn take_disk_events(&mut self, cx: &mut Context) {
@@ -131,7 +171,7 @@ impl Driver {
                 }
                 DiskEvent::Reopened => {
                     tracing::info!("the disk is open again, and the node is catching up");
-                    self.node.replace_disk(clock::now(), Box::new(self.handle.storage().clone()));
+                    self.node.replace_disk(clock::now(), self.warmer.disk());
                 }
             }
             // The node may have found the disk failing. What the writer says next is then void.
@@ -148,11 +188,25 @@ impl Driver {
         let mut deliver = |from, traffic, bytes: &[u8]| match (from_wire(traffic), NodeId(from)) {
             (None, from) => _ = self.mailbox.asides.try_send((from, Bytes::copy_from_slice(bytes))),
             (Some(traffic), from) => match Message::decode(bytes) {
-                Ok(message) => self.node.receive(clock::now(), from, traffic, message),
+                Ok(message) => match self.warmer.entry_to_warm(&self.node, message.key()) {
+                    Some(entry) => self.warmer.warm(entry, Event::Message(from, traffic, message)),
+                    None => self.node.receive(clock::now(), from, traffic, message),
+                },
                 Err(_) => tracing::debug!(?from, "a peer sent a message that this version cannot read"),
             },
         };
-        (0..BATCHES_PER_TURN).all(|_| self.peers.poll_receive(cx, &mut deliver).is_ready())
+        (0..BATCHES_PER_POLL).all(|_| self.peers.poll_receive(cx, &mut deliver).is_ready())
+    }
+
+    fn take_warmed(&mut self, cx: &mut Context) {
+        while let Poll::Ready(event) = self.warmer.poll_warmed(cx) {
+            match event {
+                Event::Request(ticket, request) => self.node.request(clock::now(), ticket, request),
+                Event::Message(from, traffic, message) => {
+                    self.node.receive(clock::now(), from, traffic, message)
+                }
+            }
+        }
     }
 
     fn take_errands(&mut self, cx: &mut Context) {
@@ -164,21 +218,23 @@ impl Driver {
         }
     }
 
+    /// Takes one batch, if there is one and there is room for it.
     fn take_requests(&mut self, cx: &mut Context) -> bool {
-        for _ in 0..BATCHES_PER_TURN {
-            let requests = &mut self.mailbox.requests;
-            if self.node.is_backlogged()
-                || requests.poll_recv_many(cx, &mut self.submitted, REQUESTS_PER_BATCH).is_pending()
-            {
-                return false;
-            }
-            let now = clock::now();
-            for (request, client) in self.submitted.drain(..) {
-                self.tickets_issued += 1;
-                let ticket = Ticket(self.tickets_issued);
-                self.waiting.insert(ticket, client);
-                self.handle.meter().started(now, request.key());
-                self.node.request(now, ticket, request);
+        if self.node.is_backlogged()
+            || self.warmer.is_full()
+            || self.mailbox.requests.poll_recv_many(cx, &mut self.submitted, REQUESTS_PER_BATCH).is_pending()
+        {
+            return false;
+        }
+        let now = clock::now();
+        for (request, client) in self.submitted.drain(..) {
+            self.tickets_issued += 1;
+            let ticket = Ticket(self.tickets_issued);
+            self.waiting.insert(ticket, client);
+            self.handle.meter().started(now, request.key());
+            match self.warmer.entry_to_warm(&self.node, Some(request.key())) {
+                Some(entry) => self.warmer.warm(entry, Event::Request(ticket, request)),
+                None => self.node.request(now, ticket, request),
             }
         }
         true
@@ -196,9 +252,9 @@ impl Driver {
                 }
                 Output::Reply { ticket, reply } => {
                     if let Some(client) = self.waiting.remove(&ticket) {
-                        let Client { since, is_write, .. } = client;
-                        self.handle
-                            .with_meter(|meter, now| meter.finished(now, is_write, &reply, now - since));
+                        let now = clock::now();
+                        self.handle.meter().finished(now, client.is_write, &reply, now - client.since);
+                        self.rhythm.finished(now - client.since);
                         _ = client.reply.send(reply);
                     }
                 }
@@ -210,15 +266,6 @@ impl Driver {
             }
         }
         self.encoded.shrink_to(KEPT_BUFFER_BYTES);
-    }
-
-    fn set_timer(&mut self, cx: &mut Context) -> Poll<()> {
-        let (tick, flush) = (self.node.next_tick(), self.peers.next_flush());
-        if self.timer_for != (tick, flush) || self.timer.is_elapsed() {
-            self.timer_for = (tick, flush);
-            self.timer.as_mut().reset(flush.min(Instant::now() + (tick - clock::now())));
-        }
-        self.timer.as_mut().poll(cx)
     }
 }
 

@@ -1,15 +1,18 @@
 //! Drives a node with a real clock, disk and sockets.
 //!
 //! One thread runs the node, its peers' sockets and its clients' connections, so a request crosses no
-//! thread on its way. Only what blocks is done elsewhere: syncing the disk, and scrubbing it.
+//! thread on its way. Only what blocks is done elsewhere: syncing the disk, scrubbing it, and reading
+//! rows that are not in memory.
 
 mod clock;
 mod cluster_file;
+mod cold;
 mod directory;
 mod disk;
 mod driver;
 mod handle;
 pub mod meter;
+mod rhythm;
 
 pub use cartwheel_peers::{Carrier, Control, Dropped, Link, Sent, Sockets, Traffic, WrongLink};
 pub use cluster_file::{ClusterFile, ClusterFileError, Secret, check_name};
@@ -17,3 +20,4 @@ pub use directory::Seed;
 pub use disk::Scrub;
 pub use driver::{Driver, Parts};
 pub use handle::{Aside, Handle, Pending, Stopped};
+pub use rhythm::Rhythm;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use cartwheel_clients::Doors;
 use cartwheel_ring::Member;
-use cartwheel_runtime::{Carrier, ClusterFile, Driver, Handle, Parts, Sockets};
+use cartwheel_runtime::{Carrier, ClusterFile, Driver, Handle, Parts, Rhythm, Sockets};
 use cartwheel_storage::{Identity, Storage};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::sleep;
@@ -49,11 +49,9 @@ pub fn run(args: Args) -> Result<()> {
     seeds.dedup();
     let requests_by = if args.requests_by_stream { Carrier::Stream } else { Carrier::Datagram };
     let settings = args.settings(&cluster, me);
-    let parts = Parts { cluster, settings, seeds, sockets, storage, scrub: args.scrub(), requests_by };
-    tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()?
-        .block_on(serve(args, parts, doors))?;
+    let (scrub, rhythm) = (args.scrub(), Rhythm::default());
+    let parts = Parts { cluster, settings, seeds, sockets, storage, scrub, rhythm, requests_by };
+    parts.rhythm.runtime()?.block_on(serve(args, parts, doors))?;
     tracing::info!("stopped");
     Ok(())
 }

@@ -1,0 +1,124 @@
+//! Keeps the node from waiting for rows that are not in memory.
+//!
+//! The node reads its disk directly, which is cheapest while the kernel has the data cached. Once those
+//! reads turn slow, whatever needs a row that the node does not hold is put aside while another thread
+//! reads it. The node's own read then finds it in the engine's cache. Nothing depends on that for being
+//! right: the early read's result is thrown away.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use cartwheel_disk::{Disk, DiskError, Visitor};
+use cartwheel_protocol::{Message, Node, Request, Ticket, Time, Traffic};
+use cartwheel_ring::{Key, NodeId};
+use cartwheel_storage::Storage;
+use tokio::sync::mpsc;
+
+/// A read that takes this long went to the device.
+const SLOW_READ: Duration = Duration::from_micros(80);
+const WINDOW: Duration = Duration::from_millis(100);
+/// Reading ahead costs a switch of threads for every read, so a few slow ones do not call for it.
+const SLOW_READS_TOLERATED: u32 = 2;
+const SLOW_SHARE_TOLERATED: u32 = 16;
+/// With this much put aside, new requests wait their turn, and the node reads for peers by itself.
+const MAX_WARMING: usize = 1024;
+
+pub(crate) enum Event {
+    Request(Ticket, Request),
+    Message(NodeId, Traffic, Message),
+}
+
+/// The storage, counting how many of its reads are slow.
+#[derive(Clone)]
+pub(crate) struct TimedDisk {
+    storage: Storage,
+    counts: Arc<Counts>,
+}
+
+#[derive(Default)]
+struct Counts {
+    reads: AtomicU32,
+    slow: AtomicU32,
+}
+
+impl Disk for TimedDisk {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        let start = Instant::now();
+        let value = self.storage.get(key);
+        self.counts.reads.fetch_add(1, Relaxed);
+        if start.elapsed() >= SLOW_READ {
+            self.counts.slow.fetch_add(1, Relaxed);
+        }
+        value
+    }
+
+    fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), DiskError> {
+        self.storage.scan(from, until, visit)
+    }
+
+    fn is_salvaged(&self) -> bool {
+        self.storage.is_salvaged()
+    }
+}
+
+pub(crate) struct Warmer {
+    disk: TimedDisk,
+    is_cold: bool,
+    window_ends: Time,
+    warming: usize,
+    done: mpsc::UnboundedSender<Event>,
+    warmed: mpsc::UnboundedReceiver<Event>,
+}
+
+impl Warmer {
+    pub fn new(storage: Storage) -> Self {
+        let (disk, (done, warmed)) =
+            (TimedDisk { storage, counts: Arc::default() }, mpsc::unbounded_channel());
+        Self { disk, is_cold: false, window_ends: Time::default(), warming: 0, done, warmed }
+    }
+
+    /// The disk to give the node.
+    pub fn disk(&self) -> Box<dyn Disk> {
+        Box::new(self.disk.clone())
+    }
+
+    pub fn review(&mut self, now: Time) {
+        if now < self.window_ends {
+            return;
+        }
+        self.window_ends = now + WINDOW;
+        let (reads, slow) = (self.disk.counts.reads.swap(0, Relaxed), self.disk.counts.slow.swap(0, Relaxed));
+        self.is_cold = slow > SLOW_READS_TOLERATED && slow > reads / SLOW_SHARE_TOLERATED;
+    }
+
+    /// What to read ahead before the node hears of this key, if anything. Only homes hold many rows.
+    pub fn entry_to_warm(&self, node: &Node, key: Option<&Key>) -> Option<Vec<u8>> {
+        let key = key.filter(|_| self.is_cold && !self.is_full())?;
+        let is_home = || node.ring().homes(node.layout().partition_of(key)).contains(&node.id());
+        node.cold_entry(key).filter(|_| is_home())
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.warming >= MAX_WARMING
+    }
+
+    /// Reads `entry` on another thread, and then gives `event` back through [`Self::poll_warmed`].
+    pub fn warm(&mut self, entry: Vec<u8>, event: Event) {
+        self.warming += 1;
+        let (disk, done) = (self.disk.clone(), self.done.clone());
+        tokio::task::spawn_blocking(move || {
+            // An error sticks, so the node meets it too.
+            _ = disk.get(&entry);
+            _ = done.send(event);
+        });
+    }
+
+    pub fn poll_warmed(&mut self, cx: &mut Context) -> Poll<Event> {
+        let event = ready!(self.warmed.poll_recv(cx)).expect("we hold a sender");
+        self.warming -= 1;
+        Poll::Ready(event)
+    }
+}
