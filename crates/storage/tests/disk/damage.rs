@@ -32,6 +32,10 @@ fn node_with_a_log() -> Node {
     node
 }
 
+fn is_compressed(table: &Path) -> bool {
+    fs::read(table).unwrap().first().is_some_and(|&byte| byte != 0)
+}
+
 fn keys(numbers: impl Iterator<Item = u32>) -> Vec<Bytes> {
     numbers.map(key).collect()
 }
@@ -160,8 +164,12 @@ fn compacted_and_compressed_tables_are_scrubbed_and_salvaged() {
     }
     scrub(&storage).unwrap();
     drop(storage);
-    let is_compressed = |table: &PathBuf| fs::read(table).unwrap()[0] != 0;
-    let table = node.files(".sst").into_iter().filter(is_compressed).max_by_key(|table| size(table)).unwrap();
+    let table = node
+        .files(".sst")
+        .into_iter()
+        .filter(|table| is_compressed(table))
+        .max_by_key(|table| size(table))
+        .unwrap();
 
     let headless = harmed(&node, &node.files("CURRENT")[0], delete);
     assert_eq!(headless.recover().1, node.expected);
@@ -170,6 +178,31 @@ fn compacted_and_compressed_tables_are_scrubbed_and_salvaged() {
     let (storage, found) = zeroed.recover();
     let differing = node.expected.iter().filter(|(key, value)| found.get(*key) != Some(value)).count();
     assert!(storage.is_salvaged() && differing <= 2 * BLOCK_ROWS, "{differing}");
+}
+
+/// If we took a sound block for a bad one, the scrub would start a salvage that drops it.
+#[test]
+fn no_shape_of_key_or_value_passes_for_damage() {
+    let mut node = Node::new();
+    let storage = open_with_buffer(node.dir.path(), 64 << 10);
+    let mut random = SmallRng::seed_from_u64(4);
+    let mut bytes = |longest_power: u32| -> Bytes {
+        let (power, mask) =
+            (random.random_range(0..=longest_power), [0, 1, 0x80, 0xff][random.random_range(0..4)]);
+        (0..random.random_range(1..=1 << power)).map(|_| random.random::<u8>() & mask).collect()
+    };
+    for _ in 0..300 {
+        let edits = (0..8)
+            .map(|_| Edit::Put { key: [b"k", &bytes(10)[..]].concat().into(), value: bytes(17) })
+            .collect();
+        node.commit(&storage, Batch { edits });
+        storage.scrub(200_000).unwrap();
+    }
+    drop(storage);
+    assert!(node.files(".sst").iter().any(|table| is_compressed(table)));
+    scrub(&node.open()).unwrap();
+    delete(&node.files("CURRENT")[0]);
+    assert!(node.recover().1 == node.expected);
 }
 
 #[test]

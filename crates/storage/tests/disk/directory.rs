@@ -1,4 +1,4 @@
-//! A directory that is not ours is refused with advice, and left as it was.
+//! Which directories open. One that is not ours is refused with advice, and left as it was.
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -75,4 +75,13 @@ fn only_its_owner_can_enter() {
     for path in fs::read_dir(&dir).unwrap().map(|entry| entry.unwrap().path()).chain([dir.clone()]) {
         assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
     }
+}
+
+/// Its table holds rows 0 to 19. Its log rewrites 10 to 29, and deletes row 0 and the range 1..5.
+#[test]
+fn one_written_in_format_1_still_opens() {
+    let node = Node::copy_of(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-1"));
+    let (storage, found) = node.recover();
+    assert!(!storage.is_salvaged());
+    assert_eq!(found, (5..30).map(|n| (key(n), value(n, u32::from(n >= 10)))).collect());
 }

@@ -108,8 +108,12 @@ impl Node {
     }
 
     pub fn copy(&self) -> Self {
-        let copy = Self { expected: self.expected.clone(), ..Self::new() };
-        for (path, bytes) in contents(self.dir.path()) {
+        Self { expected: self.expected.clone(), ..Self::copy_of(self.dir.path()) }
+    }
+
+    pub fn copy_of(dir: &Path) -> Self {
+        let copy = Self::new();
+        for (path, bytes) in contents(dir) {
             let path = copy.dir.path().join(path);
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             fs::write(path, bytes).unwrap();
