@@ -35,7 +35,8 @@ fn start_on(folder: &Path) -> Result<()> {
 
     let mut client = cluster.client("east-1");
     assert_eq!(client.metric("cartwheel_disk_failures_total", &[])?, 0.0);
-    assert_eq!(client.metric("cartwheel_rows_salvaged_total", &[])?, 0.0);
+    let log = fs::read_to_string(&cluster.node("east-1").log)?;
+    assert!(!log.contains("salvag"), "the old format was taken for damage");
     assert_eq!(client.status()?["rows"], 3, "the Merkle leaves count the rows");
     assert_eq!(client.cart("ada")?.json()?["items"], json!({"mug": 2, "pen": 1}));
     assert_eq!(client.cart("emptied")?.json()?["items"], json!({}));
