@@ -92,6 +92,7 @@ impl Dismiss {
             if status.members.iter().any(|member| member.name == name && member.reachable) {
                 warn(format!("{name} is running. `cartwheel leave {name}` would hand its data over first."));
             }
+            warn(format!("Make sure that {name} is stopped. If it is only cut off, it goes on answering from the old ring."));
             let (r, w) = (status.shape.r, status.shape.w);
             warn(format!(
                 "Whatever {name} holds is given up, hints included. A write that it confirmed with W={w} is then \
