@@ -7,12 +7,14 @@
 //! - `cluster`: the machines, what can be done to them, and their clients. Scenarios drive it by hand.
 //! - `ledger`: watches every disk, and holds each answer to what is really stored.
 //! - `search`: random shoppers and random faults, for as many seeds as there is time for.
+//! - `explore`: every way that a few small stories can go wrong.
 //! - `by_hand`: the short words that scenarios are written in.
 //! - `fuzz`: hostile bytes, for the decoders and the nodes behind them.
 //! - `measure`: gossip among thousands of nodes, and a cart's metadata over a year.
 
 mod by_hand;
 mod cluster;
+pub mod explore;
 pub mod fuzz;
 mod ledger;
 pub mod measure;
@@ -31,6 +33,10 @@ pub const fn millis(millis: u64) -> Duration {
 
 pub const fn seconds(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
+}
+
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 /// Evenly spread over the orders of magnitude from `least` to `most`: races hide at all of them.

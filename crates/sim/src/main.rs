@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use cartwheel_sim::{measure, search};
+use cartwheel_sim::{cores, explore, measure, search};
 use clap::Parser;
 
 #[derive(Parser)]
@@ -16,9 +16,8 @@ enum Command {
         /// The first seed
         #[arg(long, default_value_t = 0)]
         from: u64,
-        /// One for each core by default
-        #[arg(long)]
-        threads: Option<usize>,
+        #[arg(long, default_value_t = cores())]
+        threads: usize,
         /// Stop after this long
         #[arg(long)]
         minutes: Option<u64>,
@@ -28,6 +27,16 @@ enum Command {
     },
     /// Run one seed, and print all that happens
     Replay { seed: u64 },
+    /// Try every way that the smallest leases and handoffs can go, with up to this many mishaps
+    Explore {
+        #[arg(default_value_t = 2)]
+        departures: usize,
+        /// Only the stories with this in their name
+        #[arg(long, default_value = "")]
+        only: String,
+        #[arg(long, default_value_t = cores())]
+        threads: usize,
+    },
     /// Measure gossip in clusters of these sizes
     Scale {
         #[arg(default_values_t = [60, 600, 3000])]
@@ -40,8 +49,6 @@ enum Command {
 fn main() -> ExitCode {
     match Command::parse() {
         Command::Search { seeds, from, threads, minutes, failures } => {
-            let threads =
-                threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
             let deadline = minutes.map(|minutes| Instant::now() + Duration::from_secs(60 * minutes));
             // Each failure is printed below, with its seed.
             std::panic::set_hook(Box::new(|_| ()));
@@ -61,6 +68,17 @@ fn main() -> ExitCode {
         Command::Replay { seed } => {
             search::run(seed, true);
             println!("seed {seed} passed");
+        }
+        Command::Explore { departures, only, threads } => {
+            for story in explore::STORIES.iter().filter(|story| story.name.contains(&only)) {
+                match story.explore(departures, threads) {
+                    Ok(runs) => println!("{}: all {runs} runs passed", story.name),
+                    Err(failure) => {
+                        println!("{failure}");
+                        return ExitCode::FAILURE;
+                    }
+                }
+            }
         }
         Command::Scale { nodes } => {
             println!("{}", measure::Gossip::HEADING);

@@ -4,8 +4,7 @@ use cartwheel_sim::search::{run, search};
 
 #[test]
 fn two_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from);
-    let report = search(0..2000, threads, |report| report.failures.len() >= 3);
+    let report = search(0..2000, cartwheel_sim::cores(), |report| report.failures.len() >= 3);
     let failures: Vec<String> = report.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 

@@ -5,6 +5,9 @@
 //! to forget one (it restarts, it hands the row over, this table is full) it takes a new actor instead.
 //! Actors are per partition, so that giving one up costs only that partition's rows a new lane.
 
+#[cfg(test)]
+mod model;
+
 use std::borrow::Cow;
 use std::collections::VecDeque;
 
@@ -19,6 +22,7 @@ const MAX_LEASED_KEYS: usize = 16_384;
 /// Only this many of the latest leases can be repeated or returned.
 const MAX_LEASES: usize = 8192;
 
+#[cfg_attr(test, derive(Clone))]
 struct Unshown {
     partition: Partition,
     issued: Row,
@@ -27,6 +31,7 @@ struct Unshown {
 }
 
 #[derive(Default)]
+#[cfg_attr(test, derive(Clone))]
 pub(crate) struct Issuer {
     actors: Map<Partition, Actor>,
     unshown: Map<Key, Unshown>,
@@ -113,9 +118,10 @@ impl Issuer {
 
     /// Empties the table if it is full, and returns how many actors that cost.
     pub fn make_room(&mut self) -> u64 {
-        if self.unshown.len() < MAX_LEASED_KEYS {
-            return 0;
-        }
+        if self.unshown.len() < MAX_LEASED_KEYS { 0 } else { self.forget_leases() }
+    }
+
+    fn forget_leases(&mut self) -> u64 {
         self.unshown.drain().filter_map(|(_, unshown)| self.actors.remove(&unshown.partition)).count() as u64
     }
 

@@ -14,6 +14,7 @@ use cartwheel_protocol::Time;
 use fastrand::Rng;
 
 use nemesis::Nemesis;
+pub(crate) use report::reason;
 pub use report::{Failure, Report, search};
 use shoppers::Shoppers;
 

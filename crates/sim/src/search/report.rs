@@ -1,5 +1,6 @@
 //! Runs many seeds on many threads, and adds up what they reached.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
@@ -43,12 +44,7 @@ pub fn search(seeds: Range<u64>, threads: usize, stop: impl Fn(&Report) -> bool 
             report.seeds += 1;
             match result {
                 Ok(run) => report.add(&run),
-                Err(panic) => {
-                    let text = panic.downcast_ref::<String>().map(String::as_str);
-                    let why =
-                        text.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or("a panic").into();
-                    report.failures.push(Failure { seed, why });
-                }
+                Err(panic) => report.failures.push(Failure { seed, why: reason(&*panic).into() }),
             }
             if stop(report) {
                 return;
@@ -59,6 +55,11 @@ pub fn search(seeds: Range<u64>, threads: usize, stop: impl Fn(&Report) -> bool 
     let mut report = report.into_inner().expect("adding up does not panic");
     report.failures.sort_by_key(|failure| failure.seed);
     report
+}
+
+pub(crate) fn reason(panic: &(dyn Any + Send)) -> &str {
+    let text = panic.downcast_ref::<String>().map(String::as_str);
+    text.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or("a panic")
 }
 
 impl Report {

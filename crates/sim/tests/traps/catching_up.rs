@@ -1,10 +1,10 @@
 //! A node cannot tell that its disk is old, so it catches up before it answers or votes.
 
-use cartwheel_history::Read;
+use cartwheel_history::{Read, Write};
 use cartwheel_protocol::Traffic;
 use cartwheel_sim::{add, cart, millis, seconds};
 
-use crate::{cart_bound_for, may_bring_rows, three};
+use crate::{cart_bound_for, may_bring_rows, neighbours, nine, three};
 
 #[test]
 fn a_node_that_restarts_alone_takes_writes_and_serves_no_reads() {
@@ -13,7 +13,7 @@ fn a_node_that_restarts_alone_takes_writes_and_serves_no_reads() {
     cluster.isolate(&[a]);
     cluster.restart(a);
     cluster.run_for(seconds(10));
-    cluster.save(a, &key, cartwheel_history::Write { w: 1, ..add("pen", 1) });
+    cluster.save(a, &key, Write { w: 1, ..add("pen", 1) });
     assert_eq!(cluster.shows(a, &key), "refused");
     cluster.finish();
 }
@@ -39,11 +39,10 @@ fn an_old_disk_answers_after_one_sync_and_votes_only_after_two() {
 
 #[test]
 fn an_acknowledgement_from_before_a_wipe_does_not_complete_a_write_after_the_sync() {
-    for wait in [500, 1500, 2500, 4000] {
-        let mut cluster = cartwheel_sim::Cluster::settled(cartwheel_sim::Shape::default(), 0);
+    for wait in [1000, 1500, 2500, 4000] {
         let key = cart("k");
-        let [a, b, c] = cluster.homes(&key)[..] else { unreachable!() };
-        let coordinator = cluster.strangers(&key)[0];
+        let (mut cluster, [a, b, c]) = nine(&key);
+        let [coordinator, _] = neighbours(&cluster, c);
         cluster.hold(move |packet| packet.kind == "store" && packet.to != a);
         let write = cluster.begin(coordinator, &key, add("mug", 1));
         cluster.run_for(millis(50));
@@ -137,7 +136,7 @@ fn a_former_home_on_an_old_disk_does_not_confirm_a_write_as_a_home() {
     cluster.roll_back(old);
     cluster.isolate(&[a]);
     cluster.start(a);
-    let write = cluster.save(a, &key, cartwheel_history::Write { w: 1, ..add("mug", 1) });
+    let write = cluster.save(a, &key, Write { w: 1, ..add("mug", 1) });
     assert_eq!(cluster.says(write), "saved (degraded)");
     cluster.finish();
 }

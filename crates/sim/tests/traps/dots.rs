@@ -1,6 +1,6 @@
 //! No dot is issued twice: if one were, two adds would merge into one.
 
-use cartwheel_sim::{add, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Shape, add, cart, millis, seconds};
 
 use crate::{may_bring_rows, neighbours, nine, three};
 
@@ -103,8 +103,8 @@ fn a_replica_that_stores_a_write_and_falls_silent_does_not_double_it() {
 /// Found by random search.
 #[test]
 fn a_node_whose_disk_fails_during_its_own_lease_takes_a_new_actor() {
-    let shape = cartwheel_sim::Shape { nodes_per_dc: 1, cache_bytes: 0, ..Default::default() };
-    let (key, mut cluster) = (cart("k"), cartwheel_sim::Cluster::settled(shape, 0));
+    let shape = Shape { nodes_per_dc: 1, cache_bytes: 0, ..Default::default() };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
     cluster.save(0, &key, add("mug", 1));
     cluster.crash(1);
     cluster.crash(2);

@@ -151,3 +151,24 @@ fn a_new_home_copies_each_row_once_from_its_own_data_center() {
     let counters = cluster.counters();
     assert_eq!((counters.get("rows_fetched"), counters.get("handoff_sent_bytes")), (300, 0));
 }
+
+/// A home may acknowledge the others' handoffs at any moment, so it cannot let go on the strength of its own.
+#[test]
+fn becoming_a_home_cancels_a_handoff() {
+    let (mut cluster, [a, ..]) = three();
+    let key = cart_bound_for(&cluster, &["a2"]);
+    cluster.save(a, &key, Write { w: 3, ..add("mug", 1) });
+    cluster.hold(|packet| packet.kind == "survey");
+    let newcomer = cluster.join(0);
+    cluster.run_for(seconds(5));
+    let surveys = cluster.take_held();
+    cluster.hold(move |packet| packet.to == a && packet.kind == "handed");
+    surveys.into_iter().for_each(|packet| cluster.deliver(packet));
+
+    cluster.leave(newcomer, a);
+    cluster.run_for(millis(20));
+    cluster.release();
+    cluster.run_for(millis(10));
+    assert!(cluster.holders(&key).contains(&a));
+    cluster.finish();
+}

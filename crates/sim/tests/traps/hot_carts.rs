@@ -1,5 +1,6 @@
 //! A busy cart's row stays small.
 
+use cartwheel_protocol::Traffic;
 use cartwheel_sim::{add, cart, millis, seconds, set};
 
 use crate::{nine, three};
@@ -41,10 +42,7 @@ fn a_copy_that_gets_half_the_writes_asks_for_the_whole_row() {
         // It is not sent again, either.
         cluster.hold(move |packet| packet.to == c && packet.kind == "store");
         cluster.save(a, &key, add("mug", 1));
-        let first = cluster
-            .take_held()
-            .into_iter()
-            .rfind(|packet| packet.traffic == cartwheel_protocol::Traffic::Request);
+        let first = cluster.take_held().into_iter().rfind(|packet| packet.traffic == Traffic::Request);
         first.filter(|_| number % 2 == 0).into_iter().for_each(|packet| cluster.deliver(packet));
         most = most.max(cluster.stored(c, &key).run_count());
     }

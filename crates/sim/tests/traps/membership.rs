@@ -1,7 +1,9 @@
 //! Only joins, leaves and removals change the ring, and there is only ever one cluster.
 
 use cartwheel_history::Write;
-use cartwheel_sim::{Cluster, Shape, add, cart, millis, seconds};
+use cartwheel_protocol::Traffic;
+use cartwheel_ring::NodeId;
+use cartwheel_sim::{Cluster, Shape, add, cart, millis, remove, seconds};
 
 use crate::{cart_bound_for, nine, three};
 
@@ -35,7 +37,7 @@ fn a_former_home_hands_on_a_delete_that_reaches_it_after_it_has_handed_over() {
     cluster.save(b, &key, Write { w: 3, ..add("mug", 1) });
     let seen = cluster.read(b, &key);
     cluster.hold(|packet| packet.kind == "store");
-    cluster.begin(b, &key, cartwheel_sim::remove(seen, "mug"));
+    cluster.begin(b, &key, remove(seen, "mug"));
     let late = cluster.take_held().into_iter().find(|packet| packet.to == a).unwrap();
     cluster.wipe(b);
     cluster.join(0);
@@ -75,14 +77,14 @@ fn a_leaver_does_not_exit_on_the_word_of_another_leaver() {
     cluster.run_for(seconds(4));
     // The first can hand over, but then only the second hears that it has.
     cluster.hold(move |packet| {
-        let is_gossip = packet.traffic == cartwheel_protocol::Traffic::Gossip;
+        let is_gossip = packet.traffic == Traffic::Gossip;
         packet.from == second && packet.to != first && (is_gossip || packet.kind == "survey")
             || packet.from == first && packet.to != second && is_gossip
     });
     let surveys = cluster.take_held().into_iter().filter(|packet| packet.from == first);
     surveys.for_each(|packet| cluster.deliver(packet));
     cluster.run_for(seconds(10));
-    let id = cartwheel_ring::NodeId::of(cluster.name(first));
+    let id = NodeId::of(cluster.name(first));
     assert!(cluster.node(second).unwrap().members().get(id).unwrap().phase.is_gone());
     assert!(cluster.node(first).is_some());
     cluster.take_held();

@@ -1,6 +1,7 @@
 //! Saved means synced on W distinct nodes, and any W will do.
 
 use cartwheel_history::Read;
+use cartwheel_protocol::Traffic;
 use cartwheel_sim::{Weather, add, cart, millis, seconds};
 
 use crate::{nine, three};
@@ -75,7 +76,7 @@ fn with_a_data_center_out_a_lost_question_is_asked_again_within_the_latency_limi
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
     cluster.crash(c);
     (0..50).for_each(|_| _ = cluster.read(a, &key));
-    cluster.hold(move |packet| packet.to == b && packet.traffic == cartwheel_protocol::Traffic::Request);
+    cluster.hold(move |packet| packet.to == b && packet.traffic == Traffic::Request);
     let began = cluster.now();
     assert_eq!(cluster.shows(a, &key), "nothing");
     assert!(cluster.now() - began < millis(50));

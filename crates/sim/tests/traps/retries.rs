@@ -1,7 +1,7 @@
 //! A write retried with its idempotency key applies once.
 
 use cartwheel_history::Write;
-use cartwheel_sim::{add, cart, millis, seconds, set};
+use cartwheel_sim::{Cluster, Shape, add, cart, millis, seconds, set};
 
 use crate::{neighbours, nine, three};
 
@@ -43,8 +43,8 @@ fn a_paused_first_attempt_does_not_double_its_retry_whenever_it_was_paused() {
 #[test]
 fn three_attempts_at_once_agree_however_they_are_spaced() {
     for seed in 0..200 {
-        let shape = cartwheel_sim::Shape { nodes_per_dc: 1, partitions: 1, ..Default::default() };
-        let (key, mut cluster) = (cart("k"), cartwheel_sim::Cluster::settled(shape, seed));
+        let shape = Shape { nodes_per_dc: 1, partitions: 1, ..Default::default() };
+        let (key, mut cluster) = (cart("k"), Cluster::settled(shape, seed));
         for (coordinator, gap) in [(0, seed % 20), (1, seed / 20 * 3), (2, 0)] {
             cluster.begin(coordinator, &key, add_once("mug"));
             cluster.run_for(millis(gap));
