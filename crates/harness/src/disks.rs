@@ -53,32 +53,33 @@ impl Cluster {
     }
 
     /// Damages one file of a node, running or not, and says which. Each file is as likely to be
-    /// hit as its share of the bytes, as on a real disk.
+    /// hit as its share of the bytes in use.
     pub fn damage(&mut self, name: &str, damage: Damage, rng: &mut impl Rng) -> Result<PathBuf> {
         let mut files = self.files(name)?;
         // The engine's diary is large, and nothing reads it.
         files.retain(|(path, _)| {
             path.file_name().is_some_and(|name| !name.as_encoded_bytes().starts_with(b"LOG"))
         });
-        let (path, _) = files.choose_weighted(rng, |(_, length)| *length)?;
+        let (path, _) = files.choose_weighted(rng, |(path, _)| used_bytes(path))?;
         self.damage_file(name, path, damage, rng)?;
         Ok(path.clone())
     }
 
     pub fn damage_file(&mut self, name: &str, path: &Path, damage: Damage, rng: &mut impl Rng) -> Result<()> {
         self.note_disk_lost(name, 0);
-        let file = File::options().read(true).write(true).open(path)?;
-        let length = file.metadata()?.len();
-        ensure!(length > 0, "{} is empty", path.display());
+        let file = File::options().write(true).open(path)?;
+        let bytes = fs::read(path)?;
+        // Damage to padding would test nothing.
+        let used: Vec<_> = (0..bytes.len()).step_by(7).filter(|&offset| bytes[offset] != 0).collect();
+        ensure!(!used.is_empty(), "{} is empty", path.display());
+        let offsets: Vec<_> = used.choose_multiple(rng, 7).copied().collect();
         match damage {
             Damage::FlipBits => {
-                for _ in 0..7 {
-                    let (offset, mut byte) = (rng.random_range(0..length), [0]);
-                    file.read_exact_at(&mut byte, offset)?;
-                    file.write_all_at(&[byte[0] ^ (1 << rng.random_range(0..8))], offset)?;
+                for offset in offsets {
+                    file.write_all_at(&[bytes[offset] ^ (1 << rng.random_range(0..8))], offset as u64)?;
                 }
             }
-            Damage::Truncate => file.set_len(rng.random_range(0..length))?,
+            Damage::Truncate => file.set_len(offsets[0] as u64)?,
             Damage::Delete => fs::remove_file(path)?,
         }
         Ok(())
@@ -146,6 +147,10 @@ impl Cluster {
         ensure!(self.node(name).process.is_none(), "kill {name} before touching its disk");
         Ok(self.node(name).data_dir.clone())
     }
+}
+
+fn used_bytes(path: &Path) -> usize {
+    fs::read(path).map_or(0, |bytes| bytes.iter().filter(|&&byte| byte != 0).count())
 }
 
 /// Keeps the directory itself, which may be a mount point.

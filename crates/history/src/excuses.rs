@@ -1,6 +1,6 @@
 //! The small print: when the faults let the store refuse a write, lose it or apply it twice.
 
-use crate::{Fault, FaultKind, History, Operation, Outcome, SECOND, Setup, Time};
+use crate::{Fault, FaultKind, History, Operation, Outcome, Request, SECOND, Setup, Time};
 
 /// How long an idempotency key is promised to be remembered.
 const RETRY_WINDOW: Time = 120 * SECOND;
@@ -101,17 +101,29 @@ impl<'h> Excuses<'h> {
     pub fn may_double(&self, attempts: &[&Operation]) -> bool {
         let start = attempts[0].start;
         let end = attempts.iter().map(|attempt| self.at_rest(attempt)).max().unwrap_or(start);
-        let mut troubled = Vec::new();
+        let (mut troubled, mut cut, mut forgetful) = (Vec::new(), false, false);
         for fault in self.faults {
             if fault.start > end || fault.end.saturating_add(self.setup.recovery) < start {
                 continue;
             }
             match &fault.kind {
                 FaultKind::Down(node) | FaultKind::Paused(node) => insert(&mut troubled, node),
+                FaultKind::Cut { .. } => cut = true,
                 _ => return true,
             }
+            forgetful |= matches!(fault.kind, FaultKind::Down(_));
         }
-        troubled.len() > 1 || end.saturating_sub(start) > RETRY_WINDOW
+        let surely_heard = !forgetful && self.quorums_met(attempts);
+        end.saturating_sub(start) > RETRY_WINDOW || ((cut || troubled.len() > 1) && !surely_heard)
+    }
+
+    /// Whether some home must have saved both a first attempt and, after it, the only retry.
+    fn quorums_met(&self, attempts: &[&Operation]) -> bool {
+        let homes = |attempt: &Operation| match (&attempt.request, &attempt.outcome) {
+            (Request::Write(write), Outcome::Saved { degraded: false }) => write.w,
+            _ => 0,
+        };
+        matches!(attempts, [first, retry] if first.end <= retry.start && homes(first) + homes(retry) > self.setup.n)
     }
 
     /// An attempt that the client gave up on goes ahead when its paused coordinator wakes.

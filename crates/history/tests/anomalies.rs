@@ -331,6 +331,17 @@ fn a_retry_applies_once_through_one_crash_but_not_two() {
 }
 
 #[test]
+fn a_split_excuses_a_double_only_if_the_attempts_need_not_have_met() {
+    for (first, allowed) in [(DEGRADED, &[1, 2][..]), (SAVED, &[1])] {
+        let mut s = cart();
+        s.fault(FaultKind::Cut { from: names("a"), to: names("b") });
+        s.attempt(add("mug", 1), first);
+        s.attempt(add("mug", 1), SAVED);
+        assert_eq!(s.mugs_allowed(), allowed);
+    }
+}
+
+#[test]
 fn nothing_comes_from_nowhere_or_from_the_future() {
     let mut s = cart();
     s.send(None, &[add("cup", 1)], Outcome::NotSent);

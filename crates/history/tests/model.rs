@@ -141,7 +141,7 @@ impl Toy {
                 self.contexts.iter().find(|(id, _)| Some(*id) == write.context).map(|c| c.1.clone());
             let twin = self.rng.random_bool(self.trouble);
             if twin && self.flaw != Some(Flaw::RetriesDouble) {
-                let (now, kind) = (self.tick(), FaultKind::Cut { from: vec![], to: vec![] });
+                let (now, kind) = (self.tick(), FaultKind::DiskFailing("any".into()));
                 self.history.faults.push(Fault { start: now, end: now + 100, kind });
             }
             let (delta, updated) =

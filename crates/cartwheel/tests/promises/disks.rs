@@ -1,7 +1,7 @@
 //! Disks that fail, fill up or rot.
 
-use anyhow::{Result, ensure};
-use cartwheel_harness::{Client, Cluster};
+use anyhow::{Context, Result, ensure};
+use cartwheel_harness::{Client, Cluster, Damage};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
@@ -60,6 +60,63 @@ fn a_full_disk_loses_nothing_that_it_confirmed() -> Result<()> {
         ensure!(Client::values(&read["versions"])? == [noise(number as u64, 1 << 19)], "{key} was lost");
     }
     Ok(())
+}
+
+#[test]
+fn flipped_bits_are_never_served_and_cost_no_other_write() -> Result<()> {
+    damage_the_largest_table(Damage::FlipBits)
+}
+
+#[test]
+fn a_truncated_file_is_never_served_and_costs_no_other_write() -> Result<()> {
+    damage_the_largest_table(Damage::Truncate)
+}
+
+#[test]
+fn a_missing_file_is_never_served_and_costs_no_other_write() -> Result<()> {
+    damage_the_largest_table(Damage::Delete)
+}
+
+fn damage_the_largest_table(damage: Damage) -> Result<()> {
+    let mut cluster = Cluster::start(spec(1))?;
+    let mut west = cluster.client("west-1");
+    let values = || keys(100).zip((0..).map(|seed| noise(seed, 10_000)));
+    values()
+        .try_for_each(|(key, value)| west.put(&format!("{key}?w=3"), NO_CONTEXT, &value)?.json().map(drop))?;
+
+    // A restart moves the values from the log to a table. The next write is on this node alone.
+    cluster.cut_off(&["west-1"])?;
+    cluster.kill("west-1")?;
+    cluster.restart("west-1")?;
+    west.add("only-here?w=1", "mug", 1)?.json()?;
+    cluster.kill("west-1")?;
+    let mut tables = cluster.files("west-1")?;
+    tables.retain(|(path, _)| path.extension().is_some_and(|extension| extension == "sst"));
+    let (table, length) = tables.into_iter().max_by_key(|(_, length)| *length).context("no table")?;
+    ensure!(length > 1_000_000, "the values are not in {}", table.display());
+    cluster.damage_file("west-1", &table, damage, &mut StdRng::seed_from_u64(1))?;
+
+    cluster.heal()?;
+    cluster.restart("west-1")?;
+    for settled in [false, true] {
+        for (key, value) in values() {
+            let answer = west.object(&format!("{key}?r=1"))?;
+            if settled || answer.status != 503 {
+                ensure!(Client::values(&answer.json()?["versions"])? == [value], "{key} is wrong");
+            }
+        }
+        cluster.settle()?;
+    }
+    for (key, value) in values() {
+        cluster.wait_for(&format!("every home to hold {key}"), |_| {
+            let copies = west.replicas(&format!("objects/{key}"))?;
+            copies.iter().try_for_each(|(home, copy)| {
+                ensure!(Client::values(copy)? == [&value[..]], "{home} does not");
+                Ok(())
+            })
+        })?;
+    }
+    expect_on_all_homes(&mut cluster, each_cart(["only-here".into()], json!({"mug": 1})))
 }
 
 /// Bytes that will not compress.

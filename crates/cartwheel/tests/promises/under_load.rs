@@ -42,7 +42,7 @@ fn promises_hold_while_the_network_splits() -> Result<()> {
 
 #[test]
 fn promises_hold_while_disks_fail() -> Result<()> {
-    run("disks", spec(2), &[FullDisk, FailingDisk, EmptyDisk, OldDisk])
+    run("disks", spec(2), &[FullDisk, FailingDisk, FlipBits, TruncateFile, DeleteFile, EmptyDisk, OldDisk])
 }
 
 #[test]
