@@ -14,6 +14,8 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use crate::api::{self, Accepted, Preview, Share};
+use crate::report::Report;
+use crate::roll_call::Order;
 use crate::{Admin, off_thread};
 
 /// The members, and this node's own state
@@ -116,9 +118,12 @@ pub(crate) async fn preview(
             return Err(Problem::new(StatusCode::CONFLICT, format!("{name} is a member already")));
         }
     };
+    // Who answers now, not whom gossip has given up on: that takes seconds, and a removal is for good.
+    let reports = admin.call_roll::<Report>(Order::Report).await?.replies;
+    let up = reports.into_iter().filter(|(_, report)| report.vitals.disk_works).map(|(id, _)| id).collect();
     let disk_bytes = admin.disk_bytes();
     off_thread(move || {
-        let preview = compare(&layout, &status.members, changed);
+        let preview = compare(&layout, &status.members, &up, changed);
         let scale =
             |own: u64| own.saturating_mul(preview.moving as u64) / status.home_partitions.max(1) as u64;
         Json(Preview { rows: scale(status.home_rows), bytes: scale(disk_bytes), ..preview })
@@ -127,10 +132,8 @@ pub(crate) async fn preview(
 }
 
 /// Draws the ring before and after one record changes. The sizes are left at zero.
-fn compare(layout: &Layout, known: &[MemberStatus], changed: Member) -> Preview {
+fn compare(layout: &Layout, known: &[MemberStatus], up: &HashSet<NodeId>, changed: Member) -> Preview {
     let (id, dc) = (changed.id(), changed.dc.clone());
-    let reachable: HashSet<_> =
-        known.iter().filter(|known| known.reachable).map(|known| known.member.id()).collect();
     let mut members: Members = known.iter().map(|known| Member::clone(&known.member)).collect();
     let before = Ring::new(layout, &members);
     members.merge(Arc::new(changed));
@@ -152,7 +155,7 @@ fn compare(layout: &Layout, known: &[MemberStatus], changed: Member) -> Preview 
         }
         short_of_homes += usize::from(new.len() < layout.replicas());
         if old.contains(&id) {
-            by_other_homes[old.iter().filter(|home| **home != id && reachable.contains(home)).count()] += 1;
+            by_other_homes[old.iter().filter(|home| **home != id && up.contains(home)).count()] += 1;
         }
     }
     let mut shares: Vec<_> = shares.into_values().filter(|share| share.gains + share.loses > 0).collect();

@@ -77,26 +77,25 @@ pub struct Dismiss {
 
 impl Dismiss {
     pub fn leave(self) -> Result<()> {
-        self.run("leave", "has left", |name, status, _| {
-            let down: Vec<_> = status.members.iter().filter(|member| !member.reachable).collect();
-            if down.iter().any(|member| member.name == name) {
-                warn(format!("{name} is unreachable, and can hand nothing over until it is back. If it is dead, remove it."));
-            } else if !down.is_empty() {
-                warn("Some members are unreachable. A node lets go of a row only once all its homes have it, so this may wait for them.");
+        self.run("leave", "has left", |name, overview, _| {
+            if !is_up(overview, name) {
+                warn(format!("{name} is unreachable, so it can hand nothing over. If it is dead, remove it."));
+            } else if overview.nodes().any(|node| node.vitals.is_none()) {
+                warn("Some members are unreachable, and this may wait for them: a row must reach all its homes.");
             }
         })
     }
 
     pub fn remove(self) -> Result<()> {
-        self.run("remove", "has been removed", |name, status, preview| {
-            if status.members.iter().any(|member| member.name == name && member.reachable) {
-                warn(format!("{name} is running. `cartwheel leave {name}` would hand its data over first."));
-            }
-            warn(format!("Make sure that {name} is stopped. If it is only cut off, it goes on answering from the old ring."));
-            let (r, w) = (status.shape.r, status.shape.w);
+        self.run("remove", "has been removed", |name, overview, preview| {
+            warn(match is_up(overview, name) {
+                true => format!("{name} is running. `cartwheel leave {name}` would hand its data over first."),
+                false => format!("Make sure that {name} is stopped. Cut off, it would go on answering reads."),
+            });
+            let (r, w) = (overview.shape.r, overview.shape.w);
             warn(format!(
-                "Whatever {name} holds is given up, hints included. A write that it confirmed with W={w} is then \
-                 on as few as {} other node(s) until the move is done; one with W=1 may be lost.",
+                "Whatever {name} holds is given up, hints included. A write that it confirmed may have only {} \
+                 of its {w} copies until the move is done, and one saved with W=1 may be lost.",
                 w - 1
             ));
             for (others, partitions) in preview.by_other_homes.iter().enumerate().filter(|(_, found)| **found > 0) {
@@ -105,12 +104,12 @@ impl Dismiss {
                     _ if others < r => "Their reads are degraded, and their move may wait for the rest.",
                     _ => continue,
                 };
-                warn(format!("{} of its partitions have {others} other home(s) reachable. {risk}", count(*partitions)));
+                warn(format!("{} of its partitions have {others} of their other homes up. {risk}", count(*partitions)));
             }
         })
     }
 
-    fn run(self, verb: &str, outcome: &str, warn_of_risks: impl Fn(&str, &Status, &Preview)) -> Result<()> {
+    fn run(self, verb: &str, outcome: &str, warn_of_risks: impl Fn(&str, &Overview, &Preview)) -> Result<()> {
         let (client, name) = (self.connection.open()?, &self.name);
         let member = format!("/v1/admin/members/{}", encode(name));
         let preview: Preview = client.get(&format!("{member}/preview"))?;
@@ -125,7 +124,7 @@ impl Dismiss {
                 "{short} partitions will have fewer than N homes. Start another node in {dc} first."
             ));
         }
-        warn_of_risks(name, &client.get("/v1/admin/status")?, &preview);
+        warn_of_risks(name, &client.overview()?, &preview);
         if self.dry_run {
             return Ok(());
         }
@@ -139,6 +138,10 @@ impl Dismiss {
         self.connection.show(&json!({"node": name, "done": !self.no_wait}), |_| say!("{name} {outcome}."));
         Ok(())
     }
+}
+
+fn is_up(overview: &Overview, name: &str) -> bool {
+    overview.nodes().any(|node| node.name == name && node.vitals.is_some())
 }
 
 fn wait_until_gone(client: &Client, name: &str) -> Result<Overview> {

@@ -1,18 +1,18 @@
 //! `cartwheel repair` and `cartwheel pacing`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use cartwheel_admin::api::{Accepted, Outcome, Outcomes, Overview, Pacing, Retune, WorkKind};
+use cartwheel_admin::api::{Accepted, Node, Outcome, Outcomes, Overview, Pacing, Retune, WorkKind};
 use serde_json::json;
 
 use crate::client::{Connection, JSON};
 use crate::progress::{self, Progress};
 use crate::text::{bytes, count, table, warn};
 
-/// Trees are compared before anything is seen to differ, so one quiet look proves nothing.
-const QUIET_LOOKS: usize = 3;
+/// Trees are compared before anything is seen to differ, so the first looks prove nothing.
+const EARLY_LOOKS: usize = 2;
 
 #[derive(clap::Args)]
 pub struct Repair {
@@ -39,13 +39,22 @@ impl Repair {
             self.connection.show(&started, |_| say!("Repair has begun on {nodes} nodes."));
             return Ok(());
         }
-        let mut quiet = 0;
+        // Under load some node is always comparing again, so each need be seen at rest only once.
+        let mut unfinished: HashSet<_> = started.nodes.iter().map(|said| &said.node).collect();
+        let mut looks = 0;
         let after = progress::watch(&client, &[WorkKind::Repair], |overview| {
-            quiet = if progress::left(overview, &[WorkKind::Repair]) == 0 { quiet + 1 } else { 0 };
-            match quiet {
-                0 => Progress::Working,
-                QUIET_LOOKS.. => Progress::Done,
-                _ => Progress::Waiting("comparing trees".into()),
+            looks += 1;
+            if looks > EARLY_LOOKS {
+                let is_syncing =
+                    |node: &&Node| node.vitals.as_ref().is_some_and(|own| own.backlog.syncing > 0);
+                let syncing: HashSet<_> =
+                    overview.nodes().filter(is_syncing).map(|node| &node.name).collect();
+                unfinished.retain(|node| syncing.contains(node));
+            }
+            match progress::left(overview, &[WorkKind::Repair]) {
+                _ if unfinished.is_empty() => Progress::Done,
+                0 => Progress::Waiting("comparing trees".into()),
+                _ => Progress::Working,
             }
         })?;
         let mended = |overview: &Overview| -> u64 {
@@ -54,7 +63,7 @@ impl Repair {
         let mended = mended(&after).saturating_sub(mended(&before));
         let result = json!({"nodes": nodes, "rows_mended": mended, "unreachable": started.unreachable});
         self.connection.show(&result, |_| {
-            say!("{nodes} nodes know of no difference; {} rows were mended.", count(mended))
+            say!("{nodes} nodes compared their trees, and mended {} rows.", count(mended))
         });
         Ok(())
     }

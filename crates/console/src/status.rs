@@ -1,5 +1,8 @@
 //! `cartwheel status` and `cartwheel ring`.
 
+use std::collections::HashSet;
+use std::time::{Duration, Instant};
+
 use anyhow::Result;
 use cartwheel_admin::api::{Datacenter, Flow, Level, Node, Overview, State, WorkKind};
 use console::style;
@@ -11,6 +14,9 @@ use crate::text::{bytes, count, harmless, or_dash, table};
 
 /// A data center with more nodes than this is shown as one line, and those that need attention.
 const MOST_LISTED: usize = 12;
+/// In a large, busy cluster some node always holds a passing hint. After this long, `--wait` overlooks
+/// the hints of a node that it has seen settled: they are newer than whatever is being waited out.
+const STRICTNESS: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Status {
@@ -28,9 +34,15 @@ impl Status {
     pub fn run(self) -> Result<()> {
         use WorkKind::{CatchingUp, Hints, MovingIn, MovingOut};
         let client = self.connection.open()?;
+        let (began, mut have_settled) = (Instant::now(), HashSet::new());
         let overview = progress::watch(&client, &[Hints, CatchingUp, MovingIn, MovingOut], |overview| {
-            let is_settled =
-                overview.rings_agree && overview.nodes().all(|node| node.state == State::Settled);
+            let settled = overview.nodes().filter(|node| node.state == State::Settled);
+            have_settled.extend(settled.map(|node| node.name.clone()));
+            let will_do = |node: &Node| match node.state {
+                State::HoldingHints => began.elapsed() > STRICTNESS && have_settled.contains(&node.name),
+                state => state == State::Settled,
+            };
+            let is_settled = overview.rings_agree && overview.nodes().all(will_do);
             if is_settled || !self.wait { Progress::Done } else { Progress::Working }
         })?;
         self.connection.show(&overview, |overview| self.print(overview));

@@ -119,7 +119,7 @@ pub struct Preview {
     pub shares: Vec<Share>,
     /// Partitions that would have fewer than N homes, because the data center would be short of nodes.
     pub short_of_homes: usize,
-    /// The member's partitions, counted by how many of their other homes are reachable: none first.
+    /// The member's partitions, counted by how many of their other homes are up: none first.
     pub by_other_homes: Vec<usize>,
 }
 

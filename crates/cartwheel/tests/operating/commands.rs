@@ -5,7 +5,7 @@ use std::fs;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use cartwheel_harness::{Client, Cluster, wait_for};
+use cartwheel_harness::{Client, Cluster, Spec, wait_for};
 use serde_json::{Value, json};
 
 use crate::{BINARY, Run, cartwheel, expect_in, spec};
@@ -107,10 +107,7 @@ fn a_change_to_the_ring_is_previewed_exactly_and_watched_until_the_data_has_move
     expect_carts_on_all_homes(&cluster)?;
 
     cluster.kill_all(&["east-2", "central-1", "west-2"])?;
-    cluster.wait_for("a warning", |cluster| {
-        ensure!(cartwheel(cluster, "remove east-2").complaint()?.contains("their data is LOST"));
-        Ok(())
-    })?;
+    expect_in(&cartwheel(&cluster, "remove east-2").complaint()?, "their data is LOST");
     expect_in(&cartwheel(&cluster, "status").text()?, "of the keys have no home up");
     cluster.restart_all(&["central-1", "west-2"])?;
     cartwheel(&cluster, "remove east-2 --yes").text()?;
@@ -118,7 +115,7 @@ fn a_change_to_the_ring_is_previewed_exactly_and_watched_until_the_data_has_move
 }
 
 #[test]
-fn status_pacing_and_repair_reach_every_node_through_any_one() -> Result<()> {
+fn status_and_pacing_reach_every_node_through_any_one() -> Result<()> {
     let mut cluster = Cluster::start(spec(2))?;
     assert_eq!(cartwheel(&cluster, "status --wait").json()?["health"]["level"], "settled");
 
@@ -131,13 +128,6 @@ fn status_pacing_and_repair_reach_every_node_through_any_one() -> Result<()> {
         );
     }
     expect_in(&cartwheel(&cluster, "pacing --floor 0").complaint()?, "always ends");
-
-    let repairs = |name: &String| cluster.client(name).metric("cartwheel_repairs_total", &[]);
-    let before = cluster.names().iter().map(repairs).collect::<Result<Vec<_>>>()?;
-    assert_eq!(cartwheel(&cluster, "repair").json()?["nodes"], 6);
-    for (name, before) in cluster.names().iter().zip(before) {
-        assert!(repairs(name)? > before, "{name} compared no trees");
-    }
 
     cluster.cut_off(&cluster.names_in("west"))?;
     cluster.client("east-1").add("ada", "mug", 1)?.json()?;
@@ -154,6 +144,25 @@ fn status_pacing_and_repair_reach_every_node_through_any_one() -> Result<()> {
     cartwheel(&cluster, "status --wait").text()?;
     expect_in(&cartwheel(&cluster, "replicas cart ada").text()?, "The 3 reachable homes agree.");
     Ok(())
+}
+
+#[test]
+fn repair_returns_once_the_homes_agree() -> Result<()> {
+    // With no node to stand in and no repair due, nothing else would mend the west.
+    let mut cluster =
+        Cluster::start(Spec { node_args: vec!["--repair-interval=1000000000".into()], ..spec(1) })?;
+    cluster.cut_off(&["west-1"])?;
+    let mut client = cluster.client("east-1");
+    cluster.wait_for("the cut to be noticed", |_| {
+        ensure!(client.metric("cartwheel_unreachable_members", &[])? == 1.0);
+        Ok(())
+    })?;
+    (0..100).try_for_each(|key| client.add(&key.to_string(), "mug", 1)?.json().map(drop))?;
+    cluster.heal()?;
+    assert!(expect_carts_on_all_homes(&cluster).is_err());
+    let repair = cartwheel(&cluster, "repair").json()?;
+    assert!(repair["nodes"] == 3 && repair["rows_mended"].as_u64() > Some(0), "{repair}");
+    expect_carts_on_all_homes(&cluster)
 }
 
 #[test]
