@@ -3,7 +3,7 @@
 use cartwheel_causal::{Purpose, Row, Sealer};
 use cartwheel_protocol::{Found, Read, Refusal, Reply, Request, Saved, Write};
 use cartwheel_ring::Key;
-use cartwheel_runtime::Handle;
+use cartwheel_runtime::{Handle, Stopped};
 
 use crate::check::{Checker, Wrong};
 
@@ -34,19 +34,11 @@ impl Store {
     }
 
     pub async fn read(&self, read: Read) -> Result<Found, Failure> {
-        match self.handle.call(Request::Read(read)).await.or(Err(Failure::ReadStopped))? {
-            Reply::Found(found) => Ok(found),
-            Reply::Refused(refusal) => Err(refusal.into()),
-            Reply::Saved(_) | Reply::Inspected(_) => unreachable!("a read is found or refused"),
-        }
+        found(self.handle.call(Request::Read(read)).await)
     }
 
     pub async fn write(&self, write: Write) -> Result<Saved, Failure> {
-        match self.handle.call(Request::Write(write)).await.or(Err(Failure::WriteStopped))? {
-            Reply::Saved(saved) => Ok(saved),
-            Reply::Refused(refusal) => Err(refusal.into()),
-            Reply::Found(_) | Reply::Inspected(_) => unreachable!("a write is saved or refused"),
-        }
+        saved(self.handle.call(Request::Write(write)).await)
     }
 
     pub fn context(&self, key: &Key, found: &Found) -> String {
@@ -57,5 +49,21 @@ impl Store {
     pub fn receipt(&self, key: &Key, saved: &Saved) -> (String, Option<String>) {
         let seal = |purpose, row: &Row| self.checker.sealer.seal(purpose, key.as_bytes(), &row.encode());
         (seal(Purpose::Token, &saved.token), saved.context.as_ref().map(|row| seal(Purpose::Context, row)))
+    }
+}
+
+pub fn found(outcome: Result<Reply, Stopped>) -> Result<Found, Failure> {
+    match outcome.or(Err(Failure::ReadStopped))? {
+        Reply::Found(found) => Ok(found),
+        Reply::Refused(refusal) => Err(refusal.into()),
+        Reply::Saved(_) | Reply::Inspected(_) => unreachable!("a read is found or refused"),
+    }
+}
+
+pub fn saved(outcome: Result<Reply, Stopped>) -> Result<Saved, Failure> {
+    match outcome.or(Err(Failure::WriteStopped))? {
+        Reply::Saved(saved) => Ok(saved),
+        Reply::Refused(refusal) => Err(refusal.into()),
+        Reply::Found(_) | Reply::Inspected(_) => unreachable!("a write is saved or refused"),
     }
 }

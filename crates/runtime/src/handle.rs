@@ -66,6 +66,21 @@ pub(crate) struct Mailbox {
 #[error("this node is shutting down; try another")]
 pub struct Stopped;
 
+pub struct Room<'a>(mpsc::Permit<'a, Submitted>);
+
+impl Room<'_> {
+    pub fn submit(self, request: Request) -> Pending {
+        self.submit_as_of(clock::now(), request)
+    }
+
+    fn submit_as_of(self, since: Time, request: Request) -> Pending {
+        let (reply, pending) = oneshot::channel();
+        let client = Client { reply, since, is_write: matches!(request, Request::Write(_)) };
+        self.0.send((request, client));
+        Pending(pending)
+    }
+}
+
 /// The reply to a request that has been submitted. Dropping it does not call the request off.
 pub struct Pending(oneshot::Receiver<Reply>);
 
@@ -95,17 +110,16 @@ impl Handle {
         (Self(Arc::new(shared)), Mailbox { requests, errands, asides })
     }
 
-    /// Waits, in turn, until there is room for the request. If this is dropped first, it was not submitted.
-    pub async fn submit(&self, request: Request) -> Pending {
-        let (reply, pending) = oneshot::channel();
-        let client = Client { reply, since: clock::now(), is_write: matches!(request, Request::Write(_)) };
-        // If the node has stopped, `reply` is dropped here, which is how `Pending` comes to know.
-        _ = self.0.requests.send((request, client)).await;
-        Pending(pending)
+    /// Room for one request, if there is some now and nobody is waiting for it.
+    pub fn room(&self) -> Option<Room<'_>> {
+        self.0.requests.try_reserve().ok().map(Room)
     }
 
+    /// Waits, in turn, until there is room for the request, and then for its reply.
     pub async fn call(&self, request: Request) -> Result<Reply, Stopped> {
-        self.submit(request).await.await
+        let since = clock::now();
+        let room = Room(self.0.requests.reserve().await.or(Err(Stopped))?);
+        room.submit_as_of(since, request).await
     }
 
     /// Runs `work` between two of the node's events, even if it is backlogged. The node waits meanwhile.

@@ -19,5 +19,5 @@ pub use cluster_file::{ClusterFile, ClusterFileError, Secret, check_name};
 pub use directory::Seed;
 pub use disk::Scrub;
 pub use driver::{Driver, Parts};
-pub use handle::{Aside, Handle, Pending, Stopped};
+pub use handle::{Aside, Handle, Pending, Room, Stopped};
 pub use rhythm::Rhythm;

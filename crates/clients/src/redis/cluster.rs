@@ -10,9 +10,9 @@ use cartwheel_protocol::Node;
 use cartwheel_ring::{Member, NodeId, SLOTS, slot_of};
 use cartwheel_runtime::{Handle, Stopped};
 
-use super::commands::{Args, Command, is, unknown_subcommand};
+use super::commands::{Args, Parsed, Work, is, unknown_subcommand};
 use super::reply::Reply;
-use crate::check::{Checker, Wrong};
+use crate::check::Checker;
 use crate::options::split;
 use crate::store::{Failure, Store};
 
@@ -32,8 +32,8 @@ pub enum Question {
 }
 
 impl Question {
-    pub fn parse(_: &Checker, args: Args) -> Result<Command, Wrong> {
-        Ok(Command::Cluster(match args {
+    pub fn parse(_: &Checker, args: Args) -> Parsed {
+        Ok(Work::Cluster(match args {
             [what] if is(what, "slots") => Self::Slots,
             [what] if is(what, "shards") => Self::Shards,
             [what] if is(what, "nodes") => Self::Nodes,

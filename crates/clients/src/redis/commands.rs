@@ -1,26 +1,36 @@
 //! The table of commands. It drives both the parser and `COMMAND`, by which clients learn where the keys are.
 
+use super::ask::Ask;
 use super::cluster::Question;
 use super::hashes::{self, HashCommand};
-use super::own::{self, OwnCommand};
 use super::reply::Reply;
-use super::{quote, syntax};
+use super::{own, quote, syntax};
 use crate::check::{Checker, Wrong};
 use crate::tokens::Role;
 
 /// The words after a command's name.
 pub type Args<'a> = &'a [&'a [u8]];
 
-/// A command that has been checked, and owns its words.
+#[expect(clippy::large_enum_variant, reason = "nearly every command is the large one")]
 pub enum Command {
-    Hash(HashCommand),
-    /// `DEL` or `EXISTS` of several keys.
-    Sum(Vec<HashCommand>),
-    Own(OwnCommand),
-    Cluster(Question),
+    Node(Work),
     /// It needs nothing of the node, so the session answers it from its words.
     Session(Chore),
 }
+
+/// What the node must do for a command that has been checked.
+pub enum Work {
+    Own(Ask),
+    /// A read or an add that keeps its place among the hash commands on its key.
+    Hash(Ask),
+    /// One for each key of a command that answers with a number.
+    Sum(Vec<HashCommand>),
+    /// `HMSET`, which is `HSET` with another reply.
+    SetMany(HashCommand),
+    Cluster(Question),
+}
+
+pub type Parsed = Result<Work, Wrong>;
 
 #[derive(Debug, Clone, Copy)]
 pub enum Chore {
@@ -45,7 +55,7 @@ enum Keys {
 
 #[derive(Clone, Copy)]
 enum Parser {
-    Node(fn(&Checker, Args) -> Result<Command, Wrong>),
+    Node(fn(&Checker, Args) -> Parsed),
     Session(Chore),
 }
 
@@ -97,12 +107,7 @@ static SPECS: [Spec; 33] = [
     chore("asking", 1, Chore::Ok),
 ];
 
-const fn keyed(
-    name: &'static str,
-    arity: i8,
-    role: Role,
-    parse: fn(&Checker, Args) -> Result<Command, Wrong>,
-) -> Spec {
+const fn keyed(name: &'static str, arity: i8, role: Role, parse: fn(&Checker, Args) -> Parsed) -> Spec {
     Spec { name, arity, role: Some(role), keys: Keys::First, parser: Parser::Node(parse) }
 }
 
@@ -122,7 +127,7 @@ impl Spec {
             return wrong_arity(self.name);
         }
         match self.parser {
-            Parser::Node(parse) => parse(checker, args),
+            Parser::Node(parse) => parse(checker, args).map(Command::Node),
             Parser::Session(chore) => Ok(Command::Session(chore)),
         }
     }

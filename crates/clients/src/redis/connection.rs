@@ -4,29 +4,28 @@
 //! that are ready, and write them in one call. When it holds too much it stops reading, and TCP slows
 //! the client down.
 
-use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, BufMut, BytesMut};
-use futures_util::stream::FuturesOrdered;
-use futures_util::{FutureExt, StreamExt};
+use futures_util::FutureExt;
 use tokio::io::AsyncReadExt;
 use tokio::task::coop::unconstrained;
 use tokio::time::{Sleep, sleep};
 
 use super::frame::{Frame, NoFrame};
-use super::session::{Job, Session};
+use super::pipeline::Pipeline;
+use super::reply::{Protocol, Reply};
+use super::session::Session;
 use crate::bounds::{BUDGET_RETRY, Move, Share, Watch};
 use crate::check::MAX_REQUEST_BYTES;
 use crate::doors::{Shared, Stream};
 
 const READ_BYTES: usize = 16 << 10;
-const MAX_JOBS: usize = 1024;
-/// What a job takes while it runs, apart from its words and its reply.
-const JOB_BYTES: usize = 2048;
+const KEPT_OUTPUT_BYTES: usize = 48 << 10;
+const MAX_DEPTH: usize = 1024;
 /// Generous, since some clients send a whole pipeline before they read any of its replies.
 const MAX_HELD_BYTES: usize = 16 << 20;
 
@@ -45,12 +44,8 @@ pub async fn converse(
         needed: 1,
         has_large_room: false,
         has_ended: false,
-        run: |job: Job| job.run(&shared.store),
-        jobs: FuturesOrdered::new(),
-        weights: VecDeque::new(),
-        weight: 0,
-        reply_bytes: 0,
-        output: BytesMut::new(),
+        pipeline: Pipeline::new(&shared.store),
+        output: Reply::new(Protocol::Resp2),
         retry: None,
     };
     let mut stopping = pin!(stopping.fuse());
@@ -62,7 +57,7 @@ pub async fn converse(
     let _ = unconstrained(rounds).await;
 }
 
-struct Connection<'a, Run, Running: Future> {
+struct Connection<'a> {
     stream: &'a mut dyn Stream,
     watch: &'a Watch,
     session: Session<'a>,
@@ -76,27 +71,20 @@ struct Connection<'a, Run, Running: Future> {
     /// The client will send no more, but may be waiting for its replies.
     has_ended: bool,
 
-    run: Run,
-    jobs: FuturesOrdered<Running>,
-    /// The memory set aside for each job, and their sum.
-    weights: VecDeque<usize>,
-    weight: usize,
-    /// The size of recent replies: the best guess at the next.
-    reply_bytes: usize,
-
-    output: BytesMut,
+    pipeline: Pipeline<'a>,
+    output: Reply,
     /// Set while waiting for room in the budget.
     retry: Option<Pin<Box<Sleep>>>,
 }
 
-impl<Run: Fn(Job) -> Running, Running: Future<Output = Vec<u8>>> Connection<'_, Run, Running> {
+impl Connection<'_> {
     fn go_round(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
         let is_waiting = self.read(cx)?.is_pending();
-        let has_started = self.start_jobs();
-        let has_gathered = self.gather(cx);
+        let has_started = self.start_commands();
+        let has_gathered = self.pipeline.gather(cx, &mut self.output);
         let (has_written, is_flushed) = self.write(cx)?;
 
-        let is_quiet = self.jobs.is_empty() && is_flushed;
+        let is_quiet = self.pipeline.depth() == 0 && is_flushed;
         let lacks_input = self.input.len() < self.needed;
         if is_quiet && (self.session.is_over || (self.has_ended && lacks_input)) {
             return Poll::Ready(Ok(()));
@@ -125,8 +113,8 @@ impl<Run: Fn(Job) -> Running, Running: Future<Output = Vec<u8>>> Connection<'_, 
     }
 
     fn held(&self) -> usize {
-        self.weight
-            + self.output.len()
+        self.pipeline.bytes
+            + self.output.bytes.len()
             + if self.has_large_room { MAX_REQUEST_BYTES } else { self.input.len() }
     }
 
@@ -153,66 +141,61 @@ impl<Run: Fn(Job) -> Running, Running: Future<Output = Vec<u8>>> Connection<'_, 
         Poll::Ready(Ok(()))
     }
 
-    fn start_jobs(&mut self) -> bool {
+    fn start_commands(&mut self) -> bool {
         let mut has_started = false;
         while self.input.len() >= self.needed && !self.session.is_over && self.has_room() {
-            let (job, length) = match Frame::parse(&self.input, self.session.limits()) {
-                Ok(Frame { words, length }) => {
-                    (words.split_first().map(|(name, args)| self.session.start(name, args)), length)
+            let length = match Frame::parse(&self.input, self.session.limits()) {
+                Ok(Frame { ref words, length }) => {
+                    if let [name, args @ ..] = &words[..] {
+                        self.session.start(name, args, length, &mut self.pipeline);
+                    }
+                    length
                 }
                 Err(NoFrame::Incomplete(needed)) => {
                     self.needed = needed;
                     break;
                 }
-                Err(why) => (Some(self.session.give_up(why)), 0),
+                Err(why) => {
+                    self.pipeline.answer(self.session.give_up(why));
+                    break;
+                }
             };
             self.input.advance(length);
             (self.needed, self.has_large_room, has_started) = (1, false, true);
             if length > READ_BYTES {
                 self.input = BytesMut::from(&self.input[..]);
             }
-            if let Some(job) = job {
-                let weight = JOB_BYTES + 2 * length + job.reply_bytes().max(self.reply_bytes);
-                self.weights.push_back(weight);
-                self.weight += weight;
-                self.jobs.push_back((self.run)(job));
-            }
         }
         has_started
     }
 
-    /// There is always room for one job, so a spent budget slows a connection and never stops it.
+    /// There is always room for one command, so a spent budget slows a connection and never stops it.
     fn has_room(&mut self) -> bool {
         let held = self.held();
-        let is_idle = self.jobs.is_empty() && self.output.is_empty();
+        let is_idle = self.pipeline.depth() == 0 && self.output.bytes.is_empty();
         let may_draw = self.session.role().is_some();
         is_idle
-            || (may_draw && self.jobs.len() < MAX_JOBS && held < MAX_HELD_BYTES && self.share.try_hold(held))
-    }
-
-    fn gather(&mut self, cx: &mut Context) -> bool {
-        let before = self.jobs.len();
-        while let Poll::Ready(Some(reply)) = self.jobs.poll_next_unpin(cx) {
-            self.weight -= self.weights.pop_front().unwrap_or_default();
-            self.reply_bytes = reply.len().max(self.reply_bytes / 2);
-            self.output.extend_from_slice(&reply);
-        }
-        self.jobs.len() < before
+            || (may_draw
+                && self.pipeline.depth() < MAX_DEPTH
+                && held < MAX_HELD_BYTES
+                && self.share.try_hold(held))
     }
 
     /// Says whether anything was written, and whether everything has been.
     fn write(&mut self, cx: &mut Context) -> io::Result<(bool, bool)> {
-        let before = self.output.len();
-        while !self.output.is_empty() {
-            match Pin::new(&mut *self.stream).poll_write(cx, &self.output)? {
+        let (output, mut written) = (&mut self.output.bytes, 0);
+        while written < output.len() {
+            match Pin::new(&mut *self.stream).poll_write(cx, &output[written..])? {
                 Poll::Ready(0) => return Err(io::ErrorKind::WriteZero.into()),
-                Poll::Ready(length) => self.output.advance(length),
-                Poll::Pending => return Ok((self.output.len() < before, false)),
+                Poll::Ready(length) => written += length,
+                Poll::Pending => break,
             }
         }
-        if self.output.try_reclaim(4 * READ_BYTES) {
-            self.output = BytesMut::new();
+        output.drain(..written);
+        if !output.is_empty() {
+            return Ok((written > 0, false));
         }
-        Ok((before > 0, Pin::new(&mut *self.stream).poll_flush(cx)?.is_ready()))
+        output.shrink_to(KEPT_OUTPUT_BYTES);
+        Ok((written > 0, Pin::new(&mut *self.stream).poll_flush(cx)?.is_ready()))
     }
 }

@@ -5,38 +5,39 @@
 //! have seen a removal that was never saved, and the client is about to be told that it is.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use cartwheel_causal::{Change, Item, Row};
-use cartwheel_protocol::{Edit, Read, Write};
+use cartwheel_protocol::{Edit, Read, Request, Write};
 use cartwheel_ring::{Key, Space};
 
-use super::commands::{Args, Command, wrong_arity};
+use super::ask::{Ask, Shape};
+use super::commands::{Args, Parsed, Work, wrong_arity};
 use super::reply::Reply;
 use super::syntax;
 use super::turns::Access;
 use crate::check::{self, Checker, MAX_CHANGES, MAX_QUANTITY, Wrong};
 use crate::store::{Failure, Store};
 
+/// A command that reads a cart, may write it, and answers with a number.
 pub struct HashCommand {
     pub key: Key,
     action: Action,
 }
 
 enum Action {
-    Show(View),
-    Add(Change),
+    Exists,
     Lower { item: Item, by: u32 },
-    Set { changes: Vec<Change>, says_ok: bool },
+    Set(Vec<Change>),
     Remove(Vec<Change>),
     Clear,
 }
 
-enum View {
+pub enum View {
     All,
     Items,
     Quantities,
     Length,
-    Exists,
     Has(Item),
     One(Item),
     Some(Vec<Item>),
@@ -50,51 +51,24 @@ impl HashCommand {
     }
 
     pub fn access(&self) -> Access {
-        match self.action {
-            Action::Show(_) => Access::Read,
-            Action::Add(_) => Access::Add,
-            _ => Access::Alone,
-        }
+        if matches!(self.action, Action::Exists) { Access::Read } else { Access::Alone }
     }
 
-    pub async fn run(self, store: &Store, reply: &mut Reply) -> Result<(), Failure> {
-        if let Action::Show(view) = self.action {
-            view.show(&store.read(Read::of(self.key)).await?.decoded, reply);
-            return Ok(());
-        }
-        let says_ok = matches!(self.action, Action::Set { says_ok: true, .. });
-        let number = self.count(store).await?;
-        match says_ok {
-            true => reply.status("OK"),
-            false => reply.integer(number),
-        };
-        Ok(())
-    }
-
-    /// Runs a command that answers with a number.
-    pub async fn count(self, store: &Store) -> Result<u64, Failure> {
-        let Self { key, action } = self;
-        if let Action::Add(change) = action {
-            return add(store, Write::of(key, Edit::Cart(vec![change]))).await;
-        }
-        let cart = store.read(Read::of(key.clone())).await?.decoded;
-        let (changes, number) = action.plan(&cart)?;
+    pub async fn run(self, store: &Store) -> Result<u64, Failure> {
+        let cart = store.read(Read::of(self.key.clone())).await?.decoded;
+        let (changes, number) = self.action.plan(&cart)?;
         let makes_a_cart = changes.iter().any(|change| matches!(change, Change::Set { quantity: 1.., .. }));
         if makes_a_cart || !(changes.is_empty() || cart.is_empty()) {
-            store
-                .write(Write { context: Some(Row::clone(&cart)), ..Write::of(key, Edit::Cart(changes)) })
-                .await?;
+            let context = Some(Arc::unwrap_or_clone(cart));
+            store.write(Write { context, ..Write::of(self.key, Edit::Cart(changes)) }).await?;
         }
         Ok(number)
     }
 }
 
-/// Makes a write of one add, and gives the line's quantity as those who confirmed it know it.
-pub async fn add(store: &Store, write: Write) -> Result<u64, Failure> {
-    let Edit::Cart(changes) = &write.edit else { unreachable!("an add is to a cart") };
-    let item = changes.first().and_then(item_of).cloned().unwrap_or_default();
-    let saved = store.write(Write { report: true, ..write }).await?;
-    Ok(saved.known.unwrap_or_default().quantity(&item))
+/// A write that adds to `item`, and answers with its quantity.
+pub fn add(write: Write, item: &[u8]) -> Ask {
+    Ask { request: Request::Write(Write { report: true, ..write }), shape: Shape::Quantity(item.into()) }
 }
 
 impl Action {
@@ -106,9 +80,9 @@ impl Action {
             items.into_iter().filter(|item| (cart.quantity(item) > 0) == are_present).count() as u64
         };
         let (number, changes) = match self {
-            Self::Show(_) | Self::Add(_) => (exists, Vec::new()),
+            Self::Exists => (exists, Vec::new()),
             Self::Clear => (exists, vec![Change::Clear]),
-            Self::Set { changes, .. } => (count(&changes, false), changes),
+            Self::Set(changes) => (count(&changes, false), changes),
             Self::Remove(changes) => (count(&changes, true), changes),
             Self::Lower { item, by } => {
                 let Ok(quantity) = u32::try_from(cart.quantity(&item).saturating_sub(by.into())) else {
@@ -129,7 +103,7 @@ fn item_of(change: &Change) -> Option<&Item> {
 }
 
 impl View {
-    fn show(self, cart: &Row, reply: &mut Reply) {
+    pub fn show(&self, cart: &Row, reply: &mut Reply) {
         let mut digits = itoa::Buffer::new();
         let mut value = |reply: &mut Reply, quantity: u64| {
             reply.optional((quantity > 0).then(|| digits.format(quantity)));
@@ -149,10 +123,9 @@ impl View {
                 lines.for_each(|(_, quantity)| value(reply, quantity));
             }
             Self::Length => _ = reply.integer(lines.len()),
-            Self::Exists => _ = reply.flag(lines.len() > 0),
-            Self::Has(item) => _ = reply.flag(cart.quantity(&item) > 0),
-            Self::Number(item) => _ = reply.integer(cart.quantity(&item)),
-            Self::One(item) => value(reply, cart.quantity(&item)),
+            Self::Has(item) => _ = reply.flag(cart.quantity(item) > 0),
+            Self::Number(item) => _ = reply.integer(cart.quantity(item)),
+            Self::One(item) => value(reply, cart.quantity(item)),
             Self::Some(items) => {
                 reply.array(items.len());
                 items.iter().for_each(|item| value(reply, cart.quantity(item)));
@@ -161,17 +134,13 @@ impl View {
     }
 }
 
-type Parsed = Result<Command, Wrong>;
-
-fn on_key(args: Args, action: Action) -> Parsed {
-    HashCommand::new(args[0], action).map(Command::Hash)
+fn show(key: &[u8], view: View) -> Parsed {
+    let request = Request::Read(Read::of(Key::new(Space::Cart, key)?));
+    Ok(Work::Hash(Ask { request, shape: Shape::View(view) }))
 }
 
-fn on_each_key(keys: Args, action: fn() -> Action) -> Parsed {
-    match keys.len() {
-        1 => on_key(keys, action()),
-        _ => each(keys, |key| HashCommand::new(key, action())).map(Command::Sum),
-    }
+fn act(key: &[u8], action: Action) -> Parsed {
+    Ok(Work::Sum(vec![HashCommand::new(key, action)?]))
 }
 
 fn each<T>(words: Args, parse: impl Fn(&[u8]) -> Result<T, Wrong>) -> Result<Vec<T>, Wrong> {
@@ -182,67 +151,67 @@ fn each<T>(words: Args, parse: impl Fn(&[u8]) -> Result<T, Wrong>) -> Result<Vec
 }
 
 pub fn hgetall(_: &Checker, args: Args) -> Parsed {
-    on_key(args, Action::Show(View::All))
+    show(args[0], View::All)
 }
 
 pub fn hkeys(_: &Checker, args: Args) -> Parsed {
-    on_key(args, Action::Show(View::Items))
+    show(args[0], View::Items)
 }
 
 pub fn hvals(_: &Checker, args: Args) -> Parsed {
-    on_key(args, Action::Show(View::Quantities))
+    show(args[0], View::Quantities)
 }
 
 pub fn hlen(_: &Checker, args: Args) -> Parsed {
-    on_key(args, Action::Show(View::Length))
+    show(args[0], View::Length)
 }
 
 pub fn hget(_: &Checker, args: Args) -> Parsed {
-    on_key(args, Action::Show(View::One(check::item(args[1])?)))
+    show(args[0], View::One(check::item(args[1])?))
 }
 
 pub fn hmget(_: &Checker, args: Args) -> Parsed {
-    on_key(args, Action::Show(View::Some(each(&args[1..], check::item)?)))
+    show(args[0], View::Some(each(&args[1..], check::item)?))
 }
 
 pub fn hexists(_: &Checker, args: Args) -> Parsed {
-    on_key(args, Action::Show(View::Has(check::item(args[1])?)))
+    show(args[0], View::Has(check::item(args[1])?))
 }
 
-pub fn exists(_: &Checker, args: Args) -> Parsed {
-    on_each_key(args, || Action::Show(View::Exists))
+pub fn exists(_: &Checker, keys: Args) -> Parsed {
+    each(keys, |key| HashCommand::new(key, Action::Exists)).map(Work::Sum)
 }
 
-pub fn del(_: &Checker, args: Args) -> Parsed {
-    on_each_key(args, || Action::Clear)
+pub fn del(_: &Checker, keys: Args) -> Parsed {
+    each(keys, |key| HashCommand::new(key, Action::Clear)).map(Work::Sum)
 }
 
 pub fn hdel(_: &Checker, args: Args) -> Parsed {
-    on_key(args, Action::Remove(each(&args[1..], |item| Ok(Change::Remove { item: check::item(item)? }))?))
+    act(args[0], Action::Remove(each(&args[1..], |item| Ok(Change::Remove { item: check::item(item)? }))?))
 }
 
 pub fn hincrby(_: &Checker, args: Args) -> Parsed {
-    let item = check::item(args[1])?;
+    let (key, item) = (args[0], check::item(args[1])?);
     let step = check::integer(args[2]).filter(|step| step.unsigned_abs() <= MAX_QUANTITY.into());
-    let action = match step.map(|step| (step.signum(), step.unsigned_abs() as u32)) {
-        Some((1, quantity)) => Action::Add(Change::Add { item, quantity }),
-        Some((-1, by)) => Action::Lower { item, by },
-        Some(_) => Action::Show(View::Number(item)),
-        None => {
-            return syntax(format!(
-                "value is not an integer or out of range; use -{MAX_QUANTITY} to {MAX_QUANTITY}"
-            ));
+    match step.map(|step| (step.signum(), step.unsigned_abs() as u32)) {
+        Some((1, quantity)) => {
+            let edit = Edit::Cart(vec![Change::Add { item, quantity }]);
+            Ok(Work::Hash(add(Write::of(Key::new(Space::Cart, key)?, edit), args[1])))
         }
-    };
-    on_key(args, action)
+        Some((-1, by)) => act(key, Action::Lower { item, by }),
+        Some(_) => show(key, View::Number(item)),
+        None => {
+            syntax(format!("value is not an integer or out of range; use -{MAX_QUANTITY} to {MAX_QUANTITY}"))
+        }
+    }
 }
 
 pub fn hset(_: &Checker, args: Args) -> Parsed {
-    on_key(args, Action::Set { changes: pairs("hset", &args[1..])?, says_ok: false })
+    act(args[0], Action::Set(pairs("hset", &args[1..])?))
 }
 
 pub fn hmset(_: &Checker, args: Args) -> Parsed {
-    on_key(args, Action::Set { changes: pairs("hmset", &args[1..])?, says_ok: true })
+    HashCommand::new(args[0], Action::Set(pairs("hmset", &args[1..])?)).map(Work::SetMany)
 }
 
 fn pairs(command: &str, words: Args) -> Result<Vec<Change>, Wrong> {

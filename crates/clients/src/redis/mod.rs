@@ -1,17 +1,19 @@
 //! The Redis door. A cart is a hash, and a data center looks like a Redis Cluster.
 //!
 //! ```text
-//! bytes ─frame─▶ words ─commands─▶ Command ─session─▶ Job ─hashes, own, cluster─▶ reply
+//! bytes ─frame─▶ words ─session, commands─▶ work ─pipeline─▶ replies
 //! ```
 //!
-//! `connection` runs many jobs at once and replies in order; `turns` orders those on one hash.
+//! The commands themselves are in `hashes`, `own` and `cluster`.
 
+mod ask;
 mod cluster;
 mod commands;
 mod connection;
 mod frame;
 mod hashes;
 mod own;
+mod pipeline;
 mod reply;
 mod session;
 mod turns;

@@ -1,17 +1,14 @@
 //! Cartwheel's own commands: all that HTTP offers, in words that any Redis client can send.
-//!
-//! Their replies are plain arrays in RESP3 too, so one recipe suits either protocol.
 
 use bytes::Bytes;
 use cartwheel_causal::Change;
-use cartwheel_protocol::{Edit, Read, Write};
+use cartwheel_protocol::{Edit, Read, Request, Write};
 use cartwheel_ring::{Key, Space};
 
-use super::commands::{Args, Command, is};
-use super::reply::Reply;
+use super::ask::{Ask, Shape};
+use super::commands::{Args, Parsed, Work, is};
 use super::{hashes, quote, syntax};
 use crate::check::{self, Checker, Wrong};
-use crate::store::{Failure, Store};
 
 const CART_GET: &str = "CART.GET key [R n] [STRICT] [AFTER token]...";
 const CART_WRITE: &str =
@@ -20,52 +17,6 @@ const CART_ADD: &str = "CART.ADD key item n [ID k] [W n]";
 const OBJ_GET: &str = "OBJ.GET key [R n] [STRICT] [AFTER token]... [PAGE p]";
 const OBJ_PUT: &str = "OBJ.PUT key value [CONTEXT c] [W n] [ID k]";
 const OBJ_DEL: &str = "OBJ.DEL key context [W n] [ID k]";
-
-pub enum OwnCommand {
-    Get(Read),
-    Write(Write),
-    /// A write that answers as `HINCRBY` does.
-    Add(Write),
-}
-
-impl OwnCommand {
-    pub fn reads_an_object(&self) -> bool {
-        matches!(self, Self::Get(read) if read.key.space() == Space::Object)
-    }
-
-    pub async fn run(self, store: &Store, reply: &mut Reply) -> Result<(), Failure> {
-        match self {
-            Self::Get(read) => {
-                let key = read.key.clone();
-                let found = store.read(read).await?;
-                let context = store.context(&key, &found);
-                if key.space() == Space::Cart {
-                    let lines = found.decoded.lines();
-                    reply.array(3).flag(found.degraded).bulk(context).array(2 * lines.len());
-                    lines.for_each(|(item, quantity)| _ = reply.bulk(item).integer(quantity));
-                } else {
-                    reply
-                        .array(4)
-                        .flag(found.degraded)
-                        .bulk(context)
-                        .optional(found.next.map(check::encode_page));
-                    reply.array(found.values.len());
-                    found.values.iter().for_each(|value| _ = reply.bulk(value));
-                }
-            }
-            Self::Write(write) => {
-                let key = write.key.clone();
-                let saved = store.write(write).await?;
-                let (token, context) = store.receipt(&key, &saved);
-                reply.array(3).flag(saved.degraded).bulk(token).optional(context);
-            }
-            Self::Add(write) => _ = reply.integer(hashes::add(store, write).await?),
-        }
-        Ok(())
-    }
-}
-
-type Parsed = Result<Command, Wrong>;
 
 pub fn cart_get(checker: &Checker, args: Args) -> Parsed {
     get(checker, Key::new(Space::Cart, args[0])?, &args[1..], CART_GET)
@@ -99,7 +50,7 @@ fn get(checker: &Checker, key: Key, mut args: Args, usage: &str) -> Parsed {
         };
     }
     read.after = checker.after(&read.key, &tokens)?;
-    Ok(Command::Own(OwnCommand::Get(read)))
+    Ok(Work::Own(Ask { shape: Shape::Contents(read.key.clone()), request: Request::Read(read) }))
 }
 
 pub fn cart_write(checker: &Checker, args: Args) -> Parsed {
@@ -116,26 +67,30 @@ pub fn cart_write(checker: &Checker, args: Args) -> Parsed {
         changes.push(change);
         args = rest;
     }
-    options.write(checker, key, Edit::Cart(changes)).map(OwnCommand::Write).map(Command::Own)
+    options.write(checker, key, Edit::Cart(changes)).map(with_receipt)
 }
 
 pub fn cart_add(checker: &Checker, args: Args) -> Parsed {
     let (key, change) = (Key::new(Space::Cart, args[0])?, check::add(args[1], check::integer(args[2]))?);
     let options = Options::default().and(checker, &args[3..], CART_ADD)?;
-    options.write(checker, key, Edit::Cart(vec![change])).map(OwnCommand::Add).map(Command::Own)
+    Ok(Work::Own(hashes::add(options.write(checker, key, Edit::Cart(vec![change]))?, args[1])))
 }
 
 pub fn obj_put(checker: &Checker, args: Args) -> Parsed {
     let (key, edit) = (Key::new(Space::Object, args[0])?, Edit::Put(Bytes::copy_from_slice(args[1])));
     let options = Options::default().and(checker, &args[2..], OBJ_PUT)?;
-    options.write(checker, key, edit).map(OwnCommand::Write).map(Command::Own)
+    options.write(checker, key, edit).map(with_receipt)
 }
 
 pub fn obj_del(checker: &Checker, args: Args) -> Parsed {
     let key = Key::new(Space::Object, args[0])?;
     let options =
         Options { context: Some(args[1]), ..Options::default() }.and(checker, &args[2..], OBJ_DEL)?;
-    options.write(checker, key, Edit::Delete).map(OwnCommand::Write).map(Command::Own)
+    options.write(checker, key, Edit::Delete).map(with_receipt)
+}
+
+fn with_receipt(write: Write) -> Work {
+    Work::Own(Ask { shape: Shape::Receipt(write.key.clone()), request: Request::Write(write) })
 }
 
 /// What any write may be given, once each.

@@ -14,7 +14,7 @@ pub enum Protocol {
 
 pub struct Reply {
     pub bytes: Vec<u8>,
-    protocol: Protocol,
+    pub protocol: Protocol,
 }
 
 impl Reply {
@@ -87,14 +87,16 @@ impl Reply {
     }
 
     fn number(&mut self, marker: u8, number: impl itoa::Integer) -> &mut Self {
-        self.line(marker, itoa::Buffer::new().format(number).as_bytes())
+        // Most lengths and quantities are one digit or two, and a copy of known size needs no call.
+        match *itoa::Buffer::new().format(number).as_bytes() {
+            [a] => self.bytes.extend_from_slice(&[marker, a, b'\r', b'\n']),
+            [a, b] => self.bytes.extend_from_slice(&[marker, a, b, b'\r', b'\n']),
+            ref digits => _ = self.line(marker, digits),
+        }
+        self
     }
 
     fn line(&mut self, marker: u8, text: &[u8]) -> &mut Self {
-        if self.bytes.capacity() == 0 {
-            // Enough for an ordinary cart and its context, so that most replies allocate once.
-            self.bytes.reserve(512);
-        }
         self.bytes.push(marker);
         self.bytes.extend_from_slice(text);
         self.bytes.extend_from_slice(b"\r\n");

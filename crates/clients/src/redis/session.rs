@@ -1,26 +1,18 @@
 //! What a connection remembers from one command to the next, and the commands that concern only that.
 
-use futures_util::{StreamExt, stream};
-
-use super::cluster::{self, Question};
-use super::commands::{self, Args, Chore, Command, Spec, is, unknown_subcommand, wrong_arity};
+use super::commands::{self, Args, Chore, Command, Spec, Work, is, unknown_subcommand, wrong_arity};
 use super::frame::{Limits, NoFrame};
-use super::hashes::HashCommand;
-use super::own::OwnCommand;
+use super::pipeline::Pipeline;
 use super::reply::{Protocol, Reply};
-use super::turns::{Turn, Turns};
 use super::{quote, syntax};
-use crate::bounds::{PAGE_GUESS_BYTES, Rejection};
+use crate::bounds::Rejection;
 use crate::check::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES, Wrong};
 use crate::doors::Shared;
-use crate::store::{Failure, Store};
 use crate::tokens::{Proof, Role};
 
 /// The Redis whose replies ours are shaped after. Clients pick their features by it.
 const REDIS_VERSION: &str = "7.0.0";
 const MAX_NAME_BYTES: usize = 256;
-/// How many of the keys of one `DEL` or `EXISTS` are worked on at once.
-const KEYS_AT_ONCE: usize = 16;
 
 pub struct Session<'a> {
     shared: &'a Shared,
@@ -28,64 +20,11 @@ pub struct Session<'a> {
     name: Option<Vec<u8>>,
     protocol: Protocol,
     proof: Option<Proof>,
-    turns: Turns,
     /// The client sent `MULTI`, and may not have heard yet that it was refused. It thinks that the
     /// writes that follow are all or nothing, so they must be nothing.
     pub is_in_multi: bool,
     /// No more commands are to be taken.
     pub is_over: bool,
-}
-
-/// A command that has been let in, on its way to a reply.
-pub struct Job {
-    work: Work,
-    reply: Reply,
-}
-
-enum Work {
-    Done,
-    Hash(HashCommand, Turn),
-    Sum(Vec<(HashCommand, Turn)>),
-    Own(OwnCommand),
-    Cluster(Question),
-}
-
-impl Job {
-    /// How large its reply may well be, if that is known to be large.
-    pub fn reply_bytes(&self) -> usize {
-        match &self.work {
-            Work::Own(command) if command.reads_an_object() => PAGE_GUESS_BYTES,
-            Work::Cluster(_) => cluster::MAP_GUESS_BYTES,
-            _ => self.reply.bytes.len(),
-        }
-    }
-
-    pub async fn run(self, store: &Store) -> Vec<u8> {
-        let Self { work, mut reply } = self;
-        let outcome = match work {
-            Work::Done => Ok(()),
-            Work::Hash(command, turn) => {
-                turn.come().await;
-                command.run(store, &mut reply).await
-            }
-            Work::Sum(commands) => Box::pin(sum(commands, store)).await.map(|sum| _ = reply.integer(sum)),
-            Work::Own(command) => command.run(store, &mut reply).await,
-            Work::Cluster(question) => question.run(store, &mut reply).await,
-        };
-        if let Err(failure) = outcome {
-            reply.failure(&failure);
-        }
-        reply.bytes
-    }
-}
-
-/// Goes on after a failure: a turn that was given up early would let later commands overtake earlier ones.
-async fn sum(commands: Vec<(HashCommand, Turn)>, store: &Store) -> Result<u64, Failure> {
-    let counts = stream::iter(commands).map(|(command, turn)| async move {
-        turn.come().await;
-        command.count(store).await
-    });
-    counts.buffer_unordered(KEYS_AT_ONCE).collect::<Vec<_>>().await.into_iter().sum()
 }
 
 impl<'a> Session<'a> {
@@ -96,7 +35,6 @@ impl<'a> Session<'a> {
             name: None,
             protocol: Protocol::Resp2,
             proof: None,
-            turns: Turns::default(),
             is_in_multi: false,
             is_over: false,
         }
@@ -110,17 +48,19 @@ impl<'a> Session<'a> {
         if self.role().is_some() { Limits::AUTHENTICATED } else { Limits::STRANGER }
     }
 
-    pub fn start(&mut self, name: &[u8], args: Args) -> Job {
+    /// `length` is the size of the command's words.
+    pub fn start(&mut self, name: &[u8], args: Args, length: usize, pipeline: &mut Pipeline) {
         let mut reply = Reply::new(self.protocol);
-        let work = self.admit(name, args, &mut reply).unwrap_or_else(|wrong| {
-            reply.error("ERR", wrong);
-            Work::Done
-        });
-        Job { work, reply }
+        match self.admit(name, args, &mut reply) {
+            Ok(Some(work)) => return pipeline.start(work, self.protocol, length),
+            Ok(None) => {}
+            Err(wrong) => _ = reply.error("ERR", wrong),
+        }
+        pipeline.answer(reply);
     }
 
     /// The last reply of a connection whose bytes cannot be followed any further.
-    pub fn give_up(&mut self, why: NoFrame) -> Job {
+    pub fn give_up(&mut self, why: NoFrame) -> Reply {
         self.is_over = true;
         let mut reply = Reply::new(self.protocol);
         match why {
@@ -135,10 +75,11 @@ impl<'a> Session<'a> {
                 self.reject(Rejection::TooLarge, "ERR", &detail, &mut reply);
             }
         }
-        Job { work: Work::Done, reply }
+        reply
     }
 
-    fn admit(&mut self, name: &[u8], args: Args, reply: &mut Reply) -> Result<Work, Wrong> {
+    /// Gives the work that is left to do, or else writes the reply.
+    fn admit(&mut self, name: &[u8], args: Args, reply: &mut Reply) -> Result<Option<Work>, Wrong> {
         let Some(spec) = Spec::find(name) else { return self.unknown(name) };
         let role = self.role();
         if role < spec.role {
@@ -151,28 +92,18 @@ impl<'a> Session<'a> {
                     reply,
                 ),
             }
-            return Ok(Work::Done);
+            return Ok(None);
         }
         if self.is_in_multi && spec.role == Some(Role::Write) {
             return syntax("not run, because it was sent in a transaction");
         }
-        let mut in_line = |command: HashCommand| {
-            let turn = self.turns.take(&command.key, command.access());
-            (command, turn)
-        };
-        Ok(match spec.parse(&self.shared.store.checker, args)? {
-            Command::Hash(command) => {
-                let (command, turn) = in_line(command);
-                Work::Hash(command, turn)
-            }
-            Command::Sum(commands) => Work::Sum(commands.into_iter().map(in_line).collect()),
-            Command::Own(command) => Work::Own(command),
-            Command::Cluster(question) => Work::Cluster(question),
-            Command::Session(chore) => self.answer(chore, args, reply).map(|()| Work::Done)?,
-        })
+        match spec.parse(&self.shared.store.checker, args)? {
+            Command::Node(work) => Ok(Some(work)),
+            Command::Session(chore) => self.answer(chore, args, reply).map(|()| None),
+        }
     }
 
-    fn unknown(&mut self, name: &[u8]) -> Result<Work, Wrong> {
+    fn unknown<T>(&mut self, name: &[u8]) -> Result<T, Wrong> {
         // A web page can make a browser post to this port, with commands for a body.
         if is(name, "post") || is(name, "host:") {
             self.shared.meters.count(Rejection::ForeignOrigin);

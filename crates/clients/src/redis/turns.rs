@@ -66,6 +66,10 @@ impl Turns {
 }
 
 impl Turn {
+    pub fn has_come(&self) -> bool {
+        self.before.as_ref().is_none_or(|before| before.available_permits() == PERMITS as usize)
+    }
+
     pub async fn come(&self) {
         if let Some(before) = &self.before {
             drop(before.acquire_many(PERMITS).await);
@@ -85,7 +89,10 @@ mod tests {
         let mut turns = Turns::default();
         let mut take =
             |name: &str, access| turns.take(&Key::new(Space::Cart, name.as_bytes()).unwrap(), access);
-        let has_come = |turn: &Turn| turn.come().now_or_never().is_some();
+        let has_come = |turn: &Turn| {
+            assert_eq!(turn.come().now_or_never().is_some(), turn.has_come());
+            turn.has_come()
+        };
 
         let (add, other_add) = (take("a", Access::Add), take("a", Access::Add));
         assert!(has_come(&add) && has_come(&other_add));

@@ -1,0 +1,67 @@
+//! Commands that are one request to the node, as nearly all are, and the shapes of their replies.
+
+use cartwheel_causal::Item;
+use cartwheel_protocol::{self as node, Found, Request};
+use cartwheel_ring::{Key, Space};
+use cartwheel_runtime::Stopped;
+
+use super::hashes::View;
+use super::reply::Reply;
+use crate::check::encode_page;
+use crate::store::{self, Failure, Store};
+
+pub struct Ask {
+    pub request: Request,
+    pub shape: Shape,
+}
+
+/// Our own commands' replies are plain arrays in RESP3 too, so one recipe suits either protocol.
+pub enum Shape {
+    /// A cart, as one of the hash commands shows it.
+    View(View),
+    /// A cart or a page of versions, with its context.
+    Contents(Key),
+    /// A write's token and updated context.
+    Receipt(Key),
+    /// A line's quantity, as those who confirmed a write know it.
+    Quantity(Item),
+}
+
+impl Shape {
+    pub fn fill(
+        &self,
+        outcome: Result<node::Reply, Stopped>,
+        store: &Store,
+        reply: &mut Reply,
+    ) -> Result<(), Failure> {
+        match self {
+            Self::View(view) => view.show(&store::found(outcome)?.decoded, reply),
+            Self::Contents(key) => contents(key, &store::found(outcome)?, store, reply),
+            Self::Receipt(key) => {
+                let saved = store::saved(outcome)?;
+                let (token, context) = store.receipt(key, &saved);
+                reply.array(3).flag(saved.degraded).bulk(token).optional(context);
+            }
+            Self::Quantity(item) => {
+                _ = reply.integer(store::saved(outcome)?.known.unwrap_or_default().quantity(item))
+            }
+        }
+        Ok(())
+    }
+}
+
+fn contents(key: &Key, found: &Found, store: &Store, reply: &mut Reply) {
+    let context = store.context(key, found);
+    match key.space() {
+        Space::Cart => {
+            let lines = found.decoded.lines();
+            reply.array(3).flag(found.degraded).bulk(context).array(2 * lines.len());
+            lines.for_each(|(item, quantity)| _ = reply.bulk(item).integer(quantity));
+        }
+        Space::Object => {
+            reply.array(4).flag(found.degraded).bulk(context).optional(found.next.map(encode_page));
+            reply.array(found.values.len());
+            found.values.iter().for_each(|value| _ = reply.bulk(value));
+        }
+    }
+}

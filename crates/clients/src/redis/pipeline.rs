@@ -1,0 +1,180 @@
+//! The commands of one connection that are under way, in the order of their replies.
+//!
+//! Nearly every command is one request that the node takes at once. It costs a place in a queue: only the
+//! head is ever polled, and its reply goes straight into the output. The rest, which must wait their turn
+//! or read before they write, are futures that run beside the queue.
+
+use std::collections::VecDeque;
+use std::task::{Context, Poll, ready};
+
+use cartwheel_protocol::Request;
+use cartwheel_ring::Space;
+use cartwheel_runtime::Pending;
+use futures_util::future::BoxFuture;
+use futures_util::stream::{self, FuturesOrdered};
+use futures_util::{FutureExt, StreamExt};
+
+use super::ask::{Ask, Shape};
+use super::cluster::MAP_GUESS_BYTES;
+use super::commands::Work;
+use super::hashes::HashCommand;
+use super::reply::{Protocol, Reply};
+use super::turns::{Access, Turn, Turns};
+use crate::bounds::PAGE_GUESS_BYTES;
+use crate::store::{Failure, Store};
+
+/// What a command takes while it is under way, apart from its words and its reply.
+const COMMAND_BYTES: usize = 2048;
+/// An idle connection keeps room for this many commands.
+const KEPT_PLACES: usize = 64;
+/// How many of the keys of one `DEL` or `EXISTS` are worked on at once.
+const KEYS_AT_ONCE: usize = 16;
+
+pub struct Pipeline<'a> {
+    store: &'a Store,
+    turns: Turns,
+    /// Each with the memory set aside for it.
+    places: VecDeque<(Place, usize)>,
+    running: FuturesOrdered<BoxFuture<'a, Reply>>,
+    /// The replies of those that have run, until their places reach the head.
+    finished: VecDeque<Reply>,
+    /// The memory set aside for all of them.
+    pub bytes: usize,
+    /// The size of recent replies: the best guess at the next.
+    reply_bytes: usize,
+}
+
+enum Place {
+    Answered(Reply),
+    Asked { pending: Pending, shape: Shape, protocol: Protocol, _turn: Option<Turn> },
+    Running,
+}
+
+impl<'a> Pipeline<'a> {
+    pub fn new(store: &'a Store) -> Self {
+        let (turns, places, running, finished) = Default::default();
+        Self { store, turns, places, running, finished, bytes: 0, reply_bytes: 0 }
+    }
+
+    pub fn depth(&self) -> usize {
+        self.places.len()
+    }
+
+    /// Takes a reply that needs no work.
+    pub fn answer(&mut self, reply: Reply) {
+        let bytes = reply.bytes.len();
+        self.queue(Place::Answered(reply), bytes);
+    }
+
+    /// `length` is the size of the command's words.
+    pub fn start(&mut self, work: Work, protocol: Protocol, length: usize) {
+        let store = self.store;
+        let reply_bytes = match &work {
+            Work::Own(Ask { request: Request::Read(read), .. }) if read.key.space() == Space::Object => {
+                PAGE_GUESS_BYTES
+            }
+            Work::Cluster(_) => MAP_GUESS_BYTES,
+            Work::Sum(commands) => commands.len() * COMMAND_BYTES / 4,
+            _ => self.reply_bytes,
+        };
+        let mut reply = Reply::new(protocol);
+        let place = match work {
+            Work::Own(ask) => self.ask(ask, None, protocol),
+            Work::Hash(ask) => {
+                let access = if matches!(ask.request, Request::Read(_)) { Access::Read } else { Access::Add };
+                let turn = self.turns.take(ask.request.key(), access);
+                self.ask(ask, Some(turn), protocol)
+            }
+            Work::Sum(commands) => {
+                let counts = self.sum(commands);
+                self.run(async move { (counts.await.map(|sum| _ = reply.integer(sum)), reply) })
+            }
+            Work::SetMany(command) => {
+                let counts = self.sum(vec![command]);
+                self.run(async move { (counts.await.map(|_| _ = reply.status("OK")), reply) })
+            }
+            Work::Cluster(question) => {
+                self.run(async move { (question.run(store, &mut reply).await, reply) })
+            }
+        };
+        self.queue(place, 2 * length + reply_bytes);
+    }
+
+    /// Writes out the replies that are next and ready, and says whether there were any.
+    pub fn gather(&mut self, cx: &mut Context, output: &mut Reply) -> bool {
+        while let Poll::Ready(Some(reply)) = self.running.poll_next_unpin(cx) {
+            self.finished.push_back(reply);
+        }
+        let depth = self.depth();
+        while self.poll_head(cx, output).is_ready() {}
+        if self.places.is_empty() {
+            self.places.shrink_to(KEPT_PLACES);
+            self.finished.shrink_to(KEPT_PLACES);
+        }
+        self.depth() < depth
+    }
+
+    fn poll_head(&mut self, cx: &mut Context, output: &mut Reply) -> Poll<()> {
+        let (Some((place, bytes)), before) = (self.places.front_mut(), output.bytes.len()) else {
+            return Poll::Pending;
+        };
+        match place {
+            Place::Answered(reply) => output.bytes.append(&mut reply.bytes),
+            Place::Asked { pending, shape, protocol, .. } => {
+                output.protocol = *protocol;
+                if let Err(failure) = shape.fill(ready!(pending.poll_unpin(cx)), self.store, output) {
+                    output.failure(&failure);
+                }
+            }
+            Place::Running => match self.finished.pop_front() {
+                Some(mut reply) => output.bytes.append(&mut reply.bytes),
+                None => return Poll::Pending,
+            },
+        }
+        self.bytes -= *bytes;
+        self.reply_bytes = (output.bytes.len() - before).max(self.reply_bytes / 2);
+        self.places.pop_front();
+        Poll::Ready(())
+    }
+
+    fn queue(&mut self, place: Place, bytes: usize) {
+        self.places.push_back((place, COMMAND_BYTES + bytes));
+        self.bytes += COMMAND_BYTES + bytes;
+    }
+
+    fn ask(&mut self, Ask { request, shape }: Ask, turn: Option<Turn>, protocol: Protocol) -> Place {
+        let store = self.store;
+        if let Some(room) = turn.as_ref().is_none_or(Turn::has_come).then(|| store.handle.room()).flatten() {
+            return Place::Asked { pending: room.submit(request), shape, protocol, _turn: turn };
+        }
+        self.run(async move {
+            if let Some(turn) = &turn {
+                turn.come().await;
+            }
+            let mut reply = Reply::new(protocol);
+            (shape.fill(store.handle.call(request).await, store, &mut reply), reply)
+        })
+    }
+
+    /// It goes on after a failure: a turn given up early would let later commands overtake earlier ones.
+    fn sum(&mut self, commands: Vec<HashCommand>) -> impl Future<Output = Result<u64, Failure>> + use<'a> {
+        let store = self.store;
+        let in_line = |command: HashCommand| (self.turns.take(&command.key, command.access()), command);
+        let commands: Vec<_> = commands.into_iter().map(in_line).collect();
+        let counts = stream::iter(commands).map(move |(turn, command)| async move {
+            turn.come().await;
+            command.run(store).await
+        });
+        counts.buffer_unordered(KEYS_AT_ONCE).collect::<Vec<_>>().map(|counts| counts.into_iter().sum())
+    }
+
+    fn run(&mut self, work: impl Future<Output = (Result<(), Failure>, Reply)> + Send + 'a) -> Place {
+        self.running.push_back(Box::pin(work.map(|(outcome, mut reply)| {
+            if let Err(failure) = outcome {
+                reply.failure(&failure);
+            }
+            reply
+        })));
+        Place::Running
+    }
+}
