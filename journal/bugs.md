@@ -7,3 +7,6 @@
 | A leaver took another leaver's word that the cluster knew it had left. Both exited, and it stayed listed as leaving for ever, which blocks every census. | Simulator, 1 seed in 60,000 (never settled) | Only an active member's echo counts |
 | A node with an empty disk that had yet to meet the cluster took itself for a key's only home, so its own claim was a majority and a retry through it doubled. | Simulator, 3 seeds in 150,000 (history checker) | The majority is of N; the claim follows the ring, and holds out while the node does not know the cluster |
 | A node back on an old disk, and so on an old ring, confirmed writes as a home before catching up. They were not marked degraded, yet no reader would ask that node. | Simulator, 1 seed in 150,000 (ledger) | Only a home that votes confirms as a home |
+| On a full disk, compaction failed quietly and RocksDB then stalled the next flush for ever. Commits hung, and never failed. | The storage test that fills a small file system | RocksDB's stalls are off. Our own wait for compaction ends with an error |
+| The scrub took every compressed block for a damaged one, and a salvage would have dropped them all: a constant in the checksum was wrong. | The storage test on compacted tables | The constant; and a test that scrubs and salvages blocks of many shapes |
+| A data directory that had just been closed was refused as in use, because a child process being started still shared its lock. | Storage tests running side by side | Unlock, rather than only close |

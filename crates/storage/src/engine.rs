@@ -26,7 +26,7 @@ const QUIET_FLUSH_LOG_BYTES: usize = 1 << 20;
 /// Memory is taken as it is needed, up to these bounds.
 #[derive(Debug, Clone)]
 pub struct Options {
-    /// Blocks that scans have read. Indexes and filters take another 1.5% of the tables' size.
+    /// Blocks that scans have read. Indexes and filters take another 2% of the tables' size.
     pub cache_bytes: usize,
     /// Recent writes, before they become a table. While one buffer is flushed, writes take up to
     /// three and a half times this. The log takes up to four times this on disk.

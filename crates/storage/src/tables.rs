@@ -201,7 +201,7 @@ fn table_format(options: &Options) -> BlockBasedOptions {
     format.set_checksum_type(ChecksumType::XXH3);
     format.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
 
-    // Indexes and filters stay in memory, outside the cache: about 1.5% of the tables' size.
+    // Indexes and filters stay in memory, outside the cache: about 2% of the tables' size.
     format.set_bloom_filter(10.0, false);
     format.set_block_cache(&Cache::new_lru_cache(options.cache_bytes));
     format
