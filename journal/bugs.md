@@ -10,3 +10,5 @@
 | On a full disk, compaction failed quietly and RocksDB then stalled the next flush for ever. Commits hung, and never failed. | The storage test that fills a small file system | RocksDB's stalls are off. Our own wait for compaction ends with an error |
 | The scrub took every compressed block for a damaged one, and a salvage would have dropped them all: a constant in the checksum was wrong. | The storage test on compacted tables | The constant; and a test that scrubs and salvages blocks of many shapes |
 | A data directory that had just been closed was refused as in use, because a child process being started still shared its lock. | Storage tests running side by side | Unlock, rather than only close |
+| A node that had left waited for a moment with no request in flight before exiting, and under load there is none. | Fault run on real processes | It exits as soon as the cluster knows; the runtime drains the requests |
+| The pacer was told only of replies that had not been hedged, and a reply is hedged before it is late enough to matter. So it never heard of slow reads. | Reading the code, after a profile showed 47 hedges to 100 requests | It is told the time of each whole read |

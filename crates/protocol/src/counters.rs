@@ -32,6 +32,8 @@ counters! {
     refused_writes,
     /// Messages sent again, or to another replica, because a reply was late
     hedges,
+    /// Hedges put off because too many replies were late for hedging to help
+    hedges_postponed,
     /// Writes begun again because their acknowledgements had grown too old to count
     write_rounds_expired,
     /// Rows sent to a replica that a read found behind

@@ -8,6 +8,7 @@ use cartwheel_disk::Disk;
 use cartwheel_ring::{Homes, Key, Member, NodeId, Partition, Phase};
 
 use crate::background::Pacer;
+use crate::coordinator::HedgeBudget;
 use crate::membership::{Liveness, View};
 use crate::message::{Body, Id};
 use crate::replica::{Issuer, Standings};
@@ -40,6 +41,7 @@ pub(crate) struct Local {
     pub standings: Standings,
     pub issuer: Issuer,
     pub pacer: Pacer,
+    pub hedges: HedgeBudget,
     pub counters: Counters,
     pub rng: fastrand::Rng,
 
@@ -69,6 +71,7 @@ impl Local {
             standings: Standings::new(layout),
             issuer: Issuer::default(),
             pacer: Pacer::new(settings.pacing, layout.datacenters.len(), now),
+            hedges: HedgeBudget::default(),
             counters: Counters::default(),
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),

@@ -79,7 +79,7 @@ impl Node {
         self.coordinator.tick(local);
         if local.now >= self.next_beat {
             self.next_beat = local.now + BEAT;
-            self.gossip.beat(local, self.coordinator.in_flight() == 0);
+            self.gossip.beat(local);
             self.replica.beat(local);
             self.background.beat(local);
         }
@@ -227,7 +227,7 @@ impl Node {
         match body {
             Body::Gossip(message) => self.gossip.receive(local, from.node, message),
             Body::Ask(message) => self.replica.receive(local, from, message),
-            Body::Answer(message) => self.coordinator.receive(local, from.node, message),
+            Body::Answer(message) => self.coordinator.receive(local, from, message),
             Body::Background(message) => self.background.receive(local, from, message),
         }
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use cartwheel_ring::{Homes, NodeId, Partition, Phase};
 use smallvec::SmallVec;
 
+use super::hedging::POSTPONEMENT;
 use crate::local::Local;
 use crate::membership::{Wait, probe};
 use crate::message::Ask;
@@ -171,7 +172,12 @@ impl Fanout {
             let is_worth_it = || {
                 tally.confirmed < self.w || target.state == State::Awaited && !local.is_suspect(target.node)
             };
-            if local.now >= target.due && is_worth_it() {
+            let is_due = local.now >= target.due && is_worth_it();
+            if is_due && target.tries == 1 && !local.hedges.spend(local.now - target.chosen) {
+                local.counters.hedges_postponed += 1;
+                target.due = local.now + POSTPONEMENT;
+                probe(local, target.node);
+            } else if is_due {
                 local.ask(
                     target.node,
                     if target.tries == 0 { Traffic::Request } else { Traffic::Hedge },

@@ -2,6 +2,7 @@
 
 mod claim;
 mod fanout;
+mod hedging;
 mod inspect;
 mod lease;
 mod read;
@@ -9,11 +10,10 @@ mod read_repair;
 mod store;
 mod write;
 
-use cartwheel_ring::NodeId;
-
+pub(crate) use self::hedging::HedgeBudget;
 pub(crate) use self::store::ACKNOWLEDGEMENT_LIFE;
 use self::{inspect::Inspection, lease::Leases, read::Reading, read_repair::ReadRepairs, write::Writing};
-use crate::local::Local;
+use crate::local::{Asker, Local};
 use crate::message::{Answer, Id};
 use crate::{Map, Request, Ticket};
 
@@ -37,6 +37,7 @@ pub(crate) struct Coordinator {
 impl Coordinator {
     pub fn start(&mut self, local: &mut Local, ticket: Ticket, request: Request) {
         let id = local.new_id();
+        local.hedges.earn();
         match request {
             Request::Read(read) => {
                 let mut reading = Box::new(Reading::new(local, id, ticket, read));
@@ -57,11 +58,12 @@ impl Coordinator {
         }
     }
 
-    pub fn receive(&mut self, local: &mut Local, from: NodeId, answer: Answer) {
+    pub fn receive(&mut self, local: &mut Local, replier: Asker, answer: Answer) {
+        let from = replier.node;
         match answer {
             Answer::Found { id, homes, fitness, page } => {
                 if let Some(reading) = self.reads.get_mut(&id) {
-                    reading.found(local, from, homes, fitness, page);
+                    reading.found(local, replier, homes, fitness, page);
                     if reading.advance(local, &mut self.repairs) == Progress::Done {
                         self.reads.remove(&id);
                     }

@@ -13,8 +13,9 @@ use cartwheel_ring::{Homes, NodeId, Space};
 use smallvec::SmallVec;
 
 use super::Progress;
+use super::hedging::POSTPONEMENT;
 use super::read_repair::ReadRepairs;
-use crate::local::Local;
+use crate::local::{Asker, Local};
 use crate::membership::Wait;
 use crate::message::{Ask, Id};
 use crate::replica::Fitness;
@@ -93,7 +94,7 @@ impl Reading {
     pub fn found(
         &mut self,
         local: &mut Local,
-        from: NodeId,
+        Asker { node: from, traffic }: Asker,
         homes: u32,
         fitness: Fitness,
         page: Option<Page>,
@@ -102,9 +103,9 @@ impl Reading {
             return;
         };
         (asked.is_awaited, asked.due) = (false, local.now + ASK_AGAIN_AFTER);
-        if asked.tries == 1 && from != local.me {
-            let lateness = local.liveness.timed(from, Wait::Network, local.now - asked.sent);
-            local.pacer.observe(lateness);
+        // Only the first try is sent as a request, so such a reply's round trip is known.
+        if traffic == Traffic::Request || asked.tries == 1 {
+            local.liveness.timed(from, Wait::Network, local.now - asked.sent);
         }
         if fitness < Fitness::Votes {
             local.liveness.found_catching_up(from, local.now);
@@ -140,6 +141,7 @@ impl Reading {
             return self.finish(local, repairs, false);
         }
 
+        self.postpone_hedges(local);
         let may_degrade = !self.copies.is_empty() && !self.read.strict;
         self.ask_homes(local, if votes >= r { self.homes.len() } else { r }, may_degrade);
         let elapsed = local.now - self.began;
@@ -166,6 +168,15 @@ impl Reading {
             .min();
         self.wake = due.filter(|_| is_hopeful).unwrap_or(local.now + RECHECK);
         Progress::UnderWay
+    }
+
+    fn postpone_hedges(&mut self, local: &mut Local) {
+        for asked in self.asked.iter_mut().filter(|asked| asked.is_awaited && asked.tries == 1) {
+            if local.now >= asked.due && !local.hedges.spend(local.now - asked.sent) {
+                local.counters.hedges_postponed += 1;
+                asked.due = local.now + POSTPONEMENT;
+            }
+        }
     }
 
     /// Asks more homes, nearest first, until `wanted` of them have voted or can be expected to.
@@ -255,6 +266,14 @@ impl Reading {
             repairs.schedule(local, parcel, behind.filter(|node| self.homes.contains(node)));
         }
 
+        // Against the farthest of those asked at the start: it cannot have been quicker than that.
+        let first_asked =
+            self.asked.iter().filter(|asked| asked.sent == self.began && asked.node != local.me);
+        if let Some(least) =
+            first_asked.map(|asked| local.liveness.distance(local.view.dc_of(asked.node))).max()
+        {
+            local.pacer.observe((local.now - self.began).saturating_sub(least));
+        }
         local.counters.reads += 1;
         local.counters.degraded_reads += u64::from(degraded);
         local.reply(self.ticket, Reply::Found(found));

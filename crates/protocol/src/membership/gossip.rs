@@ -68,10 +68,10 @@ impl Gossip {
         }
     }
 
-    pub fn beat(&mut self, local: &mut Local, is_idle: bool) {
+    pub fn beat(&mut self, local: &mut Local) {
         self.learn(local, []);
         self.consider_founding(local);
-        self.consider_leaving(local, is_idle);
+        self.consider_leaving(local);
         self.spread_rumour(local);
 
         let (silent, newly_unreachable) = local.liveness.beat(local.now, PROBES_PER_BEAT);
@@ -205,14 +205,14 @@ impl Gossip {
         }
     }
 
-    fn consider_leaving(&mut self, local: &mut Local, is_idle: bool) {
+    fn consider_leaving(&mut self, local: &mut Local) {
         let phase = local.phase();
         if phase == Phase::Active || !local.store.is_open() || !local.standings.strays().is_empty() {
             return;
         }
         if phase == Phase::Leaving {
             self.announce(local, local.me, Phase::Left);
-        } else if self.is_echoed && is_idle && local.store.awaited_batch().is_none() && !self.has_left {
+        } else if self.is_echoed && local.store.awaited_batch().is_none() && !self.has_left {
             self.has_left = true;
             local.outputs.push_back(Output::Left);
         }

@@ -113,16 +113,14 @@ impl Liveness {
         }
     }
 
-    /// Records how long a reply took, and returns how much of that the link does not explain.
-    pub fn timed(&mut self, node: NodeId, wait: Wait, took: Duration) -> Duration {
-        let Some(peer) = self.peers.get_mut(&node) else { return Duration::ZERO };
+    pub fn timed(&mut self, node: NodeId, wait: Wait, took: Duration) {
+        let Some(peer) = self.peers.get_mut(&node) else { return };
         let (link, sample) = (&mut self.links[peer.dc], took.min(LONGEST_SAMPLE).as_micros() as u32);
         peer.estimates[wait as usize].add(sample);
         link.estimates[wait as usize].add(sample);
         if let Wait::Network = wait {
             link.distance = Some(link.distance.map_or(sample, |distance| distance.min(sample)));
         }
-        Duration::from_micros(sample.saturating_sub(link.distance.unwrap_or(sample)).into())
     }
 
     pub fn found_catching_up(&mut self, node: NodeId, now: Time) {

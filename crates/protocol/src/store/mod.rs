@@ -41,6 +41,8 @@ pub(crate) struct Store {
     decoded: Decoded,
     trees: Forest,
     generations: Generations,
+    /// Damage was met, and may be of a kind that the disk's own checksums do not see.
+    needs_audit: bool,
 }
 
 /// A copy, after a merge.
@@ -59,6 +61,7 @@ impl Store {
             decoded: Decoded::default(),
             trees: Forest::new(layout.partitions),
             generations: Generations::default(),
+            needs_audit: false,
             layout,
         }
     }
@@ -201,7 +204,9 @@ impl Store {
 
     /// The error that closed the disk, once.
     pub fn take_failure(&mut self) -> Option<DiskError> {
-        self.staging.take_failure()
+        self.staging
+            .take_failure()
+            .inspect(|error| self.needs_audit |= matches!(error, DiskError::Damaged(_)))
     }
 
     pub fn cold_entry(&self, key: &Key) -> Option<Vec<u8>> {

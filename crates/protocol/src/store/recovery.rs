@@ -22,7 +22,7 @@ pub(crate) struct Stored {
 
 impl Store {
     pub fn open(&mut self, disk: Box<dyn Disk>) -> Result<Stored, NoDisk> {
-        let is_salvaged = disk.is_salvaged();
+        let is_salvaged = std::mem::take(&mut self.needs_audit) || disk.is_salvaged();
         self.close();
         self.staging.open(disk);
         self.restore_generations()?;
