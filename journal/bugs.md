@@ -12,3 +12,5 @@
 | A data directory that had just been closed was refused as in use, because a child process being started still shared its lock. | Storage tests running side by side | Unlock, rather than only close |
 | A node that had left waited for a moment with no request in flight before exiting, and under load there is none. | Fault run on real processes | It exits as soon as the cluster knows; the runtime drains the requests |
 | The pacer was told only of replies that had not been hedged, and a reply is hedged before it is late enough to matter. So it never heard of slow reads. | Reading the code, after a profile showed 47 hedges to 100 requests | It is told the time of each whole read |
+| `cartwheel status --wait` could answer "settled" from an overview gathered up to a second before it was asked, and so before a cut or a restart. | The README's examples, run as a test | An overview is always gathered after the request for it |
+| `cartwheel remove` did not warn of partitions whose other homes had died in the last few seconds. | Trying it by hand | The preview asks every member, not the failure detector |

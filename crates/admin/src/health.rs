@@ -87,7 +87,7 @@ pub(crate) fn judge(overview: &Overview) -> Health {
     findings.sort_by_key(|(level, _)| std::cmp::Reverse(*level));
     let level = findings.first().map_or(Level::Settled, |(level, _)| *level);
     if findings.is_empty() {
-        findings.push((level, format!("Every node is up, and every key has its {} homes.", shape.replicas)));
+        findings.push((level, "Every node is up, with nothing to catch up on or hand off.".into()));
     }
     Health { level, reasons: findings.into_iter().map(|(_, reason)| reason).collect() }
 }

@@ -1,12 +1,13 @@
 //! `cartwheel backup` and `cartwheel restore`.
 
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cartwheel_admin::api::{self, Outcomes, Overview};
+use cartwheel_admin::api::{self, Node, Outcomes};
 use cartwheel_admin::create_whole;
 
 use crate::client::{Connection, encode};
@@ -23,7 +24,8 @@ pub struct Backup {
 impl Backup {
     pub fn run(self) -> Result<()> {
         let client = self.connection.open()?;
-        let before = client.overview()?;
+        let released = |node: &Node| Some((node.name.clone(), node.vitals.as_ref()?.done.rows_released));
+        let released_before = client.overview()?.nodes().filter_map(released).collect();
         let path = format!("/v1/admin/backups/{}", encode(&self.name));
         let outcomes = loop {
             let outcomes: Outcomes<api::Backup> = client.send("PUT", &path, &[], &[])?;
@@ -41,7 +43,7 @@ impl Backup {
             let silent = outcomes.unreachable.iter().map(|node| [node.clone(), "unreachable".into()]);
             say!("{}", table(["NODE", "BACKUP, ON ITS OWN MACHINE"], replied.chain(silent)));
         });
-        check_complete(&before, &outcomes)?;
+        check_complete(&released_before, &outcomes)?;
         eprintln!(
             "\nComplete. Copy these directories off their machines, and keep the cluster file with them."
         );
@@ -51,15 +53,13 @@ impl Backup {
 
 /// The nodes' copies are made moments apart. A write that was saved before is in one of them, unless it
 /// was handed from a node that had yet to make its copy to homes that had made theirs.
-fn check_complete(before: &Overview, outcomes: &Outcomes<api::Backup>) -> Result<()> {
+fn check_complete(released_before: &HashMap<String, u64>, outcomes: &Outcomes<api::Backup>) -> Result<()> {
     let mut missing = outcomes.unreachable.clone();
     let mut handing_off = Vec::new();
     for said in &outcomes.nodes {
-        let earlier =
-            before.nodes().find(|node| node.name == said.node).and_then(|node| node.vitals.as_ref());
         match said.outcome {
             api::Backup::Saved { rows_released, .. }
-                if earlier.is_some_and(|then| then.done.rows_released == rows_released) => {}
+                if released_before.get(&said.node) == Some(&rows_released) => {}
             api::Backup::Saved { .. } => handing_off.push(said.node.as_str()),
             _ => missing.push(said.node.clone()),
         }
@@ -110,4 +110,19 @@ fn copy_synced(from: &Path, to: &Path) -> io::Result<()> {
         io::copy(&mut File::open(from)?, &mut File::create(to)?)?;
     }
     File::open(to)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backup_is_not_vouched_for_if_a_node_let_rows_go_meanwhile() {
+        let outcome = api::Backup::Saved { path: String::new(), rows_released: 7 };
+        let outcomes =
+            Outcomes { nodes: vec![api::Outcome { node: "a".into(), outcome }], unreachable: Vec::new() };
+        assert!(check_complete(&[("a".into(), 7)].into(), &outcomes).is_ok());
+        assert!(check_complete(&[("a".into(), 6)].into(), &outcomes).is_err());
+        assert!(check_complete(&HashMap::new(), &outcomes).is_err(), "it was not heard from before");
+    }
 }
