@@ -12,7 +12,8 @@ use crate::metrics::{BACKGROUND, ROWS_FETCHED, SENT_BYTES};
 use crate::show::{Show, WARM_UP};
 use crate::stage::{Stage, addresses};
 
-const PARTITIONS: f64 = 16_384.0;
+/// Ownership is read from `CLUSTER SLOTS`.
+const SLOTS: f64 = 16_384.0;
 const LEAD_IN_SECONDS: u64 = 5;
 
 /// Each names a data center. Its oldest member is the one to go.
@@ -84,7 +85,7 @@ pub fn run(args: &Args) -> Result<Findings> {
     let (mut all_moved, first) = (0.0, show.sample());
     for ((name, changes), number) in rounds.chain([("ten at once", &BURST[..])]).zip(0..) {
         show.wait_until(LEAD_IN_SECONDS + number * gap)?;
-        let partition_bytes = copies::stored_bytes(&show.cluster, &carts)? / PARTITIONS;
+        let slot_bytes = copies::stored_bytes(&show.cluster, &carts)? / SLOTS;
         let old_homes = cartwheel_bench::homes(&addresses(&show.cluster))?;
         let before = show.mark(name);
         for &change in changes {
@@ -98,7 +99,7 @@ pub fn run(args: &Args) -> Result<Findings> {
         let owners: Vec<_> =
             new_homes.iter().zip(&old_homes).filter(|(new, old)| new != old).map(|pair| pair.0).collect();
         let (moved, sent) =
-            (owners.len() as f64 * partition_bytes, after.since(&before, SENT_BYTES, &[BACKGROUND]));
+            (owners.len() as f64 * slot_bytes, after.since(&before, SENT_BYTES, &[BACKGROUND]));
         all_moved += moved;
         let took = after.seconds - before.seconds;
         findings.count(
@@ -113,7 +114,7 @@ pub fn run(args: &Args) -> Result<Findings> {
         let others = show.cluster.names().into_iter().filter(|name| !gainers.contains(name));
         let fetched: f64 =
             others.map(|name| after.since(&before, ROWS_FETCHED, &[&format!("node=\"{name}\"")])).sum();
-        let rows = owners.len() as f64 / PARTITIONS * carts.len() as f64;
+        let rows = owners.len() as f64 / SLOTS * carts.len() as f64;
         let measured = format!("{:.0}, beside {rows:.0} moved", fetched.abs());
         findings.count(
             "... rows fetched by nodes that gained no partition",

@@ -25,6 +25,10 @@ pub struct Stage {
     #[arg(long, default_value_t = 1)]
     replicas_per_dc: usize,
 
+    /// A short run with fewer carts needs fewer, for the same carts in each
+    #[arg(long, default_value_t = 16_384)]
+    partitions: usize,
+
     #[arg(long, value_enum, default_value = "regional")]
     links: Distance,
 
@@ -95,6 +99,7 @@ impl Stage {
             nodes_per_dc,
             replicas_per_dc: self.replicas_per_dc,
             links,
+            init_args: vec![format!("--partitions={}", self.partitions)],
             node_args: [flags, &self.node_arg].concat(),
             cpus,
             patience: Duration::from_secs(300),
