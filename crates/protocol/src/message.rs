@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Time;
 use crate::replica::{Claim, Fitness, ReceiptId, Standing};
-use crate::store::{Bookmark, Description, Digest, Page, Parcel, Stretch};
+use crate::store::{Bookmark, Description, Digest, Lens, Page, Parcel, Print, Stretch};
 
 pub const WIRE_VERSION: u8 = 1;
 
@@ -219,7 +219,8 @@ pub(crate) enum Chore {
     Compare {
         id: Id,
         steps: Vec<u16>,
-        groups: Vec<Digest>,
+        lens: Lens,
+        groups: Vec<Print>,
     },
     /// The standing of every partition, as runs, and the roots of each group that differs.
     Compared {
@@ -227,11 +228,12 @@ pub(crate) enum Chore {
         run: Id,
         members: Digest,
         standings: Vec<(Standing, u16)>,
-        roots: Vec<(u16, Vec<Digest>)>,
+        roots: Vec<(u16, Vec<Print>)>,
     },
     Describe {
         id: Id,
         partition: Partition,
+        lens: Lens,
         branches: Vec<Stretch>,
     },
     Described {
@@ -298,6 +300,8 @@ pub(crate) enum Verdict {
     Busy,
     /// Not a home by the same ring, or not yet fit to take this on.
     NotReady,
+    /// The stretches with these indexes hash differently. Rows with these digests are on disk in them.
+    Differs(Vec<u16>, Vec<Digest>),
 }
 
 macro_rules! into_body {

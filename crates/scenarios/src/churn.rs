@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use cartwheel_bench::{Bench, Load};
+use cartwheel_harness::Cluster;
 
 use self::Change::{Crash, InterruptedJoin, Join, Leave};
 use crate::copies;
@@ -61,8 +62,12 @@ pub struct Args {
     /// Operations a second
     #[arg(long, default_value_t = 105_000)]
     rate: u64,
-    #[arg(long, default_value_t = 2_000_000)]
+    /// Carts that shoppers use
+    #[arg(long, default_value_t = 603_000)]
     carts: u64,
+    /// Carts that nobody does, as most are at full size
+    #[arg(long, default_value_t = 5_400_000)]
+    cold_carts: u64,
     #[command(flatten)]
     pub stage: Stage,
 }
@@ -75,7 +80,9 @@ pub fn run(args: &Args) -> Result<Findings> {
     ))?;
     let cluster = args.stage.start(4, rounds + 6)?;
     let bench = Bench::preload(&addresses(&cluster), &load)?;
-    let carts = copies::carts_of(&load);
+    let cold = Load::from_flags(&format!("--carts {} --threads 3", args.cold_carts))?;
+    let cold_bench = Bench::preload(&addresses(&cluster), &cold)?;
+    let carts = [copies::carts_of(&cold), copies::carts_of(&load)].concat();
     let mut findings =
         Findings::new(format!("Churn: {} changes an hour, then ten at once", 7200 / gap.max(1)));
     let mut show = Show::new(cluster)?;
@@ -86,7 +93,7 @@ pub fn run(args: &Args) -> Result<Findings> {
     for ((name, changes), number) in rounds.chain([("ten at once", &BURST[..])]).zip(0..) {
         show.wait_until(LEAD_IN_SECONDS + number * gap)?;
         let slot_bytes = copies::stored_bytes(&show.cluster, &carts)? / SLOTS;
-        let old_homes = cartwheel_bench::homes(&addresses(&show.cluster))?;
+        let old_homes = homes(&mut show.cluster)?;
         let before = show.mark(name);
         for &change in changes {
             make(change, &mut show, carts.len())?;
@@ -95,7 +102,7 @@ pub fn run(args: &Args) -> Result<Findings> {
         show.cluster.settle()?;
 
         // Only the first ring and the last count: a partition that moved twice on the way was sent once too often.
-        let new_homes = cartwheel_bench::homes(&addresses(&show.cluster))?;
+        let new_homes = homes(&mut show.cluster)?;
         let owners: Vec<_> =
             new_homes.iter().zip(&old_homes).filter(|(new, old)| new != old).map(|pair| pair.0).collect();
         let (moved, sent) =
@@ -130,6 +137,14 @@ pub fn run(args: &Args) -> Result<Findings> {
 
     let report = running.finish()?.audit()?;
     findings.answers("Shoppers", &report);
+    let intact = cold_bench.audit()?.tally.counts.exactly_audited_carts;
+    let all = args.cold_carts;
+    findings.count(
+        "Cold carts that read as they were written",
+        intact.to_string(),
+        &all.to_string(),
+        intact == all,
+    );
     findings.latency("in the rounds", &report, 0..seconds - args.after);
     findings.latency("in the burst", &report, seconds - args.after..seconds);
     let mut plot = show.plot(&report);
@@ -138,6 +153,15 @@ pub fn run(args: &Args) -> Result<Findings> {
     findings.plot = Some(plot);
     show.conclude(&args.stage, &mut findings)?;
     Ok(findings)
+}
+
+/// A node leaves out of its slots any member that is slow at that moment.
+fn homes(cluster: &mut Cluster) -> Result<Vec<String>> {
+    cluster.wait_for("slots that name every member", |cluster| {
+        let homes = cartwheel_bench::homes(&addresses(cluster))?;
+        ensure!(cluster.names().iter().all(|name| homes.contains(name)), "a member has no slot");
+        Ok(homes)
+    })
 }
 
 fn make(change: Change, show: &mut Show, carts: usize) -> Result<()> {

@@ -10,12 +10,12 @@ use super::retry::Retry;
 use crate::Traffic;
 use crate::local::Local;
 use crate::message::{Chore, Id};
-use crate::store::{Bookmark, Description, Digest, Entry, NoDisk, Parcel, Stretch};
+use crate::store::{Bookmark, Description, Digest, Entry, Lens, NoDisk, Parcel, Print, Stretch};
 
 const BRANCHES_PER_REQUEST: usize = 64;
 const STRETCHES_PER_REQUEST: usize = 256;
 /// Credit set aside for a reply, before its size is known.
-const DESCRIPTION_BYTES: i64 = 64;
+const DESCRIPTION_BYTES: i64 = 128;
 const ROW_BYTES: i64 = 256;
 const STRETCH_BYTES: i64 = 16 << 10;
 
@@ -26,6 +26,7 @@ pub(super) struct Descent {
     run: Option<Id>,
     /// For repair: leave rows alone where this node is ahead, and tell the peer to fetch them.
     is_mutual: bool,
+    lens: Lens,
     to_describe: Vec<Stretch>,
     to_fetch: Vec<Stretch>,
     to_nudge: Vec<Stretch>,
@@ -48,10 +49,12 @@ impl Descent {
         peer: NodeId,
         partition: Partition,
         run: Id,
-        root: Digest,
+        lens: Lens,
+        root: Print,
         is_mutual: bool,
     ) -> Self {
-        let mut descent = Self { run: Some(run), is_mutual, ..Self::fetching(peer, partition, Vec::new()) };
+        let mut descent =
+            Self { run: Some(run), is_mutual, lens, ..Self::fetching(peer, partition, Vec::new()) };
         descent.compare(Stretch::ALL, local.store.root(partition), root);
         descent
     }
@@ -63,6 +66,7 @@ impl Descent {
             partition,
             run: None,
             is_mutual: false,
+            lens: Lens::Whole,
             to_describe,
             to_fetch,
             to_nudge,
@@ -75,7 +79,7 @@ impl Descent {
         if let Some((retry, _)) = &mut self.waiting {
             return if retry.keep_trying(local) { Step::UnderWay } else { Step::Abandoned };
         }
-        let (peer, partition) = (self.peer, self.partition);
+        let (peer, partition, lens) = (self.peer, self.partition, self.lens);
         for stretches in std::mem::take(&mut self.to_nudge).chunks(STRETCHES_PER_REQUEST) {
             local.send(peer, Traffic::Background, Chore::Nudge { partition, stretches: stretches.to_vec() });
         }
@@ -97,7 +101,7 @@ impl Descent {
         let (retry, set_aside) = if stretches.is_empty() {
             let branches = take_last(&mut self.to_describe, BRANCHES_PER_REQUEST);
             let set_aside = DESCRIPTION_BYTES * branches.len() as i64;
-            (Retry::send(local, peer, |id| Chore::Describe { id, partition, branches }), set_aside)
+            (Retry::send(local, peer, |id| Chore::Describe { id, partition, lens, branches }), set_aside)
         } else {
             let guess =
                 |stretch: &Stretch| if stretch.first() == stretch.last() { ROW_BYTES } else { 4 * ROW_BYTES };
@@ -166,14 +170,13 @@ impl Descent {
             }
             (Description::Rows(theirs), _) if theirs.is_empty() => {}
             (Description::Rows(theirs), _) if self.is_mutual => {
-                let mine = local.store.entries(self.partition, branch)?;
+                let mine = local.store.entries(self.partition, branch, self.lens)?;
                 self.to_fetch.extend(news(&theirs, &mine));
                 self.to_nudge.extend(news(&mine, &theirs));
             }
             (Description::Rows(theirs), _) => {
-                let mine = local.store.entries(self.partition, branch)?;
-                let differing =
-                    theirs.iter().filter(|entry| mine.iter().all(|own| own.digest != entry.digest));
+                let mine = local.store.entries(self.partition, branch, self.lens)?;
+                let differing = theirs.iter().filter(|entry| mine.iter().all(|own| own.print != entry.print));
                 self.to_fetch.extend(differing.map(|entry| Stretch::at(entry.position)));
             }
             (Description::Children(_), None) => self.to_fetch.push(branch),
@@ -181,12 +184,13 @@ impl Descent {
         Ok(())
     }
 
-    fn compare(&mut self, branch: Stretch, mine: Digest, theirs: Digest) {
+    fn compare(&mut self, branch: Stretch, mine: Digest, theirs: Print) {
+        let mine = self.lens.print(mine);
         match (mine, theirs) {
             _ if mine == theirs => {}
-            (Digest::EMPTY, _) => self.to_fetch.push(branch),
-            (_, Digest::EMPTY) if self.is_mutual => self.to_nudge.push(branch),
-            (_, Digest::EMPTY) => {}
+            (Print::EMPTY, _) => self.to_fetch.push(branch),
+            (_, Print::EMPTY) if self.is_mutual => self.to_nudge.push(branch),
+            (_, Print::EMPTY) => {}
             _ => self.to_describe.push(branch),
         }
     }
@@ -200,7 +204,7 @@ fn news<'a>(from: &'a [Entry], to: &'a [Entry]) -> impl Iterator<Item = Stretch>
         // Two keys may share a position, and then the weights are not comparable.
         let is_alone =
             from.iter().filter(|own| own.position == entry.position).count() == 1 && others().count() == 1;
-        others().all(|other| other.digest != entry.digest && !(is_alone && other.weight > entry.weight))
+        others().all(|other| other.print != entry.print && !(is_alone && other.weight > entry.weight))
     };
     from.iter().filter(is_news).map(|entry| Stretch::at(entry.position))
 }

@@ -3,7 +3,8 @@
 //! Each home is asked ever finer questions, so that a row is sent only to one that lacks something of it:
 //!
 //! 1. **Survey.** A hash for every few rows. Only a former home has any to send, since a home's copy is
-//!    likely to equal its own; for hints this just asks whether every home is ready.
+//!    likely to equal its own; for hints this just asks whether every home is ready. Where a hash differs,
+//!    the home lists its rows' digests: usually a write has changed one row, and the rest are in no doubt.
 //! 2. **Offer.** The dots of each row that is still in doubt.
 //! 3. **Give.** The rows that the home asked for, once it has credit for them.
 //!
@@ -24,8 +25,10 @@ use crate::time::millis;
 
 const CHUNK_ROWS: usize = 256;
 const CHUNK_BYTES: usize = 48 << 10;
-const ROWS_PER_SURVEYED_STRETCH: usize = 16;
-const BUSY_PAUSE: Duration = millis(60);
+pub(super) const ROWS_PER_SURVEYED_STRETCH: usize = 16;
+/// A home without credit is asked again after this, doubled each time: every request repeats its hashes.
+const BUSY_PAUSE: Duration = millis(100);
+const MAX_DOUBLINGS: u32 = 4;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Step {
@@ -57,6 +60,8 @@ struct Recipient {
     node: NodeId,
     stage: Stage,
     retry: Option<Retry>,
+    /// How often it has been busy lately.
+    doublings: u32,
 }
 
 pub(super) struct Handoff {
@@ -77,13 +82,18 @@ impl Handoff {
             homes: local.view.ring().homes(partition),
             recipients: recipients
                 .iter()
-                .map(|&node| Recipient { node, stage: Stage::Done, retry: None })
+                .map(|&node| Recipient { node, stage: Stage::Done, retry: None, doublings: 0 })
                 .collect(),
             chunk: Vec::new(),
             is_surveyed_by_hash: local.standings.of(partition).tenure == Tenure::Former,
-            next: None,
+            next: Some(0),
         };
-        handoff.survey(local, 0)?;
+        if handoff.is_surveyed_by_hash {
+            // A new home turns this down until it has fetched the partition, so begin with an empty chunk.
+            handoff.send_survey(local, &[]);
+        } else {
+            handoff.survey(local, 0)?;
+        }
         Ok(handoff)
     }
 
@@ -114,9 +124,12 @@ impl Handoff {
         match verdict {
             Verdict::NotReady => return Ok(Step::Blocked(from)),
             Verdict::Busy => {
-                let pause = BUSY_PAUSE.mul_f64(0.5 + local.rng.f64());
-                self.recipients[index].retry.iter_mut().for_each(|retry| retry.postpone(local.now + pause));
+                let Recipient { retry, doublings, .. } = &mut self.recipients[index];
+                let pause = (BUSY_PAUSE * (1 << *doublings)).mul_f64(0.5 + local.rng.f64());
+                *doublings = MAX_DOUBLINGS.min(*doublings + 1);
+                retry.iter_mut().for_each(|retry| retry.postpone(local.now + pause));
             }
+            Verdict::Differs(stretches, rows) => self.differs(index, &stretches, rows),
             Verdict::Lacks(lacking) => self.lacks(local, index, &lacking)?,
         }
 
@@ -127,7 +140,7 @@ impl Handoff {
         if !self.recipients.iter().all(|recipient| matches!(recipient.stage, Stage::Done)) {
             return Ok(Step::UnderWay);
         }
-        if self.recipients.len() == self.homes.len() {
+        if self.recipients.len() == self.homes.len() && (!self.chunk.is_empty() || self.next.is_none()) {
             self.release(local)?;
         }
         let Some(next) = self.next else { return Ok(Step::Finished) };
@@ -156,22 +169,35 @@ impl Handoff {
         };
         let groups = self.chunk.chunks(ROWS_PER_SURVEYED_STRETCH).filter(|_| self.is_surveyed_by_hash);
         let stretches: Vec<_> = groups.map(summarise).collect();
-        for index in 0..self.recipients.len() {
-            self.send(local, index, Stage::Surveying, HandoffStep::Survey(stretches.clone()));
-        }
+        self.send_survey(local, &stretches);
         Ok(())
+    }
+
+    fn send_survey(&mut self, local: &mut Local, stretches: &[(Stretch, Digest)]) {
+        for index in 0..self.recipients.len() {
+            self.send(local, index, Stage::Surveying, HandoffStep::Survey(stretches.to_vec()));
+        }
+    }
+
+    fn differs(&mut self, index: usize, stretches: &[u16], mut theirs: Vec<Digest>) {
+        let recipient = &mut self.recipients[index];
+        if let Stage::Surveying = recipient.stage {
+            theirs.sort_unstable();
+            let differs = |row: usize| {
+                stretches.contains(&((row / ROWS_PER_SURVEYED_STRETCH) as u16))
+                    && theirs.binary_search(&self.chunk[row].digest).is_err()
+            };
+            let in_doubt = (0..self.chunk.len()).filter(|&row| !self.is_surveyed_by_hash || differs(row));
+            (recipient.stage, recipient.retry) = (Stage::Surveyed(in_doubt.collect()), None);
+        }
     }
 
     fn lacks(&mut self, local: &mut Local, index: usize, lacking: &[u16]) -> Result<(), NoDisk> {
         let recipient = &mut self.recipients[index];
         recipient.retry = None;
         match std::mem::replace(&mut recipient.stage, Stage::Done) {
-            Stage::Surveying => {
-                let group_of = |row: usize| (row / ROWS_PER_SURVEYED_STRETCH) as u16;
-                let is_in_doubt =
-                    |row: &usize| !self.is_surveyed_by_hash || lacking.contains(&group_of(*row));
-                recipient.stage = Stage::Surveyed((0..self.chunk.len()).filter(is_in_doubt).collect());
-            }
+            // That is no answer to a survey, so it settles nothing.
+            Stage::Surveying => recipient.stage = Stage::Surveyed((0..self.chunk.len()).collect()),
             Stage::Offering(rows) => {
                 let wanted = lacking.iter().filter_map(|outline| rows.get(usize::from(*outline)));
                 let mut stretches: Vec<_> =
@@ -225,7 +251,7 @@ impl Handoff {
             (self.partition, self.homes.digest(), &mut self.recipients[index]);
         recipient.retry =
             Some(Retry::send(local, recipient.node, |id| Chore::Hand { id, partition, homes, step }));
-        recipient.stage = stage;
+        (recipient.stage, recipient.doublings) = (stage, recipient.doublings / 2);
     }
 
     fn release(&mut self, local: &mut Local) -> Result<(), NoDisk> {

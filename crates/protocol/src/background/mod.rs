@@ -59,9 +59,11 @@ impl Background {
 
     fn route(&mut self, local: &mut Local, from: Asker, chore: Chore) -> Result<(), NoDisk> {
         match chore {
-            Chore::Compare { id, steps, groups } => serve::compare(local, from, id, &steps, &groups),
-            Chore::Describe { id, partition, branches } => {
-                serve::describe(local, from, id, partition, &branches)?
+            Chore::Compare { id, steps, lens, groups } => {
+                serve::compare(local, from, id, &steps, lens, &groups)
+            }
+            Chore::Describe { id, partition, lens, branches } => {
+                serve::describe(local, from, id, partition, lens, &branches)?
             }
             Chore::Fetch { id, partition, stretches, resume } => {
                 serve::fetch(local, from, id, partition, &stretches, resume)?

@@ -3,11 +3,12 @@
 
 use cartwheel_ring::Partition;
 
+use super::handoff::ROWS_PER_SURVEYED_STRETCH;
 use super::syncs::GROUP;
 use crate::local::{Asker, Local};
 use crate::message::{Chore, HandoffStep, Id, Verdict};
 use crate::replica::Fitness;
-use crate::store::{Bookmark, Digest, NoDisk, Stretch};
+use crate::store::{Bookmark, Digest, Lens, NoDisk, Print, Stretch};
 
 /// A request that names more things than this did not come from a sound peer.
 pub(super) const MAX_NAMED: usize = 1024;
@@ -16,7 +17,7 @@ const NAME_BYTES: i64 = 32;
 
 /// The reply waits for the disk. That way it also promises that the ring it names is stored, and that
 /// every write confirmed under an earlier one is where the scans that follow will find it.
-pub(super) fn compare(local: &mut Local, from: Asker, id: Id, steps: &[u16], groups: &[Digest]) {
+pub(super) fn compare(local: &mut Local, from: Asker, id: Id, steps: &[u16], lens: Lens, groups: &[Print]) {
     let step = |last: &mut u16, step: &u16| {
         *last = last.saturating_add(*step);
         Some(Partition(*last))
@@ -33,9 +34,10 @@ pub(super) fn compare(local: &mut Local, from: Asker, id: Id, steps: &[u16], gro
     for (index, (group, theirs)) in partitions.chunks(GROUP).zip(groups).enumerate() {
         let mine: Vec<_> = group.iter().map(|partition| local.store.root(*partition)).collect();
         let sum = Digest::of_all(mine.iter().copied());
-        if sum != *theirs {
+        if lens.print(sum) != *theirs {
             // Most members asked in a census hold nothing, and say so with no roots at all.
-            roots.push((index as u16, if sum == Digest::EMPTY { Vec::new() } else { mine }));
+            let shown = mine.into_iter().filter(|_| sum != Digest::EMPTY);
+            roots.push((index as u16, shown.map(|root| lens.print(root)).collect()));
         }
     }
     local.answer_when_synced(
@@ -49,12 +51,13 @@ pub(super) fn describe(
     from: Asker,
     id: Id,
     partition: Partition,
+    lens: Lens,
     branches: &[Stretch],
 ) -> Result<(), NoDisk> {
     if local.standings.has(partition) && branches.len() <= MAX_NAMED {
         let descriptions = branches
             .iter()
-            .map(|branch| local.store.describe(partition, *branch))
+            .map(|branch| local.store.describe(partition, *branch, lens))
             .collect::<Result<_, _>>()?;
         local.answer(from, Chore::Described { id, run: local.run, partition, descriptions });
     }
@@ -100,11 +103,17 @@ pub(super) fn take_over(
             local.pacer.spend(dc, 4 * NAME_BYTES * theirs.len() as i64);
             let stretches: Vec<_> = theirs.iter().map(|(stretch, _)| *stretch).collect();
             let mine = local.store.sums(partition, &stretches)?;
-            Verdict::Lacks(
-                (0..theirs.len() as u16)
-                    .filter(|n| mine[usize::from(*n)].0 != theirs[usize::from(*n)].1)
-                    .collect(),
-            )
+            let (mut differing, mut rows) = (Vec::new(), Vec::new());
+            for index in (0..theirs.len()).filter(|&index| mine[index].0 != theirs[index].1) {
+                differing.push(index as u16);
+                rows.extend(local.store.digests(
+                    partition,
+                    stretches[index],
+                    2 * ROWS_PER_SURVEYED_STRETCH,
+                )?);
+            }
+            local.pacer.spend(dc, size_of_val(&rows[..]) as i64);
+            Verdict::Differs(differing, rows)
         }
         HandoffStep::Offer(outlines) if outlines.len() <= MAX_NAMED => {
             let mut lacking = Vec::new();

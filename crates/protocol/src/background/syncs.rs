@@ -16,7 +16,7 @@ use crate::local::Local;
 use crate::membership::reconcile;
 use crate::message::{Chore, Id};
 use crate::replica::{Fitness, Standing};
-use crate::store::{Digest, Stretch};
+use crate::store::{Digest, Lens, Print, Stretch};
 
 /// Roots are first compared this many at a time.
 pub(super) const GROUP: usize = 8;
@@ -49,13 +49,14 @@ struct Comparison {
     purpose: Purpose,
     epoch: u64,
     members: Digest,
+    lens: Lens,
     /// With the roots that were sent.
     partitions: Vec<(Partition, Digest)>,
     retry: Retry,
 }
 
 enum Start {
-    Root { run: Id, root: Digest },
+    Root { run: Id, lens: Lens, root: Print },
     Nudged(Vec<Stretch>),
 }
 
@@ -99,19 +100,23 @@ impl Syncs {
             .iter()
             .scan(0, |last, (next, _)| Some(next.0 - std::mem::replace(last, next.0)))
             .collect();
+        let lens = match purpose {
+            Purpose::CatchUp => Lens::Whole,
+            Purpose::Repair => Lens::Short { salt: local.rng.u8(..) },
+        };
         let groups = partitions
             .chunks(GROUP)
-            .map(|group| Digest::of_all(group.iter().map(|(_, root)| *root)))
+            .map(|group| lens.print(Digest::of_all(group.iter().map(|(_, root)| *root))))
             .collect();
         let mut request = Id(0);
         let retry = Retry::send(local, peer, |id| {
             request = id;
-            Chore::Compare { id, steps, groups }
+            Chore::Compare { id, steps, lens, groups }
         });
         self.open.insert((peer, purpose), 1);
         self.comparisons.insert(
             request,
-            Comparison { peer, purpose, epoch, members: local.view.digest(), partitions, retry },
+            Comparison { peer, purpose, epoch, members: local.view.digest(), lens, partitions, retry },
         );
     }
 
@@ -152,9 +157,9 @@ impl Syncs {
         run: Id,
         members: Digest,
         standings: &[(Standing, u16)],
-        roots: &[(u16, Vec<Digest>)],
+        roots: &[(u16, Vec<Print>)],
     ) {
-        let Comparison { peer, purpose, .. } = *comparison;
+        let Comparison { peer, purpose, lens, .. } = *comparison;
         let epoch = (members == comparison.members).then_some(comparison.epoch);
         if members != local.view.digest() {
             reconcile(local, peer);
@@ -163,21 +168,22 @@ impl Syncs {
             standings.iter().flat_map(|(standing, count)| std::iter::repeat_n(*standing, (*count).into()));
         for (index, (&(partition, sent), standing)) in comparison.partitions.iter().zip(standings).enumerate()
         {
+            let sent = lens.print(sent);
             let root = match roots.binary_search_by_key(&(index / GROUP), |(group, _)| usize::from(*group)) {
-                Ok(at) => roots[at].1.get(index % GROUP).copied().unwrap_or(Digest::EMPTY),
+                Ok(at) => roots[at].1.get(index % GROUP).copied().unwrap_or(Print::EMPTY),
                 Err(_) => sent,
             };
             let synced = Synced { peer, partition, standing, epoch };
             // A replica that is still unfit is fetching everything anyway.
             let is_fit = |standing: Standing| standing.is_home && standing.fitness > Fitness::Unfit;
             match purpose {
-                Purpose::CatchUp if root == sent || root == Digest::EMPTY => self.finished.push(synced),
+                Purpose::CatchUp if root == sent || root == Print::EMPTY => self.finished.push(synced),
                 Purpose::Repair
                     if root == sent || !is_fit(standing) || !is_fit(local.standings.of(partition)) => {}
                 _ => {
                     *self.open.entry((peer, purpose)).or_default() += 1;
                     self.queues[purpose as usize]
-                        .push_back((Job { purpose: Some(purpose), synced }, Start::Root { run, root }));
+                        .push_back((Job { purpose: Some(purpose), synced }, Start::Root { run, lens, root }));
                 }
             }
         }
@@ -221,7 +227,9 @@ impl Syncs {
         }
         let is_mutual = job.purpose == Some(Purpose::Repair);
         let descent = match start {
-            Start::Root { run, root } => Descent::from_root(local, peer, partition, run, root, is_mutual),
+            Start::Root { run, lens, root } => {
+                Descent::from_root(local, peer, partition, run, lens, root, is_mutual)
+            }
             Start::Nudged(stretches) => Descent::fetching(peer, partition, stretches),
         };
         self.descents.insert(partition, (job, descent));

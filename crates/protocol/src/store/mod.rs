@@ -27,7 +27,7 @@ pub use self::copy::StoredCopy;
 pub(crate) use self::parcel::{Bookmark, Page, Parcel};
 pub(crate) use self::staging::NoDisk;
 pub(crate) use self::survey::{Description, Entry};
-pub(crate) use self::tree::{Digest, Stretch};
+pub(crate) use self::tree::{Digest, Lens, Print, Stretch};
 use self::{cache::Cache, decoded::Decoded, receipts::Generations, staging::Staging, tree::Forest};
 use crate::replica::Tenure;
 

@@ -7,14 +7,14 @@ use cartwheel_ring::{Key, Partition};
 use serde::{Deserialize, Serialize};
 
 use super::tree::FANOUT;
-use super::{Digest, NoDisk, Store, Stretch, layout};
+use super::{Digest, Lens, NoDisk, Print, Store, Stretch, layout};
 
 /// A branch with no more rows than this is listed; one more level would cost as much.
-const MAX_LISTED: u64 = 4;
+const MAX_LISTED: u64 = 12;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Description {
-    Children([Digest; FANOUT]),
+    Children([Print; FANOUT]),
     Rows(Vec<Entry>),
 }
 
@@ -22,7 +22,7 @@ pub(crate) enum Description {
 pub(crate) struct Entry {
     #[serde(with = "postcard::fixint::le")]
     pub position: u32,
-    pub digest: Digest,
+    pub print: Print,
     /// See [`Row::weight`].
     pub weight: u64,
 }
@@ -78,24 +78,53 @@ impl Store {
         Ok(sums)
     }
 
-    pub fn entries(&mut self, partition: Partition, stretch: Stretch) -> Result<Vec<Entry>, NoDisk> {
+    pub fn entries(
+        &mut self,
+        partition: Partition,
+        stretch: Stretch,
+        lens: Lens,
+    ) -> Result<Vec<Entry>, NoDisk> {
         let mut entries = Vec::new();
         self.scan(partition, stretch, |key, row| {
             let weight = Row::decode(row).map_or(0, |row| row.weight());
-            entries.push(Entry { position: key.position(), digest: Digest::of_row(&key, row), weight });
+            entries.push(Entry {
+                position: key.position(),
+                print: lens.print(Digest::of_row(&key, row)),
+                weight,
+            });
             ControlFlow::Continue(())
         })?;
         Ok(entries)
     }
 
-    pub fn describe(&mut self, partition: Partition, branch: Stretch) -> Result<Description, NoDisk> {
+    pub fn describe(
+        &mut self,
+        partition: Partition,
+        branch: Stretch,
+        lens: Lens,
+    ) -> Result<Description, NoDisk> {
         if let Some(children) = branch.children() {
             let sums = self.sums(partition, &children)?;
             if sums.iter().map(|(_, rows)| rows).sum::<u64>() > MAX_LISTED {
-                return Ok(Description::Children(std::array::from_fn(|child| sums[child].0)));
+                return Ok(Description::Children(std::array::from_fn(|child| lens.print(sums[child].0))));
             }
         }
-        self.entries(partition, branch).map(Description::Rows)
+        self.entries(partition, branch, lens).map(Description::Rows)
+    }
+
+    /// The digests of the first `most` synced rows in a stretch.
+    pub fn digests(
+        &mut self,
+        partition: Partition,
+        stretch: Stretch,
+        most: usize,
+    ) -> Result<Vec<Digest>, NoDisk> {
+        let mut digests = Vec::new();
+        self.scan(partition, stretch, |key, row| {
+            digests.push(Digest::of_row(&key, row));
+            if digests.len() < most { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        Ok(digests)
     }
 
     /// The synced row of the key with this hash; empty if there is none.

@@ -13,8 +13,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const LEAVES: usize = 256;
 const LEAF_SHIFT: u32 = 24;
-/// Narrow, because each level of a descent sends this many digests to find one difference.
-pub(super) const FANOUT: usize = 4;
+/// The headers of a round trip cost as much as this many short prints.
+pub(super) const FANOUT: usize = 16;
+/// The most that fits in three bytes on the wire.
+const SHORT_PRINT_BITS: u32 = 21;
 
 /// A hash of some rows. That of no rows is zero.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -43,6 +45,35 @@ impl BitXor for Digest {
 impl BitXorAssign for Digest {
     fn bitxor_assign(&mut self, other: Self) {
         self.0 ^= other.0;
+    }
+}
+
+/// A digest as it is sent in a sync. Small ones take fewer bytes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Print(u64);
+
+impl Print {
+    pub const EMPTY: Self = Self(0);
+}
+
+/// How much of each digest a sync compares.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Lens {
+    /// For catching up, where a difference that is overlooked could be a wrong answer.
+    Whole,
+    /// For repair. One difference in two million is overlooked, until the next round takes another salt.
+    Short { salt: u8 },
+}
+
+impl Lens {
+    pub fn print(self, digest: Digest) -> Print {
+        match self {
+            Self::Short { salt } if digest != Digest::EMPTY => {
+                let hash = xxh3_64_with_seed(&digest.0.to_le_bytes(), salt.into());
+                Print((hash >> (64 - SHORT_PRINT_BITS)).max(1))
+            }
+            _ => Print(digest.0),
+        }
     }
 }
 
