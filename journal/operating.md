@@ -25,6 +25,10 @@ Only the last was built; the others fell to these arguments, not to measurements
 While nobody looks, nothing is sent; a test checks that. Nodes send histograms, which are added before a percentile is
 taken. The browser test of 600 nodes multiplies a real overview of six, so it tests the layout and not the gathering.
 
+Three overviews of a real cluster of 600 were 457 KB each. Two had every member. The third, taken while write p99 was
+over 400 ms, lacked 21. We took those for slow rather than down, and doubled the wait to 2.4 s; that has not been tried
+at this size.
+
 ## Two wrong guesses
 
 **"An overview up to a second old is fresh enough."** The README's own examples, run as a test, showed otherwise: they

@@ -5,7 +5,7 @@ import { $, count, duration, html, key, millis, svg } from "./text.js";
 const SHORTEST_SPAN_MS = 60_000;
 const LONGEST_SPAN_MS = 300_000;
 /** Readings further apart than this are not joined: the page was hidden, or the node was down. */
-const GAP_MS = 5_000;
+const GAP_MS = 8_000;
 const DC_TONES = 6;
 const MARGIN = { top: 8, right: 46, bottom: 18 };
 

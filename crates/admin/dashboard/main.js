@@ -5,7 +5,7 @@ import { drawNodes } from "./nodes.js";
 import { $, count, duration, html } from "./text.js";
 
 const PAUSE_MS = 1000;
-const PATIENCE_MS = 5000;
+const PATIENCE_MS = 8000;
 const HEADLINES = { settled: "Settled", settling: "Settling", impaired: "Impaired, still serving", failing: "Failing" };
 const WORK = {
   hints: ["Hints", "rows", "holding_hints"],

@@ -1,6 +1,6 @@
 //! Says, in words, whether the cluster is safe.
 
-use crate::api::{Health, Level, Node, Overview, State};
+use crate::api::{Datacenter, Health, Level, Node, Overview, State};
 
 const READ_LIMIT_MS: f64 = 50.0;
 const WRITE_LIMIT_MS: f64 = 100.0;
@@ -49,15 +49,15 @@ pub(crate) fn judge(overview: &Overview) -> Health {
             }
             _ => unreachable.extend(down),
         }
-        for (flow, what, limit) in
-            [(&dc.load.reads, "Read", READ_LIMIT_MS), (&dc.load.writes, "Write", WRITE_LIMIT_MS)]
-        {
-            if let Some(p99) = flow.p99_ms.filter(|p99| *p99 > limit && flow.per_second >= TELLING_RATE) {
-                note(
-                    Level::Impaired,
-                    format!("{what} p99 in {} is {p99:.0} ms, over the {limit} ms limit.", dc.name),
-                );
-            }
+    }
+    for (kind, limit) in [("Read", READ_LIMIT_MS), ("Write", WRITE_LIMIT_MS)] {
+        let is_slow = |dc: &&Datacenter| {
+            let flow = if kind == "Read" { &dc.load.reads } else { &dc.load.writes };
+            flow.p99_ms > Some(limit) && flow.per_second >= TELLING_RATE
+        };
+        let slow: Vec<_> = overview.datacenters.iter().filter(is_slow).map(|dc| dc.name.as_str()).collect();
+        if !slow.is_empty() {
+            note(Level::Impaired, format!("{kind} p99 is over {limit} ms in {}.", slow.join(", ")));
         }
     }
     for (level, nodes, what) in [
@@ -92,9 +92,9 @@ pub(crate) fn judge(overview: &Overview) -> Health {
     Health { level, reasons: findings.into_iter().map(|(_, reason)| reason).collect() }
 }
 
-/// Rounded up, so that a few keys never read as none.
+/// A few keys never read as none.
 fn share(partitions: usize, overview: &Overview) -> String {
-    format!("{}%", (partitions * 1000).div_ceil(overview.shape.partitions) as f64 / 10.0)
+    format!("{:.1}%", (100.0 * partitions as f64 / overview.shape.partitions as f64).max(0.1))
 }
 
 fn names(nodes: &[&Node]) -> String {

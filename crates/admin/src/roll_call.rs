@@ -21,7 +21,8 @@ use tokio::time::{Instant, timeout_at};
 use crate::Admin;
 use crate::api::{Accepted, Outcome, Outcomes, Retune};
 
-const ROUNDS: u32 = 3;
+/// Together about as long as the failure detector waits: an overloaded node is slow, not gone.
+const ROUNDS: u32 = 6;
 const ROUND: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Serialize, Deserialize)]
