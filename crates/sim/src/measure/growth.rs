@@ -42,25 +42,23 @@ pub fn growth(year: &Year) -> Growth<'_> {
     shop(&mut cluster, &key, year.lines);
     let mut bytes = vec![size(&cluster)];
 
-    let events = year.restarts + year.moves;
-    let mut moves = 0;
-    for event in 1..=events {
-        let home = cluster.homes(&key)[event % 3];
-        if moves < event * year.moves / events {
-            // Its neighbour takes over, and hands back when it returns: two moves.
+    let (mut restarts, mut moves) = (0, 0);
+    for quarter in 1..=4 {
+        while restarts < year.restarts * quarter / 4 {
+            restarts += 1;
+            cluster.restart(cluster.homes(&key)[restarts % 3]);
+            shop(&mut cluster, &key, year.lines);
+        }
+        while moves + 2 <= year.moves * quarter / 4 {
+            // A neighbour takes over, and hands back when the home returns.
             moves += 2;
+            let home = cluster.homes(&key)[moves % 3];
             cluster.leave(home, home);
-            cluster.settle();
             shop(&mut cluster, &key, year.lines);
             cluster.rejoin(home);
-        } else if event - moves <= event * year.restarts / events {
-            cluster.restart(home);
+            shop(&mut cluster, &key, year.lines);
         }
-        cluster.settle();
-        shop(&mut cluster, &key, year.lines);
-        if event * 4 / events == bytes.len() {
-            bytes.push(size(&cluster));
-        }
+        bytes.push(size(&cluster));
     }
 
     let seen = cluster.read(0, &key);
@@ -72,8 +70,9 @@ pub fn growth(year: &Year) -> Growth<'_> {
     Growth { year, bytes, cleared_bytes: size(&cluster) }
 }
 
-/// Enough adds through each home for every line to count as busy.
+/// Once the cluster has settled, enough adds through each home for every line to count as busy.
 fn shop(cluster: &mut Cluster, key: &Key, lines: usize) {
+    cluster.settle();
     let changes: Vec<_> = (0..lines).map(|line| Change::Add(format!("item-{line:011}"), 1)).collect();
     for home in cluster.homes(key).repeat(4) {
         cluster.save(home, key, Write { w: 3, changes: changes.clone(), ..Write::default() });
