@@ -14,3 +14,4 @@
 | The pacer was told only of replies that had not been hedged, and a reply is hedged before it is late enough to matter. So it never heard of slow reads. | Reading the code, after a profile showed 47 hedges to 100 requests | It is told the time of each whole read |
 | `cartwheel status --wait` could answer "settled" from an overview gathered up to a second before it was asked, and so before a cut or a restart. | The README's examples, run as a test | An overview is always gathered after the request for it |
 | `cartwheel remove` did not warn of partitions whose other homes had died in the last few seconds. | Trying it by hand | The preview asks every member, not the failure detector |
+| An object row that claimed trillions of versions made the check of a salvaged disk run for days. | Fuzzing stored rows | The check goes by the values that are on the disk |

@@ -1,9 +1,11 @@
 //! One key's copy, read straight from a disk with no node running on it.
 
+use std::ops::ControlFlow;
+
 use bytes::Bytes;
 use cartwheel_causal::{Dot, Row, Span};
-use cartwheel_disk::{Disk, DiskError};
-use cartwheel_ring::{Key, Layout, Space};
+use cartwheel_disk::{Disk, DiskError, Visitor};
+use cartwheel_ring::{Key, Layout, Partition, Space};
 
 use super::layout;
 
@@ -20,14 +22,32 @@ impl StoredCopy {
         let partition = cluster.partition_of(key);
         let encoded = disk.get(&layout::row(partition, key))?.unwrap_or_default();
         let row = Row::decode(&encoded).map_err(|error| DiskError::Damaged(error.to_string()))?;
-        let mut copy = Self { row: row.clone(), values: Vec::new() };
-        for dot in row.live_dots(Dot::FIRST).take_while(|_| key.space() == Space::Object) {
-            let span = Span { lane: dot.lane, start: dot.counter, end: dot.counter + 1 };
-            match disk.get(&layout::value(partition, key, dot))? {
-                Some(value) => copy.values.push(value),
-                None => copy.row = copy.row.without(&Row::live(b"", span)),
-            }
+        if key.space() == Space::Cart {
+            return Ok(Self { row, values: Vec::new() });
         }
-        Ok(copy)
+        let row = with_values(&row, partition, key, |from, until, visit| disk.scan(from, until, visit))?;
+        let value = |dot| disk.get(&layout::value(partition, key, dot)).transpose();
+        Ok(Self { values: row.live_dots(Dot::FIRST).filter_map(value).collect::<Result<_, _>>()?, row })
     }
+}
+
+/// An object's row, less the versions whose values are not on the disk. It goes by the values that are
+/// there and not by the row's dots, of which a damaged row may claim trillions.
+pub(super) fn with_values<E>(
+    row: &Row,
+    partition: Partition,
+    key: &Key,
+    scan: impl FnOnce(&[u8], &[u8], &mut Visitor<'_>) -> Result<(), E>,
+) -> Result<Row, E> {
+    let [from, until] = [0, u8::MAX].map(|byte| layout::value(partition, key, Dot::from_bytes([byte; 16])));
+    let mut present = Row::default();
+    scan(&from, &until, &mut |entry, _| {
+        if let Some(Dot { lane, counter }) = entry.last_chunk().map(|dot| Dot::from_bytes(*dot))
+            && counter < Span::LIMIT
+        {
+            present = present.merge(&Row::live(b"", Span { lane, start: counter, end: counter + 1 }));
+        }
+        ControlFlow::Continue(())
+    })?;
+    Ok(row.without(&row.without(&present)).merge(&row.dead()))
 }

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cartwheel_causal::{Dot, Row, Span};
+use cartwheel_causal::Row;
 use cartwheel_disk::Disk;
 use cartwheel_ring::{Key, Member, Members, Partition, Space};
 
+use super::copy::with_values;
 use super::{Digest, NoDisk, Store, layout};
 use crate::replica::Tenure;
 
@@ -89,16 +90,12 @@ impl Store {
     fn forget_missing_versions(&mut self, key: &Key) -> Result<bool, NoDisk> {
         let before = self.encoded_row(key)?;
         let (row, partition) = (self.decode(key, &before)?, self.layout.partition_of(key));
-        let mut missing = Row::default();
-        for dot in row.live_dots(Dot::FIRST) {
-            if self.staging.get(&layout::value(partition, key, dot))?.is_none() {
-                let span = Span { lane: dot.lane, start: dot.counter, end: dot.counter + 1 };
-                missing = missing.merge(&Row::live(b"", span));
-            }
+        let kept =
+            with_values(&row, partition, key, |from, until, visit| self.staging.scan(from, until, visit))?;
+        let is_changed = !kept.covers(&row);
+        if is_changed {
+            self.replace(key, &before, kept.encode().into());
         }
-        if !missing.is_empty() {
-            self.replace(key, &before, row.without(&missing).encode().into());
-        }
-        Ok(!missing.is_empty())
+        Ok(is_changed)
     }
 }
