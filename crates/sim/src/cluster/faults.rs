@@ -9,7 +9,7 @@ use cartwheel_protocol::Node;
 use super::disk::{Entries, VirtualDisk};
 use super::machine::{Pause, Process};
 use super::network::Cut;
-use super::{Cluster, Event, Host, Packet, Weather, add};
+use super::{Cluster, Event, Host, Packet, Standing, Weather, add};
 use crate::millis;
 
 pub(super) const SYNC_TIME: Duration = millis(4);
@@ -30,6 +30,9 @@ impl Cluster {
             return;
         }
         trace!(self, "{} STARTS", self.name(host));
+        if self.standing(host) == Standing::Removed {
+            self.machines[host].standing = Standing::Returned;
+        }
         let down = self.machines[host].down.take();
         self.end_fault(down);
         let seeds: Vec<Host> =

@@ -36,7 +36,10 @@ pub enum Standing {
     /// Has gone before and was started afresh, so it may yet hear the old order to go.
     Rejoined,
     Leaving,
+    /// Stopped, and stays so.
     Removed,
+    /// Removed, and yet started again. It may take writes until it hears, so it must hand them over.
+    Returned,
     /// Said that it could exit, and its disk was thrown away.
     Left,
 }

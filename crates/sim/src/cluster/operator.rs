@@ -84,7 +84,7 @@ impl Cluster {
         let name = self.name(host).to_owned();
         let is_taken = self.is_awake(via)
             && self.drive(via, |node, now| match standing {
-                Standing::Removed => node.remove(now, &name).is_ok(),
+                Standing::Removed | Standing::Returned => node.remove(now, &name).is_ok(),
                 _ => node.leave(now, &name).is_ok(),
             });
         if is_taken && self.standing(host) != Standing::Left {
@@ -106,8 +106,8 @@ impl Cluster {
             let record = self.node(via).and_then(|node| node.members().get(self.machines[host].member.id()));
             match (self.standing(host), record.map(|record| record.phase)) {
                 (Standing::Leaving, Some(Phase::Active)) => self.order(host, Standing::Leaving, via),
-                (Standing::Removed, Some(Phase::Active | Phase::Leaving)) => {
-                    self.order(host, Standing::Removed, via)
+                (gone @ (Standing::Removed | Standing::Returned), Some(Phase::Active | Phase::Leaving)) => {
+                    self.order(host, gone, via)
                 }
                 _ => continue,
             };

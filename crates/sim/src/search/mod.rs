@@ -49,7 +49,8 @@ pub fn run(seed: u64, trace: bool) -> Run {
     }
     let mut cluster = Cluster::new(shape, rng.u64(..));
     // Now and then the trouble starts before the cluster is even founded.
-    if rng.u8(..16) > 0 {
+    let is_founded = rng.u8(..16) > 0;
+    if is_founded {
         cluster.settle();
     }
     if rng.bool() {
@@ -60,7 +61,7 @@ pub fn run(seed: u64, trace: bool) -> Run {
         });
     }
 
-    let (shoppers, nemesis) = (Shoppers::new(&mut rng), Nemesis::new(&mut rng));
+    let (shoppers, nemesis) = (Shoppers::new(&mut rng), Nemesis::new(&mut rng, is_founded));
     let mut world = World { cluster, rng, plans: Agenda::default(), shoppers, nemesis };
     let length = seconds(world.rng.u64(4..=16));
     world.plan_faults(length);

@@ -44,12 +44,13 @@ pub struct Nemesis {
     ambushes: usize,
     /// With too many lost, the promises would cover nothing.
     disks_to_lose: usize,
-    /// Whether the first data center may be left with fewer members than it has replicas.
+    /// Whether the first data center may be left with fewer members than it has replicas. A cluster
+    /// that is short from the start is not founded at all, by design.
     may_run_short: bool,
 }
 
 impl Nemesis {
-    pub fn new(rng: &mut Rng) -> Self {
+    pub fn new(rng: &mut Rng, is_founded: bool) -> Self {
         // The most that an idempotency key is promised to survive.
         if rng.u8(..10) == 0 {
             return Self {
@@ -60,7 +61,7 @@ impl Nemesis {
                 may_run_short: false,
             };
         }
-        let (mut allowed, may_run_short) = (FAULTS.to_vec(), rng.u8(..8) == 0);
+        let (mut allowed, may_run_short) = (FAULTS.to_vec(), rng.u8(..8) == 0 && is_founded);
         rng.shuffle(&mut allowed);
         allowed.truncate(pick(rng, &[2, 3, 5, 8, FAULTS.len()]));
         Self {
