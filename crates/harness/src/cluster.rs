@@ -62,7 +62,7 @@ pub struct Node {
     pub(crate) process: Option<Process>,
     pub(crate) paused: bool,
     pub(crate) small_disk: bool,
-    member: bool,
+    pub(crate) member: bool,
 }
 
 impl Node {
@@ -327,10 +327,12 @@ impl Cluster {
         Ok(())
     }
 
-    /// Starts a new node, and returns its name without waiting for it to move in.
+    /// Starts a new node, and returns its name without waiting for it to move in. In a split, it is
+    /// on the side of its data center's first node.
     pub fn join(&mut self, dc: &str) -> Result<String> {
         let name = self.plan_node(dc)?;
         self.begin(FaultKind::Joining(name.clone()));
+        self.share_cuts(&self.names_in(dc)[0], &name)?;
         self.restart(&name)?;
         Ok(name)
     }
@@ -355,7 +357,8 @@ impl Cluster {
     fn dismiss(&mut self, name: &str, verb: &str) -> Result<()> {
         self.begin(FaultKind::Leaving(name.into()));
         self.node_mut(name).member = false;
-        let (mut client, path) = (self.any_client()?, format!("/v1/admin/members/{name}/{verb}"));
+        let mut client = if self.node(name).is_running() { self.client(name) } else { self.any_client()? };
+        let path = format!("/v1/admin/members/{name}/{verb}");
         // A removal may be refused until the node asked has noticed the death.
         self.wait_for(&path, |_| client.send("POST", &path, &[], b"")?.json().map(drop))
     }

@@ -57,6 +57,18 @@ impl Cluster {
         Ok(())
     }
 
+    /// Cuts a new node off from whatever an old one is cut off from.
+    pub(crate) fn share_cuts(&mut self, old: &str, new: &str) -> Result<()> {
+        let to: Vec<_> = self.cuts.iter().filter(|(from, _)| from == old).map(|(_, to)| to.clone()).collect();
+        let from: Vec<_> =
+            self.cuts.iter().filter(|(_, to)| to == old).map(|(from, _)| from.clone()).collect();
+        if !to.is_empty() || !from.is_empty() {
+            self.note_cut(vec![new.into()], to);
+            self.note_cut(from, vec![new.into()]);
+        }
+        self.shape_all()
+    }
+
     fn note_cut(&mut self, from: Vec<String>, to: Vec<String>) {
         for sender in &from {
             self.cuts.extend(to.iter().map(|receiver| (sender.clone(), receiver.clone())));
@@ -65,7 +77,11 @@ impl Cluster {
     }
 
     fn shape_all(&self) -> Result<()> {
-        self.nodes().filter(|node| node.is_running()).try_for_each(|node| self.shape(&node.name))
+        for node in self.nodes.iter().filter(|node| node.is_running()) {
+            // One that was asked to leave may be gone at any moment.
+            self.shape(&node.name).or_else(|error| if node.member { Err(error) } else { Ok(()) })?;
+        }
+        Ok(())
     }
 
     /// Tells one node how to treat what it sends.

@@ -19,6 +19,8 @@ pub enum Trouble {
     KillDatacenter,
     /// All but two nodes.
     KillMost,
+    /// Likewise, but the others fall silent rather than reset their connections.
+    PauseMost,
     KillAll,
     CutDatacenter,
     /// Two random sides, across data centers.
@@ -38,6 +40,10 @@ pub enum Trouble {
     OldDiskCutOff,
     /// One node joins as another leaves.
     Churn,
+    /// The same on each side of a split, so that the two disagree about the ring.
+    ChurnInSplit,
+    /// The same, and every member is killed during the moves.
+    ChurnAndCrash,
     /// The node whose disk the other troubles strike dies and is removed, and another joins. So
     /// this one happens once, and last.
     Replace,
@@ -131,6 +137,13 @@ impl Nemesis {
             Trouble::KillMost => self.outage(&nodes[2..]),
             Trouble::KillAll => self.outage(&nodes),
             Trouble::Pause => self.for_a_while(one, |c| c.pause(one), |c| c.resume(one)),
+            Trouble::PauseMost => {
+                let each = |act: fn(&mut Cluster, &str) -> Result<()>| {
+                    let most = &nodes[2..];
+                    move |cluster: &mut Cluster| most.iter().try_for_each(|name| act(cluster, name))
+                };
+                self.for_a_while(&nodes[2..].join(" "), each(Cluster::pause), each(Cluster::resume))
+            }
             Trouble::CutDatacenter => self.for_a_while(&datacenters[0], |c| c.cut_off(&near), Cluster::heal),
             Trouble::Split => self.for_a_while(&some.join(" "), |c| c.cut_off(some), Cluster::heal),
             Trouble::CutPartly => {
@@ -156,18 +169,29 @@ impl Nemesis {
             Trouble::OldDisk => self.roll_back(false),
             Trouble::OldDiskCutOff => self.roll_back(true),
             Trouble::Churn => {
-                let spared =
-                    |name: &&String| **name != self.unlucky && Some(*name) != self.small_disk.as_ref();
-                let leaver = nodes.iter().find(spared).context("too few nodes")?;
-                self.cluster.leave(leaver)?;
-                Ok(format!("{leaver} leaves, {} joins", self.succeed(leaver, recorder)?))
+                let swap = self.swap_node(&near, recorder)?;
+                self.finish_moves(recorder).map(|()| swap)
+            }
+            Trouble::ChurnInSplit => {
+                self.cluster.cut_off(&near)?;
+                let swaps = [self.swap_node(&near, recorder)?, self.swap_node(&far, recorder)?];
+                sleep(self.hold);
+                self.cluster.heal()?;
+                self.finish_moves(recorder).map(|()| swaps.join("; "))
+            }
+            Trouble::ChurnAndCrash => {
+                let swap = self.swap_node(&near, recorder)?;
+                sleep(self.hold.mul_f64(self.rng.random()));
+                self.outage(&self.cluster.names())?;
+                self.finish_moves(recorder).map(|()| swap)
             }
             Trouble::Replace => {
                 let dead = self.unlucky.clone();
                 self.cluster.kill(&dead)?;
                 sleep(self.hold);
                 self.cluster.remove(&dead)?;
-                Ok(format!("{dead} is removed, {} joins", self.succeed(&dead, recorder)?))
+                let joiner = self.cluster.join(&self.cluster.node(&dead).dc.clone())?;
+                self.finish_moves(recorder).map(|()| format!("{dead} is removed, {joiner} joins"))
             }
         }
     }
@@ -236,13 +260,20 @@ impl Nemesis {
         Ok(self.unlucky.clone())
     }
 
-    /// Starts a new node in the data center of one that is going, and waits for the moves to end.
-    fn succeed(&mut self, going: &str, recorder: &Recorder) -> Result<String> {
-        let dc = self.cluster.node(going).dc.clone();
-        let joiner = self.cluster.join(&dc)?;
-        recorder.retarget([self.cluster.targets(), vec![self.cluster.target(going)]].concat());
+    /// Starts a new node in a data center, and asks one of the old ones to leave.
+    fn swap_node(&mut self, dc: &[String], recorder: &Recorder) -> Result<String> {
+        let needed = |name: &String| *name == self.unlucky || Some(name) == self.small_disk.as_ref();
+        let leaver = dc.iter().find(|name| !needed(name));
+        let joiner = self.cluster.join(&self.cluster.node(&dc[0]).dc.clone())?;
+        recorder.retarget(self.cluster.targets());
+        let Some(leaver) = leaver else { return Ok(format!("{joiner} joins")) };
+        self.cluster.leave(leaver)?;
+        Ok(format!("{joiner} joins, {leaver} leaves"))
+    }
+
+    fn finish_moves(&mut self, recorder: &Recorder) -> Result<()> {
         self.cluster.settle()?;
         recorder.retarget(self.cluster.targets());
-        Ok(joiner)
+        Ok(())
     }
 }

@@ -151,8 +151,10 @@ fn wiped_nodes_that_cannot_reach_their_seeds_found_no_second_cluster() -> Result
     wiped.iter().try_for_each(|name| cluster.wipe(name))?;
     cluster.restart_all(&wiped)?;
     keep_reading(&mut cluster.client("east-3"), &keys, "", |status, read| assert_eq!(status, 503, "{read}"))?;
+    // Yet they are W nodes that reach each other.
+    cluster.client("east-3").add("meanwhile", "mug", 1)?.json()?;
 
     cluster.restart_all(&cluster.names_except(&wiped))?;
     cluster.settle()?;
-    expect_on_all_homes(&mut cluster, each_cart(kept, json!({"mug": 1})))
+    expect_on_all_homes(&mut cluster, each_cart([kept, vec!["meanwhile".into()]].concat(), json!({"mug": 1})))
 }

@@ -8,6 +8,7 @@ mod membership;
 mod objects;
 mod partitions;
 mod retries;
+mod sizes;
 mod under_load;
 
 use std::time::Duration;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use cartwheel_harness::{Cluster, Recorder, Spec, Workload};
+use cartwheel_harness::{Cluster, Links, Recorder, Spec, Workload};
 use serde_json::json;
 
 use crate::{each_cart, expect_on_all_homes, expect_promises_kept, keys, spec};
@@ -41,6 +41,44 @@ fn churn(spec: Spec) -> Result<()> {
     let homes = keys(200).map(|key| cluster.homes(&format!("carts/{key}"))).collect::<Result<Vec<_>>>()?;
     assert_eq!(BTreeSet::from_iter(homes.concat()), BTreeSet::from_iter(cluster.names()));
     Ok(())
+}
+
+#[test]
+fn a_node_leaves_even_though_its_clients_keep_it_busy() -> Result<()> {
+    let mut cluster = Cluster::start(Spec { links: Links::REGIONAL, ..spec(2) })?;
+    // More than they can get through, so that it always has requests in flight.
+    let workload = Workload { shoppers: 40, rate: 5000, ..Workload::default() };
+    let recorder = Recorder::start(vec![cluster.target("east-2")], workload);
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    cluster.leave("east-2")?;
+    cluster.settle()?;
+    expect_promises_kept(&mut cluster, recorder).map(drop)
+}
+
+#[test]
+fn a_removed_node_that_comes_back_revives_nothing_and_answers_nothing_stale() -> Result<()> {
+    let mut cluster = Cluster::start(spec(2))?;
+    let mut client = cluster.client("east-1");
+    keys(30).try_for_each(|key| client.add(&format!("{key}?w=3"), "mug", 1)?.json().map(drop))?;
+    cluster.kill("west-2")?;
+    cluster.remove("west-2")?;
+    cluster.settle()?;
+    for key in keys(30) {
+        let context = client.cart(&key)?.json()?["context"].take();
+        client.change(&key, &context, json!({"op": "clear"}))?.json()?;
+    }
+    expect_on_all_homes(&mut cluster, each_cart(keys(30), json!({})))?;
+
+    // It may refuse to start, or to answer. It may not show what it remembers.
+    _ = cluster.restart("west-2");
+    let (mut ghost, start) = (cluster.client("west-2"), std::time::Instant::now());
+    for key in keys(30).cycle().take_while(|_| start.elapsed() < crate::LONG_ENOUGH) {
+        if let Some(read) = ghost.cart(&format!("{key}?r=1")).ok().and_then(|answer| answer.json().ok()) {
+            assert_eq!(read["items"], json!({}));
+        }
+        std::thread::sleep(start.elapsed() / 500);
+    }
+    expect_on_all_homes(&mut cluster, each_cart(keys(30), json!({})))
 }
 
 #[test]
