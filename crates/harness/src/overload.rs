@@ -21,6 +21,8 @@ pub struct Overload {
 pub struct Phase {
     /// Right answers a second.
     pub goodput: f64,
+    /// Tells a node that has become wasteful from one that has lost its cores to a neighbour.
+    pub per_cpu_second: f64,
     pub refused: u64,
     /// Including carts that the final audit found wanting.
     pub wrong: u64,
@@ -85,7 +87,8 @@ impl Phase {
         let count = |name| report["tally"]["counts"][name].as_u64().context("a count is missing");
         ensure!(count("audited_carts")? > 0, "bench audited nothing");
         let goodput = report["ops_per_second"].as_f64().context("no rate")?;
-        Ok(Self { goodput, refused: count("refused")?, wrong: count("wrong")?, memory_mib })
+        let per_cpu_second = report["ops_per_server_cpu_second"].as_f64().unwrap_or(0.0);
+        Ok(Self { goodput, per_cpu_second, refused: count("refused")?, wrong: count("wrong")?, memory_mib })
     }
 }
 
@@ -99,8 +102,9 @@ fn resident_mib(pid: u32) -> Option<u64> {
 impl fmt::Display for Overload {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (name, phase) in [("at saturation", &self.saturated), ("at twice that", &self.overloaded)] {
-            let Phase { goodput, refused, wrong, memory_mib } = phase;
-            writeln!(f, "{name}: {goodput:.0} right answers/s, {refused} refused, {wrong} wrong")?;
+            let Phase { goodput, per_cpu_second, refused, wrong, memory_mib } = phase;
+            write!(f, "{name}: {goodput:.0} right answers/s ({per_cpu_second:.0} per CPU-second), ")?;
+            writeln!(f, "{refused} refused, {wrong} wrong")?;
             writeln!(f, "  the largest node's MiB, each second: {memory_mib:?}")?;
         }
         write!(f, "{}\ngoodput kept: {:.0}%", self.verdict, 100.0 * self.goodput_kept())
