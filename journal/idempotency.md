@@ -23,6 +23,11 @@ holding a different first claim, neither attempt can tell whether the other has 
 collision of Fast Paxos. Recording every attempt's claim, and letting an attempt that has *not* gone ahead replace its own,
 removes it.
 
+**A second wrong turn**, found by the simulator. "The lower dots win, unless their rival stands still" is right for two
+attempts and wrong for three: beside one that had gone ahead, the other two swapped dots until their rounds ran out. Now a
+replica names the rival whose delta it already has, which ends the matter; failing that, everyone prefers the rival that has
+stood still the longest, which is an order that all of them come to agree on.
+
 **Costs.** A keyed write that adds units takes one more round trip and one more sync; other writes pay nothing. The claim
 waits for every home that is replying, not just a majority, so that a retry hears of a first attempt that only the farthest
 knows. Claims are on disk, in generations of three minutes, so they take no memory and survive a crash.

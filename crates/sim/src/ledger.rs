@@ -169,6 +169,11 @@ impl Ledger {
             "write #{id} was confirmed with w={w} when {synced} disks had it"
         );
 
+        assert!(
+            saved.known.as_ref().is_none_or(|known| known.covers(&token)),
+            "write #{id} does not report itself"
+        );
+
         let fresh = token.without(&context.unwrap_or_default());
         for other in &account.confirmed {
             let is_retry = idempotency_key.is_some() && idempotency_key == other.idempotency_key;

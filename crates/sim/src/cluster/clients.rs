@@ -122,6 +122,8 @@ impl Cluster {
                     None => None,
                 },
                 w: Some(write.w.into()),
+                // As `HINCRBY` asks.
+                report: matches!(write.changes[..], [Change::Add(..)]),
                 idempotency_key: write.idempotency_key.map(|key| key.to_string().into()),
                 ..Write::of(key.clone(), edit(&write.changes))
             }),

@@ -51,6 +51,8 @@ impl VirtualDisk {
     /// Ends the batch in flight: all of it is on disk, or none.
     pub fn end(&self, lands: bool) {
         let state = &mut *self.0.borrow_mut();
+        // The first batch after a salvage holds the node's repairs.
+        state.is_salvaged &= !lands;
         match state.in_flight.take() {
             Some(InFlight::Hidden(batch)) if lands => drop(apply(&mut state.entries, batch)),
             Some(InFlight::Showing(replaced)) if !lands => undo(&mut state.entries, &replaced),

@@ -113,3 +113,18 @@ fn a_node_that_has_yet_to_meet_the_cluster_does_not_double_a_retry() {
     cluster.finish();
     assert_eq!(cluster.shows(b, &key), "1 mug");
 }
+
+#[test]
+fn a_retry_after_a_partition_has_healed_finds_a_first_attempt_that_one_home_knows_of() {
+    let key = cart("k");
+    let (mut cluster, [_, b, c]) = nine(&key);
+    let [second, third] = neighbours(&cluster, c);
+    cluster.isolate(&[c, second, third]);
+    cluster.save(c, &key, add_once("mug"));
+    cluster.run_for(seconds(10));
+    cluster.mend_all();
+    cluster.run_for(seconds(1));
+    cluster.save(b, &key, add_once("mug"));
+    cluster.finish();
+    assert_eq!(cluster.shows(b, &key), "1 mug");
+}
