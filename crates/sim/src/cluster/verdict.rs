@@ -90,7 +90,7 @@ impl Cluster {
                 return Err(format!("{name} has its own member list"));
             }
             let status = Status { members: Vec::new(), ..node.status() };
-            if !self.standing(host).is_staying() || !status.settled {
+            if !self.standing(host).is_staying() || !status.settled || self.machines[host].disk.is_writing() {
                 return Err(format!("{name} is {:?}, with {status:?}", self.standing(host)));
             }
         }

@@ -54,7 +54,7 @@ impl Nemesis {
         // The most that an idempotency key is promised to survive.
         if rng.u8(..10) == 0 {
             return Self {
-                allowed: FAULTS[..2].into(),
+                allowed: vec![World::crash, World::pause],
                 planned: 0,
                 ambushes: 1,
                 disks_to_lose: 0,

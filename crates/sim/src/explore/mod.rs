@@ -5,6 +5,8 @@
 //! with up to a given number of such departures is tried, then healed and checked like any other. Nodes
 //! cannot be copied, so each run starts from the beginning; determinism makes that the same thing.
 
+mod stories;
+
 use std::collections::VecDeque;
 use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -12,106 +14,16 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use cartwheel_ring::Key;
+use stories::{Cast, Disturbance};
+pub use stories::{STORIES, Story};
 
 use crate::search::reason;
-use crate::{Cluster, Host, Packet, Shape, add, cart, millis, seconds};
+use crate::{Cluster, Packet, Shape, add, seconds};
 
 /// A story that is still sending after this many messages is only retrying.
 const LONGEST: usize = 40;
 /// One that sends nothing for this long is over.
 const QUIET: Duration = seconds(1);
-
-type Disturbance = (&'static str, fn(&mut Cluster, &Cast));
-
-pub struct Story {
-    pub name: &'static str,
-    watches: &'static [&'static str],
-    /// What has happened before anything is watched, and what then sets the story going.
-    scene: fn(&mut Cluster, &Cast),
-    begin: fn(&mut Cluster, &Cast),
-    disturbances: &'static [Disturbance],
-}
-
-/// The smallest cluster with stand-ins: two data centers, each with one home of the key and one other.
-struct Cast {
-    key: Key,
-    home: Host,
-    far_home: Host,
-    other: Host,
-    far_other: Host,
-}
-
-pub const STORIES: [Story; 3] = [
-    Story {
-        name: "a lease comes too late, is returned, and is leased again",
-        watches: &["lease", "leased", "return", "store"],
-        scene: |cluster, cast| {
-            cluster.pause(cast.home);
-            cluster.begin(cast.other, &cast.key, add("mug", 1));
-            cluster.run_for(millis(120));
-        },
-        begin: |cluster, cast| {
-            cluster.resume(cast.home);
-            cluster.begin(cast.other, &cast.key, add("mug", 2));
-        },
-        disturbances: &[
-            ("the issuer restarts", |cluster, cast| restart(cluster, cast.home)),
-            ("the issuer is wiped", |cluster, cast| wipe(cluster, cast.home)),
-            ("the issuer leaves", |cluster, cast| _ = cluster.leave(cast.home, cast.home)),
-            ("the coordinator restarts", |cluster, cast| restart(cluster, cast.other)),
-            ("the coordinator adds", |cluster, cast| _ = cluster.begin(cast.other, &cast.key, add("mug", 1))),
-            ("the issuer adds", |cluster, cast| _ = cluster.begin(cast.home, &cast.key, add("mug", 1))),
-        ],
-    },
-    Story {
-        name: "two stand-ins hand a hint to the homes",
-        watches: &["offer", "give", "handed"],
-        scene: |cluster, cast| {
-            cluster.isolate(&[cast.home, cast.far_home]);
-            cluster.save(cast.other, &cast.key, add("mug", 1));
-            cluster.run_for(seconds(2));
-        },
-        begin: |cluster, _| cluster.mend_all(),
-        disturbances: HANDOFF_DISTURBANCES,
-    },
-    Story {
-        name: "a leaving home hands over to its successor",
-        watches: &["records", "survey", "offer", "give", "handed", "fetched"],
-        scene: |cluster, cast| _ = cluster.save(cast.home, &cast.key, add("mug", 1)),
-        begin: |cluster, cast| _ = cluster.leave(cast.far_home, cast.far_home),
-        disturbances: HANDOFF_DISTURBANCES,
-    },
-];
-
-const HANDOFF_DISTURBANCES: &[Disturbance] = &[
-    ("a write that the homes miss", |cluster, cast| {
-        let cut = cluster.cut(&[cast.other], &[cast.home, cast.far_home]);
-        cluster.begin(cast.other, &cast.key, add("pen", 1));
-        cluster.run_for(millis(250));
-        cluster.mend(cut);
-    }),
-    ("a home restarts", |cluster, cast| restart(cluster, cast.home)),
-    ("a home is wiped", |cluster, cast| wipe(cluster, cast.home)),
-    ("a stand-in restarts", |cluster, cast| restart(cluster, cast.other)),
-    ("the far stand-in is wiped", |cluster, cast| wipe(cluster, cast.far_other)),
-    ("a home leaves", |cluster, cast| _ = cluster.leave(cast.home, cast.home)),
-    ("a node joins", |cluster, _| _ = cluster.join(1)),
-];
-
-/// Unless it has left by now.
-fn restart(cluster: &mut Cluster, host: Host) {
-    if cluster.node(host).is_some() {
-        cluster.restart(host);
-    }
-}
-
-fn wipe(cluster: &mut Cluster, host: Host) {
-    if cluster.node(host).is_some() {
-        cluster.wipe(host);
-        cluster.start(host);
-    }
-}
 
 #[derive(Clone, Copy)]
 enum Departure {
@@ -160,18 +72,8 @@ impl Story {
     /// Returns the departures that were possible after the script's last.
     fn run(&self, script: &Script) -> Vec<(usize, Departure)> {
         let shape = Shape { datacenters: 2, nodes_per_dc: 2, partitions: 1, r: 1, ..Shape::default() };
-        let (mut cluster, key) = (Cluster::settled(shape, 0), cart("k"));
-        let (homes, others) = (cluster.homes(&key), cluster.strangers(&key));
-        let beside = |home| {
-            *others.iter().find(|other| cluster.dc(**other) == cluster.dc(home)).expect("there are two")
-        };
-        let cast = Cast {
-            home: homes[0],
-            far_home: homes[1],
-            other: beside(homes[0]),
-            far_other: beside(homes[1]),
-            key,
-        };
+        let mut cluster = Cluster::settled(shape, 0);
+        let cast = Cast::of(&cluster);
         (self.scene)(&mut cluster, &cast);
 
         let watches = self.watches;
