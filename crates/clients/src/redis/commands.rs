@@ -23,10 +23,13 @@ pub enum Work {
     Own(Ask),
     /// A read or an add that keeps its place among the hash commands on its key.
     Hash(Ask),
-    /// One for each key of a command that answers with a number.
+    /// It answers with its number, or if it is `HMSET` with OK.
+    Count {
+        command: HashCommand,
+        says_ok: bool,
+    },
+    /// `DEL` or `EXISTS` of several keys.
     Sum(Vec<HashCommand>),
-    /// `HMSET`, which is `HSET` with another reply.
-    SetMany(HashCommand),
     Cluster(Question),
 }
 

@@ -15,7 +15,7 @@ use super::ask::{Ask, Shape};
 use super::commands::{Args, Parsed, Work, wrong_arity};
 use super::reply::Reply;
 use super::syntax;
-use super::turns::Access;
+use super::turns::{Access, Turn};
 use crate::check::{self, Checker, MAX_CHANGES, MAX_QUANTITY, Wrong};
 use crate::store::{Failure, Store};
 
@@ -54,7 +54,8 @@ impl HashCommand {
         if matches!(self.action, Action::Exists) { Access::Read } else { Access::Alone }
     }
 
-    pub async fn run(self, store: &Store) -> Result<u64, Failure> {
+    pub async fn run(self, store: &Store, turn: Turn) -> Result<u64, Failure> {
+        turn.come().await;
         let cart = store.read(Read::of(self.key.clone())).await?.decoded;
         let (changes, number) = self.action.plan(&cart)?;
         let makes_a_cart = changes.iter().any(|change| matches!(change, Change::Set { quantity: 1.., .. }));
@@ -140,7 +141,14 @@ fn show(key: &[u8], view: View) -> Parsed {
 }
 
 fn act(key: &[u8], action: Action) -> Parsed {
-    Ok(Work::Sum(vec![HashCommand::new(key, action)?]))
+    Ok(Work::Count { command: HashCommand::new(key, action)?, says_ok: false })
+}
+
+fn act_on_each(keys: Args, action: fn() -> Action) -> Parsed {
+    match keys {
+        [key] => act(key, action()),
+        _ => each(keys, |key| HashCommand::new(key, action())).map(Work::Sum),
+    }
 }
 
 fn each<T>(words: Args, parse: impl Fn(&[u8]) -> Result<T, Wrong>) -> Result<Vec<T>, Wrong> {
@@ -179,11 +187,11 @@ pub fn hexists(_: &Checker, args: Args) -> Parsed {
 }
 
 pub fn exists(_: &Checker, keys: Args) -> Parsed {
-    each(keys, |key| HashCommand::new(key, Action::Exists)).map(Work::Sum)
+    act_on_each(keys, || Action::Exists)
 }
 
 pub fn del(_: &Checker, keys: Args) -> Parsed {
-    each(keys, |key| HashCommand::new(key, Action::Clear)).map(Work::Sum)
+    act_on_each(keys, || Action::Clear)
 }
 
 pub fn hdel(_: &Checker, args: Args) -> Parsed {
@@ -211,7 +219,10 @@ pub fn hset(_: &Checker, args: Args) -> Parsed {
 }
 
 pub fn hmset(_: &Checker, args: Args) -> Parsed {
-    HashCommand::new(args[0], Action::Set(pairs("hmset", &args[1..])?)).map(Work::SetMany)
+    Ok(Work::Count {
+        command: HashCommand::new(args[0], Action::Set(pairs("hmset", &args[1..])?))?,
+        says_ok: true,
+    })
 }
 
 fn pairs(command: &str, words: Args) -> Result<Vec<Change>, Wrong> {

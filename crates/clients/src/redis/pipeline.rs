@@ -89,9 +89,17 @@ impl<'a> Pipeline<'a> {
                 let counts = self.sum(commands);
                 self.run(async move { (counts.await.map(|sum| _ = reply.integer(sum)), reply) })
             }
-            Work::SetMany(command) => {
-                let counts = self.sum(vec![command]);
-                self.run(async move { (counts.await.map(|_| _ = reply.status("OK")), reply) })
+            Work::Count { command, says_ok } => {
+                let turn = self.turns.take(&command.key, command.access());
+                self.run(async move {
+                    let outcome = command.run(store, turn).await;
+                    (
+                        outcome.map(|number| {
+                            _ = if says_ok { reply.status("OK") } else { reply.integer(number) }
+                        }),
+                        reply,
+                    )
+                })
             }
             Work::Cluster(question) => {
                 self.run(async move { (question.run(store, &mut reply).await, reply) })
@@ -161,10 +169,7 @@ impl<'a> Pipeline<'a> {
         let store = self.store;
         let in_line = |command: HashCommand| (self.turns.take(&command.key, command.access()), command);
         let commands: Vec<_> = commands.into_iter().map(in_line).collect();
-        let counts = stream::iter(commands).map(move |(turn, command)| async move {
-            turn.come().await;
-            command.run(store).await
-        });
+        let counts = stream::iter(commands).map(move |(turn, command)| command.run(store, turn));
         counts.buffer_unordered(KEYS_AT_ONCE).collect::<Vec<_>>().map(|counts| counts.into_iter().sum())
     }
 
