@@ -121,6 +121,9 @@ fn over_http() -> Result<()> {
         "x".repeat(0x18_0000)
     );
     assert_has(last_words(http, chunked)?, "413 Payload Too Large\r\ncontent-type: application/problem+json");
+    // A client that keeps its connections must be told of one that will not be kept.
+    let unread = "PUT /v1/objects/k HTTP/1.1\r\ncontent-length: 2000000\r\n\r\n";
+    assert_has(last_words(http, unread)?, "connection: close");
     assert_has(last_words(http, b"\x16\x03\x01 not HTTP\r\n\r\n")?, "400 Bad Request");
     assert_has(last_words(http, format!("GET / HTTP/1.1\r\nx: {}", "x".repeat(1 << 20)))?, "431 ");
     stocked.assert_unharmed()

@@ -56,6 +56,7 @@ fn a_slow_client_is_cut_off_and_an_idle_one_is_not() -> Result<()> {
         (node.http_addr, String::new()),
         (node.http_addr, "GET /v1/carts/k HTTP/1.1\r\nx: ".into()),
         (node.http_addr, "PUT /v1/objects/k HTTP/1.1\r\ncontent-length: 500000\r\n\r\nab".into()),
+        (node.http_addr, "PUT /v1/admin/links HTTP/1.1\r\ncontent-length: 50\r\n\r\n{".into()),
         (node.http_addr, "GET /v1/objects/large HTTP/1.1\r\n\r\n".repeat(100)),
     ];
     let mut sockets = Vec::new();
@@ -63,7 +64,7 @@ fn a_slow_client_is_cut_off_and_an_idle_one_is_not() -> Result<()> {
         sockets.push(connect(address)?);
         sockets.last().unwrap().write_all(bytes.as_bytes())?;
     }
-    wait_for_metric(&mut client, REJECTED, &["slow_client"], |count| count == 6.0)?;
+    wait_for_metric(&mut client, REJECTED, &["slow_client"], |count| count == 7.0)?;
     wait_for_metric(&mut client, BUFFERED, &[], |bytes| bytes == 0.0)?;
 
     assert_has(idle.say("OBJ.GET k")?, " []]");
@@ -86,10 +87,21 @@ fn large_requests_wait_for_room_while_small_ones_are_served() -> Result<()> {
         senders.push(sender);
     }
     wait_for_metric(&mut client, REJECTED, &["buffers_full"], |count| count > 0.0)?;
+    let mut heads = Vec::new();
+    for _ in 0..100 {
+        heads.push(connect(cluster.node(NODE).http_addr)?);
+        // The node hangs up on those that it has no room for.
+        let _ = heads
+            .last()
+            .unwrap()
+            .write_all(format!("GET / HTTP/1.1\r\nx: {}", "x".repeat(200_000)).as_bytes());
+    }
+    wait_for_metric(&mut client, BUFFERED, &[], |bytes| bytes > f64::from(31 << 20))?;
     assert!(client.metric(BUFFERED, &[])? <= f64::from(32 << 20));
     assert_eq!(redis(&cluster)?.say("HINCRBY k mug 1")?, ":1");
     client.add("k", "mug", 1)?.json()?;
 
+    drop(heads);
     std::thread::scope(|scope| {
         for sender in &mut senders {
             scope.spawn(|| {

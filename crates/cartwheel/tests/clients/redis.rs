@@ -82,6 +82,9 @@ fn what_is_not_supported_is_an_error_and_does_nothing() -> Result<()> {
     for reply in redis.pipeline(&["MULTI", "HINCRBY k mug 1", "HSET k pen 1", "EXEC"])? {
         assert_has(reply, "transaction");
     }
+    // Longer than one read, and cut between two commands.
+    redis.send(format!("{:15}\n{}EXEC\n", "MULTI", "HINCRBY k pen 1\n".repeat(1500)).as_bytes())?;
+    (0..1502).try_for_each(|_| redis.receive().map(|reply| assert_has(reply, "transaction")))?;
     assert_has(redis.say("MULTI")?, "-ERR ");
     assert_eq!(redis.say("HINCRBY k mug 1")?, ":1");
 

@@ -15,18 +15,18 @@ fn stdout(output: Output) -> Result<String> {
     Ok(String::from_utf8(output.stdout)?.trim().into())
 }
 
-fn new_token(file: &Path, role: &str) -> Result<String> {
+pub fn new_token(file: &Path, role: &str) -> Result<String> {
     stdout(Command::new(BINARY).args(["token", "--role", role]).arg(file).output()?)
 }
 
 /// A node that the harness cannot talk to, since it knows nothing of credentials.
-struct Guarded {
+pub struct Guarded {
     process: std::process::Child,
-    cluster: Cluster,
+    pub cluster: Cluster,
 }
 
 impl Guarded {
-    fn plan() -> Result<Cluster> {
+    pub fn plan() -> Result<Cluster> {
         Cluster::plan(Spec { datacenters: vec!["east".into()], nodes_per_dc: 1, ..Spec::new(BINARY) })
     }
 
@@ -40,7 +40,7 @@ impl Guarded {
         command
     }
 
-    fn start(cluster: Cluster, flags: &[&str]) -> Result<Self> {
+    pub fn start(cluster: Cluster, flags: &[&str]) -> Result<Self> {
         let log = fs::File::create(&cluster.node(NODE).log)?;
         let process = Self::command(&cluster, flags).stdout(log.try_clone()?).stderr(log).spawn()?;
         let guarded = Self { process, cluster };
@@ -53,6 +53,14 @@ impl Drop for Guarded {
     fn drop(&mut self) {
         let _ = self.process.kill().and_then(|()| self.process.wait());
     }
+}
+
+pub fn wait_until_it_answers(cluster: &Cluster, token: &str) -> Result<()> {
+    wait_for("the node to catch up", PATIENCE, || {
+        let reply = redis(cluster)?.pipeline(&[&format!("AUTH {token}"), "CART.GET k STRICT"])?.remove(1);
+        ensure!(reply.to_string().starts_with('['), "{reply}");
+        Ok(())
+    })
 }
 
 #[test]
@@ -78,10 +86,7 @@ fn each_token_has_its_role_until_it_is_taken_away() -> Result<()> {
             .send(method, path, &[("authorization", &format!("Bearer {token}"))], b"")?
             .status)
     };
-    wait_for("the node to answer", PATIENCE, || {
-        ensure!(status(&reader, "GET", "/v1/carts/k")? == 200);
-        Ok(())
-    })?;
+    wait_until_it_answers(cluster, &reader)?;
     for (method, path, statuses) in [
         ("GET", "/health/ready", [200, 200, 200, 200]),
         ("GET", "/v1/carts/k", [401, 200, 200, 200]),

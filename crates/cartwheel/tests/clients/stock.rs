@@ -2,14 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use cartwheel_harness::{Client, Cluster, Spec};
 use serde_json::json;
 
-use crate::{BINARY, NODE, assert_has, one_node};
+use crate::resp::{Redis, frame};
+use crate::security::{Guarded, new_token, wait_until_it_answers};
+use crate::{BINARY, NODE, assert_has, connect, one_node};
 
 pub fn with_client(client: &str) -> Command {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
@@ -86,24 +93,70 @@ fn shop_through_a_crash(client: &str, program: &[&str]) -> Result<()> {
     edit(&mut shopper)
 }
 
+/// Runs a recipe, with a token, through a proxy that loses the reply to every other add.
+fn add_once_though_replies_are_lost(client: &str, program: &[&str]) -> Result<()> {
+    let cluster = Guarded::plan()?;
+    let (node, token) = (cluster.node(NODE).redis_addr, new_token(&cluster.dir().join("tokens"), "write")?);
+    let proxy = TcpListener::bind((node.ip(), 0))?;
+    let (address, adds) = (proxy.local_addr()?.to_string(), Arc::new(AtomicUsize::new(0)));
+    let guarded = Guarded::start(cluster, &["--tokens-file=tokens", "--advertise-redis", &address])?;
+    wait_until_it_answers(&guarded.cluster, &token)?;
+    let counter = adds.clone();
+    thread::spawn(move || {
+        for (client, adds) in proxy.incoming().flatten().zip(std::iter::repeat(counter)) {
+            thread::spawn(move || relay(client, node, &adds));
+        }
+    });
+
+    let mut shopper =
+        Program::start(with_client(client).env("CARTWHEEL_TOKEN", token).args(program).arg(address))?;
+    for mugs in 1..=5 {
+        shopper.tell("add alice mug 1")?;
+        assert_eq!(shopper.hear()?, format!("mug={mugs}"));
+    }
+    assert!(adds.load(SeqCst) >= 10, "each add must have been sent twice");
+    Ok(())
+}
+
+fn relay(client: TcpStream, node: SocketAddr, adds: &AtomicUsize) -> Result<()> {
+    let (mut client, mut node) =
+        (Redis(BufReader::new(client)), BufReader::with_capacity(1 << 16, connect(node)?));
+    loop {
+        let words: Vec<_> = client.receive()?.parts().iter().map(ToString::to_string).collect();
+        node.get_ref().write_all(&frame(words.iter().map(String::as_bytes)))?;
+        // One command is under way at a time, so all that the node has sent is its reply.
+        node.fill_buf()?;
+        if words[0].eq_ignore_ascii_case("cart.add") && adds.fetch_add(1, SeqCst).is_multiple_of(2) {
+            return Ok(());
+        }
+        client.send(node.buffer())?;
+        node.consume(node.buffer().len());
+    }
+}
+
+fn try_recipe(client: &str, program: &[&str]) -> Result<()> {
+    add_once_though_replies_are_lost(client, program)?;
+    shop_through_a_crash(client, program)
+}
+
 #[test]
 fn redis_py() -> Result<()> {
-    shop_through_a_crash("python", &["examples/recipes/python/cart.py"])
+    try_recipe("python", &["examples/recipes/python/cart.py"])
 }
 
 #[test]
 fn ioredis() -> Result<()> {
-    shop_through_a_crash("node", &["examples/recipes/node/cart.mjs"])
+    try_recipe("node", &["examples/recipes/node/cart.mjs"])
 }
 
 #[test]
 fn go_redis() -> Result<()> {
-    shop_through_a_crash("go", &[])
+    try_recipe("go", &[])
 }
 
 #[test]
 fn jedis() -> Result<()> {
-    shop_through_a_crash("java", &["-Dfile.encoding=UTF-8", "examples/recipes/java/Cart.java"])
+    try_recipe("java", &["-Dfile.encoding=UTF-8", "examples/recipes/java/Cart.java"])
 }
 
 #[test]

@@ -16,7 +16,7 @@ use utoipa::ToSchema;
 use super::extract::{self, CartKey, IDEMPOTENCY_KEY, Query};
 use super::parameters::{KeyPath, ReadQuery, WriteHeaders, WriteQuery};
 use super::{Problem, Receipt, large_json, save};
-use crate::check::{self, Checker, MAX_REQUEST_BYTES, Wrong};
+use crate::check::{self, Checker, Wrong};
 use crate::doors::Shared;
 
 #[derive(Serialize, ToSchema)]
@@ -70,7 +70,7 @@ pub async fn write_cart(
 ) -> Result<Json<Receipt>, Problem> {
     let (head, body) = request.into_parts();
     let idempotency_key = extract::header(&head.headers, IDEMPOTENCY_KEY)?;
-    let (body, _share) = extract::body(&shared, body, MAX_REQUEST_BYTES).await?;
+    let body = extract::body(body).await;
     save(&shared, decode_write(&shared.store.checker, key, &body, query.w, idempotency_key)?).await
 }
 

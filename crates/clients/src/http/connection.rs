@@ -3,12 +3,16 @@
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use axum::Router;
+use axum::body::{Body, HttpBody};
 use axum::http::header::CONNECTION;
-use axum::http::{HeaderValue, StatusCode};
-use axum::response::IntoResponse;
+use axum::http::{HeaderValue, Request, StatusCode};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
@@ -16,8 +20,10 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tower_service::Service;
 
 use super::{Problem, guard, problem};
-use crate::bounds::{Move, Rejection, Watch};
+use crate::bounds::{Move, Rejection, Share, Watch};
+use crate::check::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES, Wrong};
 use crate::doors::{Shared, Stream};
+use crate::tokens::Role;
 
 /// A request's line and headers: room for the context of an object with very many versions.
 const MAX_HEAD_BYTES: usize = 256 << 10;
@@ -29,27 +35,20 @@ pub async fn converse(
     watch: &Watch,
     stopping: impl Future<Output = ()>,
 ) {
-    // A stranger gets one answer and no more, or strangers could keep every connection open.
     let service = service_fn(|request| {
-        let role = guard::role(shared, &request);
-        let answer = guard::admit(shared, &request, role).map(|()| router.clone().call(request));
+        let router = router.clone();
         async move {
             watch.set(Move::Node);
-            let Ok(mut response) = match answer {
-                Ok(answer) => answer.await,
-                Err(problem) => Ok(problem.into_response()),
-            };
+            let response = respond(shared, router, request).await;
             watch.set(Move::Client);
-            if role.is_none() {
-                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-            }
-            Ok::<_, Infallible>(problem::ensure(response).await)
+            Ok::<_, Infallible>(response)
         }
     });
     let mut builder = http1::Builder::new();
     // Without `writev`, every connection would keep a buffer the size of its largest response.
     builder.max_buf_size(MAX_HEAD_BYTES).half_close(true).writev(true);
-    let mut connection = pin!(builder.serve_connection(TokioIo::new(Watched { stream, watch }), service));
+    let stream = Watched { stream, watch, head_bytes: 0, share: shared.share() };
+    let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
     let outcome = tokio::select! {
         biased;
         outcome = &mut connection => outcome,
@@ -63,6 +62,73 @@ pub async fn converse(
         Err(error) if error.is_parse() => shared.meters.count(Rejection::BadFrame),
         _ => {}
     }
+}
+
+async fn respond(shared: &Shared, router: Router, request: Request<Incoming>) -> Response {
+    let role = guard::role(shared, &request);
+    let outcome = route(shared, router, request, role).await;
+    // A refused request's body is left unread. And strangers could otherwise keep every connection open.
+    let is_last = outcome.is_err() || role.is_none();
+    let mut response = outcome.into_response();
+    if is_last {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
+    response
+}
+
+/// Bodies are read here, so that the bounds hold for every route, and so that a handler that finds fault
+/// with a request leaves the connection fit for the next.
+async fn route(
+    shared: &Shared,
+    mut router: Router,
+    request: Request<Incoming>,
+    role: Option<Role>,
+) -> Result<Response, Problem> {
+    guard::admit(shared, &request, role)?;
+    let (head, body) = request.into_parts();
+    let (body, _share) = if body.is_end_stream() || role.is_none() {
+        (Bytes::new(), shared.share())
+    } else {
+        let limit =
+            if head.uri.path().starts_with("/v1/objects/") { MAX_VALUE_BYTES } else { MAX_REQUEST_BYTES };
+        read_body(shared, body, limit).await?
+    };
+    let Ok(response) = router.call(Request::from_parts(head, Body::from(body))).await;
+    Ok(problem::ensure(response).await)
+}
+
+/// Keep the share for as long as the bytes, or anything made of them, are in use.
+async fn read_body(shared: &Shared, mut body: Incoming, limit: usize) -> Result<(Bytes, Share), Problem> {
+    let too_large = || {
+        shared.meters.count(Rejection::TooLarge);
+        let detail =
+            format!("this body may have at most {limit} bytes; split it over several keys or requests");
+        Problem::new(StatusCode::PAYLOAD_TOO_LARGE, detail)
+    };
+    let declared = body.size_hint().exact().map(|length| usize::try_from(length).unwrap_or(usize::MAX));
+    if declared.is_some_and(|length| length > limit) {
+        return Err(too_large());
+    }
+    let mut share = shared.share();
+    share.wait_to_hold(declared.unwrap_or(limit)).await;
+    let collect = async {
+        let mut bytes = Vec::with_capacity(declared.unwrap_or_default());
+        while let Some(frame) = body.frame().await {
+            let frame = frame
+                .map_err(|error| Wrong::Syntax(format!("the body is broken ({error}); send it again")))?;
+            bytes.extend_from_slice(&frame.into_data().unwrap_or_default());
+            if bytes.len() > limit {
+                return Err(too_large());
+            }
+        }
+        share.hold(bytes.len());
+        Ok((bytes.into(), share))
+    };
+    tokio::time::timeout(shared.timeout(), collect).await.unwrap_or_else(|_| {
+        shared.meters.count(Rejection::SlowClient);
+        let detail = format!("the body must arrive within {:?}; send it again", shared.timeout());
+        Err(Problem::new(StatusCode::REQUEST_TIMEOUT, detail))
+    })
 }
 
 /// A whole response, for a connection that is closed at once.
@@ -79,15 +145,24 @@ pub fn too_many_connections() -> String {
 struct Watched<'a> {
     stream: &'a mut dyn Stream,
     watch: &'a Watch,
+    /// How much has been read of a request that no handler has yet. A long one draws on the budget.
+    head_bytes: usize,
+    share: Share,
 }
 
 impl AsyncRead for Watched<'_> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let poll = Pin::new(&mut *self.stream).poll_read(cx, into);
-        if poll.is_ready() && self.watch.is(Move::Nobody) {
-            self.watch.set(Move::Client);
+        let (this, before) = (&mut *self, into.filled().len());
+        ready!(Pin::new(&mut *this.stream).poll_read(cx, into))?;
+        if !this.watch.is(Move::Node) {
+            this.watch.set(Move::Client);
+            this.head_bytes += into.filled().len() - before;
         }
-        poll
+        Poll::Ready(if this.share.try_hold(this.head_bytes) {
+            Ok(())
+        } else {
+            Err(io::ErrorKind::OutOfMemory.into())
+        })
     }
 }
 
@@ -102,6 +177,8 @@ impl AsyncWrite for Watched<'_> {
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         let poll = Pin::new(&mut *self.stream).poll_write_vectored(cx, parts);
+        self.head_bytes = 0;
+        self.share.hold(0);
         if !self.watch.is(Move::Node) {
             self.watch.set(if poll.is_ready() { Move::Nobody } else { Move::Client });
         }

@@ -2,18 +2,16 @@
 
 use std::sync::Arc;
 
-use axum::body::{Body, HttpBody};
+use axum::body::Body;
 use axum::extract::FromRequestParts;
+use axum::http::HeaderMap;
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, StatusCode};
 use bytes::Bytes;
 use cartwheel_causal::Dot;
 use cartwheel_protocol::Read;
 use cartwheel_ring::{Key, Space};
-use http_body_util::BodyExt;
 
 use super::Problem;
-use crate::bounds::{Rejection, Share};
 use crate::check::{self, Checker, Wrong};
 use crate::doors::Shared;
 
@@ -115,37 +113,7 @@ pub fn header<'a>(headers: &'a HeaderMap, name: &'static str) -> Result<Option<&
     }
 }
 
-/// Reads a body of at most `limit` bytes, whatever its Content-Type. Keep the share for as long as the
-/// bytes, or anything made of them, are in use.
-pub async fn body(shared: &Shared, mut body: Body, limit: usize) -> Result<(Bytes, Share), Problem> {
-    let too_large = || {
-        shared.meters.count(Rejection::TooLarge);
-        let detail =
-            format!("this body may have at most {limit} bytes; split it over several keys or requests");
-        Problem::new(StatusCode::PAYLOAD_TOO_LARGE, detail)
-    };
-    let declared = body.size_hint().exact().map(|length| usize::try_from(length).unwrap_or(usize::MAX));
-    if declared.is_some_and(|length| length > limit) {
-        return Err(too_large());
-    }
-    let mut share = shared.share();
-    share.wait_to_hold(declared.unwrap_or(limit)).await;
-    let collect = async {
-        let mut bytes = Vec::with_capacity(declared.unwrap_or_default());
-        while let Some(frame) = body.frame().await {
-            let frame = frame
-                .map_err(|error| Wrong::Syntax(format!("the body is broken ({error}); send it again")))?;
-            bytes.extend_from_slice(&frame.into_data().unwrap_or_default());
-            if bytes.len() > limit {
-                return Err(too_large());
-            }
-        }
-        share.hold(bytes.len());
-        Ok((bytes.into(), share))
-    };
-    tokio::time::timeout(shared.timeout(), collect).await.unwrap_or_else(|_| {
-        shared.meters.count(Rejection::SlowClient);
-        let detail = format!("the body must arrive within {:?}; send it again", shared.timeout());
-        Err(Problem::new(StatusCode::REQUEST_TIMEOUT, detail))
-    })
+/// The body, whatever its Content-Type. By now it is in memory, and no larger than it may be.
+pub async fn body(body: Body) -> Bytes {
+    axum::body::to_bytes(body, usize::MAX).await.expect("a body in memory cannot fail")
 }

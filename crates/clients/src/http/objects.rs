@@ -17,7 +17,7 @@ use super::extract::{self, IDEMPOTENCY_KEY, ObjectKey, Query};
 use super::parameters::{KeyPath, ReadQuery, WriteHeaders, WriteQuery};
 use super::{Problem, Receipt, large_json, save};
 use crate::bounds::PAGE_GUESS_BYTES;
-use crate::check::{MAX_VALUE_BYTES, encode_page};
+use crate::check::encode_page;
 use crate::doors::Shared;
 
 #[derive(Serialize, ToSchema)]
@@ -93,8 +93,7 @@ pub async fn put_object(
     request: Request,
 ) -> Result<Json<Receipt>, Problem> {
     let (head, body) = request.into_parts();
-    let (value, _share) = extract::body(&shared, body, MAX_VALUE_BYTES).await?;
-    write(&shared, key, Edit::Put(value), query, &head.headers).await
+    write(&shared, key, Edit::Put(extract::body(body).await), query, &head.headers).await
 }
 
 /// Delete versions

@@ -43,6 +43,7 @@ pub async fn converse(
         input: BytesMut::new(),
         needed: 1,
         has_large_room: false,
+        has_filled: false,
         has_ended: false,
         pipeline: Pipeline::new(&shared.store),
         output: Reply::new(Protocol::Resp2),
@@ -68,6 +69,8 @@ struct Connection<'a> {
     needed: usize,
     /// Room has been drawn for the largest command that there can be.
     has_large_room: bool,
+    /// The last read took all that it had room for, so there is likely more.
+    has_filled: bool,
     /// The client will send no more, but may be waiting for its replies.
     has_ended: bool,
 
@@ -89,7 +92,7 @@ impl Connection<'_> {
         if is_quiet && (self.session.is_over || (self.has_ended && lacks_input)) {
             return Poll::Ready(Ok(()));
         }
-        if is_quiet && self.input.is_empty() {
+        if is_quiet && self.input.is_empty() && (is_waiting || !self.has_filled) {
             self.session.is_in_multi = false;
         }
         self.share.hold(self.held());
@@ -137,7 +140,7 @@ impl Connection<'_> {
         let room = READ_BYTES.max(self.needed - self.input.len());
         self.input.reserve(room);
         let length = ready!(pin!(self.stream.read_buf(&mut (&mut self.input).limit(room))).poll(cx))?;
-        self.has_ended = length == 0;
+        (self.has_filled, self.has_ended) = (length == room, length == 0);
         Poll::Ready(Ok(()))
     }
 
