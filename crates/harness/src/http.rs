@@ -55,7 +55,12 @@ impl Connection {
         while received.len() < head + length {
             self.receive(&mut received, deadline)?;
         }
-        Ok((status, received.split_off(head)))
+        let body = received.split_off(head);
+        if String::from_utf8_lossy(&received).contains("\r\nconnection: close\r\n") {
+            // So that `is_open` need not race the server's own close.
+            let _ = self.stream.shutdown(std::net::Shutdown::Both);
+        }
+        Ok((status, body))
     }
 
     fn receive(&mut self, received: &mut Vec<u8>, deadline: Instant) -> io::Result<()> {
