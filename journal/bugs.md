@@ -15,3 +15,5 @@
 | `cartwheel status --wait` could answer "settled" from an overview gathered up to a second before it was asked, and so before a cut or a restart. | The README's examples, run as a test | An overview is always gathered after the request for it |
 | `cartwheel remove` did not warn of partitions whose other homes had died in the last few seconds. | Trying it by hand | The preview asks every member, not the failure detector |
 | An object row that claimed trillions of versions made the check of a salvaged disk run for days. | Fuzzing stored rows | The check goes by the values that are on the disk |
+| A request refused before its body was read lost its connection with no `Connection: close`, so a client that keeps connections saw its next request fail. Looking into it showed that admin routes had no time limit on a body. | `tests/clients/bad_input.rs`, on a busy machine | Bodies are read in one place, before routing, and an early refusal says that it closes |
+| After a refused `MULTI`, the writes sent with it ran after all if one read of the socket happened to end between two of them. | Reading the code | The refusal lasts until the socket has been drained |
