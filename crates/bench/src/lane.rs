@@ -51,7 +51,7 @@ pub struct Lane {
     was_written: Vec<bool>,
     pub written: Vec<CartId>,
     load: Load,
-    shoppers: Shoppers,
+    pub shoppers: Shoppers,
     pool: Pool,
     latest_ring: Arc<Mutex<Arc<Ring>>>,
     in_flight: usize,

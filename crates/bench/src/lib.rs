@@ -127,6 +127,11 @@ impl Bench {
         self.lanes.iter().flat_map(|lane| &lane.written).copied().collect()
     }
 
+    /// The fewest and the most units that the audit will accept in each slot of this shard's hottest cart.
+    pub fn hottest_bounds(&self) -> Vec<(u32, u32)> {
+        self.lanes[0].shoppers.ledger(0).final_bounds()
+    }
+
     /// Sends the load. The warm-up ends, and measuring starts, at `start`.
     pub fn run(&mut self, start: Instant) {
         let (survey, ring, load) = (self.survey.clone(), self.ring.clone(), self.load.clone());

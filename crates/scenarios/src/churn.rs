@@ -53,6 +53,9 @@ pub struct Args {
     /// Rounds of two overlapping changes, before a burst of ten
     #[arg(long, default_value_t = 3)]
     rounds: usize,
+    /// Leave the burst out
+    #[arg(long)]
+    no_burst: bool,
     /// Seconds between rounds: 240 makes 30 changes an hour
     #[arg(long, default_value_t = 240)]
     gap: u64,
@@ -90,7 +93,9 @@ pub fn run(args: &Args) -> Result<Findings> {
 
     let rounds = ROUNDS.iter().cycle().take(rounds).map(|(name, changes)| (*name, &changes[..]));
     let (mut all_moved, first) = (0.0, show.sample());
-    for ((name, changes), number) in rounds.chain([("ten at once", &BURST[..])]).zip(0..) {
+    for ((name, changes), number) in
+        rounds.chain((!args.no_burst).then_some(("ten at once", &BURST[..]))).zip(0..)
+    {
         show.wait_until(LEAD_IN_SECONDS + number * gap)?;
         let slot_bytes = copies::stored_bytes(&show.cluster, &carts)? / SLOTS;
         let old_homes = homes(&mut show.cluster)?;
@@ -109,12 +114,8 @@ pub fn run(args: &Args) -> Result<Findings> {
             (owners.len() as f64 * slot_bytes, after.since(&before, SENT_BYTES, &[BACKGROUND]));
         all_moved += moved;
         let took = after.seconds - before.seconds;
-        findings.count(
-            &format!("Bytes sent over bytes that changed owner: {name}"),
-            format!("{} / {} = {:.2}, in {took:.0} s", megabytes(sent), megabytes(moved), sent / moved),
-            "1.2",
-            sent <= 1.2 * moved,
-        );
+        let what = format!("Bytes sent over bytes that changed owner: {name} ({took:.0} s)");
+        findings.overhead(&what, [sent, moved], 1.2, &args.stage);
 
         // Repair goes on meanwhile, so they fetch the odd row.
         let gainers: BTreeSet<_> = owners.iter().copied().collect();

@@ -45,6 +45,16 @@ impl Findings {
         self.time(what, measured, target, met);
     }
 
+    /// Bytes sent, against a multiple of the bytes that had to be.
+    pub fn overhead(&mut self, what: &str, [sent, needed]: [f64; 2], target: f64, stage: &Stage) {
+        let ratio = sent / needed;
+        let measured = format!("{} / {} = {ratio:.2}", megabytes(sent), megabytes(needed));
+        if !(f64::MIN_POSITIVE..=target * stage.leeway).contains(&ratio) {
+            self.missed_counts.push(format!("{what}: {measured}, not {target}"));
+        }
+        self.time(what, measured, &target.to_string(), ratio <= target);
+    }
+
     /// The worst window of a load among those that overlap these seconds.
     pub fn latency(&mut self, when: &str, report: &Report, seconds: Range<u64>) {
         let windows = crate::plot::windows(report)

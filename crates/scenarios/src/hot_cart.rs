@@ -86,6 +86,7 @@ pub fn run(args: &Args) -> Result<Findings> {
     let (hot, beside) = (hot.finish()?, beside.finish()?);
     show.cluster.settle()?;
     let agree = copies::differing(&show.cluster, &[cart])?.is_empty();
+    let bounds = hot.hottest_bounds();
     let (hot, beside) = (hot.audit()?, beside.audit()?);
 
     let items = if args.new_items { "ever-new items" } else { "20 items" };
@@ -97,6 +98,13 @@ pub fn run(args: &Args) -> Result<Findings> {
         "Its requests that were sent again when the issuer died",
         hot.tally.failed_over.count().to_string(),
     );
+    if !args.new_items {
+        let only_added_to = bounds[bounds.len() / 2..].iter();
+        let (least, most) = only_added_to.fold((0, 0), |sum, line| (sum.0 + line.0, sum.1 + line.1));
+        let what =
+            "Units the audit accepted in the ten lines that are only added to (a resent add may double)";
+        findings.note(what, format!("{least} to {most}"));
+    }
     findings.count("Its homes hold the same at the end", agree.to_string(), "true", agree);
     findings.latency("of the hot cart", &hot, 0..seconds);
     findings.answers("Other carts", &beside);
@@ -141,7 +149,11 @@ impl Metadata {
         let (mut on_homes, mut on_stand_ins) = (0f64, 0f64);
         for node in cluster.nodes().filter(|node| node.is_running()) {
             let path = format!("/v1/admin/replicas/carts/{cart}?local=true");
-            let copy = cluster.client(&node.name).get(&path)?.json()?;
+            let copy = cluster
+                .client(&node.name)
+                .get(&path)
+                .with_context(|| format!("{} is stuck", node.name))?
+                .json()?;
             let bytes = copy["replicas"][0]["context_bytes"].as_f64().context("a copy has no size")?;
             let largest = if homes.contains(&node.name) { &mut on_homes } else { &mut on_stand_ins };
             *largest = largest.max(bytes);

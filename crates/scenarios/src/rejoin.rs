@@ -138,11 +138,11 @@ pub fn run(args: &Args) -> Result<Findings> {
         format!("{writes} / {} / {hints}", changed.len()),
     );
     let sent = agreed.since(&healed, SENT_BYTES, &[BACKGROUND]);
-    findings.count(
+    findings.overhead(
         "Background bytes until then, over the stored size of those carts",
-        format!("{} / {} = {:.2}", megabytes(sent), megabytes(changed_bytes), sent / changed_bytes),
-        "3",
-        sent <= 3.0 * changed_bytes,
+        [sent, changed_bytes],
+        3.0,
+        &args.stage,
     );
     if args.new_keys {
         let minutes = 10e6 / (changed.len() as f64 / out.len() as f64 / replay) / 60.0;

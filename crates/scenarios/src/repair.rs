@@ -79,12 +79,8 @@ pub fn run(args: &Args) -> Result<Findings> {
     let (sent, size) =
         (mended.since(&healed, SENT_BYTES, &[BACKGROUND]), copies::stored_bytes(&cluster, &stale)?);
     findings.note("Mended in", format!("{:.0} s", mended.seconds - healed.seconds));
-    findings.count(
-        &format!("Repair's bytes, hashes included, over the stored size of the {} carts", stale.len()),
-        format!("{} / {} = {:.2}", megabytes(sent), megabytes(size), sent / size),
-        "3",
-        sent > 0.0 && sent <= 3.0 * size,
-    );
+    let what = format!("Repair's bytes, hashes included, over the stored size of the {} carts", stale.len());
+    findings.overhead(&what, [sent, size], 3.0, &args.stage);
 
     let mut plot =
         Plot::new(vec![(last.seconds, "west is cut off".into()), (healed.seconds, "healed".into())]);

@@ -44,9 +44,17 @@ pub struct Stage {
     #[arg(long, requires = "node_cores")]
     load_cores: Option<String>,
 
+    /// Let everything run on any core
+    #[arg(long, conflicts_with = "node_cores")]
+    unpinned: bool,
+
     /// A flag for every node, such as --node-arg=--row-cache-mib=64
     #[arg(long, allow_hyphen_values = true)]
     node_arg: Vec<String>,
+
+    /// How many times its target a ratio of bytes may be before the run fails. Small runs vary more
+    #[arg(long, default_value_t = 1.0)]
+    pub leeway: f64,
 
     /// Save the figures as PATH.md and the plot as PATH.svg
     #[arg(long, value_name = "PATH")]
@@ -89,6 +97,7 @@ impl Stage {
             (Some(nodes), Some(load)) => {
                 (nodes.split_whitespace().map(String::from).collect(), parse_cores(load)?)
             }
+            _ if self.unpinned => (Vec::new(), allowed_cores()?),
             _ => share_cores(3 * nodes_per_dc + joiners)?,
         };
         let mut set = CpuSet::new();
@@ -110,8 +119,7 @@ impl Stage {
 
 /// A core for each node and the rest for the load. Short of that, the nodes share three quarters.
 fn share_cores(nodes: usize) -> Result<(Vec<String>, Vec<usize>)> {
-    let allowed = sched_getaffinity(None)?;
-    let cores: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+    let cores = allowed_cores()?;
     let names = |cores: &[usize]| cores.iter().map(usize::to_string).collect::<Vec<_>>();
     Ok(if cores.len() >= nodes + LOAD_CORES {
         (names(&cores[..nodes]), cores[nodes..].to_vec())
@@ -121,6 +129,11 @@ fn share_cores(nodes: usize) -> Result<(Vec<String>, Vec<usize>)> {
     } else {
         (Vec::new(), cores)
     })
+}
+
+fn allowed_cores() -> Result<Vec<usize>> {
+    let allowed = sched_getaffinity(None)?;
+    Ok((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect())
 }
 
 fn parse_cores(list: &str) -> Result<Vec<usize>> {

@@ -57,6 +57,13 @@ struct Slot {
     saved: Proven,
 }
 
+impl Slot {
+    /// The fewest and the most live units in a read that is owed this.
+    fn bounds(&self, owed: Proven) -> (u32, u32) {
+        (owed.units.saturating_sub(self.dead_at_most), self.sent - owed.dead)
+    }
+}
+
 /// What one write does to one slot.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Effect {
@@ -204,6 +211,11 @@ impl Ledger {
         Owed { slots: self.slots.iter().map(|slot| slot.saved).collect(), own_add: None }
     }
 
+    /// The fewest and the most units that an audit accepts in each slot.
+    pub fn final_bounds(&self) -> Vec<(u32, u32)> {
+        self.slots.iter().map(|slot| slot.bounds(slot.saved)).collect()
+    }
+
     /// Judges a read. It is `complete` if it had to reflect all that it was owed.
     pub fn judge(
         &self,
@@ -222,7 +234,7 @@ impl Ledger {
         let (mut exact, mut views) = (true, Vec::new());
         for (index, (slot, &live)) in self.slots.iter().zip(&live).enumerate() {
             let owed = if complete { owed.slots[index] } else { Proven::default() };
-            let (floor, ceiling) = (owed.units.saturating_sub(slot.dead_at_most), slot.sent - owed.dead);
+            let (floor, ceiling) = slot.bounds(owed);
             let Some(live) = u32::try_from(live).ok().filter(|live| (floor..=ceiling).contains(live)) else {
                 let fault = if live < floor.into() { "lost" } else { "doubled or revived" };
                 return Err(format!("{cart}: {fault}: slot {index} holds {live}, not {floor} to {ceiling}"));

@@ -132,6 +132,10 @@ impl Shoppers {
         }
     }
 
+    pub fn ledger(&self, index: usize) -> &Ledger {
+        &self.ledgers[index]
+    }
+
     /// How many carts may hold something.
     pub fn carts_in_use(&self) -> usize {
         match self.load.workload {

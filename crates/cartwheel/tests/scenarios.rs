@@ -1,0 +1,63 @@
+//! Short runs of the benchmarks. They check answers, counts and bytes, and no times.
+//!
+//! Carts and partitions are scaled down together, because much of what repair and moves send is paid once
+//! for each partition. Runs this small vary, so ratios of bytes may be a quarter over their targets.
+
+use std::sync::Mutex;
+
+use cartwheel_scenarios::Scenario;
+use clap::Parser;
+
+/// Each takes every core that a small machine has.
+static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+
+fn run(command: &str) {
+    let _turn = ONE_AT_A_TIME.lock();
+    let words = ["scenario"].into_iter().chain(command.split_whitespace());
+    let scenario = Scenario::parse_from(words.chain([
+        "--unpinned",
+        "--leeway=1.25",
+        "--binary",
+        env!("CARGO_BIN_EXE_cartwheel"),
+    ]));
+    scenario.run().unwrap();
+}
+
+#[test]
+fn unpipelined_drivers_get_right_answers_and_fail_over() {
+    for driver in ["unpipelined", "http"] {
+        run(&format!(
+            "holiday --driver {driver} --fault kill --after --idempotency-keys --nodes-per-dc 2 --links none \
+             --partitions 64 --rate 1000 --carts 2000 --warm-up 0 --seconds 3"
+        ));
+    }
+}
+
+#[test]
+fn a_data_center_rejoins_for_three_times_the_size_of_what_changed() {
+    run("rejoin --partitions 32 --carts 1500 --rate 2000 --before 1 --outage 9 --after 1");
+}
+
+#[test]
+fn a_hot_cart_stays_small_through_a_split_and_its_issuers_death() {
+    run(
+        "hot-cart --new-items --nodes-per-dc 3 --partitions 64 --writes 500 --reads 250 --others 200 --seconds 10",
+    );
+}
+
+#[test]
+fn a_hot_object_keeps_few_siblings_or_all_of_them() {
+    run("hot-object --nodes-per-dc 1 --links none --partitions 64 --clients 8 --rounds 30 --blind-puts 3000");
+}
+
+#[test]
+fn churn_sends_little_more_than_what_changed_owner() {
+    run(
+        "churn --links none --partitions 128 --carts 500 --cold-carts 60000 --rate 200 --gap 3 --after 3 --no-burst",
+    );
+}
+
+#[test]
+fn repair_sends_three_times_the_size_of_what_differs() {
+    run("repair --links none --partitions 2048 --carts 125000 --idle 2");
+}
