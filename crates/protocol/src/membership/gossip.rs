@@ -21,6 +21,9 @@ const PING_INTERVAL: Duration = millis(300);
 /// Seeds are pinged for good, though seldom, so that no split lasts.
 const SEED_INTERVAL: Duration = millis(10_000);
 const PROBES_PER_BEAT: usize = 12;
+/// Pings to members that others call unreachable. Each is a greeting that names more of them, so with no
+/// limit they multiply for as long as any nodes disagree, as all do just after a split heals.
+const CHECKS_PER_BEAT: usize = 2;
 const RUMOUR_FANOUT: usize = 4;
 /// More news than this at once means that this node was behind, not that others are.
 const MAX_RUMOUR: usize = 64;
@@ -47,6 +50,7 @@ pub(crate) struct Gossip {
     changed: Time,
     next_ping: Time,
     next_seed_ping: Time,
+    checks_left: usize,
     /// Whether an active member has been seen to hold the same list, since it last changed. A leaving
     /// one might exit before it had told anybody.
     is_echoed: bool,
@@ -63,6 +67,7 @@ impl Gossip {
             changed: Time::default(),
             next_ping: local.now,
             next_seed_ping: local.now,
+            checks_left: CHECKS_PER_BEAT,
             is_echoed: false,
             has_left: false,
         }
@@ -73,6 +78,7 @@ impl Gossip {
         self.consider_founding(local);
         self.consider_leaving(local);
         self.spread_rumour(local);
+        self.checks_left = CHECKS_PER_BEAT;
 
         let (silent, newly_unreachable) = local.liveness.beat(local.now, PROBES_PER_BEAT);
         local.counters.members_found_unreachable += newly_unreachable;
@@ -135,7 +141,9 @@ impl Gossip {
     fn greeted(&mut self, local: &mut Local, from: NodeId, theirs: &Greeting) -> bool {
         self.learn(local, [theirs.sender.clone()]);
         for node in theirs.unreachable.iter().copied().take(MAX_UNREACHABLE_NAMED) {
-            if node != local.me && local.view.is_present(node) && !local.liveness.is_awaited(node) {
+            let is_news = node != local.me && local.view.is_present(node) && !local.liveness.is_awaited(node);
+            if is_news && self.checks_left > 0 {
+                self.checks_left -= 1;
                 ping(local, node);
             }
         }

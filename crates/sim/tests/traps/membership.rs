@@ -90,3 +90,19 @@ fn a_leaver_does_not_exit_on_the_word_of_another_leaver() {
     cluster.take_held();
     cluster.finish();
 }
+
+/// Found on real machines, where the pings multiplied until they crowded out the requests.
+#[test]
+fn nodes_that_disagree_about_who_is_reachable_do_not_flood_each_other() {
+    let mut cluster = Cluster::settled(Shape { nodes_per_dc: 10, ..Shape::default() }, 0);
+    let [east, _, west] =
+        [0, 1, 2].map(|dc| Vec::from_iter(cluster.hosts().filter(|it| cluster.dc(*it) == dc)));
+    cluster.cut(&east, &west);
+    for _ in 0..100 {
+        let before = cluster.gossip_bytes();
+        cluster.run_for(millis(100));
+        let each = (cluster.gossip_bytes() - before) / cluster.hosts().len() as u64;
+        assert!(each < 3_000, "a node gossiped {each} bytes in a tenth of a second");
+    }
+    cluster.finish();
+}
