@@ -17,6 +17,8 @@ use crate::time::millis;
 use crate::{Map, Time, Traffic};
 
 const DELAY: Duration = millis(100);
+/// A hot key is repaired by every coordinator, so the more there are, the longer each waits.
+const DELAY_PER_MEMBER: Duration = millis(3);
 /// Beyond either of these a repair is skipped, and left to the Merkle trees.
 const MAX_WAITING: usize = 4096;
 const MAX_WAITING_BYTES: usize = 16 << 20;
@@ -39,7 +41,8 @@ impl ReadRepairs {
         }
         self.bytes += merged.bytes();
         self.behind.insert(merged.key.clone(), behind.collect());
-        self.due.push_back((local.now + DELAY, merged));
+        let delay = DELAY.max(DELAY_PER_MEMBER * local.view.present().len() as u32);
+        self.due.push_back((local.now + delay, merged));
     }
 
     pub fn send_due(&mut self, local: &mut Local) {
