@@ -6,7 +6,7 @@
 
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
-use crate::{NodeId, Partition};
+use crate::{Member, NodeId, Partition, Phase};
 
 const VIRTUAL_NODES: u64 = 256;
 /// A member is full at this percentage of the mean.
@@ -20,9 +20,28 @@ const VACANT: u32 = u32::MAX;
 pub(crate) struct Plan {
     pub partitions: u16,
     pub replicas: usize,
-    /// Sorted, each with whether it may be a home. One that is leaving keeps its place on the circle,
-    /// so that those who take over from it can find it.
-    pub members: Vec<(NodeId, bool)>,
+    /// By id.
+    pub members: Vec<Claimant>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Claimant {
+    id: NodeId,
+    /// What its virtual nodes are drawn from.
+    place: u64,
+    /// One that is leaving is home to nothing, but keeps its place on the circle, so that those who
+    /// take over from it can find it.
+    is_active: bool,
+}
+
+impl Claimant {
+    /// `cart-7.east` and `cart-7.west` are **twins**: a name's own data center, as its last part, does not
+    /// count toward its place. Twins are home to the same partitions, so a node's requests go to one peer
+    /// in each data center and share packets, where they would otherwise be scattered over a hundred.
+    pub fn new(id: NodeId, member: &Member) -> Self {
+        let stem = member.name.strip_suffix(&member.dc).filter(|stem| stem.ends_with('.'));
+        Self { id, place: stem.map_or(id, NodeId::of).0, is_active: member.phase == Phase::Active }
+    }
 }
 
 #[derive(Debug)]
@@ -59,8 +78,8 @@ impl Circle {
         // More virtual nodes than partitions would even nothing out.
         let each = VIRTUAL_NODES.min(plan.partitions.into());
         let mut points = Vec::with_capacity(plan.members.len() * each as usize);
-        for (index, (id, _)) in plan.members.iter().enumerate() {
-            points.extend((0..each).map(|n| (position(id.0.wrapping_add(n)), index as u32)));
+        for (index, member) in plan.members.iter().enumerate() {
+            points.extend((0..each).map(|n| (position(member.place.wrapping_add(n)), index as u32)));
         }
         points.sort_unstable();
         let mut circle = Self { plan, points, seats: Vec::new() };
@@ -71,14 +90,15 @@ impl Circle {
     fn fill_seats(&self) -> Vec<u32> {
         let Plan { partitions, replicas, ref members } = self.plan;
         let mut seats = vec![VACANT; usize::from(partitions) * replicas];
-        let active = members.iter().filter(|(_, is_active)| *is_active).count();
+        let active = members.iter().filter(|member| member.is_active).count();
         let cap = (seats.len() * CAP_PERCENT).div_ceil(100 * active.max(1));
         let mut loads = vec![0; members.len()];
         // In scattered order, or the members near the end of the circle would do all the filling up.
         for partition in (0..partitions).map(|n| Partition(n.wrapping_mul(SCATTER) % partitions)) {
             let seats = &mut seats[partition.index() * replicas..][..replicas];
             for seat in 0..replicas.min(active) {
-                let free = || self.lap(partition).filter(|m| members[*m as usize].1 && !seats.contains(m));
+                let free =
+                    || self.lap(partition).filter(|m| members[*m as usize].is_active && !seats.contains(m));
                 // With few members and several replicas, the only ones left may all be full.
                 let chosen = free().find(|m| loads[*m as usize] < cap).or_else(|| free().next());
                 seats[seat] = chosen.expect("there are more active members than filled seats");
@@ -98,7 +118,7 @@ impl Circle {
 
     pub fn homes(&self, partition: Partition) -> impl Iterator<Item = NodeId> {
         let seats = &self.seats[partition.index() * self.plan.replicas..][..self.plan.replicas];
-        seats.iter().filter(|seat| **seat != VACANT).map(|seat| self.plan.members[*seat as usize].0)
+        seats.iter().filter(|seat| **seat != VACANT).map(|seat| self.plan.members[*seat as usize].id)
     }
 
     /// Every member once, clockwise from a partition.
@@ -109,7 +129,7 @@ impl Circle {
             let (word, bit) = (&mut met[*member as usize / 64], 1 << (member % 64));
             std::mem::replace(word, *word | bit) & bit == 0
         };
-        self.lap(partition).filter(is_new).take(members.len()).map(|member| members[member as usize].0)
+        self.lap(partition).filter(is_new).take(members.len()).map(|member| members[member as usize].id)
     }
 
     pub fn member_count(&self) -> usize {

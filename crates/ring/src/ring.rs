@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use crate::placement::{Circle, Plan};
-use crate::{Key, Members, NodeId, Partition, Phase, SLOTS};
+use crate::placement::{Circle, Claimant, Plan};
+use crate::{Key, Members, NodeId, Partition, SLOTS};
 
 /// The shape of a cluster, fixed when it is founded.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -73,7 +73,7 @@ impl Ring {
             Circle::shared(Plan {
                 partitions: layout.partitions,
                 replicas: layout.replicas_per_dc,
-                members: local.map(|(id, member)| (id, member.phase == Phase::Active)).collect(),
+                members: local.map(|(id, member)| Claimant::new(id, member)).collect(),
             })
         };
         Self { circles: layout.datacenters.iter().map(circle).collect() }

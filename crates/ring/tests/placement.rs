@@ -68,6 +68,26 @@ fn homes_are_distinct_members_spread_over_the_data_centers() {
 }
 
 #[test]
+fn twins_share_their_partitions_and_one_that_is_missing_parts_few_others() {
+    let datacenters = ["east", "west"];
+    let layout = layout(&datacenters, 1);
+    let twin = |dc: &'static str, number| Member::new(&format!("cart-{number}.{dc}"), dc);
+    let mut members: Members = datacenters.iter().flat_map(|dc| (0..200).map(|n| twin(dc, n))).collect();
+    let parted = |members: &Members| {
+        let ring = Ring::new(&layout, members);
+        let stem = |home: NodeId| members.get(home).unwrap().name.split('.').next();
+        layout
+            .all_partitions()
+            .map(|it| ring.homes(it))
+            .filter(|homes| stem(homes[0]) != stem(homes[1]))
+            .count()
+    };
+    assert_eq!(parted(&members), 0);
+    members.merge(Arc::new(Member { phase: Phase::Leaving, ..twin("west", 7) }));
+    assert!((1..2 * usize::from(SLOTS) / 200).contains(&parted(&members)));
+}
+
+#[test]
 fn member_lists_merge_to_the_same_in_any_order() {
     let removed = Member { phase: Phase::Removed, ..member("east", 1) };
     let moved = Member { revision: 7, peer_addr: "elsewhere".into(), ..member("east", 1) };
