@@ -1,7 +1,9 @@
 //! What the Redis door does that Redis does not. `versus_redis` has the rest.
 
 use std::collections::BTreeSet;
+use std::io::Write;
 use std::net::Shutdown;
+use std::thread;
 
 use anyhow::Result;
 use cartwheel_harness::{Cluster, Spec};
@@ -61,6 +63,28 @@ fn a_pipeline_of_any_depth_is_answered_in_order() -> Result<()> {
     redis.0.get_ref().shutdown(Shutdown::Write)?;
     assert_eq!(format!("{} {}", redis.receive()?, redis.receive()?), ":5001 5001");
     assert!(redis.receive().is_err());
+    Ok(())
+}
+
+#[test]
+fn a_node_that_is_told_to_stop_answers_every_command_that_it_began() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let mut redis = redis(&cluster)?;
+    let mut socket = redis.0.get_ref().try_clone()?;
+    redis.call("HINCRBY alice mug 1")?;
+    let adds = "HINCRBY alice mug 1\r\n".repeat(100);
+    let sender = thread::spawn(move || (0..100_000).try_for_each(|_| socket.write_all(adds.as_bytes())));
+    (0..1000).try_for_each(|_| redis.receive().map(drop))?;
+    let receiver = thread::spawn(move || std::iter::from_fn(|| redis.receive().ok()).collect::<Vec<_>>());
+
+    assert!(cluster.stop(NODE)?.success());
+    assert!(sender.join().unwrap().is_err(), "it must have been busy to the end");
+    let replies = receiver.join().unwrap();
+    replies.iter().for_each(|reply| assert!(reply.to_string().starts_with(':'), "{reply}"));
+    assert_eq!(
+        cluster.client("west-1").cart("alice")?.json()?["items"],
+        json!({"mug": 1001 + replies.len()})
+    );
     Ok(())
 }
 
