@@ -13,7 +13,7 @@ use std::task::{Context, Poll, ready};
 
 use nix::errno::Errno;
 use nix::sys::socket::{
-    Backlog, MsgFlags, MultiHeaders, SockaddrStorage, listen, recvmmsg, sendmmsg, setsockopt, sockopt,
+    Backlog, MsgFlags, MultiHeaders, SockaddrStorage, getsockopt, listen, recvmmsg, sendmmsg, setsockopt, sockopt,
 };
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -26,7 +26,7 @@ const MAX_TRAIN_BYTES: usize = 65_535;
 /// A datagram that would need more padding than this ends its train.
 static PADDING: [u8; 350] = [0; _];
 /// Room for what arrives while the node is busy. Beyond it, the kernel drops.
-const BUFFER_BYTES: usize = 8 << 20;
+const BUFFER_BYTES: usize = 4 << 20;
 
 /// A port, bound for streams and for datagrams.
 pub struct Sockets {
@@ -53,9 +53,14 @@ impl Sockets {
         listen(&tcp, Backlog::MAXCONN)?;
         tcp.set_nonblocking(true)?;
         udp.set_nonblocking(true)?;
-        // The kernel grants up to `net.core.rmem_max` and `wmem_max`.
         setsockopt(&udp, sockopt::RcvBuf, &BUFFER_BYTES)?;
         setsockopt(&udp, sockopt::SndBuf, &BUFFER_BYTES)?;
+        if getsockopt(&udp, sockopt::RcvBuf)? < BUFFER_BYTES {
+            tracing::warn!(
+                "the kernel allows little room for peers' datagrams, so bursts will be sent twice: \
+                 run `sysctl net.core.rmem_max={BUFFER_BYTES} net.core.wmem_max={BUFFER_BYTES}`"
+            );
+        }
         Ok(Self { tcp, udp, addr })
     }
 }
