@@ -26,8 +26,8 @@ const MAX_FRAME_BYTES: usize = MAX_MESSAGE_BYTES + (1 << 20);
 /// Large frames being read, or waiting for the node, share this much memory. Further ones wait in TCP.
 const LARGE_FRAMES_BYTES: usize = 256 << 20;
 const LARGE_FRAME_FROM_BYTES: usize = 64 << 10;
-/// A frame that comes slower than this gives its memory back.
-const SLOWEST_BYTES_PER_SECOND: usize = 128 << 10;
+/// A frame that takes longer than this over any mebibyte of itself gives its memory back.
+const SLOWEST_MEBIBYTE: Duration = Duration::from_secs(10);
 const MAX_WAITING_ARRIVALS: usize = 256;
 
 /// A parcel that came by stream.
@@ -119,8 +119,9 @@ impl Acceptor {
             false => self.memory.clone().acquire_many_owned(length as u32).await.ok(),
         };
         let mut parcel = vec![0; length];
-        let allowed = 3 * PATIENCE + Duration::from_secs((length / SLOWEST_BYTES_PER_SECOND) as u64);
-        timeout(allowed, stream.read_exact(&mut parcel)).await??;
+        for part in parcel.chunks_mut(1 << 20) {
+            timeout(SLOWEST_MEBIBYTE, stream.read_exact(part)).await??;
+        }
         session.open(&mut parcel)?;
         Ok(Arrival { sender, parcel, _memory })
     }

@@ -25,6 +25,8 @@ use crate::socket::{DatagramSocket, Sockets};
 const FULL_FRAME_BYTES: usize = 32 << 10;
 /// The most that link shaping holds back. Beyond it, it drops.
 const MAX_HELD_BYTES: usize = 256 << 20;
+/// Seeds move. Beyond this many addresses all are forgotten, and those in use come back.
+const MAX_SEED_ROUTES: usize = 1024;
 /// The most frames that one call of [`Peers::poll_receive`] takes.
 const FRAMES_PER_POLL: usize = 16;
 
@@ -174,7 +176,15 @@ impl Peers {
         self.outlet.origin.flush();
         if now >= self.next_sweep {
             self.next_sweep = now + IDLE_AFTER / 4;
-            self.routes.values_mut().for_each(|route| route.close_idle_streams(now));
+            self.sweep(now);
+        }
+    }
+
+    fn sweep(&mut self, now: Instant) {
+        self.routes.values_mut().for_each(|route| route.close_idle_streams(now));
+        let is_seed = |to: &To| matches!(to, To::Seed(_));
+        if self.routes.keys().filter(|to| is_seed(to)).count() > MAX_SEED_ROUTES {
+            self.routes.retain(|to, _| !is_seed(to));
         }
     }
 

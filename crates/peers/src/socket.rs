@@ -13,7 +13,8 @@ use std::task::{Context, Poll, ready};
 
 use nix::errno::Errno;
 use nix::sys::socket::{
-    Backlog, MsgFlags, MultiHeaders, SockaddrStorage, getsockopt, listen, recvmmsg, sendmmsg, setsockopt, sockopt,
+    Backlog, MsgFlags, MultiHeaders, SockaddrStorage, getsockopt, listen, recvmmsg, sendmmsg, setsockopt,
+    sockopt,
 };
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
