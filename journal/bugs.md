@@ -18,3 +18,4 @@
 | A request refused before its body was read lost its connection with no `Connection: close`, so a client that keeps connections saw its next request fail. Looking into it showed that admin routes had no time limit on a body. | `tests/clients/bad_input.rs`, on a busy machine | Bodies are read in one place, before routing, and an early refusal says that it closes |
 | After a refused `MULTI`, the writes sent with it ran after all if one read of the socket happened to end between two of them. | Reading the code | The refusal lasts until the socket has been drained |
 | After a split healed, pings to members that others called unreachable each named 16 more, and multiplied: 510 MB/s of gossip at 600 nodes for as long as any disagreed. Requests waited up to 11 s, and one write went unanswered for 5. | 600 nodes on twelve machines (history checker, `WronglyRefused`) | Two such pings a beat |
+| A node whose cluster file had an edited partition count, replica count or list of data centers was accepted by its disk and by its peers. It would have looked for rows in the wrong places. | Reading the code | The layout is part of the identity that data directories and peers must match |

@@ -73,6 +73,18 @@ fn expect_outsider_refused(cluster: &mut Cluster, file: &str) -> Result<()> {
     cluster.settle()
 }
 
+fn write_with_fewer_partitions(cluster: &Cluster, file: &str) -> Result<()> {
+    let edited = fs::read_to_string(cluster.cluster_file())?.replace("partitions = 16384", "partitions = 64");
+    Ok(fs::write(cluster.dir().join(file), edited)?)
+}
+
+#[test]
+fn a_node_with_an_edited_layout_cannot_join() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    write_with_fewer_partitions(&cluster, "edited.toml")?;
+    expect_outsider_refused(&mut cluster, "edited.toml")
+}
+
 #[test]
 fn wrong_settings_are_explained_and_change_nothing() -> Result<()> {
     let dir = tempfile::tempdir()?;
@@ -141,6 +153,9 @@ fn a_data_directory_serves_one_node_of_one_cluster() -> Result<()> {
         &mut cartwheel(&dir, &intruder.replace("--name east-1", "--name east-2")),
         "start with --name east-1",
     );
+
+    write_with_fewer_partitions(&cluster, "edited.toml")?;
+    fails(&mut cartwheel(&dir, &intruder.replace("cluster.toml", "edited.toml")), "with 16384 partitions");
 
     cluster.restart("east-1")?;
     cluster.settle()?;

@@ -98,6 +98,16 @@ impl ClusterFile {
         Layout { datacenters, replicas_per_dc, partitions: self.partitions as u16 }
     }
 
+    /// What peers and data directories must match. The layout is part of it, because a node with an
+    /// edited one would look for rows in the wrong places and find carts empty.
+    pub fn identity(&self) -> String {
+        let Self { id, datacenters, replicas_per_dc, partitions, .. } = self;
+        format!(
+            "{id} with {partitions} partitions and {replicas_per_dc} replica(s) in each of {}",
+            datacenters.join("+")
+        )
+    }
+
     /// Every secret that is accepted, with the one to send with first.
     pub fn secrets(&self) -> Vec<[u8; 32]> {
         [&self.secret].into_iter().chain(&self.next_secret).chain(&self.old_secret).map(|it| it.0).collect()
@@ -155,11 +165,12 @@ impl ClusterFile {
              {secrets}\n\
              # Signs contexts and tokens. Changing it voids those that clients hold.\n\
              context_key = {context_key:?}\n\n\
-             # Fixed once the cluster is founded.\n\
+             # Fixed once the cluster is founded: with others, this is another cluster.\n\
              datacenters = {datacenters:?}\n\
              replicas_per_dc = {replicas_per_dc}\n\
              partitions = {partitions}\n\n\
              # How many nodes a read and a write wait for, unless the request says otherwise.\n\
+             # Catching up counts on every node having the same w.\n\
              r = {r}\n\
              w = {w}\n"
         )

@@ -70,7 +70,7 @@ impl Driver {
         let me = &settings.me;
         let addr = me.peer_addr.parse().map_err(io::Error::other)?;
         let transport = cartwheel_peers::Settings {
-            cluster_id: cluster.id.clone(),
+            cluster_id: cluster.identity(),
             secrets: cluster.secrets(),
             datacenters: cluster.datacenters.clone(),
             me: me.id().0,

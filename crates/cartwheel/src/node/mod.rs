@@ -40,7 +40,7 @@ pub fn run(args: Args) -> Result<()> {
     let doors = Doors::bind(args.clients.clone())?;
     let (http_addr, redis_addr) = doors.advertised(peer_addr.ip());
     let me = Member { peer_addr: peer_addr.to_string(), http_addr, redis_addr, ..Member::new(name, dc) };
-    let identity = Identity { cluster_id: cluster.id.clone(), node_name: name.clone() };
+    let identity = Identity { cluster_id: cluster.identity(), node_name: name.clone() };
     let storage = Storage::open(&args.data_dir, identity, args.storage())?;
     tracing::info!(name, dc, cluster = cluster.id, %peer_addr, version = env!("CARGO_PKG_VERSION"), "starting");
 
@@ -98,12 +98,12 @@ async fn stop_on(mut signal: Signal, handle: Handle) {
 async fn reload_secrets_on(mut signal: Signal, path: PathBuf, handle: Handle) {
     while signal.recv().await.is_some() {
         match ClusterFile::load(&path) {
-            Ok(file) if file.id == handle.cluster().id => {
+            Ok(file) if file.identity() == handle.cluster().identity() => {
                 handle.peers().set_secrets(&file.secrets());
                 tracing::info!(secrets = file.secrets().len(), "read the cluster's secrets again");
             }
             Ok(file) => {
-                tracing::error!(found = file.id, "the cluster file is another cluster's; ignoring it")
+                tracing::error!(found = file.identity(), "the cluster file is another cluster's; ignoring it")
             }
             Err(error) => tracing::error!(%error, "keeping the secrets as they were"),
         }
