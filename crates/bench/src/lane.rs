@@ -202,7 +202,7 @@ impl Lane {
 
     fn route(&mut self, flight: Flight) {
         let (ring, is_up) = (&self.pool.ring, |node| self.pool.is_up(node));
-        let dcs = self.shoppers.data_centers(flight.operation.index, ring.dcs.len());
+        let dcs = self.shoppers.data_centers(&flight.operation, ring.dcs.len());
         let node = if self.load.workload.is_hot_cart() {
             ring.route_blindly(self.rng.random::<u32>() as usize, dcs, is_up)
         } else {

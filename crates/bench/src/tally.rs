@@ -207,7 +207,9 @@ impl Tally {
         self.counts.add(&other.counts);
         self.server_cpu_seconds += other.server_cpu_seconds;
         self.examples.extend_from_slice(&other.examples);
-        self.examples.sort_by_key(|example| !example.starts_with("wrong"));
+        // Wrong answers sort first.
+        self.examples.sort_by(|a, b| b.cmp(a));
+        self.examples.dedup();
         self.examples.truncate(MOST_EXAMPLES);
     }
 }

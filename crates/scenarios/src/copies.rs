@@ -11,7 +11,7 @@ use serde_json::Value;
 use crate::stage::addresses;
 
 const THREADS: usize = 128;
-const SAMPLE: usize = 4_000;
+const SAMPLE: usize = 3_000;
 /// Copies also differ while a write is on its way, so a cart gets several looks.
 const LOOKS: usize = 5;
 

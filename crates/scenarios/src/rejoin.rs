@@ -93,12 +93,12 @@ pub fn run(args: &Args) -> Result<Findings> {
     })?;
     // The hottest carts always have a write on its way.
     let mut differing = copies::sample(&copies::carts_of(&load)[carts as usize / 50..]);
-    let agreed = show.wait_for(|cluster, _| {
+    show.wait_for(|cluster, _| {
         differing = copies::differing(cluster, &differing)?;
         ensure!(differing.is_empty(), "{} carts still differ", differing.len());
         Ok(())
     })?;
-    show.mark("replicas agree");
+    let agreed = show.mark("replicas agree");
     show.wait_until(seconds)?;
 
     let bench = running.finish()?;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use cartwheel_bench::{Bench, Report, sleep_until};
-use cartwheel_harness::{Cluster, Recorder, Workload};
+use cartwheel_harness::{Cluster, Links, Recorder, Workload};
 
 use crate::findings::Findings;
 use crate::metrics::{Sample, Watch};
@@ -105,7 +105,10 @@ impl Show {
 
     /// Ends the history checker's shoppers, and has it judge their record.
     pub fn conclude(mut self, stage: &Stage, findings: &mut Findings) -> Result<()> {
-        let history = self.cluster.conclude(self.recorder.stop());
+        let operations = self.recorder.stop();
+        // The final copies are fetched one after another.
+        self.cluster.set_links(Links::default())?;
+        let history = self.cluster.conclude(operations);
         if let Some(logs) = &stage.logs {
             self.cluster.save_logs(logs)?;
         }

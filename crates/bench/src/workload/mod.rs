@@ -46,6 +46,8 @@ pub struct Operation {
     pub request: Request,
     /// The cart's place in this lane.
     pub index: usize,
+    /// Decides its data center. An edit goes where its read went, as both come from one device.
+    visit: u32,
     expects: Expects,
 }
 
@@ -66,6 +68,7 @@ pub enum Outcome {
 /// A shopper who has read their cart and is about to edit it.
 struct Editor {
     index: usize,
+    visit: u32,
     context: Box<[u8]>,
     view: View,
 }
@@ -145,13 +148,13 @@ impl Shoppers {
     }
 
     /// The data center that a request goes to, and the one to try if that is out.
-    pub fn data_centers(&mut self, index: usize, count: usize) -> [usize; 2] {
+    pub fn data_centers(&self, &Operation { index, visit, .. }: &Operation, count: usize) -> [usize; 2] {
         let shopper = match self.load.workload {
             Workload::Holiday | Workload::NewKeys => self.ranks.get(index) as usize,
-            _ => self.rng.random::<u32>() as usize,
+            _ => visit as usize / 10,
         };
         let (own, other) = (shopper % count, (shopper + 1 + shopper / count % (count - 1).max(1)) % count);
-        if self.rng.random_ratio(1, 10) { [other, own] } else { [own, other] }
+        if visit.is_multiple_of(10) { [other, own] } else { [own, other] }
     }
 
     /// The write that fills a cart before the run, unless it starts empty.
@@ -167,7 +170,7 @@ impl Shoppers {
         (lines > 0).then(|| self.write(index, None, changes, effects, None))
     }
 
-    pub fn audit(&self, index: usize) -> Operation {
+    pub fn audit(&mut self, index: usize) -> Operation {
         let expects = Expects::AuditedCart(self.ledgers[index].owed_to_audit());
         self.operation(index, Request::Read { after: None }, expects)
     }
@@ -221,7 +224,7 @@ impl Shoppers {
         self.write(index, None, smallvec![Change::Add(item, quantity)], effects, Some(own_add))
     }
 
-    fn edit(&mut self, Editor { index, context, view }: Editor, mut kind: WriteKind) -> Operation {
+    fn edit(&mut self, Editor { index, visit, context, view }: Editor, mut kind: WriteKind) -> Operation {
         self.editors_wanted += 1;
         let ledger = &mut self.ledgers[index];
         let checks_out = self.load.workload == Workload::Holiday && !sizes::is_wish_list(ledger.slots());
@@ -247,7 +250,7 @@ impl Shoppers {
             WriteKind::Remove => Change::Remove(item),
             _ => Change::Set(item, self.rng.random_range(1..=5)),
         };
-        self.write(index, Some(context), smallvec![change], view.effects(change), None)
+        Operation { visit, ..self.write(index, Some(context), smallvec![change], view.effects(change), None) }
     }
 
     fn write(
@@ -264,8 +267,14 @@ impl Shoppers {
         self.operation(index, request, Expects::Saved { effects, own_add })
     }
 
-    fn operation(&self, index: usize, request: Request, expects: Expects) -> Operation {
-        Operation { cart: CartId::new(self.load.seed, self.ranks.get(index)), request, index, expects }
+    fn operation(&mut self, index: usize, request: Request, expects: Expects) -> Operation {
+        Operation {
+            cart: CartId::new(self.load.seed, self.ranks.get(index)),
+            request,
+            index,
+            visit: self.rng.random(),
+            expects,
+        }
     }
 
     /// Call before sending an operation again: both attempts at a write may apply.
@@ -300,7 +309,12 @@ impl Shoppers {
         };
         judged.map_or_else(Outcome::Wrong, |mut verdict| {
             if let Some(view) = verdict.view.take() {
-                self.editors.push_back(Editor { index, context: answer.text.as_slice().into(), view });
+                self.editors.push_back(Editor {
+                    index,
+                    visit: operation.visit,
+                    context: answer.text.as_slice().into(),
+                    view,
+                });
             }
             Outcome::Read(verdict)
         })
