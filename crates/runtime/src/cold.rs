@@ -122,3 +122,40 @@ impl Warmer {
         Poll::Ready(event)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+
+    use cartwheel_protocol::Read;
+    use cartwheel_ring::Space;
+
+    use super::*;
+    use crate::disk::tests::storage_in;
+
+    #[tokio::test]
+    async fn it_reads_ahead_only_while_reads_are_slow_and_gives_everything_back() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut warmer = Warmer::new(storage_in(&dir));
+        let windows = [(2, 2, false), (1000, 50, false), (1000, 100, true), (1000, 0, false)];
+        for (window, (reads, slow, is_cold)) in (0..).zip(windows) {
+            warmer.disk.counts.reads.store(reads, Relaxed);
+            warmer.disk.counts.slow.store(slow, Relaxed);
+            warmer.review(Time::default() + WINDOW * window);
+            assert_eq!(warmer.is_cold, is_cold);
+        }
+
+        let read = Request::Read(Read::of(Key::new(Space::Cart, b"ada").unwrap()));
+        let tickets = 0..MAX_WARMING as u64;
+        tickets.clone().for_each(|n| warmer.warm(b"row".into(), Event::Request(Ticket(n), read.clone())));
+        assert!(warmer.is_full());
+        let mut returned = Vec::new();
+        while warmer.warming > 0 {
+            if let Event::Request(ticket, _) = poll_fn(|cx| warmer.poll_warmed(cx)).await {
+                returned.push(ticket.0);
+            }
+        }
+        returned.sort_unstable();
+        assert!(returned.into_iter().eq(tickets));
+    }
+}

@@ -170,3 +170,34 @@ impl Drop for Joined {
         _ = self.0.take().map(JoinHandle::join);
     }
 }
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use std::future::poll_fn;
+
+    use cartwheel_disk::Edit;
+    use cartwheel_storage::{Identity, Options};
+
+    use super::*;
+
+    pub fn storage_in(dir: &tempfile::TempDir) -> Storage {
+        let identity = Identity { cluster_id: "shop".into(), node_name: "east-1".into() };
+        Storage::open(dir.path(), identity, Options::default()).unwrap()
+    }
+
+    /// Otherwise the node would take it for word of its next batch, and confirm writes too soon.
+    #[tokio::test]
+    async fn a_batch_that_was_in_flight_when_the_disk_failed_is_never_reported() {
+        let dir = tempfile::tempdir().unwrap();
+        let no_scrub = Scrub { bytes_per_second: 0, rest_between_passes: Duration::ZERO };
+        let mut disk = DiskThreads::start(&storage_in(&dir), no_scrub).unwrap();
+        let batch = || Batch { edits: vec![Edit::Put { key: "cart".into(), value: "mug".into() }] };
+
+        disk.commit(batch());
+        disk.reopen();
+        disk.reopen();
+        assert!(matches!(poll_fn(|cx| disk.poll_event(cx)).await, DiskEvent::Reopened));
+        disk.commit(batch());
+        assert!(matches!(poll_fn(|cx| disk.poll_event(cx)).await, DiskEvent::Synced));
+    }
+}
