@@ -10,7 +10,7 @@ use std::task::Poll;
 use std::thread;
 use std::time::Duration;
 
-use cartwheel_peers::{Card, Carrier, Peers, Settings, Sockets, To, Traffic};
+use cartwheel_peers::{Card, Peers, Settings, Sockets, To, Traffic};
 use nix::time::ClockId;
 
 const WARM_UP_TURNS: usize = 1000;
@@ -21,21 +21,18 @@ fn main() {
     let [nodes, per_turn] = numbers[..] else {
         return eprintln!("usage: message_cost NODES MESSAGES_PER_TURN");
     };
-    for carrier in [Carrier::Datagram, Carrier::Stream] {
+    for (carrier, traffic) in [("datagram", Traffic::Request), ("stream", Traffic::Background)] {
         let sockets: Vec<_> =
             (0..nodes).map(|_| Sockets::bind(([127, 0, 0, 1], 0).into()).unwrap()).collect();
         let addrs: Vec<_> = sockets.iter().map(Sockets::addr).collect();
         let spawn = |(me, sockets)| {
             let addrs = addrs.clone();
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-            thread::spawn(move || runtime.block_on(node(me, sockets, addrs, carrier, per_turn)))
+            thread::spawn(move || runtime.block_on(node(me, sockets, addrs, traffic, per_turn)))
         };
         let threads: Vec<_> = sockets.into_iter().enumerate().map(spawn).collect();
         let cpu: Duration = threads.into_iter().map(|thread| thread.join().unwrap()).sum();
-        print!(
-            "{carrier:?}: {:.0} ns a message.  ",
-            cpu.as_nanos() as f64 / (nodes * per_turn * TURNS) as f64
-        );
+        print!("{carrier}: {:.0} ns a message.  ", cpu.as_nanos() as f64 / (nodes * per_turn * TURNS) as f64);
     }
     println!();
 }
@@ -44,7 +41,7 @@ async fn node(
     me: usize,
     sockets: Sockets,
     addrs: Vec<SocketAddr>,
-    carrier: Carrier,
+    traffic: Traffic,
     per_turn: usize,
 ) -> Duration {
     let settings = Settings {
@@ -53,7 +50,6 @@ async fn node(
         datacenters: Vec::new(),
         me: me as u64 + 1,
         card: Card { name: String::new(), dc: String::new(), addr: addrs[me] },
-        requests_by: carrier,
     };
     let mut peers = Peers::start(sockets, settings).unwrap();
     for (id, &addr) in (1..).zip(&addrs) {
@@ -67,11 +63,7 @@ async fn node(
         }
         for _ in 0..per_turn {
             let peer = (me + rand::random_range(1..addrs.len())) % addrs.len();
-            peers.send(
-                To::Member(peer as u64 + 1),
-                Traffic::Request,
-                &[7; 200][..rand::random_range(30..200)],
-            );
+            peers.send(To::Member(peer as u64 + 1), traffic, &[7; 200][..rand::random_range(30..200)]);
         }
         peers.flush();
         tokio::task::yield_now().await;

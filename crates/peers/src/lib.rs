@@ -23,7 +23,7 @@ mod socket;
 pub use control::{Control, Dropped, Sent};
 pub use keys::WIRE_VERSION;
 pub use parcel::{Card, MAX_MESSAGE_BYTES, Traffic};
-pub use peers::{Carrier, Peers, Settings};
+pub use peers::{Peers, Settings};
 pub use route::To;
 pub use shaping::{Link, WrongLink};
 pub use socket::Sockets;

@@ -30,13 +30,6 @@ const MAX_SEED_ROUTES: usize = 1024;
 /// The most frames that one call of [`Peers::poll_receive`] takes.
 const FRAMES_PER_POLL: usize = 16;
 
-/// How small messages of [`Traffic::Request`] travel.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Carrier {
-    Datagram,
-    Stream,
-}
-
 pub struct Settings {
     pub cluster_id: String,
     /// As for [`Control::set_secrets`].
@@ -44,12 +37,10 @@ pub struct Settings {
     pub datacenters: Vec<String>,
     pub me: u64,
     pub card: Card,
-    pub requests_by: Carrier,
 }
 
 pub struct Peers {
     card: Card,
-    requests_by: Carrier,
     routes: HashMap<To, Route>,
     /// The routes that have been given messages since the last flush.
     loaded: Vec<To>,
@@ -74,7 +65,7 @@ struct Outlet {
 impl Peers {
     /// Must be called within a tokio runtime, which then runs the streams.
     pub fn start(sockets: Sockets, settings: Settings) -> io::Result<Self> {
-        let Settings { cluster_id, secrets, datacenters, me, card, requests_by } = settings;
+        let Settings { cluster_id, secrets, datacenters, me, card } = settings;
         let control = Control::new(&cluster_id, &secrets, &datacenters);
         let (roots, links) = (control.roots(), control.watch_links());
         let (ip, accepted) = (sockets.addr().ip(), roots.borrow().clone());
@@ -83,7 +74,6 @@ impl Peers {
         let random = SmallRng::from_os_rng();
         Ok(Self {
             card,
-            requests_by,
             routes: HashMap::default(),
             loaded: Vec::new(),
             outlet: Outlet { origin, held: BTreeMap::new(), held_bytes: 0, held_count: 0, random },
@@ -131,12 +121,10 @@ impl Peers {
         }
 
         let (lane, bytes) = (traffic as usize, MAX_LENGTH_BYTES + message.len());
-        let prefers_datagram = match traffic {
-            Traffic::Gossip | Traffic::Hedge | Traffic::Admin => true,
-            Traffic::Request => self.requests_by == Carrier::Datagram,
-            Traffic::Background => false,
-        };
-        if prefers_datagram && parcel::opening_bytes(traffic, &self.card) + bytes <= MAX_PARCEL_BYTES {
+        // Background work comes in bulk, and needs the congestion control of a stream.
+        if traffic != Traffic::Background
+            && parcel::opening_bytes(traffic, &self.card) + bytes <= MAX_PARCEL_BYTES
+        {
             if route.lanes[lane].datagram.len() + bytes > MAX_PARCEL_BYTES {
                 self.outlet.dispatch_datagram(Instant::now(), to, route, traffic);
             }

@@ -5,9 +5,7 @@ use std::net::SocketAddr;
 use std::task::Poll;
 use std::time::Duration;
 
-use cartwheel_peers::{
-    Card, Carrier, Dropped, Link, MAX_MESSAGE_BYTES, Peers, Settings, Sockets, To, Traffic,
-};
+use cartwheel_peers::{Card, Dropped, Link, MAX_MESSAGE_BYTES, Peers, Settings, Sockets, To, Traffic};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::time::{Instant, sleep, timeout};
@@ -39,7 +37,6 @@ impl Node {
             datacenters: vec!["east".into()],
             me: id,
             card: Card { name: format!("east-{id}"), dc: "east".into(), addr },
-            requests_by: Carrier::Datagram,
         };
         Self { id, addr, peers: Peers::start(sockets, settings).unwrap(), received: Vec::new() }
     }

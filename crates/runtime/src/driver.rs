@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use cartwheel_disk::DiskError;
-use cartwheel_peers::{Card, Carrier, Peers, Sockets, To, Traffic};
+use cartwheel_peers::{Card, Peers, Sockets, To, Traffic};
 use cartwheel_protocol::{self as protocol, Message, Node, Output, Settings, Ticket, Time};
 use cartwheel_ring::NodeId;
 use cartwheel_storage::Storage;
@@ -40,7 +40,6 @@ pub struct Parts {
     pub scrub: Scrub,
     /// The one whose runtime the driver runs on.
     pub rhythm: Rhythm,
-    pub requests_by: Carrier,
 }
 
 pub struct Driver {
@@ -66,7 +65,7 @@ pub struct Driver {
 impl Driver {
     /// Must be called within a tokio runtime. The node does nothing until it is run.
     pub fn new(parts: Parts) -> io::Result<Self> {
-        let Parts { cluster, mut settings, seeds, sockets, storage, scrub, rhythm, requests_by } = parts;
+        let Parts { cluster, mut settings, seeds, sockets, storage, scrub, rhythm } = parts;
         let me = &settings.me;
         let addr = me.peer_addr.parse().map_err(io::Error::other)?;
         let transport = cartwheel_peers::Settings {
@@ -75,7 +74,6 @@ impl Driver {
             datacenters: cluster.datacenters.clone(),
             me: me.id().0,
             card: Card { name: me.name.clone(), dc: me.dc.clone(), addr },
-            requests_by,
         };
         let peers = Peers::start(sockets, transport)?;
         let (handle, mailbox) = Handle::new(cluster, storage.clone(), peers.control().clone());

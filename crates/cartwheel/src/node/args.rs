@@ -50,9 +50,6 @@ pub struct Args {
     /// Stop when standard input is closed, so as not to outlive whoever started the node
     #[arg(long)]
     pub stop_with_stdin: bool,
-    /// Send small requests by stream, not by datagram
-    #[arg(long)]
-    pub requests_by_stream: bool,
     #[command(flatten)]
     pub clients: cartwheel_clients::Options,
     #[command(flatten)]

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use cartwheel_clients::Doors;
 use cartwheel_ring::Member;
-use cartwheel_runtime::{Carrier, ClusterFile, Driver, Handle, Parts, Rhythm, Sockets};
+use cartwheel_runtime::{ClusterFile, Driver, Handle, Parts, Rhythm, Sockets};
 use cartwheel_storage::{Identity, Storage};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::sleep;
@@ -47,10 +47,9 @@ pub fn run(args: Args) -> Result<()> {
     let mut seeds = args.seed.clone();
     seeds.sort();
     seeds.dedup();
-    let requests_by = if args.requests_by_stream { Carrier::Stream } else { Carrier::Datagram };
     let settings = args.settings(&cluster, me);
     let (scrub, rhythm) = (args.scrub(), Rhythm::default());
-    let parts = Parts { cluster, settings, seeds, sockets, storage, scrub, rhythm, requests_by };
+    let parts = Parts { cluster, settings, seeds, sockets, storage, scrub, rhythm };
     parts.rhythm.runtime()?.block_on(serve(args, parts, doors))?;
     tracing::info!("stopped");
     Ok(())
