@@ -1,4 +1,4 @@
-//! One socket, and the requests that wait on it. Replies come in the order of their requests.
+//! One socket, and the requests that wait on it. A reply is to the oldest, unless it has a number.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
@@ -8,7 +8,7 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 
 use crate::request::{Answer, Kind};
-use crate::wire::{Undecoded, Wire};
+use crate::wire::{Undecoded, Wire, redis};
 use crate::workload::Operation;
 
 /// An operation on its way.
@@ -38,8 +38,10 @@ pub struct Connection {
     unsent: Vec<u8>,
     /// The start of a reply whose end has not arrived.
     undecoded: Vec<u8>,
-    pub greeted: bool,
-    pub flights: VecDeque<Flight>,
+    greetings_unanswered: u8,
+    /// Each with its number.
+    pub flights: VecDeque<(u64, Flight)>,
+    queued: u64,
 }
 
 impl Connection {
@@ -49,12 +51,30 @@ impl Connection {
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
         let mut unsent = Vec::new();
         wire.greet(&mut unsent);
-        Ok(Self { stream, unsent, undecoded: Vec::new(), greeted: false, flights: VecDeque::new() })
+        Ok(Self {
+            stream,
+            unsent,
+            undecoded: Vec::new(),
+            greetings_unanswered: 1,
+            flights: VecDeque::new(),
+            queued: 0,
+        })
+    }
+
+    /// Only before the first request, and only over the Redis protocol.
+    pub fn ask_for_any_order(&mut self) {
+        redis::command(&mut self.unsent, &[b"CLIENT", b"UNORDERED"]);
+        self.greetings_unanswered += 1;
+    }
+
+    pub fn is_greeted(&self) -> bool {
+        self.greetings_unanswered == 0
     }
 
     pub fn queue(&mut self, flight: Flight, wire: &dyn Wire) {
         wire.encode(flight.operation.cart, &flight.operation.request, &mut self.unsent);
-        self.flights.push_back(flight);
+        self.flights.push_back((self.queued, flight));
+        self.queued += 1;
     }
 
     /// Writes as much as the socket takes. It signals when it will take more.
@@ -93,10 +113,16 @@ impl Connection {
                     Err(Undecoded::Incomplete) => break,
                     Err(Undecoded::Garbled) => return Err(garbled()),
                 };
-                match (self.greeted, answer.kind) {
-                    (true, _) => answered(self.flights.pop_front().ok_or_else(garbled)?, answer),
-                    (false, Kind::Ready) => self.greeted = true,
-                    (false, _) => return Err(Broken::Closed),
+                match (self.greetings_unanswered, answer.kind) {
+                    (0, _) => {
+                        let find =
+                            |number| self.flights.binary_search_by_key(&number, |(number, _)| *number).ok();
+                        let flight =
+                            answer.number.map_or(Some(0), find).and_then(|at| self.flights.remove(at));
+                        answered(flight.ok_or_else(garbled)?.1, answer);
+                    }
+                    (_, Kind::Ready) => self.greetings_unanswered -= 1,
+                    _ => return Err(Broken::Closed),
                 }
                 rest = &rest[length..];
             }

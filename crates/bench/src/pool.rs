@@ -3,6 +3,7 @@
 //! Two costs pull against each other. Each write to a socket costs both ends a system call, so requests for a
 //! node travel in batches. But replies keep their order, so one slow request holds up all behind it. A batch
 //! therefore takes a connection that is idle, where there is one, and reads never queue behind writes.
+//! Multiplexed, replies come in any order, and one connection does for everything.
 //!
 //! A node whose connection breaks, or that stays silent too long, is down: its requests are handed back to
 //! be sent elsewhere, and it gets no more until it answers a greeting.
@@ -84,9 +85,15 @@ impl Pool {
             driver: load.driver,
             wire: match load.driver {
                 Driver::Http => Box::new(Http::new(load.token.as_deref())),
-                Driver::Pipelined | Driver::Unpipelined => Box::new(Redis { token: load.token.clone() }),
+                Driver::Multiplexed | Driver::Pipelined | Driver::Unpipelined => {
+                    Box::new(Redis { token: load.token.clone() })
+                }
             },
-            bundle_limit: load.connections.unwrap_or(if load.driver == Driver::Pipelined { 16 } else { 512 }),
+            bundle_limit: load.connections.unwrap_or(match load.driver {
+                Driver::Multiplexed => 1,
+                Driver::Pipelined => 16,
+                Driver::Unpipelined | Driver::Http => 512,
+            }),
             timeout: Duration::from_millis(load.timeout_ms),
             peers: Vec::new(),
             members: Slab::new(),
@@ -114,7 +121,8 @@ impl Pool {
 
     /// Queues a request. The next `poll` sends it.
     pub fn send(&mut self, node: usize, flight: Flight) {
-        let kind = if matches!(flight.operation.request, Request::Read { .. }) { READS } else { WRITES };
+        let is_read = matches!(flight.operation.request, Request::Read { .. });
+        let kind = if is_read || self.driver == Driver::Multiplexed { READS } else { WRITES };
         let peer = &mut self.peers[node];
         if peer.in_flight == 0 {
             peer.silent_since = Instant::now();
@@ -133,7 +141,7 @@ impl Pool {
         let bundle = &mut self.peers[node].bundles[kind];
         let has_room = bundle.all.len() < self.bundle_limit;
         let mut key = bundle.idle.pop().or_else(|| has_room.then(|| self.open(node, kind))?);
-        if self.driver == Driver::Pipelined {
+        if matches!(self.driver, Driver::Multiplexed | Driver::Pipelined) {
             let bundle = &mut self.peers[node].bundles[kind];
             bundle.rotation += usize::from(key.is_none());
             key = key.or_else(|| Some(bundle.all[bundle.rotation.checked_rem(bundle.all.len())?]));
@@ -147,7 +155,10 @@ impl Pool {
         let addresses = &self.ring.nodes[node];
         let address = if self.driver == Driver::Http { addresses.http } else { addresses.redis };
         let key = self.members.vacant_key();
-        let connection = Connection::open(address, &*self.wire, self.poll.registry(), Token(key)).ok()?;
+        let mut connection = Connection::open(address, &*self.wire, self.poll.registry(), Token(key)).ok()?;
+        if self.driver == Driver::Multiplexed {
+            connection.ask_for_any_order();
+        }
         self.peers[node].bundles[bundle].all.push(key);
         Some(self.members.insert(Member { connection, node, bundle }))
     }
@@ -188,13 +199,13 @@ impl Pool {
     ) -> Result<(), Broken> {
         let Member { connection, node, bundle } = &mut self.members[key];
         let (peer, dc) = (&mut self.peers[*node], self.ring.nodes[*node].dc);
-        let (was_busy, mut arrival) = (!connection.flights.is_empty() || !connection.greeted, None);
+        let (was_busy, mut arrival) = (!connection.flights.is_empty() || !connection.is_greeted(), None);
         connection.receive(&*self.wire, (&mut self.chunk, &mut self.answer), |flight, answer| {
             peer.in_flight -= 1;
             peer.silent_since = *arrival.get_or_insert_with(Instant::now);
             answered(flight, answer, dc, peer.silent_since);
         })?;
-        if was_busy && connection.greeted && connection.flights.is_empty() {
+        if was_busy && connection.is_greeted() && connection.flights.is_empty() {
             peer.up = true;
             match peer.bundles[*bundle].waiting.pop_front() {
                 Some(flight) => connection.queue(flight, &*self.wire),
@@ -225,7 +236,9 @@ impl Pool {
         for bundle in std::mem::take(&mut peer.bundles) {
             self.stranded.extend(bundle.waiting);
             for key in bundle.all {
-                self.stranded.extend(self.members.remove(key).connection.flights);
+                self.stranded.extend(
+                    self.members.remove(key).connection.flights.into_iter().map(|(_, flight)| flight),
+                );
             }
         }
     }

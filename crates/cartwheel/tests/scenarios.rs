@@ -24,8 +24,8 @@ fn run(command: &str) {
 }
 
 #[test]
-fn unpipelined_drivers_get_right_answers_and_fail_over() {
-    for driver in ["unpipelined", "http"] {
+fn the_other_drivers_get_right_answers_and_fail_over() {
+    for driver in ["pipelined", "unpipelined", "http"] {
         run(&format!(
             "holiday --driver {driver} --fault kill --after --idempotency-keys --nodes-per-dc 2 --links none \
              --partitions 64 --rate 1000 --carts 2000 --warm-up 0 --seconds 3"

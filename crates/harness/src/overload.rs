@@ -67,8 +67,9 @@ impl Phase {
     fn run(cluster: &mut Cluster, seconds: u64, load: &str) -> Result<Self> {
         let addr = cluster.nodes().find(|node| node.is_running()).context("no node runs")?.http_addr;
         let report = cluster.dir().join("bench.json");
-        let words =
-            format!("bench --json --addr={addr} --seconds={seconds} --warm-up=1 --carts=20000 {load}");
+        let words = format!(
+            "bench --json --addr={addr} --driver=pipelined --seconds={seconds} --warm-up=1 --carts=20000 {load}"
+        );
         let mut bench = Command::new(&cluster.spec.binary)
             .args(words.split(' '))
             // The load generator is not to mistake a slow node for a dead one.

@@ -79,7 +79,7 @@ impl Store {
         units.iter().for_each(|(item, _)| *lines.entry(cart.name(*item)).or_default() += 1);
         self.contexts.push(units);
         let text = (self.contexts.len() - 1).to_le_bytes().to_vec();
-        Answer { kind: Kind::Cart, degraded, text, lines: lines.into_iter().collect() }
+        Answer { number: None, kind: Kind::Cart, degraded, text, lines: lines.into_iter().collect() }
     }
 
     fn write(&mut self, cart: CartId, context: Option<usize>, changes: &[Change]) {

@@ -3,6 +3,9 @@
 //! Nearly every command is one request that the node takes at once. It costs a place in a queue: only the
 //! head is ever polled, and its reply goes straight into the output. The rest, which must wait their turn
 //! or read before they write, are futures that run beside the queue.
+//!
+//! In order, one reply that is late for a lost packet makes all those behind it late too. So a client may
+//! ask for its replies as they come, each with the number of its command.
 
 use std::collections::VecDeque;
 use std::task::{Context, Poll, ready};
@@ -33,8 +36,9 @@ const KEYS_AT_ONCE: usize = 16;
 pub struct Pipeline<'a> {
     store: &'a Store,
     turns: Turns,
-    /// Each with the memory set aside for it.
-    places: VecDeque<(Place, usize)>,
+    places: VecDeque<Queued>,
+    /// The next command's number, once the client has asked for its replies in any order.
+    next_number: Option<u64>,
     running: FuturesOrdered<BoxFuture<'a, Reply>>,
     /// The replies of those that have run, until their places reach the head.
     finished: VecDeque<Reply>,
@@ -42,6 +46,13 @@ pub struct Pipeline<'a> {
     pub bytes: usize,
     /// The size of recent replies: the best guess at the next.
     reply_bytes: usize,
+}
+
+struct Queued {
+    place: Place,
+    /// The memory set aside for it.
+    bytes: usize,
+    number: Option<u64>,
 }
 
 enum Place {
@@ -53,11 +64,15 @@ enum Place {
 impl<'a> Pipeline<'a> {
     pub fn new(store: &'a Store) -> Self {
         let (turns, places, running, finished) = Default::default();
-        Self { store, turns, places, running, finished, bytes: 0, reply_bytes: 0 }
+        Self { store, turns, places, next_number: None, running, finished, bytes: 0, reply_bytes: 0 }
     }
 
     pub fn depth(&self) -> usize {
         self.places.len()
+    }
+
+    pub fn number_from_now_on(&mut self) {
+        self.next_number.get_or_insert(0);
     }
 
     /// Takes a reply that needs no work.
@@ -114,7 +129,15 @@ impl<'a> Pipeline<'a> {
             self.finished.push_back(reply);
         }
         let depth = self.depth();
-        while self.poll_head(cx, output).is_ready() {}
+        let mut at = 0;
+        while let Some(Queued { number, .. }) = self.places.get(at) {
+            let may_be_overtaken = number.is_some();
+            match self.poll_place(at, cx, output) {
+                Poll::Ready(()) => {}
+                Poll::Pending if may_be_overtaken => at += 1,
+                Poll::Pending => break,
+            }
+        }
         if self.places.is_empty() {
             self.places.shrink_to(KEPT_PLACES);
             self.finished.shrink_to(KEPT_PLACES);
@@ -122,31 +145,39 @@ impl<'a> Pipeline<'a> {
         self.depth() < depth
     }
 
-    fn poll_head(&mut self, cx: &mut Context, output: &mut Reply) -> Poll<()> {
-        let (Some((place, bytes)), before) = (self.places.front_mut(), output.bytes.len()) else {
-            return Poll::Pending;
-        };
+    fn poll_place(&mut self, at: usize, cx: &mut Context, output: &mut Reply) -> Poll<()> {
+        let (Queued { place, bytes, number }, before) = (&mut self.places[at], output.bytes.len());
+        let numbered =
+            |output: &mut Reply| number.iter().for_each(|number| _ = output.array(2).integer(*number));
         match place {
-            Place::Answered(reply) => output.bytes.append(&mut reply.bytes),
+            Place::Answered(reply) => {
+                numbered(output);
+                output.bytes.append(&mut reply.bytes);
+            }
             Place::Asked { pending, shape, protocol, .. } => {
+                let answer = ready!(pending.poll_unpin(cx));
+                numbered(output);
                 output.protocol = *protocol;
-                if let Err(failure) = shape.fill(ready!(pending.poll_unpin(cx)), self.store, output) {
+                if let Err(failure) = shape.fill(answer, self.store, output) {
                     output.failure(&failure);
                 }
             }
-            Place::Running => match self.finished.pop_front() {
-                Some(mut reply) => output.bytes.append(&mut reply.bytes),
-                None => return Poll::Pending,
-            },
+            Place::Running => {
+                let Some(mut reply) = self.finished.pop_front() else { return Poll::Pending };
+                numbered(output);
+                output.bytes.append(&mut reply.bytes);
+            }
         }
         self.bytes -= *bytes;
         self.reply_bytes = (output.bytes.len() - before).max(self.reply_bytes / 2);
-        self.places.pop_front();
+        self.places.remove(at);
         Poll::Ready(())
     }
 
     fn queue(&mut self, place: Place, bytes: usize) {
-        self.places.push_back((place, COMMAND_BYTES + bytes));
+        let number = self.next_number;
+        self.next_number = number.map(|number| number + 1);
+        self.places.push_back(Queued { place, bytes: COMMAND_BYTES + bytes, number });
         self.bytes += COMMAND_BYTES + bytes;
     }
 

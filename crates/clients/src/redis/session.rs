@@ -20,6 +20,7 @@ pub struct Session<'a> {
     name: Option<Vec<u8>>,
     protocol: Protocol,
     proof: Option<Proof>,
+    is_unordered: bool,
     /// The client sent `MULTI`, and may not have heard yet that it was refused. It thinks that the
     /// writes that follow are all or nothing, so they must be nothing.
     pub is_in_multi: bool,
@@ -35,6 +36,7 @@ impl<'a> Session<'a> {
             name: None,
             protocol: Protocol::Resp2,
             proof: None,
+            is_unordered: false,
             is_in_multi: false,
             is_over: false,
         }
@@ -57,6 +59,9 @@ impl<'a> Session<'a> {
             Err(wrong) => _ = reply.error("ERR", wrong),
         }
         pipeline.answer(reply);
+        if self.is_unordered {
+            pipeline.number_from_now_on();
+        }
     }
 
     /// The last reply of a connection whose bytes cannot be followed any further.
@@ -196,8 +201,12 @@ impl<'a> Session<'a> {
             [what] if is(what, "id") => reply.integer(self.id),
             [what] if is(what, "getname") => reply.optional(self.name.as_ref()),
             [what, name] if is(what, "setname") => self.set_name(name).map(|()| reply.status("OK"))?,
+            [what] if is(what, "unordered") => {
+                self.is_unordered = true;
+                reply.status("OK")
+            }
             [what, _, _] if is(what, "setinfo") => reply.status("OK"),
-            _ => return unknown_subcommand(args[0], "CLIENT", "ID, GETNAME, SETNAME and SETINFO"),
+            _ => return unknown_subcommand(args[0], "CLIENT", "ID, GETNAME, SETNAME, SETINFO and UNORDERED"),
         };
         Ok(())
     }
