@@ -19,3 +19,5 @@
 | After a refused `MULTI`, the writes sent with it ran after all if one read of the socket happened to end between two of them. | Reading the code | The refusal lasts until the socket has been drained |
 | After a split healed, pings to members that others called unreachable each named 16 more, and multiplied: 510 MB/s of gossip at 600 nodes for as long as any disagreed. Requests waited up to 11 s, and one write went unanswered for 5. | 600 nodes on twelve machines (history checker, `WronglyRefused`) | Two such pings a beat |
 | A node whose cluster file had an edited partition count, replica count or list of data centers was accepted by its disk and by its peers. It would have looked for rows in the wrong places. | Reading the code | The layout is part of the identity that data directories and peers must match |
+| At saturation, nodes that were only slow became suspects, and suspicion was enough to refuse: 4,913 writes and 173,000 reads in a 20-minute run. That breaks P2. | The rejoin scenario, on an overloaded machine | A refusal needs the others to be unreachable, which takes seconds of ignored probes |
+| Every write that could not find W nodes doubled its own search. On a machine whose network was full, that spread 48,000 hints over hundreds of nodes and made it fuller. | Rehearsal at 600 nodes | After two waves the node pings everyone once, for all its writes, and they go to those that reply |

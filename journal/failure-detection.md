@@ -21,3 +21,14 @@ the real clock.
 overloaded cluster would answer with twice the work.
 
 **Cost.** Two nodes may disagree about who is reachable, and each pays a few probes a second for dead members, at most 120.
+
+## What saturation taught
+
+Two guesses above were wrong, and both showed only on overloaded machines.
+
+- *That suspicion is free when wrong.* It also decided refusals, and a node that is not scheduled for half a second is a suspect.
+  Now it only decides whom to ask; refusing takes unreachability.
+- *That slow and silent are easy to tell apart.* When the coordinator's own network is full, everyone is silent, and each write
+  doubling its search made 48,000 hints. The search is now by pings, shared by all writes, at most twice a second.
+
+Hedges had the same flaw: 47 for every 100 requests at saturation. They are now paid for out of one request in sixteen.

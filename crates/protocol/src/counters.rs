@@ -34,6 +34,8 @@ counters! {
     hedges,
     /// Hedges put off because too many replies were late for hedging to help
     hedges_postponed,
+    /// Times that every member was pinged, because a write could not find W nodes
+    call_outs,
     /// Writes begun again because their acknowledgements had grown too old to count
     write_rounds_expired,
     /// Rows sent to a replica that a read found behind

@@ -1,8 +1,9 @@
 //! Getting one message onto N disks: the homes' if they reply, and otherwise anybody's.
 //!
-//! Each home that is silent is replaced by the next stand-in on the preference list. When that leaves
-//! fewer than W in prospect the search doubles with each wave, so that even the last two nodes of six
-//! hundred find each other in about a second, without waiting for any failure detector.
+//! Each home that is silent is replaced by the next stand-in on the preference list. When two waves of
+//! those leave fewer than W in prospect, the node calls out to every member and goes on with those that
+//! reply. So even the last two nodes of six hundred find each other within a second, without waiting for
+//! any failure detector, and all the writes under way share the one search.
 
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::hedging::POSTPONEMENT;
 use crate::local::Local;
-use crate::membership::{Wait, probe};
+use crate::membership::{Wait, call_out, probe};
 use crate::message::Ask;
 use crate::time::millis;
 use crate::{Time, Traffic};
@@ -24,8 +25,8 @@ const SLOW_PATIENCE: Duration = millis(500);
 const LONGEST_PAUSE: Duration = millis(400);
 /// With W in hand, the search for the remaining copies stops after this many waves.
 const SPARE_WAVES: u32 = 3;
-/// Nodes that have been dead for seconds are tried too, but only a few: probes find the one that returns.
-const MAX_UNREACHABLE_TRIED: usize = 16;
+/// Without W in prospect each wave is twice the last, up to this one, after which the node calls out.
+const BLIND_WAVES: u32 = 2;
 const RECHECK: Duration = millis(8);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -56,7 +57,9 @@ impl Target {
 pub(super) struct Tally {
     pub confirmed: usize,
     pub at_home: usize,
-    /// Homes, and nodes of any kind, that have yet to reply and are not suspects.
+    /// Nodes that have yet to reply, and have not been found unreachable.
+    pub reachable: usize,
+    /// Homes, and nodes of any kind, that have yet to reply and are not even suspects.
     pub homes_alive: usize,
     pub alive: usize,
     /// Those of them that are not overdue either.
@@ -125,7 +128,11 @@ impl Fanout {
         for (index, target) in self.targets.iter().enumerate() {
             tally.confirmed += usize::from(target.is_confirmed());
             tally.at_home += usize::from(target.state == State::AtHome);
-            if target.state == State::Awaited && !local.is_suspect(target.node) {
+            if target.state != State::Awaited || !local.liveness.is_reachable(target.node, local.now) {
+                continue;
+            }
+            tally.reachable += 1;
+            if !local.is_suspect(target.node) {
                 tally.alive += 1;
                 tally.homes_alive += usize::from(index < self.homes.len());
                 tally.expected += usize::from(!self.is_overdue(local, target));
@@ -161,7 +168,7 @@ impl Fanout {
             let missing = self.copies() - prospects;
             self.add_stand_ins(
                 local,
-                if is_desperate { missing << self.waves.min(12) } else { missing },
+                if is_desperate { missing << self.waves.min(BLIND_WAVES) } else { missing },
                 is_desperate,
             );
             tally = self.tally(local);
@@ -199,22 +206,22 @@ impl Fanout {
 
     /// Stand-ins come from this data center first, and in ring order, so that all its coordinators
     /// choose the same one and a key's hints merge there.
-    fn add_stand_ins(&mut self, local: &Local, count: usize, is_desperate: bool) {
+    fn add_stand_ins(&mut self, local: &mut Local, count: usize, is_desperate: bool) {
         let mut dcs: SmallVec<[usize; 4]> = (0..local.settings.layout.datacenters.len()).collect();
         dcs.sort_by_key(|dc| (*dc != local.dc, local.liveness.distance(*dc)));
         let everyone = || dcs.iter().flat_map(|dc| local.view.ring().preference_list(*dc, self.partition));
         let is_staying =
             |node| local.view.members().get(node).is_some_and(|member| member.phase == Phase::Active);
-        let likely = everyone().filter(|node| !local.is_suspect(*node) && is_staying(*node));
+        let is_replying =
+            |node| local.liveness.silence(node, local.now) < MOST_SILENCE && !local.is_suspect(node);
+        let likely = everyone().filter(|node| is_replying(*node) && is_staying(*node));
+        let leaving =
+            is_desperate.then(|| everyone().filter(|node| is_replying(*node))).into_iter().flatten();
         // Only after a wave has failed: in a data center that is cut off, every write starts desperate.
         let myself = (is_desperate && self.waves > 0).then_some(local.me);
-        let is_reachable = |node: &NodeId| local.liveness.is_reachable(*node, local.now);
-        let unreachable = everyone().filter(|node| !is_reachable(node)).take(MAX_UNREACHABLE_TRIED);
-        let unlikely =
-            is_desperate.then(|| everyone().filter(is_reachable).chain(unreachable)).into_iter().flatten();
 
         let before = self.targets.len();
-        for node in myself.into_iter().chain(likely).chain(unlikely) {
+        for node in myself.into_iter().chain(likely).chain(leaving) {
             if self.targets.iter().all(|target| target.node != node) {
                 self.targets.push(Target {
                     node,
@@ -227,6 +234,9 @@ impl Fanout {
             if self.targets.len() == before + count {
                 break;
             }
+        }
+        if is_desperate && (self.waves >= BLIND_WAVES || self.targets.len() == before) {
+            call_out(local);
         }
         if self.targets.len() > before {
             self.waves += 1;

@@ -25,7 +25,7 @@ use crate::{Found, Read, Refusal, Reply, Ticket, Time, Traffic};
 
 /// While homes that are alive have yet to reply: when to settle for a degraded answer, or for none.
 const DEGRADE_AFTER: Duration = millis(1000);
-const REFUSE_AFTER: Duration = millis(5000);
+const REFUSE_AFTER: Duration = millis(15_000);
 /// Once all have replied: how long to keep asking for a token's write, or for one to become fit.
 const TOKEN_PATIENCE: Duration = millis(120);
 const FITNESS_PATIENCE: Duration = millis(400);
@@ -152,7 +152,11 @@ impl Reading {
             return self.finish(local, repairs, true);
         }
         let has_asked_more = !is_hopeful && self.copies.is_empty() && self.ask_former_homes(local);
-        if !has_asked_more && elapsed >= if is_hopeful { REFUSE_AFTER } else { FITNESS_PATIENCE } {
+        // With nothing at all to answer from, a suspect is worth waiting for: it may only be overloaded.
+        let may_reply =
+            |asked: &Asked| asked.is_awaited && local.liveness.is_reachable(asked.node, local.now);
+        let is_patient = is_hopeful || self.copies.is_empty() && self.asked.iter().any(may_reply);
+        if !has_asked_more && elapsed >= if is_patient { REFUSE_AFTER } else { FITNESS_PATIENCE } {
             local.counters.refused_reads += 1;
             let refusal = if self.copies.is_empty() { Refusal::Unavailable } else { Refusal::OnlyDegraded };
             local.reply(self.ticket, Reply::Refused(refusal));

@@ -22,9 +22,10 @@ use crate::store::{Digest, Parcel};
 use crate::time::millis;
 use crate::{Edit, Refusal, Reply, Saved, Ticket, Time, Write};
 
-/// With fewer than W nodes alive, a write is refused before stock clients time out and resend it.
+/// With fewer than W nodes reachable, a write is refused before stock clients time out and resend it.
+/// Suspicion is not enough for that: an overloaded node is often a suspect.
 const REFUSE_AFTER: Duration = millis(1800);
-/// With W alive, it is refused only when their disks have not confirmed it in this long.
+/// With W reachable, it is refused only when their disks have not confirmed it in this long.
 const STALLED_AFTER: Duration = millis(15_000);
 /// After the client has its answer, the remaining copies are pursued for this long.
 const LINGER: Duration = millis(1500);
@@ -163,7 +164,7 @@ impl Writing {
     fn refuse_if_hopeless(&self, local: &mut Local, tally: Tally) -> Progress {
         let (w, is_storing) = (self.intent.w, matches!(self.stage, Stage::Storing(_)));
         if local.now - self.began
-            < if tally.confirmed + tally.alive < w { REFUSE_AFTER } else { STALLED_AFTER }
+            < if tally.confirmed + tally.reachable < w { REFUSE_AFTER } else { STALLED_AFTER }
         {
             return Progress::UnderWay;
         }

@@ -257,6 +257,20 @@ pub(crate) fn probe(local: &mut Local, node: NodeId) {
     }
 }
 
+/// Pings every member, unless that was just done: a write cannot find W nodes any other way.
+pub(crate) fn call_out(local: &mut Local) {
+    if local.liveness.take_call_out(local.now) {
+        local.counters.call_outs += 1;
+        // Naming nobody as unreachable, or all of them would ping in their turn.
+        let ping =
+            GossipMessage::Ping(Greeting { unreachable: Vec::new(), ..greeting(local, local.now, None) });
+        let me = local.me;
+        for node in local.view.present().to_vec().into_iter().filter(|node| *node != me) {
+            local.ask(node, Traffic::Gossip, ping.clone());
+        }
+    }
+}
+
 /// Starts to bring two nodes' lists into agreement.
 pub(crate) fn reconcile(local: &mut Local, with: NodeId) {
     let buckets = local.view.members().buckets().map(Digest).to_vec();

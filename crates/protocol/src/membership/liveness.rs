@@ -21,6 +21,7 @@ const LONG_SILENCE: Duration = millis(350);
 const UNREACHABLE_SILENCE: Duration = millis(2500);
 
 const EARLY_PROBE_INTERVAL: Duration = millis(20);
+const CALL_OUT_INTERVAL: Duration = millis(500);
 const SUSPECT_PROBE_INTERVAL: Duration = millis(90);
 const UNREACHABLE_PROBE_INTERVAL: Duration = millis(400);
 
@@ -85,12 +86,13 @@ pub(crate) struct Liveness {
     peers: Map<NodeId, Peer>,
     /// One for each data center: the first guess for a peer there.
     links: Vec<Link>,
+    next_call_out: Time,
 }
 
 impl Liveness {
     pub fn new(datacenters: usize) -> Self {
         let link = Link { estimates: [Estimate::UNKNOWN; 2], distance: None };
-        Self { peers: Map::default(), links: vec![link; datacenters] }
+        Self { peers: Map::default(), links: vec![link; datacenters], next_call_out: Time::default() }
     }
 
     pub fn asked(&mut self, node: NodeId, dc: usize, now: Time) {
@@ -175,6 +177,11 @@ impl Liveness {
                 && now - peer.probed >= EARLY_PROBE_INTERVAL
         };
         self.peers.get_mut(&node).filter(is_due).map(|peer| peer.probed = now).is_some()
+    }
+
+    /// Whether every member may be pinged now, which is then taken as done.
+    pub fn take_call_out(&mut self, now: Time) -> bool {
+        (now >= self.next_call_out).then(|| self.next_call_out = now + CALL_OUT_INTERVAL).is_some()
     }
 
     pub fn is_awaited(&self, node: NodeId) -> bool {

@@ -8,7 +8,7 @@ mod liveness;
 mod roll;
 mod view;
 
-pub(crate) use gossip::{Gossip, probe, reconcile};
+pub(crate) use gossip::{Gossip, call_out, probe, reconcile};
 pub(crate) use liveness::{Liveness, Wait};
 pub use roll::RollCall;
 pub(crate) use view::View;
