@@ -21,3 +21,4 @@
 | A node whose cluster file had an edited partition count, replica count or list of data centers was accepted by its disk and by its peers. It would have looked for rows in the wrong places. | Reading the code | The layout is part of the identity that data directories and peers must match |
 | At saturation, nodes that were only slow became suspects, and suspicion was enough to refuse: 4,913 writes and 173,000 reads in a 20-minute run. That breaks P2. | The rejoin scenario, on an overloaded machine | A refusal needs the others to be unreachable, which takes seconds of ignored probes |
 | Every write that could not find W nodes doubled its own search. On a machine whose network was full, that spread 48,000 hints over hundreds of nodes and made it fuller. | Rehearsal at 600 nodes | After two waves the node pings everyone once, for all its writes, and they go to those that reply |
+| A partition healed between a keyed write's claim and its store. The claim was on stand-ins alone, so a twin was possible, yet the homes stored it and the answer was not degraded. | Simulator, 3 seeds in 140,000 (history checker) | A write whose claim had no majority is answered as degraded |

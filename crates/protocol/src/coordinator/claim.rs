@@ -11,7 +11,8 @@
 //! those of a delta that some replica already has; or else of the rival that has stood still the longest,
 //! since it has gone ahead or its coordinator has stopped; or else the lowest.
 //!
-//! Without a majority the write must still be saved, so it goes by whatever nodes it can reach.
+//! Without a majority the write must still be saved, so it goes by whatever nodes it can reach. It
+//! may then have a twin, or get one, so it is answered as degraded even if the homes go on to store it.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -34,7 +35,7 @@ const MAX_ROUNDS: u8 = 10;
 
 pub(super) enum Outcome {
     Pending(Tally, Time),
-    Agreed(Row),
+    Agreed { dots: Row, is_sure: bool },
     KeyReused,
 }
 
@@ -119,14 +120,15 @@ impl Claiming {
         }
 
         if self.rivals.iter().all(|(rival, _)| rival.dots == self.claim.dots) {
-            return Outcome::Agreed(std::mem::take(&mut self.claim.dots));
+            let dots = std::mem::take(&mut self.claim.dots);
+            return Outcome::Agreed { dots, is_sure: tally.at_home >= majority };
         }
         local.counters.claim_conflicts += 1;
         let favourite = self.favourite();
         let gives_way = favourite != self.claim.dots;
         local.counters.retries_recognised += u64::from(gives_way);
         if self.applied.is_some() || self.claim.round == MAX_ROUNDS {
-            return Outcome::Agreed(favourite);
+            return Outcome::Agreed { dots: favourite, is_sure: self.applied.is_some() };
         }
 
         // One that keeps its dots gives the others a moment to take them.

@@ -54,6 +54,7 @@ pub(super) struct Writing {
     receipt: Option<(ReceiptId, Digest)>,
     /// Added to the updated context, so that a client who only ever writes gathers no gaps.
     issuers_dead: Row,
+    may_have_twin: bool,
     stage: Stage,
     began: Time,
     answered: Option<Time>,
@@ -83,7 +84,18 @@ impl Writing {
             false => Stage::Leasing(Leasing::default(), needs),
         };
         let (issuers_dead, now) = (Row::default(), local.now);
-        Self { id, ticket, intent, receipt, issuers_dead, stage, began: now, answered: None, wake: now }
+        Self {
+            id,
+            ticket,
+            intent,
+            receipt,
+            issuers_dead,
+            may_have_twin: false,
+            stage,
+            began: now,
+            answered: None,
+            wake: now,
+        }
     }
 
     /// Says whether the dots were used.
@@ -129,7 +141,8 @@ impl Writing {
             Stage::Claiming(claiming) => match claiming.advance(local) {
                 Outcome::Pending(pending, wake) => (tally, self.wake) = (pending, wake),
                 Outcome::KeyReused => return self.refuse(local, Refusal::IdempotencyKeyReused),
-                Outcome::Agreed(dots) => {
+                Outcome::Agreed { dots, is_sure } => {
+                    self.may_have_twin = !is_sure;
                     self.stage = self.intent.store(local, &dots);
                     return self.advance(local, leases);
                 }
@@ -142,6 +155,7 @@ impl Writing {
                 if self.answered.is_none()
                     && let Some(degraded) = storing.verdict(local, tally)
                 {
+                    let degraded = degraded || self.may_have_twin;
                     let update = |old: Row| old.merge(&storing.delta).merge(&self.issuers_dead);
                     let (context, token) = (self.intent.context.take().map(update), storing.delta.nameless());
                     local.counters.writes += 1;
