@@ -54,7 +54,8 @@ fn main() -> ExitCode {
             std::panic::set_hook(Box::new(|_| ()));
             let report = search::search(from..from + seeds, threads, |report| {
                 if report.seeds % 10_000 == 0 {
-                    eprintln!("{} seeds, {} failed", report.seeds, report.failures.len());
+                    let failed: Vec<u64> = report.failures.iter().map(|failure| failure.seed).collect();
+                    eprintln!("{} seeds run; failed: {failed:?}", report.seeds);
                 }
                 report.failures.len() >= failures
                     || deadline.is_some_and(|deadline| Instant::now() > deadline)

@@ -88,10 +88,12 @@ fn two_groups_that_each_take_the_other_for_the_homes_do_not_both_let_go() {
         _ => matches!(packet.kind, "survey" | "handed"),
     });
     new.iter().for_each(|host| assert!(cluster.leave(*host, new[0])));
-    for kind in ["survey", "handed"] {
-        cluster.run_for(millis(150));
-        let held = cluster.take_held().into_iter().filter(|packet| packet.kind == kind);
-        held.for_each(|packet| cluster.deliver(packet));
+    cluster.run_for(millis(120));
+    // In lockstep, so that each group has all its answers before it hears the other let go.
+    for _ in 0..6 {
+        let handoffs = cluster.take_held().into_iter().filter(|packet| packet.traffic != Traffic::Gossip);
+        handoffs.for_each(|packet| cluster.deliver(packet));
+        cluster.run_for(millis(10));
     }
     cluster.finish();
     assert_eq!(cluster.shows(old[0], &key), "1 mug");
@@ -161,9 +163,14 @@ fn becoming_a_home_cancels_a_handoff() {
     cluster.hold(|packet| packet.kind == "survey");
     let newcomer = cluster.join(0);
     cluster.run_for(seconds(5));
-    let surveys = cluster.take_held();
-    cluster.hold(move |packet| packet.to == a && packet.kind == "handed");
-    surveys.into_iter().for_each(|packet| cluster.deliver(packet));
+    // The first survey only asks whether the homes are ready. Their answers to the second are kept.
+    for kind in ["survey", "handed"] {
+        let surveys = cluster.take_held();
+        cluster.hold(move |packet| packet.kind == kind);
+        surveys.into_iter().for_each(|packet| cluster.deliver(packet));
+        cluster.run_for(millis(40));
+    }
+    assert!(cluster.held().len() >= 3 && cluster.holders(&key).contains(&a));
 
     cluster.leave(newcomer, a);
     cluster.run_for(millis(20));

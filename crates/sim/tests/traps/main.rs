@@ -24,9 +24,10 @@ fn nine(key: &Key) -> (Cluster, [Host; 3]) {
     (cluster, homes)
 }
 
-/// Three nodes, each home to everything, so that there are no stand-ins.
+/// Three nodes, each home to everything, so that there are no stand-ins. With no more partitions than a
+/// node hands off at once, the one in a story never has to queue.
 fn three() -> (Cluster, [Host; 3]) {
-    (Cluster::settled(Shape { nodes_per_dc: 1, partitions: 64, ..Shape::default() }, 0), [0, 1, 2])
+    (Cluster::settled(Shape { nodes_per_dc: 1, partitions: 32, ..Shape::default() }, 0), [0, 1, 2])
 }
 
 /// The nodes beside a home that are not homes themselves.

@@ -128,3 +128,16 @@ fn a_retry_after_a_partition_has_healed_finds_a_first_attempt_that_one_home_know
     cluster.finish();
     assert_eq!(cluster.shows(b, &key), "1 mug");
 }
+
+/// Found by random search: the partition healed between the claim and the store.
+#[test]
+fn an_attempt_that_claimed_on_stand_ins_alone_is_degraded_though_the_homes_store_it() {
+    let key = cart("k");
+    let (mut cluster, homes) = nine(&key);
+    let [coordinator, _] = neighbours(&cluster, homes[0]);
+    cluster.hold(move |packet| packet.kind == "claim" && homes.contains(&packet.to));
+    let write = cluster.save(coordinator, &key, add_once("mug"));
+    assert!(homes[..2].iter().all(|home| cluster.holders(&key).contains(home)));
+    assert_eq!(cluster.says(write), "saved (degraded)");
+    cluster.finish();
+}
