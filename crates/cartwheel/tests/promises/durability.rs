@@ -1,5 +1,7 @@
 //! P1 and P2: any W nodes save a write, and what they saved stays saved.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -56,6 +58,42 @@ fn two_nodes_save_every_write_when_the_others_fall_silent() -> Result<()> {
     silent.iter().try_for_each(|name| cluster.resume(name))?;
     cluster.settle()?;
     expect_on_all_homes(&mut cluster, each_cart(keys(40), json!({"mug": 1})))
+}
+
+#[test]
+fn a_coordinator_finds_the_one_other_live_node_among_sixty() -> Result<()> {
+    let mut cluster = Cluster::start(spec(20))?;
+    cluster.names_except(&["east-7", "west-13"]).iter().try_for_each(|name| cluster.pause(name))?;
+    std::thread::scope(|scope| {
+        for (number, key) in keys(20).enumerate() {
+            let mut client = cluster.client("east-7");
+            scope.spawn(move || {
+                let retry_key = [("idempotency-key", key.as_str())];
+                let path = format!("/v1/objects/{key}");
+                client.send("PUT", &path, &retry_key[..number % 2], b"saved").unwrap().json().unwrap()
+            });
+        }
+    });
+    Ok(())
+}
+
+#[test]
+fn a_redis_add_needs_no_home_and_a_redis_remove_does() -> Result<()> {
+    let mut cluster = Cluster::start(spec(2))?;
+    let homes = cluster.homes("carts/cart")?;
+    cluster.kill_all(&homes)?;
+    let mut redis =
+        BufReader::new(TcpStream::connect(cluster.node(&cluster.names_except(&homes)[0]).redis_addr)?);
+    let mut ask = |command: &str| -> Result<String> {
+        let mut reply = String::new();
+        write!(redis.get_mut(), "{command}\r\n")?;
+        redis.read_line(&mut reply)?;
+        Ok(reply)
+    };
+    assert_eq!(ask("HINCRBY cart mug 2")?, ":2\r\n");
+    assert!(ask("HDEL cart mug")?.starts_with("-UNAVAILABLE"));
+    cluster.restart_all(&homes)?;
+    expect_on_all_homes(&mut cluster, each_cart(["cart".into()], json!({"mug": 2})))
 }
 
 #[test]

@@ -95,3 +95,20 @@ fn expect_promises_kept(cluster: &mut Cluster, recorder: Recorder) -> Result<Cov
     ensure!(verdict.coverage.saved_writes > 100 && verdict.coverage.fresh_reads > 100, "{verdict}");
     Ok(verdict.coverage)
 }
+
+#[test]
+fn every_test_that_the_document_names_exists() -> Result<()> {
+    let document = include_str!("../../../../docs/promises.md");
+    let is_test_name = |word: &&str| word.matches('_').count() > 2 && !word.contains(char::is_whitespace);
+    for name in document.split('`').filter(is_test_name) {
+        let mut grep = std::process::Command::new("grep");
+        grep.args([
+            "-rqF",
+            "--include=*.rs",
+            &format!("fn {name}("),
+            concat!(env!("CARGO_MANIFEST_DIR"), "/.."),
+        ]);
+        ensure!(grep.status()?.success(), "docs/promises.md names {name}, and there is no such test");
+    }
+    Ok(())
+}

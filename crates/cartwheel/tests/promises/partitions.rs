@@ -1,10 +1,13 @@
 //! P3 and P5 across a split: both sides serve and say what they cannot know, and repair does the rest.
 
 use anyhow::{Result, ensure};
-use cartwheel_harness::{Cluster, Spec};
+use cartwheel_harness::{Cluster, Links, Recorder, Spec, Workload};
 use serde_json::json;
 
-use crate::{NO_CONTEXT, each_cart, expect_on_all_homes, keys, keys_homed_on, own_copy, spec, versions};
+use crate::{
+    NO_CONTEXT, each_cart, expect_on_all_homes, expect_promises_kept, keys, keys_homed_on, own_copy, spec,
+    versions,
+};
 
 const HOMES: [&str; 3] = ["east-1", "central-1", "west-1"];
 
@@ -97,6 +100,21 @@ fn repair_alone_mends_a_home_whose_hints_were_destroyed() -> Result<()> {
     assert_eq!(own_copy(&cluster, "east-1", &keys[0])?, json!({}));
     cluster.heal()?;
     expect_on_all_homes(&mut cluster, each_cart(keys, json!({"mug": 1})))
+}
+
+#[test]
+fn homes_come_to_agree_while_traffic_goes_on() -> Result<()> {
+    let mut cluster = Cluster::start(Spec { links: Links::REGIONAL, ..spec(2) })?;
+    let recorder = Recorder::start(cluster.targets(), Workload { rate: 1000, ..Workload::default() });
+    cluster.cut_off(&cluster.names_in("west"))?;
+    for name in ["east-1", "west-2"] {
+        let mut client = cluster.client(name);
+        keys(100).try_for_each(|key| client.add(&key, "mug", 1)?.json().map(drop))?;
+    }
+    cluster.heal()?;
+    expect_on_all_homes(&mut cluster, each_cart(keys(100), json!({"mug": 2})))?;
+    cluster.settle()?;
+    expect_promises_kept(&mut cluster, recorder).map(drop)
 }
 
 #[test]

@@ -46,6 +46,11 @@ fn promises_hold_while_disks_fail() -> Result<()> {
 }
 
 #[test]
+fn promises_hold_while_the_ring_changes() -> Result<()> {
+    run("ring", spec(2), &[ChurnInSplit, ChurnAndCrash, Replace])
+}
+
+#[test]
 fn promises_hold_with_six_homes() -> Result<()> {
     run("six-homes", Spec { replicas_per_dc: 2, ..spec(3) }, &[Pause, KillDatacenter, Split, OldDiskCutOff])
 }
