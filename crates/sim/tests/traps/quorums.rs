@@ -2,7 +2,7 @@
 
 use cartwheel_history::Read;
 use cartwheel_protocol::Traffic;
-use cartwheel_sim::{Weather, add, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Shape, Weather, add, cart, millis, seconds};
 
 use crate::{nine, three};
 
@@ -57,6 +57,17 @@ fn the_last_two_nodes_save_a_write_before_anyone_has_noticed_the_others_die() {
     assert_eq!(cluster.says(alone), "refused");
     cluster.finish();
     assert_eq!(cluster.shows(far, &key), "1 mug");
+}
+
+#[test]
+fn so_do_the_last_two_of_a_hundred_and_fifty() {
+    let (key, mut cluster) = (cart("k"), Cluster::settled(Shape { nodes_per_dc: 50, ..Shape::default() }, 0));
+    let strangers = cluster.strangers(&key);
+    let (near, far) = (strangers[0], strangers[strangers.len() - 1]);
+    cluster.hosts().filter(|host| ![near, far].contains(host)).for_each(|host| cluster.crash(host));
+    let began = cluster.now();
+    cluster.save(near, &key, add("mug", 1));
+    assert!(cluster.now() - began < seconds(2));
 }
 
 #[test]
