@@ -43,11 +43,8 @@ it is released, so there is no such table, and only that partition's rows pay.
 
 ## Old actors are not shed
 
-A row gains about a dozen bytes for each run of each issuer that wrote to it, and nothing takes them out. The design's
-sketch needs every member to vouch that nothing old is undelivered. We found no way for a disk that has been rolled back to
-know that it vouched: it would return with a live dot older than the horizon, which the others could no longer tell from one
-they never received. Reading it as dead loses a saved write; reading it as live revives a deleted one. We did not
-model-check a scheme, so it is left out. `docs/results/` has the measured growth.
+A row gains about a dozen bytes for each run of each issuer that wrote to it, more if it is busy, and nothing takes them out.
+`shedding.md` says why.
 
 ## An object's values lie beside its row
 
