@@ -22,3 +22,8 @@
 | At saturation, nodes that were only slow became suspects, and suspicion was enough to refuse: 4,913 writes and 173,000 reads in a 20-minute run. That breaks P2. | The rejoin scenario, on an overloaded machine | A refusal needs the others to be unreachable, which takes seconds of ignored probes |
 | Every write that could not find W nodes doubled its own search. On a machine whose network was full, that spread 48,000 hints over hundreds of nodes and made it fuller. | Rehearsal at 600 nodes | After two waves the node pings everyone once, for all its writes, and they go to those that reply |
 | A partition healed between a keyed write's claim and its store. The claim was on stand-ins alone, so a twin was possible, yet the homes stored it and the answer was not degraded. | Simulator, 3 seeds in 140,000 (history checker) | A write whose claim had no majority is answered as degraded |
+| While a data center's last node was leaving, a wiped home caught up from the one other home alone. A write saved on the wiped disk and the leaver was then missing from reads that were not degraded. | Reading the code, then a story | With too few homes and a leaver, it takes a census |
+| Scans showed rows that had been released until that was synced. A node that became a home again meanwhile took them for its own, did not fetch them, and voted without them. It could have acknowledged their handoff too. | Reading the code, then a story | Scans show each entry as it is now |
+| A node with 64 MB waiting to be synced declined writes just as a broken one does, so a burst of large puts was refused after 1.8 s with every node well. | Reading the code, then a story | It says that it is only behind, and still counts as reachable |
+| With one home dead, a write that only stand-ins got stayed on them for as long as it was, unless they had seen the other homes go away themselves. Reads that were not degraded lacked it. | Reading the code, then a story | Hints that cannot be released are offered again: after 10 s if they are few, and within 30 minutes |
+| Three ways to scan much of a partition in one event, while requests waited: a peer that listed a few rows where this node had many (and repair then compared every pair of them); a survey from a brief home with a few scattered rows; 64 leaves described at once. The pacer saw none of it. | Reading the code; stories then scanned 12,000, 10,755 and 3,013 of 12,000 rows at once | Each stops early, at the end of a leaf at the latest, and describing costs credit. `rows_scanned` counts them |

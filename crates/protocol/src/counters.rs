@@ -66,6 +66,8 @@ counters! {
     partial_handoffs,
     /// Rows fetched for catching up, moves and Merkle repair
     rows_fetched,
+    /// Rows read through by background work, to compare them or to send them
+    rows_scanned,
     /// Bytes of the rows fetched
     fetched_bytes,
     /// Fetched rows that changed this node's copy

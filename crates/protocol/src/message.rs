@@ -201,9 +201,11 @@ pub(crate) enum Answer {
         homes: Option<u32>,
         row: Option<Bytes>,
     },
-    /// The node cannot write, so the coordinator should look elsewhere at once.
+    /// The node cannot write, so the coordinator should look elsewhere at once. With `is_behind` its disk
+    /// works and only has to catch up, so the write is not to be refused on its account.
     Declined {
         id: Id,
+        is_behind: bool,
     },
 }
 
@@ -236,11 +238,13 @@ pub(crate) enum Chore {
         lens: Lens,
         branches: Vec<Stretch>,
     },
+    /// The first few branches, or all of them, and how many rows had to be scanned for that.
     Described {
         id: Id,
         run: Id,
         partition: Partition,
         descriptions: Vec<Description>,
+        scanned: u32,
     },
     Fetch {
         id: Id,

@@ -209,7 +209,8 @@ impl Node {
 
     pub fn counters(&self) -> Counters {
         let (cache_hits, cache_misses) = self.local.store.cache_hits_and_misses();
-        Counters { cache_hits, cache_misses, ..self.local.counters.clone() }
+        let rows_scanned = self.local.store.rows_scanned();
+        Counters { cache_hits, cache_misses, rows_scanned, ..self.local.counters.clone() }
     }
 
     fn move_member(&mut self, now: Time, name: &str, phase: Phase) -> Result<(), WrongMember> {

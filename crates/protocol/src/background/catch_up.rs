@@ -8,7 +8,7 @@
 //!
 //! When too few homes have moved in, as when several change at once or a cluster is founded, nobody knows
 //! where the writes are. The node then takes a **census**: it syncs with every member. That needs them all
-//! to be up, and until they are, reads of the partition are degraded but never wrong.
+//! to be up, and until they are, reads of the partition are degraded or refused, but never wrong.
 //!
 //! Only syncs with a peer that holds the very same member list count, and any change starts the count
 //! again. The rows already fetched stay, so that costs a round trip.
@@ -16,7 +16,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cartwheel_ring::{NodeId, Partition};
+use cartwheel_ring::{NodeId, Partition, Phase};
 use smallvec::SmallVec;
 
 use super::syncs::{Purpose, Synced, Syncs};
@@ -203,7 +203,11 @@ fn sources(local: &Local, partition: Partition, progress: &Progress) -> (Vec<Nod
 
 fn has_enough_homes(local: &Local, partition: Partition, progress: &Progress) -> bool {
     let others = local.view.ring().homes(partition).len() - 1;
-    let needed = others.min(local.settings.layout.replicas() + 1 - local.settings.w);
+    let n = local.settings.layout.replicas();
+    // When a data center runs short, a leaver that nobody replaces may hold one of a write's W copies.
+    let has_leavers = || local.view.members().present().any(|(_, member)| member.phase == Phase::Leaving);
+    let holders = if others < n - 1 && has_leavers() { n - 1 } else { others };
+    let needed = holders.min(n + 1 - local.settings.w);
     // A newcomer that is the only home has nobody's word for where the writes are.
     let is_vouched_for = needed > 0 || local.standings.of(partition).tenure == Tenure::MovedIn;
     is_vouched_for && progress.moved_in_homes.len() >= needed

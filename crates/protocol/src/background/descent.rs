@@ -7,6 +7,7 @@
 use cartwheel_ring::{NodeId, Partition};
 
 use super::retry::Retry;
+use super::serve::MAX_SCANNED;
 use crate::Traffic;
 use crate::local::Local;
 use crate::message::{Chore, Id};
@@ -18,6 +19,10 @@ const STRETCHES_PER_REQUEST: usize = 256;
 const DESCRIPTION_BYTES: i64 = 128;
 const ROW_BYTES: i64 = 256;
 const STRETCH_BYTES: i64 = 16 << 10;
+/// Below the leaves a branch is described by scanning it. That sends little, but is work all the same.
+const SCANNED_ROW_BYTES: i64 = 4;
+/// Where the peer lists a handful of rows, this node may have millions. It looks at no more than this many.
+const FAR_AHEAD: usize = 64;
 
 pub(super) struct Descent {
     pub peer: NodeId,
@@ -34,6 +39,8 @@ pub(super) struct Descent {
     fetching: (Vec<Stretch>, Option<Bookmark>),
     /// With the credit set aside for it.
     waiting: Option<(Retry, i64)>,
+    /// The credit for the last scans, which is set aside for the next.
+    scan_cost: i64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -72,6 +79,7 @@ impl Descent {
             to_nudge,
             fetching,
             waiting: None,
+            scan_cost: 0,
         }
     }
 
@@ -101,6 +109,7 @@ impl Descent {
         let (retry, set_aside) = if stretches.is_empty() {
             let branches = take_last(&mut self.to_describe, BRANCHES_PER_REQUEST);
             let set_aside = DESCRIPTION_BYTES * branches.len() as i64;
+            local.pacer.spend(local.dc, self.scan_cost);
             (Retry::send(local, peer, |id| Chore::Describe { id, partition, lens, branches }), set_aside)
         } else {
             let guess =
@@ -126,12 +135,21 @@ impl Descent {
             return Ok(Step::Abandoned);
         }
         match (retry.request(), reply) {
-            (Chore::Describe { branches, .. }, Chore::Described { descriptions, .. })
-                if descriptions.len() == branches.len() =>
+            (Chore::Describe { branches, .. }, Chore::Described { descriptions, scanned, .. })
+                if (1..=branches.len()).contains(&descriptions.len()) =>
             {
-                for (branch, description) in branches.iter().zip(descriptions) {
+                let (before, mut branches) = (local.store.rows_scanned(), branches.iter());
+                for (description, branch) in descriptions.into_iter().zip(&mut branches) {
                     self.described(local, *branch, description)?;
+                    if local.store.rows_scanned() - before >= MAX_SCANNED {
+                        break;
+                    }
                 }
+                local.pacer.spend(local.view.dc_of(from), -DESCRIPTION_BYTES * branches.len() as i64);
+                self.to_describe.extend(branches);
+                let cost =
+                    SCANNED_ROW_BYTES * (local.store.rows_scanned() - before).max(scanned.into()) as i64;
+                local.pacer.spend(local.dc, cost - std::mem::replace(&mut self.scan_cost, cost));
             }
             (Chore::Fetch { .. }, Chore::Fetched { parcels, resume, strained, .. }) => {
                 let bytes: usize = parcels.iter().map(Parcel::bytes).sum();
@@ -169,15 +187,19 @@ impl Descent {
                 }
             }
             (Description::Rows(theirs), _) if theirs.is_empty() => {}
-            (Description::Rows(theirs), _) if self.is_mutual => {
-                let mine = local.store.entries(self.partition, branch, self.lens)?;
-                self.to_fetch.extend(news(&theirs, &mine));
-                self.to_nudge.extend(news(&mine, &theirs));
-            }
             (Description::Rows(theirs), _) => {
-                let mine = local.store.entries(self.partition, branch, self.lens)?;
-                let differing = theirs.iter().filter(|entry| mine.iter().all(|own| own.print != entry.print));
-                self.to_fetch.extend(differing.map(|entry| Stretch::at(entry.position)));
+                let mine = local.store.entries(self.partition, branch, self.lens, FAR_AHEAD)?;
+                if self.is_mutual {
+                    self.to_fetch.extend(news(&theirs, &mine));
+                    match mine.len() {
+                        FAR_AHEAD => self.to_nudge.push(branch),
+                        _ => self.to_nudge.extend(news(&mine, &theirs)),
+                    }
+                } else {
+                    let is_held = |entry: &Entry| mine.iter().any(|own| own.print == entry.print);
+                    let differing = theirs.iter().filter(|entry| !is_held(entry));
+                    self.to_fetch.extend(differing.map(|entry| Stretch::at(entry.position)));
+                }
             }
             (Description::Children(_), None) => self.to_fetch.push(branch),
         }

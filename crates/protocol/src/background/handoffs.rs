@@ -3,7 +3,8 @@
 //! There is no queue of hints: they are rows on disk, in partitions that this node is not home to. So they
 //! merge per key, cost no memory, never expire, and are found again after a restart. The node goes round
 //! those partitions and hands off each one whose homes are all back. If some home that was away returns
-//! while another stays away, it gets the rows without waiting, and nothing is released.
+//! while another stays away, it gets the rows without waiting, and nothing is released. So, now and then,
+//! do the homes that never seemed to be away, since the coordinator may have been the only one to miss them.
 
 use std::ops::Bound;
 use std::time::Duration;
@@ -23,6 +24,10 @@ const MAX_HANDOFFS: usize = 32;
 const CONSIDERED_PER_BEAT: usize = 1024;
 /// A partition is left alone for this long after a pass, and a home after it blocked one.
 const REST: Duration = millis(300);
+/// Rows that cannot be released are offered again after this long for each of them, within these limits.
+const REOFFER_PER_ROW: Duration = millis(20);
+const SOONEST_REOFFER: Duration = Duration::from_secs(10);
+const LATEST_REOFFER: Duration = Duration::from_secs(1800);
 
 #[derive(Default)]
 struct Stray {
@@ -40,21 +45,23 @@ pub(super) struct Handoffs {
     blocked_until: Map<NodeId, Time>,
     last_considered: Option<Partition>,
     considerations_left: usize,
+    offered_to_all: Time,
 }
 
 impl Handoffs {
     /// Nothing is known of what the homes got before this run, so any of them may have missed it.
     pub fn new(local: &Local) -> Self {
-        let stray = |&partition| {
-            (
-                partition,
-                Stray {
-                    missed: local.view.ring().homes(partition).iter().copied().collect(),
-                    ..Stray::default()
-                },
-            )
-        };
-        Self { strays: local.standings.strays().iter().map(stray).collect(), ..Self::default() }
+        let mut handoffs = Self::default();
+        handoffs.offer_to_all(local);
+        handoffs
+    }
+
+    fn offer_to_all(&mut self, local: &Local) {
+        self.offered_to_all = local.now;
+        for &partition in local.standings.strays() {
+            self.strays.entry(partition).or_default().missed =
+                local.view.ring().homes(partition).iter().copied().collect();
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -65,7 +72,14 @@ impl Handoffs {
         self.blocked_until.retain(|_, until| local.now < *until);
         self.considerations_left = CONSIDERED_PER_BEAT.min(local.standings.strays().len());
         if local.standings.strays().is_empty() {
-            self.strays = Map::default();
+            (self.strays, self.offered_to_all) = (Map::default(), local.now);
+        }
+        let waited = local.now - self.offered_to_all;
+        let rows = || local.standings.strays().iter().map(|stray| local.store.row_count(*stray)).sum::<u64>();
+        if waited >= LATEST_REOFFER
+            || waited >= SOONEST_REOFFER && waited >= REOFFER_PER_ROW.mul_f64(rows() as f64)
+        {
+            self.offer_to_all(local);
         }
     }
 

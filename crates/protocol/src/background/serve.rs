@@ -14,6 +14,8 @@ use crate::store::{Bookmark, Digest, Lens, NoDisk, Print, Stretch};
 pub(super) const MAX_NAMED: usize = 1024;
 /// About what a named stretch or row costs on the wire.
 const NAME_BYTES: i64 = 32;
+/// No further branch is described after this many rows have been scanned: requests wait meanwhile.
+pub(super) const MAX_SCANNED: u64 = 2000;
 
 /// The reply waits for the disk. That way it also promises that the ring it names is stored, and that
 /// every write confirmed under an earlier one is where the scans that follow will find it.
@@ -55,11 +57,15 @@ pub(super) fn describe(
     branches: &[Stretch],
 ) -> Result<(), NoDisk> {
     if local.standings.has(partition) && branches.len() <= MAX_NAMED {
-        let descriptions = branches
-            .iter()
-            .map(|branch| local.store.describe(partition, *branch, lens))
-            .collect::<Result<_, _>>()?;
-        local.answer(from, Chore::Described { id, run: local.run, partition, descriptions });
+        let (before, mut descriptions) = (local.store.rows_scanned(), Vec::new());
+        for branch in branches {
+            descriptions.push(local.store.describe(partition, *branch, lens)?);
+            if local.store.rows_scanned() - before >= MAX_SCANNED {
+                break;
+            }
+        }
+        let scanned = (local.store.rows_scanned() - before) as u32;
+        local.answer(from, Chore::Described { id, run: local.run, partition, descriptions, scanned });
     }
     Ok(())
 }
@@ -101,16 +107,14 @@ pub(super) fn take_over(
         HandoffStep::Survey(_) | HandoffStep::Offer(_) if !local.pacer.has_credit(dc) => Verdict::Busy,
         HandoffStep::Survey(theirs) if theirs.len() <= MAX_NAMED => {
             local.pacer.spend(dc, 4 * NAME_BYTES * theirs.len() as i64);
-            let stretches: Vec<_> = theirs.iter().map(|(stretch, _)| *stretch).collect();
-            let mine = local.store.sums(partition, &stretches)?;
             let (mut differing, mut rows) = (Vec::new(), Vec::new());
-            for index in (0..theirs.len()).filter(|&index| mine[index].0 != theirs[index].1) {
-                differing.push(index as u16);
-                rows.extend(local.store.digests(
-                    partition,
-                    stretches[index],
-                    2 * ROWS_PER_SURVEYED_STRETCH,
-                )?);
+            for (index, (stretch, digest)) in theirs.into_iter().enumerate() {
+                // A few of the sender's rows may span the whole partition, so only so many are looked at.
+                let mine = local.store.digests(partition, stretch, 2 * ROWS_PER_SURVEYED_STRETCH)?;
+                if Digest::of_all(mine.iter().copied()) != digest {
+                    differing.push(index as u16);
+                    rows.extend(mine);
+                }
             }
             local.pacer.spend(dc, size_of_val(&rows[..]) as i64);
             Verdict::Differs(differing, rows)

@@ -88,8 +88,8 @@ impl Claiming {
         }
     }
 
-    pub fn declined(&mut self, from: NodeId) {
-        self.fanout.declined(from);
+    pub fn declined(&mut self, from: NodeId, is_behind: bool) {
+        self.fanout.declined(from, is_behind);
     }
 
     pub fn advance(&mut self, local: &mut Local) -> Outcome {

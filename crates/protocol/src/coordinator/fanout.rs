@@ -32,6 +32,8 @@ const RECHECK: Duration = millis(8);
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum State {
     Awaited,
+    /// It declined, but only until its disk catches up.
+    Behind,
     Declined,
     StoodIn,
     /// As a home, by the same ring.
@@ -57,7 +59,7 @@ impl Target {
 pub(super) struct Tally {
     pub confirmed: usize,
     pub at_home: usize,
-    /// Nodes that have yet to reply, and have not been found unreachable.
+    /// Nodes that may yet confirm, and have not been found unreachable.
     pub reachable: usize,
     /// Homes, and nodes of any kind, that have yet to reply and are not even suspects.
     pub homes_alive: usize,
@@ -115,11 +117,11 @@ impl Fanout {
         }
     }
 
-    pub fn declined(&mut self, from: NodeId) {
+    pub fn declined(&mut self, from: NodeId, is_behind: bool) {
         if let Some(target) =
             self.targets.iter_mut().find(|target| target.node == from && !target.is_confirmed())
         {
-            target.state = State::Declined;
+            target.state = if is_behind { State::Behind } else { State::Declined };
         }
     }
 
@@ -128,11 +130,12 @@ impl Fanout {
         for (index, target) in self.targets.iter().enumerate() {
             tally.confirmed += usize::from(target.is_confirmed());
             tally.at_home += usize::from(target.state == State::AtHome);
-            if target.state != State::Awaited || !local.liveness.is_reachable(target.node, local.now) {
+            let may_confirm = matches!(target.state, State::Awaited | State::Behind);
+            if !may_confirm || !local.liveness.is_reachable(target.node, local.now) {
                 continue;
             }
             tally.reachable += 1;
-            if !local.is_suspect(target.node) {
+            if target.state == State::Awaited && !local.is_suspect(target.node) {
                 tally.alive += 1;
                 tally.homes_alive += usize::from(index < self.homes.len());
                 tally.expected += usize::from(!self.is_overdue(local, target));

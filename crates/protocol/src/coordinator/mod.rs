@@ -80,7 +80,7 @@ impl Coordinator {
                 }
                 self.advance_write(local, write);
             }
-            Answer::Claimed { id, .. } | Answer::Stored { id, .. } | Answer::Declined { id } => {
+            Answer::Claimed { id, .. } | Answer::Stored { id, .. } | Answer::Declined { id, .. } => {
                 let id = self.leases.write_of(id).unwrap_or(id);
                 if let Some(writing) = self.writes.get_mut(&id) {
                     writing.answered(local, from, answer);

@@ -65,8 +65,8 @@ impl Storing {
         }
     }
 
-    pub fn declined(&mut self, from: NodeId) {
-        self.fanout.declined(from);
+    pub fn declined(&mut self, from: NodeId, is_behind: bool) {
+        self.fanout.declined(from, is_behind);
     }
 
     /// Starts over if the acknowledgements so far are too old to count.

@@ -118,11 +118,15 @@ impl Writing {
             (Stage::Claiming(claiming), Answer::Claimed { round, rivals, applied, .. }) => {
                 claiming.claimed(local, from, round, rivals, applied)
             }
-            (Stage::Claiming(claiming), Answer::Declined { .. }) => claiming.declined(from),
+            (Stage::Claiming(claiming), Answer::Declined { is_behind, .. }) => {
+                claiming.declined(from, is_behind)
+            }
             (Stage::Storing(storing), Answer::Stored { round, homes, row, .. }) => {
                 storing.stored(local, from, round, homes, row)
             }
-            (Stage::Storing(storing), Answer::Declined { .. }) => storing.declined(from),
+            (Stage::Storing(storing), Answer::Declined { is_behind, .. }) => {
+                storing.declined(from, is_behind)
+            }
             _ => {}
         }
     }

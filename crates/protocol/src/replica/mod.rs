@@ -65,7 +65,8 @@ impl Replica {
         };
         if outcome.is_err() {
             local.counters.stores_declined += 1;
-            local.answer(from, Answer::Declined { id });
+            let is_behind = local.store.is_open() && !local.phase().is_gone();
+            local.answer(from, Answer::Declined { id, is_behind });
         }
     }
 

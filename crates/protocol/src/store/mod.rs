@@ -43,6 +43,7 @@ pub(crate) struct Store {
     generations: Generations,
     /// Damage was met, and may be of a kind that the disk's own checksums do not see.
     needs_audit: bool,
+    rows_scanned: u64,
 }
 
 /// A copy, after a merge.
@@ -62,6 +63,7 @@ impl Store {
             trees: Forest::new(layout.partitions),
             generations: Generations::default(),
             needs_audit: false,
+            rows_scanned: 0,
             layout,
         }
     }
@@ -219,6 +221,10 @@ impl Store {
 
     pub fn cached_bytes(&self) -> usize {
         self.cache.bytes()
+    }
+
+    pub fn rows_scanned(&self) -> u64 {
+        self.rows_scanned
     }
 
     pub fn cache_hits_and_misses(&self) -> (u64, u64) {

@@ -4,7 +4,7 @@
 //! the queue longer. Rewrites of one entry within a batch cost the disk a single write.
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
+use std::ops::{Bound, ControlFlow};
 
 use bytes::Bytes;
 use cartwheel_disk::{Batch, Disk, DiskError, Edit, Visitor};
@@ -78,10 +78,22 @@ impl Staging {
         }
     }
 
-    /// Shows only what is on the disk. That is enough for background work: whatever has been
-    /// confirmed to anyone is there.
+    /// Shows only the entries that are on the disk. That is enough for background work: whatever has been
+    /// confirmed to anyone is there. But it shows them as they are now, or a row that has just been released
+    /// would pass for one that the node still has.
     pub fn scan(&mut self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), NoDisk> {
-        self.disk()?.scan(from, until, visit).map_err(|error| self.failed(error))
+        let range = (Bound::Included(from), Bound::Excluded(until));
+        let mut staged = [Some(&self.filling), self.in_flight.as_ref()]
+            .map(|changes| changes.map(|changes| changes.entries.range::<[u8], _>(range).peekable()));
+        let scanned = self.disk()?.scan(from, until, &mut |key, stored| {
+            let change = staged.iter_mut().flatten().find_map(|changes| {
+                while changes.next_if(|(changed, _)| changed[..] < *key).is_some() {}
+                changes.next_if(|(changed, _)| changed[..] == *key)
+            });
+            let latest = change.map_or(Some(stored), |(_, value)| value.as_deref());
+            latest.map_or(ControlFlow::Continue(()), |value| visit(key, value))
+        });
+        scanned.map_err(|error| self.failed(error))
     }
 
     /// Visits every entry with one tag. `visit` gives `None` for an entry that makes no sense.

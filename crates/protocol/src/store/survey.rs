@@ -28,7 +28,7 @@ pub(crate) struct Entry {
 }
 
 impl Store {
-    /// Visits the synced rows in a stretch, in order.
+    /// Visits the rows in a stretch, in order, except those that have yet to reach the disk at all.
     pub fn scan(
         &mut self,
         partition: Partition,
@@ -49,6 +49,7 @@ impl Store {
         let mut is_sound = true;
         if *from < *until {
             self.staging.scan(from, &until, &mut |entry, row| {
+                self.rows_scanned += 1;
                 let key = layout::key_of_row(entry);
                 is_sound = key.is_some();
                 key.map_or(ControlFlow::Break(()), |key| visit(key, row))
@@ -78,11 +79,13 @@ impl Store {
         Ok(sums)
     }
 
+    /// The first `most` rows in a stretch.
     pub fn entries(
         &mut self,
         partition: Partition,
         stretch: Stretch,
         lens: Lens,
+        most: usize,
     ) -> Result<Vec<Entry>, NoDisk> {
         let mut entries = Vec::new();
         self.scan(partition, stretch, |key, row| {
@@ -92,7 +95,7 @@ impl Store {
                 print: lens.print(Digest::of_row(&key, row)),
                 weight,
             });
-            ControlFlow::Continue(())
+            if entries.len() < most { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         Ok(entries)
     }
@@ -109,10 +112,10 @@ impl Store {
                 return Ok(Description::Children(std::array::from_fn(|child| lens.print(sums[child].0))));
             }
         }
-        self.entries(partition, branch, lens).map(Description::Rows)
+        self.entries(partition, branch, lens, usize::MAX).map(Description::Rows)
     }
 
-    /// The digests of the first `most` synced rows in a stretch.
+    /// The digests of the first `most` rows in a stretch.
     pub fn digests(
         &mut self,
         partition: Partition,
@@ -127,7 +130,7 @@ impl Store {
         Ok(digests)
     }
 
-    /// The synced row of the key with this hash; empty if there is none.
+    /// The row of the key with this hash; empty if there is none on the disk.
     pub fn row_by_digest(&mut self, partition: Partition, wanted: Digest) -> Result<Row, NoDisk> {
         let mut found = Vec::new();
         self.scan(partition, Stretch::at(Key::position_of(wanted.0)), |key, row| {

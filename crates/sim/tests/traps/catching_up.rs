@@ -4,7 +4,7 @@ use cartwheel_history::{Read, Write};
 use cartwheel_protocol::Traffic;
 use cartwheel_sim::{add, cart, millis, seconds};
 
-use crate::{cart_bound_for, may_bring_rows, neighbours, nine, three};
+use crate::{beside, cart_bound_for, may_bring_rows, neighbours, nine, three};
 
 #[test]
 fn a_node_that_restarts_alone_takes_writes_and_serves_no_reads() {
@@ -138,5 +138,47 @@ fn a_former_home_on_an_old_disk_does_not_confirm_a_write_as_a_home() {
     cluster.start(a);
     let write = cluster.save(a, &key, Write { w: 1, ..add("mug", 1) });
     assert_eq!(cluster.says(write), "saved (degraded)");
+    cluster.finish();
+}
+
+/// With only two homes left, one of a write's two copies may be on the node that is leaving.
+#[test]
+fn a_wiped_home_does_not_vote_without_a_leaver_that_nobody_replaces() {
+    let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
+    cluster.isolate(&[a]);
+    cluster.save(b, &key, add("mug", 1));
+    cluster.run_for(seconds(3));
+    cluster.wipe(b);
+    cluster.mend_all();
+    cluster.hold(move |packet| packet.from == c && packet.kind == "survey");
+    cluster.leave(c, c);
+    cluster.start(b);
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.shows(a, &key), "1 mug");
+    cluster.finish();
+}
+
+#[test]
+fn a_row_that_was_released_is_fetched_again_though_the_disk_still_shows_it() {
+    let (mut cluster, [a, b, _]) = three();
+    let key = cart_bound_for(&cluster, &["a2"]);
+    cluster.save(a, &key, Write { w: 3, ..add("mug", 1) });
+    cluster.hold(|packet| packet.kind == "survey");
+    let newcomer = cluster.join(0);
+    cluster.run_for(seconds(5));
+
+    // The release waits behind a sync that takes seconds.
+    cluster.slow_disk(a, seconds(60));
+    let mut others = (0..).map(|number| cart(&format!("other {number}")));
+    let other = others.find(|other| cluster.homes(other).contains(&a)).unwrap();
+    cluster.save(b, &other, add("pen", 1));
+    cluster.release();
+    assert!(cluster.run_until(seconds(2), |cluster| cluster.node(a).unwrap().counters().rows_released > 0));
+
+    cluster.leave(newcomer, a);
+    cluster.save(a, &beside(&key, 0), add("pen", 1));
+    cluster.run_for(seconds(2));
+    let read = cluster.read_with(a, &key, Read { r: 1, ..Read::default() });
+    assert_eq!(cluster.says(read), "1 mug");
     cluster.finish();
 }

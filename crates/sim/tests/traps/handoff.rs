@@ -179,3 +179,21 @@ fn becoming_a_home_cancels_a_handoff() {
     assert!(cluster.holders(&key).contains(&a));
     cluster.finish();
 }
+
+/// The stand-ins never saw the other two homes go away, and so never see them return.
+#[test]
+fn a_write_that_no_home_got_does_not_wait_for_a_home_that_stays_away() {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = nine(&key);
+    cluster.crash(c);
+    cluster.run_for(seconds(10));
+    cluster.hold(move |packet| packet.kind == "store" && [a, b].contains(&packet.to));
+    cluster.save(neighbours(&cluster, c)[0], &key, add("mug", 1));
+    cluster.run_for(seconds(3));
+    cluster.take_held();
+    cluster.release();
+
+    cluster.run_for(seconds(20));
+    assert_eq!(cluster.shows(a, &key), "1 mug");
+    cluster.finish();
+}

@@ -9,6 +9,7 @@ mod contexts;
 mod dots;
 mod handoff;
 mod hot_carts;
+mod large_partitions;
 mod membership;
 mod quorums;
 mod retries;
@@ -46,6 +47,11 @@ fn cart_bound_for(cluster: &Cluster, joiners: &[&str]) -> Key {
         joiners.iter().all(|name| homes.contains(&NodeId::of(name)))
     };
     (0..1000).map(|number| cart(&number.to_string())).find(suits).unwrap()
+}
+
+/// Another cart in the same partition.
+fn beside(key: &Key, number: usize) -> Key {
+    cart(&format!("{{{}}}{number}", key.name().escape_ascii()))
 }
 
 /// Anything but gossip and leases: whatever might bring a row.

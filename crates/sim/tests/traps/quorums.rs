@@ -2,7 +2,7 @@
 
 use cartwheel_history::Read;
 use cartwheel_protocol::Traffic;
-use cartwheel_sim::{Cluster, Shape, Weather, add, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Shape, Weather, add, cart, millis, object, put, seconds};
 
 use crate::{nine, three};
 
@@ -104,4 +104,15 @@ fn a_read_that_cannot_see_its_token_says_so() {
     let strict = cluster.read_with(c, &key, Read { strict: true, ..read });
     assert_eq!([cluster.says(lenient), cluster.says(strict)], ["nothing (degraded)", "refused"]);
     cluster.finish();
+}
+
+#[test]
+fn disks_that_are_behind_slow_writers_down_and_refuse_none() {
+    let (mut cluster, homes) = three();
+    homes.into_iter().for_each(|home| cluster.slow_disk(home, millis(900)));
+    let large = |number| cluster.begin(homes[0], &object(&format!("{number}")), put(None, "large"));
+    for write in Vec::from_iter((0..260).map(large)) {
+        cluster.wait(write);
+        assert!(cluster.says(write).starts_with("saved"), "#{write} was {}", cluster.says(write));
+    }
 }
