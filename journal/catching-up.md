@@ -21,7 +21,7 @@ Schedules that broke earlier drafts, all before any code ran:
    heard, give a stale read that is not degraded. So a home that has not moved in confirms only as a stand-in.
 2. *A ring that one node never sees.* C is cut off; D joins, replaces it, takes a write with A, and is removed. C hears of
    both events together, sees its homes unchanged, and goes on voting without the write. So a newcomer must sync with its
-   neighbours on the circle, C among them, before it moves in. That is also the cheap place to copy from.
+   neighbours, C among them, before it moves in. That is also the cheap place to copy from.
 3. *The source is wiped in the middle of a sync* and truthfully says that it has nothing more. So every reply names the life
    of the disk it came from.
 4. *Three wiped nodes, cut off together,* found a second cluster and answer "empty". So a member list counts only if a
@@ -32,6 +32,9 @@ Schedules that broke earlier drafts, all before any code ran:
 **What it costs.** A dead neighbour keeps a newcomer from voting until it returns or is removed; so does any dead member,
 when a census is needed. Reads then lean on the other homes or are marked degraded. We took that over a wrong answer.
 
-**What it does not cover.** The neighbours are the nearest five or so. A home that is cut off, and is pushed further down the
-preference list than that by simultaneous joins, is not told; schedule 2 then also needs the newcomers to be removed before
-handing back.
+**A wrong guess.** At first the neighbours were only the nearest five on the circle, so that one dead node among two hundred would
+not hold up every move. We noted that a home pushed further down than that by simultaneous joins would not be told, and thought it
+too remote to matter. Written as a story, with thirty joins, it gave a stale read that was not degraded. We looked for a cheaper exact
+rule and found none: the replaced home cannot notice by itself until gossip reaches it, and "stop at the first former home" can stop
+at a stale one. So the neighbours are the whole data center. The price is that **while a member is dead and not yet removed, no
+newcomer or wiped node in its data center votes**; they answer, and the other homes carry the reads.

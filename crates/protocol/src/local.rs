@@ -152,6 +152,15 @@ impl Local {
         self.view.ring().homes(self.partition_of(key))
     }
 
+    /// The other members in this data center.
+    pub fn neighbours(&self) -> impl Iterator<Item = NodeId> {
+        self.view
+            .present()
+            .iter()
+            .copied()
+            .filter(|node| *node != self.me && self.view.dc_of(*node) == self.dc)
+    }
+
     pub fn phase(&self) -> Phase {
         self.view.members().get(self.me).map_or(Phase::Active, |me| me.phase)
     }

@@ -3,7 +3,7 @@
 //! A saved write that was not degraded is on W homes that had moved in. So a node that has synced with
 //! N−W+1 other such homes has it too, whatever its own disk has lost, and may vote. It makes no difference
 //! whether the node is new to the partition or only restarted, except that a newcomer must also sync with
-//! its **neighbours**, the nodes near it on the ring. One of them is the home it replaces: that is the cheap
+//! its **neighbours**, the rest of its data center. One of them is the home it replaces: that is the cheap
 //! place to copy from, and once it has replied under the new ring it no longer votes under the old.
 //!
 //! When too few homes have moved in, as when several change at once or a cluster is founded, nobody knows
@@ -27,8 +27,6 @@ use crate::store::Digest;
 use crate::time::millis;
 use crate::{Map, Time};
 
-/// How many nodes beyond its data center's own homes count as a newcomer's neighbours.
-const SPARE_NEIGHBOURS: usize = 4;
 /// Allows for clocks that run at different rates.
 const CLOCK_SLACK: Duration = millis(200);
 /// A peer is not asked again sooner than this.
@@ -168,7 +166,7 @@ impl CatchUp {
         let none = Progress::default();
         let progress = self.progress.get(&partition).unwrap_or(&none);
         let has_moved_in = local.standings.of(partition).tenure == Tenure::MovedIn;
-        let has_neighbours = || neighbours(local, partition).all(|node| progress.has_node(local, node));
+        let has_neighbours = || local.neighbours().all(|node| progress.has_node(local, node));
         let counter = match () {
             () if !self.basis.1 => return,
             () if has_enough_homes(local, partition, progress) && (has_moved_in || has_neighbours()) => {
@@ -187,7 +185,7 @@ impl CatchUp {
 fn sources(local: &Local, partition: Partition, progress: &Progress) -> (Vec<NodeId>, bool) {
     if local.standings.of(partition).tenure != Tenure::MovedIn {
         let is_due = |node: &NodeId| !progress.has_node(local, *node) && !local.is_suspect(*node);
-        let due: Vec<_> = neighbours(local, partition).filter(is_due).collect();
+        let due: Vec<_> = local.neighbours().filter(is_due).collect();
         if !due.is_empty() {
             return (due, false);
         }
@@ -211,9 +209,4 @@ fn has_enough_homes(local: &Local, partition: Partition, progress: &Progress) ->
     // A newcomer that is the only home has nobody's word for where the writes are.
     let is_vouched_for = needed > 0 || local.standings.of(partition).tenure == Tenure::MovedIn;
     is_vouched_for && progress.moved_in_homes.len() >= needed
-}
-
-fn neighbours(local: &Local, partition: Partition) -> impl Iterator<Item = NodeId> {
-    let count = local.settings.layout.replicas_per_dc + SPARE_NEIGHBOURS;
-    local.view.ring().preference_list(local.dc, partition).filter(|node| *node != local.me).take(count)
 }

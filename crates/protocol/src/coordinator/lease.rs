@@ -114,8 +114,8 @@ impl Leasing {
         let homes = local.homes_of(key);
         let home = || homes.iter().copied().filter(is_open).min_by_key(|home| local.remoteness(*home));
         let stand_in = || {
-            let mut neighbours = local.view.ring().preference_list(local.dc, local.partition_of(key));
-            neighbours.find(|node| !homes.contains(node) && is_open(node))
+            let mut preferred = local.view.ring().preference_list(local.dc, local.partition_of(key));
+            preferred.find(|node| !homes.contains(node) && is_open(node))
         };
         let issuer = match self.tried.len() {
             ..HOMES_TRIED => home().or_else(stand_in),

@@ -20,14 +20,14 @@ pub struct RollCall(Time);
 
 impl RollCall {
     pub(crate) fn begin(local: &mut Local) -> Self {
-        let due: Vec<_> = neighbours(local).filter(|node| !local.liveness.is_awaited(*node)).collect();
+        let due: Vec<_> = local.neighbours().filter(|node| !local.liveness.is_awaited(*node)).collect();
         due.into_iter().for_each(|node| ping(local, node));
         Self(local.now)
     }
 
     pub(crate) fn present(self, local: &Local) -> Option<Vec<NodeId>> {
         let mut present = vec![local.me];
-        for node in neighbours(local) {
+        for node in local.neighbours() {
             let silence = local.liveness.silence(node, local.now);
             if !local.liveness.is_awaited(node) || silence < local.now - self.0 {
                 present.push(node);
@@ -37,9 +37,4 @@ impl RollCall {
         }
         Some(present)
     }
-}
-
-fn neighbours(local: &Local) -> impl Iterator<Item = NodeId> {
-    let members = local.view.members().present();
-    members.filter(|(id, member)| *id != local.me && member.dc == local.settings.me.dc).map(|(id, _)| id)
 }

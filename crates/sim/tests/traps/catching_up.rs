@@ -182,3 +182,36 @@ fn a_row_that_was_released_is_fetched_again_though_the_disk_still_shows_it() {
     assert_eq!(cluster.says(read), "1 mug");
     cluster.finish();
 }
+
+/// So many join that the home they replace is nowhere near them on the ring. It never hears of any of
+/// them, and when they are all gone again it is a home as before.
+#[test]
+fn a_home_that_missed_a_whole_ring_does_not_vote_without_its_writes() {
+    let (mut cluster, [a, b, c]) = three();
+    let newcomers: Vec<_> = (0..30).map(|_| cluster.join(0)).collect();
+    cluster.isolate(&[a]);
+    cluster.run_for(seconds(15));
+
+    let cuts = cluster.isolate(&[c]);
+    let keys: Vec<_> = (0..20).map(|number| cart(&number.to_string())).collect();
+    let writes: Vec<_> = keys.iter().map(|key| cluster.save(b, key, add("mug", 1))).collect();
+    cluster.run_for(seconds(3));
+    for &newcomer in &newcomers {
+        cluster.crash(newcomer);
+        cluster.remove(newcomer, b);
+    }
+    cluster.hold(may_bring_rows);
+    cuts.into_iter().for_each(|cut| cluster.mend(cut));
+    cluster.run_for(seconds(10));
+    cluster.mend_all();
+    cluster.run_for(seconds(5));
+    cluster.isolate(&[b]);
+    for (key, write) in keys.iter().zip(writes) {
+        let read = cluster.read(c, key);
+        let (write, read) = (cluster.says(write), cluster.says(read));
+        assert!(
+            write.contains("degraded") || read.contains("degraded") || read == "1 mug",
+            "{write}, then {read}"
+        );
+    }
+}
