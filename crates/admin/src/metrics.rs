@@ -119,6 +119,8 @@ impl Page {
 
     fn clients(&mut self, admin: &Admin) {
         let reading = admin.clients.read();
+        self.gauge("cartwheel_admission_limit", "Requests taken on at once; it falls under overload")
+            .is(admin.handle.admission_limit());
         self.gauge("cartwheel_client_connections", "Open client connections")
             .with(&[("protocol", "http")], reading.http_connections)
             .with(&[("protocol", "redis")], reading.redis_connections);

@@ -131,6 +131,11 @@ impl Node {
         self.coordinator.in_flight() >= self.local.settings.max_in_flight
     }
 
+    /// The round trip to the farthest data center that has replied, when nothing is queued.
+    pub fn longest_round_trip(&self) -> Duration {
+        self.local.liveness.longest_distance()
+    }
+
     /// What [`Disk::get`] would be asked for if this key were used now. A driver can read that on
     /// another thread first, so that the node does not wait for the disk.
     pub fn cold_entry(&self, key: &Key) -> Option<Vec<u8>> {

@@ -9,12 +9,13 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use cartwheel_disk::DiskError;
 use cartwheel_peers::{Card, Peers, Sockets, To, Traffic};
-use cartwheel_protocol::{self as protocol, Message, Node, Output, Settings, Ticket, Time};
+use cartwheel_protocol::{self as protocol, Message, Node, Output, Reply, Settings, Ticket, Time};
 use cartwheel_ring::NodeId;
 use cartwheel_storage::Storage;
 use foldhash::HashMap;
 use tokio::time::{Instant, Sleep, sleep_until};
 
+use crate::admission::Admission;
 use crate::cold::{Event, Warmer};
 use crate::directory::{Directory, Seed};
 use crate::disk::{DiskEvent, DiskThreads, Scrub};
@@ -53,7 +54,9 @@ pub struct Driver {
     is_mid_turn: bool,
     handle: Handle,
     mailbox: Mailbox,
-    waiting: HashMap<Ticket, Client>,
+    admission: Admission,
+    /// With the time of their admission.
+    waiting: HashMap<Ticket, (Client, Time)>,
     tickets_issued: u64,
     timer: Pin<Box<Sleep>>,
     /// The turn and the flush that the timer was set for.
@@ -81,6 +84,7 @@ impl Driver {
         let warmer = Warmer::new(storage.clone());
         Ok(Self {
             peers,
+            admission: Admission::new(settings.max_in_flight),
             directory: Directory::new(seeds, addr.is_ipv4()),
             disk: DiskThreads::start(&storage, scrub)?,
             node: Node::new(settings, warmer.disk(), rand::random(), clock::now()),
@@ -117,7 +121,6 @@ impl Driver {
     /// in between, so that their requests share this turn's packets.
     fn turn(&mut self, cx: &mut Context) {
         let has_more = self.take_events(cx);
-        self.carry_out();
         self.is_mid_turn = !self.is_mid_turn;
         if self.is_mid_turn || self.flush(cx).is_ready() || has_more {
             cx.waker().wake_by_ref();
@@ -130,7 +133,10 @@ impl Driver {
         let has_more_messages = self.take_messages(cx);
         self.take_warmed(cx);
         self.take_errands(cx);
-        self.node.tick(clock::now());
+        let now = clock::now();
+        self.node.tick(now);
+        self.admission.review(now, || self.node.longest_round_trip());
+        self.carry_out();
         // Last, because everything before may end a backlog, and nothing else would wake us for that.
         // A node that is behind with work that has begun takes on little that is new.
         let batches = if has_more_messages { 1 } else { BATCHES_PER_POLL };
@@ -142,6 +148,7 @@ impl Driver {
         let now = clock::now();
         self.rhythm.review(now);
         self.warmer.review(now);
+        self.handle.show_admission_limit(self.admission.limit());
         self.peers.flush();
         let mut next_turn = self.node.next_tick();
         if now < self.next_sync {
@@ -218,9 +225,11 @@ impl Driver {
 
     /// Takes one batch, if there is one and there is room for it.
     fn take_requests(&mut self, cx: &mut Context) -> bool {
-        if self.node.is_backlogged()
+        let room = self.admission.room().min(REQUESTS_PER_BATCH);
+        if room == 0
+            || self.node.is_backlogged()
             || self.warmer.is_full()
-            || self.mailbox.requests.poll_recv_many(cx, &mut self.submitted, REQUESTS_PER_BATCH).is_pending()
+            || self.mailbox.requests.poll_recv_many(cx, &mut self.submitted, room).is_pending()
         {
             return false;
         }
@@ -228,13 +237,15 @@ impl Driver {
         for (request, client) in self.submitted.drain(..) {
             self.tickets_issued += 1;
             let ticket = Ticket(self.tickets_issued);
-            self.waiting.insert(ticket, client);
+            self.waiting.insert(ticket, (client, now));
+            self.admission.admitted();
             self.handle.meter().started(now, request.key());
             match self.warmer.entry_to_warm(&self.node, Some(request.key())) {
                 Some(entry) => self.warmer.warm(entry, Event::Request(ticket, request)),
                 None => self.node.request(now, ticket, request),
             }
         }
+        self.carry_out();
         true
     }
 
@@ -248,14 +259,7 @@ impl Driver {
                     self.peers.send(to, to_wire(traffic), &self.encoded);
                     self.encoded.clear();
                 }
-                Output::Reply { ticket, reply } => {
-                    if let Some(client) = self.waiting.remove(&ticket) {
-                        let now = clock::now();
-                        self.handle.meter().finished(now, client.is_write, &reply, now - client.since);
-                        self.rhythm.finished(now - client.since);
-                        _ = client.reply.send(reply);
-                    }
-                }
+                Output::Reply { ticket, reply } => self.reply(ticket, reply),
                 Output::DiskFailed(error) => self.reopen_disk(&error),
                 Output::Left => {
                     tracing::info!("the node has left the cluster and handed everything over");
@@ -264,6 +268,15 @@ impl Driver {
             }
         }
         self.encoded.shrink_to(KEPT_BUFFER_BYTES);
+    }
+
+    fn reply(&mut self, ticket: Ticket, reply: Reply) {
+        let Some((client, admitted)) = self.waiting.remove(&ticket) else { return };
+        let now = clock::now();
+        self.admission.answered(now, admitted, matches!(reply, Reply::Refused(_) | Reply::Inspected(_)));
+        self.rhythm.finished(now - client.since);
+        self.handle.meter().finished(now, client.is_write, &reply, now - client.since);
+        _ = client.reply.send(reply);
     }
 }
 

@@ -1,6 +1,7 @@
 //! How everything else in the process reaches the node.
 
 use std::pin::Pin;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 
@@ -30,6 +31,7 @@ struct Shared {
     asides: Mutex<Option<mpsc::Receiver<Aside>>>,
     stopping: watch::Sender<bool>,
     meter: Mutex<Meter>,
+    admission_limit: AtomicUsize,
     cluster: ClusterFile,
     storage: Storage,
     peers: Control,
@@ -103,6 +105,7 @@ impl Handle {
             asides: Mutex::new(Some(from_asides)),
             stopping: watch::Sender::new(false),
             meter: Mutex::default(),
+            admission_limit: AtomicUsize::default(),
             cluster,
             storage,
             peers,
@@ -139,6 +142,15 @@ impl Handle {
 
     pub(crate) fn meter(&self) -> MutexGuard<'_, Meter> {
         self.0.meter.lock().unwrap()
+    }
+
+    /// How many requests the node takes on at once just now. It falls while the cluster is overloaded.
+    pub fn admission_limit(&self) -> usize {
+        self.0.admission_limit.load(Relaxed)
+    }
+
+    pub(crate) fn show_admission_limit(&self, limit: usize) {
+        self.0.admission_limit.store(limit, Relaxed);
     }
 
     /// Sends bytes to a member's [`Self::asides`], which may be this node's. They may be lost.

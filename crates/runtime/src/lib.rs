@@ -4,6 +4,7 @@
 //! thread on its way. Only what blocks is done elsewhere: syncing the disk, scrubbing it, and reading
 //! rows that are not in memory.
 
+mod admission;
 mod clock;
 mod cluster_file;
 mod cold;

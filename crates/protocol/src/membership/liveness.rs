@@ -148,6 +148,10 @@ impl Liveness {
         self.links[dc].distance.map_or(LONGEST_SAMPLE, |micros| Duration::from_micros(micros.into()))
     }
 
+    pub fn longest_distance(&self) -> Duration {
+        Duration::from_micros(self.links.iter().filter_map(|link| link.distance).max().unwrap_or(0).into())
+    }
+
     pub fn round_trip(&self, node: NodeId) -> Option<Duration> {
         let mean = self.peers.get(&node)?.estimates[Wait::Network as usize].mean;
         (mean > 0).then(|| Duration::from_micros(mean.into()))
