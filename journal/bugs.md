@@ -28,3 +28,5 @@
 | With one home dead, a write that only stand-ins got stayed on them for as long as it was, unless they had seen the other homes go away themselves. Reads that were not degraded lacked it. | Reading the code, then a story | Hints that cannot be released are offered again: after 10 s if they are few, and within 30 minutes |
 | Three ways to scan much of a partition in one event, while requests waited: a peer that listed a few rows where this node had many (and repair then compared every pair of them); a survey from a brief home with a few scattered rows; 64 leaves described at once. The pacer saw none of it. | Reading the code; stories then scanned 12,000, 10,755 and 3,013 of 12,000 rows at once | Each stops early, at the end of a leaf at the latest, and describing costs credit. `rows_scanned` counts them |
 | A cut-off home, pushed out by thirty joins and restored by their removal, voted without the writes made meanwhile: a stale read, not degraded. | On paper, then a hand-written story; never by random search | A newcomer syncs with its whole data center, not the nearest five |
+| An issuer copied the whole row for each line that a write added to. One request of 1,000 adds to a cart of 10,000 lines held the node for 0.7 s, or 5.9 s with the longest names. | Reading the code, then timing it | The row is walked once: 0.7 ms and 6 ms |
+| A cart went between replicas whole, and peers take no message over 64 MiB. A home that had missed a write to such a cart could never have caught up on its partition. | Reading the code | A cart over 16 MiB goes in pages, as an object does |

@@ -8,40 +8,72 @@
 //! An actor therefore costs a row a few runs for each line that is busy at one time, whatever the
 //! number of writes or of items. The choice depends on the row alone, so nothing else is remembered.
 
-use crate::row::{DEAD, Run};
+use smallvec::SmallVec;
+
+use crate::row::{DEAD, Run, State};
 use crate::{Actor, Row, Span};
 
 /// A line with this many runs from one actor is busy.
-const BUSY_RUNS: usize = 2;
+const BUSY_RUNS: u8 = 2;
+/// The state of a line that the row does not have yet.
+const NEW: State = DEAD - 1;
+
+/// The span for `units` more of a line. `tips` has the last run in each of the actor's lanes.
+fn next_span(tips: &[Run], actor: Actor, state: State, is_busy: bool, units: u32) -> Option<Span> {
+    let after = |last: Span| Span { lane: last.lane, start: last.end, end: last.end + u64::from(units) };
+    let first_of = |number| Span { lane: actor.lane(number), start: 0, end: units.into() };
+    let extend = |wanted: &dyn Fn(&Run) -> bool| {
+        tips.iter().filter(|tip| wanted(tip)).map(|tip| after(tip.span)).find(|span| span.is_valid())
+    };
+
+    let own = || extend(&|tip| state != NEW && tip.state == state);
+    let shared = || match tips.first() {
+        Some(tip) if tip.span.lane.number() == 0 => Some(after(tip.span)).filter(|span| span.is_valid()),
+        _ => Some(first_of(0)),
+    };
+    let freed = || extend(&|tip| tip.state == DEAD && tip.span.lane.number() > 0);
+    let unused = || {
+        let number = tips.last().map_or(1, |tip| tip.span.lane.number() + 1);
+        (number < Actor::LANES).then(|| first_of(number))
+    };
+
+    if is_busy {
+        own().or_else(freed).or_else(unused).or_else(shared)
+    } else {
+        own().or_else(shared).or_else(freed).or_else(unused)
+    }
+}
 
 impl Row {
-    /// The dots for `units` more of `item`. This row must show the last dot that `actor` has issued in
-    /// each lane of this key. `None` if the actor has no room left.
-    pub fn next_span(&self, actor: Actor, item: &[u8], units: u32) -> Option<Span> {
-        let (runs, state) = (self.runs_of(actor), self.items.state_of(item));
-        let after = |last: Span| Span { lane: last.lane, start: last.end, end: last.end + u64::from(units) };
-        let first_of = |number| Span { lane: actor.lane(number), start: 0, end: units.into() };
-        let tips = || runs.chunk_by(|a, b| a.span.lane == b.span.lane).filter_map(<[Run]>::last);
-        let extend = |wanted: &dyn Fn(&Run) -> bool| {
-            tips().filter(|tip| wanted(tip)).map(|tip| after(tip.span)).find(|span| span.is_valid())
-        };
-
-        let own = || extend(&|tip| Some(tip.state) == state);
-        let shared = || match tips().next() {
-            Some(tip) if tip.span.lane.number() == 0 => Some(after(tip.span)).filter(|span| span.is_valid()),
-            _ => Some(first_of(0)),
-        };
-        let freed = || extend(&|tip| tip.state == DEAD && tip.span.lane.number() > 0);
-        let unused = || {
-            let number = runs.last().map_or(1, |run| run.span.lane.number() + 1);
-            (number < Actor::LANES).then(|| first_of(number))
-        };
-
-        if runs.iter().filter(|run| Some(run.state) == state).count() >= BUSY_RUNS {
-            own().or_else(freed).or_else(unused).or_else(shared)
-        } else {
-            own().or_else(shared).or_else(freed).or_else(unused)
+    /// The dots for so many more units, at least one, of each of some items. This row must show the last
+    /// dot that `actor` has issued in each lane of this key. `None` if the actor has no room left.
+    ///
+    /// The row is walked once, since a write may name a thousand lines of a cart that has far more.
+    pub fn next_dots(&self, actor: Actor, wanted: &[(&[u8], u32)]) -> Option<Self> {
+        let mut tips = SmallVec::<[Run; 32]>::new();
+        let mut run_counts = SmallVec::<[u8; 256]>::from_elem(0, self.items.len());
+        for run in self.runs_of(actor) {
+            match tips.last_mut() {
+                Some(tip) if tip.span.lane == run.span.lane => *tip = *run,
+                _ => tips.push(*run),
+            }
+            if let Some(count) = run_counts.get_mut(run.state as usize) {
+                *count = count.saturating_add(1);
+            }
         }
+
+        let mut dots = SmallVec::<[Self; 1]>::new();
+        for &(item, units) in wanted {
+            let state = self.items.state_of(item).unwrap_or(NEW);
+            let is_busy = run_counts.get(state as usize).is_some_and(|count| *count >= BUSY_RUNS);
+            let span = next_span(&tips, actor, state, is_busy, units)?;
+            match tips.binary_search_by_key(&span.lane, |tip| tip.span.lane) {
+                Ok(lane) => tips[lane] = Run { span, state },
+                Err(lane) => tips.insert(lane, Run { span, state }),
+            }
+            dots.push(Self::live(item, span));
+        }
+        Some(Self::merge_all(&mut dots))
     }
 
     /// The part of this row of issued dots that lies past the last dot `shown` has in each lane: what

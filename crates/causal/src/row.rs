@@ -65,6 +65,18 @@ impl Row {
         Self::tidy(items, runs)
     }
 
+    /// Empties `rows`. It merges by halves: one at a time, the first would be copied once for each.
+    pub fn merge_all(rows: &mut [Self]) -> Self {
+        match rows {
+            [] => Self::default(),
+            [only] => std::mem::take(only),
+            _ => {
+                let (left, right) = rows.split_at_mut(rows.len() / 2);
+                Self::merge_all(left).merge(&Self::merge_all(right))
+            }
+        }
+    }
+
     /// Whether merging `other` into this row would change nothing.
     pub fn covers(&self, other: &Self) -> bool {
         let mut covered = true;

@@ -24,10 +24,12 @@ impl Cart {
     fn write(&mut self, actor: u64, context: &Row, changes: &[Change]) -> Row {
         let (actor, mut fresh) =
             (Actor::from_random(actor.wrapping_mul(0x9e37_79b9_7f4a_7c15)), Row::default());
-        for need in needs(context, changes) {
-            let span = self.row.merge(&fresh).next_span(actor, &need.item, need.units).unwrap();
-            fresh = fresh.merge(&Row::live(&need.item, span));
+        let needs = needs(context, changes);
+        let wanted = Vec::from_iter(needs.iter().map(|need| (&need.item[..], need.units)));
+        for one in wanted.chunks(1) {
+            fresh = fresh.merge(&self.row.merge(&fresh).next_dots(actor, one).unwrap());
         }
+        assert_eq!(self.row.next_dots(actor, &wanted).unwrap(), fresh);
         let delta = apply(context, changes, &fresh);
         self.row = self.row.merge(&delta);
         delta
@@ -124,4 +126,15 @@ fn so_does_one_whose_items_are_always_new() {
         remove(&format!("item-{:011}", newest - 20))
     });
     assert!(peaks.iter().all(|&(bytes, runs)| bytes < 1500 && runs < 3 * 20 * 6), "{peaks:?}");
+}
+
+#[test]
+fn lines_added_together_get_the_dots_that_they_would_one_by_one() {
+    let (mut cart, items) = (Cart::default(), ["cap", "hat", "mug", "pen", "tea", "urn"]);
+    for round in 1..200_usize {
+        let chosen = items.iter().enumerate().filter(|(bit, _)| (round * 37) >> bit & 1 == 1);
+        cart.write(1, &Row::default(), &Vec::from_iter(chosen.map(|(_, item)| add(item, 2))));
+        let removal = Change::Remove { item: items[round % 5].as_bytes().into() };
+        cart.write(1, &cart.row.clone(), &[removal][..usize::from(round % 3 == 0)]);
+    }
 }

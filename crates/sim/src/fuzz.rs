@@ -22,7 +22,9 @@ pub fn rows(input: &[u8]) {
     assert!(merged.covers(&a) && merged.covers(&b));
     let item = a.lines().next().map_or(Item::new(), |(item, _)| item.into());
     let actor = a.live_spans().next().map_or(Actor::from_random(0), |span| span.lane.actor());
-    assert!(a.next_span(actor, &item, 3).is_none_or(|span| span.is_valid()));
+    assert!(
+        a.next_dots(actor, &[(&item, 3)]).is_none_or(|dots| dots.live_spans().all(|span| span.is_valid()))
+    );
     let lowered = apply(&a, &[Change::Set { item, quantity: 1 }], &Row::default());
     let until = b.live_dots(Dot::FIRST).next();
     for row in [merged, lowered, a.without(&b), a.past_tips_of(&b), a.page(Dot::FIRST, until), a.nameless()] {

@@ -13,6 +13,7 @@ use std::collections::VecDeque;
 
 use cartwheel_causal::{Actor, Need, Row};
 use cartwheel_ring::{Key, NodeId, Partition};
+use smallvec::SmallVec;
 
 use crate::Map;
 use crate::message::Id;
@@ -60,25 +61,24 @@ impl Issuer {
         let Unshown { issued, spare, .. } = self.unshown.entry(key.clone()).or_insert_with(blank);
         let actor = self.actors.entry(partition).or_insert_with(|| Actor::from_random(rng.u64(..)));
 
-        let mut dots = Row::default();
+        let (mut reused, mut wanted) = (Vec::new(), SmallVec::<[_; 4]>::new());
         for Need { item, units } in needs {
-            let mut units = *units;
-            if !spare.is_empty() {
-                let reused = spare.lowest(item, units.into());
-                units -= reused.quantity(item) as u32;
-                (dots, *spare) = (dots.merge(&reused), spare.without(&reused));
+            let part = spare.lowest(item, (*units).into());
+            let left = units - part.quantity(item) as u32;
+            reused.extend((left < *units).then_some(part));
+            wanted.extend((left > 0).then_some((&item[..], left)));
+        }
+        let known = if issued.is_empty() { Cow::Borrowed(row) } else { Cow::Owned(row.merge(issued)) };
+        let mut dots = loop {
+            match known.next_dots(*actor, &wanted) {
+                Some(fresh) => break fresh,
+                None => *actor = Actor::from_random(rng.u64(..)),
             }
-            while units > 0 {
-                let known =
-                    if issued.is_empty() { Cow::Borrowed(row) } else { Cow::Owned(row.merge(issued)) };
-                match known.next_span(*actor, item, units) {
-                    Some(span) => {
-                        let fresh = Row::live(item, span);
-                        (dots, *issued, units) = (dots.merge(&fresh), issued.merge(&fresh), 0);
-                    }
-                    None => *actor = Actor::from_random(rng.u64(..)),
-                }
-            }
+        };
+        *issued = issued.merge(&dots);
+        if !reused.is_empty() {
+            let reused = Row::merge_all(&mut reused);
+            (dots, *spare) = (dots.merge(&reused), spare.without(&reused));
         }
 
         if let Some(lease) = lease {

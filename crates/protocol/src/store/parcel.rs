@@ -18,6 +18,10 @@ const PAGE_BYTES: usize = 2 << 20;
 
 /// Background transfers go in loads of about this size, each a millisecond or two of work.
 const LOAD_BYTES: usize = 48 << 10;
+/// A cart goes whole, so that a write's changes arrive together, unless it is so large that it might not fit
+/// in a message. Then it too goes in pages, of this many live runs: no more than that size, names and all.
+const WHOLE_CART_BYTES: usize = 16 << 20;
+const CART_PAGE_RUNS: usize = 16_000;
 
 /// Something to merge into a key's row: a write's delta, a hint, or a replica's copy.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -62,6 +66,10 @@ pub(crate) struct Bookmark {
     dot: Dot,
 }
 
+fn is_paged(key: &Key, row: &[u8]) -> bool {
+    key.space() == Space::Object || row.len() > WHOLE_CART_BYTES
+}
+
 impl Store {
     /// The page that a client's read gets.
     pub fn page(&mut self, key: &Key, from: Dot) -> Result<Page, NoDisk> {
@@ -89,9 +97,14 @@ impl Store {
 
     /// A key's row from one dot on, as much as fits in a load, and where the rest begins.
     pub fn parcel(&mut self, key: &Key, from: Dot) -> Result<(Parcel, Option<Dot>), NoDisk> {
-        let Page { mut row, values, until } = self.page_of_size(key, from, LOAD_BYTES)?;
-        if key.space() == Space::Object {
-            row = self.decode(key, &row)?.page(from, until).encode().into();
+        let Page { mut row, values, mut until } = self.page_of_size(key, from, LOAD_BYTES)?;
+        if is_paged(key, &row) {
+            let whole = self.decode(key, &row)?;
+            if key.space() == Space::Cart {
+                let mut rest = whole.live_spans().filter_map(|span| span.within(from, None));
+                until = rest.nth(CART_PAGE_RUNS).map(|span| span.first());
+            }
+            row = whole.page(from, until).encode().into();
         }
         Ok((Parcel { key: key.clone(), row, values }, until))
     }
@@ -122,7 +135,7 @@ impl Store {
                     return Ok((parcels, Some(Bookmark { key: parcel.key, dot })));
                 }
                 let mut rest = None;
-                if parcel.key.space() == Space::Object {
+                if is_paged(&parcel.key, &parcel.row) {
                     (parcel, rest) = self.parcel(&parcel.key, dot)?;
                 }
                 let bookmark = rest.map(|dot| Bookmark { key: parcel.key.clone(), dot });

@@ -1,9 +1,9 @@
 //! A real partition has millions of rows, and a node serves nobody while it scans them. So no one event
 //! may scan more than a few thousand.
 
-use cartwheel_history::Write;
+use cartwheel_history::{Change, Write};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, add, seconds};
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, seconds};
 
 use crate::{beside, cart_bound_for, three};
 
@@ -68,4 +68,21 @@ fn a_home_that_never_moved_in_hands_back_its_few_rows_in_small_steps() {
     fill(&mut cluster, newcomer, &key, 0..20, 2);
     cluster.leave(newcomer, newcomer);
     settle_in_small_steps(&mut cluster);
+}
+
+/// Peers take no message over 64 MiB. A row that could not be sent would hold up its whole partition.
+#[test]
+fn a_cart_of_any_size_reaches_a_replica_that_missed_it() {
+    let shape = Shape { nodes_per_dc: 1, audit: false, ..Shape::default() };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    cluster.crash(2);
+    let changes = (0..20_000).map(|line| Change::Add(format!("{line:01000}"), 1)).collect();
+    cluster.save(0, &key, Write { changes, ..add("", 1) });
+    cluster.run_for(seconds(3));
+
+    cluster.tamper(|packet| assert!(packet.bytes.len() < 17 << 20));
+    cluster.start(2);
+    assert!(cluster.run_until(seconds(120), |cluster| cluster.node(2).unwrap().status().settled));
+    cluster.run_for(seconds(1));
+    assert!(cluster.stored(2, &key) == cluster.stored(0, &key));
 }
