@@ -1,0 +1,42 @@
+# Faults on real processes
+
+**The problem.** The simulator tries far more schedules than real processes can, but it has no real sockets, engine, HTTP or
+exit path. `crates/harness` covers those, and is only worth its time if its faults really land and its record can be trusted.
+
+## Choices
+
+| Need | Chosen | Passed over |
+|---|---|---|
+| No process left behind | A shell leads the nodes' process group, and kills it when its input closes | A parent-death signal fires when the spawning *thread* ends, and tests start nodes from short-lived threads |
+| Cuts and delay | The node's own `--allow-faults` links | Firewall rules need root and cannot delay. The price: a node restarted inside a cut can send for a few milliseconds before it is told |
+| A disk that cannot be written | Both a filled tmpfs, where we may mount one, and a file size limit of zero | Either alone. The limit gives the wrong error code, and a full disk often does not bite: in the published run the node wrote on into space that it had reserved |
+| An HTTP client | Ninety lines of our own | A library that resends by itself, or cannot tell "never sent" from "no answer", falsifies the record |
+| Racing retries | One keyed write in twenty is abandoned after 1 ms and sent elsewhere; one saved write in ten is sent again | Waiting for faults to cause retries gives a handful a run |
+
+**Wrong guess.** Damage first went to random offsets, "as on a real disk". The commit log is mostly padding, so that often hit
+nothing. It now aims at bytes that are not zero.
+
+## What the runs found
+
+Ten runs of `cartwheel-faults run` on a busy shared machine, with 3, 6 and 9 nodes, N = 3 and 6, and rests from 0.3 s to 5 s
+between troubles: 2.2 million operations, and no wrong answer. One broke down, because a leaver never exited while its clients
+kept it busy (see [bugs.md](bugs.md)). The short tests had missed that: at 400 operations a second there is always a quiet moment.
+
+They did not find the stale reads around ring changes that the simulator and a reading of the code did. Those need two or three
+rare events to meet, and these runs cause one trouble at a time.
+
+## Overload: a miss
+
+`scripts/faults overload --seconds 20`: six nodes on two cores, one node down, first a closed loop and then twice its rate. The
+target is to keep 80% of the goodput. Other work shared those cores, so the figures per CPU-second say more.
+
+| Commit | At saturation, ops/s | At twice that | Kept | Per CPU-second | Largest node, MiB |
+|---|--:|--:|--:|--:|--:|
+| 226ace7 | 67,040 | 47,216 | 70% | not taken | 289 |
+| 226ace7 | 61,086 | 55,404 | 91% | 79% | 318 |
+| 226ace7 | 62,671 | 48,655 | 78% | 84% | 308 |
+| 81785f7 | 87,087 | 47,089 | 54% | 60% | 201 |
+| 81785f7 | 68,180 | 50,521 | 74% | 77% | 197 |
+| 81785f7 | 48,276 | 56,447 | 117% | 106% | 193 |
+
+Memory levels off within ten seconds, and no run refused, lost or misreported anything. Goodput fell short in four runs of six.
