@@ -18,8 +18,8 @@ nothing. It now aims at bytes that are not zero.
 
 ## What the runs found
 
-Ten runs of `cartwheel-faults run` on a busy shared machine, with 3, 6 and 9 nodes, N = 3 and 6, and rests from 0.3 s to 5 s
-between troubles: 2.2 million operations, and no wrong answer. One broke down, because a leaver never exited while its clients
+Nine runs of `cartwheel-faults run` on a busy shared machine, with 3, 6 and 9 nodes, N = 3 and 6, and rests from 0.3 s to 5 s
+between troubles: nearly two million operations, and no wrong answer. One broke down, because a leaver never exited while its clients
 kept it busy (see [bugs.md](bugs.md)). The short tests had missed that: at 400 operations a second there is always a quiet moment.
 
 They did not find the stale reads around ring changes that the simulator and a reading of the code did. Those need two or three
@@ -39,4 +39,4 @@ target is to keep 80% of the goodput. Other work shared those cores, so the figu
 | 81785f7 | 68,180 | 50,521 | 74% | 77% | 197 |
 | 81785f7 | 48,276 | 56,447 | 117% | 106% | 193 |
 
-Memory levels off within ten seconds, and no run refused, lost or misreported anything. Goodput fell short in four runs of six.
+Memory levels off after about ten seconds, and no run refused, lost or misreported anything. Goodput fell short in four runs of six.
