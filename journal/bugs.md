@@ -30,3 +30,6 @@
 | A cut-off home, pushed out by thirty joins and restored by their removal, voted without the writes made meanwhile: a stale read, not degraded. | On paper, then a hand-written story; never by random search | A newcomer syncs with its whole data center, not the nearest five |
 | An issuer copied the whole row for each line that a write added to. One request of 1,000 adds to a cart of 10,000 lines held the node for 0.7 s, or 5.9 s with the longest names. | Reading the code, then timing it | The row is walked once: 0.7 ms and 6 ms |
 | A cart went between replicas whole, and peers take no message over 64 MiB. A home that had missed a write to such a cart could never have caught up on its partition. | Reading the code | A cart over 16 MiB goes in pages, as an object does |
+| Opening the disk again after an I/O error took an unreadable last record for a torn write, and a missing folder for a new disk. It dropped synced commits that were still in memory, and did not say it had salvaged. | Review of the storage engine; then a test that flips the last record under a running engine | The engine remembers its last synced commit, and a log that ends before it is damage |
+| A salvage, or a start, took every failed read for a bad sector. Had the device been away for a second, whole tables would have been left out and then deleted. | The same review; then a test with failing reads | A page is given up only if it fails twice while the device takes a synced write |
+| A crash between naming the engine's folder and syncing that name left it unsynced for good, while the damaged original was deleted. (ext4 happens to order these; no test shows it.) | The same review | The name is synced at every open |

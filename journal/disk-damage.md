@@ -41,12 +41,14 @@ The identity file cannot vouch for itself once it is damaged, so its hash is als
 - A scrub costs 2 ms of CPU for each MiB.
 - Ranges that were deleted and not yet compacted come back. A range tombstone may reach beyond its table, and only the
   manifest says how far it counts; without that it could delete newer rows. We would rather keep too much.
-- Damage to the very last commit looks like a torn write. The disk is then one commit old, which catching up covers.
+- After a restart, damage to the very last commit looks like a torn write. The disk is then one commit old, which catching up covers.
 - A value that contains one of our table blocks is stepped over if a bit flips beside it. If the damage destroys the
   shape of the block around it, or that block is compressed, the inner block can be believed. Format 6 would stop this,
   but its checksums depend on the footer, and we would lose every truncated table. Log records are salted against this.
 - A crash while RocksDB is deleting a compaction's inputs, together with damage, can bring back older versions.
-- Unreadable sectors are treated as damage, but no test makes one.
+- Unreadable sectors are treated as damage, once a probe shows that the device itself works. Only a unit test makes one.
+- A power cut in the middle of a flush, together with a gap in the log, costs the commits before the gap too: the
+  unfinished table claims to hold them.
 
 ## Evidence
 

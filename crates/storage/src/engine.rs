@@ -61,6 +61,7 @@ pub struct Engine {
     writer: Mutex<Writer>,
     salvaged: AtomicBool,
     write_buffer_bytes: usize,
+    _index_loader: IndexLoader,
 }
 
 struct Layers {
@@ -89,6 +90,14 @@ struct Writer {
 /// Set when a flush ends, to the last commit that it put in the tables.
 type Flush = Arc<OnceLock<Result<u64, DiskError>>>;
 
+/// What was in memory when an engine was closed.
+#[derive(Default)]
+pub struct Unflushed {
+    /// Those that may not be in the tables.
+    pub changes: Buffer,
+    pub last_commit: u64,
+}
+
 impl Engine {
     /// Makes `folder` an engine whose tables hold what `fill` puts there, with the mark it returns.
     pub fn create(
@@ -105,10 +114,15 @@ impl Engine {
     }
 
     /// Changes nothing in the folder until the log and the tables are found to fit together.
-    pub fn open(folder: &Path, options: &Options) -> Result<Self, DiskError> {
+    ///
+    /// An unreadable end of the log passes for a torn write, unless commits up to `confirmed` are in it.
+    pub fn open(folder: &Path, options: &Options, confirmed: u64) -> Result<Self, DiskError> {
         let mut mark = Tables::peek(folder, options)?;
         let contents = Contents::read(folder).map_err(failed)?;
         let records = contents.unbroken_after(mark.last_commit).map_err(DiskError::Damaged)?;
+        if mark.last_commit + (records.len() as u64) < confirmed {
+            return Err(DiskError::Damaged(format!("commit {confirmed} was synced, and is unreadable")));
+        }
 
         let tables = Tables::open(folder, options)?;
         // The last record may never have been synced. Flushing first makes it safe to show.
@@ -125,8 +139,10 @@ impl Engine {
             latest_flush: Arc::new(Ok(mark.last_commit).into()),
             flusher: None,
         };
+        let layers = Arc::new(Layers { buffers: RwLock::default(), tables });
         Ok(Self {
-            layers: Arc::new(Layers { buffers: RwLock::default(), tables }),
+            _index_loader: IndexLoader::start(layers.clone())?,
+            layers,
             writer: Mutex::new(writer),
             salvaged: mark.salvaged.into(),
             write_buffer_bytes: options.write_buffer_bytes,
@@ -208,17 +224,12 @@ impl Engine {
         Log::create(folder, last_commit).map_err(failed)
     }
 
-    /// Closes the engine, and returns the changes that may not be in the tables.
-    pub fn close(self) -> Buffer {
-        self.writer.lock().join_flusher();
-        let buffers = self.layers.buffers.read();
-        let mut unflushed = Buffer::default();
-        buffers
-            .flushing
-            .changes()
-            .chain(buffers.filling.changes())
-            .for_each(|change| unflushed.apply(change));
-        unflushed
+    pub fn close(self) -> Unflushed {
+        let mut writer = self.writer.lock();
+        writer.join_flusher();
+        let (buffers, mut changes) = (self.layers.buffers.read(), Buffer::default());
+        buffers.flushing.changes().chain(buffers.filling.changes()).for_each(|change| changes.apply(change));
+        Unflushed { changes, last_commit: writer.log.last_commit() }
     }
 
     pub fn tables(&self) -> &Tables {
@@ -293,5 +304,28 @@ impl Writer {
 impl Drop for Writer {
     fn drop(&mut self) {
         self.join_flusher();
+    }
+}
+
+/// Works beside the node while that catches up. Like the flusher, it must end before the engine does.
+struct IndexLoader {
+    is_closing: Arc<AtomicBool>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl IndexLoader {
+    fn start(layers: Arc<Layers>) -> Result<Self, DiskError> {
+        let is_closing = Arc::new(AtomicBool::new(false));
+        let stop = is_closing.clone();
+        let thread = thread::Builder::new().name("load-indexes".into());
+        let thread = thread.spawn(move || layers.tables.load_indexes(&stop)).map_err(failed)?;
+        Ok(Self { is_closing, thread: Some(thread) })
+    }
+}
+
+impl Drop for IndexLoader {
+    fn drop(&mut self) {
+        self.is_closing.store(true, Relaxed);
+        _ = self.thread.take().map(JoinHandle::join);
     }
 }

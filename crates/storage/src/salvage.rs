@@ -20,7 +20,7 @@ use cartwheel_disk::DiskError;
 use itertools::Itertools;
 
 use crate::buffer::{Buffer, Change};
-use crate::engine::{Engine, Options};
+use crate::engine::{Engine, Options, Unflushed};
 use crate::files::{self, failed};
 use crate::log::Contents;
 use crate::table_file::{Block, Entry};
@@ -30,15 +30,18 @@ use crate::tables::{MARK_KEY, Mark, Tables};
 const RUN_BYTES: usize = 32 << 10;
 
 /// Opens the engine in `folder`, which is created if there is none and salvaged if it is damaged.
-pub fn open(folder: &Path, options: &Options, unflushed: &Buffer) -> Result<Engine, DiskError> {
+pub fn open(folder: &Path, options: &Options, unflushed: &Unflushed) -> Result<Engine, DiskError> {
     let exists = |path: &Path| path.try_exists().map_err(failed);
     let damaged = aside(folder);
     if exists(folder)? {
-        files::remove_folder(&damaged).map_err(failed)?;
-        match Engine::open(folder, options) {
+        // Whoever gave the folder its name may have died before syncing that.
+        files::sync_name(folder).and_then(|()| files::remove_folder(&damaged)).map_err(failed)?;
+        match Engine::open(folder, options, unflushed.last_commit) {
             Err(DiskError::Damaged(how)) => set_aside(folder, &how)?,
             opened => return opened,
         }
+    } else if unflushed.last_commit > 0 && !exists(&damaged)? {
+        set_aside(folder, "the engine's folder is gone")?;
     }
     if exists(&damaged)? {
         rebuild(&damaged, folder, options, unflushed)?;
@@ -46,7 +49,7 @@ pub fn open(folder: &Path, options: &Options, unflushed: &Buffer) -> Result<Engi
     } else {
         Engine::create(folder, options, |_| Ok(Mark::default()))?;
     }
-    Engine::open(folder, options)
+    Engine::open(folder, options, 0)
 }
 
 /// Marks a closed engine as damaged, so that the next [`open`] salvages it.
@@ -63,7 +66,7 @@ fn aside(folder: &Path) -> PathBuf {
     folder.with_added_extension("damaged")
 }
 
-fn rebuild(damaged: &Path, folder: &Path, options: &Options, unflushed: &Buffer) -> Result<(), DiskError> {
+fn rebuild(damaged: &Path, folder: &Path, options: &Options, unflushed: &Unflushed) -> Result<(), DiskError> {
     Engine::create(folder, options, |tables| {
         let paths = files::list(damaged, |name| name.ends_with(".sst")).map_err(failed)?;
         check_room(damaged, &paths)?;
@@ -72,7 +75,7 @@ fn rebuild(damaged: &Path, folder: &Path, options: &Options, unflushed: &Buffer)
         let log = Contents::read(damaged).map_err(failed)?;
         let records = log.worth_salvaging(flushed);
         let mut buffer = Buffer::default();
-        let changes = records.iter().flat_map(|record| record.changes()).chain(unflushed.changes());
+        let changes = records.iter().flat_map(|record| record.changes()).chain(unflushed.changes.changes());
         changes.for_each(|change| buffer.apply(change));
         tables.flush(&buffer, None)?;
 

@@ -1,5 +1,6 @@
 //! The handle that a node's threads share.
 
+use std::ops::{ControlFlow, Range};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
@@ -7,9 +8,8 @@ use bytes::Bytes;
 use cartwheel_disk::{Batch, Disk, DiskError, Visitor};
 use parking_lot::{Mutex, RwLock};
 
-use crate::buffer::Buffer;
 use crate::directory::{Directory, Identity, OpenError};
-use crate::engine::{Engine, Options, Stats};
+use crate::engine::{Engine, Options, Stats, Unflushed};
 use crate::files::{build_folder, failed};
 use crate::salvage;
 use crate::scrub::{Scrub, Scrubbed};
@@ -40,7 +40,7 @@ struct Open {
 #[derive(Default)]
 struct Closed {
     damage: Option<String>,
-    unflushed: Buffer,
+    unflushed: Unflushed,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -64,6 +64,28 @@ impl Storage {
     /// Writes a batch, atomically, and returns once it is synced. Keys must not be empty.
     pub fn commit(&self, batch: &Batch) -> Result<(), DiskError> {
         self.guarded(|open| open.engine.commit(batch))
+    }
+
+    /// Reads up to `bytes` of these ranges into the cache. Unlike a scan, it holds no commit back.
+    pub fn read_ahead(&self, ranges: &[Range<Bytes>], mut bytes: usize) -> Result<(), DiskError> {
+        let mut count = |key: &[u8], value: &[u8]| {
+            bytes = bytes.saturating_sub(key.len() + value.len());
+            if bytes == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        self.guarded(|open| {
+            for range in ranges.iter().filter(|range| !range.is_empty()) {
+                if open.engine.tables().scan(&range.start, &range.end, &mut count)?.is_break() {
+                    break;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Makes sorted entries a table, past the log and the buffer, so that a benchmark can fill a large
+    /// disk in minutes. Such a table does not say how old it is, so a key must be new or keep its value.
+    pub fn import(&self, entries: &[(Bytes, Bytes)]) -> Result<(), DiskError> {
+        self.guarded(|open| open.engine.tables().import(entries, &self.0.options))
     }
 
     /// Closes the disk and opens it again, for every clone, salvaging it if it is damaged.

@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use cartwheel_disk::{DiskError, Visitor};
 use rocksdb::checkpoint::Checkpoint;
 use rocksdb::{
     BlockBasedOptions, Cache, ChecksumType, DB, DBCompressionType, DataBlockIndexType, Env, ErrorKind,
-    LogLevel, ReadOptions, WriteBatch,
+    IngestExternalFileOptions, LogLevel, ReadOptions, SstFileWriter, WriteBatch,
 };
 
 use crate::buffer::{Buffer, Change, Scanned};
@@ -96,6 +97,15 @@ impl Tables {
         entries.status().map(ControlFlow::Continue).map_err(classify)
     }
 
+    /// Loads each table's index and filter, a megabyte, which the first read of it would have to wait for.
+    /// Trouble is left for that read to find.
+    pub fn load_indexes(&self, is_closing: &AtomicBool) {
+        let files = self.db.live_files().unwrap_or_default();
+        for file in files.iter().take_while(|_| !is_closing.load(Relaxed)) {
+            self.db.raw_iterator().seek(file.start_key.as_deref().unwrap_or_default());
+        }
+    }
+
     /// Writes a buffer as one synced table. Readers and backups see all of it or none.
     pub fn flush(&self, buffer: &Buffer, mark: Option<Mark>) -> Result<(), DiskError> {
         let mut batch = WriteBatch::with_capacity_bytes(buffer.bytes());
@@ -110,6 +120,21 @@ impl Tables {
             batch.put(MARK_KEY, mark.encode());
         }
         self.db.write_without_wal(batch).and_then(|()| self.db.flush()).map_err(classify)
+    }
+
+    /// Adds a finished table, at the oldest level where it overlaps nothing.
+    pub fn import(&self, entries: &[(Bytes, Bytes)], options: &Options) -> Result<(), DiskError> {
+        let (tuning, path) =
+            (tuning(options)?, self.db.path().join(format!("{}.import", rand::random::<u64>())));
+        let (mut table, mut by_moving) =
+            (SstFileWriter::create(&tuning), IngestExternalFileOptions::default());
+        by_moving.set_move_files(true);
+        table
+            .open(&path)
+            .and_then(|()| entries.iter().try_for_each(|(key, value)| table.put(key, value)))
+            .and_then(|()| table.finish())
+            .and_then(|()| self.db.ingest_external_file_opts(&by_moving, vec![&path]))
+            .map_err(classify)
     }
 
     /// Waits while compaction is too far behind to take another flush.
@@ -159,7 +184,7 @@ fn tuning(options: &Options) -> Result<rocksdb::Options, DiskError> {
     tuning.set_block_based_table_factory(&table_format(options));
     tuning.set_max_background_jobs(2);
     tuning.set_max_file_opening_threads(1);
-    // With a limit, tables are opened as they are needed rather than at the start.
+    // With a limit, the start does not wait for every table to be opened. See `load_indexes`.
     tuning.set_max_open_files(4096);
 
     // A buffer arrives sorted and from one thread, so each insert starts where the last one ended.

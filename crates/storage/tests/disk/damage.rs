@@ -293,6 +293,22 @@ fn a_log_lost_under_a_running_node_costs_nothing() {
     }
 }
 
+/// After a crash that would pass for a torn write. But a running node knows what it has confirmed.
+#[test]
+fn opening_again_never_forgets_a_commit_that_is_still_in_memory() {
+    let harms: [fn(&Path, u64); 2] = [flip, |log, _| fs::remove_dir_all(log.parent().unwrap()).unwrap()];
+    for harm in harms {
+        let mut node = Node::new();
+        let storage = node.open();
+        (0..3).for_each(|commit| node.commit(&storage, rows([commit], 0)));
+        let (log, offset) = node.find_in_log(&key(2));
+        harm(&log, offset);
+        storage.reopen().unwrap();
+        drop(storage);
+        assert_eq!(node.recover().1, node.expected);
+    }
+}
+
 #[test]
 fn harm_to_any_other_file_costs_nothing() {
     let mut node = Node::new();

@@ -114,3 +114,21 @@ fn the_log_and_the_buffers_stay_bounded() {
     }
     assert!(node.files("commits-").iter().all(|log| size(log) <= 300 << 10));
 }
+
+#[test]
+fn imported_tables_lie_under_later_commits_and_survive_a_salvage() {
+    let mut node = Node::new();
+    let storage = node.open();
+    for numbers in [0..500, 250..750] {
+        let entries: Vec<_> = numbers.map(|n| (key(n), value(n, 0))).collect();
+        storage.import(&entries).unwrap();
+        node.expected.extend(entries);
+    }
+    node.commit(&storage, rows(400..600, 1));
+    storage.read_ahead(&[key(0)..key(100), key(9)..key(0)], 1 << 20).unwrap();
+    assert_eq!(everything(&storage).unwrap(), node.expected);
+    drop(storage);
+    node.open();
+    std::fs::remove_file(&node.files("CURRENT")[0]).unwrap();
+    assert_eq!(node.recover().1, node.expected);
+}
