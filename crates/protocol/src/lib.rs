@@ -27,6 +27,7 @@ mod status;
 mod store;
 mod time;
 
+pub use background::Scans;
 pub use counters::Counters;
 pub use membership::RollCall;
 pub use message::{Message, NotAMessage, WIRE_VERSION};
@@ -35,7 +36,7 @@ pub use output::{Destination, Output, Traffic};
 pub use request::{Edit, Found, Inspected, Read, Refusal, Reply, Request, Saved, Ticket, Write};
 pub use settings::{Pacing, Settings};
 pub use status::{MemberStatus, Status, WrongMember};
-pub use store::StoredCopy;
+pub use store::{StoredCarts, StoredCopy};
 pub use time::Time;
 
 /// Hashed with a fixed seed, so that a run can be repeated, order of iteration and all.

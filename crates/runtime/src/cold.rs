@@ -4,6 +4,9 @@
 //! reads turn slow, whatever needs a row that the node does not hold is put aside while another thread
 //! reads it. The node's own read then finds it in the engine's cache. Nothing depends on that for being
 //! right: the early read's result is thrown away.
+//!
+//! The scans of background work are read ahead too, on fewer threads, so that clients' rows never wait
+//! behind them.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -12,10 +15,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cartwheel_disk::{Disk, DiskError, Visitor};
-use cartwheel_protocol::{Message, Node, Request, Ticket, Time, Traffic};
+use cartwheel_protocol::{Message, Node, Request, Scans, Ticket, Time, Traffic};
 use cartwheel_ring::{Key, NodeId};
 use cartwheel_storage::Storage;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 
 /// A read that takes this long went to the device.
 const SLOW_READ: Duration = Duration::from_micros(80);
@@ -25,6 +28,9 @@ const SLOW_READS_TOLERATED: u32 = 2;
 const SLOW_SHARE_TOLERATED: u32 = 16;
 /// With this much put aside, new requests wait their turn, and the node reads for peers by itself.
 const MAX_WARMING: usize = 1024;
+/// Beyond this many chores put aside, the node scans by itself.
+const MAX_SCANS_WAITING: usize = 512;
+const SCANNING_THREADS: usize = 2;
 
 pub(crate) enum Event {
     Request(Ticket, Request),
@@ -64,20 +70,36 @@ impl Disk for TimedDisk {
     }
 }
 
+enum Warmed {
+    Row(Event),
+    Scans(Option<Event>),
+}
+
 pub(crate) struct Warmer {
     disk: TimedDisk,
     is_cold: bool,
     window_ends: Time,
     warming: usize,
-    done: mpsc::UnboundedSender<Event>,
-    warmed: mpsc::UnboundedReceiver<Event>,
+    scans_waiting: usize,
+    scanning: Arc<Semaphore>,
+    done: mpsc::UnboundedSender<Warmed>,
+    warmed: mpsc::UnboundedReceiver<Warmed>,
 }
 
 impl Warmer {
     pub fn new(storage: Storage) -> Self {
         let (disk, (done, warmed)) =
             (TimedDisk { storage, counts: Arc::default() }, mpsc::unbounded_channel());
-        Self { disk, is_cold: false, window_ends: Time::default(), warming: 0, done, warmed }
+        Self {
+            disk,
+            is_cold: false,
+            window_ends: Time::default(),
+            warming: 0,
+            scans_waiting: 0,
+            scanning: Arc::new(Semaphore::new(SCANNING_THREADS)),
+            done,
+            warmed,
+        }
     }
 
     /// The disk to give the node.
@@ -112,14 +134,40 @@ impl Warmer {
         tokio::task::spawn_blocking(move || {
             // An error sticks, so the node meets it too.
             _ = disk.get(&entry);
-            _ = done.send(event);
+            _ = done.send(Warmed::Row(event));
+        });
+    }
+
+    pub fn wants_scans(&self) -> bool {
+        self.is_cold && self.scans_waiting < MAX_SCANS_WAITING
+    }
+
+    /// As [`Self::warm`], for scans. There is no event to give back if they are for a reply yet to come.
+    pub fn warm_scans(&mut self, Scans { ranges, bytes }: Scans, event: Option<Event>) {
+        self.scans_waiting += 1;
+        let (storage, done, scanning) = (self.disk.storage.clone(), self.done.clone(), self.scanning.clone());
+        tokio::spawn(async move {
+            let _turn = scanning.acquire().await;
+            _ = tokio::task::spawn_blocking(move || storage.read_ahead(&ranges, bytes)).await;
+            _ = done.send(Warmed::Scans(event));
         });
     }
 
     pub fn poll_warmed(&mut self, cx: &mut Context) -> Poll<Event> {
-        let event = ready!(self.warmed.poll_recv(cx)).expect("we hold a sender");
-        self.warming -= 1;
-        Poll::Ready(event)
+        loop {
+            match ready!(self.warmed.poll_recv(cx)).expect("we hold a sender") {
+                Warmed::Row(event) => {
+                    self.warming -= 1;
+                    return Poll::Ready(event);
+                }
+                Warmed::Scans(event) => {
+                    self.scans_waiting -= 1;
+                    if let Some(event) = event {
+                        return Poll::Ready(event);
+                    }
+                }
+            }
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use cartwheel_disk::DiskError;
 use cartwheel_peers::{Card, Peers, Sockets, To, Traffic};
-use cartwheel_protocol::{self as protocol, Message, Node, Output, Reply, Settings, Ticket, Time};
+use cartwheel_protocol::{self as protocol, Message, Node, Output, Reply, Scans, Settings, Ticket, Time};
 use cartwheel_ring::NodeId;
 use cartwheel_storage::Storage;
 use foldhash::HashMap;
@@ -193,10 +193,17 @@ impl Driver {
         let mut deliver = |from, traffic, bytes: &[u8]| match (from_wire(traffic), NodeId(from)) {
             (None, from) => _ = self.mailbox.asides.try_send((from, Bytes::copy_from_slice(bytes))),
             (Some(traffic), from) => match Message::decode(bytes) {
-                Ok(message) => match self.warmer.entry_to_warm(&self.node, message.key()) {
-                    Some(entry) => self.warmer.warm(entry, Event::Message(from, traffic, message)),
-                    None => self.node.receive(clock::now(), from, traffic, message),
-                },
+                Ok(message) => {
+                    if let Some(entry) = self.warmer.entry_to_warm(&self.node, message.key()) {
+                        self.warmer.warm(entry, Event::Message(from, traffic, message));
+                    } else if self.warmer.wants_scans()
+                        && let Some(scans) = Scans::to_receive(&message)
+                    {
+                        self.warmer.warm_scans(scans, Some(Event::Message(from, traffic, message)));
+                    } else {
+                        self.node.receive(clock::now(), from, traffic, message);
+                    }
+                }
                 Err(_) => tracing::debug!(?from, "a peer sent a message that this version cannot read"),
             },
         };
@@ -255,6 +262,11 @@ impl Driver {
             match output {
                 Output::Send { to, traffic, message } => {
                     let Some(to) = self.directory.find(to) else { continue };
+                    if self.warmer.wants_scans()
+                        && let Some(scans) = Scans::for_reply_to(&message)
+                    {
+                        self.warmer.warm_scans(scans, None);
+                    }
                     message.encode(&mut self.encoded);
                     self.peers.send(to, to_wire(traffic), &self.encoded);
                     self.encoded.clear();

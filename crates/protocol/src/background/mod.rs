@@ -12,10 +12,12 @@ mod handoffs;
 mod pacer;
 mod repair;
 mod retry;
+mod scans;
 mod serve;
 mod syncs;
 
 pub(crate) use self::pacer::Pacer;
+pub use self::scans::Scans;
 use self::{catch_up::CatchUp, handoffs::Handoffs, repair::Repair, syncs::Syncs};
 use crate::local::{Asker, Local};
 use crate::message::{Chore, Id};

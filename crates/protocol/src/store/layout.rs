@@ -1,6 +1,7 @@
 //! Every entry on the disk. Numbers in keys are big-endian, so that they sort.
 //!
 //! ```text
+//! 'a'                                          1, until the leaves that an audit grew are all stored
 //! 'f'                                          1, once the cluster is known to be founded
 //! 'g'                                          the current generation of receipts (u32)
 //! 'i' generation:4 receipt:16                  the claims made under one idempotency key
@@ -19,6 +20,7 @@ use cartwheel_ring::{Key, NodeId, Partition};
 
 use crate::replica::ReceiptId;
 
+pub const AUDITING: &[u8] = b"a";
 pub const FOUNDED: &[u8] = b"f";
 pub const GENERATION: &[u8] = b"g";
 pub const RECEIPTS: u8 = b'i';

@@ -5,6 +5,7 @@
 //!
 //! When the disk fails, the store closes: every call then gives [`NoDisk`], until it is opened again.
 
+mod bulk;
 mod cache;
 mod copy;
 mod decoded;
@@ -23,8 +24,9 @@ use cartwheel_causal::Row;
 use cartwheel_disk::{Batch, DiskError};
 use cartwheel_ring::{Key, Layout, Member, Partition, Space};
 
+pub use self::bulk::StoredCarts;
 pub use self::copy::StoredCopy;
-pub(crate) use self::parcel::{Bookmark, Page, Parcel};
+pub(crate) use self::parcel::{Bookmark, LOAD_BYTES, Page, Parcel};
 pub(crate) use self::staging::NoDisk;
 pub(crate) use self::survey::{Description, Entry};
 pub(crate) use self::tree::{Digest, Lens, Print, Stretch};
@@ -44,6 +46,8 @@ pub(crate) struct Store {
     /// Damage was met, and may be of a kind that the disk's own checksums do not see.
     needs_audit: bool,
     rows_scanned: u64,
+    /// The partitions below this have trees that an audit grew, and that are not on the disk yet.
+    unstored_trees: u16,
 }
 
 /// A copy, after a merge.
@@ -64,6 +68,7 @@ impl Store {
             generations: Generations::default(),
             needs_audit: false,
             rows_scanned: 0,
+            unstored_trees: 0,
             layout,
         }
     }
@@ -71,6 +76,7 @@ impl Store {
     /// Forgets everything that was not synced. Says whether there was a disk to let go of.
     pub fn close(&mut self) -> bool {
         self.cache.clear();
+        self.unstored_trees = 0;
         self.trees = Forest::new(self.layout.partitions);
         self.staging.close()
     }
@@ -196,7 +202,7 @@ impl Store {
 
     /// The number of the batch that was in flight, if one was.
     pub fn batch_synced(&mut self) -> Option<u64> {
-        self.staging.synced()
+        self.staging.synced().inspect(|_| self.store_more_trees())
     }
 
     /// The number of the batch that will hold the latest change, unless that is on disk already.

@@ -17,7 +17,7 @@ const PAGE_VERSIONS: usize = 1000;
 const PAGE_BYTES: usize = 2 << 20;
 
 /// Background transfers go in loads of about this size, each a millisecond or two of work.
-const LOAD_BYTES: usize = 48 << 10;
+pub(crate) const LOAD_BYTES: usize = 48 << 10;
 /// A cart goes whole, so that a write's changes arrive together, unless it is so large that it might not fit
 /// in a message. Then it too goes in pages, of this many live runs: no more than that size, names and all.
 const WHOLE_CART_BYTES: usize = 16 << 20;

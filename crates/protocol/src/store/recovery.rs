@@ -11,6 +11,8 @@ use super::copy::with_values;
 use super::{Digest, NoDisk, Store, layout};
 use crate::replica::Tenure;
 
+const AUDIT_BATCHES: u16 = 1024;
+
 /// What a disk says about the node's place in the cluster.
 #[derive(Default)]
 pub(crate) struct Stored {
@@ -26,6 +28,7 @@ impl Store {
         let is_salvaged = std::mem::take(&mut self.needs_audit) || disk.is_salvaged();
         self.close();
         self.staging.open(disk);
+        let is_salvaged = is_salvaged || self.staging.get(layout::AUDITING)?.is_some();
         self.restore_generations()?;
 
         let mut members = Members::default();
@@ -70,7 +73,7 @@ impl Store {
                 unreadable.push(Bytes::copy_from_slice(entry));
                 return Some(());
             };
-            self.trees.update(self.layout.partition_of(&key), key.position(), Digest::of_row(&key, row), 1);
+            self.trees.regrow(self.layout.partition_of(&key), key.position(), Digest::of_row(&key, row));
             if key.space() == Space::Object {
                 objects.push(key);
             }
@@ -84,7 +87,21 @@ impl Store {
         for key in objects {
             changed += u64::from(self.forget_missing_versions(&key)?);
         }
+        self.unstored_trees = self.layout.partitions;
+        self.store_more_trees();
         Ok(changed)
+    }
+
+    /// Gives the filling batch its share of an audit's leaves. All at once, four million of them would
+    /// take gigabytes. Until the last is stored, the disk says that the audit must be done again.
+    pub(super) fn store_more_trees(&mut self) {
+        if self.unstored_trees == 0 {
+            return;
+        }
+        let left = self.unstored_trees.saturating_sub(self.layout.partitions.div_ceil(AUDIT_BATCHES));
+        (left..self.unstored_trees).for_each(|partition| self.trees.touch(Partition(partition)));
+        self.unstored_trees = left;
+        self.staging.set(Bytes::from_static(layout::AUDITING), (left > 0).then(|| Bytes::from_static(&[1])));
     }
 
     fn forget_missing_versions(&mut self, key: &Key) -> Result<bool, NoDisk> {

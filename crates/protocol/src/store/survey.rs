@@ -35,7 +35,7 @@ impl Store {
         stretch: Stretch,
         visit: impl FnMut(Key, &[u8]) -> ControlFlow<()>,
     ) -> Result<(), NoDisk> {
-        self.scan_from(&layout::rows_from(partition, stretch.first().into()), partition, stretch, visit)
+        self.scan_from(&stretch.on_disk(partition).start, partition, stretch, visit)
     }
 
     pub(super) fn scan_from(
@@ -45,7 +45,7 @@ impl Store {
         stretch: Stretch,
         mut visit: impl FnMut(Key, &[u8]) -> ControlFlow<()>,
     ) -> Result<(), NoDisk> {
-        let until = layout::rows_from(partition, u64::from(stretch.last()) + 1);
+        let until = stretch.on_disk(partition).end;
         let mut is_sound = true;
         if *from < *until {
             self.staging.scan(from, &until, &mut |entry, row| {

@@ -4,12 +4,14 @@
 //! nothing between, and a ring change, which moves whole partitions, rebuilds nothing. Only the leaves
 //! are stored. Levels above them are folded on demand, and levels below are read from the rows.
 
-use std::ops::{BitXor, BitXorAssign};
+use std::ops::{BitXor, BitXorAssign, Range};
 
 use bytes::Bytes;
 use cartwheel_ring::{Key, Partition};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::layout;
 
 const LEAVES: usize = 256;
 const LEAF_SHIFT: u32 = 24;
@@ -120,6 +122,17 @@ impl Stretch {
         self.width().is_multiple_of(FANOUT as u64).then(|| std::array::from_fn(child))
     }
 
+    /// Where its rows lie on the disk.
+    pub fn on_disk(self, partition: Partition) -> Range<Bytes> {
+        layout::rows_from(partition, self.first.into())
+            ..layout::rows_from(partition, u64::from(self.last()) + 1)
+    }
+
+    /// Whether it is no wider than a leaf, so that only its rows can tell more about it.
+    pub fn is_narrow(self) -> bool {
+        self.width() <= 1 << LEAF_SHIFT
+    }
+
     /// The leaves that make it up, if it is made of whole ones.
     fn leaves(self) -> Option<std::ops::RangeInclusive<usize>> {
         let is_whole = self.first.trailing_zeros() >= LEAF_SHIFT && self.last().trailing_ones() >= LEAF_SHIFT;
@@ -172,6 +185,18 @@ impl Forest {
         let leaf = (position >> LEAF_SHIFT) as u8;
         self.add(partition, leaf, change, rows);
         self.changed.push((partition, leaf));
+    }
+
+    /// Takes in a row that an audit found. Its leaf is stored only after [`Self::touch`].
+    pub fn regrow(&mut self, partition: Partition, position: u32, digest: Digest) {
+        self.add(partition, (position >> LEAF_SHIFT) as u8, digest, 1);
+    }
+
+    /// Counts every leaf that has rows as changed.
+    pub fn touch(&mut self, partition: Partition) {
+        let leaves =
+            self.trees[partition.index()].leaves.iter().flat_map(|leaves| leaves.iter().zip(0..=u8::MAX));
+        self.changed.extend(leaves.filter(|(leaf, _)| leaf.rows > 0).map(|(_, index)| (partition, index)));
     }
 
     fn add(&mut self, partition: Partition, leaf: u8, change: Digest, rows: i64) {

@@ -215,3 +215,23 @@ fn a_home_that_missed_a_whole_ring_does_not_vote_without_its_writes() {
         );
     }
 }
+
+/// The trees that an audit grows reach the disk over many batches. Rows under a leaf that was never stored
+/// would be hidden from every sync.
+#[test]
+fn a_crash_while_regrown_trees_are_being_stored_hides_no_row() {
+    for wait in [0, 5, 20, 60, 200, 1000] {
+        let (mut cluster, [a, ..]) = three();
+        (0..100).for_each(|number| _ = cluster.save(a, &cart(&number.to_string()), add("mug", 1)));
+        cluster.run_for(seconds(1));
+        cluster.isolate(&[a]);
+        let same = cluster.snapshot(a);
+        cluster.crash(a);
+        cluster.damage(&same, 0.0);
+        cluster.start(a);
+        cluster.run_for(millis(wait));
+        cluster.restart(a);
+        assert_eq!(cluster.node(a).unwrap().status().home_rows, 100, "after {wait} ms");
+        cluster.finish();
+    }
+}

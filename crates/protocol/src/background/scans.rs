@@ -1,0 +1,56 @@
+//! Which rows a chore will scan.
+//!
+//! The pacer counts bytes on the wire, and a few of those can ask for dozens of reads of a cold disk. So a
+//! driver is told of them in advance, and may make them on another thread first. It is only advice.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use cartwheel_ring::{Key, Partition};
+
+use super::serve::MAX_NAMED;
+use crate::message::{Body, Chore, HandoffStep, Message};
+use crate::store::{LOAD_BYTES, Stretch};
+
+/// More than any chore of a sound peer looks at, unless its rows are huge.
+const MOST_BYTES: usize = 2 << 20;
+
+/// Ranges of the disk, in the order in which they are read.
+pub struct Scans {
+    pub ranges: Vec<Range<Bytes>>,
+    /// Reading ends after about this much.
+    pub bytes: usize,
+}
+
+impl Scans {
+    /// What the node will scan when it receives this.
+    pub fn to_receive(message: &Message) -> Option<Self> {
+        match &message.0 {
+            Body::Background(Chore::Fetch { partition, stretches, resume, .. }) => {
+                let from = resume.as_ref().map_or(0, |bookmark| bookmark.key.position());
+                let rest = stretches.iter().filter(|stretch| stretch.last() >= from);
+                let rest = rest.map(|stretch| Stretch::between(stretch.first().max(from), stretch.last()));
+                Self::of(*partition, rest, LOAD_BYTES)
+            }
+            Body::Background(Chore::Hand { partition, step: HandoffStep::Survey(stretches), .. }) => {
+                Self::of(*partition, stretches.iter().map(|(stretch, _)| *stretch), MOST_BYTES)
+            }
+            Body::Background(Chore::Hand { partition, step: HandoffStep::Offer(outlines), .. }) => {
+                let places = outlines.iter().map(|outline| Stretch::at(Key::position_of(outline.key.0)));
+                Self::of(*partition, places, MOST_BYTES)
+            }
+            _ => Self::for_reply_to(message),
+        }
+    }
+
+    /// What it will scan when this, which it is sending, is answered. Both ends describe the same branches.
+    pub fn for_reply_to(message: &Message) -> Option<Self> {
+        let Body::Background(Chore::Describe { partition, branches, .. }) = &message.0 else { return None };
+        Self::of(*partition, branches.iter().copied().filter(|branch| branch.is_narrow()), MOST_BYTES)
+    }
+
+    fn of(partition: Partition, stretches: impl Iterator<Item = Stretch>, bytes: usize) -> Option<Self> {
+        let ranges: Vec<_> = stretches.take(MAX_NAMED).map(|stretch| stretch.on_disk(partition)).collect();
+        (!ranges.is_empty()).then_some(Self { ranges, bytes })
+    }
+}

@@ -1,0 +1,31 @@
+//! The entries that a partition's carts make, for filling a disk with no node running on it.
+
+use bytes::Bytes;
+use cartwheel_causal::Row;
+use cartwheel_ring::{Key, Partition};
+
+use super::tree::Forest;
+use super::{Digest, layout};
+
+/// Each list is in the disk's order.
+pub struct StoredCarts {
+    pub rows: Vec<(Bytes, Bytes)>,
+    /// Right only if the partition holds no other row.
+    pub leaves: Vec<(Bytes, Bytes)>,
+}
+
+impl StoredCarts {
+    /// The carts must be distinct, not empty, and of this partition.
+    pub fn new(partition: Partition, carts: impl Iterator<Item = (Key, Row)>) -> Self {
+        let (mut trees, mut rows) = (Forest::new(partition.0 + 1), Vec::new());
+        for (key, row) in carts {
+            let row = row.encode();
+            trees.update(partition, key.position(), Digest::of_row(&key, &row), 1);
+            rows.push((layout::row(partition, &key), Bytes::from(row)));
+        }
+        rows.sort_unstable();
+        let leaves = trees.take_changed_leaves();
+        let leaves = leaves.filter_map(|(_, leaf, value)| Some((layout::leaf(partition, leaf), value?)));
+        Self { rows, leaves: leaves.collect() }
+    }
+}
