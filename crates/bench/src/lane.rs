@@ -12,7 +12,7 @@ use rand_distr::Exp1;
 use crate::connection::Flight;
 use crate::options::Load;
 use crate::pool::Pool;
-use crate::request::{Answer, CartId, Request};
+use crate::request::{Answer, CartId, Kind, Request};
 use crate::ring::Ring;
 use crate::tally::Tally;
 use crate::workload::{Operation, Outcome, Ranks, Shoppers};
@@ -50,6 +50,8 @@ pub struct Lane {
     pub noted: Range<i64>,
     was_written: Vec<bool>,
     pub written: Vec<CartId>,
+    /// If not, only the carts that were noted.
+    audits_all: bool,
     load: Load,
     pub shoppers: Shoppers,
     pool: Pool,
@@ -73,6 +75,7 @@ impl Lane {
             noted: 0..0,
             was_written: vec![false; ranks.count()],
             written: Vec::new(),
+            audits_all: true,
             load: load.clone(),
             shoppers: Shoppers::new(load, ranks, overlap),
             pool: Pool::new(load, ring)?,
@@ -94,6 +97,16 @@ impl Lane {
             _ => refusal = Some(answer.text.escape_ascii().to_string()),
         })?;
         refusal.map_or(Ok(()), |refusal| bail!("a write of the preload was refused: {refusal}"))
+    }
+
+    pub fn assume_preloaded(&mut self) {
+        let saved = Answer { kind: Kind::Saved, ..Answer::default() };
+        for index in 0..self.shoppers.carts_in_use() {
+            if let Some(write) = self.shoppers.preload(index) {
+                self.shoppers.hear(&write, &saved);
+            }
+        }
+        (self.noted, self.audits_all) = (i64::MIN..i64::MAX, false);
     }
 
     pub fn run(&mut self, clock: Clock) {
@@ -137,7 +150,8 @@ impl Lane {
     /// Reads every cart, which must now show every saved write, degraded or not.
     pub fn audit(&mut self) -> Result<()> {
         let deadline = Instant::now() + Duration::from_secs(self.load.audit_patience);
-        let mut carts: Vec<usize> = (0..self.shoppers.carts_in_use()).collect();
+        let is_audited = |index: &usize| self.audits_all || self.was_written[*index];
+        let mut carts: Vec<usize> = (0..self.shoppers.carts_in_use()).filter(is_audited).collect();
         while !carts.is_empty() {
             let is_last = Instant::now() >= deadline;
             // Where every write was firm and every read complete, waiting could only hide a wrong answer.

@@ -37,6 +37,7 @@ use crate::ring::Ring;
 use crate::survey::{CpuMeter, Survey};
 pub use crate::tally::{Counts, Latencies, Tally, Window};
 use crate::workload::Ranks;
+pub use crate::workload::starting_items;
 
 /// A node's list of slots can run to a megabyte, and making it is work that the run would measure.
 const RING_INTERVAL: Duration = Duration::from_secs(3);
@@ -97,6 +98,19 @@ pub struct Bench {
 impl Bench {
     /// Finds the cluster through any of these HTTP addresses, and fills this shard's carts.
     pub fn preload(seeds: &[SocketAddr], load: &Load) -> Result<Self> {
+        Self::prepare(seeds, load, Lane::preload)
+    }
+
+    /// The same for a cluster that already holds each cart's [`starting_items`]. Those may be too many to
+    /// read, so the audit keeps to the carts that the run writes.
+    pub fn over_stored_carts(seeds: &[SocketAddr], load: &Load) -> Result<Self> {
+        Self::prepare(seeds, load, |lane| {
+            lane.assume_preloaded();
+            Ok(())
+        })
+    }
+
+    fn prepare(seeds: &[SocketAddr], load: &Load, fill: fn(&mut Lane) -> Result<()>) -> Result<Self> {
         rlimit::increase_nofile_limit(u64::MAX)?;
         let survey = Survey::new(load.token.clone());
         let (ring, status) = survey.discover(seeds)?;
@@ -113,7 +127,7 @@ impl Bench {
 
         let mut bench =
             Self { load: load.clone(), lanes, survey: survey.into(), ring, server_cpu_seconds: 0.0 };
-        bench.on_every_lane(Lane::preload, |counts| format!("preload: {} carts", counts.preloaded))?;
+        bench.on_every_lane(fill, |counts| format!("preload: {} carts", counts.preloaded))?;
         Ok(bench)
     }
 

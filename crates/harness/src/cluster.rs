@@ -29,6 +29,8 @@ pub struct Spec {
     pub node_args: Vec<String>,
     /// Lists for `taskset`, given to the nodes in turn. If empty, nodes run anywhere.
     pub cpus: Vec<String>,
+    /// Control groups, given to the nodes in turn. If empty, nodes stay in ours.
+    pub cgroups: Vec<PathBuf>,
     /// How long to wait for anything that must happen in the end.
     pub patience: Duration,
 }
@@ -46,6 +48,7 @@ impl Spec {
             init_args: Vec::new(),
             node_args: Vec::new(),
             cpus: Vec::new(),
+            cgroups: Vec::new(),
             patience: Duration::from_secs(120),
         }
     }
@@ -287,6 +290,10 @@ impl Cluster {
     pub fn command(&self, name: &str) -> Vec<String> {
         let (spec, node) = (&self.spec, self.node(name));
         let mut words = Vec::new();
+        if let Some(cgroup) = spec.cgroups.iter().cycle().nth(self.index(name)) {
+            let enter = r#"echo $$ > "$0/cgroup.procs" && exec "$@""#;
+            words.extend(["sh".into(), "-c".into(), enter.into(), cgroup.display().to_string()]);
+        }
         if !spec.cpus.is_empty() {
             words.extend([
                 "taskset".into(),

@@ -10,6 +10,7 @@ mod findings;
 mod holiday;
 mod hot_cart;
 mod hot_object;
+mod large;
 mod metrics;
 mod plot;
 mod rejoin;
@@ -34,6 +35,8 @@ pub enum Scenario {
     Churn(churn::Args),
     /// What replicas cost when they agree, and when one cart in a thousand differs
     Repair(repair::Args),
+    /// 20 GB of carts on a node with 2 GiB of memory. Needs the right to make a memory cgroup
+    LargerThanMemory(large::Args),
 }
 
 impl Scenario {
@@ -44,6 +47,7 @@ impl Scenario {
             Self::HotCart(args) => hot_cart::run(args)?.publish(&args.stage),
             Self::HotObject(args) => hot_object::run(args)?.publish(&args.stage),
             Self::Churn(args) => churn::run(args)?.publish(&args.stage),
+            Self::LargerThanMemory(args) => large::run(args)?.publish(&args.stage),
             Self::Repair(args) => repair::run(args)?.publish(&args.stage),
         }
     }

@@ -11,7 +11,10 @@ pub const RESIDENT_BYTES: &str = "process_resident_memory_bytes";
 pub const SENT_BYTES: &str = "cartwheel_peer_sent_bytes_total";
 pub const HINTS: &str = "cartwheel_hints";
 pub const ROWS_FETCHED: &str = "cartwheel_rows_fetched_total";
-const KEPT: [&str; 5] = [CPU_SECONDS, RESIDENT_BYTES, SENT_BYTES, HINTS, ROWS_FETCHED];
+pub const COMPACTION_BACKLOG: &str = "cartwheel_disk_pending_compaction_bytes";
+pub const STALLED_COMMITS: &str = "cartwheel_disk_stalled_commits_total";
+const KEPT: [&str; 7] =
+    [CPU_SECONDS, RESIDENT_BYTES, SENT_BYTES, HINTS, ROWS_FETCHED, COMPACTION_BACKLOG, STALLED_COMMITS];
 
 pub const BACKGROUND: &str = r#"traffic="background""#;
 

@@ -86,6 +86,11 @@ impl Stage {
         default_nodes_per_dc: usize,
         joiners: usize,
     ) -> Result<Cluster> {
+        Cluster::start(self.spec(flags, default_nodes_per_dc, joiners)?)
+    }
+
+    /// What `start_with` would start. It too moves this thread.
+    pub fn spec(&self, flags: &[String], default_nodes_per_dc: usize, joiners: usize) -> Result<Spec> {
         let nodes_per_dc = self.nodes_per_dc.unwrap_or(default_nodes_per_dc);
         let mut links = match self.links {
             Distance::Regional => Links::REGIONAL,
@@ -104,7 +109,7 @@ impl Stage {
         load_cores.into_iter().for_each(|core| set.set(core));
         sched_setaffinity(None, &set).context("those cores are not ours to use")?;
 
-        Cluster::start(Spec {
+        Ok(Spec {
             nodes_per_dc,
             replicas_per_dc: self.replicas_per_dc,
             links,

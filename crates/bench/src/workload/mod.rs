@@ -13,7 +13,7 @@ use self::popularity::Popularity;
 pub use self::popularity::Ranks;
 use crate::check::{Effect, Effects, Ledger, Owed, OwnAdd, Verdict, View};
 use crate::options::{Load, Workload};
-use crate::request::{Answer, CartId, Change, Kind, Request};
+use crate::request::{Answer, CartId, Change, Item, ItemName, Kind, Request};
 
 const HOTTEST_WRITES_PER_SECOND: f64 = 5_000.0;
 const HOT_CART_SLOTS: u8 = 20;
@@ -37,6 +37,12 @@ impl WriteKind {
             _ => Self::Clear,
         }
     }
+}
+
+/// What the holiday workload's preload puts in the cart of this rank, one unit of each.
+pub fn starting_items(seed: u64, rank: u64) -> impl Iterator<Item = ItemName> {
+    let cart = CartId::new(seed, rank);
+    (0..sizes::starting_lines(rank)).map(move |slot| cart.name(Item { generation: 0, slot }))
 }
 
 /// A request, with what is needed to judge its answer.

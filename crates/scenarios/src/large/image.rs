@@ -1,0 +1,149 @@
+//! A large disk, made once and shared by hard links.
+//!
+//! Twenty gigabytes would take hours to write through a node. So the rows and tree leaves that a node would
+//! have written go straight into tables, in levels as uneven as compaction leaves them.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use cartwheel_bench::{CartId, starting_items};
+use cartwheel_causal::{Actor, Row, Span};
+use cartwheel_protocol::StoredCarts;
+use cartwheel_ring::{Key, Partition, SLOTS, Space};
+use cartwheel_storage::{Identity, Options, Storage};
+use rayon::prelude::*;
+use rustix::fs::{Advice, fadvise};
+
+/// What the engine aims for.
+const TABLE_BYTES: u64 = 64 << 20;
+/// Each level above the oldest repeats one in this many of the carts below it.
+const LEVEL_RATIO: usize = 11;
+/// The backlog for compaction repeats one cart in this many.
+const BACKLOG_RATIO: usize = 20;
+const SAMPLED_RANKS: u64 = 100_000;
+
+/// The first ranks of the holiday workload, less those whose carts start empty.
+pub struct Carts {
+    seed: u64,
+    pub ranks: u64,
+    /// Their keys and rows, estimated from a sample.
+    pub bytes: u64,
+    by_partition: Vec<Vec<u32>>,
+}
+
+impl Carts {
+    pub fn of_at_least(bytes: u64, seed: u64) -> Result<Self> {
+        let size = |(key, row): (Key, Row)| (key.name().len() + row.encode().len()) as u64;
+        let sample: u64 = (0..SAMPLED_RANKS).filter_map(|rank| cart(seed, rank)).map(size).sum();
+        // A hundredth more makes up for the sample's error.
+        let ranks = u32::try_from(bytes * SAMPLED_RANKS / sample * 101 / 100).context("too many carts")?;
+        let mut by_partition = vec![Vec::new(); SLOTS.into()];
+        (0..ranks).for_each(|rank| by_partition[CartId::new(seed, rank.into()).partition()].push(rank));
+        Ok(Self { seed, ranks: ranks.into(), bytes: sample * u64::from(ranks) / SAMPLED_RANKS, by_partition })
+    }
+
+    pub fn fill(&self, dir: &Path) -> Result<()> {
+        let storage = open(dir)?;
+        let leaves = self.import(&storage, 1)?;
+        // Any write changes a leaf, so there is a newer copy of nearly every one.
+        for _ in 0..2 {
+            leaves.par_chunks(1 << 20).try_for_each(|leaves| storage.import(leaves))?;
+        }
+        self.import(&storage, LEVEL_RATIO)?;
+        self.import(&storage, LEVEL_RATIO * LEVEL_RATIO).map(drop)
+    }
+
+    /// Lays as much on top as hours of writes would, so that compaction is busy at every level.
+    pub fn add_backlog(&self, dir: &Path) -> Result<()> {
+        self.import(&open(dir)?, BACKLOG_RATIO).map(drop)
+    }
+
+    /// Imports one cart in `step`, and returns the leaves that those would make.
+    fn import(&self, storage: &Storage, step: usize) -> Result<Vec<(Bytes, Bytes)>> {
+        let tables = (self.bytes / step as u64).div_ceil(TABLE_BYTES) as usize;
+        let partitions: Vec<u16> = (0..SLOTS).collect();
+        let import = |partitions: &[u16]| {
+            let (mut rows, mut leaves) = (Vec::new(), Vec::new());
+            for &partition in partitions {
+                let ranks = self.by_partition[usize::from(partition)].iter().rev().step_by(step);
+                let carts = ranks.filter_map(|&rank| cart(self.seed, rank.into()));
+                let stored = StoredCarts::new(Partition(partition), carts);
+                rows.extend(stored.rows);
+                leaves.extend(stored.leaves);
+            }
+            storage.import(&rows)?;
+            Ok(leaves)
+        };
+        let leaves: Result<Vec<_>> =
+            partitions.par_chunks(partitions.len().div_ceil(tables)).map(import).collect();
+        Ok(leaves?.into_iter().flatten().collect())
+    }
+}
+
+/// As one write would leave it. An issuer has an actor for each partition.
+fn cart(seed: u64, rank: u64) -> Option<(Key, Row)> {
+    let key = Key::new(Space::Cart, &CartId::new(seed, rank).key()).ok()?;
+    let lane = Actor::from_random(u64::from(key.slot()).wrapping_mul(0x9e37_79b9_7f4a_7c15)).lane(0);
+    let line = |(item, start): ([u8; 16], u64)| Row::live(&item, Span { lane, start, end: start + 1 });
+    let row = starting_items(seed, rank).zip(0..).map(line).reduce(|row, line| row.merge(&line))?;
+    Some((key, row))
+}
+
+fn open(dir: &Path) -> Result<Storage> {
+    let identity = Identity { cluster_id: "image".into(), node_name: "image".into() };
+    Ok(Storage::open(dir, identity, Options::default())?)
+}
+
+/// Makes `to` another image of the same.
+pub fn copy(from: &Path, to: &Path) -> Result<()> {
+    drop(open(to)?);
+    install(from, to)
+}
+
+/// Replaces the engine's files in a data directory with an image's.
+pub fn install(image: &Path, data_dir: &Path) -> Result<()> {
+    engine_files(data_dir)?.iter().try_for_each(fs::remove_file)?;
+    let folder = engine_folder(data_dir)?;
+    for from in engine_files(image)? {
+        let to = folder.join(from.file_name().context("a file has a name")?);
+        // Tables are never changed, only deleted.
+        match from.extension().is_some_and(|kind| kind == "sst") {
+            true => fs::hard_link(from, to)?,
+            false => _ = fs::copy(from, to)?,
+        }
+    }
+    Ok(())
+}
+
+/// Drops a stopped node's files from the page cache, as a reboot would.
+pub fn evict(data_dir: &Path) -> Result<()> {
+    for path in engine_files(data_dir)? {
+        let file = File::open(path)?;
+        file.sync_data()?;
+        fadvise(file, 0, None, Advice::DontNeed)?;
+    }
+    Ok(())
+}
+
+/// Calls for a salvage, and loses no row.
+pub fn damage(data_dir: &Path) -> Result<()> {
+    Ok(fs::remove_file(engine_folder(data_dir)?.join("CURRENT"))?)
+}
+
+pub fn bytes_on_disk(data_dir: &Path) -> Result<u64> {
+    Ok(engine_files(data_dir)?.iter().filter_map(|path| Some(path.metadata().ok()?.len())).sum())
+}
+
+fn engine_folder(data_dir: &Path) -> Result<PathBuf> {
+    paths_in(data_dir)?.into_iter().find(|path| path.is_dir()).context("the data directory has no engine")
+}
+
+fn engine_files(data_dir: &Path) -> Result<Vec<PathBuf>> {
+    paths_in(&engine_folder(data_dir)?)
+}
+
+fn paths_in(folder: &Path) -> Result<Vec<PathBuf>> {
+    fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect()
+}
