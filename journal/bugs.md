@@ -33,3 +33,4 @@
 | Opening the disk again after an I/O error took an unreadable last record for a torn write, and a missing folder for a new disk. It dropped synced commits that were still in memory, and did not say it had salvaged. | Review of the storage engine; then a test that flips the last record under a running engine | The engine remembers its last synced commit, and a log that ends before it is damage |
 | A salvage, or a start, took every failed read for a bad sector. Had the device been away for a second, whole tables would have been left out and then deleted. | The same review; then a test with failing reads | A page is given up only if it fails twice while the device takes a synced write |
 | A crash between naming the engine's folder and syncing that name left it unsynced for good, while the damaged original was deleted. (ext4 happens to order these; no test shows it.) | The same review | The name is synced at every open |
+| After a salvage, all four million regrown tree leaves went into one batch. With 2 GB of carts that took over 2 GiB, and the kernel killed the node before the batch that would have ended the salvage. | Reading the code; then `bench/scenario larger-than-memory --parts salvage` | They are stored over 1,024 batches, and a mark on the disk has the audit done again if that is cut short |

@@ -13,7 +13,7 @@ use crate::message::{Body, Chore, HandoffStep, Message};
 use crate::store::{LOAD_BYTES, Stretch};
 
 /// More than any chore of a sound peer looks at, unless its rows are huge.
-const MOST_BYTES: usize = 2 << 20;
+const MOST_BYTES: usize = 512 << 10;
 
 /// Ranges of the disk, in the order in which they are read.
 pub struct Scans {
@@ -52,5 +52,27 @@ impl Scans {
     fn of(partition: Partition, stretches: impl Iterator<Item = Stretch>, bytes: usize) -> Option<Self> {
         let ranges: Vec<_> = stretches.take(MAX_NAMED).map(|stretch| stretch.on_disk(partition)).collect();
         (!ranges.is_empty()).then_some(Self { ranges, bytes })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::Id;
+    use crate::store::Lens;
+
+    /// A wider branch is described from the leaves, and reading it ahead would be half a megabyte wasted.
+    #[test]
+    fn only_branches_that_are_described_from_rows_are_read_ahead() {
+        let (partition, leaf) = (Partition(3), Stretch::between(0, (1 << 24) - 1));
+        let ranges = |branches| {
+            let describe = Chore::Describe { id: Id(1), partition, lens: Lens::Whole, branches };
+            Scans::to_receive(&Message(Body::Background(describe))).map(|scans| scans.ranges)
+        };
+        assert_eq!(ranges(vec![Stretch::ALL]), None);
+        assert_eq!(
+            ranges(vec![Stretch::between(0, (1 << 28) - 1), leaf]),
+            Some(vec![leaf.on_disk(partition)])
+        );
     }
 }
