@@ -34,3 +34,4 @@
 | A salvage, or a start, took every failed read for a bad sector. Had the device been away for a second, whole tables would have been left out and then deleted. | The same review; then a test with failing reads | A page is given up only if it fails twice while the device takes a synced write |
 | A crash between naming the engine's folder and syncing that name left it unsynced for good, while the damaged original was deleted. (ext4 happens to order these; no test shows it.) | The same review | The name is synced at every open |
 | After a salvage, all four million regrown tree leaves went into one batch. With 2 GB of carts that took over 2 GiB, and the kernel killed the node before the batch that would have ended the salvage. | Reading the code; then `bench/scenario larger-than-memory --parts salvage` | They are stored over 1,024 batches, and a mark on the disk has the audit done again if that is cut short |
+| Lanes opened in a burst were never closed, so one hiccup left the hottest cart large and slow for good. No wrong answer. | The 600-node run | Lanes beyond 32 go only to lines that stay |

@@ -35,6 +35,18 @@ Of those bytes, 340 are the items' names.
 **Cost.** A cleared cart keeps one dead run for each lane that was ever busy, about 3 bytes each, where blocks that were
 all closed would have merged into one.
 
+**What we missed: lanes ratchet.** At 600 nodes one network hiccup queued the hottest cart's writes, hundreds of short-lived lines were
+live at once, and each opened a lane. The cart stayed at 2.5 KB for good. That no longer fits a datagram, so its home slowed, queued more,
+and opened more, up to 12 KB. Now only an actor's first 32 lanes come after two runs; further ones need ten.
+
+| | Before | After |
+|---|---|---|
+| 500 passing lines of five adds each, then cleared | 1,295 bytes | 107 bytes |
+| 20 items, either way | as above | the same |
+| 200 lines that are only ever added to, through three actors | 9,738 bytes, flat | 21,273 bytes, flat |
+
+The last is the price. We paid it because lines in real carts are removed, which clears their early runs, and lanes never are.
+
 ## Actors are per partition
 
 The design has the issuer remember its counters after handing a row over, and take a new actor when that table is full.

@@ -15,11 +15,16 @@ use crate::{Actor, Row, Span};
 
 /// A line with this many runs from one actor is busy.
 const BUSY_RUNS: u8 = 2;
+/// A lane once opened costs the row a run for good. So beyond this many, a line must have shown that it is
+/// staying: a burst of short-lived ones would otherwise leave hundreds behind.
+const EASY_LANES: usize = 32;
+const STAYING_RUNS: u8 = 10;
 /// The state of a line that the row does not have yet.
 const NEW: State = DEAD - 1;
 
-/// The span for `units` more of a line. `tips` has the last run in each of the actor's lanes.
-fn next_span(tips: &[Run], actor: Actor, state: State, is_busy: bool, units: u32) -> Option<Span> {
+/// The span for `units` more of a line that has `runs` from this actor.
+/// `tips` has the last run in each of the actor's lanes.
+fn next_span(tips: &[Run], actor: Actor, state: State, runs: u8, units: u32) -> Option<Span> {
     let after = |last: Span| Span { lane: last.lane, start: last.end, end: last.end + u64::from(units) };
     let first_of = |number| Span { lane: actor.lane(number), start: 0, end: units.into() };
     let extend = |wanted: &dyn Fn(&Run) -> bool| {
@@ -37,10 +42,12 @@ fn next_span(tips: &[Run], actor: Actor, state: State, is_busy: bool, units: u32
         (number < Actor::LANES).then(|| first_of(number))
     };
 
-    if is_busy {
-        own().or_else(freed).or_else(unused).or_else(shared)
-    } else {
+    if runs < BUSY_RUNS {
         own().or_else(shared).or_else(freed).or_else(unused)
+    } else if runs < STAYING_RUNS && tips.len() >= EASY_LANES {
+        own().or_else(freed).or_else(shared).or_else(unused)
+    } else {
+        own().or_else(freed).or_else(unused).or_else(shared)
     }
 }
 
@@ -65,8 +72,8 @@ impl Row {
         let mut dots = SmallVec::<[Self; 1]>::new();
         for &(item, units) in wanted {
             let state = self.items.state_of(item).unwrap_or(NEW);
-            let is_busy = run_counts.get(state as usize).is_some_and(|count| *count >= BUSY_RUNS);
-            let span = next_span(&tips, actor, state, is_busy, units)?;
+            let runs = run_counts.get(state as usize).copied().unwrap_or(0);
+            let span = next_span(&tips, actor, state, runs, units)?;
             match tips.binary_search_by_key(&span.lane, |tip| tip.span.lane) {
                 Ok(lane) => tips[lane] = Run { span, state },
                 Err(lane) => tips.insert(lane, Run { span, state }),

@@ -138,3 +138,22 @@ fn lines_added_together_get_the_dots_that_they_would_one_by_one() {
         cart.write(1, &cart.row.clone(), &[removal][..usize::from(round % 3 == 0)]);
     }
 }
+
+/// Writes queue behind a hiccup, so hundreds of lines that would each have been removed at once are live
+/// together. The cart must not stay large because of it.
+#[test]
+fn a_crowd_of_passing_lines_leaves_little_behind() {
+    let mut cart = Cart::default();
+    for turn in 0..2500 {
+        cart.write(1, &Row::default(), &[add(&format!("item-{}", turn / 35 * 7 + turn % 7), 1)]);
+    }
+    cart.write(1, &cart.row.clone(), &[Change::Clear]);
+    println!("{} bytes", cart.row.encode().len());
+    assert!(cart.row.encode().len() < 200);
+}
+
+#[test]
+fn more_busy_lines_than_get_lanes_easily_stop_growing_too() {
+    let peaks = hot_cart(|random, _| add(&format!("item-{:011}", random % 40), 1));
+    assert_eq!(peaks[1].1, peaks[3].1);
+}
