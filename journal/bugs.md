@@ -35,3 +35,5 @@
 | A crash between naming the engine's folder and syncing that name left it unsynced for good, while the damaged original was deleted. (ext4 happens to order these; no test shows it.) | The same review | The name is synced at every open |
 | After a salvage, all four million regrown tree leaves went into one batch. With 2 GB of carts that took over 2 GiB, and the kernel killed the node before the batch that would have ended the salvage. | Reading the code; then `bench/scenario larger-than-memory --parts salvage` | They are stored over 1,024 batches, and a mark on the disk has the audit done again if that is cut short |
 | Lanes opened in a burst were never closed, so one hiccup left the hottest cart large and slow for good. No wrong answer. | The 600-node run | Lanes beyond 32 go only to lines that stay |
+| A newcomer or wiped home turned to the other homes only after every neighbour that was not a suspect. One with a broken disk answers pings, so it kept them empty for as long as it was broken. | Reading the code, then a story | A neighbour is not waited for once a sync with it has come to nothing. It is still needed for a vote |
+| If a member died in a cluster's first three seconds, the census could not end, and every read of every key was refused until it came back or was removed. | Reading the code, then a story | A home answers, degraded, once it has synced with another home and with every member that it can |

@@ -8,7 +8,7 @@
 //!
 //! When too few homes have moved in, as when several change at once or a cluster is founded, nobody knows
 //! where the writes are. The node then takes a **census**: it syncs with every member. That needs them all
-//! to be up, and until they are, reads of the partition are degraded or refused, but never wrong.
+//! to be up. Until they are it only answers, once it has synced with another home and with all that are.
 //!
 //! Only syncs with a peer that holds the very same member list count, and any change starts the count
 //! again. The rows already fetched stay, so that costs a round trip.
@@ -50,6 +50,12 @@ impl Progress {
         local.view.present().binary_search(&node).is_ok_and(|member| self.has(member))
     }
 
+    /// It has synced with another home, and still may not answer, so that one is as new as itself.
+    fn has_only_empty_homes(&self, local: &Local, partition: Partition) -> bool {
+        local.standings.of(partition).fitness == Fitness::Unfit
+            && local.view.ring().homes(partition).iter().any(|home| self.has_node(local, *home))
+    }
+
     fn add(&mut self, member: usize) {
         self.count += usize::from(!self.has(member));
         self.synced.resize(self.synced.len().max(member / 64 + 1), 0);
@@ -65,7 +71,8 @@ pub(super) struct CatchUp {
     basis: (Digest, bool),
     list_changed: Time,
     progress: Map<Partition, Progress>,
-    asked: Map<NodeId, Time>,
+    /// When each peer was last asked, and how often since a sync with it last came to anything.
+    asked: Map<NodeId, (Time, u32)>,
     next_plan: Time,
 }
 
@@ -82,7 +89,7 @@ impl CatchUp {
         self.next_plan = local.now + ASK_INTERVAL;
 
         let is_free = |peer: NodeId| {
-            let is_rested = self.asked.get(&peer).is_none_or(|asked| local.now - *asked >= ASK_INTERVAL);
+            let is_rested = self.asked.get(&peer).is_none_or(|(asked, _)| local.now - *asked >= ASK_INTERVAL);
             peer != local.me
                 && is_rested
                 && syncs.can_start(peer, Purpose::CatchUp)
@@ -96,20 +103,23 @@ impl CatchUp {
         let (mut wanted, none) = (BTreeMap::<NodeId, Vec<Partition>>::new(), Progress::default());
         for &partition in local.standings.catching_up() {
             let progress = self.progress.get(&partition).unwrap_or(&none);
-            let (mut peers, needs_census) = sources(local, partition, progress);
+            let (mut peers, needs_census) = self.sources(local, partition, progress);
             peers.retain(|peer| is_free(*peer));
             if needs_census && may_take_census {
                 peers.extend(
                     free.iter().filter(|member| !progress.has(**member)).map(|member| members[*member]),
                 );
             }
+            peers.sort_unstable();
+            peers.dedup();
             for peer in peers {
                 wanted.entry(peer).or_default().push(partition);
             }
         }
         for (peer, partitions) in wanted {
             if syncs.can_start(peer, Purpose::CatchUp) {
-                self.asked.insert(peer, local.now);
+                let (asked, times) = self.asked.entry(peer).or_default();
+                (*asked, *times) = (local.now, times.saturating_add(1));
                 syncs.start(local, peer, Purpose::CatchUp, self.epoch, &partitions);
             }
         }
@@ -119,6 +129,47 @@ impl CatchUp {
         for partition in local.standings.catching_up().iter().copied().filter(is_alone).collect::<Vec<_>>() {
             self.consider_voting(local, partition);
         }
+
+        let is_absent: Vec<_> = local
+            .view
+            .present()
+            .iter()
+            .map(|node| *node == local.me || self.is_absent(local, *node))
+            .collect();
+        for (&partition, progress) in &self.progress {
+            let has_all_others =
+                || (0..is_absent.len()).all(|member| is_absent[member] || progress.has(member));
+            if progress.has_only_empty_homes(local, partition) && has_all_others() {
+                local.standings.may_answer(partition);
+            }
+        }
+    }
+
+    /// A node whose disk has failed replies to pings, so it is no suspect, but no sync with it ends.
+    fn is_absent(&self, local: &Local, node: NodeId) -> bool {
+        local.is_suspect(node) || self.asked.get(&node).is_some_and(|(_, times)| *times > 1)
+    }
+
+    /// The peers that a partition should sync with next, and whether they have been found not to suffice.
+    fn sources(&self, local: &Local, partition: Partition, progress: &Progress) -> (Vec<NodeId>, bool) {
+        let mut peers = Vec::new();
+        if local.standings.of(partition).tenure != Tenure::MovedIn {
+            peers.extend(local.neighbours().filter(|node| !progress.has_node(local, *node)));
+        }
+        if peers.iter().any(|node| !self.is_absent(local, *node))
+            || has_enough_homes(local, partition, progress)
+        {
+            return (peers, false);
+        }
+        let mut homes = local.view.ring().homes(partition).to_vec();
+        homes.retain(|home| *home != local.me && !progress.moved_in_homes.contains(home));
+        // With a home absent no census can end in a vote, but a partial one can still end in answers.
+        let is_partial_enough = progress.has_only_empty_homes(local, partition);
+        let needs_census = homes
+            .iter()
+            .all(|home| progress.has_node(local, *home) || is_partial_enough && self.is_absent(local, *home));
+        peers.extend(homes);
+        (peers, needs_census)
     }
 
     pub fn credit(&mut self, local: &mut Local, finished: Vec<Synced>) {
@@ -127,6 +178,7 @@ impl CatchUp {
         }
         self.check_epoch(local);
         for Synced { peer, partition, standing, epoch } in finished {
+            self.asked.entry(peer).and_modify(|(_, times)| *times = 0);
             let own = local.standings.of(partition);
             if !own.is_home || own.fitness == Fitness::Votes {
                 continue;
@@ -179,24 +231,6 @@ impl CatchUp {
         local.standings.may_vote(partition, &mut local.store);
         self.progress.remove(&partition);
     }
-}
-
-/// The peers that a partition should sync with next, and whether they have been found not to suffice.
-fn sources(local: &Local, partition: Partition, progress: &Progress) -> (Vec<NodeId>, bool) {
-    if local.standings.of(partition).tenure != Tenure::MovedIn {
-        let is_due = |node: &NodeId| !progress.has_node(local, *node) && !local.is_suspect(*node);
-        let due: Vec<_> = local.neighbours().filter(is_due).collect();
-        if !due.is_empty() {
-            return (due, false);
-        }
-    }
-    if has_enough_homes(local, partition, progress) {
-        return (Vec::new(), false);
-    }
-    let mut homes = local.view.ring().homes(partition).to_vec();
-    homes.retain(|home| *home != local.me && !progress.moved_in_homes.contains(home));
-    let needs_census = homes.iter().all(|home| progress.has_node(local, *home));
-    (homes, needs_census)
 }
 
 fn has_enough_homes(local: &Local, partition: Partition, progress: &Progress) -> bool {

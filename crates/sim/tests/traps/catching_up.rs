@@ -2,7 +2,7 @@
 
 use cartwheel_history::{Read, Write};
 use cartwheel_protocol::Traffic;
-use cartwheel_sim::{add, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Shape, add, cart, millis, seconds};
 
 use crate::{beside, cart_bound_for, may_bring_rows, neighbours, nine, three};
 
@@ -234,4 +234,34 @@ fn a_crash_while_regrown_trees_are_being_stored_hides_no_row() {
         assert_eq!(cluster.node(a).unwrap().status().home_rows, 100, "after {wait} ms");
         cluster.finish();
     }
+}
+
+/// It replies to pings, so it is no suspect, but it can never be synced with.
+#[test]
+fn a_neighbour_with_a_broken_disk_does_not_keep_a_wiped_home_empty() {
+    let key = cart("k");
+    let (mut cluster, [a, b, _]) = nine(&key);
+    cluster.save(b, &key, add("mug", 1));
+    cluster.run_for(seconds(2));
+    let [broken, _] = neighbours(&cluster, a);
+    cluster.fail_reads(broken);
+    cluster.restart(broken);
+    cluster.wipe(a);
+    cluster.start(a);
+    cluster.run_for(seconds(30));
+    assert!(cluster.holders(&key).contains(&a));
+    cluster.finish();
+}
+
+#[test]
+fn a_death_during_the_founding_leaves_reads_degraded_and_not_refused() {
+    let mut cluster = Cluster::new(Shape::default(), 0);
+    cluster.run_for(seconds(1));
+    cluster.crash(8);
+    cluster.run_for(seconds(5));
+    for key in (0..20).map(|number| cart(&number.to_string())) {
+        cluster.save(0, &key, add("mug", 1));
+        assert_eq!(cluster.shows(0, &key), "1 mug (degraded)");
+    }
+    cluster.finish();
 }
