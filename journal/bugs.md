@@ -37,3 +37,4 @@
 | Lanes opened in a burst were never closed, so one hiccup left the hottest cart large and slow for good. No wrong answer. | The 600-node run | Lanes beyond 32 go only to lines that stay |
 | A newcomer or wiped home turned to the other homes only after every neighbour that was not a suspect. One with a broken disk answers pings, so it kept them empty for as long as it was broken. | Reading the code, then a story | A neighbour is not waited for once a sync with it has come to nothing. It is still needed for a vote |
 | If a member died in a cluster's first three seconds, the census could not end, and every read of every key was refused until it came back or was removed. | Reading the code, then a story | A home answers, degraded, once it has synced with another home and with every member that it can |
+| A disk from before a partition was lost and regained still said "moved in". Its node voted, and vouched for a wiped home, without asking the leaver that had replaced it and held the last copy of a write. Reads lacked it and were not degraded. | Reading the code, then a story | A node that hears of a change in its data center before it has caught up moves in again |

@@ -29,6 +29,13 @@ Schedules that broke earlier drafts, all before any code ran:
 5. *All three homes are new,* as in a burst of joins on a small cluster, and reads are refused until the copy ends. So a
    former home answers, degraded, until it starts to release rows.
 
+Two more were found by reading the finished code, and are now stories:
+
+6. *A leaver that nobody replaces.* With a data center short, "all the other homes" is one, and the write's second copy is on
+   the leaver. So too few homes and a leaver call for a census.
+7. *An old disk's bit is old too.* It may be from before the node lost the partition and got it back, and then nobody asks the
+   node that had it in between. So a join or leave in its data center clears the bit wherever the node has yet to vote.
+
 **What it costs.** A dead neighbour keeps a newcomer from voting until it returns or is removed; so does any dead member,
 when a census is needed. Reads then lean on the other homes or are marked degraded. We took that over a wrong answer.
 

@@ -121,6 +121,11 @@ impl Local {
 
     /// Takes in member records, moves to the ring they imply, and returns those that were news.
     pub fn accept(&mut self, records: impl IntoIterator<Item = Arc<Member>>) -> Vec<Arc<Member>> {
+        let (mut has_dc_changed, records) = (false, Vec::from_iter(records));
+        for record in records.iter().filter(|record| record.dc == self.settings.me.dc) {
+            let place = |record: &Arc<Member>| (record.generation, record.phase);
+            has_dc_changed |= self.view.members().get(record.id()).map(place) < Some(place(record));
+        }
         let news = self.view.merge(&self.settings.layout, records);
         for record in &news {
             self.store.put_member(record);
@@ -130,6 +135,9 @@ impl Local {
         }
         if !news.is_empty() && self.store.is_open() {
             self.standings.follow(self.view.ring(), self.dc, self.me, &mut self.store);
+            if has_dc_changed {
+                self.standings.doubt_tenures(&mut self.store);
+            }
         }
         self.counters.member_changes += news.len() as u64;
         news

@@ -91,6 +91,14 @@ impl Standings {
         }
     }
 
+    /// Someone has come or gone in this data center. If the disk is old, that may be old news, and this node
+    /// may have lost a partition and got it back since. So wherever it has yet to vote, it moves in again.
+    pub fn doubt_tenures(&mut self, store: &mut Store) {
+        for partition in self.catching_up.clone() {
+            self.set_tenure(partition, Tenure::None, store);
+        }
+    }
+
     pub fn of(&self, partition: Partition) -> Standing {
         self.all[partition.index()]
     }

@@ -265,3 +265,30 @@ fn a_death_during_the_founding_leaves_reads_degraded_and_not_refused() {
     }
     cluster.finish();
 }
+
+/// Its disk says that it has moved in, but that was before it was replaced. The write is with its replacement.
+#[test]
+fn an_old_disk_does_not_vouch_for_a_partition_that_it_has_lost_and_regained() {
+    let (mut cluster, [a, b, c]) = three();
+    let key = cart_bound_for(&cluster, &["a2"]);
+    cluster.run_for(millis(100));
+    let old = cluster.snapshot(a);
+    let newcomer = cluster.join(0);
+    cluster.settle();
+    cluster.hold(move |packet| [a, c].contains(&packet.to) && may_bring_rows(packet));
+    let write = cluster.save(b, &key, add("mug", 1));
+    assert_eq!(cluster.says(write), "saved");
+    cluster.run_for(seconds(3));
+
+    cluster.roll_back(old);
+    cluster.wipe(b);
+    cluster.take_held();
+    cluster.hold(move |packet| packet.from == newcomer && matches!(packet.kind, "survey" | "nudge"));
+    cluster.leave(newcomer, c);
+    cluster.start(b);
+    cluster.run_for(seconds(1));
+    cluster.start(a);
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.shows(c, &key), "1 mug");
+    cluster.finish();
+}
