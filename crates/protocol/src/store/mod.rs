@@ -130,9 +130,13 @@ impl Store {
     }
 
     /// Drops a row, if it still has this digest. Returns the row that was dropped.
+    ///
+    /// One that has changed since the last batch stays too. Its write will be confirmed when the next is
+    /// synced, so that batch must hold it.
     pub fn release(&mut self, key: &Key, digest: Digest) -> Result<Option<Arc<Row>>, NoDisk> {
         let before = self.encoded_row(key)?;
-        if Digest::of_row(key, &before) != digest {
+        let entry = layout::row(self.layout.partition_of(key), key);
+        if self.staging.awaits_next_batch(&entry) || Digest::of_row(key, &before) != digest {
             return Ok(None);
         }
         let row = self.decode(key, &before)?;

@@ -127,6 +127,10 @@ impl Staging {
         }
     }
 
+    pub fn awaits_next_batch(&self, key: &[u8]) -> bool {
+        self.filling.entries.contains_key(key)
+    }
+
     pub fn can_flush(&self) -> bool {
         self.is_open() && self.in_flight.is_none() && !self.filling.is_empty()
     }

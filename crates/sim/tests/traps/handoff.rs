@@ -6,7 +6,7 @@ use std::rc::Rc;
 use cartwheel_history::Write;
 use cartwheel_protocol::Traffic;
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, add, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
 
 use crate::{cart_bound_for, may_bring_rows, neighbours, nine, three};
 
@@ -196,4 +196,23 @@ fn a_write_that_no_home_got_does_not_wait_for_a_home_that_stays_away() {
     cluster.run_for(seconds(20));
     assert_eq!(cluster.shows(a, &key), "1 mug");
     cluster.finish();
+}
+
+/// Found by random search. With two homes, the stand-in's is the third disk that W=3 asks for.
+#[test]
+fn a_stand_in_does_not_confirm_a_write_that_it_let_go_before_syncing() {
+    for seed in 0..20 {
+        let (key, mut cluster) =
+            (cart("k"), Cluster::settled(Shape { nodes_per_dc: 1, ..Shape::default() }, seed));
+        cluster.join(0);
+        cluster.leave(2, 2);
+        cluster.settle();
+        let stand_in = cluster.strangers(&key).into_iter().find(|host| cluster.is_awake(*host)).unwrap();
+        cluster.slow_disk(stand_in, millis(800));
+        for _ in 0..20 {
+            cluster.begin(stand_in, &key, Write { w: 3, ..add("mug", 1) });
+            cluster.run_for(millis(170));
+        }
+        cluster.finish();
+    }
 }
