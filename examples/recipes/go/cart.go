@@ -4,21 +4,21 @@ package main
 import (
 	"bufio"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log"
 	"os"
-	"slices"
+	"sort"
 	"strings"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/redis/go-redis/v9"
 )
 
 // add adds once, however often it is sent. It returns the line's quantity.
 func add(ctx context.Context, store *redis.ClusterClient, cart, item string, quantity any) (int64, error) {
-	key := rand.Text()
+	key := uuid.NewString()
 	// Well within the two minutes that a key is remembered.
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
@@ -52,15 +52,18 @@ func main() {
 		case "clear":
 			err = store.Del(ctx, cart).Err()
 		}
-		items, readErr := store.HGetAll(ctx, cart).Result()
-		if err := errors.Join(err, readErr); err != nil {
+		if err != nil {
+			log.Fatal(err)
+		}
+		items, err := store.HGetAll(ctx, cart).Result()
+		if err != nil {
 			log.Fatal(err)
 		}
 		var lines []string
 		for item, quantity := range items {
 			lines = append(lines, item+"="+quantity)
 		}
-		slices.Sort(lines)
+		sort.Strings(lines)
 		fmt.Println(strings.Join(lines, " "))
 	}
 }
