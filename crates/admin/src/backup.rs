@@ -6,9 +6,18 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use cartwheel_runtime::check_name;
+use serde::{Deserialize, Serialize};
 
 use crate::Admin;
 use crate::api::Backup;
+
+/// An order is repeated to see how far it has got. The number tells that from a later backup of the
+/// same name, which must not be answered with the old copy.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Attempt {
+    pub name: String,
+    pub number: i64,
+}
 
 /// A backup's name becomes a folder's.
 pub(crate) fn check_backup_name(name: &str) -> Result<(), String> {
@@ -17,23 +26,23 @@ pub(crate) fn check_backup_name(name: &str) -> Result<(), String> {
 }
 
 impl Admin {
-    /// Starts the backup of this name, unless it is the one last started, and says how far it has got.
-    pub(crate) fn back_up(self: &Arc<Self>, name: String) -> Backup {
+    /// Starts this attempt, unless it is the one last started, and says how far it has got.
+    pub(crate) fn back_up(self: &Arc<Self>, attempt: Attempt) -> Backup {
         let mut latest = self.latest_backup.lock().unwrap();
-        match (&*latest, check_backup_name(&name)) {
+        match (&*latest, check_backup_name(&attempt.name)) {
             (_, Err(reason)) => Backup::Failed { reason },
-            (Some((last, state)), _) if *last == name => state.clone(),
+            (Some((last, state)), _) if *last == attempt => state.clone(),
             (Some((last, Backup::Running)), _) => {
-                Backup::Failed { reason: format!("the backup {last} is still running") }
+                Backup::Failed { reason: format!("the backup {} is still running", last.name) }
             }
             _ => {
-                *latest = Some((name.clone(), Backup::Running));
+                *latest = Some((attempt.clone(), Backup::Running));
                 let admin = self.clone();
                 tokio::spawn(async move {
                     let failed = |error| Backup::Failed { reason: format!("{error:#}") };
-                    let state = admin.save(&name).await.unwrap_or_else(failed);
-                    tracing::info!(name, ?state, "backup finished");
-                    *admin.latest_backup.lock().unwrap() = Some((name, state));
+                    let state = admin.save(&attempt.name).await.unwrap_or_else(failed);
+                    tracing::info!(name = attempt.name, ?state, "backup finished");
+                    *admin.latest_backup.lock().unwrap() = Some((attempt, state));
                 });
                 Backup::Running
             }

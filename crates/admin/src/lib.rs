@@ -51,7 +51,7 @@ struct Admin {
     started_at: SystemTime,
     calls: roll_call::Calls,
     gathered: Arc<tokio::sync::Mutex<overview::Gathered>>,
-    latest_backup: Mutex<Option<(String, api::Backup)>>,
+    latest_backup: Mutex<Option<(backup::Attempt, api::Backup)>>,
 }
 
 /// Starts answering other nodes' roll calls, and returns the routes for the HTTP listener, which

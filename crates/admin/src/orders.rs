@@ -3,16 +3,16 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use cartwheel_clients::http::Problem;
 use cartwheel_runtime::Link;
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::Admin;
 use crate::api::{Accepted, Backup, Outcomes, Pacing, Retune};
-use crate::backup::check_backup_name;
+use crate::backup::{Attempt, check_backup_name};
 use crate::roll_call::Order;
 
 /// Have every member compare its Merkle trees with the other replicas' now
@@ -35,16 +35,25 @@ pub(crate) async fn retune(
     Ok(Json(admin.call_roll(Order::Retune(retune)).await?.into()))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Occasion {
+    /// A new number for each backup, if its name may have been used before.
+    #[serde(default)]
+    attempt: i64,
+}
+
 /// Have every member copy its data to its backup directory. Repeat the request to see how far each has got
 #[utoipa::path(put, path = "/v1/admin/backups/{name}", tag = "admin",
-    params(("name" = String, Path, pattern = "^[A-Za-z0-9_-][A-Za-z0-9_.-]{0,62}$")),
+    params(("name" = String, Path, pattern = "^[A-Za-z0-9_-][A-Za-z0-9_.-]{0,62}$"), Occasion),
     responses((status = 200, description = "The state of each member's copy", body = Outcomes<Backup>), Problem))]
 pub(crate) async fn back_up(
     State(admin): State<Arc<Admin>>,
     Path(name): Path<String>,
+    Query(Occasion { attempt }): Query<Occasion>,
 ) -> Result<Json<Outcomes<Backup>>, Problem> {
     check_backup_name(&name).map_err(|reason| Problem::new(StatusCode::BAD_REQUEST, reason))?;
-    Ok(Json(admin.call_roll(Order::Backup(name)).await?.into()))
+    Ok(Json(admin.call_roll(Order::Backup(Attempt { name, number: attempt })).await?.into()))
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]

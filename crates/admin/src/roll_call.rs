@@ -20,6 +20,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::Admin;
 use crate::api::{Accepted, Outcome, Outcomes, Retune};
+use crate::backup::Attempt;
 
 /// Together about as long as the failure detector waits: an overloaded node is slow, not gone.
 const ROUNDS: u32 = 6;
@@ -30,7 +31,7 @@ pub(crate) enum Order {
     Report,
     Repair,
     Retune(Retune),
-    Backup(String),
+    Backup(Attempt),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -168,7 +169,7 @@ impl Admin {
                 tracing::info!(?pacing, "retuned by an operator");
                 to_raw_value(&crate::api::Pacing::from(pacing))
             }
-            Order::Backup(name) => to_raw_value(&self.back_up(name)),
+            Order::Backup(attempt) => to_raw_value(&self.back_up(attempt)),
         };
         Ok(reply.expect("replies are plain data"))
     }

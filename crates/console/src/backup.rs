@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use cartwheel_admin::api::{self, Node, Outcomes};
@@ -26,7 +26,8 @@ impl Backup {
         let client = self.connection.open()?;
         let released = |node: &Node| Some((node.name.clone(), node.vitals.as_ref()?.done.rows_released));
         let released_before = client.overview()?.nodes().filter_map(released).collect();
-        let path = format!("/v1/admin/backups/{}", encode(&self.name));
+        let attempt = UNIX_EPOCH.elapsed()?.as_micros();
+        let path = format!("/v1/admin/backups/{}?attempt={attempt}", encode(&self.name));
         let outcomes = loop {
             let outcomes: Outcomes<api::Backup> = client.send("PUT", &path, &[], &[])?;
             if !outcomes.nodes.iter().any(|said| matches!(said.outcome, api::Backup::Running)) {

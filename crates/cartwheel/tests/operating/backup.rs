@@ -80,3 +80,17 @@ fn a_destroyed_cluster_comes_back_with_every_write_saved_before_its_backup() -> 
     );
     Ok(())
 }
+
+#[test]
+fn an_old_copy_is_never_passed_off_as_a_new_one_of_the_same_name() -> Result<()> {
+    let cluster = Cluster::start(Spec { datacenters: vec!["east".into()], ..spec(1) })?;
+    let copy = cluster.node("east-1").data_dir.join("backups/nightly");
+    cartwheel(&cluster, "backup nightly").text()?;
+    expect_in(&cartwheel(&cluster, "backup nightly").complaint()?, "incomplete");
+
+    // As the runbook says to, once it is off the machine.
+    fs::remove_dir_all(&copy)?;
+    cartwheel(&cluster, "backup nightly").text()?;
+    assert!(copy.join("east-1/identity").is_file());
+    Ok(())
+}
