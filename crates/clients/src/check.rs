@@ -91,6 +91,8 @@ impl Checker {
             Edit::Put(_) => false,
             Edit::Delete => true,
         };
+        // Many languages send an empty string for one that was never set.
+        let context = context.filter(|sealed| !sealed.is_empty());
         if needs_context && context.is_none() {
             return Err(Wrong::NoContext);
         }

@@ -82,7 +82,7 @@ fn over_http() -> Result<()> {
         (after_add(json!({"op": "double", "item": "mug"})), "must be add or set"),
         (after_add(json!({"op": "clear", "item": "mug"})), "must be add or set"),
         (after_add(json!({"op": "remove", "item": "mug"})), "read the key first"),
-        (clearing(""), "context is not valid"),
+        (clearing(""), "read the key first"),
         (clearing(forged), "context is not valid"),
         (clearing(&context[..context.len() - 4]), "context is not valid"),
         (clearing(token), "context is not valid"),

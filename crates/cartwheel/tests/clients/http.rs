@@ -45,6 +45,31 @@ fn a_cart_is_edited_with_contexts_tokens_and_idempotency_keys() -> Result<()> {
 }
 
 #[test]
+fn fields_that_a_client_sends_with_every_request_do_no_harm() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let mut client = cluster.client(NODE);
+    for (no_context, item) in [(Value::Null, "mug"), (json!(""), "pen")] {
+        let body = json!({"context": no_context, "changes": [{"op": "add", "item": item, "quantity": 2}]});
+        let saved = client.send_json("POST", "/v1/carts/alice?r=1&w=1", &[], &body)?.json()?;
+        assert!(saved.get("context").is_none());
+    }
+    for (change, left) in [
+        (json!({"op": "remove", "item": "mug", "quantity": 1}), json!({"pen": 2})),
+        (json!({"op": "clear", "item": "", "quantity": 0}), json!({})),
+    ] {
+        let cart = client.cart("alice?r=1&w=1&strict=True")?.json()?;
+        client.change("alice", &cart["context"], change)?.json()?;
+        assert_eq!(client.cart("alice")?.json()?["items"], left);
+    }
+
+    let no_context = [("Cartwheel-Context", "")];
+    client.send("PUT", "/v1/objects/note", &no_context, b"kept")?.json()?;
+    assert_eq!(client.send("DELETE", "/v1/objects/note", &no_context, b"")?.status, 400);
+    assert_eq!(Client::values(&client.object("note?page=")?.json()?["versions"])?, [b"kept"]);
+    Ok(())
+}
+
+#[test]
 fn a_key_is_any_bytes_and_a_cart_any_size() -> Result<()> {
     let cluster = one_node(&[])?;
     let mut client = cluster.client(NODE);

@@ -113,14 +113,16 @@ impl Fields {
         let whole = |number: Number| {
             number.as_f64().filter(|number| number.fract() == 0.0).map(|number| number as i64)
         };
-        match (self.op.as_str(), self.item, self.quantity) {
+        // A client with one type for all changes sends every field. But a clear that names an item may
+        // have meant only that one.
+        match (self.op.as_str(), self.item.as_deref(), self.quantity) {
             ("add", Some(item), Some(quantity)) => check::add(item.as_bytes(), whole(quantity)),
             ("set", Some(item), Some(quantity)) => check::set(item.as_bytes(), whole(quantity)),
-            ("remove", Some(item), None) => Ok(Change::Remove { item: check::item(item.as_bytes())? }),
-            ("clear", None, None) => Ok(Change::Clear),
+            ("remove", Some(item), _) => Ok(Change::Remove { item: check::item(item.as_bytes())? }),
+            ("clear", None | Some(""), _) => Ok(Change::Clear),
             _ => Err(Wrong::Syntax(
-                "a change's op must be add or set (with an item and a quantity), remove (with an item alone) \
-                 or clear (with neither)"
+                "a change's op must be add or set (with an item and a quantity), remove (with an item) \
+                 or clear (with no item)"
                     .into(),
             )),
         }
@@ -147,7 +149,7 @@ enum Shape {
         #[schema(minimum = 0, maximum = 1_000_000)]
         quantity: u32,
     },
-    /// Takes out the units of this item that the context saw.
+    /// Takes out all the units of this item that the context saw. To take out some, use `set`.
     Remove {
         #[schema(max_length = 1024)]
         item: String,

@@ -62,10 +62,11 @@ impl Query {
             let is_repeated = match &*name {
                 "r" => query.r.replace(checker.quorum('r', value.as_bytes())?).is_some(),
                 "w" => query.w.replace(checker.quorum('w', value.as_bytes())?).is_some(),
+                "page" if value.is_empty() => false,
                 "page" => query.page.replace(check::decode_page(value.as_bytes())?).is_some(),
                 "strict" => {
-                    let strict =
-                        value.parse().map_err(|_| Wrong::Syntax("strict must be true or false".into()));
+                    let strict = value.to_ascii_lowercase().parse();
+                    let strict = strict.map_err(|_| Wrong::Syntax("strict must be true or false".into()));
                     query.strict.replace(strict?).is_some()
                 }
                 "after" => {
