@@ -17,7 +17,7 @@ for this.
 
 **Web pages.** The usual guard is to insist on a JSON content type, but `curl -d` must work. So `Origin` is checked, on the
 data API as well as the admin API. DNS rebinding passes that check, and shows only in `Host`. A list of allowed hosts would
-have tripped every `node1:8080`; names with no dot are let through, since nobody can register one.
+have tripped every `carts:8080`; names with no dot are let through, since nobody can register one.
 
 **Rotation.** The files are read again each second. A signal would need someone to send it, and Kubernetes does not when it
 swaps a mounted secret.

@@ -43,3 +43,10 @@ disagreement about the ring into a loop. So any node serves any key, and the gui
 
 Killing a node under the recipes showed that clients recover, but would have passed with a plain `HINCRBY` most of the time:
 the kill seldom lands between a write and its reply. So each recipe also runs through a proxy that loses every other reply.
+
+## Which versions
+
+The recipes began on the newest clients, go-redis 9.24 and ioredis 6.2, and the timings above are theirs. They need
+Go 1.26 and Node 20, and Debian 12 has 1.19 and 18, so `scripts/test` could not pass on a fresh machine. Fetching
+toolchains from outside Debian would have made the set-up longer and easier to break. The recipes now use go-redis 9.14
+and ioredis 5.11.
