@@ -9,7 +9,7 @@ use clap::{Args, ValueEnum};
 #[derive(Args, Clone, Debug)]
 pub struct Options {
     /// The HTTP address of any node. The others are found through it.
-    #[arg(long, env = "CARTWHEEL_ADDR", value_name = "HOST:PORT", value_parser = crate::survey::resolve, required_unless_present = "merge")]
+    #[arg(long, env = "CARTWHEEL_ADDR", value_name = "HOST:PORT", value_parser = crate::survey::resolve, default_value = "127.0.0.1:8080")]
     pub addr: Vec<SocketAddr>,
 
     #[command(flatten)]
