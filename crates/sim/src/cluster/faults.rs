@@ -60,11 +60,11 @@ impl Cluster {
     }
 
     pub(super) fn stop(&mut self, host: Host) {
+        self.abandon_batch(host);
         let Some(process) = self.machines[host].process.take() else { return };
         add(&mut self.past_counters, &process.node.counters());
         self.end_fault(process.pause.map(|pause| pause.fault));
         self.machines[host].down = Some(self.begin_fault(FaultKind::Down(self.name(host).into())));
-        self.abandon_batch(host);
         self.hang_up(host);
     }
 

@@ -102,12 +102,18 @@ impl Cluster {
         else {
             return;
         };
+        let has_lost_disks =
+            self.history.faults.iter().any(|fault| matches!(fault.kind, FaultKind::DiskLost { .. }));
         for host in self.hosts() {
             let record = self.node(via).and_then(|node| node.members().get(self.machines[host].member.id()));
             match (self.standing(host), record.map(|record| record.phase)) {
                 (Standing::Leaving, Some(Phase::Active)) => self.order(host, Standing::Leaving, via),
                 (gone @ (Standing::Removed | Standing::Returned), Some(Phase::Active | Phase::Leaving)) => {
                     self.order(host, gone, via)
+                }
+                // All who knew that it had left have lost their disks, so it looks like any dead member.
+                (Standing::Left, Some(Phase::Active | Phase::Leaving)) if has_lost_disks => {
+                    self.order(host, Standing::Removed, via)
                 }
                 _ => continue,
             };
