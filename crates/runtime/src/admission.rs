@@ -14,7 +14,7 @@ use cartwheel_protocol::Time;
 
 const WINDOW: Duration = Duration::from_millis(250);
 /// The mean queueing that is put up with, beyond two round trips: one for a lease, one for the write.
-const QUEUEING: Duration = Duration::from_millis(60);
+const QUEUEING: Duration = Duration::from_millis(200);
 const SLOW_WINDOWS_TOLERATED: u32 = 2;
 const LOWEST_LIMIT: usize = 64;
 
@@ -133,7 +133,7 @@ mod tests {
         trial.run(10_000, 2, 20 * MS, false);
         for _ in 0..20 {
             let latency = trial.run(100, 2, 20 * MS, false);
-            assert!((50 * MS..150 * MS).contains(&latency), "{latency:?}, where 4,096 would take 2 s");
+            assert!((150 * MS..350 * MS).contains(&latency), "{latency:?}, where 4,096 would take 2 s");
         }
         trial.run(1500, 1000, 20 * MS, false);
         assert_eq!(trial.admission.limit, 4096);
@@ -143,7 +143,7 @@ mod tests {
     fn neither_a_bad_moment_nor_slow_refusals_lower_the_limit() {
         let mut trial = Trial::new();
         for (millis, least, is_refusal) in
-            [(500, 20, false), (450, 200, false), (500, 20, false), (9000, 900, true)]
+            [(500, 20, false), (650, 300, false), (500, 20, false), (9000, 900, true)]
         {
             trial.run(millis, 100, least * MS, is_refusal);
             assert_eq!(trial.admission.limit, 4096);
