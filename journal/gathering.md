@@ -31,9 +31,16 @@ compaction, so they are off. `MALLOC_CONF=thp:always _RJEM_MALLOC_CONF=thp:alway
 was to sleep when events are frequent, but that same lone client makes tens of thousands a second. So the turn is a tenth of
 the mean latency and the sync a third, and below 1,000 requests a second or 2 ms there is no waiting.
 
-**What it costs.** In a closed loop, waiting is throughput. Three nodes, no link delay and 1,024 requests in flight gave 225,000
-and 151,000 operations/s without gathering, and 114,000 and 126,000 with it, for the same CPU an operation (61,000 to 70,000 a
-second). That was on the same overloaded machine, whose own delays the periods followed.
+**Where that went wrong.** Latency also comes from queues, and in a closed loop waiting is throughput. Three nodes, no link
+delay, 1,024 requests in flight, five alternating pairs on the same overloaded machine:
+
+| | Thousands of operations/s | Read p99, ms | Thousands per CPU-second |
+|---|---|---|---|
+| At once | 225, 151, 171, 157, 150 | 12, 17, 15, 19, 17 | 69, 70, 59, 67, 63 |
+| Gathering | 114, 126, 137, 141, 146 | 49, 28, 18, 33, 36 | 61, 69, 58, 66, 67 |
+
+A queue had already done the gathering, and the sleep only added to it. So the latency that counts is now capped at the longest
+link's round trip, and with no link delay a node never waits.
 
 ## Rows that are not in memory
 

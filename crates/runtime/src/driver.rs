@@ -146,7 +146,7 @@ impl Driver {
     /// Sends and syncs what has gathered. Ready if it is already time for another turn.
     fn flush(&mut self, cx: &mut Context) -> Poll<()> {
         let now = clock::now();
-        self.rhythm.review(now);
+        self.rhythm.review(now, || self.node.longest_round_trip());
         self.warmer.review(now);
         self.handle.show_admission_limit(self.admission.limit());
         self.peers.flush();

@@ -2,9 +2,9 @@
 //!
 //! Waking a thread, sending a packet and syncing the disk each cost about as much as a request does,
 //! and a node that answers every event at once pays for them nearly every time. So while requests are
-//! many, and slow anyway, it sleeps out a short period from one turn to the next, and leaves a longer
-//! one between syncs. Both are small shares of the latency that its clients see. Where that is low, or
-//! requests are few, it does not wait at all.
+//! many, and slow anyway because of the links, it sleeps out a short period from one turn to the next,
+//! and leaves a longer one between syncs. Both are small shares of the latency that its clients see.
+//! Where that is low, or requests are few, it does not wait at all.
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -81,13 +81,14 @@ impl Rhythm {
         self.waited += latency.min(LONGEST_SAMPLE);
     }
 
-    pub(crate) fn review(&mut self, now: Time) {
+    /// Latency beyond the longest `round_trip` comes from queues, and those gather work by themselves.
+    pub(crate) fn review(&mut self, now: Time, round_trip: impl FnOnce() -> Duration) {
         let window = now - self.window_began;
         if window < WINDOW {
             return;
         }
         let is_busy = BUSY_GAP * self.requests >= window;
-        let latency = if is_busy { self.waited / self.requests } else { Duration::ZERO };
+        let latency = if is_busy { round_trip().min(self.waited / self.requests) } else { Duration::ZERO };
         self.turn_micros.store(TURN.at(latency).as_micros() as u64, Relaxed);
         self.between_syncs = SYNC.at(latency);
         (self.window_began, self.requests, self.waited) = (now, 0, Duration::ZERO);
@@ -103,21 +104,22 @@ mod tests {
     use super::*;
 
     /// The two periods in microseconds, after a window with these requests.
-    fn periods_after(requests: &[(u32, u64)]) -> (u64, u128) {
+    fn periods_after(round_trip_micros: u64, requests: &[(u32, u64)]) -> (u64, u128) {
         let mut rhythm = Rhythm::default();
         for &(count, micros) in requests {
             (0..count).for_each(|_| rhythm.finished(Duration::from_micros(micros)));
         }
-        rhythm.review(Time::default() + WINDOW);
+        rhythm.review(Time::default() + WINDOW, || Duration::from_micros(round_trip_micros));
         (rhythm.turn_micros.load(Relaxed), rhythm.between_syncs().as_micros())
     }
 
     #[test]
     fn only_many_slow_requests_make_a_node_wait() {
-        assert_eq!(periods_after(&[]), (0, 0));
-        assert_eq!(periods_after(&[(50, 20_000)]), (0, 0));
-        assert_eq!(periods_after(&[(5000, 500), (50, 2_000_000)]), (0, 0));
-        assert_eq!(periods_after(&[(5000, 3_000)]), (300, 0));
-        assert_eq!(periods_after(&[(1000, 20_000)]), (1000, 4000));
+        assert_eq!(periods_after(28_000, &[]), (0, 0));
+        assert_eq!(periods_after(28_000, &[(50, 20_000)]), (0, 0));
+        assert_eq!(periods_after(28_000, &[(5000, 500), (50, 2_000_000)]), (0, 0));
+        assert_eq!(periods_after(28_000, &[(5000, 3_000)]), (300, 0));
+        assert_eq!(periods_after(28_000, &[(1000, 20_000)]), (1000, 4000));
+        assert_eq!(periods_after(100, &[(1000, 20_000)]), (0, 0));
     }
 }
