@@ -38,5 +38,5 @@
 | A newcomer or wiped home turned to the other homes only after every neighbour that was not a suspect. One with a broken disk answers pings, so it kept them empty for as long as it was broken. | Reading the code, then a story | A neighbour is not waited for once a sync with it has come to nothing. It is still needed for a vote |
 | If a member died in a cluster's first three seconds, the census could not end, and every read of every key was refused until it came back or was removed. | Reading the code, then a story | A home answers, degraded, once it has synced with another home and with every member that it can |
 | A disk from before a partition was lost and regained still said "moved in". Its node voted, and vouched for a wiped home, without asking the leaver that had replaced it and held the last copy of a write. Reads lacked it and were not degraded. | Reading the code, then a story | A node that hears of a change in its data center before it has caught up moves in again |
-| A stand-in with a slow disk merged a write, handed the row to the homes and let it go, all before its next batch, and then confirmed a write that its disk never held. With a data center empty, W=3 was met by two disks. | Simulator, 2 seeds in 300,000 (ledger) | A row that is waiting for the next batch is not released |
+| A stand-in with a slow disk merged a write, handed the row to the homes and let it go, all before its next batch, and then confirmed a write that its disk never held. With a data center empty, W=3 was met by two disks. | Simulator, 6 seeds in 400,000 (ledger) | A row that is waiting for the next batch is not released |
 | `cartwheel backup` with the last backup's name copied nothing and said "Complete", even if that copy had been deleted. A nightly job with a fixed name would have kept its first night for ever. | Following the runbook by hand | Each run of the command is a numbered attempt, and a node reports only on that one |

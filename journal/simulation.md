@@ -48,11 +48,21 @@ the acknowledgement from before a wipe, which takes five events in order within 
 - We expected the untested node to fail most seeds. It passed the first thousand; its bugs showed at 1 in 15,000 to 1 in
   150,000. CI's 2,000 seeds would have found none of them, so each has a story of its own, and any change to the protocol
   deserves `scripts/simulate search 100000`.
-- We expected the bugs to be in handoff and catching up, which have the most states. Three of six were in idempotent retries,
+- We expected the bugs to be in handoff and catching up, which have the most states. Three of seven were in idempotent retries,
   the one part with a proof at the top of its file. The proof was sound; the bugs were all in what happens when it does
   not apply: no majority, or no rounds left.
-- Three alarms were the simulator's own. It emptied a data center before the cluster was founded and then demanded founding;
-  it left a removed node switched off with the only copy of a W=1 write; and it compared disks while a batch was in flight.
+- Five alarms were the simulator's own. It emptied a data center before the cluster was founded and then demanded founding;
+  it left a removed node switched off with the only copy of a W=1 write; it compared disks while a batch was in flight; it
+  wanted six copies on five homes after a crash; and its operator never removed a leaver whose one witness had been wiped.
+- We took 230,000 clean seeds for good evidence. Reading the code then found two stale reads in that same commit. One needs a
+  sync that takes seconds, a handoff and a change of ring back again, all at once.
+
+## A failure left standing
+
+One seed founds a second cluster: both nodes that remember are down, the third is wiped, and new nodes make up half of the
+seeds. Only "reach every seed before founding" is sound, and a node must be able to start with seeds that are down. Asking for
+more than half would pass this seed and fix nothing. So the limit is in `docs/promises.md`, and the check is not taught to
+excuse it: a long search fails whenever it gets there.
 
 ## What it cannot see
 
