@@ -25,7 +25,9 @@ Schedules that broke earlier drafts, all before any code ran:
 3. *The source is wiped in the middle of a sync* and truthfully says that it has nothing more. So every reply names the life
    of the disk it came from.
 4. *Three wiped nodes, cut off together,* found a second cluster and answer "empty". So a member list counts only if a
-   founded member holds the same one, or at least half of the seeds do.
+   founded member holds the same one, or the seeds do. We began with half of the seeds, because some may be down; random
+   search then showed that only all of them is sound. The interface lets seeds be down, so half still does in a cluster file's
+   first hour. That is the one use of the wall clock, and a wrong clock only picks the other of these two rules.
 5. *All three homes are new,* as in a burst of joins on a small cluster, and reads are refused until the copy ends. So a
    former home answers, degraded, until it starts to release rows.
 

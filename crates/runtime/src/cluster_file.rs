@@ -4,6 +4,7 @@ use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
@@ -14,11 +15,15 @@ const MAX_PARTITIONS: usize = SLOTS as usize;
 const MAX_DATACENTERS: usize = 16;
 const MAX_REPLICAS: usize = 32;
 const MAX_NAME_BYTES: usize = 63;
+const NEW_FOR_SECONDS: u64 = 3600;
 
 #[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterFile {
     pub id: String,
+    /// In seconds since 1970.
+    #[serde(default)]
+    pub created: u64,
     /// What this node proves to its peers.
     pub secret: Secret,
     /// During a rotation, these are accepted as well.
@@ -45,12 +50,17 @@ pub enum ClusterFileError {
     Wrong(PathBuf, String),
 }
 
+fn unix_seconds() -> u64 {
+    UNIX_EPOCH.elapsed().map_or(0, |age| age.as_secs())
+}
+
 impl ClusterFile {
     /// A new cluster with fresh keys, one replica in each data center, and R = W = 2.
     pub fn generate(datacenters: Vec<String>) -> Self {
         let quorum = datacenters.len().min(2);
         Self {
             id: format!("{:016x}", rand::random::<u64>()),
+            created: unix_seconds(),
             secret: Secret::generate(),
             next_secret: None,
             old_secret: None,
@@ -86,6 +96,11 @@ impl ClusterFile {
         let draft = path.with_added_extension(format!("{}.new", std::process::id()));
         self.create(&draft)?;
         fs::rename(&draft, path).map_err(|error| ClusterFileError::Write(path.into(), error))
+    }
+
+    /// Whether it is so old that nodes with empty disks are more likely wiped than new.
+    pub fn is_old(&self) -> bool {
+        unix_seconds().saturating_sub(self.created) > NEW_FOR_SECONDS
     }
 
     /// N.
@@ -149,7 +164,7 @@ impl ClusterFile {
     }
 
     fn render(&self) -> String {
-        let Self { id, datacenters, replicas_per_dc, partitions, r, w, .. } = self;
+        let Self { id, created, datacenters, replicas_per_dc, partitions, r, w, .. } = self;
         let line = |name, secret: Option<&Secret>| secret.map(|it| format!("{name} = {:?}\n", it.reveal()));
         let secrets = [
             line("secret", Some(&self.secret)),
@@ -160,7 +175,8 @@ impl ClusterFile {
         let context_key = self.context_key.reveal();
         format!(
             "# A Cartwheel cluster. Give every node a copy, and nobody else: it holds the keys.\n\
-             id = {id:?}\n\n\
+             id = {id:?}\n\
+             created = {created}\n\n\
              # Nodes prove this to each other. Change it with `cartwheel secret`.\n\
              {secrets}\n\
              # Signs contexts and tokens. Changing it voids those that clients hold.\n\
@@ -249,7 +265,7 @@ mod tests {
             ("16384", "1000", "power of two"),
             ("\"west\"", "\"east\"", "east is listed twice"),
             ("\"west\"", "\"we st\"", "letters, digits"),
-            (&secret, &secret[4..], "line 5: a key must be 32 bytes"),
+            (&secret, &secret[4..], "line 6: a key must be 32 bytes"),
             ("r = 2", &misplaced, "invalid type"),
         ] {
             let error = ClusterFile::parse(&file.render().replace(right, wrong)).unwrap_err();

@@ -117,7 +117,7 @@ async fn explain_founding(handle: Handle) {
     {
         tracing::warn!(
             members = status.members.len(),
-            "not part of a cluster yet: every data center needs its nodes, and half of the seeds must \
+            "not part of a cluster yet: every data center needs its nodes, and the seeds must \
              be up, reachable by UDP and TCP, and have this cluster file"
         );
         sleep(4 * FOUNDING_REMINDER).await;

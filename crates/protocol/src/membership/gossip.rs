@@ -197,7 +197,7 @@ impl Gossip {
     }
 
     /// A few wiped nodes that can reach only each other look just like a new cluster. What tells them
-    /// apart is their seeds, so at least half of those must have been reached, and found none older.
+    /// apart is their seeds, so those must have been reached, and found none older.
     fn consider_founding(&mut self, local: &mut Local) {
         if local.view.founded {
             return;
@@ -207,7 +207,8 @@ impl Gossip {
         let is_whole = (0..layout.datacenters.len())
             .all(|dc| local.view.ring().members_in(dc) >= layout.replicas_per_dc);
         let is_vouched_for = self.is_echoed || layout.replicas() == 1;
-        if is_whole && is_vouched_for && count(Seed::Reached) >= count(Seed::Silent) {
+        let may_be_silent = if local.settings.founding_needs_every_seed { 0 } else { count(Seed::Reached) };
+        if is_whole && is_vouched_for && count(Seed::Silent) <= may_be_silent {
             self.may_rejoin = false;
             found(local);
         }

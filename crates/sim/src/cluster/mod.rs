@@ -57,6 +57,7 @@ pub struct Shape {
     pub round_trips: [Duration; 3],
     pub cache_bytes: usize,
     pub repair_interval: Duration,
+    pub founding_needs_every_seed: bool,
     /// Whether the ledger holds the nodes to its invariants, which takes time, and honest messages.
     pub audit: bool,
     /// Whether to print every event.
@@ -76,6 +77,7 @@ impl Default for Shape {
             round_trips: [12, 20, 28].map(millis),
             cache_bytes: 1 << 20,
             repair_interval: seconds(10),
+            founding_needs_every_seed: false,
             audit: true,
             trace: std::env::var_os("CARTWHEEL_TRACE").is_some(),
         }
@@ -217,9 +219,9 @@ impl Cluster {
     }
 
     fn settings(&self, host: Host, seeds: usize) -> Settings {
-        let Shape { r, w, cache_bytes, repair_interval, .. } = self.shape;
+        let Shape { r, w, cache_bytes, repair_interval, founding_needs_every_seed, .. } = self.shape;
         let usual = Settings::new(self.machines[host].member.clone(), self.layout.clone());
-        Settings { r, w, seeds, cache_bytes, repair_interval, ..usual }
+        Settings { r, w, seeds, cache_bytes, repair_interval, founding_needs_every_seed, ..usual }
     }
 
     fn stamp(&mut self) -> history::Time {

@@ -66,6 +66,20 @@ fn wiped_nodes_that_cannot_reach_their_seeds_do_not_found_a_second_cluster() {
     assert_eq!(cluster.shows(0, &key), "1 mug");
 }
 
+/// Found by random search. Four of the five seeds are among the wiped.
+#[test]
+fn with_an_old_cluster_file_one_silent_seed_is_enough_to_stop_them() {
+    for founding_needs_every_seed in [false, true] {
+        let mut cluster = Cluster::settled(Shape { founding_needs_every_seed, ..Shape::default() }, 0);
+        let wiped = [0, 1, 2, 3, 7, 8];
+        cluster.isolate(&wiped);
+        wiped.into_iter().for_each(|host| cluster.wipe(host));
+        wiped.into_iter().for_each(|host| cluster.start(host));
+        cluster.run_for(seconds(30));
+        assert_eq!(cluster.node(0).unwrap().status().founded, !founding_needs_every_seed);
+    }
+}
+
 /// Found by random search.
 #[test]
 fn a_leaver_does_not_exit_on_the_word_of_another_leaver() {
