@@ -58,3 +58,10 @@ fn repair_sends_a_few_times_the_size_of_what_differs() {
     // If both of the stale replica's peers compare with it at the same moment, the hashes are sent twice.
     run("repair --links none --partitions 2048 --carts 125000 --idle 2 --leeway 1.6");
 }
+
+#[test]
+fn carts_that_were_loaded_in_bulk_are_served_through_a_kill_and_a_salvage() {
+    run(
+        "larger-than-memory --gigabytes 0.005 --memory-mib 0 --parts compaction,salvage --rate 500 --seconds 2",
+    );
+}

@@ -33,7 +33,7 @@ pub struct Args {
     /// Of keys and rows. Leave as much disk free, and a fifth more
     #[arg(long, default_value_t = 20.0)]
     gigabytes: f64,
-    /// For each node, page cache included
+    /// For each node, page cache included; 0 for no limit, which needs no cgroup
     #[arg(long, default_value_t = 2048)]
     memory_mib: u64,
     /// The carts that shoppers use, by Zipf 0.99. They lie scattered among the rest
@@ -129,7 +129,12 @@ impl Trial {
             spec.links = Default::default();
         }
         let cgroup = |_| Cgroup::limited_to(args.memory_mib << 20, args.cgroup.as_deref());
-        let cgroups = (0..spec.datacenters.len()).map(cgroup).collect::<Result<Vec<_>>>()?;
+        let cgroups = spec
+            .datacenters
+            .iter()
+            .filter(|_| args.memory_mib > 0)
+            .map(cgroup)
+            .collect::<Result<Vec<_>>>()?;
         let paths = cgroups.iter().map(|cgroup| cgroup.0.clone()).collect();
         let mut cluster =
             Cluster::plan(Spec { nodes_per_dc: 1, cgroups: paths, patience: PATIENCE, ..spec })?;
@@ -182,7 +187,8 @@ impl Trial {
         findings.note(&format!("**{part}**: the machine's load average"), load_average);
         self.speed(&report, load, &watch, findings);
         let resident = megabytes(resident.max(self.peak_resident_bytes(&name)?));
-        let peak = megabytes(self.cgroups[self.cgroups.len() - 1].peak_bytes()? as f64);
+        let peak = self.cgroups.last().map(Cgroup::peak_bytes).transpose()?;
+        let peak = peak.map_or("no limit".into(), |bytes| megabytes(bytes as f64));
         findings.note("Most memory: resident, and with the page cache", format!("{resident}, {peak}"));
         findings.note("Most disk bytes per stored byte", format!("{:.2}", disk as f64 / stored_bytes));
         if let Some(Start { serves, votes }) = start {
