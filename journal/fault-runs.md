@@ -9,7 +9,7 @@ exit path. `crates/harness` covers those, and is only worth its time if its faul
 |---|---|---|
 | No process left behind | A shell leads the nodes' process group, and kills it when its input closes | A parent-death signal fires when the spawning *thread* ends, and tests start nodes from short-lived threads |
 | Cuts and delay | The node's own `--allow-faults` links | Firewall rules need root and cannot delay. The price: a node restarted inside a cut can send for a few milliseconds before it is told |
-| A disk that cannot be written | Both a filled tmpfs, where we may mount one, and a file size limit of zero | Either alone. The limit gives the wrong error code, and a full disk often does not bite: in the published run the node wrote on into space that it had reserved |
+| A disk that cannot be written | Both a filled tmpfs, where we may mount one, and a file size limit of zero | Either alone. The limit gives the wrong error code, and a full disk often does not bite: in some runs the node wrote on into space that it had reserved |
 | An HTTP client | Ninety lines of our own | A library that resends by itself, or cannot tell "never sent" from "no answer", falsifies the record |
 | Racing retries | One keyed write in twenty is abandoned after 1 ms and sent elsewhere; one saved write in ten is sent again | Waiting for faults to cause retries gives a handful a run |
 
@@ -24,6 +24,19 @@ kept it busy (see [bugs.md](bugs.md)). The short tests had missed that: at 400 o
 
 They did not find the stale reads around ring changes that the simulator and a reading of the code did. Those need two or three
 rare events to meet, and these runs cause one trouble at a time.
+
+## Again, after the last fixes
+
+`scripts/faults --rate 2000 --shoppers 90` on 9074595, with new seeds, once each, side by side on a busy shared machine. Each went
+through all 23 troubles. The first is [the published report](../docs/faults/report.md).
+
+| Options | N | Operations | Anomalies | Writes saved | Excused by a lost disk | Fresh reads | Retries held to once / allowed to double | Worst p99 of a trouble, read / write |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `--seed 4103` | 3 | 386,769 | 0 | 183,516 | 14,530 | 170,989 | 7,978 / 7,085 | 701 / 268 ms |
+| `--seed 4106 --replicas-per-dc 2` | 6 | 445,237 | 0 | 212,509 | 16,826 | 191,292 | 7,284 / 9,999 | 419 / 306 ms |
+
+Two troubles were mild at N=6: the full disk degraded no write, and the deleted file was one of the engine's option files. The shoppers
+speak only HTTP. Neither run says anything of syncing, or of P5's 50 ms.
 
 ## Overload: a miss
 
