@@ -41,4 +41,4 @@
 | A stand-in with a slow disk merged a write, handed the row to the homes and let it go, all before its next batch, and then confirmed a write that its disk never held. With a data center empty, W=3 was met by two disks. | Simulator, 6 seeds in 400,000 (ledger) | A row that is waiting for the next batch is not released |
 | `cartwheel backup` with the last backup's name copied nothing and said "Complete", even if that copy had been deleted. A nightly job with a fixed name would have kept its first night for ever. | Following the runbook by hand | Each run of the command is a numbered attempt, and a node reports only on that one |
 | A wiped node and three new ones that were half of its seeds founded a second cluster while the old nodes were down: a stale read. | Simulator, 1 seed in 400,000 | Founding needs every seed once the cluster file is an hour old. **Open** within that hour, which is what the simulator searches |
-| A leaver exits when one member echoes its last record, and the echo does not wait for that member's disk. If it then crashes, having told nobody, the leaver stays listed as a dead member. No write is lost and no answer is wrong. | Checking a correction to the simulator, then a story with a slow disk: 3 seeds in 8 | **Open.** `cartwheel remove` clears it. The echo should wait for the sync |
+| A leaver exits when one member echoes its last record, and the echo does not wait for that member's disk. If it then crashes, having told nobody, the leaver stays listed as a dead member. No write is lost and no answer is wrong. | Checking a correction to the simulator, then a story with a slow disk: 3 seeds in 8 | A pong to a member that has gone waits for the sync, and only a pong counts |

@@ -54,8 +54,8 @@ the acknowledgement from before a wipe, which takes five events in order within 
 - Five alarms were the simulator's own. It emptied a data center before the cluster was founded and then demanded founding;
   it left a removed node switched off with the only copy of a W=1 write; it compared disks while a batch was in flight; it
   wanted six copies on five homes after a crash; and its operator never removed a leaver whose one witness had been wiped.
-  That last correction excuses too much. It applies once *any* disk has been lost, and so can hide an open bug in which the
-  witness only crashes ([bugs.md](bugs.md)). It should apply only when a node that had heard has lost its disk.
+  That last correction at first excused too much: it applied once *any* disk had been lost, and so hid a bug in which the
+  witness only crashes ([bugs.md](bugs.md)). It now applies only when a node that may have heard has lost its disk.
 - We took 230,000 clean seeds for good evidence. Reading the code then found two stale reads in that same commit. One needs a
   sync that takes seconds, a handoff and a change of ring back again, all at once.
 

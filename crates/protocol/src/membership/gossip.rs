@@ -11,7 +11,7 @@ use std::time::Duration;
 use cartwheel_ring::{BUCKETS, Member, NodeId, Phase};
 
 use super::Wait;
-use crate::local::Local;
+use crate::local::{Asker, Local};
 use crate::message::{Body, GossipMessage, Greeting};
 use crate::store::Digest;
 use crate::time::millis;
@@ -106,7 +106,12 @@ impl Gossip {
             GossipMessage::Ping(theirs) => {
                 self.greeted(local, from, &theirs);
                 let pong = GossipMessage::Pong(greeting(local, theirs.sent, theirs.seed));
-                local.send(from, Traffic::Gossip, pong);
+                if theirs.sender.phase.is_gone() {
+                    // It will exit on the strength of this, and this node may be the only one that knows.
+                    local.answer_when_synced(Asker { node: from, traffic: Traffic::Gossip }, pong);
+                } else {
+                    local.send(from, Traffic::Gossip, pong);
+                }
                 if local.is_suspect(from) && theirs.seed.is_none() && local.rng.bool() {
                     ping(local, from);
                 }
@@ -114,6 +119,9 @@ impl Gossip {
             GossipMessage::Pong(theirs) => {
                 local.liveness.timed(from, Wait::Network, local.now - theirs.sent);
                 let agrees = self.greeted(local, from, &theirs);
+                // Only a reply to a ping that was sent with the present list, and so with its own record.
+                let is_current = agrees && theirs.sent >= self.changed;
+                self.is_echoed |= is_current && from != local.me && theirs.sender.phase == Phase::Active;
                 if let Some(seed) = theirs.seed.and_then(|seed| self.seeds.get_mut(seed as usize))
                     && agrees
                 {
@@ -148,12 +156,9 @@ impl Gossip {
             }
         }
         let agrees = theirs.members == local.view.digest();
-        if agrees && from != local.me {
-            self.is_echoed |= theirs.sender.phase == Phase::Active;
-            if theirs.founded {
-                self.may_rejoin = false;
-                found(local);
-            }
+        if agrees && from != local.me && theirs.founded {
+            self.may_rejoin = false;
+            found(local);
         }
         agrees
     }

@@ -24,6 +24,8 @@ pub struct Machine {
     pub mount: u32,
     pub process: Option<Process>,
     pub standing: Standing,
+    /// Once it has left: those who knew so when it did, or were down and might have.
+    pub witnesses: Vec<String>,
     /// The entries in the history for what is wrong with it now.
     pub down: Option<usize>,
     pub disk_failing: Option<usize>,

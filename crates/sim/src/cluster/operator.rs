@@ -34,6 +34,7 @@ impl Cluster {
             mount: 0,
             process: None,
             standing: Standing::Member,
+            witnesses: Vec::new(),
             down,
             disk_failing: None,
         });
@@ -102,17 +103,18 @@ impl Cluster {
         else {
             return;
         };
-        let has_lost_disks =
-            self.history.faults.iter().any(|fault| matches!(fault.kind, FaultKind::DiskLost { .. }));
         for host in self.hosts() {
             let record = self.node(via).and_then(|node| node.members().get(self.machines[host].member.id()));
+            let has_lost_witness = self.history.faults.iter().any(|fault| {
+                matches!(&fault.kind, FaultKind::DiskLost { node, .. } if self.machines[host].witnesses.contains(node))
+            });
             match (self.standing(host), record.map(|record| record.phase)) {
                 (Standing::Leaving, Some(Phase::Active)) => self.order(host, Standing::Leaving, via),
                 (gone @ (Standing::Removed | Standing::Returned), Some(Phase::Active | Phase::Leaving)) => {
                     self.order(host, gone, via)
                 }
                 // All who knew that it had left have lost their disks, so it looks like any dead member.
-                (Standing::Left, Some(Phase::Active | Phase::Leaving)) if has_lost_disks => {
+                (Standing::Left, Some(Phase::Active | Phase::Leaving)) if has_lost_witness => {
                     self.order(host, Standing::Removed, via)
                 }
                 _ => continue,
@@ -128,6 +130,12 @@ impl Cluster {
             "{} left unasked",
             self.name(host)
         );
+        let id = self.machines[host].member.id();
+        let knows = |node: &cartwheel_protocol::Node| {
+            node.members().get(id).is_some_and(|record| record.phase.is_gone())
+        };
+        let witnesses = self.hosts().filter(|other| *other != host && self.node(*other).is_none_or(knows));
+        self.machines[host].witnesses = witnesses.map(|other| self.name(other).to_owned()).collect();
         self.stop(host);
         self.machines[host].standing = Standing::Left;
         self.machines[host].disk = VirtualDisk::default();

@@ -120,3 +120,29 @@ fn nodes_that_disagree_about_who_is_reachable_do_not_flood_each_other() {
     }
     cluster.finish();
 }
+
+#[test]
+fn nor_on_a_word_that_is_not_on_disk() {
+    for seed in 0..8 {
+        let (mut cluster, leaver, witness) = (Cluster::settled(Shape::default(), seed), 8, 7);
+        cluster.hold(|packet| packet.kind == "survey");
+        cluster.leave(leaver, 0);
+        cluster.run_for(seconds(4));
+        // The two hear each other's gossip, and nobody else hears theirs.
+        let is_of_pair = move |host| host == leaver || host == witness;
+        cluster.hold(move |packet| {
+            packet.traffic == Traffic::Gossip && is_of_pair(packet.from) && !is_of_pair(packet.to)
+        });
+        cluster.take_held().into_iter().for_each(|packet| cluster.deliver(packet));
+        let id = cluster.node(leaver).unwrap().id();
+        assert!(cluster.run_until(seconds(30), |cluster| {
+            cluster.node(leaver).unwrap().members().get(id).unwrap().phase.is_gone()
+        }));
+
+        cluster.slow_disk(witness, seconds(8));
+        cluster.run_until(seconds(30), |cluster| cluster.node(leaver).is_none());
+        cluster.crash(witness);
+        cluster.take_held();
+        cluster.finish();
+    }
+}
