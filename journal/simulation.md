@@ -59,12 +59,14 @@ the acknowledgement from before a wipe, which takes five events in order within 
 - We took 230,000 clean seeds for good evidence. Reading the code then found two stale reads in that same commit. One needs a
   sync that takes seconds, a handoff and a change of ring back again, all at once.
 
-## A failure left standing
+## Failures that the checks do not excuse
 
-One seed founds a second cluster: both nodes that remember are down, the third is wiped, and new nodes make up half of the
-seeds. Only "reach every seed before founding" is sound, and a node must be able to start with seeds that are down. Asking for
-more than half would pass this seed and fix nothing. So the limit is in `docs/promises.md`, and the check is not taught to
-excuse it: a long search fails whenever it gets there.
+One seed founded a second cluster: both nodes that remember were down, the third was wiped, and new nodes made up half of the
+seeds. Asking for more than half would have passed that seed and fixed nothing; `catching-up.md` has what was done.
+
+Another is still open. At W=3, two homes lost their disks together and caught up from each other, since N−W+1 is one. To survive
+W−1 losses a node would have to sync with all N−1 others, as it already does at W=2; at N=6 and W=4 that means no voting after a
+restart while a data center is out. The limit is in `docs/promises.md`, and a long search fails whenever it gets there.
 
 ## What it cannot see
 
