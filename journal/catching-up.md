@@ -12,7 +12,7 @@ Options, worked through by hand:
   why Cassandra forbids them.
 - **Always ask every member.** Simple and right, but at 600 nodes someone is always down.
 - **One stored bit, "moved in"** (chosen). A non-degraded write needs W homes that have moved in. Then syncing with N−W+1
-  other moved-in homes is enough for *any* node, restarted, wiped or new, and no history is needed. When there are not that
+  other moved-in homes (all of them, since `simulation.md`) is enough for *any* node, restarted, wiped or new, and no history is needed. When there are not that
   many, ask every member (the census). That happens at founding, and when two of a partition's homes change at once.
 
 Schedules that broke earlier drafts, all before any code ran:

@@ -64,9 +64,8 @@ the acknowledgement from before a wipe, which takes five events in order within 
 One seed founded a second cluster: both nodes that remember were down, the third was wiped, and new nodes made up half of the
 seeds. Asking for more than half would have passed that seed and fixed nothing; `catching-up.md` has what was done.
 
-Another is still open. At W=3, two homes lost their disks together and caught up from each other, since N−W+1 is one. To survive
-W−1 losses a node would have to sync with all N−1 others, as it already does at W=2; at N=6 and W=4 that means no voting after a
-restart while a data center is out. The limit is in `docs/promises.md`, and a long search fails whenever it gets there.
+Another: at W=3, two homes lost their disks together and caught up from each other, since N−W+1 is one. A node now syncs with all N−1
+others, as it already did at W=2. The price is at N=6 and W=4: no voting after a restart while a data center is out.
 
 ## What it cannot see
 

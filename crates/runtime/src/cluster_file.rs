@@ -186,7 +186,6 @@ impl ClusterFile {
              replicas_per_dc = {replicas_per_dc}\n\
              partitions = {partitions}\n\n\
              # How many nodes a read and a write wait for, unless the request says otherwise.\n\
-             # Catching up counts on every node having the same w.\n\
              r = {r}\n\
              w = {w}\n"
         )

@@ -1,7 +1,7 @@
 //! Earning the right to answer and to vote, after a start or a change of ring.
 //!
 //! A saved write that was not degraded is on W homes that had moved in. So a node that has synced with
-//! N−W+1 other such homes has it too, whatever its own disk has lost, and may vote. It makes no difference
+//! all the other such homes has it too, whatever disks have been lost, and may vote. It makes no difference
 //! whether the node is new to the partition or only restarted, except that a newcomer must also sync with
 //! its **neighbours**, the rest of its data center. One of them is the home it replaces: that is the cheap
 //! place to copy from, and once it has replied under the new ring it no longer votes under the old.
@@ -238,8 +238,7 @@ fn has_enough_homes(local: &Local, partition: Partition, progress: &Progress) ->
     let n = local.settings.layout.replicas();
     // When a data center runs short, a leaver that nobody replaces may hold one of a write's W copies.
     let has_leavers = || local.view.members().present().any(|(_, member)| member.phase == Phase::Leaving);
-    let holders = if others < n - 1 && has_leavers() { n - 1 } else { others };
-    let needed = holders.min(n + 1 - local.settings.w);
+    let needed = if others < n - 1 && has_leavers() { n - 1 } else { others };
     // A newcomer that is the only home has nobody's word for where the writes are.
     let is_vouched_for = needed > 0 || local.standings.of(partition).tenure == Tenure::MovedIn;
     is_vouched_for && progress.moved_in_homes.len() >= needed
