@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use crate::http::{Connection, Failure};
 
 pub struct Client {
-    addr: SocketAddr,
+    pub(crate) addr: SocketAddr,
     connection: Option<Connection>,
     pub timeout: Duration,
 }

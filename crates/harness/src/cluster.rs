@@ -418,7 +418,7 @@ impl Cluster {
     /// Waits for a healed cluster to settle and its homes to agree, and puts the history together.
     pub fn conclude(&mut self, operations: Vec<Operation>) -> Result<History> {
         self.settle()?;
-        let copies = final_copies(&mut self.any_client()?, &operations, self.spec.patience)?;
+        let copies = final_copies(&self.any_client()?, &operations, self.spec.patience)?;
         Ok(History { copies, ..self.history(operations) })
     }
 

@@ -161,7 +161,7 @@ fn check_record(args: &CheckArgs) -> Result<Verdict> {
         })?;
     }
     if let Some(node) = args.nodes.first() {
-        history.copies = final_copies(&mut Client::new(node.addr), &history.operations, limit)?;
+        history.copies = final_copies(&Client::new(node.addr), &history.operations, limit)?;
     }
     let verdict = check(&history);
     write_report(&args.dir, &history, &stretches, &verdict, None)?;

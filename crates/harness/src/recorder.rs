@@ -111,13 +111,23 @@ impl Drop for Recorder {
 
 /// Each home's copy of each key in a record, taken without repairing anything. Homes get until the
 /// limit to agree; after that their differences are left for the checker to report.
-pub fn final_copies(
-    client: &mut Client,
-    operations: &[Operation],
-    limit: Duration,
-) -> Result<Vec<FinalCopy>> {
+pub fn final_copies(client: &Client, operations: &[Operation], limit: Duration) -> Result<Vec<FinalCopy>> {
+    // Each key costs a round trip between data centers, and a long record has thousands.
+    const COPIERS: usize = 32;
+    let addr = client.addr;
     let keys: BTreeSet<&Key> = operations.iter().map(|operation| &operation.key).collect();
-    let mut differing = keys.clone();
+    let keys = Vec::from_iter(keys);
+    std::thread::scope(|scope| {
+        let shares = keys.chunks(keys.len().div_ceil(COPIERS).max(1));
+        let copy = |share| scope.spawn(move || agreed_copies(&mut Client::new(addr), share, limit));
+        let copiers: Vec<_> = shares.map(copy).collect();
+        let copies = copiers.into_iter().map(|copier| copier.join().expect("a copier panicked"));
+        Ok(copies.collect::<Result<Vec<_>>>()?.concat())
+    })
+}
+
+fn agreed_copies(client: &mut Client, keys: &[&Key], limit: Duration) -> Result<Vec<FinalCopy>> {
+    let mut differing = keys.to_vec();
     _ = wait_for("homes to agree", limit, || {
         let agree = |copies: Vec<FinalCopy>| copies.iter().all(|copy| copy.contents == copies[0].contents);
         differing.retain(|key| !copies_of(client, key).is_ok_and(agree));
