@@ -46,7 +46,9 @@ all three die together, 0.5% of the keys are gone, where three nodes at random w
 
 **A wrong guess.** We expected the packets to be most of a node's cost, and at 60 nodes and 3,000 operations a second each
 twins sent 39% fewer and saved nothing (14,283 operations a CPU-second against 14,836; one run each, before a busy node
-learnt to gather its work). At such rates the cost is in waking up. The gain comes at the target's rate: see the results.
+learnt to gather its work). At such rates the cost is in waking up. At the target's rate twins sent half the
+packets at nine nodes and a quarter at 42, and did 21% and 15% more for each CPU-second. That is one run each, on different
+machines, so trust the packets more than the percentages.
 
 ## What else the machines showed
 
@@ -54,6 +56,8 @@ learnt to gather its work). At such rates the cost is in waking up. The gain com
   network queued its writes, hundreds of lines were live at once, and each took a lane. The row stayed at 2,492 bytes for
   good, too large for a datagram, which doubled its home's work and led to the next hiccup. On one machine no link
   ever stalls for half a second, so we had never seen it. The fix is in [rows-and-lanes.md](rows-and-lanes.md).
+  It was not enough: on the next run the cart fell behind after a heal and ended with 425 *live* lines, 13 KB. We think that
+  late removes, which carry old contexts, lose the race with adds of new items. We did not confirm it.
 - **A hot cart's reads do not scale with its coordinators.** One that is not a home must fetch two whole rows, and the
   rows are large because of the writes in flight. In the rehearsal this saturated a machine that also held 49 other nodes,
   and four writes through it went unanswered for five seconds. Not fixed. Ring-aware clients avoid it.
@@ -62,3 +66,9 @@ learnt to gather its work). At such rates the cost is in waking up. The gain com
   tunnel between them. The watch now records both the machine's stalls and the latency at the coordinator.
 - **A control for the power cuts.** With `fsync` replaced by a function that does nothing, one cut of all nine machines
   made the checker report lost writes at once. Without that, a clean report would have shown little.
+
+## What we would do differently
+
+The long run began before the fixes that its rehearsal had called for, so its refusals say little about the final code,
+and the run after them was short. We also put the hot cart and the churn inside the cut, to save time, and so cannot say
+what each cost alone. And at 84% busy, the machines had no slack: the latencies are partly theirs.
