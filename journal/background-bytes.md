@@ -47,8 +47,8 @@ together and the scenario gained its cold carts at the same time, so we cannot s
 
 ## Replay
 
-After a power cut it meets its target, at 2.5×. It misses when the data center was cut off and still serving, and when
-every write is to a new key. In the first 20-minute cut, rows were 144 MB of 509. We did not log the rest by kind in that run, but 1.47
+After a power cut it meets its target, at 2.5×. It misses when the data center was cut off and still serving (5.5× at first,
+4.2× in the latest run), and when every write is to a new key (3.8×). In the first 20-minute cut, rows were 144 MB of 509. We did not log the rest by kind in that run, but 1.47
 million hints, each offered with its dots to three homes at about 55 bytes, come to 240 MB.
 
 Two remedies were worked out and not built, because by arithmetic neither reaches 3× alone: offer the dots to one home, and
