@@ -65,7 +65,9 @@ machines, so trust the packets more than the percentages.
   machines did so in the same ten seconds between the same two machines, and a sleeping process saw no stall: it was the
   tunnel between them. The watch now records both the machine's stalls and the latency at the coordinator.
 - **A control for the power cuts.** With `fsync` replaced by a function that does nothing, one cut of all nine machines
-  made the checker report lost writes at once. Without that, a clean report would have shown little.
+  made the checker report lost writes at once. Without that, a clean report would have shown little. On the final
+  code the same control *passed*, which told us that the test had gone blind: the new log uses direct writes, which these
+  power cuts keep. We ran both again with direct writes turned off, and then only the control lost writes.
 
 ## What we would do differently
 
