@@ -51,5 +51,10 @@ target is to keep 80% of the goodput. Other work shared those cores, so the figu
 | 81785f7 | 87,087 | 47,089 | 54% | 60% | 201 |
 | 81785f7 | 68,180 | 50,521 | 74% | 77% | 197 |
 | 81785f7 | 48,276 | 56,447 | 117% | 106% | 193 |
+| 2ff4509 | 62,266 | 52,215 | 84% | 92% | 179 |
+| 2ff4509 | 57,044 | 58,075 | 102% | 104% | 177 |
+| 2ff4509 | 65,803 | 50,456 | 77% | 84% | 188 |
 
-Memory levels off after about ten seconds, and no run refused, lost or misreported anything. Goodput fell short in four runs of six.
+Memory levels off after about ten seconds, and no run refused, lost or misreported anything. Goodput fell short in four of the
+first six runs. The last three came after [admission](admission.md) was changed, and ran at once, each on cores of its own, beside another
+benchmark; their memory is the last second's. One of the three still falls short.
