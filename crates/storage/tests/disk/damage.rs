@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use cartwheel_disk::{Batch, Disk, DiskError, Edit};
+use cartwheel_storage::Storage;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -34,6 +35,19 @@ fn node_with_a_log() -> Node {
 
 fn is_compressed(table: &Path) -> bool {
     fs::read(table).unwrap().first().is_some_and(|&byte| byte != 0)
+}
+
+/// Tables are compressed only by a compaction, which runs when it will, so one round may not be enough.
+fn write_until_compressed(node: &mut Node, buffer_bytes: usize, mut round: impl FnMut(&mut Node, &Storage)) {
+    for _ in 0..10 {
+        let storage = open_with_buffer(node.dir.path(), buffer_bytes);
+        round(node, &storage);
+        drop(storage);
+        if node.files(".sst").iter().any(|table| is_compressed(table)) {
+            return;
+        }
+    }
+    panic!("no table was ever compressed");
 }
 
 fn keys(numbers: impl Iterator<Item = u32>) -> Vec<Bytes> {
@@ -154,16 +168,16 @@ fn blocks_of_every_size_are_scrubbed_and_salvaged() {
 #[test]
 fn compacted_and_compressed_tables_are_scrubbed_and_salvaged() {
     let mut node = Node::new();
-    let storage = open_with_buffer(node.dir.path(), 16 << 10);
     let mut random = SmallRng::seed_from_u64(3);
-    for version in 0..600 {
-        let mut batch = rows((0..30).map(|_| random.random_range(0..10_000)), version);
-        batch.edits.push(Edit::Delete { key: key(random.random_range(0..10_000)) });
-        node.commit(&storage, batch);
-        storage.scrub(10_000).unwrap();
-    }
-    scrub(&storage).unwrap();
-    drop(storage);
+    write_until_compressed(&mut node, 16 << 10, |node, storage| {
+        for version in 0..600 {
+            let mut batch = rows((0..30).map(|_| random.random_range(0..10_000)), version);
+            batch.edits.push(Edit::Delete { key: key(random.random_range(0..10_000)) });
+            node.commit(storage, batch);
+            storage.scrub(10_000).unwrap();
+        }
+        scrub(storage).unwrap();
+    });
     let table = node
         .files(".sst")
         .into_iter()
@@ -184,22 +198,21 @@ fn compacted_and_compressed_tables_are_scrubbed_and_salvaged() {
 #[test]
 fn no_shape_of_key_or_value_passes_for_damage() {
     let mut node = Node::new();
-    let storage = open_with_buffer(node.dir.path(), 64 << 10);
     let mut random = SmallRng::seed_from_u64(4);
     let mut bytes = |longest_power: u32| -> Bytes {
         let (power, mask) =
             (random.random_range(0..=longest_power), [0, 1, 0x80, 0xff][random.random_range(0..4)]);
         (0..random.random_range(1..=1 << power)).map(|_| random.random::<u8>() & mask).collect()
     };
-    for _ in 0..300 {
-        let edits = (0..8)
-            .map(|_| Edit::Put { key: [b"k", &bytes(10)[..]].concat().into(), value: bytes(17) })
-            .collect();
-        node.commit(&storage, Batch { edits });
-        storage.scrub(200_000).unwrap();
-    }
-    drop(storage);
-    assert!(node.files(".sst").iter().any(|table| is_compressed(table)));
+    write_until_compressed(&mut node, 64 << 10, |node, storage| {
+        for _ in 0..300 {
+            let edits = (0..8)
+                .map(|_| Edit::Put { key: [b"k", &bytes(10)[..]].concat().into(), value: bytes(17) })
+                .collect();
+            node.commit(storage, Batch { edits });
+            storage.scrub(200_000).unwrap();
+        }
+    });
     scrub(&node.open()).unwrap();
     delete(&node.files("CURRENT")[0]);
     assert!(node.recover().1 == node.expected);
