@@ -38,6 +38,8 @@ through all 23 troubles. The first is [the published report](../docs/faults/repo
 Two troubles were mild at N=6: the full disk degraded no write, and the deleted file was one of the engine's option files. The shoppers
 speak only HTTP. Neither run says anything of syncing, or of P5's 50 ms.
 
+Two fixes followed, to leaving and to catching up. One more run at N=3, on 1ad0180, had no anomaly in 183,849 saved writes.
+
 ## Overload: a miss
 
 `scripts/faults overload --seconds 20`: six nodes on two cores, one node down, first a closed loop and then twice its rate. The
