@@ -38,6 +38,6 @@ pub use disks::{Damage, OldDisk};
 pub use http::Failure;
 pub use links::Links;
 pub use overload::{Overload, Phase};
-pub use recorder::{Recorder, Target, Workload, final_copies};
+pub use recorder::{Progress, Recorder, Target, Workload, final_copies};
 pub use report::{Stretch, write_report};
 pub use schedule::{Run, Trouble};

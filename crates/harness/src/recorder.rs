@@ -9,7 +9,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cartwheel_history::{FinalCopy, Key, Operation, Time};
+use cartwheel_history::{FinalCopy, Key, Operation, Outcome, Time};
 
 use crate::shopper::{Shopper, contents};
 use crate::{Client, now, wait_for};
@@ -50,6 +50,14 @@ impl Default for Workload {
     }
 }
 
+/// What the shoppers have been told so far.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Progress {
+    pub saved_writes: u64,
+    /// Those that were not degraded.
+    pub fresh_reads: u64,
+}
+
 /// What the shoppers have in common.
 pub(crate) struct Shop {
     pub workload: Workload,
@@ -58,12 +66,19 @@ pub(crate) struct Shop {
     pub n: u8,
     pub targets: Mutex<Vec<Target>>,
     pub closed: AtomicBool,
+    pub progress: Mutex<Progress>,
     next_id: AtomicU64,
 }
 
 impl Shop {
     pub fn next_id(&self) -> u64 {
         self.next_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub fn count(&self, outcome: &Outcome) {
+        let mut progress = self.progress.lock().expect("a shopper panicked");
+        progress.saved_writes += u64::from(matches!(outcome, Outcome::Saved { .. }));
+        progress.fresh_reads += u64::from(matches!(outcome, Outcome::Shown { degraded: false, .. }));
     }
 }
 
@@ -78,8 +93,8 @@ impl Recorder {
     pub fn start(targets: Vec<Target>, workload: Workload) -> Self {
         let homes = |target: &Target| Client::new(target.addr).replicas("carts/any").ok();
         let n = targets.iter().find_map(homes).map_or(2, |homes| homes.len().max(2) as u8);
-        let (targets, closed, next_id) = (Mutex::new(targets), AtomicBool::new(false), AtomicU64::new(0));
-        let shop = Arc::new(Shop { workload, opened: now(), n, targets, closed, next_id });
+        let (targets, (closed, progress, next_id)) = (Mutex::new(targets), Default::default());
+        let shop = Arc::new(Shop { workload, opened: now(), n, targets, closed, progress, next_id });
         let spawn = |number| {
             let shopper = Shopper::new(shop.clone(), number);
             std::thread::spawn(move || shopper.run())
@@ -91,6 +106,10 @@ impl Recorder {
     /// For when members come and go.
     pub fn retarget(&self, targets: Vec<Target>) {
         *self.shop.targets.lock().expect("a shopper panicked") = targets;
+    }
+
+    pub fn progress(&self) -> Progress {
+        *self.shop.progress.lock().expect("a shopper panicked")
     }
 
     /// Lets the requests in flight end, and returns the record in order of time.

@@ -229,6 +229,7 @@ impl Shopper {
             (Err(Failure::NotSent(_)), _) => Outcome::NotSent,
             (Err(Failure::Unanswered(_)), _) => Outcome::Unanswered,
         };
+        self.shop.count(&outcome);
         if answer.is_err() {
             self.refuge = Some((self.any_target(), now() + SECOND));
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use cartwheel_harness::{Cluster, Links, Recorder, Spec, Workload};
 use serde_json::json;
 
@@ -93,6 +93,13 @@ fn a_whole_cluster_can_be_replaced_at_once() -> Result<()> {
     // The newcomers have had no time to move in.
     old.iter().try_for_each(|name| cluster.leave(name))?;
     cluster.settle()?;
+    let meanwhile = recorder.progress();
+    assert!(meanwhile.saved_writes > 100, "{meanwhile:?}");
+    // Until now the newcomers' answers were degraded, and so were not held to the writes before them.
+    cluster.wait_for("the new homes to show what they hold", |_| {
+        ensure!(recorder.progress().fresh_reads > meanwhile.fresh_reads + 300, "{:?}", recorder.progress());
+        Ok(())
+    })?;
     expect_promises_kept(&mut cluster, recorder)?;
     expect_on_all_homes(&mut cluster, each_cart(keys(200), json!({"mug": 1})))
 }
