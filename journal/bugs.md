@@ -40,6 +40,6 @@
 | A disk from before a partition was lost and regained still said "moved in". Its node voted, and vouched for a wiped home, without asking the leaver that had replaced it and held the last copy of a write. Reads lacked it and were not degraded. | Reading the code, then a story | A node that hears of a change in its data center before it has caught up moves in again |
 | A stand-in with a slow disk merged a write, handed the row to the homes and let it go, all before its next batch, and then confirmed a write that its disk never held. With a data center empty, W=3 was met by two disks. | Simulator, 6 seeds in 400,000 (ledger) | A row that is waiting for the next batch is not released |
 | `cartwheel backup` with the last backup's name copied nothing and said "Complete", even if that copy had been deleted. A nightly job with a fixed name would have kept its first night for ever. | Following the runbook by hand | Each run of the command is a numbered attempt, and a node reports only on that one |
-| A wiped node and three new ones that were half of its seeds founded a second cluster while the old nodes were down: a stale read. | Simulator, 1 seed in 400,000 | Founding needs every seed once the cluster file is an hour old. **Open** within that hour, which is what the simulator searches |
+| A wiped node and three new ones that were half of its seeds founded a second cluster while the old nodes were down: a stale read. | Simulator, 1 seed in 400,000 | Founding needs every seed, unless a young cluster file with no note beside it shows that this is the first ([catching up](catching-up.md#founding)) |
 | A leaver exits when one member echoes its last record, and the echo does not wait for that member's disk. If it then crashes, having told nobody, the leaver stays listed as a dead member. No write is lost and no answer is wrong. | Checking a correction to the simulator, then a story with a slow disk: 3 seeds in 8 | A pong to a member that has gone waits for the sync, and only a pong counts |
 | With W=3 and R=1, two homes that lost their disks together caught up from each other while the third was down: a stale read, not degraded. | Simulator, 1 seed in 835,000 (ledger) | A node syncs with all the other homes before it votes, whatever W is |

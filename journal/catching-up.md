@@ -25,9 +25,7 @@ Schedules that broke earlier drafts, all before any code ran:
 3. *The source is wiped in the middle of a sync* and truthfully says that it has nothing more. So every reply names the life
    of the disk it came from.
 4. *Three wiped nodes, cut off together,* found a second cluster and answer "empty". So a member list counts only if a
-   founded member holds the same one, or the seeds do. We began with half of the seeds, because some may be down; random
-   search then showed that only all of them is sound. The interface lets seeds be down, so half still does in a cluster file's
-   first hour. That is the one use of the wall clock, and a wrong clock only picks the other of these two rules.
+   founded member holds the same one, or the seeds do. See [below](#founding).
 5. *All three homes are new,* as in a burst of joins on a small cluster, and reads are refused until the copy ends. So a
    former home answers, degraded, until it starts to release rows.
 
@@ -47,3 +45,29 @@ too remote to matter. Written as a story, with thirty joins, it gave a stale rea
 rule and found none: the replaced home cannot notice by itself until gossip reaches it, and "stop at the first former home" can stop
 at a stale one. So the neighbours are the whole data center. The price is that **while a member is dead and not yet removed, no
 newcomer or wiped node in its data center votes**; they answer, and the other homes carry the reads.
+
+## Founding
+
+**Problem.** Seeds may be down when a cluster is first started, and yet wiped nodes that cannot reach their seeds must not found a
+second one. From the data directories and the network alone, the two cases are the same.
+
+| Rule | What happened |
+|---|---|
+| Half of the seeds | Random search broke it once in 400,000 seeds: a wiped seed and new nodes founded a cluster while the rest were down, and gave a stale read |
+| More than half | Passes that seed, and fixes nothing |
+| Every seed | Sound, but a new cluster that names one dead seed never serves a read |
+| Half within an hour of `init`, then every seed | What we had for a while. It left the wrong answer open for an hour, and that hour is when people test a cluster by wiping it |
+| The same, and **a note outside the data directory** (chosen) | A wipe no longer hides that there was a cluster |
+
+A node writes the note beside the cluster file when it first belongs to a founded cluster. Half of the seeds will do only if this
+node and every seed it reached could have written one and have not. Anything doubtful (an old file, a read-only directory, an
+unreadable note) means every seed. We would rather not write outside the data directory, and did not put the note in the cluster
+file itself, which holds secrets and is often owned by other tools. The hour stays, for machines that are replaced whole. It is
+the one use of the wall clock.
+
+What is left: in that first hour, machines that never ran this cluster, were given its file without the note, fill every data center
+and are half of each other's seeds. That is the very recipe for a new cluster. The simulator copies the note with the file.
+
+The stricter rule at once failed two of CI's seeds, in which a wholly wiped cluster was never founded again. The simulator was
+at fault: it still dropped a node's ping to its own seed address, as the first transport had, so that seed stayed silent for ever.
+Real datagrams do arrive, and a test on real processes now says so.

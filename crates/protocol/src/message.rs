@@ -123,6 +123,7 @@ pub(crate) struct Greeting {
     pub sender: Arc<Member>,
     pub members: Digest,
     pub founded: bool,
+    pub expects_new_cluster: bool,
     /// A few members that the sender cannot reach, for the receiver to check for itself.
     pub unreachable: Vec<NodeId>,
     /// A pong repeats these two from its ping.

@@ -14,8 +14,9 @@ pub struct Settings {
     pub w: usize,
     /// How many seeds the driver has addresses for.
     pub seeds: usize,
-    /// Otherwise half of them will do. A seed that is down may be the one that remembers an older cluster.
-    pub founding_needs_every_seed: bool,
+    /// Whether the driver is sure that no earlier life of this node knew a founded cluster. Only then may
+    /// one be founded with some seeds down, since those may be the ones that remember.
+    pub expects_new_cluster: bool,
     /// Memory for recently used rows.
     pub cache_bytes: usize,
     /// With this many requests under way the node says that it is backlogged.
@@ -34,7 +35,7 @@ impl Settings {
             r: quorum,
             w: quorum,
             seeds: 0,
-            founding_needs_every_seed: false,
+            expects_new_cluster: false,
             cache_bytes: 128 << 20,
             max_in_flight: 4096,
             repair_interval: Duration::from_secs(10),

@@ -99,7 +99,7 @@ impl ClusterFile {
     }
 
     /// Whether it is so old that nodes with empty disks are more likely wiped than new.
-    pub fn is_old(&self) -> bool {
+    pub(crate) fn is_old(&self) -> bool {
         unix_seconds().saturating_sub(self.created) > NEW_FOR_SECONDS
     }
 

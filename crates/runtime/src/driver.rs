@@ -20,7 +20,7 @@ use crate::cold::{Event, Warmer};
 use crate::directory::{Directory, Seed};
 use crate::disk::{DiskEvent, DiskThreads, Scrub};
 use crate::handle::{Client, Errand, Handle, Mailbox, Submitted};
-use crate::{ClusterFile, Rhythm, clock};
+use crate::{ClusterFile, FoundingNote, Rhythm, clock};
 
 const _: () = assert!(cartwheel_peers::WIRE_VERSION as u64 == protocol::WIRE_VERSION as u64);
 
@@ -33,9 +33,10 @@ const KEPT_BUFFER_BYTES: usize = 64 << 10;
 /// What a running node is made of.
 pub struct Parts {
     pub cluster: ClusterFile,
-    /// Its count of seeds is filled in from `seeds`.
+    /// What it says about founding is filled in from `seeds` and `founding_note`.
     pub settings: Settings,
     pub seeds: Vec<Seed>,
+    pub founding_note: Option<FoundingNote>,
     pub sockets: Sockets,
     pub storage: Storage,
     pub scrub: Scrub,
@@ -47,6 +48,7 @@ pub struct Driver {
     node: Node,
     peers: Peers,
     directory: Directory,
+    founding_note: Option<FoundingNote>,
     disk: DiskThreads,
     warmer: Warmer,
     rhythm: Rhythm,
@@ -68,7 +70,7 @@ pub struct Driver {
 impl Driver {
     /// Must be called within a tokio runtime. The node does nothing until it is run.
     pub fn new(parts: Parts) -> io::Result<Self> {
-        let Parts { cluster, mut settings, seeds, sockets, storage, scrub, rhythm } = parts;
+        let Parts { cluster, mut settings, seeds, founding_note, sockets, storage, scrub, rhythm } = parts;
         let me = &settings.me;
         let addr = me.peer_addr.parse().map_err(io::Error::other)?;
         let transport = cartwheel_peers::Settings {
@@ -81,11 +83,13 @@ impl Driver {
         let peers = Peers::start(sockets, transport)?;
         let (handle, mailbox) = Handle::new(cluster, storage.clone(), peers.control().clone());
         settings.seeds = seeds.len();
+        settings.expects_new_cluster = founding_note.is_some();
         let warmer = Warmer::new(storage.clone());
         Ok(Self {
             peers,
             admission: Admission::new(settings.max_in_flight),
             directory: Directory::new(seeds, addr.is_ipv4()),
+            founding_note,
             disk: DiskThreads::start(&storage, scrub)?,
             node: Node::new(settings, warmer.disk(), rand::random(), clock::now()),
             warmer,
@@ -273,6 +277,11 @@ impl Driver {
                 }
                 Output::Reply { ticket, reply } => self.reply(ticket, reply),
                 Output::DiskFailed(error) => self.reopen_disk(&error),
+                Output::Founded => {
+                    if let Some(Err(error)) = self.founding_note.take().map(FoundingNote::write) {
+                        tracing::warn!(%error, "cannot note beside the cluster file that it is founded");
+                    }
+                }
                 Output::Left => {
                     tracing::info!("the node has left the cluster and handed everything over");
                     self.handle.stop();

@@ -126,7 +126,6 @@ impl Args {
         Settings {
             r: cluster.r,
             w: cluster.w,
-            founding_needs_every_seed: cluster.is_old(),
             cache_bytes: (memory.row_cache_mib * MIB) as usize,
             max_in_flight: memory.max_in_flight as usize,
             repair_interval: Duration::from_secs(background.repair_interval.into()),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use cartwheel_clients::Doors;
 use cartwheel_ring::Member;
-use cartwheel_runtime::{ClusterFile, Driver, Handle, Parts, Rhythm, Sockets};
+use cartwheel_runtime::{ClusterFile, Driver, FoundingNote, Handle, Parts, Rhythm, Sockets};
 use cartwheel_storage::{Identity, Storage};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::sleep;
@@ -49,7 +49,8 @@ pub fn run(args: Args) -> Result<()> {
     seeds.dedup();
     let settings = args.settings(&cluster, me);
     let (scrub, rhythm) = (args.scrub(), Rhythm::default());
-    let parts = Parts { cluster, settings, seeds, sockets, storage, scrub, rhythm };
+    let founding_note = FoundingNote::if_unwritten(&args.cluster, &cluster);
+    let parts = Parts { cluster, settings, seeds, founding_note, sockets, storage, scrub, rhythm };
     parts.rhythm.runtime()?.block_on(serve(args, parts, doors))?;
     tracing::info!("stopped");
     Ok(())

@@ -132,7 +132,29 @@ fn a_delete_outlasts_a_late_hint_and_an_old_disk() -> Result<()> {
 #[test]
 fn wiped_nodes_that_cannot_reach_their_seeds_found_no_second_cluster() -> Result<()> {
     let seeds = ["east", "central", "west"].iter().flat_map(|dc| (1..=3).map(move |n| format!("{dc}-{n}")));
-    let mut cluster = Cluster::start(Spec { seeds: seeds.collect(), ..spec(3) })?;
+    wipe_one_node_in_each_data_center(seeds.collect())
+}
+
+#[test]
+fn nor_do_wiped_nodes_that_reach_all_their_seeds_but_one() -> Result<()> {
+    wipe_one_node_in_each_data_center(["east-1", "east-3", "central-3", "west-3"].map(String::from).into())
+}
+
+#[test]
+fn a_cluster_is_founded_with_a_seed_down_and_founded_again_once_all_are_up() -> Result<()> {
+    let mut cluster = Cluster::plan(Spec { seeds: vec!["east-1".into(), "east-2".into()], ..spec(2) })?;
+    let founders = ["east-1", "central-1", "west-1"];
+    cluster.restart_all(&founders)?;
+    cluster.wait_for("a strict read", |cluster| cluster.client("east-1").cart("k?strict=true")?.json())?;
+
+    cluster.kill_all(&founders)?;
+    founders.iter().try_for_each(|name| cluster.wipe(name))?;
+    cluster.restart_all(&cluster.names())?;
+    cluster.settle()
+}
+
+fn wipe_one_node_in_each_data_center(seeds: Vec<String>) -> Result<()> {
+    let mut cluster = Cluster::start(Spec { seeds, ..spec(3) })?;
     let keys: Vec<_> = keys(30).collect();
     keys.iter().try_for_each(|key| cluster.client("east-1").add(key, "mug", 1)?.json().map(drop))?;
 

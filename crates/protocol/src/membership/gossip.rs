@@ -35,7 +35,7 @@ const MAX_SEEDS: usize = 256;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Seed {
     Silent,
-    Reached,
+    Reached { expects_new_cluster: bool },
     Myself,
 }
 
@@ -125,7 +125,9 @@ impl Gossip {
                 if let Some(seed) = theirs.seed.and_then(|seed| self.seeds.get_mut(seed as usize))
                     && agrees
                 {
-                    *seed = if from == local.me { Seed::Myself } else { Seed::Reached };
+                    let Greeting { expects_new_cluster, .. } = theirs;
+                    *seed =
+                        if from == local.me { Seed::Myself } else { Seed::Reached { expects_new_cluster } };
                 }
                 // While a rumour is doing its rounds, lists differ for a reason that will pass.
                 if !agrees && local.now - self.changed >= 2 * redraw_interval(local) {
@@ -202,7 +204,8 @@ impl Gossip {
     }
 
     /// A few wiped nodes that can reach only each other look just like a new cluster. What tells them
-    /// apart is their seeds, so those must have been reached, and found none older.
+    /// apart is their seeds, so those must have been reached, and found none older. Half will do
+    /// if all of them know that they were not wiped.
     fn consider_founding(&mut self, local: &mut Local) {
         if local.view.founded {
             return;
@@ -212,7 +215,9 @@ impl Gossip {
         let is_whole = (0..layout.datacenters.len())
             .all(|dc| local.view.ring().members_in(dc) >= layout.replicas_per_dc);
         let is_vouched_for = self.is_echoed || layout.replicas() == 1;
-        let may_be_silent = if local.settings.founding_needs_every_seed { 0 } else { count(Seed::Reached) };
+        let reached = |expects_new_cluster| count(Seed::Reached { expects_new_cluster });
+        let is_surely_new = local.settings.expects_new_cluster && reached(false) == 0;
+        let may_be_silent = if is_surely_new { reached(true) } else { 0 };
         if is_whole && is_vouched_for && count(Seed::Silent) <= may_be_silent {
             self.may_rejoin = false;
             found(local);
@@ -295,6 +300,7 @@ fn send_buckets(local: &mut Local, to: NodeId, buckets: u64, wanted: u64) {
 fn found(local: &mut Local) {
     if !std::mem::replace(&mut local.view.founded, true) {
         local.store.put_founded(true);
+        local.outputs.push_back(Output::Founded);
     }
 }
 
@@ -308,7 +314,8 @@ fn greeting(local: &mut Local, sent: Time, seed: Option<u32>) -> Greeting {
     local.rng.shuffle(&mut unreachable);
     unreachable.truncate(MAX_UNREACHABLE_NAMED);
     let sender = local.view.members().get(local.me).expect("a node lists itself").clone();
-    Greeting { sender, members: local.view.digest(), founded: local.view.founded, unreachable, sent, seed }
+    let (founded, expects_new_cluster) = (local.view.founded, local.settings.expects_new_cluster);
+    Greeting { sender, members: local.view.digest(), founded, expects_new_cluster, unreachable, sent, seed }
 }
 
 /// Up to `count` other members, at random.

@@ -68,6 +68,7 @@ impl Cluster {
                 Output::Send { to, traffic, message } => self.send(host, to, traffic, &message),
                 Output::Reply { ticket, reply } => self.answer(host, ticket, reply),
                 Output::DiskFailed(_) => self.unmount(host),
+                Output::Founded => self.machines[host].has_founding_note = true,
                 Output::Left => has_left = true,
             }
         }
@@ -141,10 +142,6 @@ impl Cluster {
     }
 
     fn receive(&mut self, Packet { from, to, traffic, bytes, .. }: Packet) {
-        // The transport hangs up on a node that has dialled itself.
-        if from == to {
-            return;
-        }
         let Ok(message) = Message::decode(&bytes) else {
             return assert!(self.network.tamper.is_some(), "a node sent what no node can decode");
         };

@@ -213,6 +213,12 @@ impl Cluster {
         self.swap_disk(host, VirtualDisk::default(), 0, "disk wiped");
     }
 
+    /// A wipe that leaves nothing but the cluster file.
+    pub fn replace_machine(&mut self, host: Host) {
+        self.wipe(host);
+        self.machines[host].has_founding_note = false;
+    }
+
     /// Crashes the node and gives it its old disk.
     pub fn roll_back(&mut self, Snapshot { host, entries, is_salvaged, taken }: Snapshot) {
         self.crash(host);

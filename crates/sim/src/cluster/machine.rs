@@ -16,6 +16,8 @@ pub struct Machine {
     pub dc: usize,
     pub clock: Clock,
     pub disk: VirtualDisk,
+    /// It lies beside the cluster file, so it outlasts the disk.
+    pub has_founding_note: bool,
     /// The longest that a sync takes.
     pub sync_time: Duration,
     /// While set, no batch can be synced.

@@ -57,7 +57,6 @@ pub struct Shape {
     pub round_trips: [Duration; 3],
     pub cache_bytes: usize,
     pub repair_interval: Duration,
-    pub founding_needs_every_seed: bool,
     /// Whether the ledger holds the nodes to its invariants, which takes time, and honest messages.
     pub audit: bool,
     /// Whether to print every event.
@@ -77,7 +76,6 @@ impl Default for Shape {
             round_trips: [12, 20, 28].map(millis),
             cache_bytes: 1 << 20,
             repair_interval: seconds(10),
-            founding_needs_every_seed: false,
             audit: true,
             trace: std::env::var_os("CARTWHEEL_TRACE").is_some(),
         }
@@ -219,9 +217,10 @@ impl Cluster {
     }
 
     fn settings(&self, host: Host, seeds: usize) -> Settings {
-        let Shape { r, w, cache_bytes, repair_interval, founding_needs_every_seed, .. } = self.shape;
+        let Shape { r, w, cache_bytes, repair_interval, .. } = self.shape;
+        let expects_new_cluster = !self.machines[host].has_founding_note;
         let usual = Settings::new(self.machines[host].member.clone(), self.layout.clone());
-        Settings { r, w, seeds, cache_bytes, repair_interval, founding_needs_every_seed, ..usual }
+        Settings { r, w, seeds, cache_bytes, repair_interval, expects_new_cluster, ..usual }
     }
 
     fn stamp(&mut self) -> history::Time {

@@ -29,6 +29,8 @@ impl Cluster {
             dc,
             clock: Clock { ahead, rate: self.rng.u64(990..=1010) },
             disk: VirtualDisk::default(),
+            // Copied from a member, with the cluster file.
+            has_founding_note: self.machines.iter().any(|machine| machine.has_founding_note),
             sync_time: SYNC_TIME,
             is_full: false,
             mount: 0,

@@ -68,16 +68,23 @@ fn wiped_nodes_that_cannot_reach_their_seeds_do_not_found_a_second_cluster() {
 
 /// Found by random search. Four of the five seeds are among the wiped.
 #[test]
-fn with_an_old_cluster_file_one_silent_seed_is_enough_to_stop_them() {
-    for founding_needs_every_seed in [false, true] {
-        let mut cluster = Cluster::settled(Shape { founding_needs_every_seed, ..Shape::default() }, 0);
-        let wiped = [0, 1, 2, 3, 7, 8];
-        cluster.isolate(&wiped);
-        wiped.into_iter().for_each(|host| cluster.wipe(host));
-        wiped.into_iter().for_each(|host| cluster.start(host));
-        cluster.run_for(seconds(30));
-        assert_eq!(cluster.node(0).unwrap().status().founded, !founding_needs_every_seed);
-    }
+fn one_silent_seed_stops_them_if_any_seed_knows_that_it_was_wiped() {
+    let mut cluster = Cluster::settled(Shape::default(), 0);
+    let lost = [0, 1, 2, 3, 7, 8];
+    cluster.isolate(&lost);
+    cluster.wipe(0);
+    lost[1..].iter().for_each(|host| cluster.replace_machine(*host));
+    lost.into_iter().for_each(|host| cluster.start(host));
+    cluster.run_for(seconds(30));
+    assert!(lost.iter().all(|host| !cluster.node(*host).unwrap().status().founded));
+}
+
+#[test]
+fn a_new_cluster_is_founded_with_some_seeds_down() {
+    let mut cluster = Cluster::unstarted(Shape::default(), 0);
+    cluster.hosts().filter(|host| ![3, 4].contains(host)).for_each(|host| cluster.start(host));
+    cluster.run_for(seconds(10));
+    assert!(cluster.node(0).unwrap().status().founded);
 }
 
 /// Found by random search.
