@@ -4,7 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use cartwheel_bench::{Bench, Load, sleep_until};
+use cartwheel_bench::{Bench, Load, Tally, sleep_until};
 use cartwheel_harness::Cluster;
 
 use crate::metrics::{LINKS, RESIDENT_BYTES, Sample, Watch};
@@ -88,6 +88,9 @@ pub fn run(Args { fault, load, stage }: &Args) -> Result<()> {
     }
     let report = report?;
 
+    if fault.is_some() {
+        print_windows(&report.tally);
+    }
     let per_operation = |traffic: &str| {
         let label = format!("traffic=\"{traffic}\"");
         let sent = |sample: &Sample| LINKS.iter().map(|link| sample.sent_between(*link, &label)).sum::<f64>();
@@ -101,4 +104,14 @@ pub fn run(Args { fault, load, stage }: &Args) -> Result<()> {
     );
     ensure!(report.tally.counts.wrong == 0, "there were wrong answers");
     Ok(())
+}
+
+/// With `--window 1`, this shows which moment of a fault was slow, and where.
+fn print_windows(tally: &Tally) {
+    println!("p99 of reads / writes, in ms, in {}", tally.dcs.join(", "));
+    for (index, dcs) in tally.windows.iter().enumerate() {
+        let p99s =
+            dcs.iter().map(|dc| format!("{:6.0} /{:4.0}", dc.reads.millis(0.99), dc.writes.millis(0.99)));
+        println!("{:4} s{}", index as u64 * tally.window_seconds, p99s.collect::<String>());
+    }
 }
