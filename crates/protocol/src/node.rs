@@ -228,7 +228,7 @@ impl Node {
     fn route(&mut self, from: Asker, body: Body) {
         let local = &mut self.local;
         if body.is_reply() {
-            local.liveness.replied(from.node);
+            local.liveness.replied(from.node, local.now);
         }
         match body {
             Body::Gossip(message) => self.gossip.receive(local, from.node, message),

@@ -53,6 +53,7 @@ pub(super) struct Reading {
     homes: Homes,
     began: Time,
     pub wake: Time,
+    next_look: Time,
     asked: SmallVec<[Asked; 3]>,
     /// The distinct pages that have come. The coordinator's own, if it has one, is the first.
     copies: SmallVec<[Page; 2]>,
@@ -67,8 +68,19 @@ impl Reading {
         let (homes, standing) =
             (local.homes_of(&read.key), local.standings.of(local.partition_of(&read.key)));
         let (asked, copies) = (SmallVec::new(), SmallVec::new());
-        let mut reading =
-            Self { id, ticket, read, homes, began: now, wake: now, asked, copies, own: None, merged: None };
+        let mut reading = Self {
+            id,
+            ticket,
+            read,
+            homes,
+            began: now,
+            wake: now,
+            next_look: now + RECHECK,
+            asked,
+            copies,
+            own: None,
+            merged: None,
+        };
         if standing.is_home
             && standing.fitness > Fitness::Unfit
             && let Ok(page) = local.store.page(&reading.read.key, reading.read.page)
@@ -171,6 +183,9 @@ impl Reading {
             .map(|asked| asked.due)
             .min();
         self.wake = due.filter(|_| is_hopeful).unwrap_or(local.now + RECHECK);
+        if !has_tokens {
+            self.look_again_nearby(local);
+        }
         Progress::UnderWay
     }
 
@@ -196,7 +211,7 @@ impl Reading {
         while expected < wanted {
             let unasked =
                 self.homes.iter().filter(|home| self.asked.iter().all(|asked| asked.node != **home));
-            let Some(&home) = unasked.min_by_key(|home| local.remoteness(**home)) else { return };
+            let Some(&home) = unasked.min_by_key(|home| slowness(local, **home)) else { return };
             if skip_suspects && local.is_suspect(home) {
                 return;
             }
@@ -246,6 +261,20 @@ impl Reading {
         }
     }
 
+    /// A token's write is most likely on its way here, and will come sooner than a reply from where it was made.
+    fn look_again_nearby(&mut self, local: &mut Local) {
+        self.wake = self.wake.min(local.now + RECHECK);
+        let has_answered = |asked: &&mut Asked| !asked.is_awaited && asked.copy.is_some();
+        let nearest =
+            self.asked.iter_mut().filter(has_answered).min_by_key(|asked| local.remoteness(asked.node));
+        let Some(asked) = nearest.filter(|asked| local.view.dc_of(asked.node) == local.dc) else { return };
+        if local.now >= self.next_look && local.now - self.began < TOKEN_PATIENCE {
+            let node = asked.node;
+            (asked.tries, asked.is_awaited, self.next_look) = (asked.tries + 1, true, local.now + RECHECK);
+            local.ask(node, Traffic::Hedge, self.question());
+        }
+    }
+
     fn question(&self) -> Ask {
         Ask::Read {
             id: self.id,
@@ -283,6 +312,12 @@ impl Reading {
         local.reply(self.ticket, Reply::Found(found));
         Progress::Done
     }
+}
+
+/// For sorting homes, best first.
+fn slowness(local: &Local, home: NodeId) -> impl Ord + use<> {
+    let (is_suspect, distance) = local.remoteness(home);
+    (is_suspect, local.liveness.is_lagging(home), distance)
 }
 
 /// The answer, from the merged row in both its forms and the replicas' pages, with the dot of each value.

@@ -6,6 +6,9 @@
 //! Silence has two degrees. A **suspect** has left requests unanswered for longer than its link
 //! explains, and is asked last; that costs nothing if it is wrong, so it can be said within tens of
 //! milliseconds. One that has also ignored seconds of probes is **unreachable**, and operators are told.
+//!
+//! One that replies, but long after it was asked, is **lagging**: it is working through a queue, and
+//! reads go elsewhere until it has answered something promptly.
 
 use std::time::Duration;
 
@@ -27,6 +30,8 @@ const UNREACHABLE_PROBE_INTERVAL: Duration = millis(400);
 
 /// A reply is late after its usual time and at least this much more.
 const LEAST_MARGIN: Duration = millis(6);
+/// A reply that took this much longer than the link explains has been in a queue.
+const LAG: Duration = millis(25);
 const LONGEST_SAMPLE: Duration = millis(1000);
 
 /// What a reply has to wait for.
@@ -77,6 +82,7 @@ struct Peer {
     unanswered: u32,
     probed: Time,
     is_counted_unreachable: bool,
+    is_lagging: bool,
     /// Until then it is not expected to vote.
     catching_up_until: Time,
 }
@@ -103,14 +109,16 @@ impl Liveness {
             unanswered: 0,
             probed: Time::default(),
             is_counted_unreachable: false,
+            is_lagging: false,
             catching_up_until: Time::default(),
         });
         peer.silent_since.get_or_insert(now);
         peer.unanswered = peer.unanswered.saturating_add(1);
     }
 
-    pub fn replied(&mut self, node: NodeId) {
+    pub fn replied(&mut self, node: NodeId, now: Time) {
         if let Some(peer) = self.peers.get_mut(&node) {
+            peer.is_lagging |= peer.silent_since.is_some_and(|since| now - since > LONG_SILENCE);
             (peer.silent_since, peer.unanswered, peer.is_counted_unreachable) = (None, 0, false);
         }
     }
@@ -118,11 +126,22 @@ impl Liveness {
     pub fn timed(&mut self, node: NodeId, wait: Wait, took: Duration) {
         let Some(peer) = self.peers.get_mut(&node) else { return };
         let (link, sample) = (&mut self.links[peer.dc], took.min(LONGEST_SAMPLE).as_micros() as u32);
-        peer.estimates[wait as usize].add(sample);
-        link.estimates[wait as usize].add(sample);
+        let estimate = &mut peer.estimates[wait as usize];
         if let Wait::Network = wait {
-            link.distance = Some(link.distance.map_or(sample, |distance| distance.min(sample)));
+            let distance = *link.distance.insert(link.distance.map_or(sample, |known| known.min(sample)));
+            let prompt = distance.saturating_add(LAG.as_micros() as u32);
+            peer.is_lagging = sample > prompt;
+            // Its queue has gone, and the times that it caused would put off every hedge.
+            if !peer.is_lagging && estimate.mean > 2 * prompt {
+                *estimate = Estimate::UNKNOWN;
+            }
         }
+        estimate.add(sample);
+        link.estimates[wait as usize].add(sample);
+    }
+
+    pub fn is_lagging(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.is_lagging)
     }
 
     pub fn found_catching_up(&mut self, node: NodeId, now: Time) {
@@ -196,7 +215,7 @@ impl Liveness {
         self.peers.iter().filter(move |(_, peer)| !peer.is_reachable(now)).map(|(id, _)| *id)
     }
 
-    /// The silent peers that are due a probe, at most `limit`, and how many became unreachable.
+    /// The silent or lagging peers that are due a probe, at most `limit`, and how many became unreachable.
     pub fn beat(&mut self, now: Time, limit: usize) -> (Vec<NodeId>, u64) {
         // A link that has really become longer must be able to say so.
         for distance in self.links.iter_mut().filter_map(|link| link.distance.as_mut()) {
@@ -204,22 +223,22 @@ impl Liveness {
         }
         let (mut due, mut newly_unreachable) = (Vec::new(), 0);
         for (id, peer) in &mut self.peers {
-            let Some(since) = peer.silent_since else { continue };
+            let is_silent = peer.silent_since.is_some_and(|since| now - since > SHORT_SILENCE);
             let is_reachable = peer.is_reachable(now);
             if !is_reachable && !std::mem::replace(&mut peer.is_counted_unreachable, true) {
                 newly_unreachable += 1;
             }
             let interval = if is_reachable { SUSPECT_PROBE_INTERVAL } else { UNREACHABLE_PROBE_INTERVAL };
-            if now - since > SHORT_SILENCE && now - peer.probed >= interval {
-                due.push((peer.probed, *id));
+            if (is_silent || peer.is_lagging) && now - peer.probed >= interval {
+                due.push((!is_silent, peer.probed, *id));
             }
         }
         due.sort_unstable();
         due.truncate(limit);
-        for (_, id) in &due {
+        for (.., id) in &due {
             self.peers.entry(*id).and_modify(|peer| peer.probed = now);
         }
-        (due.into_iter().map(|(_, id)| id).collect(), newly_unreachable)
+        (due.into_iter().map(|(.., id)| id).collect(), newly_unreachable)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use cartwheel_history::Read;
 use cartwheel_protocol::Traffic;
-use cartwheel_sim::{Cluster, Shape, Weather, add, cart, millis, object, put, seconds};
+use cartwheel_sim::{Cluster, Packet, Shape, Weather, add, cart, millis, object, put, seconds};
 
 use crate::{nine, three};
 
@@ -103,6 +103,39 @@ fn a_read_that_cannot_see_its_token_says_so() {
     let lenient = cluster.read_with(c, &key, read.clone());
     let strict = cluster.read_with(c, &key, Read { strict: true, ..read });
     assert_eq!([cluster.says(lenient), cluster.says(strict)], ["nothing (degraded)", "refused"]);
+    cluster.finish();
+}
+
+#[test]
+fn a_read_waits_for_its_tokens_write_to_arrive_rather_than_fetch_it() {
+    let round_trips = [80; 3].map(millis);
+    let shape = Shape { nodes_per_dc: 2, replicas_per_dc: 2, round_trips, ..Shape::default() };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    let write = cluster.save(0, &key, add("mug", 1));
+    let began = cluster.now();
+    let read = cluster.read_with(1, &key, Read { r: 2, after: vec![write], ..Read::default() });
+    assert_eq!(cluster.says(read), "1 mug");
+    assert!(cluster.now() - began < millis(60), "no round trip to another data center");
+    cluster.finish();
+}
+
+#[test]
+fn reads_keep_away_from_a_home_that_is_working_through_a_queue() {
+    let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
+    let read_from_b = move |packet: &Packet| packet.to == b && packet.kind == "read";
+    cluster.hold(move |packet| packet.from == b);
+    cluster.run_for(seconds(3));
+    // Old replies begin to come, and none yet to anything new.
+    cluster.take_held().into_iter().for_each(|packet| cluster.deliver(packet));
+    cluster.hold(move |packet| packet.from == b || read_from_b(packet));
+    assert_eq!(cluster.shows(a, &key), "nothing");
+    assert!(!cluster.held().iter().any(read_from_b));
+
+    cluster.release();
+    cluster.run_for(seconds(1));
+    cluster.hold(read_from_b);
+    assert_eq!(cluster.shows(a, &key), "nothing");
+    assert!(cluster.held().iter().any(read_from_b), "it is the nearest again");
     cluster.finish();
 }
 
