@@ -54,14 +54,23 @@ pub enum Dropped {
     Unreachable,
     /// Link shaping lost it, or had cut its link.
     Shaped,
+    /// It had waited through a pause of this node.
+    Stale,
 }
 
 impl Dropped {
-    pub const ALL: [Self; 6] =
-        [Self::Stranger, Self::Repeated, Self::TooLarge, Self::QueueFull, Self::Unreachable, Self::Shaped];
+    pub const ALL: [Self; 7] = [
+        Self::Stranger,
+        Self::Repeated,
+        Self::TooLarge,
+        Self::QueueFull,
+        Self::Unreachable,
+        Self::Shaped,
+        Self::Stale,
+    ];
 
     pub fn name(self) -> &'static str {
-        ["stranger", "repeated", "too_large", "queue_full", "unreachable", "shaped"][self as usize]
+        ["stranger", "repeated", "too_large", "queue_full", "unreachable", "shaped", "stale"][self as usize]
     }
 }
 

@@ -8,11 +8,14 @@
 //! ids. So the first datagram to a peer can be read, as can the first after that peer restarts. The
 //! price is that a leaked secret opens recorded datagrams, and that a restarted node cannot tell a
 //! replay from a late duplicate. The protocols take any number of those.
+//!
+//! Each parcel has two numbers: an even one, and the next for its second copy, if it gets one.
 
 use foldhash::HashMap;
 
 use crate::control::Dropped;
 use crate::keys::{ANYONE, Cipher, Purpose, Root, TAG_BYTES, WIRE_VERSION};
+use crate::loss::{Count, SAMPLE};
 
 /// Fits the usual 1,500-byte packet, with room for IPv6 and a tunnel.
 pub(crate) const MAX_DATAGRAM_BYTES: usize = 1400;
@@ -22,6 +25,8 @@ pub(crate) const MAX_PARCEL_BYTES: usize = MAX_DATAGRAM_BYTES - HEADER_BYTES - T
 const DATAGRAMS_PER_SALT: u32 = 1 << 24;
 /// When this many keys are remembered, the less recently used half is forgotten.
 const MAX_OPENERS: usize = 8192;
+/// More missing in a row than this is an outage or a full queue, which second copies would not survive.
+const LONGEST_GAP: u32 = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct Source {
@@ -53,17 +58,20 @@ impl Sealer {
         self.next_number >= DATAGRAMS_PER_SALT
     }
 
-    /// Appends one datagram to `out`.
-    pub fn seal(&mut self, parcel: &[u8], out: &mut Vec<u8>) {
-        out.push(WIRE_VERSION);
-        out.extend_from_slice(&((HEADER_BYTES + parcel.len() + TAG_BYTES) as u16).to_le_bytes());
-        out.extend_from_slice(&self.source.sender.to_le_bytes());
-        out.extend_from_slice(&self.source.salt.to_le_bytes());
-        out.extend_from_slice(&self.next_number.to_le_bytes());
-        let from = out.len();
-        out.extend_from_slice(parcel);
-        self.cipher.seal(self.next_number.into(), out, from);
-        self.next_number += 1;
+    /// Appends one datagram to `out`, and perhaps its second copy to `again`.
+    pub fn seal(&mut self, parcel: &[u8], out: &mut Vec<u8>, again: Option<&mut Vec<u8>>) {
+        for (number, out) in (self.next_number..).zip([out].into_iter().chain(again)) {
+            out.reserve(HEADER_BYTES + parcel.len() + TAG_BYTES);
+            out.push(WIRE_VERSION);
+            out.extend_from_slice(&((HEADER_BYTES + parcel.len() + TAG_BYTES) as u16).to_le_bytes());
+            out.extend_from_slice(&self.source.sender.to_le_bytes());
+            out.extend_from_slice(&self.source.salt.to_le_bytes());
+            out.extend_from_slice(&number.to_le_bytes());
+            let from = out.len();
+            out.extend_from_slice(parcel);
+            self.cipher.seal(number.into(), out, from);
+        }
+        self.next_number += 2;
     }
 }
 
@@ -73,17 +81,19 @@ pub(crate) struct Openers {
     roots: Vec<Root>,
     known: HashMap<Source, Box<Opener>>,
     opened: u64,
+    next_counts: u64,
 }
 
 struct Opener {
     cipher: Cipher,
     window: Window,
+    count: Count,
     last_used: u64,
 }
 
 impl Openers {
     pub fn new(me: u64, roots: Vec<Root>) -> Self {
-        Self { me, roots, known: HashMap::default(), opened: 0 }
+        Self { me, roots, known: HashMap::default(), opened: 0, next_counts: 0 }
     }
 
     /// Gives the sender and the parcel.
@@ -95,17 +105,31 @@ impl Openers {
             None => {
                 let cipher = self.find_cipher(source, number, sealed).ok_or(Dropped::Stranger)?;
                 self.make_room();
-                let opener = Opener { cipher, window: Window::default(), last_used: 0 };
+                let opener =
+                    Opener { cipher, window: Window::default(), count: Count::default(), last_used: 0 };
                 self.known.entry(source).or_insert(Box::new(opener))
             }
         };
         let parcel = opener.cipher.open(number.into(), sealed).ok_or(Dropped::Stranger)?;
-        if !opener.window.admit(number) {
+        let news = (number / 2).saturating_sub(opener.window.highest);
+        opener.count.sent += if news > LONGEST_GAP { 1 } else { news };
+        opener.count.arrived = opener.count.arrived.saturating_add(u32::from(number.is_multiple_of(2)));
+        if !opener.window.admit(number / 2) {
             return Err(Dropped::Repeated);
         }
         self.opened += 1;
         opener.last_used = self.opened;
         Ok((source.sender, parcel))
+    }
+
+    /// How many have arrived from each sender since the last time. Nothing, until there is enough to judge by.
+    pub fn take_counts(&mut self, mut each: impl FnMut(u64, Count)) {
+        if self.opened >= self.next_counts {
+            self.next_counts = self.opened + u64::from(SAMPLE);
+            for (source, opener) in self.known.iter_mut().filter(|(_, opener)| opener.count.sent > 0) {
+                each(source.sender, std::mem::take(&mut opener.count));
+            }
+        }
     }
 
     fn find_cipher(&self, source: Source, number: u32, sealed: &[u8]) -> Option<Cipher> {
@@ -144,7 +168,7 @@ fn read_header(header: &[u8; HEADER_BYTES]) -> Option<(Source, u32)> {
     Some((source, u32::from_le_bytes(*number.first_chunk()?)))
 }
 
-/// Which of the latest 128 numbers have come. Anything older counts as having come.
+/// Which of the latest 128 parcels have come. Anything older counts as having come.
 #[derive(Default)]
 struct Window {
     highest: u32,
@@ -174,7 +198,7 @@ mod tests {
 
     fn seal(sealer: &mut Sealer) -> Vec<u8> {
         let mut datagram = Vec::new();
-        sealer.seal(b"two mugs", &mut datagram);
+        sealer.seal(b"two mugs", &mut datagram, None);
         datagram
     }
 
@@ -204,6 +228,21 @@ mod tests {
         let datagrams: Vec<_> = (0..200).map(|_| seal(&mut sealer)).collect();
         let opened = [5, 0, 5, 0, 199, 72, 72, 71].map(|n| openers.open(&mut datagrams[n].clone()).is_ok());
         assert_eq!(opened, [true, true, false, false, true, true, false, false]);
+    }
+
+    #[test]
+    fn a_second_copy_stands_in_for_the_first_and_the_loss_is_still_counted() {
+        let (mut sealer, mut openers) = (Sealer::new(&root(), 1, 2), Openers::new(2, vec![root()]));
+        seal(&mut sealer);
+        for is_lost in [false, true, false, true] {
+            let (mut first, mut second) = (Vec::new(), Vec::new());
+            sealer.seal(b"two mugs", &mut first, Some(&mut second));
+            assert!(is_lost || openers.open(&mut first).is_ok());
+            assert_eq!(openers.open(&mut second).is_ok(), is_lost);
+        }
+        let mut counts = Vec::new();
+        openers.take_counts(|sender, count| counts.push((sender, count)));
+        assert_eq!(counts, [(1, Count { sent: 4, arrived: 2 })]);
     }
 
     #[test]

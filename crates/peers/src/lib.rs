@@ -14,6 +14,7 @@ mod datagram;
 mod dial;
 mod handshake;
 mod keys;
+mod loss;
 mod parcel;
 mod peers;
 mod route;

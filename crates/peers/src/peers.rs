@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::task::{Context, Poll};
+use std::time::Duration;
 use std::{io, mem};
 
 use foldhash::HashMap;
@@ -16,6 +17,7 @@ use crate::control::{Control, Dropped};
 use crate::datagram::{MAX_PARCEL_BYTES, Openers, uncouple};
 use crate::handshake::LENGTH_BYTES;
 use crate::keys::{NOT_OURS, Root};
+use crate::loss::Loss;
 use crate::parcel::{self, CLASSES, Card, MAX_LENGTH_BYTES, MAX_MESSAGE_BYTES, Parcel, Traffic};
 use crate::route::{IDLE_AFTER, Origin, Packed, Route, To, packets_of};
 use crate::shaping::{Link, Shape};
@@ -23,7 +25,9 @@ use crate::socket::{DatagramSocket, Sockets};
 
 /// A frame takes no further message once it is this large.
 const FULL_FRAME_BYTES: usize = 32 << 10;
-/// The most that link shaping holds back. Beyond it, it drops.
+/// A second copy leaves this much later, so that whatever loses the first does not take both.
+const SECOND_COPY_AFTER: Duration = Duration::from_millis(1);
+/// The most that is held back, for that or by link shaping. Beyond it, it is dropped.
 const MAX_HELD_BYTES: usize = 256 << 20;
 /// Seeds move. Beyond this many addresses all are forgotten, and those in use come back.
 const MAX_SEED_ROUTES: usize = 1024;
@@ -55,6 +59,8 @@ pub struct Peers {
 /// Where full parcels go: out at once, or through link shaping.
 struct Outlet {
     origin: Origin,
+    /// By destination.
+    losses: Vec<Loss>,
     /// By due time, and then in the order in which they came.
     held: BTreeMap<(Instant, u64), (To, Traffic, Packed)>,
     held_bytes: usize,
@@ -71,12 +77,13 @@ impl Peers {
         let (ip, accepted) = (sockets.addr().ip(), roots.borrow().clone());
         let arrivals = accept::start(TcpListener::from_std(sockets.tcp)?, me, control.clone());
         let origin = Origin { me, ip, root: accepted[0], socket: DatagramSocket::new(sockets.udp)?, control };
+        let losses = vec![Loss::default(); datacenters.len() + 1];
         let random = SmallRng::from_os_rng();
         Ok(Self {
             card,
             routes: HashMap::default(),
             loaded: Vec::new(),
-            outlet: Outlet { origin, held: BTreeMap::new(), held_bytes: 0, held_count: 0, random },
+            outlet: Outlet { origin, losses, held: BTreeMap::new(), held_bytes: 0, held_count: 0, random },
             openers: Openers::new(me, accepted),
             arrivals,
             roots,
@@ -160,6 +167,11 @@ impl Peers {
                 self.outlet.dispatch_frame(now, to, route, traffic);
             }
         }
+        self.openers.take_counts(|sender, count| {
+            if let Some(route) = self.routes.get(&To::Member(sender)) {
+                self.outlet.losses[route.destination].add(now, count);
+            }
+        });
         self.outlet.release(now, &mut self.routes);
         self.outlet.origin.flush();
         if now >= self.next_sweep {
@@ -215,6 +227,12 @@ impl Peers {
         poll
     }
 
+    /// Drops the datagrams that are waiting, unopened.
+    pub fn discard_datagrams(&mut self) {
+        let Origin { socket, control, .. } = &mut self.outlet.origin;
+        socket.discard(|| control.count_dropped(Dropped::Stale));
+    }
+
     fn follow_control(&mut self) {
         if self.roots.has_changed().is_ok_and(|changed| changed) {
             let roots = self.roots.borrow_and_update().clone();
@@ -238,9 +256,17 @@ impl Outlet {
         if parcel.is_empty() {
             return;
         }
-        match route.shape.map(|shape| shape.datagram(now, &mut self.random)) {
-            None => route.transmit(now, traffic, Packed::Datagram(parcel), &mut self.origin),
-            Some(due) => self.hold(due, to, traffic, Packed::Datagram(parcel)),
+        let doubles = self.losses[route.destination].doubles();
+        let (addr, label, shape) = (route.card.addr, (route.destination, traffic), route.shape);
+        let sealer = route.sealer(&self.origin.root, self.origin.me);
+        if shape.is_none() && !doubles {
+            return self.origin.socket.queue(addr, label, |out| sealer.seal(&parcel, out, None));
+        }
+        let (mut first, mut second) = (Vec::new(), doubles.then(Vec::new));
+        sealer.seal(&parcel, &mut first, second.as_mut());
+        for (sealed, leaves) in [first].into_iter().chain(second).zip([now, now + SECOND_COPY_AFTER]) {
+            let due = shape.map_or(Some(leaves), |shape| shape.datagram(leaves, &mut self.random));
+            self.hold(due, to, traffic, Packed::Datagram(sealed));
         }
     }
 

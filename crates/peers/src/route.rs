@@ -29,6 +29,7 @@ pub enum To {
 
 /// A parcel that is ready to go.
 pub(crate) enum Packed {
+    /// Sealed already.
     Datagram(Vec<u8>),
     /// With room in front for its length.
     Frame(Vec<u8>),
@@ -68,7 +69,8 @@ pub(crate) struct Route {
     /// Whether a lane holds messages that have not been dispatched.
     pub is_loaded: bool,
     receiver: u64,
-    destination: usize,
+    /// As for [`Control::count_sent`].
+    pub destination: usize,
     sealer: Option<Box<Sealer>>,
 }
 
@@ -95,15 +97,15 @@ impl Route {
         }
     }
 
+    pub fn sealer(&mut self, root: &Root, me: u64) -> &mut Sealer {
+        self.sealer.take_if(|sealer| sealer.is_spent());
+        self.sealer.get_or_insert_with(|| Box::new(Sealer::new(root, me, self.receiver)))
+    }
+
     pub fn transmit(&mut self, now: Instant, traffic: Traffic, packed: Packed, origin: &mut Origin) {
         match packed {
-            Packed::Datagram(parcel) => {
-                self.sealer.take_if(|sealer| sealer.is_spent());
-                let new_sealer = || Box::new(Sealer::new(&origin.root, origin.me, self.receiver));
-                let sealer = self.sealer.get_or_insert_with(new_sealer);
-                origin
-                    .socket
-                    .queue(self.card.addr, (self.destination, traffic), |out| sealer.seal(&parcel, out));
+            Packed::Datagram(sealed) => {
+                origin.socket.queue(self.card.addr, (self.destination, traffic), |out| out.extend(sealed));
             }
             Packed::Frame(frame) => {
                 let (stream, last_used) = self.lanes[traffic as usize].stream.get_or_insert_with(|| {

@@ -133,6 +133,12 @@ impl<Label: Copy> DatagramSocket<Label> {
         Poll::Ready(())
     }
 
+    /// Empties the kernel's queue, without copying from it, unless it is refilled as fast.
+    pub fn discard(&mut self, mut each: impl FnMut()) {
+        const MOST: usize = 1 << 16;
+        (0..MOST).take_while(|_| self.udp.get_ref().recv(&mut []).is_ok()).for_each(|_| each());
+    }
+
     /// Queues the datagram that `write` appends.
     pub fn queue(&mut self, to: SocketAddr, label: Label, write: impl FnOnce(&mut Vec<u8>)) {
         let start = self.outbox.len();

@@ -14,6 +14,7 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const LAST_BACKOFF: Duration = Duration::from_secs(2);
 /// A disk that has worked for this long is given the short backoff again.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(30);
+const SLOW_COMMIT: Duration = Duration::from_millis(25);
 const SCRUB_STEP_BYTES: u64 = 256 << 10;
 /// A node that has just started has better things to do.
 const FIRST_SCRUB_AFTER: Duration = Duration::from_secs(5);
@@ -111,7 +112,13 @@ impl Worker {
         let (mut backoff, mut opened_at) = (FIRST_BACKOFF, Instant::now());
         for job in jobs {
             match job {
-                Job::Commit(batch) => _ = self.reports.send(Report::Committed(self.storage.commit(&batch))),
+                Job::Commit(batch) => {
+                    let began = Instant::now();
+                    _ = self.reports.send(Report::Committed(self.storage.commit(&batch)));
+                    if began.elapsed() > SLOW_COMMIT {
+                        tracing::debug!(millis = began.elapsed().as_millis(), "a commit was slow");
+                    }
+                }
                 Job::Reopen => {
                     // A full disk may open and then fail again at once, so the backoff outlasts a success.
                     if opened_at.elapsed() > FORGIVEN_AFTER {

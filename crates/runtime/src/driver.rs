@@ -5,6 +5,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
 use cartwheel_disk::DiskError;
@@ -27,6 +28,10 @@ const _: () = assert!(cartwheel_peers::WIRE_VERSION as u64 == protocol::WIRE_VER
 /// One poll takes so many batches from peers, and so many from clients, and then lets others run.
 const BATCHES_PER_POLL: usize = 4;
 const REQUESTS_PER_BATCH: usize = 64;
+const LONG_DELAY: Duration = Duration::from_millis(25);
+/// Whoever sent a datagram this long ago has gone elsewhere, or will send it again. After a pause,
+/// working through them all would only keep fresh requests waiting.
+const STALE_AFTER: Duration = Duration::from_secs(1);
 /// A buffer that one giant message has stretched beyond this is given back.
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
 
@@ -133,6 +138,7 @@ impl Driver {
 
     /// Says whether it left some waiting.
     fn take_events(&mut self, cx: &mut Context) -> bool {
+        self.notice_delay();
         self.take_disk_events(cx);
         let has_more_messages = self.take_messages(cx);
         self.take_warmed(cx);
@@ -145,6 +151,16 @@ impl Driver {
         // A node that is behind with work that has begun takes on little that is new.
         let batches = if has_more_messages { 1 } else { BATCHES_PER_POLL };
         (0..batches).all(|_| self.take_requests(cx)) || has_more_messages
+    }
+
+    fn notice_delay(&mut self) {
+        let delay = clock::now() - self.node.next_tick();
+        if delay > LONG_DELAY {
+            tracing::debug!(millis = delay.as_millis(), "the node was held up");
+        }
+        if delay > STALE_AFTER {
+            self.peers.discard_datagrams();
+        }
     }
 
     /// Sends and syncs what has gathered. Ready if it is already time for another turn.
