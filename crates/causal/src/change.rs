@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
 
 use crate::row::{DEAD, Run};
 use crate::{Item, Row, Span};
@@ -72,6 +73,38 @@ pub fn needs(context: &Row, changes: &[Change]) -> Vec<Need> {
         units: line.added.try_into().unwrap_or(u32::MAX),
     };
     lines.into_iter().filter(|(_, line)| line.added > 0).map(need).collect()
+}
+
+impl Row {
+    /// Shares out the dots that were leased for several writes at once: a row for each one's needs.
+    pub fn deal<'a>(self, writes: impl Iterator<Item = &'a [Need]>) -> SmallVec<[Self; 1]> {
+        let writes: SmallVec<[_; 1]> = writes.collect();
+        if writes.len() == 1 {
+            return smallvec![self];
+        }
+        // Each item's spans, with the lowest on top.
+        let mut piles = vec![SmallVec::<[Span; 1]>::new(); self.items.len()];
+        for run in self.runs.iter().rev().filter(|run| run.state != DEAD) {
+            piles[run.state as usize].push(run.span);
+        }
+        let mut deal = |needs: &[Need]| {
+            let mut hand = SmallVec::<[Self; 1]>::new();
+            for Need { item, units } in needs {
+                let Some(state) = self.items.state_of(item) else { continue };
+                let (pile, mut wanted) = (&mut piles[state as usize], u64::from(*units));
+                while wanted > 0
+                    && let Some(span) = pile.pop()
+                {
+                    let cut = span.end.min(span.start + wanted);
+                    hand.push(Self::live(item, Span { end: cut, ..span }));
+                    pile.extend((cut < span.end).then_some(Span { start: cut, ..span }));
+                    wanted -= cut - span.start;
+                }
+            }
+            Self::merge_all(&mut hand)
+        };
+        writes.iter().map(|needs| deal(needs)).collect()
+    }
 }
 
 /// The delta for `changes`, given a row of fresh dots that meets their [`needs`].

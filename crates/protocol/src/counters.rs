@@ -30,6 +30,10 @@ counters! {
     degraded_writes,
     /// Writes refused
     refused_writes,
+    /// Reads that sent nothing of their own, because they went with another of the same key
+    shared_reads,
+    /// Writes that were stored in one delta with another to the same key
+    shared_writes,
     /// Messages sent again, or to another replica, because a reply was late
     hedges,
     /// Hedges put off because too many replies were late for hedging to help

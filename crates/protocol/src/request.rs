@@ -106,7 +106,7 @@ pub struct Saved {
     /// The updated context, if the write had one.
     pub context: Option<Row>,
     /// The row as the replicas that confirmed the write know it, if asked for.
-    pub known: Option<Row>,
+    pub known: Option<Arc<Row>>,
     pub degraded: bool,
 }
 

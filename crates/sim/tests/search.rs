@@ -15,6 +15,8 @@ fn two_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
         "leases_returned",
         "partial_handoffs",
         "rows_salvaged",
+        "shared_reads",
+        "shared_writes",
         "write_rounds_expired",
         "cold start of everything",
         "disk rolled back",

@@ -139,6 +139,10 @@ impl Claiming {
         self.advance(local)
     }
 
+    pub fn fanout(&self) -> &Fanout {
+        &self.fanout
+    }
+
     fn favourite(&self) -> Row {
         let claims = self.rivals.iter().map(|(rival, stood)| (&rival.dots, *stood));
         let rank = |(dots, stood): &(&Row, u8)| (Reverse(*stood), dots.live_spans().next());

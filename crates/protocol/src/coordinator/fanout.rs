@@ -144,6 +144,13 @@ impl Fanout {
         tally
     }
 
+    /// The members that have not been asked, perhaps for being slow, and have not been found unreachable.
+    pub fn untried(&self, local: &Local) -> impl Iterator<Item = NodeId> {
+        let is_untried = |node: &NodeId| self.targets.iter().all(|target| target.node != *node);
+        let is_reachable = |node: &NodeId| local.liveness.is_reachable(*node, local.now);
+        local.view.present().iter().copied().filter(is_reachable).filter(is_untried)
+    }
+
     fn is_overdue(&self, local: &Local, target: &Target) -> bool {
         let waited = (local.now - target.chosen).saturating_sub(self.allowance);
         if waited < LEAST_SILENCE {

@@ -1,18 +1,23 @@
 //! The node that a client reached takes its request to the replicas and answers it.
 
 mod claim;
+mod convoy;
 mod fanout;
 mod hedging;
 mod inspect;
 mod lease;
 mod read;
 mod read_repair;
+mod readers;
 mod store;
 mod write;
+mod writers;
 
 pub(crate) use self::hedging::HedgeBudget;
+use self::readers::{ReadConvoys, Readers};
 pub(crate) use self::store::ACKNOWLEDGEMENT_LIFE;
-use self::{inspect::Inspection, lease::Leases, read::Reading, read_repair::ReadRepairs, write::Writing};
+use self::writers::WriteConvoys;
+use self::{inspect::Inspection, lease::Leases, read_repair::ReadRepairs, write::Writing};
 use crate::local::{Asker, Local};
 use crate::message::{Answer, Id};
 use crate::{Map, Request, Ticket};
@@ -27,34 +32,52 @@ enum Progress {
 
 #[derive(Default)]
 pub(crate) struct Coordinator {
-    reads: Map<Id, Box<Reading>>,
+    reads: Map<Id, Box<Readers>>,
     writes: Map<Id, Box<Writing>>,
     inspections: Map<Id, Inspection>,
+    read_convoys: ReadConvoys,
+    write_convoys: WriteConvoys,
     leases: Leases,
     repairs: ReadRepairs,
 }
 
 impl Coordinator {
     pub fn start(&mut self, local: &mut Local, ticket: Ticket, request: Request) {
-        let id = local.new_id();
-        local.hedges.earn();
         match request {
-            Request::Read(read) => {
-                let mut reading = Box::new(Reading::new(local, id, ticket, read));
-                if reading.advance(local, &mut self.repairs) == Progress::UnderWay {
-                    self.reads.insert(id, reading);
-                }
-            }
+            Request::Read(read) => Readers::join(local, &mut self.read_convoys, ticket, read),
             Request::Write(write) => {
-                let mut writing = Box::new(Writing::new(local, id, ticket, write));
-                if writing.advance(local, &mut self.leases) == Progress::UnderWay {
-                    self.writes.insert(id, writing);
+                if let Some(writing) = Writing::join(local, &mut self.write_convoys, ticket, write) {
+                    self.start_write(local, Box::new(writing));
                 }
             }
             Request::Inspect { key, page } => {
-                let inspection = Inspection::start(local, id, ticket, key, page);
-                self.inspections.insert(id, inspection);
+                let id = local.new_id();
+                self.inspections.insert(id, Inspection::start(local, id, ticket, key, page));
             }
+        }
+        self.start_convoys(local);
+    }
+
+    /// Whatever happens may send some on their way.
+    fn start_convoys(&mut self, local: &mut Local) {
+        while let Some(convoy) = self.read_convoys.next_to_leave() {
+            local.hedges.earn();
+            let id = local.new_id();
+            let mut readers = Box::new(Readers::new(local, id, convoy));
+            if readers.advance(local, &mut self.read_convoys, &mut self.repairs) == Progress::UnderWay {
+                self.reads.insert(id, readers);
+            }
+        }
+        while let Some(convoy) = self.write_convoys.next_to_leave() {
+            let writing = Box::new(Writing::new(local, convoy));
+            self.start_write(local, writing);
+        }
+    }
+
+    fn start_write(&mut self, local: &mut Local, mut writing: Box<Writing>) {
+        local.hedges.earn();
+        if writing.advance(local, &mut self.write_convoys, &mut self.leases) == Progress::UnderWay {
+            self.writes.insert(writing.id(), writing);
         }
     }
 
@@ -62,9 +85,9 @@ impl Coordinator {
         let from = replier.node;
         match answer {
             Answer::Found { id, homes, fitness, page } => {
-                if let Some(reading) = self.reads.get_mut(&id) {
-                    reading.found(local, replier, homes, fitness, page);
-                    if reading.advance(local, &mut self.repairs) == Progress::Done {
+                if let Some(readers) = self.reads.get_mut(&id) {
+                    readers.reading.found(local, replier, homes, fitness, page);
+                    if readers.advance(local, &mut self.read_convoys, &mut self.repairs) == Progress::Done {
                         self.reads.remove(&id);
                     }
                 } else if let Some(inspection) = self.inspections.get_mut(&id) {
@@ -88,29 +111,35 @@ impl Coordinator {
                 }
             }
         }
+        self.start_convoys(local);
     }
 
     fn advance_write(&mut self, local: &mut Local, id: Id) {
-        if self
-            .writes
-            .get_mut(&id)
-            .is_some_and(|writing| writing.advance(local, &mut self.leases) == Progress::Done)
-        {
+        if self.writes.get_mut(&id).is_some_and(|writing| {
+            writing.advance(local, &mut self.write_convoys, &mut self.leases) == Progress::Done
+        }) {
             self.writes.remove(&id);
         }
     }
 
     pub fn tick(&mut self, local: &mut Local) {
-        let Self { reads, writes, inspections, leases, repairs } = self;
-        reads.retain(|_, read| local.now < read.wake || read.advance(local, repairs) == Progress::UnderWay);
-        writes
-            .retain(|_, write| local.now < write.wake || write.advance(local, leases) == Progress::UnderWay);
+        let Self { reads, writes, inspections, read_convoys, write_convoys, leases, repairs } = self;
+        reads.retain(|_, read| {
+            local.now < read.reading.wake || read.advance(local, read_convoys, repairs) == Progress::UnderWay
+        });
+        writes.retain(|_, write| {
+            local.now < write.wake || write.advance(local, write_convoys, leases) == Progress::UnderWay
+        });
         inspections.retain(|_, inspection| inspection.advance(local) == Progress::UnderWay);
         leases.expire(local.now);
         repairs.send_due(local);
+        read_convoys.tick(local.now);
+        write_convoys.tick(local.now);
+        self.start_convoys(local);
     }
 
     pub fn in_flight(&self) -> usize {
-        self.reads.len() + self.writes.len() + self.inspections.len()
+        let passengers = self.read_convoys.passengers() + self.write_convoys.passengers();
+        self.reads.len() + self.writes.len() + self.inspections.len() + passengers
     }
 }

@@ -12,7 +12,6 @@ use cartwheel_causal::{Dot, Row};
 use cartwheel_ring::{Homes, NodeId, Space};
 use smallvec::SmallVec;
 
-use super::Progress;
 use super::hedging::POSTPONEMENT;
 use super::read_repair::ReadRepairs;
 use crate::local::{Asker, Local};
@@ -21,7 +20,7 @@ use crate::message::{Ask, Id};
 use crate::replica::Fitness;
 use crate::store::{Digest, Page, Parcel};
 use crate::time::millis;
-use crate::{Found, Read, Refusal, Reply, Ticket, Time, Traffic};
+use crate::{Found, Read, Refusal, Time, Traffic};
 
 /// While homes that are alive have yet to reply: when to settle for a degraded answer, or for none.
 const DEGRADE_AFTER: Duration = millis(1000);
@@ -48,7 +47,6 @@ struct Asked {
 
 pub(super) struct Reading {
     id: Id,
-    ticket: Ticket,
     read: Read,
     homes: Homes,
     began: Time,
@@ -63,14 +61,13 @@ pub(super) struct Reading {
 }
 
 impl Reading {
-    pub fn new(local: &mut Local, id: Id, ticket: Ticket, read: Read) -> Self {
+    pub fn new(local: &mut Local, id: Id, read: Read) -> Self {
         let now = local.now;
         let (homes, standing) =
             (local.homes_of(&read.key), local.standings.of(local.partition_of(&read.key)));
         let (asked, copies) = (SmallVec::new(), SmallVec::new());
         let mut reading = Self {
             id,
-            ticket,
             read,
             homes,
             began: now,
@@ -144,13 +141,18 @@ impl Reading {
         asked.copy = Some(copy);
     }
 
-    pub fn advance(&mut self, local: &mut Local, repairs: &mut ReadRepairs) -> Progress {
+    /// Returns the outcome, once there is one.
+    pub fn advance(
+        &mut self,
+        local: &mut Local,
+        repairs: &mut ReadRepairs,
+    ) -> Option<Result<Found, Refusal>> {
         let r = self.read.r.unwrap_or(local.settings.r);
         let votes = self.asked.iter().filter(|asked| asked.fitness == Fitness::Votes).count();
         let has_tokens = self.read.after.is_empty()
             || self.merged.as_ref().is_some_and(|row| row.covers(&self.read.after));
         if votes >= r && has_tokens {
-            return self.finish(local, repairs, false);
+            return Some(Ok(self.finish(local, repairs, false)));
         }
 
         self.postpone_hedges(local);
@@ -161,7 +163,7 @@ impl Reading {
         if may_degrade
             && (elapsed >= DEGRADE_AFTER || !is_hopeful && (has_tokens || elapsed >= TOKEN_PATIENCE))
         {
-            return self.finish(local, repairs, true);
+            return Some(Ok(self.finish(local, repairs, true)));
         }
         let has_asked_more = !is_hopeful && self.copies.is_empty() && self.ask_former_homes(local);
         // With nothing at all to answer from, a suspect is worth waiting for: it may only be overloaded.
@@ -169,10 +171,8 @@ impl Reading {
             |asked: &Asked| asked.is_awaited && local.liveness.is_reachable(asked.node, local.now);
         let is_patient = is_hopeful || self.copies.is_empty() && self.asked.iter().any(may_reply);
         if !has_asked_more && elapsed >= if is_patient { REFUSE_AFTER } else { FITNESS_PATIENCE } {
-            local.counters.refused_reads += 1;
             let refusal = if self.copies.is_empty() { Refusal::Unavailable } else { Refusal::OnlyDegraded };
-            local.reply(self.ticket, Reply::Refused(refusal));
-            return Progress::Done;
+            return Some(Err(refusal));
         }
 
         self.ask_again(local, !is_hopeful && !has_asked_more);
@@ -186,7 +186,7 @@ impl Reading {
         if !has_tokens {
             self.look_again_nearby(local);
         }
-        Progress::UnderWay
+        None
     }
 
     fn postpone_hedges(&mut self, local: &mut Local) {
@@ -285,7 +285,7 @@ impl Reading {
         }
     }
 
-    fn finish(&mut self, local: &mut Local, repairs: &mut ReadRepairs, degraded: bool) -> Progress {
+    fn finish(&mut self, local: &mut Local, repairs: &mut ReadRepairs, degraded: bool) -> Found {
         let merged = self.merged.take().unwrap_or_default();
         let whole = match &*self.copies {
             [only] => only.row.clone(),
@@ -307,10 +307,7 @@ impl Reading {
         {
             local.pacer.observe((local.now - self.began).saturating_sub(least));
         }
-        local.counters.reads += 1;
-        local.counters.degraded_reads += u64::from(degraded);
-        local.reply(self.ticket, Reply::Found(found));
-        Progress::Done
+        found
     }
 }
 

@@ -1,10 +1,12 @@
 //! The last stage of a write: the same delta goes to N nodes, and is saved once W have it on disk.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cartwheel_causal::Row;
 use cartwheel_ring::NodeId;
+use smallvec::SmallVec;
 
 use super::fanout::{Fanout, Tally};
 use crate::Time;
@@ -20,11 +22,13 @@ use crate::time::millis;
 /// vote, by when any write that its old disk confirmed is on the other nodes or has been started over.
 pub(crate) const ACKNOWLEDGEMENT_LIFE: Duration = millis(2000);
 
+/// After this many, late acknowledgements no longer keep a write going, so no round's number is used twice.
+const MAX_ROUNDS: u8 = 200;
+
 /// How long to hold out for W homes that seem alive, when stand-ins have confirmed already.
 const HOME_PATIENCE: Duration = millis(1000);
 
 pub(super) struct Storing {
-    pub delta: Row,
     parcel: Parcel,
     w: usize,
     fanout: Fanout,
@@ -32,21 +36,24 @@ pub(super) struct Storing {
     /// On the clock that counts pauses.
     round_began: Time,
     began: Time,
+    /// When W nodes had last confirmed it, in time to count or not, and those that have since.
+    progress: (Time, SmallVec<[NodeId; 3]>),
     /// What the replicas know of the row, with the digest that spares them from saying the same.
     report: Option<(Row, Digest)>,
 }
 
 impl Storing {
-    pub fn new(local: &mut Local, parcel: Parcel, delta: Row, w: usize, report: bool) -> Self {
+    pub fn new(local: &mut Local, parcel: Parcel, delta: &Row, w: usize, report: bool) -> Self {
         let (key, partition) = (&parcel.key, local.partition_of(&parcel.key));
         let report = report.then(|| {
             let own = local.standings.of(partition).is_home.then(|| local.store.row(key).ok()).flatten();
-            let known = own.unwrap_or_default().merge(&delta);
+            let known = own.unwrap_or_default().merge(delta);
             let digest = Digest::of_row(key, &known.encode());
             (known, digest)
         });
         let fanout = Fanout::new(local, partition, w, parcel.bytes());
-        Self { delta, parcel, w, fanout, round: 0, round_began: local.real_now, began: local.now, report }
+        let (began, progress) = (local.now, (local.now, SmallVec::new()));
+        Self { parcel, w, fanout, round: 0, round_began: local.real_now, began, progress, report }
     }
 
     pub fn stored(
@@ -59,6 +66,12 @@ impl Storing {
     ) {
         if round == self.round {
             self.fanout.confirmed(local, from, homes);
+        }
+        if !self.progress.1.contains(&from) {
+            self.progress.1.push(from);
+        }
+        if self.progress.1.len() >= self.w && self.round < MAX_ROUNDS {
+            self.progress = (local.now, SmallVec::new());
         }
         if let (Some((known, _)), Some(Ok(row))) = (&mut self.report, row.map(|row| Row::decode(&row))) {
             *known = known.merge(&row);
@@ -103,7 +116,15 @@ impl Storing {
         tally.confirmed >= self.fanout.copies() || tally.alive == 0
     }
 
-    pub fn take_known(&mut self) -> Option<Row> {
-        self.report.take().map(|(known, _)| known)
+    pub fn take_known(&mut self) -> Option<Arc<Row>> {
+        self.report.take().map(|(known, _)| Arc::new(known))
+    }
+
+    pub fn last_progress(&self) -> Time {
+        self.progress.0
+    }
+
+    pub fn fanout(&self) -> &Fanout {
+        &self.fanout
     }
 }

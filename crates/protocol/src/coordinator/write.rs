@@ -2,30 +2,35 @@
 //!
 //! The delta is fixed before anything is stored and is the same for every node, so sending it again, or
 //! to another node, never applies a write twice.
+//!
+//! The writers of a convoy share the lease and the delta. One with an idempotency key leases and claims by
+//! itself, and joins a convoy only to be stored.
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use cartwheel_causal::{Change, Dot, Item, Need, Row, apply, needs};
-use cartwheel_ring::{Key, NodeId};
+use cartwheel_causal::{Need, Row};
+use cartwheel_ring::NodeId;
+use smallvec::smallvec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Progress;
 use super::claim::{Claiming, Outcome};
+use super::convoy::Convoy;
 use super::fanout::Tally;
 use super::lease::{Leases, Leasing};
 use super::store::Storing;
+use super::writers::{self, Destination, WriteConvoys, Writer};
 use crate::local::Local;
 use crate::message::{Answer, Ask, Id};
 use crate::replica::ReceiptId;
-use crate::store::{Digest, Parcel};
+use crate::store::Digest;
 use crate::time::millis;
-use crate::{Edit, Refusal, Reply, Saved, Ticket, Time, Write};
+use crate::{Refusal, Reply, Ticket, Time, Write};
 
 /// With fewer than W nodes reachable, a write is refused before stock clients time out and resend it.
 /// Suspicion is not enough for that: an overloaded node is often a suspect.
 const REFUSE_AFTER: Duration = millis(1800);
-/// With W reachable, it is refused only when their disks have not confirmed it in this long.
+/// With W reachable, it is refused only when their disks have not confirmed it in this long, even late.
 const STALLED_AFTER: Duration = millis(15_000);
 /// After the client has its answer, the remaining copies are pursued for this long.
 const LINGER: Duration = millis(1500);
@@ -37,77 +42,61 @@ enum Stage {
     Storing(Storing),
 }
 
-/// What the client asked for, in the terms that carts and objects share.
-struct Intent {
-    key: Key,
-    changes: Vec<Change>,
-    value: Option<Bytes>,
-    context: Option<Row>,
-    w: usize,
-    report: bool,
-}
-
 pub(super) struct Writing {
     id: Id,
-    ticket: Ticket,
-    intent: Intent,
+    convoy: Convoy<Destination, Writer>,
+    /// With one, this is a lone writer on its way to a convoy.
     receipt: Option<(ReceiptId, Digest)>,
-    /// Added to the updated context, so that a client who only ever writes gathers no gaps.
-    issuers_dead: Row,
-    may_have_twin: bool,
     stage: Stage,
-    began: Time,
     answered: Option<Time>,
     pub wake: Time,
 }
 
 impl Writing {
-    pub fn new(local: &mut Local, id: Id, ticket: Ticket, write: Write) -> Self {
+    /// Puts a write in a convoy, or returns the work that it has to do first.
+    pub fn join(local: &mut Local, convoys: &mut WriteConvoys, ticket: Ticket, write: Write) -> Option<Self> {
         let Write { key, edit, context, w, idempotency_key, report } = write;
         let receipt = idempotency_key.map(|name| {
             let request =
                 postcard::to_stdvec(&(&edit, &context)).expect("a request can be written to memory");
             (ReceiptId::new(&key, &name), Digest(xxh3_64(&request)))
         });
-        let (changes, value) = match edit {
-            Edit::Cart(changes) => (changes, None),
-            Edit::Put(value) => {
-                (vec![Change::Clear, Change::Add { item: Item::new(), quantity: 1 }], Some(value))
-            }
-            Edit::Delete => (vec![Change::Clear], None),
-        };
-        let needs = needs(context.as_ref().unwrap_or(&Row::default()), &changes);
-        let intent = Intent { key, changes, value, context, w: w.unwrap_or(local.settings.w), report };
+        let route = Destination { key, w: w.unwrap_or(local.settings.w) };
+        let writer = Writer::new(ticket, edit, context, report);
         // A write with no new dots is the same delta at every attempt, so it needs no claim either.
+        if receipt.is_some() && writer.needs_dots() {
+            let alone = Convoy { route, riders: smallvec![writer], left: local.now };
+            return Some(Self { receipt, ..Self::new(local, alone) });
+        }
+        let weight = writer.weight();
+        convoys.join(local.now, route, writer, weight);
+        None
+    }
+
+    pub fn new(local: &mut Local, mut convoy: Convoy<Destination, Writer>) -> Self {
+        let needs = writers::needs_of(&convoy.riders);
         let stage = match needs.is_empty() {
-            true => intent.store(local, &Row::default()),
+            true => store(local, &mut convoy),
             false => Stage::Leasing(Leasing::default(), needs),
         };
-        let (issuers_dead, now) = (Row::default(), local.now);
-        Self {
-            id,
-            ticket,
-            intent,
-            receipt,
-            issuers_dead,
-            may_have_twin: false,
-            stage,
-            began: now,
-            answered: None,
-            wake: now,
-        }
+        Self { id: local.new_id(), convoy, receipt: None, stage, answered: None, wake: local.now }
+    }
+
+    pub fn id(&self) -> Id {
+        self.id
     }
 
     /// Says whether the dots were used.
     pub fn leased(&mut self, local: &mut Local, dots: Row, dead: Row) -> bool {
         let Stage::Leasing(..) = self.stage else { return false };
-        self.issuers_dead = dead.dead();
+        writers::deal(&mut self.convoy.riders, dots, dead);
         self.stage = match self.receipt {
             Some(receipt) => {
-                let (key, w) = (self.intent.key.clone(), self.intent.w);
-                Stage::Claiming(Box::new(Claiming::new(local, self.id, key, w, receipt, dots)))
+                let (Destination { key, w }, dots) =
+                    (self.convoy.route.clone(), self.convoy.riders[0].dots());
+                Stage::Claiming(Box::new(Claiming::new(local, self.id, key, w, receipt, dots.clone())))
             }
-            None => self.intent.store(local, &dots),
+            None => store(local, &mut self.convoy),
         };
         true
     }
@@ -131,12 +120,18 @@ impl Writing {
         }
     }
 
-    pub fn advance(&mut self, local: &mut Local, leases: &mut Leases) -> Progress {
+    pub fn advance(
+        &mut self,
+        local: &mut Local,
+        convoys: &mut WriteConvoys,
+        leases: &mut Leases,
+    ) -> Progress {
         let tally;
         match &mut self.stage {
             Stage::Leasing(leasing, needs) => {
-                let Intent { key, context, .. } = &self.intent;
-                let (receipt, with_dead) = (self.receipt, context.is_some());
+                let (key, receipt) = (&self.convoy.route.key, self.receipt);
+                let with_dead =
+                    self.convoy.riders.iter().any(|writer| writer.needs_dots() && writer.has_context());
                 let message =
                     |id| Ask::Lease { id, key: key.clone(), needs: needs.clone(), receipt, with_dead };
                 self.wake = leasing.advance(local, leases, self.id, key, message);
@@ -144,11 +139,13 @@ impl Writing {
             }
             Stage::Claiming(claiming) => match claiming.advance(local) {
                 Outcome::Pending(pending, wake) => (tally, self.wake) = (pending, wake),
-                Outcome::KeyReused => return self.refuse(local, Refusal::IdempotencyKeyReused),
+                Outcome::KeyReused => return self.refuse(local, convoys, Refusal::IdempotencyKeyReused),
                 Outcome::Agreed { dots, is_sure } => {
-                    self.may_have_twin = !is_sure;
-                    self.stage = self.intent.store(local, &dots);
-                    return self.advance(local, leases);
+                    let mut writer = self.convoy.riders.remove(0);
+                    writer.agreed(dots, is_sure);
+                    let weight = writer.weight();
+                    convoys.join(local.now, self.convoy.route.clone(), writer, weight);
+                    return Progress::Done;
                 }
             },
             Stage::Storing(storing) => {
@@ -159,15 +156,15 @@ impl Writing {
                 if self.answered.is_none()
                     && let Some(degraded) = storing.verdict(local, tally)
                 {
-                    let degraded = degraded || self.may_have_twin;
-                    let update = |old: Row| old.merge(&storing.delta).merge(&self.issuers_dead);
-                    let (context, token) = (self.intent.context.take().map(update), storing.delta.nameless());
-                    local.counters.writes += 1;
-                    local.counters.degraded_writes += u64::from(degraded);
-                    local.reply(
-                        self.ticket,
-                        Reply::Saved(Saved { token, context, known: storing.take_known(), degraded }),
-                    );
+                    convoys.arrived(local.now, &self.convoy);
+                    local.counters.shared_writes += self.convoy.riders.len() as u64 - 1;
+                    let known = storing.take_known();
+                    for writer in self.convoy.riders.drain(..) {
+                        let (ticket, saved) = (writer.ticket, writer.saved(known.as_ref(), degraded));
+                        local.counters.writes += 1;
+                        local.counters.degraded_writes += u64::from(saved.degraded);
+                        local.reply(ticket, Reply::Saved(saved));
+                    }
                     self.answered = Some(local.now);
                 }
                 if let Some(answered) = self.answered {
@@ -176,34 +173,43 @@ impl Writing {
                 }
             }
         }
-        self.refuse_if_hopeless(local, tally)
+        self.refuse_if_hopeless(local, convoys, tally)
     }
 
-    fn refuse_if_hopeless(&self, local: &mut Local, tally: Tally) -> Progress {
-        let (w, is_storing) = (self.intent.w, matches!(self.stage, Stage::Storing(_)));
-        if local.now - self.began
-            < if tally.confirmed + tally.reachable < w { REFUSE_AFTER } else { STALLED_AFTER }
-        {
+    fn refuse_if_hopeless(
+        &mut self,
+        local: &mut Local,
+        convoys: &mut WriteConvoys,
+        tally: Tally,
+    ) -> Progress {
+        let (w, left) = (self.convoy.route.w, self.convoy.left);
+        let (fanout, confirmed, last_progress) = match &self.stage {
+            _ if local.now - left < REFUSE_AFTER => return Progress::UnderWay,
+            Stage::Leasing(..) => return Progress::UnderWay,
+            Stage::Claiming(claiming) => (claiming.fanout(), 0, left),
+            Stage::Storing(storing) => (storing.fanout(), tally.confirmed, storing.last_progress()),
+        };
+        let is_in_reach = fanout.untried(local).take(w).count() + tally.confirmed + tally.reachable >= w;
+        if is_in_reach && local.now - last_progress < STALLED_AFTER {
             return Progress::UnderWay;
         }
-        self.refuse(
-            local,
-            Refusal::Unconfirmed { confirmed: if is_storing { tally.confirmed } else { 0 }, w },
-        )
+        self.refuse(local, convoys, Refusal::Unconfirmed { confirmed, w })
     }
 
-    fn refuse(&self, local: &mut Local, refusal: Refusal) -> Progress {
-        local.counters.refused_writes += 1;
-        local.reply(self.ticket, Reply::Refused(refusal));
+    fn refuse(&mut self, local: &mut Local, convoys: &mut WriteConvoys, refusal: Refusal) -> Progress {
+        if self.receipt.is_none() {
+            convoys.arrived(local.now, &self.convoy);
+        }
+        for writer in self.convoy.riders.drain(..) {
+            local.counters.refused_writes += 1;
+            local.reply(writer.ticket, Reply::Refused(refusal));
+        }
         Progress::Done
     }
 }
 
-impl Intent {
-    fn store(&self, local: &mut Local, dots: &Row) -> Stage {
-        let delta = apply(self.context.as_ref().unwrap_or(&Row::default()), &self.changes, dots);
-        let values = dots.live_dots(Dot::FIRST).zip(self.value.clone()).collect();
-        let parcel = Parcel { key: self.key.clone(), row: delta.encode().into(), values };
-        Stage::Storing(Storing::new(local, parcel, delta, self.w, self.report))
-    }
+fn store(local: &mut Local, Convoy { route, riders, .. }: &mut Convoy<Destination, Writer>) -> Stage {
+    let (parcel, delta) = writers::pack(&route.key, riders);
+    let report = riders.iter().any(|writer| writer.report);
+    Stage::Storing(Storing::new(local, parcel, &delta, route.w, report))
 }

@@ -20,6 +20,8 @@ pub struct Shoppers {
     operations: Vec<(usize, usize)>,
     names: u64,
     has_large_values: bool,
+    /// During a rush, the one node that everybody goes through.
+    rushed: Option<Host>,
 }
 
 /// One key, and the answers about it that shoppers may use again.
@@ -45,7 +47,7 @@ impl Shoppers {
             1..32 => 40,
             _ => rng.usize(1..=BUSY_KEYS),
         });
-        Self { shelves, operations: Vec::new(), names: 0, has_large_values: rng.u8(..64) == 0 }
+        Self { shelves, operations: Vec::new(), names: 0, has_large_values: rng.u8(..64) == 0, rushed: None }
     }
 
     fn new_name(&mut self) -> u64 {
@@ -73,6 +75,10 @@ impl World {
             let at = self.any_time_in(length);
             self.after(at, Self::stampede);
         }
+        if self.rng.u8(..6) == 0 {
+            let at = self.any_time_in(length);
+            self.after(at, Self::rush);
+        }
     }
 
     /// A few requests close together, to race with each other and with whatever happens next.
@@ -97,8 +103,25 @@ impl World {
         }
     }
 
+    /// Requests of every kind for one key through one node, so close together that they share convoys.
+    fn rush(&mut self) {
+        self.shoppers.rushed = self.any_host(|cluster, host| cluster.node(host).is_some());
+        for _ in 0..3 {
+            let wave = self.any_time_in(millis(100));
+            for _ in 0..30 {
+                let at = wave + self.any_time_in(millis(2));
+                self.after(at, |world| world.shop_for(0));
+            }
+        }
+        self.after(millis(150), |world| world.shoppers.rushed = None);
+    }
+
     fn shop(&mut self) {
         let shelf = self.rng.usize(..self.shoppers.shelves.len().min(BUSY_KEYS));
+        self.shop_for(shelf);
+    }
+
+    fn shop_for(&mut self, shelf: usize) {
         let request = if self.rng.bool() { self.any_read(shelf) } else { self.any_write(shelf) };
         self.send(shelf, 0, request);
     }
@@ -165,7 +188,8 @@ impl World {
 
     fn send(&mut self, shelf: usize, attempts: usize, request: Request) {
         let key = self.shoppers.shelves[shelf].key.clone();
-        let Some(host) = self.any_coordinator(&key) else { return };
+        let rushed = self.shoppers.rushed.filter(|host| self.cluster.node(*host).is_some());
+        let Some(host) = rushed.or_else(|| self.any_coordinator(&key)) else { return };
         let is_write = matches!(request, Request::Write(_));
         self.shoppers.operations.push((shelf, attempts));
         let id = self.cluster.submit(host, &key, request);

@@ -6,6 +6,7 @@
 
 mod catching_up;
 mod contexts;
+mod convoys;
 mod dots;
 mod handoff;
 mod hot_carts;

@@ -1,10 +1,12 @@
 //! Saved means synced on W distinct nodes, and any W will do.
 
+use std::collections::VecDeque;
+
 use cartwheel_history::Read;
 use cartwheel_protocol::Traffic;
 use cartwheel_sim::{Cluster, Packet, Shape, Weather, add, cart, millis, object, put, seconds};
 
-use crate::{nine, three};
+use crate::{neighbours, nine, three};
 
 #[test]
 fn a_write_waits_for_the_sync() {
@@ -148,4 +150,50 @@ fn disks_that_are_behind_slow_writers_down_and_refuse_none() {
         cluster.wait(write);
         assert!(cluster.says(write).starts_with("saved"), "#{write} was {}", cluster.says(write));
     }
+}
+
+#[test]
+fn neighbours_too_slow_to_be_chosen_as_stand_ins_cause_no_refusal() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    let beside = neighbours(&cluster, a);
+    cluster.isolate(&[a, beside[0], beside[1]]);
+    cluster.save(a, &key, add("mug", 1));
+    cluster.run_for(seconds(5));
+
+    // They answer everything, but only now and then: often enough to stay reachable.
+    cluster.hold(move |packet| beside.contains(&packet.from) && packet.to == a);
+    let mut writes = Vec::new();
+    for tenth in 0..60 {
+        writes.push(cluster.begin(a, &key, add("mug", 1)));
+        cluster.run_for(millis(100));
+        if tenth % 22 == 21 {
+            cluster.take_held().into_iter().for_each(|packet| cluster.deliver(packet));
+        }
+    }
+    cluster.release();
+    for write in writes {
+        cluster.wait(write);
+        assert!(cluster.says(write).starts_with("saved"), "#{write} was {}", cluster.says(write));
+    }
+    cluster.finish();
+}
+
+#[test]
+fn confirmations_that_come_too_late_to_count_cause_no_refusal() {
+    let (key, (mut cluster, [a, ..])) = (cart("k"), three());
+    cluster.hold(|packet| packet.kind == "stored");
+    let (write, mut on_their_way) = (cluster.begin(a, &key, add("mug", 1)), VecDeque::new());
+    for _ in 0..20 {
+        cluster.run_for(seconds(1));
+        on_their_way.push_back(cluster.take_held());
+        if on_their_way.len() > 3 {
+            on_their_way.pop_front().into_iter().flatten().for_each(|packet| cluster.deliver(packet));
+        }
+    }
+    assert_eq!(cluster.says(write), "waiting");
+    cluster.release();
+    cluster.wait(write);
+    assert_eq!(cluster.says(write), "saved");
+    cluster.finish();
 }

@@ -1,0 +1,140 @@
+//! Requests for one key that travel together.
+//!
+//! Each message about a key costs its homes a walk over the whole row, and a row grows with the writes
+//! in flight. If every request sent its own, a hot cart that fell behind would only fall further. So a
+//! request may wait a moment for others like it, and they go as one convoy: one read, or one lease and one
+//! delta. The more convoys a key has under way, and the slower its last one was, the longer the next
+//! gathers. Homes that slow down are thus sent fewer messages, however many requests there are.
+//!
+//! Nobody joins a convoy that has left, so whatever it finds was found after each of its riders asked.
+
+use std::collections::VecDeque;
+use std::hash::Hash;
+use std::time::Duration;
+
+use smallvec::{SmallVec, smallvec};
+
+use crate::time::millis;
+use crate::{Map, Time};
+
+/// With fewer than this under way a request leaves at once, as nearly all do.
+const FREE_CONVOYS: u32 = 4;
+/// The time between departures with that many under way. Each further one doubles it.
+const LEAST_GAP: Duration = Duration::from_micros(250);
+/// Hundreds of coordinators can swamp a home with a few convoys each. So whatever a convoy took beyond
+/// this, the next waits too, unless it would be the only one.
+const SLOW_TRIP: Duration = millis(200);
+const LONGEST_GAP: Duration = millis(500);
+/// A convoy whose riders weigh this much leaves without waiting for more.
+pub(super) const FULL_WEIGHT: usize = 1 << 20;
+
+/// `route` is all that requests must have in common to travel together.
+pub(super) struct Convoy<Route, Rider> {
+    pub route: Route,
+    pub riders: SmallVec<[Rider; 1]>,
+    pub left: Time,
+}
+
+pub(super) struct Convoys<Route, Rider> {
+    /// Only the routes that have convoys under way.
+    traffic: Map<Route, Traffic>,
+    gathering: Map<Route, Gathering<Rider>>,
+    leaving: VecDeque<Convoy<Route, Rider>>,
+    passengers: usize,
+}
+
+#[derive(Default)]
+struct Traffic {
+    under_way: u32,
+    last_left: Time,
+    last_took: Duration,
+}
+
+struct Gathering<Rider> {
+    riders: SmallVec<[Rider; 1]>,
+    weight: usize,
+}
+
+impl Traffic {
+    fn is_clear(&self, now: Time) -> bool {
+        let crowding = match self.under_way.checked_sub(FREE_CONVOYS) {
+            Some(beyond) => LEAST_GAP * 2u32.saturating_pow(beyond),
+            None => Duration::ZERO,
+        };
+        let gap = crowding.max(self.last_took.saturating_sub(SLOW_TRIP)).min(LONGEST_GAP);
+        self.under_way == 0 || now - self.last_left >= gap
+    }
+}
+
+impl<Route, Rider> Default for Convoys<Route, Rider> {
+    fn default() -> Self {
+        Self { traffic: Map::default(), gathering: Map::default(), leaving: VecDeque::new(), passengers: 0 }
+    }
+}
+
+impl<Route: Clone + Eq + Hash, Rider> Convoys<Route, Rider> {
+    pub fn join(&mut self, now: Time, route: Route, rider: Rider, weight: usize) {
+        if self.gathering.get(&route).is_some_and(|gathering| gathering.weight + weight >= FULL_WEIGHT) {
+            self.release(now, &route);
+        }
+        let is_clear = self.traffic.get(&route).is_none_or(|traffic| traffic.is_clear(now));
+        if is_clear && !self.gathering.contains_key(&route) {
+            return self.send_alone(now, route, rider);
+        }
+        let blank = || Gathering { riders: SmallVec::new(), weight: 0 };
+        let gathering = self.gathering.entry(route.clone()).or_insert_with(blank);
+        gathering.riders.push(rider);
+        gathering.weight += weight;
+        self.passengers += 1;
+        if is_clear {
+            self.release(now, &route);
+        }
+    }
+
+    pub fn send_alone(&mut self, now: Time, route: Route, rider: Rider) {
+        self.send(Convoy { route, riders: smallvec![rider], left: now });
+    }
+
+    /// To be called once for each convoy, before its riders are taken off.
+    pub fn arrived(&mut self, now: Time, convoy: &Convoy<Route, Rider>) {
+        self.passengers -= convoy.riders.len() - 1;
+        let traffic = self.traffic.get_mut(&convoy.route).expect("it was counted when it left");
+        (traffic.under_way, traffic.last_took) = (traffic.under_way - 1, now - convoy.left);
+        let is_clear = traffic.is_clear(now);
+        if traffic.under_way == 0 {
+            self.traffic.remove(&convoy.route);
+        }
+        if is_clear {
+            self.release(now, &convoy.route);
+        }
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        let is_clear = |route: &&Route| self.traffic[*route].is_clear(now);
+        for route in self.gathering.keys().filter(is_clear).cloned().collect::<Vec<_>>() {
+            self.release(now, &route);
+        }
+    }
+
+    pub fn next_to_leave(&mut self) -> Option<Convoy<Route, Rider>> {
+        self.leaving.pop_front()
+    }
+
+    /// The requests that are gathering, and all but the first of each convoy under way.
+    pub fn passengers(&self) -> usize {
+        self.passengers
+    }
+
+    fn release(&mut self, now: Time, route: &Route) {
+        if let Some((route, Gathering { riders, .. })) = self.gathering.remove_entry(route) {
+            self.passengers -= 1;
+            self.send(Convoy { route, riders, left: now });
+        }
+    }
+
+    fn send(&mut self, convoy: Convoy<Route, Rider>) {
+        let traffic = self.traffic.entry(convoy.route.clone()).or_default();
+        (traffic.under_way, traffic.last_left) = (traffic.under_way + 1, convoy.left);
+        self.leaving.push_back(convoy);
+    }
+}

@@ -1,0 +1,81 @@
+//! The clients who share one read.
+
+use std::mem::take;
+
+use cartwheel_causal::{Dot, Row};
+use cartwheel_ring::Key;
+
+use super::Progress;
+use super::convoy::{Convoy, Convoys};
+use super::read::Reading;
+use super::read_repair::ReadRepairs;
+use crate::local::Local;
+use crate::message::Id;
+use crate::{Read, Reply, Ticket};
+
+pub(super) type ReadConvoys = Convoys<Question, Reader>;
+
+/// All of a [`Read`] but its tokens.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) struct Question {
+    key: Key,
+    r: Option<usize>,
+    strict: bool,
+    page: Dot,
+}
+
+pub(super) struct Reader {
+    ticket: Ticket,
+    after: Row,
+}
+
+pub(super) struct Readers {
+    convoy: Convoy<Question, Reader>,
+    pub reading: Reading,
+}
+
+impl Readers {
+    pub fn join(local: &Local, convoys: &mut ReadConvoys, ticket: Ticket, read: Read) {
+        let Read { key, r, strict, after, page } = read;
+        convoys.join(local.now, Question { key, r, strict, page }, Reader { ticket, after }, 0);
+    }
+
+    /// A shared read waits for nobody's token, since one that cannot be met would degrade it for all.
+    pub fn new(local: &mut Local, id: Id, mut convoy: Convoy<Question, Reader>) -> Self {
+        let after = match &mut *convoy.riders {
+            [only] => take(&mut only.after),
+            _ => Row::default(),
+        };
+        let Question { key, r, strict, page } = convoy.route.clone();
+        Self { convoy, reading: Reading::new(local, id, Read { key, r, strict, after, page }) }
+    }
+
+    pub fn advance(
+        &mut self,
+        local: &mut Local,
+        convoys: &mut ReadConvoys,
+        repairs: &mut ReadRepairs,
+    ) -> Progress {
+        let Some(outcome) = self.reading.advance(local, repairs) else { return Progress::UnderWay };
+        convoys.arrived(local.now, &self.convoy);
+        let count = self.convoy.riders.len();
+        local.counters.shared_reads += count as u64 - 1;
+        for (reader, outcome) in self.convoy.riders.drain(..).zip(std::iter::repeat_n(outcome, count)) {
+            match outcome {
+                Ok(found) if !reader.after.is_empty() && !found.decoded.covers(&reader.after) => {
+                    convoys.send_alone(local.now, self.convoy.route.clone(), reader)
+                }
+                Ok(found) => {
+                    local.counters.reads += 1;
+                    local.counters.degraded_reads += u64::from(found.degraded);
+                    local.reply(reader.ticket, Reply::Found(found));
+                }
+                Err(refusal) => {
+                    local.counters.refused_reads += 1;
+                    local.reply(reader.ticket, Reply::Refused(refusal));
+                }
+            }
+        }
+        Progress::Done
+    }
+}

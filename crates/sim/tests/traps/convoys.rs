@@ -1,0 +1,118 @@
+//! Requests for one key travel together, so a hot cart that falls behind is sent less and not more.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use cartwheel_history::{OperationId, Outcome, Read, Request, Write};
+use cartwheel_protocol::Traffic;
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, add, cart, millis, object, put};
+
+use crate::{nine, three};
+
+/// Enough at once that the next request for the key has to wait for a convoy.
+const CROWD: usize = 8;
+
+fn begin_read(cluster: &mut Cluster, host: Host, key: &Key, read: Read) -> OperationId {
+    cluster.submit(host, key, Request::Read(Read { r: 2, ..read }))
+}
+
+#[test]
+fn a_hot_cart_that_is_behind_is_sent_few_messages_however_many_requests_wait() {
+    let key = cart("k");
+    let (mut cluster, homes) = nine(&key);
+    let (coordinator, sent) = (cluster.strangers(&key)[0], Rc::new(Cell::new(0)));
+    let count = sent.clone();
+    cluster.tamper(move |packet| {
+        let costs_a_row = matches!(packet.kind, "read" | "lease" | "store");
+        count.set(count.get() + usize::from(costs_a_row && homes.contains(&packet.to)));
+    });
+    cluster.hold(|packet| matches!(packet.kind, "found" | "stored"));
+    let mut requests = Vec::new();
+    for number in 0..1000 {
+        requests.push(cluster.begin(coordinator, &key, add(&format!("item{}", number / 10), 1)));
+        requests.push(begin_read(&mut cluster, coordinator, &key, Read::default()));
+        if number % 10 == 0 {
+            cluster.run_for(millis(1));
+        }
+    }
+    cluster.release();
+    for request in requests {
+        assert!(matches!(cluster.wait(request), Outcome::Saved { .. } | Outcome::Shown { .. }));
+    }
+    cluster.run_for(millis(100));
+    assert!(sent.get() < 400, "2,000 requests cost the homes {} messages", sent.get());
+
+    let row = cluster.stored(homes[0], &key);
+    assert!(row.lines().len() == 100 && row.lines().all(|(_, quantity)| quantity == 10));
+    assert!(row.run_count() < 150, "a line's adds should share runs, yet there are {}", row.run_count());
+    cluster.finish();
+}
+
+#[test]
+fn one_slow_convoy_holds_the_next_back_though_few_are_under_way() {
+    let (key, (mut cluster, [a, ..])) = (cart("k"), three());
+    cluster
+        .hold(|packet| packet.kind == "found" || packet.kind == "read" && packet.traffic == Traffic::Hedge);
+    let slow = begin_read(&mut cluster, a, &key, Read::default());
+    cluster.run_for(millis(20));
+    let its_answer = cluster.take_held().into_iter().find(|packet| packet.kind == "found").unwrap();
+    cluster.run_for(millis(400));
+    begin_read(&mut cluster, a, &key, Read::default());
+    cluster.deliver(its_answer);
+    cluster.wait(slow);
+
+    for _ in 0..5 {
+        begin_read(&mut cluster, a, &key, Read::default());
+        cluster.run_for(millis(20));
+    }
+    cluster.release();
+    cluster.finish();
+    assert_eq!(cluster.counters().get("shared_reads"), 4);
+}
+
+#[test]
+fn a_reader_does_not_share_a_read_that_began_before_it_asked() {
+    let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
+    cluster.hold(move |packet| packet.to == a && matches!(packet.kind, "found" | "store"));
+    let early = Vec::from_iter((0..CROWD).map(|_| begin_read(&mut cluster, a, &key, Read::default())));
+    cluster.run_for(millis(15));
+    cluster.save(b, &key, add("mug", 1));
+    let late = begin_read(&mut cluster, a, &key, Read::default());
+    cluster.release();
+    cluster.wait(late);
+    assert_eq!([cluster.says(early[0]), cluster.says(late)], ["nothing", "1 mug"]);
+    cluster.finish();
+}
+
+#[test]
+fn a_token_that_cannot_be_met_degrades_only_its_own_reader() {
+    let (key, (mut cluster, [a, _, c])) = (cart("k"), three());
+    cluster.isolate(&[c]);
+    let unseen = cluster.save(c, &key, Write { w: 1, ..add("mug", 1) });
+    let plain = Vec::from_iter((0..CROWD).map(|_| begin_read(&mut cluster, a, &key, Read::default())));
+    let demanding = begin_read(&mut cluster, a, &key, Read { after: vec![unseen], ..Read::default() });
+    cluster.wait(demanding);
+    assert_eq!(cluster.says(demanding), "nothing (degraded)");
+    assert!(plain.into_iter().all(|read| cluster.says(read) == "nothing"));
+    assert!(cluster.counters().get("shared_reads") > 0);
+    cluster.finish();
+}
+
+#[test]
+fn a_convoy_takes_no_more_than_a_message_and_a_lease_can_hold() {
+    let (mut cluster, [a, ..]) = three();
+    let largest = Rc::new(Cell::new(0));
+    let seen = largest.clone();
+    cluster.tamper(move |packet| {
+        seen.set(seen.get().max(packet.bytes.len() * usize::from(packet.kind == "store")))
+    });
+    let mut writes = Vec::new();
+    for number in 0..12 {
+        writes.push(cluster.begin(a, &object("k"), put(None, &format!("large{number}"))));
+        writes.push(cluster.begin(a, &cart("k"), add("mug", 1_000_000_000)));
+    }
+    writes.into_iter().for_each(|write| _ = cluster.wait(write));
+    assert_eq!(cluster.shows(a, &cart("k")), "12000000000 mug");
+    assert!(largest.get() < 2 << 20);
+}
