@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::io::{AsyncReadExt, BufReader};
+use tokio::io::{AsyncRead, AsyncReadExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::AbortHandle;
@@ -24,7 +24,7 @@ use crate::route::IDLE_AFTER;
 const MAX_HANDSHAKES: usize = 512;
 const MAX_FRAME_BYTES: usize = MAX_MESSAGE_BYTES + (1 << 20);
 /// Large frames being read, or waiting for the node, share this much memory. Further ones wait in TCP.
-const LARGE_FRAMES_BYTES: usize = 256 << 20;
+pub(crate) const LARGE_FRAMES_BYTES: usize = 256 << 20;
 const LARGE_FRAME_FROM_BYTES: usize = 64 << 10;
 /// A frame that takes longer than this over any mebibyte of itself gives its memory back.
 const SLOWEST_MEBIBYTE: Duration = Duration::from_secs(10);
@@ -91,7 +91,7 @@ impl Acceptor {
         let mut roots = self.control.roots();
         let read_all = async {
             loop {
-                let arrival = self.read(&mut stream, &mut session, sender).await?;
+                let arrival = read_frame(&mut stream, &mut session, sender, &self.memory).await?;
                 self.arrivals.send(arrival).await.map_err(|_| ErrorKind::BrokenPipe)?;
             }
         };
@@ -102,27 +102,27 @@ impl Acceptor {
             Err::<(), io::Error>(error) = read_all => tracing::trace!(%error, "a peer's stream ended"),
         }
     }
+}
 
-    async fn read(
-        &self,
-        stream: &mut BufReader<TcpStream>,
-        session: &mut Session,
-        sender: u64,
-    ) -> io::Result<Arrival> {
-        // The dialler closes an idle stream. One that stays silent for longer has lost its dialler.
-        let length = timeout(3 * IDLE_AFTER, stream.read_u32_le()).await?? as usize;
-        if length > MAX_FRAME_BYTES {
-            return Err(ErrorKind::InvalidData.into());
-        }
-        let _memory = match length < LARGE_FRAME_FROM_BYTES {
-            true => None,
-            false => self.memory.clone().acquire_many_owned(length as u32).await.ok(),
-        };
-        let mut parcel = vec![0; length];
-        for part in parcel.chunks_mut(1 << 20) {
-            timeout(SLOWEST_MEBIBYTE, stream.read_exact(part)).await??;
-        }
-        session.open(&mut parcel)?;
-        Ok(Arrival { sender, parcel, _memory })
+pub(crate) async fn read_frame(
+    stream: &mut (impl AsyncRead + Unpin),
+    session: &mut Session,
+    sender: u64,
+    memory: &Arc<Semaphore>,
+) -> io::Result<Arrival> {
+    // The dialler closes an idle stream. One that stays silent for longer has lost its dialler.
+    let length = timeout(3 * IDLE_AFTER, stream.read_u32_le()).await?? as usize;
+    if length > MAX_FRAME_BYTES {
+        return Err(ErrorKind::InvalidData.into());
     }
+    let _memory = match length < LARGE_FRAME_FROM_BYTES {
+        true => None,
+        false => memory.clone().acquire_many_owned(length as u32).await.ok(),
+    };
+    let mut parcel = vec![0; length];
+    for part in parcel.chunks_mut(1 << 20) {
+        timeout(SLOWEST_MEBIBYTE, stream.read_exact(part)).await??;
+    }
+    session.open(&mut parcel)?;
+    Ok(Arrival { sender, parcel, _memory })
 }

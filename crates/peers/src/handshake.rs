@@ -13,8 +13,7 @@ use std::io::{self, ErrorKind};
 
 use ring::agreement::{EphemeralPrivateKey, UnparsedPublicKey, X25519, agree_ephemeral};
 use ring::rand::SystemRandom;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::keys::{ANYONE, Cipher, NOT_OURS, Purpose, Root, TAG_BYTES, WIRE_VERSION};
 
@@ -44,7 +43,12 @@ impl Session {
     }
 }
 
-pub(crate) async fn dial(stream: &mut TcpStream, root: &Root, me: u64, receiver: u64) -> io::Result<Session> {
+pub(crate) async fn dial(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    root: &Root,
+    me: u64,
+    receiver: u64,
+) -> io::Result<Session> {
     let (private, public) = key_pair()?;
     let hello = hello_mac(root, me, receiver, &public);
     stream.write_all(&[&[WIRE_VERSION][..], &me.to_le_bytes(), &public, hello.as_bytes()].concat()).await?;
@@ -63,7 +67,7 @@ pub(crate) async fn dial(stream: &mut TcpStream, root: &Root, me: u64, receiver:
 
 /// Gives the session, who dialled, and the secret that they proved.
 pub(crate) async fn answer(
-    stream: &mut TcpStream,
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     roots: &[Root],
     me: u64,
 ) -> io::Result<(Session, u64, Root)> {

@@ -12,6 +12,7 @@ mod accept;
 mod control;
 mod datagram;
 mod dial;
+pub mod fuzz;
 mod handshake;
 mod keys;
 mod loss;
