@@ -16,11 +16,13 @@ mod dot;
 mod encoding;
 mod items;
 mod lanes;
+mod outlines;
 mod row;
 mod seal;
 
 pub use change::{Change, Need, apply, needs};
 pub use dot::{Actor, Dot, Lane, Span};
 pub use encoding::Malformed;
+pub use outlines::Outlines;
 pub use row::{Item, Row};
 pub use seal::{BrokenSeal, Purpose, Sealer};

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cartwheel_causal::{Change, Dot, Lane, Purpose, Row, Sealer, Span, apply};
+use cartwheel_causal::{Change, Dot, Lane, Outlines, Purpose, Row, Sealer, Span, apply};
 use proptest::prelude::*;
 
 const ITEMS: [&[u8]; 3] = [b"hat", b"mug", b"pen"];
@@ -56,6 +56,13 @@ proptest! {
     fn a_row_covers_what_would_not_change_it(a in naive(), b in naive()) {
         prop_assert_eq!(row_of(&a).covers(&row_of(&b).nameless()), merge(&a, &b) == a);
         prop_assert!(row_of(&merge(&a, &b)).covers(&row_of(&b).nameless()));
+    }
+
+    #[test]
+    fn outlines_keep_every_dot_and_no_name(a in naive(), b in naive()) {
+        let rows = vec![row_of(&a), Row::default(), row_of(&b)];
+        let nameless = Outlines(rows.iter().map(Row::nameless).collect());
+        prop_assert_eq!(Outlines::decode(&Outlines(rows).encode()), Ok(nameless));
     }
 
     #[test]

@@ -7,7 +7,7 @@ use cartwheel_causal::Row;
 use cartwheel_disk::Disk;
 use cartwheel_ring::{Homes, Key, Member, NodeId, Partition, Phase};
 
-use crate::background::Pacer;
+use crate::background::{Links, Pacer};
 use crate::coordinator::HedgeBudget;
 use crate::membership::{Liveness, View};
 use crate::message::{Body, Id};
@@ -41,6 +41,7 @@ pub(crate) struct Local {
     pub standings: Standings,
     pub issuer: Issuer,
     pub pacer: Pacer,
+    pub links: Links,
     pub hedges: HedgeBudget,
     pub counters: Counters,
     pub rng: fastrand::Rng,
@@ -58,9 +59,10 @@ impl Local {
     pub fn new(settings: Settings, seed: u64, now: Time) -> Self {
         let mut rng = fastrand::Rng::with_seed(seed);
         let layout = &settings.layout;
+        let dc = layout.dc_index(&settings.me.dc).expect("the driver has checked the data center");
         Self {
             me: settings.me.id(),
-            dc: layout.dc_index(&settings.me.dc).expect("the driver has checked the data center"),
+            dc,
             now,
             real_now: now,
             run: Id(0),
@@ -70,7 +72,8 @@ impl Local {
             store: Store::new(layout.clone(), settings.cache_bytes),
             standings: Standings::new(layout),
             issuer: Issuer::default(),
-            pacer: Pacer::new(settings.pacing, layout.datacenters.len(), now),
+            pacer: Pacer::new(settings.pacing, now),
+            links: Links::new(dc, layout.datacenters.len()),
             hedges: HedgeBudget::default(),
             counters: Counters::default(),
             outputs: VecDeque::new(),

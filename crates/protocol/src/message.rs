@@ -6,13 +6,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cartwheel_causal::{Dot, Need, Row};
+use cartwheel_causal::{Dot, Need, Outlines, Row};
 use cartwheel_ring::{Key, Member, NodeId, Partition};
 use serde::{Deserialize, Serialize};
 
 use crate::Time;
+use crate::background::Steps;
 use crate::replica::{Claim, Fitness, ReceiptId, Standing};
-use crate::store::{Bookmark, Description, Digest, Lens, Page, Parcel, Print, Stretch};
+use crate::store::{Bookmark, Description, Digest, Lens, Page, Parcel, Position, Print, Stretch};
 
 pub const WIRE_VERSION: u8 = 1;
 
@@ -71,8 +72,8 @@ impl Message {
             Body::Background(Chore::Fetch { .. }) => "fetch",
             Body::Background(Chore::Fetched { .. }) => "fetched",
             Body::Background(Chore::Nudge { .. }) => "nudge",
-            Body::Background(Chore::Hand { step: HandoffStep::Survey(_), .. }) => "survey",
-            Body::Background(Chore::Hand { step: HandoffStep::Offer(_), .. }) => "offer",
+            Body::Background(Chore::Hand { step: HandoffStep::Survey { .. }, .. }) => "survey",
+            Body::Background(Chore::Hand { step: HandoffStep::Offer { .. }, .. }) => "offer",
             Body::Background(Chore::Hand { step: HandoffStep::Give(_), .. }) => "give",
             Body::Background(Chore::Handed { .. }) => "handed",
         }
@@ -95,13 +96,10 @@ pub(crate) enum Body {
 impl Body {
     /// Only a reply shows that a link works both ways.
     pub fn is_reply(&self) -> bool {
-        use Chore::{Compared, Described, Fetched, Handed};
-        matches!(
-            self,
-            Self::Answer(_)
-                | Self::Gossip(GossipMessage::Pong(_))
-                | Self::Background(Compared { .. } | Described { .. } | Fetched { .. } | Handed { .. })
-        )
+        match self {
+            Self::Background(chore) => chore.is_reply(),
+            _ => matches!(self, Self::Answer(_) | Self::Gossip(GossipMessage::Pong(_))),
+        }
     }
 }
 
@@ -218,10 +216,10 @@ pub(crate) enum Chore {
         members: Digest,
         shared: Digest,
     },
-    /// Sorted partitions, each as its distance from the last, and a hash for each group of their roots.
+    /// Sorted partitions, and a hash for each group of their roots.
     Compare {
         id: Id,
-        steps: Vec<u16>,
+        steps: Steps,
         lens: Lens,
         groups: Vec<Print>,
     },
@@ -280,33 +278,45 @@ pub(crate) enum Chore {
     },
 }
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum HandoffStep {
-    /// Which of these stretches hash differently at the home?
-    Survey(Vec<(Stretch, Digest)>),
-    /// Which of these rows would add something to the home's?
-    Offer(Vec<Outline>),
-    Give(Vec<Parcel>),
+impl Chore {
+    pub fn is_reply(&self) -> bool {
+        matches!(
+            self,
+            Self::Compared { .. } | Self::Described { .. } | Self::Fetched { .. } | Self::Handed { .. }
+        )
+    }
 }
 
-/// A row without its key's name, its items or its values: enough to tell whether another covers it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Outline {
-    pub key: Digest,
-    pub dots: Row,
-    pub bytes: u32,
+pub(crate) enum HandoffStep {
+    /// Which of these stretches hash differently at the home? And has it credit for an offer of so many
+    /// more rows?
+    Survey {
+        stretches: Vec<(Stretch, Digest)>,
+        unhashed: u16,
+    },
+    /// Which of these rows would add something to the home's? They are in order, with no names.
+    Offer {
+        positions: Vec<Position>,
+        outlines: Outlines,
+        wants_covers: bool,
+    },
+    Give(Vec<Parcel>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Verdict {
-    /// Everything is on the home's disk, except the entries with these indexes.
-    Lacks(Vec<u16>),
+    /// What was given is on the home's disk.
+    Kept,
     /// Out of credit: ask again soon.
     Busy,
     /// Not a home by the same ring, or not yet fit to take this on.
     NotReady,
     /// The stretches with these indexes hash differently. Rows with these digests are on disk in them.
     Differs(Vec<u16>, Vec<Digest>),
+    /// Each outline but those with these indexes is covered by a row on the home's disk. Two keys may share
+    /// a position, so `keys` says whose rows those are. `covers` has their digests, if they were wanted.
+    Lacks { lacking: Vec<u16>, keys: Digest, covers: Vec<Digest> },
 }
 
 macro_rules! into_body {

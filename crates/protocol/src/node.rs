@@ -260,7 +260,7 @@ impl Node {
         }
         if self.coordinator.in_flight() > 0 {
             self.next_tick = self.next_tick.min(self.local.real_now + BUSY_TICK);
-        } else if self.background.is_waiting_for_credit() {
+        } else if self.background.has_work_under_way() {
             self.next_tick = self.next_tick.min(self.local.real_now + WORKING_TICK);
         }
     }

@@ -83,11 +83,7 @@ impl Key {
 
     /// Where the key lies within its partition: its place on disk and in the Merkle tree.
     pub fn position(&self) -> u32 {
-        Self::position_of(self.hash)
-    }
-
-    pub fn position_of(digest: u64) -> u32 {
-        (digest >> 32) as u32
+        (self.hash >> 32) as u32
     }
 }
 

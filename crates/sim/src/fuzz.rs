@@ -4,7 +4,7 @@
 //! Bytes made up from nothing rarely get past a reply's id or a row's checks, so the last two take
 //! their input as *edits* to the messages and disks of a real cluster.
 
-use cartwheel_causal::{Actor, Change, Dot, Item, Purpose, Row, Sealer, apply};
+use cartwheel_causal::{Actor, Change, Dot, Item, Outlines, Purpose, Row, Sealer, apply};
 use cartwheel_history::{Read, Request, Write};
 use cartwheel_protocol::{Message, Traffic};
 
@@ -12,6 +12,9 @@ use crate::{Cluster, Packet, Shape, add, cart, millis, object, put, seconds, set
 
 /// Two rows, split where the first byte says. Each must have one encoding, and obey the merge's laws.
 pub fn rows(input: &[u8]) {
+    for row in Outlines::decode(input).unwrap_or_default().0 {
+        assert_eq!(Row::decode(&row.encode()), Ok(row));
+    }
     let Some((split, rest)) = input.split_first() else { return };
     let (first, second) = rest.split_at(rest.len().min((*split).into()));
     let (Ok(a), Ok(b)) = (Row::decode(first), Row::decode(second)) else { return };

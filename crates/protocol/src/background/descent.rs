@@ -6,7 +6,9 @@
 
 use cartwheel_ring::{NodeId, Partition};
 
-use super::retry::Retry;
+use super::links;
+use super::pacer::cost;
+use super::retry::{Retry, likely_reply_bytes};
 use super::serve::MAX_SCANNED;
 use crate::Traffic;
 use crate::local::Local;
@@ -15,12 +17,8 @@ use crate::store::{Bookmark, Description, Digest, Entry, Lens, NoDisk, Parcel, P
 
 const BRANCHES_PER_REQUEST: usize = 64;
 const STRETCHES_PER_REQUEST: usize = 256;
-/// Credit set aside for a reply, before its size is known.
-const DESCRIPTION_BYTES: i64 = 128;
-const ROW_BYTES: i64 = 256;
-const STRETCH_BYTES: i64 = 16 << 10;
-/// Below the leaves a branch is described by scanning it. That sends little, but is work all the same.
-const SCANNED_ROW_BYTES: i64 = 4;
+/// Where the peer has this many rows for each of this node's, they cost less than finding which differ.
+const FAR_BEHIND: u64 = 4;
 /// Where the peer lists a handful of rows, this node may have millions. It looks at no more than this many.
 const FAR_AHEAD: usize = 64;
 
@@ -62,7 +60,7 @@ impl Descent {
     ) -> Self {
         let mut descent =
             Self { run: Some(run), is_mutual, lens, ..Self::fetching(peer, partition, Vec::new()) };
-        descent.compare(Stretch::ALL, local.store.root(partition), root);
+        descent.compare(Stretch::ALL, local.store.root(partition), root, false);
         descent
     }
 
@@ -89,13 +87,14 @@ impl Descent {
         }
         let (peer, partition, lens) = (self.peer, self.partition, self.lens);
         for stretches in std::mem::take(&mut self.to_nudge).chunks(STRETCHES_PER_REQUEST) {
-            local.send(peer, Traffic::Background, Chore::Nudge { partition, stretches: stretches.to_vec() });
+            let nudge = Chore::Nudge { partition, stretches: stretches.to_vec() };
+            local.links.pay(local.view.dc_of(peer), links::bytes_of(&nudge));
+            local.send(peer, Traffic::Background, nudge);
         }
         if self.fetching.0.is_empty() && self.to_fetch.is_empty() && self.to_describe.is_empty() {
             return Step::Finished;
         }
-        let dc = local.view.dc_of(peer);
-        if !local.store.has_room() || !local.pacer.has_credit(dc) {
+        if !local.store.has_room() || !local.pacer.has_credit() {
             return Step::UnderWay;
         }
 
@@ -103,22 +102,18 @@ impl Descent {
         if self.fetching.0.is_empty() {
             self.fetching.0 = take_last(&mut self.to_fetch, STRETCHES_PER_REQUEST);
             self.fetching.0.sort_unstable();
-            self.fetching.0.dedup();
+            self.fetching.0.dedup_by(|next, last| last.absorb(*next));
         }
         let (stretches, resume) = self.fetching.clone();
-        let (retry, set_aside) = if stretches.is_empty() {
+        let retry = if stretches.is_empty() {
             let branches = take_last(&mut self.to_describe, BRANCHES_PER_REQUEST);
-            let set_aside = DESCRIPTION_BYTES * branches.len() as i64;
-            local.pacer.spend(local.dc, self.scan_cost);
-            (Retry::send(local, peer, |id| Chore::Describe { id, partition, lens, branches }), set_aside)
+            local.pacer.spend(self.scan_cost);
+            Retry::send(local, peer, |id| Chore::Describe { id, partition, lens, branches })
         } else {
-            let guess =
-                |stretch: &Stretch| if stretch.first() == stretch.last() { ROW_BYTES } else { 4 * ROW_BYTES };
-            let set_aside =
-                if stretches == [Stretch::ALL] { STRETCH_BYTES } else { stretches.iter().map(guess).sum() };
-            (Retry::send(local, peer, |id| Chore::Fetch { id, partition, stretches, resume }), set_aside)
+            Retry::send(local, peer, |id| Chore::Fetch { id, partition, stretches, resume })
         };
-        local.pacer.spend(dc, set_aside);
+        let set_aside = likely_reply_bytes(retry.request());
+        local.pacer.spend(set_aside);
         self.waiting = Some((retry, set_aside));
         Step::UnderWay
     }
@@ -127,10 +122,11 @@ impl Descent {
         let (Chore::Described { id, run, .. } | Chore::Fetched { id, run, .. }) = reply else {
             return Ok(Step::UnderWay);
         };
-        let Some((retry, set_aside)) = self.waiting.take_if(|(retry, _)| retry.is_answered_by(from, id))
+        let Some((mut retry, set_aside)) = self.waiting.take_if(|(retry, _)| retry.is_answered_by(from, id))
         else {
             return Ok(Step::UnderWay);
         };
+        retry.answered(local);
         if self.run.is_some_and(|began| began != run) {
             return Ok(Step::Abandoned);
         }
@@ -145,15 +141,15 @@ impl Descent {
                         break;
                     }
                 }
-                local.pacer.spend(local.view.dc_of(from), -DESCRIPTION_BYTES * branches.len() as i64);
                 self.to_describe.extend(branches);
-                let cost =
-                    SCANNED_ROW_BYTES * (local.store.rows_scanned() - before).max(scanned.into()) as i64;
-                local.pacer.spend(local.dc, cost - std::mem::replace(&mut self.scan_cost, cost));
+                // Below the leaves a branch is described by scanning it, at both ends.
+                let scanned = (local.store.rows_scanned() - before).max(scanned.into());
+                let cost = cost::SCANNED * scanned as i64;
+                local.pacer.spend(cost - std::mem::replace(&mut self.scan_cost, cost));
             }
             (Chore::Fetch { .. }, Chore::Fetched { parcels, resume, strained, .. }) => {
                 let bytes: usize = parcels.iter().map(Parcel::bytes).sum();
-                local.pacer.spend(local.view.dc_of(from), bytes as i64 - set_aside);
+                local.pacer.spend(cost::of_keeping(&parcels) - set_aside);
                 if strained {
                     local.pacer.peer_is_strained();
                 }
@@ -180,10 +176,13 @@ impl Descent {
         description: Description,
     ) -> Result<(), NoDisk> {
         match (description, branch.children()) {
-            (Description::Children(theirs), Some(children)) => {
+            (Description::Children(theirs, rows), Some(children)) => {
                 let mine = local.store.sums(self.partition, &children)?;
                 for child in 0..children.len() {
-                    self.compare(children[child], mine[child].0, theirs[child]);
+                    let (digest, own_rows) = mine[child];
+                    // Positions are hashes, so the children hold much the same number of rows.
+                    let is_far_behind = own_rows * FAR_BEHIND <= rows / children.len() as u64;
+                    self.compare(children[child], digest, theirs[child], is_far_behind);
                 }
             }
             (Description::Rows(theirs), _) if theirs.is_empty() => {}
@@ -201,18 +200,19 @@ impl Descent {
                     self.to_fetch.extend(differing.map(|entry| Stretch::at(entry.position)));
                 }
             }
-            (Description::Children(_), None) => self.to_fetch.push(branch),
+            (Description::Children(..), None) => self.to_fetch.push(branch),
         }
         Ok(())
     }
 
-    fn compare(&mut self, branch: Stretch, mine: Digest, theirs: Print) {
+    fn compare(&mut self, branch: Stretch, mine: Digest, theirs: Print, is_far_behind: bool) {
         let mine = self.lens.print(mine);
         match (mine, theirs) {
             _ if mine == theirs => {}
             (Print::EMPTY, _) => self.to_fetch.push(branch),
             (_, Print::EMPTY) if self.is_mutual => self.to_nudge.push(branch),
             (_, Print::EMPTY) => {}
+            _ if is_far_behind => self.to_fetch.push(branch),
             _ => self.to_describe.push(branch),
         }
     }

@@ -3,24 +3,30 @@
 //! Each home is asked ever finer questions, so that a row is sent only to one that lacks something of it:
 //!
 //! 1. **Survey.** A hash for every few rows. Only a former home has any to send, since a home's copy is
-//!    likely to equal its own; for hints this just asks whether every home is ready. Where a hash differs,
-//!    the home lists its rows' digests: usually a write has changed one row, and the rest are in no doubt.
+//!    likely to equal its own; for hints this just asks whether every home is ready and has credit. Where a
+//!    hash differs, the home lists its rows' digests: usually a write has changed one row, and the rest are in
+//!    no doubt.
 //! 2. **Offer.** The dots of each row that is still in doubt.
-//! 3. **Give.** The rows that the home asked for, once it has credit for them.
+//! 3. **Give.** The rows that the home asked for.
+//!
+//! A former home misses every write since the ring changed, and the homes agree with each other. So it asks
+//! the nearest first, learns the digests of the rows that cover its own, and surveys the others with those.
 //!
 //! When every home has the chunk on disk, its rows are released, except any that has changed meanwhile.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
-use cartwheel_causal::Row;
+use bytes::Bytes;
+use cartwheel_causal::Outlines;
 use cartwheel_ring::{Homes, Key, NodeId, Partition};
 
+use super::pacer::cost;
 use super::retry::Retry;
 use crate::local::Local;
-use crate::message::{Chore, HandoffStep, Id, Outline, Verdict};
+use crate::message::{Chore, HandoffStep, Id, Verdict};
 use crate::replica::Tenure;
-use crate::store::{Bookmark, Digest, NoDisk, Parcel, Stretch};
+use crate::store::{Bookmark, Digest, NoDisk, Parcel, Position, Stretch};
 use crate::time::millis;
 
 const CHUNK_ROWS: usize = 256;
@@ -41,10 +47,14 @@ pub(super) enum Step {
 struct Held {
     key: Key,
     digest: Digest,
-    row: Vec<u8>,
+    /// The digest of a row that covers this one: its own, until a home shows another.
+    cover: Digest,
+    row: Bytes,
 }
 
 enum Stage {
+    /// For the nearest home to finish.
+    Waiting,
     Surveying,
     /// With the rows in doubt, by their place in the chunk.
     Surveyed(Vec<usize>),
@@ -76,38 +86,36 @@ pub(super) struct Handoff {
 
 impl Handoff {
     /// Nothing is released unless `recipients` are all the homes.
-    pub fn start(local: &mut Local, partition: Partition, recipients: &[NodeId]) -> Result<Self, NoDisk> {
+    pub fn new(local: &mut Local, partition: Partition, recipients: &[NodeId]) -> Self {
+        let recipient = |&node: &NodeId| Recipient { node, stage: Stage::Done, retry: None, doublings: 0 };
         let mut handoff = Self {
             partition,
             homes: local.view.ring().homes(partition),
-            recipients: recipients
-                .iter()
-                .map(|&node| Recipient { node, stage: Stage::Done, retry: None, doublings: 0 })
-                .collect(),
+            recipients: recipients.iter().map(recipient).collect(),
             chunk: Vec::new(),
             is_surveyed_by_hash: local.standings.of(partition).tenure == Tenure::Former,
             next: Some(0),
         };
+        handoff.recipients.sort_by_key(|recipient| local.remoteness(recipient.node));
         if handoff.is_surveyed_by_hash {
             // A new home turns this down until it has fetched the partition, so begin with an empty chunk.
-            handoff.send_survey(local, &[]);
-        } else {
-            handoff.survey(local, 0)?;
+            handoff.survey(local, 0..recipients.len());
         }
-        Ok(handoff)
+        handoff
     }
 
     pub fn recipients(&self) -> impl Iterator<Item = NodeId> {
         self.recipients.iter().map(|recipient| recipient.node)
     }
 
-    pub fn tick(&mut self, local: &mut Local) -> Step {
+    pub fn tick(&mut self, local: &mut Local) -> Result<Step, NoDisk> {
         for Recipient { node, retry, .. } in &mut self.recipients {
             if retry.as_mut().is_some_and(|retry| !retry.keep_trying(local)) {
-                return Step::Blocked(*node);
+                return Ok(Step::Blocked(*node));
             }
         }
-        Step::UnderWay
+        self.take_next_chunk(local)?;
+        Ok(Step::UnderWay)
     }
 
     pub fn handed(
@@ -121,34 +129,64 @@ impl Handoff {
             recipient.retry.as_ref().is_some_and(|retry| retry.is_answered_by(from, id))
         };
         let Some(index) = self.recipients.iter().position(is_awaited) else { return Ok(Step::UnderWay) };
-        match verdict {
-            Verdict::NotReady => return Ok(Step::Blocked(from)),
-            Verdict::Busy => {
-                let Recipient { retry, doublings, .. } = &mut self.recipients[index];
-                let pause = (BUSY_PAUSE * (1 << *doublings)).mul_f64(0.5 + local.rng.f64());
-                *doublings = MAX_DOUBLINGS.min(*doublings + 1);
-                retry.iter_mut().for_each(|retry| retry.postpone(local.now + pause));
+        let Recipient { stage, retry, doublings, .. } = &mut self.recipients[index];
+        retry.iter_mut().for_each(|retry| retry.answered(local));
+        if let Verdict::Busy = verdict {
+            let pause = (BUSY_PAUSE * (1 << *doublings)).mul_f64(0.5 + local.rng.f64());
+            *doublings = MAX_DOUBLINGS.min(*doublings + 1);
+            retry.iter_mut().for_each(|retry| retry.postpone(local.now + pause));
+            return Ok(Step::UnderWay);
+        }
+        *retry = None;
+        match (std::mem::replace(stage, Stage::Done), verdict) {
+            (Stage::Surveying, Verdict::Differs(stretches, rows)) => self.differs(index, &stretches, rows),
+            (Stage::Offering(rows), Verdict::Lacks { lacking, keys, covers }) => {
+                let stretches = self.lacks(rows, &lacking, keys, covers);
+                self.give(local, index, stretches, None)?;
             }
-            Verdict::Differs(stretches, rows) => self.differs(index, &stretches, rows),
-            Verdict::Lacks(lacking) => self.lacks(local, index, &lacking)?,
+            (Stage::Giving(stretches, Some(rest)), Verdict::Kept) => {
+                let ask = HandoffStep::Survey { stretches: Vec::new(), unhashed: 0 };
+                self.send(local, index, Stage::Pausing(stretches, rest), ask);
+            }
+            (Stage::Pausing(stretches, rest), Verdict::Differs(..)) => {
+                self.give(local, index, stretches, Some(rest))?
+            }
+            (Stage::Giving(_, None), Verdict::Kept) => {}
+            // It is not ready, or that was no answer to the question.
+            _ => return Ok(Step::Blocked(from)),
         }
+        self.advance(local)
+    }
 
-        // No rows go to anyone until all are ready, or they would go again at the next attempt.
-        if self.recipients.iter().all(|recipient| matches!(recipient.stage, Stage::Surveyed(_))) {
-            (0..self.recipients.len()).for_each(|index| self.offer(local, index));
+    fn advance(&mut self, local: &mut Local) -> Result<Step, NoDisk> {
+        // No rows go to anyone until all that were asked are ready, or they would go again at the next attempt.
+        if !self.recipients.iter().any(|recipient| matches!(recipient.stage, Stage::Surveying)) {
+            (0..self.recipients.len()).try_for_each(|index| self.offer(local, index))?;
         }
-        if !self.recipients.iter().all(|recipient| matches!(recipient.stage, Stage::Done)) {
+        if let [Recipient { stage: Stage::Done, .. }, Recipient { stage: Stage::Waiting, .. }, ..] =
+            self.recipients[..]
+        {
+            self.survey(local, 1..self.recipients.len());
+        }
+        if !self.is_chunk_done() {
             return Ok(Step::UnderWay);
         }
         if self.recipients.len() == self.homes.len() && (!self.chunk.is_empty() || self.next.is_none()) {
             self.release(local)?;
         }
-        let Some(next) = self.next else { return Ok(Step::Finished) };
-        self.survey(local, next)?;
-        Ok(Step::UnderWay)
+        self.take_next_chunk(local)?;
+        Ok(if self.is_chunk_done() && self.next.is_none() { Step::Finished } else { Step::UnderWay })
     }
 
-    fn survey(&mut self, local: &mut Local, from: u32) -> Result<(), NoDisk> {
+    fn is_chunk_done(&self) -> bool {
+        self.recipients.iter().all(|recipient| matches!(recipient.stage, Stage::Done))
+    }
+
+    /// If the last is done, and this node has credit for reading and releasing another.
+    fn take_next_chunk(&mut self, local: &mut Local) -> Result<(), NoDisk> {
+        let Some(from) = self.next.filter(|_| self.is_chunk_done() && local.pacer.has_credit()) else {
+            return Ok(());
+        };
         let (chunk, mut bytes, mut next) = (&mut self.chunk, 0, None);
         chunk.clear();
         local.store.scan(self.partition, Stretch::between(from, u32::MAX), |key, row| {
@@ -158,78 +196,80 @@ impl Handoff {
                 return ControlFlow::Break(());
             }
             bytes += row.len();
-            chunk.push(Held { digest: Digest::of_row(&key, row), row: row.to_vec(), key });
+            let digest = Digest::of_row(&key, row);
+            chunk.push(Held { key, digest, cover: digest, row: Bytes::copy_from_slice(row) });
             ControlFlow::Continue(())
         })?;
         self.next = next;
+        local.pacer.spend((cost::SCANNED + cost::RELEASED) * self.chunk.len() as i64);
 
-        let summarise = |rows: &[Held]| {
-            let stretch = Stretch::between(rows[0].key.position(), rows[rows.len() - 1].key.position());
-            (stretch, Digest::of_all(rows.iter().map(|held| held.digest)))
-        };
-        let groups = self.chunk.chunks(ROWS_PER_SURVEYED_STRETCH).filter(|_| self.is_surveyed_by_hash);
-        let stretches: Vec<_> = groups.map(summarise).collect();
-        self.send_survey(local, &stretches);
+        self.recipients.iter_mut().for_each(|recipient| recipient.stage = Stage::Waiting);
+        self.survey(local, 0..if self.is_surveyed_by_hash { 1 } else { self.recipients.len() });
         Ok(())
     }
 
-    fn send_survey(&mut self, local: &mut Local, stretches: &[(Stretch, Digest)]) {
-        for index in 0..self.recipients.len() {
-            self.send(local, index, Stage::Surveying, HandoffStep::Survey(stretches.to_vec()));
-        }
+    fn survey(&mut self, local: &mut Local, recipients: Range<usize>) {
+        let summarise = |rows: &[Held]| {
+            let stretch = Stretch::between(rows[0].key.position(), rows[rows.len() - 1].key.position());
+            (stretch, Digest::of_all(rows.iter().map(|held| held.cover)))
+        };
+        let (hashed, unhashed) =
+            self.chunk.split_at(if self.is_surveyed_by_hash { self.chunk.len() } else { 0 });
+        let stretches = hashed.chunks(ROWS_PER_SURVEYED_STRETCH).map(summarise).collect();
+        let survey = HandoffStep::Survey { stretches, unhashed: unhashed.len() as u16 };
+        recipients.for_each(|index| self.send(local, index, Stage::Surveying, survey.clone()));
     }
 
     fn differs(&mut self, index: usize, stretches: &[u16], mut theirs: Vec<Digest>) {
-        let recipient = &mut self.recipients[index];
-        if let Stage::Surveying = recipient.stage {
-            theirs.sort_unstable();
-            let differs = |row: usize| {
-                stretches.contains(&((row / ROWS_PER_SURVEYED_STRETCH) as u16))
-                    && theirs.binary_search(&self.chunk[row].digest).is_err()
-            };
-            let in_doubt = (0..self.chunk.len()).filter(|&row| !self.is_surveyed_by_hash || differs(row));
-            (recipient.stage, recipient.retry) = (Stage::Surveyed(in_doubt.collect()), None);
-        }
+        theirs.sort_unstable();
+        let differs = |row: usize| {
+            let Held { digest, cover, .. } = self.chunk[row];
+            stretches.contains(&((row / ROWS_PER_SURVEYED_STRETCH) as u16))
+                && [digest, cover].iter().all(|digest| theirs.binary_search(digest).is_err())
+        };
+        let in_doubt = (0..self.chunk.len()).filter(|&row| !self.is_surveyed_by_hash || differs(row));
+        self.recipients[index].stage = Stage::Surveyed(in_doubt.collect());
     }
 
-    fn lacks(&mut self, local: &mut Local, index: usize, lacking: &[u16]) -> Result<(), NoDisk> {
-        let recipient = &mut self.recipients[index];
-        recipient.retry = None;
-        match std::mem::replace(&mut recipient.stage, Stage::Done) {
-            // That is no answer to a survey, so it settles nothing.
-            Stage::Surveying => recipient.stage = Stage::Surveyed((0..self.chunk.len()).collect()),
-            Stage::Offering(rows) => {
-                let wanted = lacking.iter().filter_map(|outline| rows.get(usize::from(*outline)));
-                let mut stretches: Vec<_> =
-                    wanted.map(|row| Stretch::at(self.chunk[*row].key.position())).collect();
-                stretches.dedup();
-                if !stretches.is_empty() {
-                    self.give(local, index, stretches, None)?;
-                }
-            }
-            Stage::Giving(stretches, Some(rest)) => {
-                self.send(local, index, Stage::Pausing(stretches, rest), HandoffStep::Offer(Vec::new()))
-            }
-            Stage::Pausing(stretches, rest) => self.give(local, index, stretches, Some(rest))?,
-            Stage::Giving(_, None) | Stage::Surveyed(_) | Stage::Done => {}
+    fn offer(&mut self, local: &mut Local, index: usize) -> Result<(), NoDisk> {
+        let Stage::Surveyed(rows) = &self.recipients[index].stage else { return Ok(()) };
+        if rows.is_empty() {
+            self.recipients[index].stage = Stage::Done;
+            return Ok(());
         }
+        let held = || rows.iter().map(|row| &self.chunk[*row]);
+        let outlines = held().map(|held| Ok(local.store.decode(&held.key, &held.row)?.nameless()));
+        let offer = HandoffStep::Offer {
+            outlines: Outlines(outlines.collect::<Result<_, _>>()?),
+            positions: held().map(|held| Position(held.key.position())).collect(),
+            wants_covers: self.is_surveyed_by_hash && index == 0,
+        };
+        self.send(local, index, Stage::Offering(rows.clone()), offer);
         Ok(())
     }
 
-    fn offer(&mut self, local: &mut Local, index: usize) {
-        let Stage::Surveyed(rows) = std::mem::replace(&mut self.recipients[index].stage, Stage::Done) else {
-            return;
-        };
-        let outline = |held: &Held| Outline {
-            key: Digest(held.key.digest()),
-            // A row that cannot be decoded is never released either: that reports the damage.
-            dots: Row::decode(&held.row).unwrap_or_default().nameless(),
-            bytes: (held.key.as_bytes().len() + held.row.len()) as u32,
-        };
-        let outlines: Vec<_> = rows.iter().map(|row| outline(&self.chunk[*row])).collect();
-        if !outlines.is_empty() {
-            self.send(local, index, Stage::Offering(rows), HandoffStep::Offer(outlines));
+    /// Where the rows are that a home must be given, of those that it was offered.
+    fn lacks(
+        &mut self,
+        offered: Vec<usize>,
+        lacking: &[u16],
+        keys: Digest,
+        covers: Vec<Digest>,
+    ) -> Vec<Stretch> {
+        let (mut wanted, mut covered) = (Vec::new(), Vec::new());
+        for (index, &row) in (0..).zip(&offered) {
+            if lacking.contains(&index) { &mut wanted } else { &mut covered }.push(row);
         }
+        if keys == Digest::of_keys(covered.iter().map(|row| &self.chunk[*row].key)) {
+            covered.into_iter().zip(covers).for_each(|(row, cover)| self.chunk[row].cover = cover);
+        } else {
+            // It took another key's row for one of these. Dots are counted for each key, so that proves nothing.
+            wanted = offered;
+        }
+        let mut stretches: Vec<_> =
+            wanted.iter().map(|row| Stretch::at(self.chunk[*row].key.position())).collect();
+        stretches.dedup();
+        stretches
     }
 
     /// Sends the rows as they are now, which covers what they were when the chunk was read.
@@ -240,9 +280,11 @@ impl Handoff {
         stretches: Vec<Stretch>,
         from: Option<Bookmark>,
     ) -> Result<(), NoDisk> {
-        let (parcels, rest) = local.store.load(self.partition, &stretches, from.as_ref())?;
-        local.counters.handoff_sent_bytes += parcels.iter().map(Parcel::bytes).sum::<usize>() as u64;
-        self.send(local, index, Stage::Giving(stretches, rest), HandoffStep::Give(parcels));
+        if !stretches.is_empty() {
+            let (parcels, rest) = local.store.load(self.partition, &stretches, from.as_ref())?;
+            local.counters.handoff_sent_bytes += parcels.iter().map(Parcel::bytes).sum::<usize>() as u64;
+            self.send(local, index, Stage::Giving(stretches, rest), HandoffStep::Give(parcels));
+        }
         Ok(())
     }
 

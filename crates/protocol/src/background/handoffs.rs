@@ -22,8 +22,10 @@ use crate::{Map, Time};
 const MAX_HANDOFFS: usize = 32;
 /// How many partitions are looked at in one beat, so that a long outage costs little.
 const CONSIDERED_PER_BEAT: usize = 1024;
-/// A partition is left alone for this long after a pass, and a home after it blocked one.
+/// A partition is left alone for this long after a pass, and a home after it blocked one. A home that is moving
+/// in may block them for hours, so its rest doubles a few times.
 const REST: Duration = millis(300);
+const MAX_DOUBLINGS: u32 = 3;
 /// Rows that cannot be released are offered again after this long for each of them, within these limits.
 const REOFFER_PER_ROW: Duration = millis(20);
 const SOONEST_REOFFER: Duration = Duration::from_secs(10);
@@ -42,7 +44,8 @@ pub(super) struct Handoffs {
     members: Digest,
     under_way: Map<Partition, Handoff>,
     strays: Map<Partition, Stray>,
-    blocked_until: Map<NodeId, Time>,
+    /// Until when each is left alone, and how often that has been doubled.
+    blocked: Map<NodeId, (Time, u32)>,
     last_considered: Option<Partition>,
     considerations_left: usize,
     offered_to_all: Time,
@@ -69,7 +72,7 @@ impl Handoffs {
     }
 
     pub fn beat(&mut self, local: &mut Local) {
-        self.blocked_until.retain(|_, until| local.now < *until);
+        self.blocked.retain(|_, (until, _)| local.now < *until + 2 * REST);
         self.considerations_left = CONSIDERED_PER_BEAT.min(local.standings.strays().len());
         if local.standings.strays().is_empty() {
             (self.strays, self.offered_to_all) = (Map::default(), local.now);
@@ -85,12 +88,13 @@ impl Handoffs {
 
     pub fn tick(&mut self, local: &mut Local) {
         self.follow_ring(local);
-        let steps: Vec<_> =
-            self.under_way.iter_mut().map(|(partition, handoff)| (*partition, handoff.tick(local))).collect();
+        self.start_more(local);
+        let tick =
+            |(partition, handoff): (&Partition, &mut Handoff)| Some((*partition, handoff.tick(local).ok()?));
+        let steps: Vec<_> = self.under_way.iter_mut().filter_map(tick).collect();
         for (partition, step) in steps {
             self.stepped(local, partition, step);
         }
-        self.start_more(local);
     }
 
     pub fn handed(
@@ -106,7 +110,6 @@ impl Handoffs {
             self.under_way.get_mut(&partition).map(|handoff| handoff.handed(local, from, id, verdict))
         {
             self.stepped(local, partition, step);
-            self.start_more(local);
         }
     }
 
@@ -126,7 +129,13 @@ impl Handoffs {
         let stray = self.strays.entry(partition).or_default();
         stray.rests_until = local.now + REST;
         match step {
-            Step::Blocked(home) => drop(self.blocked_until.insert(home, local.now + REST)),
+            Step::Blocked(home) => {
+                let (until, doublings) = self.blocked.entry(home).or_default();
+                if *until <= local.now {
+                    (*until, *doublings) =
+                        (local.now + REST * (1 << *doublings), MAX_DOUBLINGS.min(*doublings + 1));
+                }
+            }
             _ => stray.missed.retain(|home| handoff.recipients().all(|recipient| recipient != *home)),
         }
     }
@@ -147,19 +156,23 @@ impl Handoffs {
 
     fn consider(&mut self, local: &mut Local, partition: Partition) {
         let (homes, stray) = (local.view.ring().homes(partition), self.strays.entry(partition).or_default());
-        let is_away = |home: &NodeId| local.is_suspect(*home) || self.blocked_until.contains_key(home);
-        stray.missed.retain(|home| homes.contains(home) && !is_away(home));
-        let returned = stray.missed.clone();
-        stray.missed.extend(homes.iter().copied().filter(is_away));
+        let is_blocked = |home: &NodeId| self.blocked.get(home).is_some_and(|(until, _)| local.now < *until);
+        let is_away = |home: &NodeId| local.is_suspect(*home) || is_blocked(home);
+        stray.missed.retain(|home| homes.contains(home));
+        let returned: SmallVec<[NodeId; 2]> =
+            stray.missed.iter().copied().filter(|home| !is_away(home)).collect();
+        // One that is only not ready is fetching the rows by itself.
+        for &home in homes.iter().filter(|home| local.is_suspect(**home)) {
+            if !stray.missed.contains(&home) {
+                stray.missed.push(home);
+            }
+        }
 
-        let are_all_here = stray.missed.len() == returned.len();
+        let are_all_here = !homes.iter().any(is_away);
         let recipients = if are_all_here { &homes[..] } else { &returned[..] };
-        if local.now >= stray.rests_until
-            && !recipients.is_empty()
-            && let Ok(handoff) = Handoff::start(local, partition, recipients)
-        {
+        if local.now >= stray.rests_until && !recipients.is_empty() {
             local.counters.partial_handoffs += u64::from(!are_all_here);
-            self.under_way.insert(partition, handoff);
+            self.under_way.insert(partition, Handoff::new(local, partition, recipients));
         }
     }
 }

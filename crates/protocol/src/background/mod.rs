@@ -4,21 +4,24 @@
 //! catching up, moving in and Merkle repair are all syncs, begun for different reasons. A **handoff** gives
 //! away a partition that this node is not home to, whether it holds a few hints or the whole of it. In both,
 //! rows move only when their receiver asks for them, and it asks only when its **pacer** has credit.
+//! Between data centers all of it also stays under the cap of their **link**.
 
 mod catch_up;
 mod descent;
 mod handoff;
 mod handoffs;
+mod links;
 mod pacer;
 mod repair;
 mod retry;
 mod scans;
 mod serve;
+mod steps;
 mod syncs;
 
-pub(crate) use self::pacer::Pacer;
 pub use self::scans::Scans;
 use self::{catch_up::CatchUp, handoffs::Handoffs, repair::Repair, syncs::Syncs};
+pub(crate) use self::{links::Links, pacer::Pacer, steps::Steps};
 use crate::local::{Asker, Local};
 use crate::message::{Chore, Id};
 use crate::store::NoDisk;
@@ -36,15 +39,19 @@ pub(crate) struct Background {
 impl Background {
     pub fn beat(&mut self, local: &mut Local) {
         local.counters.pace_cuts += u64::from(local.pacer.adjust());
+        let pacing = local.pacer.pacing();
+        let members = 1 + local.neighbours().count();
+        local.links.divide(pacing.enabled.then_some(pacing.link_cap_bytes_per_second), members);
         if self.is_ready(local) {
             self.catch_up.beat(local, &mut self.syncs);
-            self.repair.beat(local);
+            self.repair.beat(local, &mut self.syncs);
             self.handoffs.beat(local);
         }
     }
 
     pub fn tick(&mut self, local: &mut Local) {
-        local.pacer.refill(local.now, local.dc, local.view.ring().members_in(local.dc));
+        let seconds = local.pacer.refill(local.now);
+        local.links.refill(seconds);
         if self.is_ready(local) {
             self.syncs.tick(local);
             self.handoffs.tick(local);
@@ -53,6 +60,10 @@ impl Background {
     }
 
     pub fn receive(&mut self, local: &mut Local, from: Asker, chore: Chore) {
+        if chore.is_reply() {
+            local.links.pay(local.view.dc_of(from.node), links::bytes_of(&chore));
+        }
+        self.repair.overhear(local, &chore);
         // A failed disk is reported when the event ends, and the peer's request simply times out.
         if self.is_ready(local) && self.route(local, from, chore).is_ok() {
             self.catch_up.credit(local, self.syncs.take_finished());
@@ -73,9 +84,7 @@ impl Background {
             Chore::Hand { id, partition, homes, step } => {
                 serve::take_over(local, from, id, partition, homes, step)?
             }
-            Chore::Glance { members, shared } => {
-                self.repair.glanced(local, &mut self.syncs, from.node, members, shared)
-            }
+            Chore::Glance { members, shared } => self.repair.glanced(local, from.node, members, shared),
             Chore::Nudge { partition, stretches } => {
                 self.syncs.nudged(local, from.node, partition, stretches)
             }
@@ -97,7 +106,7 @@ impl Background {
         self.syncs.len()
     }
 
-    pub fn is_waiting_for_credit(&self) -> bool {
+    pub fn has_work_under_way(&self) -> bool {
         self.syncs.len() > 0 || !self.handoffs.is_idle()
     }
 

@@ -1,26 +1,38 @@
-//! How fast this node takes in background work.
+//! How fast this node does background work.
 //!
-//! Credit, in bytes, accrues at a rate that follows the foreground: it is cut when replies run late and
-//! grows while it is all being used, between a floor and a ceiling. Each other data center also has a fixed
-//! allowance, this node's equal share of the link's cap. Only receivers spend credit, so the cap holds
-//! however many nodes have something to send.
+//! Credit accrues at a rate that follows the foreground: it is cut when replies run late and grows while it
+//! is all being used, between a floor and a ceiling. It is counted in bytes taken in. Work that moves few
+//! bytes is charged as the bytes that would take as long, or it would have no pace at all.
 
 use std::time::Duration;
 
 use crate::{Pacing, Time};
 
+/// What each row costs, from timing them: a byte is some 40 ns.
+pub(super) mod cost {
+    use crate::store::Parcel;
+
+    pub const SCANNED: i64 = 16;
+    pub const RELEASED: i64 = 96;
+    pub const OFFERED: i64 = 96;
+    const KEPT: i64 = 96;
+
+    pub fn of_keeping(parcels: &[Parcel]) -> i64 {
+        parcels.iter().map(|parcel| KEPT.max(parcel.bytes() as i64)).sum()
+    }
+}
+
 const STARTING_RATE: f64 = (4 << 20) as f64;
 /// Credit is kept for this many seconds, which bounds a burst.
-const BURST: f64 = 0.05;
+const BURST: f64 = 0.025;
 /// More late replies than this share, in one beat, and the rate is cut.
 const LATE_SHARE: f64 = 0.02;
 
 pub(crate) struct Pacer {
     pacing: Pacing,
     rate: f64,
-    /// Either may go negative: a load's size is not always known before it comes.
+    /// It may go negative: a load's size is not always known before it comes.
     credit: f64,
-    link_credit: Vec<f64>,
     refilled: Time,
     samples: u32,
     late: u32,
@@ -29,12 +41,11 @@ pub(crate) struct Pacer {
 }
 
 impl Pacer {
-    pub fn new(pacing: Pacing, datacenters: usize, now: Time) -> Self {
+    pub fn new(pacing: Pacing, now: Time) -> Self {
         let mut pacer = Self {
             pacing,
             rate: STARTING_RATE,
             credit: 0.0,
-            link_credit: vec![0.0; datacenters],
             refilled: now,
             samples: 0,
             late: 0,
@@ -92,27 +103,31 @@ impl Pacer {
         self.late = self.late.saturating_add(1 + self.samples / 50);
     }
 
-    pub fn refill(&mut self, now: Time, own_dc: usize, members_in_own_dc: usize) {
+    /// Gives the seconds since the last time.
+    pub fn refill(&mut self, now: Time) -> f64 {
         let seconds = (now - std::mem::replace(&mut self.refilled, now)).as_secs_f64();
-        let accrue = |credit: &mut f64, rate: f64| *credit = (*credit + rate * seconds).min(rate * BURST);
-        accrue(&mut self.credit, self.rate);
-        // Half of the cap is for the other direction.
-        let share =
-            self.pacing.link_cap_bytes_per_second.max(1024) as f64 / 2.0 / members_in_own_dc.max(1) as f64;
-        self.link_credit.iter_mut().for_each(|credit| accrue(credit, share));
-        self.link_credit[own_dc] = f64::INFINITY;
+        self.credit = (self.credit + self.rate * seconds).min(self.rate * BURST);
+        seconds
     }
 
-    pub fn has_credit(&mut self, source_dc: usize) -> bool {
+    pub fn has_credit(&mut self) -> bool {
+        self.has_more_than(0.0)
+    }
+
+    /// This node's own work takes credit as soon as it accrues, so a peer that asks would never find any.
+    pub fn can_lend(&mut self) -> bool {
+        self.has_more_than(-self.rate * BURST)
+    }
+
+    fn has_more_than(&mut self, least: f64) -> bool {
         self.ran_out |= self.credit <= 0.0;
-        !self.pacing.enabled || self.credit > 0.0 && self.link_credit[source_dc] > 0.0
+        !self.pacing.enabled || self.credit > least
     }
 
     /// Negative to give back what was set aside and not used.
-    pub fn spend(&mut self, source_dc: usize, bytes: i64) {
+    pub fn spend(&mut self, bytes: i64) {
         if self.pacing.enabled {
             self.credit -= bytes as f64;
-            self.link_credit[source_dc] -= bytes as f64;
         }
     }
 }

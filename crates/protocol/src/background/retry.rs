@@ -1,36 +1,61 @@
-//! A background request that is waiting for its reply.
+//! A background request that is waiting for its reply, or for room on its link.
 
 use std::time::Duration;
 
 use cartwheel_ring::NodeId;
 
+use super::links;
 use crate::local::Local;
 use crate::membership::Wait;
-use crate::message::{Chore, Id};
+use crate::message::{Chore, HandoffStep, Id};
+use crate::store::{LOAD_BYTES, Stretch};
 use crate::time::millis;
 use crate::{Time, Traffic};
 
 const LEAST_PATIENCE: Duration = millis(600);
 const MAX_TRIES: u32 = 4;
 
+/// What is set aside for a reply before its size is known: for each thing that the request names.
+const DESCRIPTION_BYTES: usize = 128;
+const ROW_BYTES: usize = 256;
+const LEAF_BYTES: usize = 1 << 10;
+const BRANCH_BYTES: usize = 16 << 10;
+
 pub(super) struct Retry {
     peer: NodeId,
     id: Id,
     request: Chore,
+    bytes: i64,
     tries: u32,
     due: Time,
+    /// On the link, for the replies to the tries so far.
+    set_aside: i64,
 }
 
 impl Retry {
     pub fn send(local: &mut Local, peer: NodeId, request: impl FnOnce(Id) -> Chore) -> Self {
         let id = local.new_id();
-        let mut retry = Self { peer, id, request: request(id), tries: 0, due: local.now };
+        let request = request(id);
+        let mut retry = Self {
+            peer,
+            id,
+            bytes: links::bytes_of(&request),
+            request,
+            tries: 0,
+            due: local.now,
+            set_aside: 0,
+        };
         retry.send_again(local);
         retry
     }
 
     pub fn is_answered_by(&self, from: NodeId, id: Id) -> bool {
         (self.peer, self.id) == (from, id)
+    }
+
+    /// The reply has been paid for, so what was set aside for it is free.
+    pub fn answered(&mut self, local: &mut Local) {
+        local.links.pay(local.view.dc_of(self.peer), -std::mem::take(&mut self.set_aside));
     }
 
     pub fn request(&self) -> &Chore {
@@ -54,9 +79,33 @@ impl Retry {
     }
 
     fn send_again(&mut self, local: &mut Local) {
+        let reply = likely_reply_bytes(&self.request);
+        if !local.links.admit(local.view.dc_of(self.peer), self.due, self.bytes + reply) {
+            return;
+        }
+        self.set_aside += reply;
+
         let patience = (4 * local.liveness.patience(self.peer, Wait::NetworkAndDisk)).max(LEAST_PATIENCE);
         self.due = local.now + patience * (1 << self.tries);
         self.tries += 1;
         local.ask(self.peer, Traffic::Background, self.request.clone());
     }
+}
+
+pub(super) fn likely_reply_bytes(request: &Chore) -> i64 {
+    let rows_in = |stretch: &Stretch| match stretch.is_narrow() {
+        true if stretch.first() == stretch.last() => ROW_BYTES,
+        true => LEAF_BYTES,
+        false => BRANCH_BYTES,
+    };
+    let bytes = match request {
+        Chore::Fetch { stretches, .. } => stretches.iter().map(rows_in).sum::<usize>().min(LOAD_BYTES),
+        Chore::Compare { groups, .. } => DESCRIPTION_BYTES / 2 * groups.len(),
+        Chore::Describe { branches, .. } => DESCRIPTION_BYTES * branches.len(),
+        Chore::Hand { step: HandoffStep::Survey { stretches, .. }, .. } => {
+            DESCRIPTION_BYTES * stretches.len()
+        }
+        _ => 0,
+    };
+    (DESCRIPTION_BYTES + bytes) as i64
 }

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use cartwheel_ring::{Key, Partition};
+use cartwheel_ring::Partition;
 
 use super::serve::MAX_NAMED;
 use crate::message::{Body, Chore, HandoffStep, Message};
@@ -32,11 +32,13 @@ impl Scans {
                 let rest = rest.map(|stretch| Stretch::between(stretch.first().max(from), stretch.last()));
                 Self::of(*partition, rest, LOAD_BYTES)
             }
-            Body::Background(Chore::Hand { partition, step: HandoffStep::Survey(stretches), .. }) => {
-                Self::of(*partition, stretches.iter().map(|(stretch, _)| *stretch), MOST_BYTES)
-            }
-            Body::Background(Chore::Hand { partition, step: HandoffStep::Offer(outlines), .. }) => {
-                let places = outlines.iter().map(|outline| Stretch::at(Key::position_of(outline.key.0)));
+            Body::Background(Chore::Hand {
+                partition, step: HandoffStep::Survey { stretches, .. }, ..
+            }) => Self::of(*partition, stretches.iter().map(|(stretch, _)| *stretch), MOST_BYTES),
+            Body::Background(Chore::Hand {
+                partition, step: HandoffStep::Offer { positions, .. }, ..
+            }) => {
+                let places = positions.iter().map(|position| Stretch::at(position.0));
                 Self::of(*partition, places, MOST_BYTES)
             }
             _ => Self::for_reply_to(message),

@@ -4,6 +4,8 @@
 use cartwheel_ring::Partition;
 
 use super::handoff::ROWS_PER_SURVEYED_STRETCH;
+use super::pacer::cost;
+use super::steps::Steps;
 use super::syncs::GROUP;
 use crate::local::{Asker, Local};
 use crate::message::{Chore, HandoffStep, Id, Verdict};
@@ -12,20 +14,13 @@ use crate::store::{Bookmark, Digest, Lens, NoDisk, Print, Stretch};
 
 /// A request that names more things than this did not come from a sound peer.
 pub(super) const MAX_NAMED: usize = 1024;
-/// About what a named stretch or row costs on the wire.
-const NAME_BYTES: i64 = 32;
 /// No further branch is described after this many rows have been scanned: requests wait meanwhile.
 pub(super) const MAX_SCANNED: u64 = 2000;
 
 /// The reply waits for the disk. That way it also promises that the ring it names is stored, and that
 /// every write confirmed under an earlier one is where the scans that follow will find it.
-pub(super) fn compare(local: &mut Local, from: Asker, id: Id, steps: &[u16], lens: Lens, groups: &[Print]) {
-    let step = |last: &mut u16, step: &u16| {
-        *last = last.saturating_add(*step);
-        Some(Partition(*last))
-    };
-    let partitions: Vec<_> =
-        steps.iter().take(local.settings.layout.partitions.into()).scan(0, step).collect();
+pub(super) fn compare(local: &mut Local, from: Asker, id: Id, steps: &Steps, lens: Lens, groups: &[Print]) {
+    let partitions: Vec<_> = steps.partitions().take(local.settings.layout.partitions.into()).collect();
     if !partitions.iter().all(|partition| local.standings.has(*partition)) {
         return;
     }
@@ -100,15 +95,14 @@ pub(super) fn take_over(
     if !local.standings.has(partition) {
         return Ok(());
     }
-    let (standing, dc) = (local.standings.of(partition), local.view.dc_of(from.node));
+    let standing = local.standings.of(partition);
     let is_ready = standing.is_home && standing.fitness > Fitness::Unfit && local.can_write();
     let verdict = match step {
         _ if !is_ready || homes != local.view.ring().homes(partition).digest() => Verdict::NotReady,
-        HandoffStep::Survey(_) | HandoffStep::Offer(_) if !local.pacer.has_credit(dc) => Verdict::Busy,
-        HandoffStep::Survey(theirs) if theirs.len() <= MAX_NAMED => {
-            local.pacer.spend(dc, 4 * NAME_BYTES * theirs.len() as i64);
-            let (mut differing, mut rows) = (Vec::new(), Vec::new());
-            for (index, (stretch, digest)) in theirs.into_iter().enumerate() {
+        HandoffStep::Survey { .. } if !has_credit_for_peer(local) => Verdict::Busy,
+        HandoffStep::Survey { stretches, unhashed } if stretches.len() <= MAX_NAMED => {
+            let (before, mut differing, mut rows) = (local.store.rows_scanned(), Vec::new(), Vec::new());
+            for (index, (stretch, digest)) in stretches.into_iter().enumerate() {
                 // A few of the sender's rows may span the whole partition, so only so many are looked at.
                 let mine = local.store.digests(partition, stretch, 2 * ROWS_PER_SURVEYED_STRETCH)?;
                 if Digest::of_all(mine.iter().copied()) != digest {
@@ -116,31 +110,40 @@ pub(super) fn take_over(
                     rows.extend(mine);
                 }
             }
-            local.pacer.spend(dc, size_of_val(&rows[..]) as i64);
+            // The offer is paid for now, so that it need never be turned down and sent again.
+            let (scanned, offered) =
+                (local.store.rows_scanned() - before, usize::from(unhashed) + differing.len());
+            local.pacer.spend(cost::SCANNED * scanned as i64 + cost::OFFERED * offered.min(MAX_NAMED) as i64);
             Verdict::Differs(differing, rows)
         }
-        HandoffStep::Offer(outlines) if outlines.len() <= MAX_NAMED => {
-            let mut lacking = Vec::new();
-            for (index, outline) in outlines.iter().enumerate() {
-                local.pacer.spend(dc, NAME_BYTES + 4 * outline.dots.run_count() as i64);
-                if !local.store.row_by_digest(partition, outline.key)?.covers(&outline.dots) {
-                    local.pacer.spend(dc, outline.bytes.min(1 << 20).into());
-                    lacking.push(index as u16);
-                }
+        HandoffStep::Offer { positions, outlines, wants_covers } if positions.len() <= MAX_NAMED => {
+            let covers = local.store.covers(partition, &positions, &outlines.0)?;
+            let found = || covers.iter().flatten();
+            Verdict::Lacks {
+                lacking: (0..)
+                    .zip(&covers)
+                    .filter(|(_, cover)| cover.is_none())
+                    .map(|(index, _)| index)
+                    .collect(),
+                keys: Digest::of_keys(found().map(|(key, _)| key)),
+                covers: found().filter(|_| wants_covers).map(|(_, digest)| *digest).collect(),
             }
-            Verdict::Lacks(lacking)
         }
         HandoffStep::Give(parcels) => {
+            local.pacer.spend(cost::of_keeping(&parcels));
             for parcel in &parcels {
                 let Some(row) = parcel.open() else { return Ok(()) };
                 local.keep(parcel, &row)?;
-                // The rows were paid for when they were offered; an object's values were not.
-                local.pacer.spend(dc, parcel.values.iter().map(|(_, value)| value.len() as i64).sum());
             }
-            Verdict::Lacks(Vec::new())
+            Verdict::Kept
         }
-        HandoffStep::Survey(_) | HandoffStep::Offer(_) => return Ok(()),
+        HandoffStep::Survey { .. } | HandoffStep::Offer { .. } => return Ok(()),
     };
     local.answer_when_synced(from, Chore::Handed { id, partition, verdict });
     Ok(())
+}
+
+/// Handoffs go before this node's own work, unless that is catching up, which its readers are waiting for.
+fn has_credit_for_peer(local: &mut Local) -> bool {
+    if local.standings.catching_up().is_empty() { local.pacer.can_lend() } else { local.pacer.has_credit() }
 }

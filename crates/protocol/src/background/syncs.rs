@@ -11,6 +11,7 @@ use cartwheel_ring::{NodeId, Partition};
 use super::descent::{Descent, Step};
 use super::retry::Retry;
 use super::serve::MAX_NAMED;
+use super::steps::Steps;
 use crate::Map;
 use crate::local::Local;
 use crate::membership::reconcile;
@@ -94,12 +95,9 @@ impl Syncs {
         epoch: u64,
         partitions: &[Partition],
     ) {
+        let steps = Steps::to(partitions);
         let partitions: Vec<_> =
             partitions.iter().map(|&partition| (partition, local.store.root(partition))).collect();
-        let steps = partitions
-            .iter()
-            .scan(0, |last, (next, _)| Some(next.0 - std::mem::replace(last, next.0)))
-            .collect();
         let lens = match purpose {
             Purpose::CatchUp => Lens::Whole,
             Purpose::Repair => Lens::Short { salt: local.rng.u8(..) },
@@ -133,8 +131,9 @@ impl Syncs {
         match reply {
             Chore::Compared { id, run, members, standings, roots } => {
                 if self.comparisons.get(&id).is_some_and(|comparison| comparison.peer == from)
-                    && let Some(comparison) = self.comparisons.remove(&id)
+                    && let Some(mut comparison) = self.comparisons.remove(&id)
                 {
+                    comparison.retry.answered(local);
                     self.compared(local, &comparison, run, members, &standings, &roots);
                     self.close(local, from, comparison.purpose);
                 }

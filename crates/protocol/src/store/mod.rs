@@ -29,7 +29,7 @@ pub use self::copy::StoredCopy;
 pub(crate) use self::parcel::{Bookmark, LOAD_BYTES, Page, Parcel};
 pub(crate) use self::staging::NoDisk;
 pub(crate) use self::survey::{Description, Entry};
-pub(crate) use self::tree::{Digest, Lens, Print, Stretch};
+pub(crate) use self::tree::{Digest, Lens, Position, Print, Stretch};
 use self::{cache::Cache, decoded::Decoded, receipts::Generations, staging::Staging, tree::Forest};
 use crate::replica::Tenure;
 

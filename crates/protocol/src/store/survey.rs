@@ -7,14 +7,17 @@ use cartwheel_ring::{Key, Partition};
 use serde::{Deserialize, Serialize};
 
 use super::tree::FANOUT;
-use super::{Digest, Lens, NoDisk, Print, Store, Stretch, layout};
+use super::{Digest, Lens, NoDisk, Position, Print, Store, Stretch, layout};
 
 /// A branch with no more rows than this is listed; one more level would cost as much.
 const MAX_LISTED: u64 = 12;
+/// Reading through this many rows costs about as much as seeking past them.
+const ROWS_PER_SEEK: u64 = 8;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Description {
-    Children([Print; FANOUT]),
+    /// With the number of rows in them all.
+    Children([Print; FANOUT], u64),
     Rows(Vec<Entry>),
 }
 
@@ -108,8 +111,12 @@ impl Store {
     ) -> Result<Description, NoDisk> {
         if let Some(children) = branch.children() {
             let sums = self.sums(partition, &children)?;
-            if sums.iter().map(|(_, rows)| rows).sum::<u64>() > MAX_LISTED {
-                return Ok(Description::Children(std::array::from_fn(|child| lens.print(sums[child].0))));
+            let rows = sums.iter().map(|(_, rows)| rows).sum();
+            if rows > MAX_LISTED {
+                return Ok(Description::Children(
+                    std::array::from_fn(|child| lens.print(sums[child].0)),
+                    rows,
+                ));
             }
         }
         self.entries(partition, branch, lens, usize::MAX).map(Description::Rows)
@@ -130,15 +137,32 @@ impl Store {
         Ok(digests)
     }
 
-    /// The row of the key with this hash; empty if there is none on the disk.
-    pub fn row_by_digest(&mut self, partition: Partition, wanted: Digest) -> Result<Row, NoDisk> {
-        let mut found = Vec::new();
-        self.scan(partition, Stretch::at(Key::position_of(wanted.0)), |key, row| {
-            if key.digest() == wanted.0 {
-                found = row.to_vec();
-            }
-            ControlFlow::Continue(())
-        })?;
-        Row::decode(&found).map_err(|_| self.staging.damaged("a stored row cannot be decoded"))
+    /// For each outline, the key and the digest of a row on the disk that covers it, at its position.
+    pub fn covers(
+        &mut self,
+        partition: Partition,
+        positions: &[Position],
+        outlines: &[Row],
+    ) -> Result<Vec<Option<(Key, Digest)>>, NoDisk> {
+        let near = (ROWS_PER_SEEK << 32) / self.row_count(partition).max(1);
+        let (mut covers, mut is_sound, mut next) = (vec![None; positions.len()], true, 0);
+        for group in positions.chunk_by(|a, b| b.0.checked_sub(a.0).is_some_and(|gap| u64::from(gap) <= near))
+        {
+            self.scan(partition, Stretch::between(group[0].0, group[group.len() - 1].0), |key, row| {
+                let first = group.partition_point(|position| position.0 < key.position());
+                let count = group[first..].iter().take_while(|position| position.0 == key.position()).count();
+                for (cover, outline) in covers.iter_mut().zip(outlines).skip(next + first).take(count) {
+                    match Row::decode(row) {
+                        Ok(own) if own.covers(outline) => {
+                            *cover = Some((key.clone(), Digest::of_row(&key, row)))
+                        }
+                        decoded => is_sound &= decoded.is_ok(),
+                    }
+                }
+                ControlFlow::Continue(())
+            })?;
+            next += group.len();
+        }
+        if is_sound { Ok(covers) } else { Err(self.staging.damaged("a stored row cannot be decoded")) }
     }
 }

@@ -31,6 +31,11 @@ impl Digest {
         if encoded.is_empty() { Self::EMPTY } else { Self(xxh3_64_with_seed(encoded, key.digest())) }
     }
 
+    /// Unlike the others, it depends on their order.
+    pub fn of_keys<'a>(keys: impl IntoIterator<Item = &'a Key>) -> Self {
+        Self(keys.into_iter().fold(0, |hash, key| xxh3_64_with_seed(key.as_bytes(), hash)))
+    }
+
     pub fn of_all(digests: impl IntoIterator<Item = Self>) -> Self {
         digests.into_iter().fold(Self::EMPTY, Self::bitxor)
     }
@@ -79,6 +84,10 @@ impl Lens {
     }
 }
 
+/// See [`Key::position`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Position(#[serde(with = "postcard::fixint::le")] pub u32);
+
 /// Consecutive positions within a partition. A branch of the tree is a stretch.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Stretch {
@@ -113,6 +122,15 @@ impl Stretch {
 
     pub fn contains(self, position: u32) -> bool {
         (self.first..=self.last()).contains(&position)
+    }
+
+    /// Takes in a stretch that begins within this one or right after it, and says whether it did.
+    pub fn absorb(&mut self, next: Self) -> bool {
+        let touches = next.first <= self.last().saturating_add(1);
+        if touches {
+            *self = Self::between(self.first, self.last().max(next.last()));
+        }
+        touches
     }
 
     /// `None` if it does not divide evenly, as a single position does not.

@@ -22,7 +22,7 @@ mod verdict;
 use std::time::Duration;
 
 use cartwheel_history as history;
-use cartwheel_protocol::{Counters, Node, Request, Settings, Ticket, Time};
+use cartwheel_protocol::{Counters, Node, Pacing, Request, Settings, Ticket, Time};
 use cartwheel_ring::{Key, Layout, NodeId};
 use fastrand::Rng;
 use foldhash::HashMap;
@@ -57,6 +57,7 @@ pub struct Shape {
     pub round_trips: [Duration; 3],
     pub cache_bytes: usize,
     pub repair_interval: Duration,
+    pub pacing: Pacing,
     /// Whether the ledger holds the nodes to its invariants, which takes time, and honest messages.
     pub audit: bool,
     /// Whether to print every event.
@@ -76,6 +77,7 @@ impl Default for Shape {
             round_trips: [12, 20, 28].map(millis),
             cache_bytes: 1 << 20,
             repair_interval: seconds(10),
+            pacing: Pacing::default(),
             audit: true,
             trace: std::env::var_os("CARTWHEEL_TRACE").is_some(),
         }
@@ -217,10 +219,10 @@ impl Cluster {
     }
 
     fn settings(&self, host: Host, seeds: usize) -> Settings {
-        let Shape { r, w, cache_bytes, repair_interval, .. } = self.shape;
+        let Shape { r, w, cache_bytes, repair_interval, pacing, .. } = self.shape;
         let expects_new_cluster = !self.machines[host].has_founding_note;
         let usual = Settings::new(self.machines[host].member.clone(), self.layout.clone());
-        Settings { r, w, seeds, cache_bytes, repair_interval, expects_new_cluster, ..usual }
+        Settings { r, w, seeds, cache_bytes, repair_interval, pacing, expects_new_cluster, ..usual }
     }
 
     fn stamp(&mut self) -> history::Time {

@@ -8,7 +8,7 @@ use cartwheel_protocol::Traffic;
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
 
-use crate::{cart_bound_for, may_bring_rows, neighbours, nine, three};
+use crate::{beside, cart_bound_for, may_bring_rows, neighbours, nine, three};
 
 /// A write that only stand-ins have. The homes are still cut off.
 fn hinted(key: &Key) -> (Cluster, [Host; 3], Vec<Host>) {
@@ -215,4 +215,24 @@ fn a_stand_in_does_not_confirm_a_write_that_it_let_go_before_syncing() {
         }
         cluster.finish();
     }
+}
+
+/// An offer names a row by its position, and dots are counted for each key. So the first write to another key
+/// at that position looks just the same.
+#[test]
+fn a_hint_is_not_let_go_because_another_key_at_its_position_covers_it() {
+    let mut seen = std::collections::HashMap::new();
+    let mut keys = (0..).map(|number| beside(&cart("k"), number));
+    let (first, second) =
+        keys.find_map(|key| Some((seen.insert(key.position(), key.clone())?, key))).unwrap();
+    let (mut cluster, homes) = nine(&first);
+    let stand_in = neighbours(&cluster, homes[0])[0];
+    cluster.save(stand_in, &first, Write { w: 3, ..add("mug", 1) });
+    cluster.hold(move |packet| packet.kind == "store" && homes.contains(&packet.to));
+    cluster.save(stand_in, &second, add("pen", 1));
+    cluster.run_for(seconds(5));
+    cluster.take_held();
+    assert!(cluster.stored(homes[0], &first).covers(&cluster.stored(homes[0], &second)));
+    cluster.finish();
+    assert_eq!(cluster.shows(homes[0], &second), "1 pen");
 }

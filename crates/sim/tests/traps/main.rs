@@ -11,6 +11,7 @@ mod dots;
 mod handoff;
 mod hot_carts;
 mod large_partitions;
+mod link_cap;
 mod membership;
 mod quorums;
 mod retries;

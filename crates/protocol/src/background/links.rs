@@ -1,0 +1,93 @@
+//! The cap on background traffic between two data centers.
+//!
+//! All of that traffic is requests and their replies, and whoever asks pays for both, out of an equal share
+//! of the cap. A request is not sent until it can be paid for. So the cap holds however many nodes have
+//! something to send, with no word between them, and being held back costs no bytes.
+
+use std::time::Duration;
+
+use postcard::ser_flavors::Size;
+
+use crate::Time;
+use crate::message::Chore;
+use crate::time::millis;
+
+/// Each data center's part of the cap. The tenth that is left is for bursts: a load is sent whole.
+const PART: f64 = 0.45;
+/// An allowance accrues for at most this many seconds, unless a waiting request needs more.
+const BURST: f64 = 0.05;
+/// A request may go before one that has waited longer, but not one that has waited this much longer.
+const OVERTAKING: Duration = millis(100);
+/// The transport's framing and one packet's headers, and the share that the headers of further packets add.
+const FRAMING_BYTES: usize = 80;
+const BYTES_PER_HEADER_BYTE: usize = 27;
+
+#[derive(Clone, Default)]
+struct Link {
+    /// It may go negative, because a reply's size is only guessed before it comes.
+    allowance: f64,
+    /// The oldest request that was held back in the last tick, and in this one: since when, and its price.
+    oldest: [Option<(Time, i64)>; 2],
+}
+
+pub(crate) struct Links {
+    own_dc: usize,
+    /// Bytes a second for each other data center. `None` while pacing is off.
+    share: Option<f64>,
+    links: Vec<Link>,
+}
+
+impl Links {
+    pub fn new(own_dc: usize, datacenters: usize) -> Self {
+        Self { own_dc, share: Some(0.0), links: vec![Link::default(); datacenters] }
+    }
+
+    /// `members` is how many this data center has, leavers included.
+    pub fn divide(&mut self, cap: Option<u64>, members: usize) {
+        let share = cap.map(|cap| PART * cap.max(1024) as f64 / members as f64);
+        if std::mem::replace(&mut self.share, share) != share {
+            // What accrued under a higher cap would be a long burst under this one.
+            self.links.iter_mut().for_each(|link| link.allowance = link.allowance.min(0.0));
+        }
+    }
+
+    /// Once a tick, after which every request that is waiting must ask again.
+    pub fn refill(&mut self, seconds: f64) {
+        let share = self.share.unwrap_or_default();
+        for Link { allowance, oldest } in &mut self.links {
+            *oldest = [oldest[1], None];
+            let most = (share * BURST).max(oldest[0].map_or(0.0, |(_, price)| price as f64));
+            *allowance = (*allowance + share * seconds).min(most).max(*allowance);
+        }
+    }
+
+    /// Pays for a request that has been ready since some time, if it may go now.
+    pub(super) fn admit(&mut self, dc: usize, since: Time, price: i64) -> bool {
+        let Some(Link { allowance, oldest }) = self.capped(dc) else { return true };
+        let may_go =
+            *allowance >= price as f64 && oldest[0].is_none_or(|(oldest, _)| since <= oldest + OVERTAKING);
+        if may_go {
+            *allowance -= price as f64;
+        } else if oldest[1].is_none_or(|(oldest, _)| since < oldest) {
+            oldest[1] = Some((since, price));
+        }
+        may_go
+    }
+
+    /// Negative to give back what was set aside.
+    pub(super) fn pay(&mut self, dc: usize, bytes: i64) {
+        if let Some(link) = self.capped(dc) {
+            link.allowance -= bytes as f64;
+        }
+    }
+
+    fn capped(&mut self, dc: usize) -> Option<&mut Link> {
+        self.links.get_mut(dc).filter(|_| dc != self.own_dc && self.share.is_some())
+    }
+}
+
+/// No fewer than it takes on the wire.
+pub(super) fn bytes_of(chore: &Chore) -> i64 {
+    let bytes: usize = postcard::serialize_with_flavor(chore, Size::default()).unwrap_or_default();
+    (FRAMING_BYTES + bytes + bytes / BYTES_PER_HEADER_BYTE) as i64
+}
