@@ -118,6 +118,11 @@ impl Handle {
         self.0.requests.try_reserve().ok().map(Room)
     }
 
+    /// Waits, in turn, until there is room for so many requests. None if the node has stopped.
+    pub async fn rooms(&self, count: usize) -> Vec<Room<'_>> {
+        self.0.requests.reserve_many(count).await.into_iter().flatten().map(Room).collect()
+    }
+
     /// Waits, in turn, until there is room for the request, and then for its reply.
     pub async fn call(&self, request: Request) -> Result<Reply, Stopped> {
         let since = clock::now();

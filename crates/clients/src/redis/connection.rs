@@ -83,7 +83,7 @@ struct Connection<'a> {
 impl Connection<'_> {
     fn go_round(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
         let is_waiting = self.read(cx)?.is_pending();
-        let has_started = self.start_commands();
+        let has_started = self.start_commands(cx);
         let has_gathered = self.pipeline.gather(cx, &mut self.output);
         let (has_written, is_flushed) = self.write(cx)?;
 
@@ -144,9 +144,12 @@ impl Connection<'_> {
         Poll::Ready(Ok(()))
     }
 
-    fn start_commands(&mut self) -> bool {
+    fn start_commands(&mut self, cx: &mut Context) -> bool {
         let mut has_started = false;
         while self.input.len() >= self.needed && !self.session.is_over && self.has_room() {
+            if self.pipeline.poll_room(cx).is_pending() {
+                return has_started;
+            }
             let length = match Frame::parse(&self.input, self.session.limits()) {
                 Ok(Frame { ref words, length }) => {
                     if let [name, args @ ..] = &words[..] {
@@ -169,6 +172,7 @@ impl Connection<'_> {
                 self.input = BytesMut::from(&self.input[..]);
             }
         }
+        self.pipeline.leave_line();
         has_started
     }
 

@@ -4,6 +4,9 @@
 //! head is ever polled, and its reply goes straight into the output. The rest, which must wait their turn
 //! or read before they write, are futures that run beside the queue.
 //!
+//! When the node has no room for a command, the next are left unread until it has room for many. Commands
+//! that wait in the socket cost nothing, where as futures they would take the time of an overloaded node.
+//!
 //! In order, one reply that is late for a lost packet makes all those behind it late too. So a client may
 //! ask for its replies as they come, each with the number of its command.
 
@@ -12,7 +15,7 @@ use std::task::{Context, Poll, ready};
 
 use cartwheel_protocol::Request;
 use cartwheel_ring::Space;
-use cartwheel_runtime::Pending;
+use cartwheel_runtime::{Pending, Room};
 use futures_util::future::BoxFuture;
 use futures_util::stream::{self, FuturesOrdered};
 use futures_util::{FutureExt, StreamExt};
@@ -32,6 +35,8 @@ const COMMAND_BYTES: usize = 2048;
 const KEPT_PLACES: usize = 64;
 /// How many of the keys of one `DEL` or `EXISTS` are worked on at once.
 const KEYS_AT_ONCE: usize = 16;
+/// How many commands a connection gets to start when its turn comes at a backlogged node.
+const ROOMS_IN_A_TURN: usize = 64;
 
 pub struct Pipeline<'a> {
     store: &'a Store,
@@ -42,6 +47,10 @@ pub struct Pipeline<'a> {
     running: FuturesOrdered<BoxFuture<'a, Reply>>,
     /// The replies of those that have run, until their places reach the head.
     finished: VecDeque<Reply>,
+    /// The node had no room for a command, and the connection has not had its turn since.
+    is_held_back: bool,
+    next_rooms: Option<BoxFuture<'a, Vec<Room<'a>>>>,
+    rooms: Vec<Room<'a>>,
     /// The memory set aside for all of them.
     pub bytes: usize,
     /// The size of recent replies: the best guess at the next.
@@ -64,7 +73,19 @@ enum Place {
 impl<'a> Pipeline<'a> {
     pub fn new(store: &'a Store) -> Self {
         let (turns, places, running, finished) = Default::default();
-        Self { store, turns, places, next_number: None, running, finished, bytes: 0, reply_bytes: 0 }
+        Self {
+            store,
+            turns,
+            places,
+            next_number: None,
+            running,
+            finished,
+            is_held_back: false,
+            next_rooms: None,
+            rooms: Vec::new(),
+            bytes: 0,
+            reply_bytes: 0,
+        }
     }
 
     pub fn depth(&self) -> usize {
@@ -73,6 +94,23 @@ impl<'a> Pipeline<'a> {
 
     pub fn number_from_now_on(&mut self) {
         self.next_number.get_or_insert(0);
+    }
+
+    /// Ready if the next command may start.
+    pub fn poll_room(&mut self, cx: &mut Context) -> Poll<()> {
+        if self.is_held_back {
+            let store = self.store;
+            let next = self.next_rooms.get_or_insert_with(|| Box::pin(store.handle.rooms(ROOMS_IN_A_TURN)));
+            self.rooms = ready!(next.poll_unpin(cx));
+            (self.is_held_back, self.next_rooms) = (false, None);
+        }
+        Poll::Ready(())
+    }
+
+    /// Gives up any room that it has or waits for, which others could otherwise not use.
+    pub fn leave_line(&mut self) {
+        (self.is_held_back, self.next_rooms) = (false, None);
+        self.rooms = Vec::new();
     }
 
     /// Takes a reply that needs no work.
@@ -183,8 +221,11 @@ impl<'a> Pipeline<'a> {
 
     fn ask(&mut self, Ask { request, shape }: Ask, turn: Option<Turn>, protocol: Protocol) -> Place {
         let store = self.store;
-        if let Some(room) = turn.as_ref().is_none_or(Turn::has_come).then(|| store.handle.room()).flatten() {
-            return Place::Asked { pending: room.submit(request), shape, protocol, _turn: turn };
+        if turn.as_ref().is_none_or(Turn::has_come) {
+            if let Some(room) = self.rooms.pop().or_else(|| store.handle.room()) {
+                return Place::Asked { pending: room.submit(request), shape, protocol, _turn: turn };
+            }
+            self.is_held_back = true;
         }
         self.run(async move {
             if let Some(turn) = &turn {
