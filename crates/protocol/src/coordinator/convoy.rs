@@ -33,6 +33,14 @@ pub(super) struct Convoy<Route, Rider> {
     pub route: Route,
     pub riders: SmallVec<[Rider; 1]>,
     pub left: Time,
+    /// How many riders it left with, beside the first.
+    passengers: usize,
+}
+
+impl<Route, Rider> Convoy<Route, Rider> {
+    pub fn of_one(route: Route, rider: Rider, left: Time) -> Self {
+        Self { route, riders: smallvec![rider], left, passengers: 0 }
+    }
 }
 
 pub(super) struct Convoys<Route, Rider> {
@@ -92,12 +100,12 @@ impl<Route: Clone + Eq + Hash, Rider> Convoys<Route, Rider> {
     }
 
     pub fn send_alone(&mut self, now: Time, route: Route, rider: Rider) {
-        self.send(Convoy { route, riders: smallvec![rider], left: now });
+        self.send(Convoy::of_one(route, rider, now));
     }
 
-    /// To be called once for each convoy, before its riders are taken off.
+    /// To be called once for each convoy that has left.
     pub fn arrived(&mut self, now: Time, convoy: &Convoy<Route, Rider>) {
-        self.passengers -= convoy.riders.len() - 1;
+        self.passengers -= convoy.passengers;
         let traffic = self.traffic.get_mut(&convoy.route).expect("it was counted when it left");
         (traffic.under_way, traffic.last_took) = (traffic.under_way - 1, now - convoy.left);
         let is_clear = traffic.is_clear(now);
@@ -128,7 +136,7 @@ impl<Route: Clone + Eq + Hash, Rider> Convoys<Route, Rider> {
     fn release(&mut self, now: Time, route: &Route) {
         if let Some((route, Gathering { riders, .. })) = self.gathering.remove_entry(route) {
             self.passengers -= 1;
-            self.send(Convoy { route, riders, left: now });
+            self.send(Convoy { route, passengers: riders.len() - 1, riders, left: now });
         }
     }
 

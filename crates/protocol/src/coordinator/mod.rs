@@ -16,7 +16,7 @@ mod writers;
 pub(crate) use self::hedging::HedgeBudget;
 use self::readers::{ReadConvoys, Readers};
 pub(crate) use self::store::ACKNOWLEDGEMENT_LIFE;
-use self::writers::WriteConvoys;
+use self::writers::{WriteConvoys, Writer};
 use self::{inspect::Inspection, lease::Leases, read_repair::ReadRepairs, write::Writing};
 use crate::local::{Asker, Local};
 use crate::message::{Answer, Id};
@@ -45,11 +45,7 @@ impl Coordinator {
     pub fn start(&mut self, local: &mut Local, ticket: Ticket, request: Request) {
         match request {
             Request::Read(read) => Readers::join(local, &mut self.read_convoys, ticket, read),
-            Request::Write(write) => {
-                if let Some(writing) = Writing::join(local, &mut self.write_convoys, ticket, write) {
-                    self.start_write(local, Box::new(writing));
-                }
-            }
+            Request::Write(write) => Writer::start(local, &mut self.write_convoys, ticket, write),
             Request::Inspect { key, page } => {
                 let id = local.new_id();
                 self.inspections.insert(id, Inspection::start(local, id, ticket, key, page));
@@ -69,13 +65,13 @@ impl Coordinator {
             }
         }
         while let Some(convoy) = self.write_convoys.next_to_leave() {
+            local.hedges.earn();
             let writing = Box::new(Writing::new(local, convoy));
             self.start_write(local, writing);
         }
     }
 
     fn start_write(&mut self, local: &mut Local, mut writing: Box<Writing>) {
-        local.hedges.earn();
         if writing.advance(local, &mut self.write_convoys, &mut self.leases) == Progress::UnderWay {
             self.writes.insert(writing.id(), writing);
         }
@@ -96,11 +92,11 @@ impl Coordinator {
             }
             Answer::Leased { id, dots, dead } => {
                 let Some(write) = self.leases.close(id) else { return };
-                let is_used =
-                    self.writes.get_mut(&write).is_some_and(|writing| writing.leased(local, dots, dead));
-                if !is_used {
+                let writing = self.writes.get_mut(&write);
+                let Some(claimants) = writing.and_then(|writing| writing.leased(local, dots, dead)) else {
                     return lease::give_back(local, from, id);
-                }
+                };
+                claimants.into_iter().for_each(|claimant| self.start_write(local, Box::new(claimant)));
                 self.advance_write(local, write);
             }
             Answer::Claimed { id, .. } | Answer::Stored { id, .. } | Answer::Declined { id, .. } => {

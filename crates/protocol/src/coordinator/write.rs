@@ -3,15 +3,13 @@
 //! The delta is fixed before anything is stored and is the same for every node, so sending it again, or
 //! to another node, never applies a write twice.
 //!
-//! The writers of a convoy share the lease and the delta. One with an idempotency key leases and claims by
-//! itself, and joins a convoy only to be stored.
+//! The writers of a convoy share the lease and the delta. One with an idempotency key gets off in between,
+//! claims its dots by itself, and is stored with a later convoy.
 
 use std::time::Duration;
 
 use cartwheel_causal::{Need, Row};
 use cartwheel_ring::NodeId;
-use smallvec::smallvec;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::Progress;
 use super::claim::{Claiming, Outcome};
@@ -22,10 +20,8 @@ use super::store::Storing;
 use super::writers::{self, Destination, WriteConvoys, Writer};
 use crate::local::Local;
 use crate::message::{Answer, Ask, Id};
-use crate::replica::ReceiptId;
-use crate::store::Digest;
 use crate::time::millis;
-use crate::{Refusal, Reply, Ticket, Time, Write};
+use crate::{Refusal, Reply, Time};
 
 /// With fewer than W nodes reachable, a write is refused before stock clients time out and resend it.
 /// Suspicion is not enough for that: an overloaded node is often a suspect.
@@ -38,6 +34,7 @@ const LINGER: Duration = millis(1500);
 #[expect(clippy::large_enum_variant, reason = "every write ends in the largest, and is boxed whole")]
 enum Stage {
     Leasing(Leasing, Vec<Need>),
+    /// For one writer, who is between convoys and not counted among them.
     Claiming(Box<Claiming>),
     Storing(Storing),
 }
@@ -45,60 +42,45 @@ enum Stage {
 pub(super) struct Writing {
     id: Id,
     convoy: Convoy<Destination, Writer>,
-    /// With one, this is a lone writer on its way to a convoy.
-    receipt: Option<(ReceiptId, Digest)>,
     stage: Stage,
     answered: Option<Time>,
     pub wake: Time,
 }
 
 impl Writing {
-    /// Puts a write in a convoy, or returns the work that it has to do first.
-    pub fn join(local: &mut Local, convoys: &mut WriteConvoys, ticket: Ticket, write: Write) -> Option<Self> {
-        let Write { key, edit, context, w, idempotency_key, report } = write;
-        let receipt = idempotency_key.map(|name| {
-            let request =
-                postcard::to_stdvec(&(&edit, &context)).expect("a request can be written to memory");
-            (ReceiptId::new(&key, &name), Digest(xxh3_64(&request)))
-        });
-        let route = Destination { key, w: w.unwrap_or(local.settings.w) };
-        let writer = Writer::new(ticket, edit, context, report);
-        // A write with no new dots is the same delta at every attempt, so it needs no claim either.
-        if receipt.is_some() && writer.needs_dots() {
-            let alone = Convoy { route, riders: smallvec![writer], left: local.now };
-            return Some(Self { receipt, ..Self::new(local, alone) });
-        }
-        let weight = writer.weight();
-        convoys.join(local.now, route, writer, weight);
-        None
-    }
-
     pub fn new(local: &mut Local, mut convoy: Convoy<Destination, Writer>) -> Self {
         let needs = writers::needs_of(&convoy.riders);
         let stage = match needs.is_empty() {
             true => store(local, &mut convoy),
             false => Stage::Leasing(Leasing::default(), needs),
         };
-        Self { id: local.new_id(), convoy, receipt: None, stage, answered: None, wake: local.now }
+        Self { id: local.new_id(), convoy, stage, answered: None, wake: local.now }
     }
 
     pub fn id(&self) -> Id {
         self.id
     }
 
-    /// Says whether the dots were used.
-    pub fn leased(&mut self, local: &mut Local, dots: Row, dead: Row) -> bool {
-        let Stage::Leasing(..) = self.stage else { return false };
+    /// If the dots were used, returns the work of those writers who must now claim theirs.
+    pub fn leased(&mut self, local: &mut Local, dots: Row, dead: Row) -> Option<Vec<Self>> {
+        let Stage::Leasing(..) = self.stage else { return None };
         writers::deal(&mut self.convoy.riders, dots, dead);
-        self.stage = match self.receipt {
-            Some(receipt) => {
-                let (Destination { key, w }, dots) =
-                    (self.convoy.route.clone(), self.convoy.riders[0].dots());
-                Stage::Claiming(Box::new(Claiming::new(local, self.id, key, w, receipt, dots.clone())))
-            }
-            None => store(local, &mut self.convoy),
-        };
-        true
+        let mut claimants = Vec::new();
+        for mut writer in std::mem::take(&mut self.convoy.riders) {
+            let Some(receipt) = writer.receipt.take() else {
+                self.convoy.riders.push(writer);
+                continue;
+            };
+            let (id, Destination { key, w }) = (local.new_id(), self.convoy.route.clone());
+            let claiming = Claiming::new(local, id, key, w, receipt, writer.dots().clone());
+            let convoy = Convoy::of_one(self.convoy.route.clone(), writer, self.convoy.left);
+            let stage = Stage::Claiming(Box::new(claiming));
+            claimants.push(Self { id, convoy, stage, answered: None, wake: local.now });
+        }
+        if !self.convoy.riders.is_empty() {
+            self.stage = store(local, &mut self.convoy);
+        }
+        Some(claimants)
     }
 
     pub fn answered(&mut self, local: &mut Local, from: NodeId, answer: Answer) {
@@ -128,8 +110,14 @@ impl Writing {
     ) -> Progress {
         let tally;
         match &mut self.stage {
+            Stage::Leasing(..) if self.convoy.riders.is_empty() => {
+                convoys.arrived(local.now, &self.convoy);
+                return Progress::Done;
+            }
             Stage::Leasing(leasing, needs) => {
-                let (key, receipt) = (&self.convoy.route.key, self.receipt);
+                // The issuer may know a lone retry's first dots. One in a crowd learns them when it claims.
+                let receipt = if let [only] = &*self.convoy.riders { only.receipt } else { None };
+                let key = &self.convoy.route.key;
                 let with_dead =
                     self.convoy.riders.iter().any(|writer| writer.needs_dots() && writer.has_context());
                 let message =
@@ -143,8 +131,7 @@ impl Writing {
                 Outcome::Agreed { dots, is_sure } => {
                     let mut writer = self.convoy.riders.remove(0);
                     writer.agreed(dots, is_sure);
-                    let weight = writer.weight();
-                    convoys.join(local.now, self.convoy.route.clone(), writer, weight);
+                    writer.join(local, convoys, self.convoy.route.clone());
                     return Progress::Done;
                 }
             },
@@ -197,7 +184,7 @@ impl Writing {
     }
 
     fn refuse(&mut self, local: &mut Local, convoys: &mut WriteConvoys, refusal: Refusal) -> Progress {
-        if self.receipt.is_none() {
+        if !matches!(self.stage, Stage::Claiming(_)) {
             convoys.arrived(local.now, &self.convoy);
         }
         for writer in self.convoy.riders.drain(..) {

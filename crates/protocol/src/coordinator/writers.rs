@@ -7,10 +7,13 @@ use bytes::Bytes;
 use cartwheel_causal::{Change, Dot, Item, Need, Row, apply, needs};
 use cartwheel_ring::Key;
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::convoy::{Convoys, FULL_WEIGHT};
-use crate::store::Parcel;
-use crate::{Edit, Saved, Ticket};
+use crate::local::Local;
+use crate::replica::ReceiptId;
+use crate::store::{Digest, Parcel};
+use crate::{Edit, Saved, Ticket, Write};
 
 pub(super) type WriteConvoys = Convoys<Destination, Writer>;
 
@@ -30,6 +33,8 @@ pub(super) struct Writer {
     value: Option<Bytes>,
     context: Option<Row>,
     pub report: bool,
+    /// Until it has claimed its dots, if it may be a retry.
+    pub receipt: Option<(ReceiptId, Digest)>,
     /// The dots that it has yet to get.
     needs: Vec<Need>,
     /// The dots that it has got, and then its whole delta.
@@ -40,7 +45,13 @@ pub(super) struct Writer {
 }
 
 impl Writer {
-    pub fn new(ticket: Ticket, edit: Edit, context: Option<Row>, report: bool) -> Self {
+    pub fn start(local: &Local, convoys: &mut WriteConvoys, ticket: Ticket, write: Write) {
+        let Write { key, edit, context, w, idempotency_key, report } = write;
+        let receipt = idempotency_key.map(|name| {
+            let request =
+                postcard::to_stdvec(&(&edit, &context)).expect("a request can be written to memory");
+            (ReceiptId::new(&key, &name), Digest(xxh3_64(&request)))
+        });
         let (changes, value) = match edit {
             Edit::Cart(changes) => (changes, None),
             Edit::Put(value) => {
@@ -49,7 +60,26 @@ impl Writer {
             Edit::Delete => (vec![Change::Clear], None),
         };
         let (needs, row) = (needs(context.as_ref().unwrap_or(&Row::default()), &changes), Row::default());
-        Self { ticket, changes, value, context, report, needs, row, issuers_dead: None, may_have_twin: false }
+        // A write with no new dots is the same delta at every attempt, so it needs no claim either.
+        let receipt = receipt.filter(|_| !needs.is_empty());
+        let writer = Self {
+            ticket,
+            changes,
+            value,
+            context,
+            report,
+            receipt,
+            needs,
+            row,
+            issuers_dead: None,
+            may_have_twin: false,
+        };
+        writer.join(local, convoys, Destination { key, w: w.unwrap_or(local.settings.w) });
+    }
+
+    pub fn join(self, local: &Local, convoys: &mut WriteConvoys, destination: Destination) {
+        let weight = self.weight();
+        convoys.join(local.now, destination, self, weight);
     }
 
     pub fn needs_dots(&self) -> bool {
@@ -61,7 +91,7 @@ impl Writer {
     }
 
     /// Roughly the bytes that it adds to a convoy's messages. Contexts mostly repeat each other.
-    pub fn weight(&self) -> usize {
+    fn weight(&self) -> usize {
         let names = self.changes.iter().map(|change| match change {
             Change::Add { item, .. } | Change::Set { item, .. } => item.len(),
             Change::Remove { .. } | Change::Clear => 0,
