@@ -302,8 +302,12 @@ impl Reading {
         // Against the farthest of those asked at the start: it cannot have been quicker than that.
         let first_asked =
             self.asked.iter().filter(|asked| asked.sent == self.began && asked.node != local.me);
-        if let Some(least) =
-            first_asked.map(|asked| local.liveness.distance(local.view.dc_of(asked.node))).max()
+        // A detour around homes that are catching up is no sign of load, and a slower pace would prolong it.
+        let is_behind =
+            |asked: &Asked| asked.node != local.me && !asked.is_awaited && asked.fitness < Fitness::Votes;
+        if !self.asked.iter().any(is_behind)
+            && let Some(least) =
+                first_asked.map(|asked| local.liveness.distance(local.view.dc_of(asked.node))).max()
         {
             local.pacer.observe((local.now - self.began).saturating_sub(least));
         }
