@@ -245,10 +245,12 @@ pub(crate) enum Chore {
         descriptions: Vec<Description>,
         scanned: u32,
     },
+    /// The rows in some stretches, except those whose digests the asker says that it holds.
     Fetch {
         id: Id,
         partition: Partition,
         stretches: Vec<Stretch>,
+        held: Vec<Digest>,
         resume: Option<Bookmark>,
     },
     /// `strained`: the sender's own requests are running late, so the receiver should ease off.

@@ -9,7 +9,7 @@ use cartwheel_ring::{NodeId, Partition};
 use super::links;
 use super::pacer::cost;
 use super::retry::{Retry, likely_reply_bytes};
-use super::serve::MAX_SCANNED;
+use super::serve::{MAX_NAMED, MAX_SCANNED};
 use crate::Traffic;
 use crate::local::Local;
 use crate::message::{Chore, Id};
@@ -19,6 +19,8 @@ const BRANCHES_PER_REQUEST: usize = 64;
 const STRETCHES_PER_REQUEST: usize = 256;
 /// Where the peer has this many rows for each of this node's, they cost less than finding which differ.
 const FAR_BEHIND: u64 = 4;
+/// Naming this many rows that it holds costs a node no more than hearing the branch described.
+const MAX_HELD: usize = 24;
 /// Where the peer lists a handful of rows, this node may have millions. It looks at no more than this many.
 const FAR_AHEAD: usize = 64;
 
@@ -31,14 +33,27 @@ pub(super) struct Descent {
     is_mutual: bool,
     lens: Lens,
     to_describe: Vec<Stretch>,
-    to_fetch: Vec<Stretch>,
+    to_fetch: Vec<Wanted>,
     to_nudge: Vec<Stretch>,
-    /// The stretches being fetched, sorted, and how far that has got.
-    fetching: (Vec<Stretch>, Option<Bookmark>),
+    /// What is being fetched, sorted, and how far that has got.
+    fetching: (Vec<Wanted>, Option<Bookmark>),
     /// With the credit set aside for it.
     waiting: Option<(Retry, i64)>,
     /// The credit for the last scans, which is set aside for the next.
     scan_cost: i64,
+}
+
+/// The rows in a stretch, except those with these digests.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Wanted {
+    stretch: Stretch,
+    held: Vec<Digest>,
+}
+
+impl From<Stretch> for Wanted {
+    fn from(stretch: Stretch) -> Self {
+        Self { stretch, held: Vec::new() }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -60,11 +75,14 @@ impl Descent {
     ) -> Self {
         let mut descent =
             Self { run: Some(run), is_mutual, lens, ..Self::fetching(peer, partition, Vec::new()) };
-        descent.compare(Stretch::ALL, local.store.root(partition), root, false);
+        if descent.compare(Stretch::ALL, local.store.root(partition), root) {
+            descent.to_describe.push(Stretch::ALL);
+        }
         descent
     }
 
-    pub fn fetching(peer: NodeId, partition: Partition, to_fetch: Vec<Stretch>) -> Self {
+    pub fn fetching(peer: NodeId, partition: Partition, stretches: Vec<Stretch>) -> Self {
+        let to_fetch = stretches.into_iter().map(Wanted::from).collect();
         let (to_describe, to_nudge, fetching) = Default::default();
         Self {
             peer,
@@ -100,17 +118,25 @@ impl Descent {
 
         // Fetching first, and depth first, keeps both lists short however large the partition is.
         if self.fetching.0.is_empty() {
-            self.fetching.0 = take_last(&mut self.to_fetch, STRETCHES_PER_REQUEST);
+            let mut named = 0;
+            let fits = |wanted: &&Wanted| {
+                named += wanted.held.len().max(MAX_NAMED / STRETCHES_PER_REQUEST);
+                named <= MAX_NAMED
+            };
+            let count = self.to_fetch.iter().rev().take_while(fits).count();
+            self.fetching.0 = take_last(&mut self.to_fetch, count);
             self.fetching.0.sort_unstable();
-            self.fetching.0.dedup_by(|next, last| last.absorb(*next));
         }
-        let (stretches, resume) = self.fetching.clone();
+        let (wanted, resume) = (&self.fetching.0, self.fetching.1.clone());
+        let held = wanted.iter().flat_map(|wanted| &wanted.held).copied().collect();
+        let mut stretches: Vec<_> = wanted.iter().map(|wanted| wanted.stretch).collect();
+        stretches.dedup_by(|next, last| last.absorb(*next));
         let retry = if stretches.is_empty() {
             let branches = take_last(&mut self.to_describe, BRANCHES_PER_REQUEST);
             local.pacer.spend(self.scan_cost);
             Retry::send(local, peer, |id| Chore::Describe { id, partition, lens, branches })
         } else {
-            Retry::send(local, peer, |id| Chore::Fetch { id, partition, stretches, resume })
+            Retry::send(local, peer, |id| Chore::Fetch { id, partition, stretches, held, resume })
         };
         let set_aside = likely_reply_bytes(retry.request());
         local.pacer.spend(set_aside);
@@ -159,7 +185,7 @@ impl Descent {
                     local.counters.rows_fetched += 1;
                     local.counters.rows_mended += u64::from(local.keep(parcel, &row)?.changed);
                 }
-                self.fetching.0.retain(|stretch| {
+                self.fetching.0.retain(|Wanted { stretch, .. }| {
                     resume.as_ref().is_some_and(|mark| mark.key.position() <= stretch.last())
                 });
                 self.fetching.1 = resume.filter(|_| !self.fetching.0.is_empty());
@@ -178,18 +204,26 @@ impl Descent {
         match (description, branch.children()) {
             (Description::Children(theirs, rows), Some(children)) => {
                 let mine = local.store.sums(self.partition, &children)?;
-                for child in 0..children.len() {
-                    let (digest, own_rows) = mine[child];
+                for ((child, (digest, own_rows)), theirs) in children.into_iter().zip(mine).zip(theirs) {
+                    if !self.compare(child, digest, theirs) {
+                        continue;
+                    }
                     // Positions are hashes, so the children hold much the same number of rows.
-                    let is_far_behind = own_rows * FAR_BEHIND <= rows / children.len() as u64;
-                    self.compare(children[child], digest, theirs[child], is_far_behind);
+                    if own_rows * FAR_BEHIND <= rows / children.len() as u64 {
+                        self.to_fetch.push(child.into());
+                    } else if own_rows <= MAX_HELD as u64 && !self.is_mutual {
+                        let held = local.store.digests(self.partition, child, MAX_HELD)?;
+                        self.to_fetch.push(Wanted { stretch: child, held });
+                    } else {
+                        self.to_describe.push(child);
+                    }
                 }
             }
             (Description::Rows(theirs), _) if theirs.is_empty() => {}
             (Description::Rows(theirs), _) => {
                 let mine = local.store.entries(self.partition, branch, self.lens, FAR_AHEAD)?;
                 if self.is_mutual {
-                    self.to_fetch.extend(news(&theirs, &mine));
+                    self.to_fetch.extend(news(&theirs, &mine).map(Wanted::from));
                     match mine.len() {
                         FAR_AHEAD => self.to_nudge.push(branch),
                         _ => self.to_nudge.extend(news(&mine, &theirs)),
@@ -197,24 +231,25 @@ impl Descent {
                 } else {
                     let is_held = |entry: &Entry| mine.iter().any(|own| own.print == entry.print);
                     let differing = theirs.iter().filter(|entry| !is_held(entry));
-                    self.to_fetch.extend(differing.map(|entry| Stretch::at(entry.position)));
+                    self.to_fetch.extend(differing.map(|entry| Wanted::from(Stretch::at(entry.position))));
                 }
             }
-            (Description::Children(..), None) => self.to_fetch.push(branch),
+            (Description::Children(..), None) => self.to_fetch.push(branch.into()),
         }
         Ok(())
     }
 
-    fn compare(&mut self, branch: Stretch, mine: Digest, theirs: Print, is_far_behind: bool) {
+    /// Deals with a branch that is the same, or empty at one end. Says whether it needs a closer look instead.
+    fn compare(&mut self, branch: Stretch, mine: Digest, theirs: Print) -> bool {
         let mine = self.lens.print(mine);
         match (mine, theirs) {
             _ if mine == theirs => {}
-            (Print::EMPTY, _) => self.to_fetch.push(branch),
+            (Print::EMPTY, _) => self.to_fetch.push(branch.into()),
             (_, Print::EMPTY) if self.is_mutual => self.to_nudge.push(branch),
             (_, Print::EMPTY) => {}
-            _ if is_far_behind => self.to_fetch.push(branch),
-            _ => self.to_describe.push(branch),
+            _ => return true,
         }
+        false
     }
 }
 
@@ -231,6 +266,6 @@ fn news<'a>(from: &'a [Entry], to: &'a [Entry]) -> impl Iterator<Item = Stretch>
     from.iter().filter(is_news).map(|entry| Stretch::at(entry.position))
 }
 
-fn take_last(stretches: &mut Vec<Stretch>, count: usize) -> Vec<Stretch> {
-    stretches.split_off(stretches.len().saturating_sub(count))
+fn take_last<T>(list: &mut Vec<T>, count: usize) -> Vec<T> {
+    list.split_off(list.len().saturating_sub(count))
 }

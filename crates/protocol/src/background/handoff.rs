@@ -281,7 +281,7 @@ impl Handoff {
         from: Option<Bookmark>,
     ) -> Result<(), NoDisk> {
         if !stretches.is_empty() {
-            let (parcels, rest) = local.store.load(self.partition, &stretches, from.as_ref())?;
+            let (parcels, rest) = local.store.load(self.partition, &stretches, &[], from.as_ref())?;
             local.counters.handoff_sent_bytes += parcels.iter().map(Parcel::bytes).sum::<usize>() as u64;
             self.send(local, index, Stage::Giving(stretches, rest), HandoffStep::Give(parcels));
         }

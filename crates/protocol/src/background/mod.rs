@@ -78,8 +78,8 @@ impl Background {
             Chore::Describe { id, partition, lens, branches } => {
                 serve::describe(local, from, id, partition, lens, &branches)?
             }
-            Chore::Fetch { id, partition, stretches, resume } => {
-                serve::fetch(local, from, id, partition, &stretches, resume)?
+            Chore::Fetch { id, partition, stretches, held, resume } => {
+                serve::fetch(local, from, id, partition, &stretches, held, resume)?
             }
             Chore::Hand { id, partition, homes, step } => {
                 serve::take_over(local, from, id, partition, homes, step)?

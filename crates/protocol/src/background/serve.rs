@@ -71,10 +71,12 @@ pub(super) fn fetch(
     id: Id,
     partition: Partition,
     stretches: &[Stretch],
+    mut held: Vec<Digest>,
     resume: Option<Bookmark>,
 ) -> Result<(), NoDisk> {
-    if local.standings.has(partition) && stretches.len() <= MAX_NAMED {
-        let (parcels, resume) = local.store.load(partition, stretches, resume.as_ref())?;
+    if local.standings.has(partition) && stretches.len().max(held.len()) <= MAX_NAMED {
+        held.sort_unstable();
+        let (parcels, resume) = local.store.load(partition, stretches, &held, resume.as_ref())?;
         let strained = local.pacer.is_strained();
         local.answer(from, Chore::Fetched { id, run: local.run, partition, parcels, resume, strained });
     }

@@ -10,7 +10,7 @@ use cartwheel_causal::{Dot, Row};
 use cartwheel_ring::{Key, Partition, Space};
 use serde::{Deserialize, Serialize};
 
-use super::{NoDisk, Store, Stretch, layout};
+use super::{Digest, NoDisk, Store, Stretch, layout};
 
 /// A page ends with the version that takes it to either of these.
 const PAGE_VERSIONS: usize = 1000;
@@ -109,11 +109,13 @@ impl Store {
         Ok((Parcel { key: key.clone(), row, values }, until))
     }
 
-    /// One load of the rows in some sorted stretches, and where the next load would begin.
+    /// One load of the rows in some sorted stretches, and where the next load would begin. It leaves out those
+    /// whose digests are `held`, which is sorted too.
     pub fn load(
         &mut self,
         partition: Partition,
         stretches: &[Stretch],
+        held: &[Digest],
         resume: Option<&Bookmark>,
     ) -> Result<(Vec<Parcel>, Option<Bookmark>), NoDisk> {
         let (mut parcels, mut bytes) = (Vec::new(), 0);
@@ -123,6 +125,9 @@ impl Store {
             let (mut found, mut planned) = (Vec::new(), bytes);
             let from = layout::rows_from(partition, stretch.first().into()).max(start.clone());
             self.scan_from(&from, partition, *stretch, |key, row| {
+                if !held.is_empty() && held.binary_search(&Digest::of_row(&key, row)).is_ok() {
+                    return ControlFlow::Continue(());
+                }
                 let is_spare = planned >= LOAD_BYTES;
                 planned += key.as_bytes().len() + row.len();
                 found.push((Parcel::bare(key, Bytes::copy_from_slice(row)), is_spare));
