@@ -301,6 +301,8 @@ impl Cluster {
                 spec.cpus[self.index(name) % spec.cpus.len()].clone(),
             ]);
         }
+        // As a variable, which an older build that is being compared ignores.
+        words.extend(["env".into(), format!("CARTWHEEL_LINKS={}", serde_json::json!(self.delays(name)))]);
         words.extend([spec.binary.display().to_string(), "node".into(), "--allow-faults".into()]);
         words.extend([
             format!("--cluster={}", self.cluster_file().display()),

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use cartwheel_history::FaultKind;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::Cluster;
 
@@ -84,11 +84,11 @@ impl Cluster {
         Ok(())
     }
 
-    /// Tells one node how to treat what it sends.
-    pub(crate) fn shape(&self, name: &str) -> Result<()> {
+    /// The delay and loss between a node and the other data centers. It must have them from its first packet,
+    /// or it and its peers learn round trips that are too short, and take every later reply for a late one.
+    pub(crate) fn delays(&self, name: &str) -> Vec<Value> {
         let (shaping, datacenters) = (self.spec.links, &self.spec.datacenters);
         let own = datacenters.iter().position(|dc| *dc == self.node(name).dc).unwrap_or(0);
-        let link = |to: &str, delay_ms: u64, jitter_ms: u64, loss: f64, cut: bool| json!({"to": to, "delay_ms": delay_ms, "jitter_ms": jitter_ms, "loss": loss, "cut": cut});
         let mut links = Vec::new();
         for (other, dc) in datacenters.iter().enumerate().filter(|(other, _)| *other != own) {
             let delay_ms = shaping.round_trip_ms(own, other) / 2;
@@ -96,12 +96,22 @@ impl Cluster {
                 links.push(link(dc, delay_ms, shaping.jitter_ms / 2, shaping.loss, false));
             }
         }
+        links
+    }
+
+    /// Tells one node how to treat what it sends.
+    pub(crate) fn shape(&self, name: &str) -> Result<()> {
+        let mut links = self.delays(name);
         links.extend(
             self.cuts.iter().filter(|(from, _)| from == name).map(|(_, to)| link(to, 0, 0, 0.0, true)),
         );
         let answer = self.client(name).send_json("PUT", "/v1/admin/links", &[], &json!({"links": links}))?;
         answer.json().map(drop).with_context(|| format!("cannot shape the links of {name}"))
     }
+}
+
+fn link(to: &str, delay_ms: u64, jitter_ms: u64, loss: f64, cut: bool) -> Value {
+    json!({"to": to, "delay_ms": delay_ms, "jitter_ms": jitter_ms, "loss": loss, "cut": cut})
 }
 
 fn owned(names: &[impl AsRef<str>]) -> Vec<String> {

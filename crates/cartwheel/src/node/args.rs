@@ -50,6 +50,9 @@ pub struct Args {
     /// Stop when standard input is closed, so as not to outlive whoever started the node
     #[arg(long)]
     pub stop_with_stdin: bool,
+    /// The shaping to start with: a JSON list of links, as for PUT /v1/admin/links. For tests only
+    #[arg(long, value_name = "JSON", requires = "allow_faults")]
+    pub links: Option<String>,
     #[command(flatten)]
     pub clients: cartwheel_clients::Options,
     #[command(flatten)]

@@ -59,6 +59,9 @@ pub fn run(args: Args) -> Result<()> {
 async fn serve(args: Args, parts: Parts, doors: Doors) -> Result<()> {
     let mut driver = Driver::new(parts)?;
     let handle = driver.handle();
+    if let Some(links) = &args.links {
+        handle.peers().set_links(serde_json::from_str(links).context("--links is not a list of links")?)?;
+    }
     for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
         tokio::spawn(stop_on(signal(kind)?, handle.clone()));
     }
