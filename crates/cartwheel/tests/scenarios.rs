@@ -55,7 +55,7 @@ fn churn_sends_little_more_than_what_changed_owner() {
 
 #[test]
 fn repair_sends_a_few_times_the_size_of_what_differs() {
-    // If both of the stale replica's peers compare with it at the same moment, the hashes are sent twice.
+    // On a starved machine a walk may stall for so long that the other peer begins its own.
     run("repair --links none --partitions 2048 --carts 125000 --idle 2 --leeway 1.6");
 }
 

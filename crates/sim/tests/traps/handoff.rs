@@ -157,20 +157,19 @@ fn a_new_home_copies_each_row_once_from_its_own_data_center() {
 /// A home may acknowledge the others' handoffs at any moment, so it cannot let go on the strength of its own.
 #[test]
 fn becoming_a_home_cancels_a_handoff() {
-    let (mut cluster, [a, ..]) = three();
+    let (mut cluster, [a, far @ ..]) = three();
     let key = cart_bound_for(&cluster, &["a2"]);
     cluster.save(a, &key, Write { w: 3, ..add("mug", 1) });
-    cluster.hold(|packet| packet.kind == "survey");
+    // The two far homes are surveyed last, and their answers are kept. Only a survey with a hash is so long.
+    cluster
+        .hold(move |packet| packet.kind == "survey" && packet.bytes.len() > 30 && far.contains(&packet.to));
     let newcomer = cluster.join(0);
-    cluster.run_for(seconds(5));
-    // The first survey only asks whether the homes are ready. Their answers to the second are kept.
-    for kind in ["survey", "handed"] {
-        let surveys = cluster.take_held();
-        cluster.hold(move |packet| packet.kind == kind);
-        surveys.into_iter().for_each(|packet| cluster.deliver(packet));
-        cluster.run_for(millis(40));
-    }
-    assert!(cluster.held().len() >= 3 && cluster.holders(&key).contains(&a));
+    assert!(cluster.run_until(seconds(10), |cluster| cluster.held().len() == 2));
+    let surveys = cluster.take_held();
+    cluster.hold(|packet| packet.kind == "handed");
+    surveys.into_iter().for_each(|packet| cluster.deliver(packet));
+    cluster.run_for(millis(40));
+    assert!(cluster.held().len() >= 2 && cluster.holders(&key).contains(&a));
 
     cluster.leave(newcomer, a);
     cluster.run_for(millis(20));
@@ -235,4 +234,32 @@ fn a_hint_is_not_let_go_because_another_key_at_its_position_covers_it() {
     assert!(cluster.stored(homes[0], &first).covers(&cluster.stored(homes[0], &second)));
     cluster.finish();
     assert_eq!(cluster.shows(homes[0], &second), "1 pen");
+}
+
+/// Each walk takes over half the interval here, so two that did not take turns would nearly always overlap.
+#[test]
+fn a_replica_that_is_behind_is_walked_by_one_peer_at_a_time() {
+    const PARTITIONS: u16 = 1024;
+    for behind in 0..3 {
+        let shape = Shape {
+            nodes_per_dc: 1,
+            partitions: PARTITIONS,
+            repair_interval: seconds(2),
+            round_trips: [millis(60); 3],
+            audit: false,
+            ..Shape::default()
+        };
+        let (mut cluster, via) = (Cluster::settled(shape, 0), (behind + 1) % 3);
+        let write_to_all = |cluster: &mut Cluster| {
+            let begin = |number: u32| cluster.begin(via, &cart(&number.to_string()), add("mug", 1));
+            Vec::from_iter((0..2000).map(begin)).into_iter().for_each(|write| _ = cluster.wait(write));
+            cluster.run_for(seconds(5));
+        };
+        write_to_all(&mut cluster);
+        cluster.isolate(&[behind]);
+        write_to_all(&mut cluster);
+        let walked = count(&mut cluster, "describe");
+        cluster.finish();
+        assert!(walked.get() <= PARTITIONS.into(), "{} partitions were walked", walked.get());
+    }
 }
