@@ -31,6 +31,19 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_sec
 pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
 
+/// Says when the node is stopping.
+pub struct Stop(watch::Receiver<()>);
+
+impl Stop {
+    pub fn has_come(&self) -> bool {
+        self.0.has_changed().is_err()
+    }
+
+    pub async fn comes(&self) {
+        _ = self.0.clone().changed().await;
+    }
+}
+
 /// The listeners, bound but not yet serving.
 pub struct Doors {
     options: Options,
@@ -150,7 +163,7 @@ impl Listener {
             };
             match accepted {
                 Ok((socket, _)) if connections.len() < shared.options.max_connections as usize => {
-                    connections.spawn(greet(socket, door.clone(), shared.clone(), stop.subscribe()));
+                    connections.spawn(greet(socket, door.clone(), shared.clone(), Stop(stop.subscribe())));
                 }
                 Ok((socket, _)) => {
                     shared.meters.count(Rejection::TooManyConnections);
@@ -170,8 +183,7 @@ impl Listener {
     }
 }
 
-/// `stop` closes when the node is stopping.
-async fn greet(socket: TcpStream, door: Door, shared: Arc<Shared>, stop: watch::Receiver<()>) {
+async fn greet(socket: TcpStream, door: Door, shared: Arc<Shared>, stop: Stop) {
     if socket.set_nodelay(true).and_then(|()| SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)).is_err() {
         return;
     }
@@ -185,13 +197,12 @@ async fn greet(socket: TcpStream, door: Door, shared: Arc<Shared>, stop: watch::
     converse(stream, door, &shared, stop).await;
 }
 
-async fn converse(mut stream: Box<dyn Stream>, door: Door, shared: &Arc<Shared>, stop: watch::Receiver<()>) {
-    let (watch, mut stopping) = (Arc::new(Watch::default()), stop.clone());
-    let stopping = async move { drop(stopping.changed().await) };
+async fn converse(mut stream: Box<dyn Stream>, door: Door, shared: &Arc<Shared>, stop: Stop) {
+    let watch = Watch::default();
     let conversation = async {
         match door {
-            Door::Http(router) => http::converse(&mut *stream, router, shared, &watch, stopping).await,
-            Door::Redis => redis::converse(&mut *stream, shared, &watch, stopping).await,
+            Door::Http(router) => http::converse(&mut *stream, router, shared, &watch, &stop).await,
+            Door::Redis => Box::pin(redis::converse(&mut *stream, shared, &watch, stop.comes())).await,
         }
     };
     tokio::select! {
@@ -199,7 +210,7 @@ async fn converse(mut stream: Box<dyn Stream>, door: Door, shared: &Arc<Shared>,
         () = conversation => {}
         () = watch.expiry(shared.timeout()) => return shared.meters.count(Rejection::SlowClient),
     }
-    let linger = if stop.has_changed().is_ok() { LINGER } else { LINGER / 20 };
+    let linger = if stop.has_come() { LINGER / 20 } else { LINGER };
     let _ = timeout(linger, close(stream)).await;
 }
 

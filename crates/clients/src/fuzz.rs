@@ -10,10 +10,12 @@ pub(crate) fn checker() -> Checker {
     Checker { sealer: Sealer::new([7; 32]), replicas: 3 }
 }
 
-/// Takes `bytes` for the body of a cart write, for a query and for a path. Says whether the body was right.
+/// Takes `bytes` for a whole request, for a query, for a path and for the body of a cart write. Says whether
+/// the body was right.
 pub fn http_request(bytes: &[u8]) -> bool {
     let (checker, text) = (checker(), String::from_utf8_lossy(bytes));
     let key = Key::new(Space::Cart, b"alice").expect("it is short");
+    let _ = http::Plain::parse(bytes).map(|plain| plain.request(&checker));
     let _ = http::key_in(Space::Cart, &text);
     let _ = http::Query::parse(&checker, &text).and_then(|query| query.read(&checker, key.clone()));
     http::decode_write(&checker, key, bytes, None, None).is_ok()

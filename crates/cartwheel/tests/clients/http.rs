@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use cartwheel_harness::Client;
 use serde_json::{Value, json};
 
-use crate::{NODE, assert_has, one_node, three_nodes};
+use crate::{NODE, assert_has, last_words, one_node, three_nodes};
 
 fn text(value: &Value) -> &str {
     value.as_str().expect("a string")
@@ -117,6 +117,31 @@ fn siblings_are_read_in_pages_and_deleted_by_each_page_s_context() -> Result<()>
         none,
         json!({"versions": [], "context": text(&none["context"]), "degraded": false, "next": null})
     );
+    Ok(())
+}
+
+#[test]
+fn plain_requests_get_the_same_answers_before_and_after_one_that_is_not() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let body = r#"{"changes": [{"op": "add", "item": "mug", "quantity": 1}]}"#;
+    let add = |body: &str| {
+        let length = body.len();
+        format!("POST /v1/carts/a HTTP/1.1\r\nIdempotency-Key: k\r\nContent-Length: {length}\r\n\r\n{body}")
+    };
+    let plain = add(body) + "GET /v1/carts/a?strict=true HTTP/1.1\r\n\r\n" + &add(&body.replace('1', "2"));
+    let other = |connection| format!("GET /v1/objects/a HTTP/1.1\r\nConnection: {connection}\r\n\r\n");
+    let plain = plain + "GET /health/ready HTTP/1.1\r\n\r\n";
+    let all = [plain.clone(), other("keep-alive"), plain, other("close")].concat();
+
+    let answers = last_words(cluster.node(NODE).http_addr, all)?;
+    let without_date = |answer: &str| {
+        answer.lines().filter(|line| !line.starts_with("date: ")).collect::<Vec<_>>().join("\n")
+    };
+    let answers: Vec<_> = answers.split("HTTP/1.1 ").skip(1).map(without_date).collect();
+    assert_eq!(answers.len(), 10);
+    assert_eq!(answers[..4], answers[5..9]);
+    assert_has(&answers[1], r#"{"items":{"mug":1}"#);
+    assert_has(&answers[2], "422 ");
     Ok(())
 }
 

@@ -9,8 +9,9 @@ use axum::response::Response;
 use cartwheel_causal::Change;
 use cartwheel_protocol::{Edit, Found, Write};
 use cartwheel_ring::Key;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use serde_json::Number;
+use smallvec::SmallVec;
 use utoipa::ToSchema;
 
 use super::extract::{self, CartKey, IDEMPOTENCY_KEY, Query};
@@ -18,16 +19,35 @@ use super::parameters::{KeyPath, ReadQuery, WriteHeaders, WriteQuery};
 use super::{Problem, Receipt, large_json, save};
 use crate::check::{self, Checker, Wrong};
 use crate::doors::Shared;
+use crate::store::Store;
+
+pub const PREFIX: &str = "/v1/carts/";
 
 #[derive(Serialize, ToSchema)]
-pub struct Cart {
+pub struct Cart<'a> {
     /// Each item with its quantity.
-    #[schema(example = json!({"mug": 2}))]
-    items: BTreeMap<String, u64>,
+    #[schema(value_type = BTreeMap<String, u64>, example = json!({"mug": 2}))]
+    #[serde(serialize_with = "serialize_items")]
+    items: &'a Found,
     /// What this read saw. Send it with a write that sets, removes or clears.
     context: String,
     /// Fewer than R caught-up home replicas answered, so recent writes may be missing.
     degraded: bool,
+}
+
+impl<'a> Cart<'a> {
+    pub fn new(store: &Store, key: &Key, found: &'a Found) -> Self {
+        Self { items: found, context: store.context(key, found), degraded: found.degraded }
+    }
+}
+
+/// As [`items`], but with no copies when every name is text.
+fn serialize_items<S: Serializer>(found: &Found, serializer: S) -> Result<S::Ok, S::Error> {
+    let as_text = |(item, quantity)| str::from_utf8(item).map(|item| (item, quantity));
+    match found.decoded.lines().map(as_text).collect::<Result<SmallVec<[_; 16]>, _>>() {
+        Ok(lines) => serializer.collect_map(lines),
+        Err(_) => items(found).serialize(serializer),
+    }
 }
 
 pub fn items(found: &Found) -> BTreeMap<String, u64> {
@@ -50,8 +70,7 @@ pub async fn read_cart(
 ) -> Result<Response, Problem> {
     let store = &shared.store;
     let found = store.read(query.read(&store.checker, key.clone())?).await?;
-    let cart = Cart { items: items(&found), context: store.context(&key, &found), degraded: found.degraded };
-    Ok(large_json(shared.share(), &cart))
+    Ok(large_json(shared.share(), &Cart::new(store, &key, &found)))
 }
 
 /// Change a cart

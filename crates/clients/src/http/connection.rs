@@ -19,22 +19,26 @@ use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tower_service::Service;
 
-use super::{Problem, guard, problem};
+use super::guard::Caller;
+use super::{Problem, problem, shortcut};
 use crate::bounds::{Move, Rejection, Share, Watch};
 use crate::check::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES, Wrong};
-use crate::doors::{Shared, Stream};
+use crate::doors::{Shared, Stop, Stream};
 use crate::tokens::Role;
 
 /// A request's line and headers: room for the context of an object with very many versions.
 const MAX_HEAD_BYTES: usize = 256 << 10;
 
-pub async fn converse(
-    stream: &mut dyn Stream,
-    router: Router,
-    shared: &Shared,
-    watch: &Watch,
-    stopping: impl Future<Output = ()>,
-) {
+pub async fn converse(stream: &mut dyn Stream, router: Router, shared: &Shared, watch: &Watch, stop: &Stop) {
+    if let Ok(Some(unread)) = shortcut::converse(stream, shared, watch, stop).await {
+        let stream = Watched { unread: unread.into(), stream, watch, head_bytes: 0, share: shared.share() };
+        // Boxed, so that connections which never need it stay small.
+        Box::pin(converse_in_full(stream, router, shared, stop)).await;
+    }
+}
+
+async fn converse_in_full(stream: Watched<'_>, router: Router, shared: &Shared, stop: &Stop) {
+    let watch = stream.watch;
     let service = service_fn(|request| {
         let router = router.clone();
         async move {
@@ -47,12 +51,11 @@ pub async fn converse(
     let mut builder = http1::Builder::new();
     // Without `writev`, every connection would keep a buffer the size of its largest response.
     builder.max_buf_size(MAX_HEAD_BYTES).half_close(true).writev(true);
-    let stream = Watched { stream, watch, head_bytes: 0, share: shared.share() };
     let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
     let outcome = tokio::select! {
         biased;
         outcome = &mut connection => outcome,
-        () = stopping => {
+        () = stop.comes() => {
             connection.as_mut().graceful_shutdown();
             connection.await
         }
@@ -65,7 +68,7 @@ pub async fn converse(
 }
 
 async fn respond(shared: &Shared, router: Router, request: Request<Incoming>) -> Response {
-    let role = guard::role(shared, &request);
+    let role = Caller::of(&request).role(shared);
     let outcome = route(shared, router, request, role).await;
     // A refused request's body is left unread. And strangers could otherwise keep every connection open.
     let is_last = outcome.is_err() || role.is_none();
@@ -84,7 +87,10 @@ async fn route(
     request: Request<Incoming>,
     role: Option<Role>,
 ) -> Result<Response, Problem> {
-    guard::admit(shared, &request, role)?;
+    if let Err((rejection, problem)) = Caller::of(&request).admit(shared, role) {
+        shared.meters.count(rejection);
+        return Err(problem);
+    }
     let (head, body) = request.into_parts();
     let (body, _share) = if body.is_end_stream() || role.is_none() {
         (Bytes::new(), shared.share())
@@ -143,6 +149,8 @@ pub fn too_many_connections() -> String {
 
 /// Tells the watch when a request has begun to arrive, and whether a response is being taken.
 struct Watched<'a> {
+    /// Taken from the stream already, by the shortcut.
+    unread: Bytes,
     stream: &'a mut dyn Stream,
     watch: &'a Watch,
     /// How much has been read of a request that no handler has yet. A long one draws on the budget.
@@ -153,7 +161,11 @@ struct Watched<'a> {
 impl AsyncRead for Watched<'_> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
         let (this, before) = (&mut *self, into.filled().len());
-        ready!(Pin::new(&mut *this.stream).poll_read(cx, into))?;
+        if this.unread.is_empty() {
+            ready!(Pin::new(&mut *this.stream).poll_read(cx, into))?;
+        } else {
+            into.put_slice(&this.unread.split_to(this.unread.len().min(into.remaining())));
+        }
         if !this.watch.is(Move::Node) {
             this.watch.set(Move::Client);
             this.head_bytes += into.filled().len() - before;

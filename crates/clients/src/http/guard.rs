@@ -4,62 +4,81 @@
 //! the same machine. Such a page has two ways in. It can post to another origin, which the browser
 //! then names in `Origin`. Or it can point its own DNS name at the node, which shows in `Host`.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::uri::Authority;
-use axum::http::{Method, Request, StatusCode};
+use axum::http::{HeaderValue, Method, Request, StatusCode};
 
-use super::Problem;
+use super::{Problem, READY_PATH};
 use crate::Options;
 use crate::bounds::Rejection;
 use crate::doors::Shared;
 use crate::options::split;
 use crate::tokens::{Proof, Role};
 
-pub fn role<B>(shared: &Shared, request: &Request<B>) -> Option<Role> {
-    let bearer = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
-    let secret = bearer.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, secret)| secret);
-    shared.credentials.role_of(secret.map(|secret| Proof::of(secret.trim().as_bytes())))
+/// The parts of a request that say who wants what.
+pub struct Caller<'a> {
+    pub method: Method,
+    pub path: &'a str,
+    pub host: Option<&'a [u8]>,
+    pub origin: Option<&'a [u8]>,
+    pub authorization: Option<&'a [u8]>,
 }
 
-pub fn admit<B>(shared: &Shared, request: &Request<B>, role: Option<Role>) -> Result<(), Problem> {
-    let Some(needed) = role_for(request.method(), request.uri().path()) else { return Ok(()) };
-    let reject = |rejection, status, detail: &str| {
-        shared.meters.count(rejection);
-        Err(Problem::new(status, detail))
-    };
-    let header = |name| request.headers().get(name).map(|value| value.to_str().unwrap_or_default());
-
-    let host = header(HOST);
-    let is_foreign =
-        |origin: &str| origin.split_once("://").is_none_or(|(_, authority)| Some(authority) != host);
-    if header(ORIGIN).is_some_and(is_foreign) {
-        let detail = "a web page on another origin may not use this API; call it from your server";
-        return reject(Rejection::ForeignOrigin, StatusCode::FORBIDDEN, detail);
-    }
-    if !shared.credentials.has_tokens() && host.is_some_and(|host| !is_ours(host, &shared.options)) {
-        let detail = "a node with no tokens does not answer to this host name; use its IP address, \
-                      or start it with --allowed-host";
-        return reject(Rejection::ForeignOrigin, StatusCode::FORBIDDEN, detail);
+impl<'a> Caller<'a> {
+    pub fn of<B>(request: &'a Request<B>) -> Self {
+        let [host, origin, authorization] =
+            [HOST, ORIGIN, AUTHORIZATION].map(|name| request.headers().get(name).map(HeaderValue::as_bytes));
+        Self { method: request.method().clone(), path: request.uri().path(), host, origin, authorization }
     }
 
-    match role {
-        Some(role) if role >= needed => Ok(()),
-        Some(role) => {
-            let detail = format!("this needs the {} role, and the token has {}", needed.name(), role.name());
-            reject(Rejection::Forbidden, StatusCode::FORBIDDEN, &detail)
+    pub fn role(&self, shared: &Shared) -> Option<Role> {
+        let bearer = self.authorization.and_then(|value| text(value).split_once(' '));
+        let secret =
+            bearer.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, secret)| secret);
+        shared.credentials.role_of(secret.map(|secret| Proof::of(secret.trim().as_bytes())))
+    }
+
+    pub fn admit(&self, shared: &Shared, role: Option<Role>) -> Result<(), (Rejection, Problem)> {
+        let Some(needed) = role_for(&self.method, self.path) else { return Ok(()) };
+        let reject = |rejection, status, detail: &str| Err((rejection, Problem::new(status, detail)));
+
+        let host = self.host.map(text);
+        let is_foreign =
+            |origin: &str| origin.split_once("://").is_none_or(|(_, authority)| Some(authority) != host);
+        if self.origin.map(text).is_some_and(is_foreign) {
+            let detail = "a web page on another origin may not use this API; call it from your server";
+            return reject(Rejection::ForeignOrigin, StatusCode::FORBIDDEN, detail);
         }
-        None => {
-            let detail = "send one of this node's tokens in the header `Authorization: Bearer TOKEN`";
-            reject(Rejection::Unauthenticated, StatusCode::UNAUTHORIZED, detail)
+        if !shared.credentials.has_tokens() && host.is_some_and(|host| !is_ours(host, &shared.options)) {
+            let detail = "a node with no tokens does not answer to this host name; use its IP address, \
+                          or start it with --allowed-host";
+            return reject(Rejection::ForeignOrigin, StatusCode::FORBIDDEN, detail);
+        }
+
+        match role {
+            Some(role) if role >= needed => Ok(()),
+            Some(role) => {
+                let detail =
+                    format!("this needs the {} role, and the token has {}", needed.name(), role.name());
+                reject(Rejection::Forbidden, StatusCode::FORBIDDEN, &detail)
+            }
+            None => {
+                let detail = "send one of this node's tokens in the header `Authorization: Bearer TOKEN`";
+                reject(Rejection::Unauthenticated, StatusCode::UNAUTHORIZED, detail)
+            }
         }
     }
+}
+
+fn text(value: &[u8]) -> &str {
+    str::from_utf8(value).ok().filter(|text| text.is_ascii()).unwrap_or_default()
 }
 
 /// Whatever is not known to be harmless needs a role, so that a new route cannot be left open by mistake.
 fn role_for(method: &Method, path: &str) -> Option<Role> {
-    let is_open = matches!(path, "/" | "/health/ready" | "/openapi.json" | "/favicon.ico")
+    let is_open = matches!(path, "/" | READY_PATH | "/openapi.json" | "/favicon.ico")
         || path.starts_with("/dashboard/");
     match *method {
         Method::GET | Method::HEAD if is_open => None,
@@ -71,6 +90,9 @@ fn role_for(method: &Method, path: &str) -> Option<Role> {
 
 /// Whether no stranger can own this name: an address, a name with no domain, or one that we were told.
 fn is_ours(host: &str, options: &Options) -> bool {
+    if host.parse::<SocketAddr>().is_ok() {
+        return true;
+    }
     let Ok(authority) = host.parse::<Authority>() else { return false };
     let host = authority.host();
     let advertised = options.advertise_http.as_deref().and_then(split).map(|(host, _)| host);

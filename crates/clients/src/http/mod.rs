@@ -6,7 +6,9 @@ mod extract;
 mod guard;
 mod objects;
 mod parameters;
+mod plain;
 mod problem;
+mod shortcut;
 
 use std::sync::Arc;
 
@@ -17,7 +19,8 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use bytes::Bytes;
-use cartwheel_protocol::Write;
+use cartwheel_protocol::{Saved, Write};
+use cartwheel_ring::Key;
 use serde::Serialize;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::{OpenApi, ToSchema};
@@ -30,10 +33,12 @@ pub(crate) use self::connection::{converse, too_many_connections};
 pub use self::extract::{CartKey, ObjectKey};
 pub(crate) use self::extract::{Query, key_in};
 pub use self::objects::{Version, versions};
+pub(crate) use self::plain::Plain;
 pub use self::problem::Problem;
 use crate::bounds::Share;
 pub use crate::check::{decode_page, encode_page};
 use crate::doors::Shared;
+use crate::store::Store;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -68,13 +73,15 @@ pub(crate) fn router(shared: &Arc<Shared>, admin: OpenApiRouter) -> Router {
         })
 }
 
+const READY_PATH: &str = "/health/ready";
+
 #[derive(Serialize, ToSchema)]
 struct Ready {
     ready: bool,
 }
 
 /// Whether this node serves
-#[utoipa::path(get, path = "/health/ready", tag = "health", responses((status = 200, body = Ready, description = "It does")))]
+#[utoipa::path(get, path = READY_PATH, tag = "health", responses((status = 200, body = Ready, description = "It does")))]
 async fn ready() -> Json<Ready> {
     Json(Ready { ready: true })
 }
@@ -92,6 +99,13 @@ struct Receipt {
     degraded: bool,
 }
 
+impl Receipt {
+    fn new(store: &Store, key: &Key, saved: &Saved) -> Self {
+        let (token, context) = store.receipt(key, saved);
+        Self { token, context, degraded: saved.degraded }
+    }
+}
+
 /// An answer that may be large, and so counts against the budget until the client has taken it.
 fn large_json(share: Share, answer: &impl Serialize) -> Response {
     let body = share.cover(serde_json::to_vec(answer).expect("an answer is plain data"));
@@ -101,6 +115,5 @@ fn large_json(share: Share, answer: &impl Serialize) -> Response {
 async fn save(shared: &Shared, write: Write) -> Result<Json<Receipt>, Problem> {
     let key = write.key.clone();
     let saved = shared.store.write(write).await?;
-    let (token, context) = shared.store.receipt(&key, &saved);
-    Ok(Json(Receipt { token, context, degraded: saved.degraded }))
+    Ok(Json(Receipt::new(&shared.store, &key, &saved)))
 }

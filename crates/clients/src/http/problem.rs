@@ -32,6 +32,10 @@ impl Problem {
         Self { r#type: "about:blank", title, status: status.as_u16(), detail: detail.to_string() }
     }
 
+    pub(super) fn status(&self) -> StatusCode {
+        StatusCode::from_u16(self.status).expect("it was made from one")
+    }
+
     pub(super) fn to_json(&self) -> String {
         serde_json::to_string(self).expect("a problem is plain data")
     }
@@ -65,7 +69,7 @@ impl From<Failure> for Problem {
 
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
-        let status = StatusCode::from_u16(self.status).expect("it was made from one");
+        let status = self.status();
         let advice = match status {
             StatusCode::UNAUTHORIZED => Some([(WWW_AUTHENTICATE, "Bearer")]),
             StatusCode::SERVICE_UNAVAILABLE => Some([(RETRY_AFTER, "1")]),

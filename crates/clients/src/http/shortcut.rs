@@ -1,0 +1,142 @@
+//! Serving a connection without hyper or the router, for as long as its requests are plain.
+//!
+//! Every request waits for another data center, and meanwhile its state falls out of the processor's
+//! caches. Here that state is one small buffer. The first request that is anything else, wrong and slow
+//! ones included, takes the connection to hyper for good. So every rule of HTTP is still hyper's.
+
+use std::cell::RefCell;
+use std::io::{self, Write};
+use std::pin::pin;
+use std::time::{Duration, SystemTime};
+
+use axum::http::StatusCode;
+use cartwheel_protocol::Request;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::timeout;
+
+use super::carts::Cart;
+use super::plain::{NotPlain, Plain};
+use super::{Problem, READY_PATH, Ready, Receipt, problem};
+use crate::bounds::{Move, Watch};
+use crate::doors::{Shared, Stop, Stream};
+use crate::store::{self, Failure};
+
+const BUFFER_BYTES: usize = 1 << 10;
+const KEPT_BUFFER_BYTES: usize = 16 << 10;
+/// Many clients send a request's head and body apart. One that takes longer than this is slow.
+const PATIENCE: Duration = Duration::from_millis(200);
+
+/// Gives what it has read of the first request that is not plain, or nothing if the connection is over.
+pub async fn converse(
+    stream: &mut dyn Stream,
+    shared: &Shared,
+    watch: &Watch,
+    stop: &Stop,
+) -> io::Result<Option<Vec<u8>>> {
+    let (mut input, mut output) = (Vec::with_capacity(BUFFER_BYTES), Vec::new());
+    let (mut share, mut stopping) = (shared.share(), pin!(stop.comes()));
+    loop {
+        if input.is_empty() {
+            tokio::select! {
+                biased;
+                read = stream.read_buf(&mut input) => if read? == 0 { return Ok(None) },
+                () = &mut stopping => return Ok(None),
+            }
+        }
+        let (request, length) = match check(shared, &input) {
+            Ok(checked) => checked,
+            Err(NotPlain::Yet) => {
+                watch.set(Move::Client);
+                match timeout(PATIENCE, stream.read_buf(&mut input)).await.unwrap_or(Ok(0))? {
+                    0 => return Ok(Some(input)),
+                    _ => continue,
+                }
+            }
+            Err(NotPlain::Ever) => return Ok(Some(input)),
+        };
+        input.drain(..length);
+
+        watch.set(Move::Node);
+        let status = answer(shared, request, &mut output).await;
+        let is_last = stop.has_come();
+        put_head(status, is_last, &mut output);
+        share.hold(output.len());
+        watch.set(Move::Client);
+        stream.write_all(&output).await?;
+        stream.flush().await?;
+        if is_last {
+            return Ok(None);
+        }
+        watch.set(Move::Nobody);
+        output.clear();
+        output.shrink_to(KEPT_BUFFER_BYTES);
+        share.hold(0);
+    }
+}
+
+/// Gives the request, unless it is the health check, and its length.
+fn check(shared: &Shared, input: &[u8]) -> Result<(Option<Request>, usize), NotPlain> {
+    let plain = Plain::parse(input)?;
+    plain.caller.admit(shared, plain.caller.role(shared)).or(Err(NotPlain::Ever))?;
+    let request = || plain.request(&shared.store.checker).ok_or(NotPlain::Ever);
+    Ok(((plain.caller.path != READY_PATH).then(request).transpose()?, plain.length))
+}
+
+/// Writes the body.
+async fn answer(shared: &Shared, request: Option<Request>, output: &mut Vec<u8>) -> StatusCode {
+    let Some(request) = request else {
+        put_json(&Ready { ready: true }, output);
+        return StatusCode::OK;
+    };
+    let (store, key, is_read) = (&shared.store, request.key().clone(), matches!(request, Request::Read(_)));
+    let outcome = store.handle.call(request).await;
+    let written: Result<_, Failure> = match is_read {
+        true => store::found(outcome).map(|found| put_json(&Cart::new(store, &key, &found), output)),
+        false => store::saved(outcome).map(|saved| put_json(&Receipt::new(store, &key, &saved), output)),
+    };
+    written.map_or_else(
+        |failure| {
+            let problem = Problem::from(failure);
+            put_json(&problem, output);
+            problem.status()
+        },
+        |()| StatusCode::OK,
+    )
+}
+
+fn put_json(answer: &impl serde::Serialize, output: &mut Vec<u8>) {
+    serde_json::to_writer(output, answer).expect("an answer is plain data");
+}
+
+/// Puts it in front of the body.
+fn put_head(status: StatusCode, is_last: bool, output: &mut Vec<u8>) {
+    let (body_bytes, mut digits) = (output.len(), itoa::Buffer::new());
+    let parts = [
+        "HTTP/1.1 ",
+        status.as_str(),
+        " ",
+        status.canonical_reason().unwrap_or_default(),
+        "\r\ncontent-type: ",
+        if status.is_success() { "application/json" } else { problem::MEDIA_TYPE },
+        if status == StatusCode::SERVICE_UNAVAILABLE { "\r\nretry-after: 1" } else { "" },
+        if is_last { "\r\nconnection: close" } else { "" },
+        "\r\ncontent-length: ",
+        digits.format(body_bytes),
+    ];
+    parts.iter().for_each(|part| output.extend_from_slice(part.as_bytes()));
+    put_date_and_end(output);
+    output.rotate_left(body_bytes);
+}
+
+fn put_date_and_end(output: &mut Vec<u8>) {
+    thread_local!(static LATEST: RefCell<(u64, Vec<u8>)> = RefCell::default());
+    let now = SystemTime::now();
+    let second = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+    LATEST.with_borrow_mut(|(of, line)| {
+        if std::mem::replace(of, second) != second || line.is_empty() {
+            line.clear();
+            _ = write!(line, "\r\ndate: {}\r\n\r\n", httpdate::fmt_http_date(now));
+        }
+        output.extend_from_slice(line);
+    });
+}
