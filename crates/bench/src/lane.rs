@@ -144,7 +144,9 @@ impl Lane {
         }
         let never_sent = mean_gap.map_or(0.0, |mean_gap| (end as f64 - due).max(0.0) / mean_gap);
         let unanswered = self.abandon() + never_sent as u64;
-        lock(&self.tally).counts.unanswered += unanswered;
+        let counts = &mut lock(&self.tally).counts;
+        counts.unanswered += unanswered;
+        counts.never_sent += never_sent as u64;
     }
 
     /// Reads every cart, which must now show every saved write, degraded or not.

@@ -117,6 +117,9 @@ impl fmt::Display for Report {
             "wrong: {}, refused: {}, unanswered: {}",
             counts.wrong, counts.refused, counts.unanswered
         )?;
+        if counts.never_sent > 0 {
+            writeln!(f, "{} of the unanswered were never sent: too many were in flight", counts.never_sent)?;
+        }
         writeln!(
             f,
             "worst window p99: read {:.1} ms, write {:.1} ms",

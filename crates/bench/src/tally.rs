@@ -96,6 +96,8 @@ counts! {
     own_adds_missed,
     refused,
     unanswered,
+    /// Those of them that an open loop was still holding back when the run ended.
+    never_sent,
     wrong,
     audited_carts,
     exactly_audited_carts,
