@@ -32,6 +32,7 @@ const UNREACHABLE_PROBE_INTERVAL: Duration = millis(400);
 const LEAST_MARGIN: Duration = millis(6);
 /// A reply that took this much longer than the link explains has been in a queue.
 const LAG: Duration = millis(25);
+const STEADY_SPREAD_MICROS: u32 = 2000;
 const LONGEST_SAMPLE: Duration = millis(1000);
 
 /// What a reply has to wait for.
@@ -72,6 +73,16 @@ struct Link {
     estimates: [Estimate; 2],
     /// About the shortest recent round trip: what the link itself costs.
     distance: Option<u32>,
+}
+
+impl Link {
+    /// A link that has really become longer must be able to say so. Round trips that are all alike are
+    /// believed at once, because those that wait in queues never are.
+    fn allow_for_growth(&mut self) {
+        let Estimate { mean, spread } = self.estimates[Wait::Network as usize];
+        let steady = if spread <= STEADY_SPREAD_MICROS { mean.saturating_sub(4 * spread) } else { 0 };
+        self.distance = self.distance.map(|distance| distance.saturating_add(20).max(steady));
+    }
 }
 
 struct Peer {
@@ -217,10 +228,7 @@ impl Liveness {
 
     /// The silent or lagging peers that are due a probe, at most `limit`, and how many became unreachable.
     pub fn beat(&mut self, now: Time, limit: usize) -> (Vec<NodeId>, u64) {
-        // A link that has really become longer must be able to say so.
-        for distance in self.links.iter_mut().filter_map(|link| link.distance.as_mut()) {
-            *distance = distance.saturating_add(20);
-        }
+        self.links.iter_mut().for_each(Link::allow_for_growth);
         let (mut due, mut newly_unreachable) = (Vec::new(), 0);
         for (id, peer) in &mut self.peers {
             let is_silent = peer.silent_since.is_some_and(|since| now - since > SHORT_SILENCE);
@@ -246,5 +254,26 @@ impl Peer {
     fn is_reachable(&self, now: Time) -> bool {
         // A busy prober may not have got round to it, and one lost ping is not a death.
         self.silent_since.is_none_or(|since| now - since < UNREACHABLE_SILENCE || self.unanswered < 3)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_longer_link_is_believed_and_a_queue_is_not() {
+        for (round_trips, distance, is_lagging) in [([40, 42], 30..42, false), ([40, 90], 0..2, true)] {
+            let (mut liveness, node, now) = (Liveness::new(1), NodeId::of("west-1"), Time::default());
+            liveness.asked(node, 0, now);
+            liveness.timed(node, Wait::Network, millis(1));
+            for round_trip in round_trips.into_iter().cycle().take(400) {
+                liveness.timed(node, Wait::Network, millis(round_trip));
+            }
+            liveness.beat(now, 0);
+            liveness.timed(node, Wait::Network, millis(40));
+            assert!(distance.contains(&liveness.distance(0).as_millis()));
+            assert_eq!(liveness.is_lagging(node), is_lagging);
+        }
     }
 }
