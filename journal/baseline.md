@@ -41,8 +41,6 @@ Nothing after `974c8a8` moved the pipelined median. Those commits were about [ov
 
 ## What is left
 
-- A paused node costs its data center a p99 of 113 to 305 ms, where a killed one gives 37. We found this last, and have not
-  found the cause. The window around its waking is the place to look.
-- The window of a data center's outage has a write p99 over 200 ms.
+- The slowest requests have [a page of their own](slow-requests.md), and so has [HTTP](http-shortcut.md).
 - A node given four cores used little more than one, so more cores call for more nodes.
 - Full turns give 47,600 per CPU-second, so at the target's rate about two fifths of the CPU still goes on thin batches.

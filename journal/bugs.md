@@ -43,3 +43,4 @@
 | A wiped node and three new ones that were half of its seeds founded a second cluster while the old nodes were down: a stale read. | Simulator, 1 seed in 400,000 | Founding needs every seed, unless a young cluster file with no note beside it shows that this is the first ([catching up](catching-up.md#founding)) |
 | A leaver exits when one member echoes its last record, and the echo does not wait for that member's disk. If it then crashes, having told nobody, the leaver stays listed as a dead member. No write is lost and no answer is wrong. | Checking a correction to the simulator, then a story with a slow disk: 3 seeds in 8 | A pong to a member that has gone waits for the sync, and only a pong counts |
 | With W=3 and R=1, two homes that lost their disks together caught up from each other while the third was down: a stale read, not degraded. | Simulator, 1 seed in 835,000 (ledger) | A node syncs with all the other homes before it votes, whatever W is |
+| A node that woke from a pause answered its oldest requests first. Peers took that for health, and its stale round trips put off their hedges: reads of 600 ms in other data centers. | The holiday benchmark, second by second | It drops what waited, and reads go around a lagging home ([slow requests](slow-requests.md)) |

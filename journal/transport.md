@@ -15,7 +15,7 @@ once on the same machines, once for each row, so these are single runs.
 | 1% | 33.0 / 71.7, 80 | 38.1 / 73.2, 92 |
 
 Streams also set off 10 to 25 times the hedges, and cost 6 to 9% more CPU. At 1% neither holds 50 ms: two reads in a hundred
-lose a packet, and need a second round trip. Latency with no loss was not compared.
+lose a packet, and need a second round trip. ([Second copies](slow-requests.md#loss) have since cured that.) Latency with no loss was not compared.
 
 **CPU for one message**, both ends and the kernel, with no loss (`cargo run --release -p cartwheel-peers --example
 message_cost -- NODES MESSAGES_PER_TURN`). Three alternating runs, on a shared but lightly loaded machine, in ns:
