@@ -13,8 +13,9 @@ use crate::fixture::*;
 
 const VICTIM_DIR: &str = "CARTWHEEL_TEST_VICTIM_DIR";
 
-/// Runs `test` on `dir`, kills it `delay` after it says "go", and returns what it said after that.
-fn kill(test: &str, dir: &Path, delay: Duration) -> Vec<String> {
+/// Runs `test` on `dir`, kills it `delay` after it has said "go" and `awaited` more lines, and returns all
+/// that it said after "go".
+fn kill(test: &str, dir: &Path, awaited: usize, delay: Duration) -> Vec<String> {
     let mut command = Command::new(env::current_exe().unwrap());
     command
         .args(["--exact", test, "--nocapture"])
@@ -24,10 +25,12 @@ fn kill(test: &str, dir: &Path, delay: Duration) -> Vec<String> {
     let mut victim = command.spawn().unwrap();
     let mut lines = BufReader::new(victim.stderr.take().unwrap()).lines().map(Result::unwrap);
     assert_eq!(lines.next().unwrap(), "go");
+    let mut said: Vec<_> = lines.by_ref().take(awaited).collect();
     thread::sleep(delay);
     victim.kill().unwrap();
     victim.wait().unwrap();
-    lines.collect()
+    said.extend(lines);
+    said
 }
 
 #[test]
@@ -46,9 +49,10 @@ fn every_saved_commit_survives_whole() {
     }
 
     let (mut node, mut commits) = (Node::new(), 0);
-    for round in 0..40 {
+    // On a slow disk the first forty may all die while opening, so the rest are left to commit first.
+    for (awaited, round) in (0..40).map(|round| (0, round)).chain((0..10).map(|round| (1, round))) {
         let delay = Duration::from_micros(rand::rng().random_range(0..=round * 4_000));
-        let said = kill("crash::every_saved_commit_survives_whole", node.dir.path(), delay);
+        let said = kill("crash::every_saved_commit_survives_whole", node.dir.path(), awaited, delay);
         let saved = said.last().map_or(commits, |commit| commit.parse::<u32>().unwrap() + 1);
         // A copy, so that the next victim has the recovery to do, and can be killed in it.
         let copy = node.copy();
@@ -58,7 +62,7 @@ fn every_saved_commit_survives_whole() {
         commits = commits_in(&found);
         assert_eq!(found, node.expected);
     }
-    assert!(commits > 0);
+    assert!(commits >= 10);
 }
 
 #[test]
@@ -80,7 +84,7 @@ fn a_salvage_can_be_killed_at_any_point() {
     for step in 0..12 {
         let copy = node.copy();
         for _ in 0..2 {
-            kill("crash::a_salvage_can_be_killed_at_any_point", copy.dir.path(), whole * step / 10);
+            kill("crash::a_salvage_can_be_killed_at_any_point", copy.dir.path(), 0, whole * step / 10);
         }
         let (storage, found) = copy.recover();
         assert!(storage.is_salvaged() && found == node.expected);
