@@ -48,8 +48,8 @@ queue are forgotten.
 
 **Its clients** are not. Ours wait two seconds and then hand all that they had sent, 20,000 to 35,000 requests, to its two neighbours
 in one go, on the connections that carry their fresh ones. Those wait behind them. The figure follows the size of that heap
-(19,911 gave 84 ms, 35,361 gave 410), which depends on when the client next happened to read the ring. That, and not the change, is the
-difference between the columns above. A node could serve the newest requests first, but would have to read and hold the whole heap to
+(19,911 gave 84 ms, 35,361 gave 410), which depends on when the client next happened to read the ring. We think that this, and not the change, is the
+difference between the columns above, though 20,203 gave 130 after it. A node could serve the newest requests first, but would have to read and hold the whole heap to
 find them, and under a lasting overload would starve the oldest. We left it: a client that is promised 50 ms should not wait 2,000.
 [The results](../docs/results/speed.md) have both timeouts.
 
