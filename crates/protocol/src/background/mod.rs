@@ -53,8 +53,14 @@ impl Background {
         let seconds = local.pacer.refill(local.now);
         local.links.refill(seconds);
         if self.is_ready(local) {
-            self.syncs.tick(local);
-            self.handoffs.tick(local);
+            // Whichever goes first takes the credit, and a move may want all of it for hours.
+            if local.rng.bool() {
+                self.syncs.tick(local);
+                self.handoffs.tick(local);
+            } else {
+                self.handoffs.tick(local);
+                self.syncs.tick(local);
+            }
             self.catch_up.credit(local, self.syncs.take_finished());
         }
     }
