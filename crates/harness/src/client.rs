@@ -43,19 +43,29 @@ impl Client {
         headers: &[(&str, &str)],
         body: &[u8],
     ) -> Result<Answer, Failure> {
-        let mut connection = match self.connection.take().filter(Connection::is_open) {
-            Some(connection) => connection,
-            None => Connection::open(self.addr, self.timeout).map_err(Failure::NotSent)?,
-        };
         let (addr, length) = (self.addr, body.len());
         let mut head = format!("{method} {path} HTTP/1.1\r\nhost: {addr}\r\ncontent-length: {length}\r\n");
         for (name, value) in headers {
             head += &format!("{name}: {value}\r\n");
         }
         let request = [head.as_bytes(), b"\r\n", body].concat();
-        let (status, body) = connection.exchange(&request, self.timeout).map_err(Failure::Unanswered)?;
-        self.connection = Some(connection);
+        let (status, body) =
+            self.on_connection(|connection, timeout| connection.exchange(&request, timeout))?;
         Ok(Answer { status, body })
+    }
+
+    /// The connection is kept only if the exchange succeeds, so no answer is taken for a later request's.
+    pub(crate) fn on_connection<T>(
+        &mut self,
+        exchange: impl FnOnce(&mut Connection, Duration) -> std::io::Result<T>,
+    ) -> Result<T, Failure> {
+        let mut connection = match self.connection.take().filter(Connection::is_open) {
+            Some(connection) => connection,
+            None => Connection::open(self.addr, self.timeout).map_err(Failure::NotSent)?,
+        };
+        let answer = exchange(&mut connection, self.timeout).map_err(Failure::Unanswered)?;
+        self.connection = Some(connection);
+        Ok(answer)
     }
 
     pub fn send_json(

@@ -208,7 +208,8 @@ impl Cluster {
     }
 
     pub fn target(&self, name: &str) -> Target {
-        Target { name: name.into(), addr: self.node(name).http_addr }
+        let node = self.node(name);
+        Target { name: name.into(), addr: node.http_addr, redis_addr: Some(node.redis_addr) }
     }
 
     pub fn targets(&self) -> Vec<Target> {

@@ -42,25 +42,35 @@ impl Connection {
 
     /// Sends a whole request, and returns the answer's status and body.
     pub fn exchange(&mut self, request: &[u8], timeout: Duration) -> io::Result<(u16, Vec<u8>)> {
-        let deadline = Instant::now() + timeout;
-        self.stream.set_write_timeout(Some(timeout))?;
-        self.stream.write_all(request)?;
-        let mut received = Vec::new();
-        let (status, head, length) = loop {
-            self.receive(&mut received, deadline)?;
-            if let Some(parsed) = parse_head(&received)? {
-                break parsed;
-            }
-        };
-        while received.len() < head + length {
-            self.receive(&mut received, deadline)?;
-        }
-        let body = received.split_off(head);
-        if String::from_utf8_lossy(&received).contains("\r\nconnection: close\r\n") {
+        let (status, head, body) = self.exchange_until(request, timeout, |received| {
+            let Some((status, head, length)) = parse_head(received)? else { return Ok(None) };
+            let (head, body) = received.split_at(head);
+            Ok((body.len() >= length).then(|| (status, head.to_vec(), body.to_vec())))
+        })?;
+        if String::from_utf8_lossy(&head).contains("\r\nconnection: close\r\n") {
             // So that `is_open` need not race the server's own close.
             let _ = self.stream.shutdown(std::net::Shutdown::Both);
         }
         Ok((status, body))
+    }
+
+    /// Sends a whole request, and receives until `parse` finds a whole answer.
+    pub fn exchange_until<T>(
+        &mut self,
+        request: &[u8],
+        timeout: Duration,
+        parse: impl Fn(&[u8]) -> io::Result<Option<T>>,
+    ) -> io::Result<T> {
+        let deadline = Instant::now() + timeout;
+        self.stream.set_write_timeout(Some(timeout))?;
+        self.stream.write_all(request)?;
+        let mut received = Vec::new();
+        loop {
+            self.receive(&mut received, deadline)?;
+            if let Some(answer) = parse(&received)? {
+                return Ok(answer);
+            }
+        }
     }
 
     fn receive(&mut self, received: &mut Vec<u8>, deadline: Instant) -> io::Result<()> {

@@ -27,6 +27,7 @@ mod overload;
 mod plot;
 mod process;
 mod recorder;
+mod redis;
 mod report;
 mod schedule;
 mod shopper;

@@ -130,7 +130,16 @@ fn overload(OverloadArgs { binary, seconds, cpus }: OverloadArgs) -> Result<Exit
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn record(args: RecordArgs) -> Result<()> {
+fn record(mut args: RecordArgs) -> Result<()> {
+    if args.workload.redis > 0.0 {
+        let status = Client::new(args.nodes[0].addr).status()?;
+        for node in &mut args.nodes {
+            let mut members = status["members"].as_array().into_iter().flatten();
+            let member = members.find(|member| member["name"] == *node.name);
+            let addr = member.and_then(|member| member["redis_addr"].as_str()?.parse().ok());
+            node.redis_addr = Some(addr.with_context(|| format!("{} has no Redis address", node.name))?);
+        }
+    }
     let mut history = History::default();
     history.setup.nodes = args.nodes.iter().map(|node| node.name.clone()).collect();
     history.setup.n = Client::new(args.nodes[0].addr).replicas("carts/any")?.len() as u8;

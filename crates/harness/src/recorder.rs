@@ -19,6 +19,7 @@ use crate::{Client, now, wait_for};
 pub struct Target {
     pub name: String,
     pub addr: SocketAddr,
+    pub redis_addr: Option<SocketAddr>,
 }
 
 impl std::str::FromStr for Target {
@@ -27,7 +28,7 @@ impl std::str::FromStr for Target {
     fn from_str(text: &str) -> Result<Self> {
         let (name, addr) = text.split_once('=').context("write it as NAME=IP:PORT")?;
         let addr = std::net::ToSocketAddrs::to_socket_addrs(addr)?.next().context("no such host")?;
-        Ok(Self { name: name.into(), addr })
+        Ok(Self { name: name.into(), addr, redis_addr: None })
     }
 }
 
@@ -42,11 +43,17 @@ pub struct Workload {
     /// Decides what the shoppers do and, in a run, the faults
     #[arg(long, default_value_t = Self::default().seed)]
     pub seed: u64,
+    /// Have them all ask about one key at the same instant, again and again, so that requests share convoys
+    #[arg(long)]
+    pub rush: bool,
+    /// The share of them that use the Redis protocol
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    pub redis: f64,
 }
 
 impl Default for Workload {
     fn default() -> Self {
-        Self { shoppers: 27, rate: 400, seed: 1 }
+        Self { shoppers: 27, rate: 400, seed: 1, rush: false, redis: 0.0 }
     }
 }
 

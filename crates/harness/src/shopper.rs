@@ -20,11 +20,13 @@ use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 
 use crate::recorder::Shop;
-use crate::{Answer, Client, Failure, Target, now};
+use crate::{Answer, Client, Failure, Target, now, redis};
 
 /// How many keys are busy at once, and for how long each is.
 const BUSY_KEYS: u64 = 20;
 const KEY_LIFE: Time = 6 * SECOND;
+/// In a rush, how many waves go to one key before the next.
+const WAVES_PER_KEY: u64 = 4;
 const ATTEMPTS: usize = 4;
 const SHARED_ITEMS: [&str; 3] = ["mug", "cup", "pot"];
 
@@ -58,6 +60,7 @@ pub(crate) struct Shopper {
     shop: Arc<Shop>,
     number: usize,
     rng: StdRng,
+    uses_redis: bool,
     /// Where it shops for a while after its own node has failed it.
     refuge: Option<(Target, Time)>,
     clients: HashMap<SocketAddr, Client>,
@@ -69,20 +72,28 @@ impl Shopper {
     pub fn new(shop: Arc<Shop>, number: usize) -> Self {
         let rng = StdRng::seed_from_u64(shop.workload.seed << 16 | number as u64);
         let (refuge, clients, memory, record) = Default::default();
-        Self { shop, number, rng, refuge, clients, memory, record }
+        let uses_redis = (number as f64) < shop.workload.redis * shop.workload.shoppers as f64;
+        Self { shop, number, rng, uses_redis, refuge, clients, memory, record }
     }
 
     pub fn run(mut self) -> Vec<Operation> {
         let pace = self.shop.workload.shoppers as f64 / f64::from(self.shop.workload.rate);
         while !self.shop.closed.load(Ordering::Relaxed) {
             let (start, sent) = (now(), self.record.len());
-            let (key, habit) = self.pick_key();
+            let slot = match self.shop.workload.rush {
+                true => self.wait_for_wave(pace) / WAVES_PER_KEY % BUSY_KEYS,
+                false => self.rng.random_range(0..BUSY_KEYS),
+            };
+            let (key, habit) = self.pick_key(slot);
             let writes = self.rng.random_bool(0.6);
             if !writes || (habit != Habit::Counter && self.rng.random_bool(0.5)) {
                 self.read(&key);
             }
             if writes {
                 self.write(&key, habit);
+            }
+            if self.shop.workload.rush {
+                continue;
             }
             let owed = pace * (self.record.len() - sent) as f64 * self.rng.random_range(0.0..2.0);
             std::thread::sleep(
@@ -92,8 +103,14 @@ impl Shopper {
         self.record
     }
 
-    fn pick_key(&mut self) -> (Key, Habit) {
-        let slot = self.rng.random_range(0..BUSY_KEYS);
+    /// Returns the wave's number.
+    fn wait_for_wave(&self, pace: f64) -> u64 {
+        let (period, time) = (((pace * SECOND as f64) as Time).max(1), now());
+        std::thread::sleep(Duration::from_nanos(period - time % period));
+        time / period
+    }
+
+    fn pick_key(&mut self, slot: u64) -> (Key, Habit) {
         let mut generation = (now() - self.shop.opened + slot * KEY_LIFE / BUSY_KEYS) / KEY_LIFE;
         if self.rng.random_bool(0.15) {
             generation = self.rng.random_range(0..=generation);
@@ -118,16 +135,22 @@ impl Shopper {
         let mut read =
             Read { r: self.pick_quorums().0, strict: self.rng.random_bool(0.15), ..Read::default() };
         let mut path = format!("/v1/{key}?r={}&strict={}", read.r, read.strict);
+        let mut tokens = Vec::new();
         if self.rng.random_bool(0.3) {
             for (id, token) in self.memory.get(key).map_or(&[][..], |memory| &memory.tokens) {
                 read.after.push(*id);
                 path += &format!("&after={token}");
+                tokens.push(token.clone());
             }
         }
-        let mut page = String::new();
+        let (mut page, uses_redis) = (None::<String>, self.uses_redis);
         loop {
-            let url = format!("{path}{page}");
-            let (id, answer) = self.send(key, Request::Read(read.clone()), false, |client| client.get(&url));
+            let send = |client: &mut Client| match &page {
+                _ if uses_redis => redis::read(client, key, &read, &tokens, page.as_deref()),
+                Some(page) => client.get(&format!("{path}&page={page}")),
+                None => client.get(&path),
+            };
+            let (id, answer) = self.send(key, Request::Read(read.clone()), false, send);
             let Some(answer) = answer else { return };
             let memory = self.memory.entry(key.clone()).or_default();
             if memory.context.is_none() || self.rng.random_bool(0.8) {
@@ -136,7 +159,7 @@ impl Shopper {
                     answer["items"].as_object().into_iter().flat_map(|items| items.keys().cloned()).collect();
             }
             let Some(next) = answer["next"].as_str() else { return };
-            (read.page, page) = (Some(id), format!("&page={next}"));
+            (read.page, page) = (Some(id), Some(next.into()));
         }
     }
 
@@ -159,9 +182,11 @@ impl Shopper {
             idempotency_key: retries.then(|| self.shop.next_id()),
             changes,
         };
-        let (context, opened) = (context.as_ref().map(|(_, context)| context.as_str()), self.shop.opened);
+        let context = context.as_ref().map(|(_, context)| context.as_str());
+        let name = write.idempotency_key.map(|number| format!("{:x}-{number}", self.shop.opened));
+        let send_write = if self.uses_redis { redis::write } else { send_write };
         for _ in 0..if retries { ATTEMPTS } else { 1 } {
-            let send = |client: &mut Client| send_write(client, key, &write, context, opened);
+            let send = |client: &mut Client| send_write(client, key, &write, context, name.as_deref());
             let (id, answer) = self.send(key, Request::Write(write.clone()), retries, send);
             let Some(answer) = answer else { continue };
             let memory = self.memory.entry(key.clone()).or_default();
@@ -207,7 +232,8 @@ impl Shopper {
         send: impl FnOnce(&mut Client) -> Result<Answer, Failure>,
     ) -> (OperationId, Option<Value>) {
         let target = self.pick_target();
-        let client = self.clients.entry(target.addr).or_insert_with(|| Client::new(target.addr));
+        let addr = if self.uses_redis { target.redis_addr.expect("a Redis address") } else { target.addr };
+        let client = self.clients.entry(addr).or_insert_with(|| Client::new(addr));
         // Only a write that is waited for can prove a refusal. Only one that is not, a race with its retry.
         client.timeout = match (&request, will_retry) {
             (Request::Write(_), false) => Duration::from_nanos(Setup::default().patience + SECOND / 10),
@@ -269,11 +295,10 @@ fn send_write(
     key: &Key,
     write: &Write,
     context: Option<&str>,
-    run: Time,
+    idempotency_key: Option<&str>,
 ) -> Result<Answer, Failure> {
     let path = format!("/v1/{key}?w={}", write.w);
-    let idempotency_key = write.idempotency_key.map(|number| format!("{run:x}-{number}"));
-    let mut headers = Vec::from_iter(idempotency_key.as_deref().map(|key| ("idempotency-key", key)));
+    let mut headers = Vec::from_iter(idempotency_key.map(|key| ("idempotency-key", key)));
     let context_header = context.map(|context| ("cartwheel-context", context));
     let mut changes = Vec::new();
     for change in &write.changes {
@@ -328,7 +353,7 @@ pub(crate) fn contents(key: &Key, listed: &Value) -> Result<Contents> {
 }
 
 /// A value is its name many times over, so that a flipped bit anywhere shows.
-fn value(name: &str) -> String {
+pub(crate) fn value(name: &str) -> String {
     format!("{name};").repeat(if name.ends_with("00") { 2000 } else { 8 })
 }
 
