@@ -94,7 +94,7 @@ impl Ledger {
         self.accounts.iter().filter_map(change).collect()
     }
 
-    /// A node has changed a row on its disk. `homes` is how many it believes the key to have.
+    /// A node has changed a row on its disk. If it let rows go, `homes` is how many it had handed them to.
     pub fn stored(&mut self, host: Host, key: &Key, row: Row, homes: Option<usize>) {
         let account = self.accounts.get_mut(key).expect("only known keys change");
         if !self.audits {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cartwheel_protocol::{Destination, Message, Node, Output, Time, Traffic};
+use cartwheel_ring::Partition;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Cluster, Event, Host, Packet, REOPEN_DELAY};
@@ -61,7 +62,14 @@ impl Cluster {
     pub(super) fn drive<T>(&mut self, host: Host, event: impl FnOnce(&mut Node, Time) -> T) -> T {
         let clock = self.machines[host].clock;
         let now = clock.read(self.now);
+        let released = self.node_mut(host).counters().rows_released;
         let result = event(self.node_mut(host), now);
+        if self.node_mut(host).counters().rows_released > released {
+            // Every partition has the same number.
+            let homes = self.node_mut(host).ring().homes(Partition(0)).len();
+            let fewest = &mut self.machines[host].handed_to.next_batch;
+            *fewest = Some(fewest.map_or(homes, |fewest| fewest.min(homes)));
+        }
         let mut has_left = false;
         while let Some(output) = self.node_mut(host).poll_output() {
             match output {
@@ -80,6 +88,7 @@ impl Cluster {
         let machine = &mut self.machines[host];
         let process = machine.process.as_mut().expect("it is running");
         if let Some(batch) = process.node.take_batch() {
+            machine.handed_to.this_batch = machine.handed_to.next_batch.take();
             machine.disk.begin(batch, self.rng.bool());
             let takes = any_duration(&mut self.rng, machine.sync_time / 8, machine.sync_time);
             self.agenda.schedule(self.now + takes, (host, Event::Synced { mount: machine.mount }));
@@ -179,6 +188,7 @@ impl Cluster {
             machine.disk.end(lands);
             self.observe(host);
         }
+        self.machines[host].handed_to = Default::default();
     }
 
     fn reopen_disk(&mut self, host: Host) {
@@ -189,9 +199,9 @@ impl Cluster {
 
     /// Shows the ledger a disk that has just changed, and has no batch in flight.
     pub(super) fn observe(&mut self, host: Host) {
+        let homes = self.machines[host].handed_to.this_batch.take();
         for (key, row) in self.machines[host].disk.look(|disk| self.ledger.changes(host, disk)) {
             trace!(self, "{} has {key:?} on disk as {row:?}", self.name(host));
-            let homes = self.node(host).map(|node| node.ring().homes(self.layout.partition_of(&key)).len());
             self.ledger.stored(host, &key, row, homes);
         }
     }

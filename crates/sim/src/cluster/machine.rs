@@ -24,6 +24,8 @@ pub struct Machine {
     pub is_full: bool,
     /// Rises whenever the node lets go of the disk, which voids what was pending on it.
     pub mount: u32,
+    /// If rows are being let go: how many homes they were handed to. The ring may change before the sync.
+    pub handed_to: HandedTo,
     pub process: Option<Process>,
     pub standing: Standing,
     /// Once it has left: those who knew so when it did, or were down and might have.
@@ -31,6 +33,12 @@ pub struct Machine {
     /// The entries in the history for what is wrong with it now.
     pub down: Option<usize>,
     pub disk_failing: Option<usize>,
+}
+
+#[derive(Default)]
+pub struct HandedTo {
+    pub next_batch: Option<usize>,
+    pub this_batch: Option<usize>,
 }
 
 /// What the operator means a machine to be.

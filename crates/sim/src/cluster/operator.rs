@@ -34,6 +34,7 @@ impl Cluster {
             sync_time: SYNC_TIME,
             is_full: false,
             mount: 0,
+            handed_to: Default::default(),
             process: None,
             standing: Standing::Member,
             witnesses: Vec::new(),
