@@ -44,3 +44,6 @@
 | A leaver exits when one member echoes its last record, and the echo does not wait for that member's disk. If it then crashes, having told nobody, the leaver stays listed as a dead member. No write is lost and no answer is wrong. | Checking a correction to the simulator, then a story with a slow disk: 3 seeds in 8 | A pong to a member that has gone waits for the sync, and only a pong counts |
 | With W=3 and R=1, two homes that lost their disks together caught up from each other while the third was down: a stale read, not degraded. | Simulator, 1 seed in 835,000 (ledger) | A node syncs with all the other homes before it votes, whatever W is |
 | A node that woke from a pause answered its oldest requests first. Peers took that for health, and its stale round trips put off their hedges: reads of 600 ms in other data centers. | The holiday benchmark, second by second | It drops what waited, and reads go around a lagging home ([slow requests](slow-requests.md)) |
+| A hot cart of ever-new items that fell behind grew with the writes in flight, fell to no answers, and refused writes. That breaks P2. No wrong answer. | The hot cart scenario, on starved cores | [Convoys](convoys.md) |
+| A write was refused when its only possible stand-ins were too slow to be chosen, though they were reachable. | Reading the code, then a story | Members that have not been asked count as reachable |
+| A write whose confirmations all took over two seconds was refused after 15, though the nodes and their disks worked. | Reading the code, then a story | Late confirmations keep it alive |

@@ -59,4 +59,4 @@ target is to keep 80% of the goodput. Other work shared those cores, so the figu
 
 Memory levels off after about ten seconds, and no run refused, lost or misreported anything. Goodput fell short in four of the
 first six runs. The last three came after [admission](admission.md) was changed, and ran at once, each on cores of its own, beside another
-benchmark; their memory is the last second's. One of the three still falls short.
+benchmark; their memory is the last second's. One of the three still falls short. [It was mended later](convoys.md#twice-saturation).

@@ -60,7 +60,7 @@ machines, so trust the packets more than the percentages.
   late removes, which carry old contexts, lose the race with adds of new items. We did not confirm it.
 - **A hot cart's reads do not scale with its coordinators.** One that is not a home must fetch two whole rows, and the
   rows are large because of the writes in flight. In the rehearsal this saturated a machine that also held 49 other nodes,
-  and four writes through it went unanswered for five seconds. Not fixed. Ring-aware clients avoid it.
+  and four writes through it went unanswered for five seconds. Ring-aware clients avoid it. [Convoys](convoys.md) came later, and were tried on 150 nodes.
 - **Stalls that were not ours.** Single nodes seemed to stop for up to a second. Two separate clusters on the same
   machines did so in the same ten seconds between the same two machines, and a sleeping process saw no stall: it was the
   tunnel between them. The watch now records both the machine's stalls and the latency at the coordinator.
