@@ -47,3 +47,5 @@
 | A hot cart of ever-new items that fell behind grew with the writes in flight, fell to no answers, and refused writes. That breaks P2. No wrong answer. | The hot cart scenario, on starved cores | [Convoys](convoys.md) |
 | A write was refused when its only possible stand-ins were too slow to be chosen, though they were reachable. | Reading the code, then a story | Members that have not been asked count as reachable |
 | A write whose confirmations all took over two seconds was refused after 15, though the nodes and their disks worked. | Reading the code, then a story | Late confirmations keep it alive |
+| Background traffic passed the cap on a link threefold: only rows were paid for, and an offer that was turned down came again. | A story with a cap low enough to bind | Whoever asks pays for the request and its reply ([pacing](pacing.md)) |
+| Reads that had to go around new homes counted as late, and so held the move that would end that at its slowest. | Logging each late read in a burst of churn | They are not counted |
