@@ -60,7 +60,7 @@ second one. From the data directories and the network alone, the two cases are t
 | The same, and **a note outside the data directory** (chosen) | A wipe no longer hides that there was a cluster |
 
 A node writes the note beside the cluster file when it first belongs to a founded cluster. Half of the seeds will do only if this
-node and every seed it reached could have written one and have not. Anything doubtful (an old file, a read-only directory, an
+node and every node that it has met could have written one and have not. Anything doubtful (an old file, a read-only directory, an
 unreadable note) means every seed. We would rather not write outside the data directory, and did not put the note in the cluster
 file itself, which holds secrets and is often owned by other tools. The hour stays, for machines that are replaced whole. It is
 the one use of the wall clock.

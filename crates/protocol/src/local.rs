@@ -104,6 +104,7 @@ impl Local {
             self.store.put_member(record);
         }
         self.store.put_founded(self.view.founded);
+        self.outputs.extend(self.view.founded.then_some(Output::Founded));
 
         self.standings = Standings::new(&self.settings.layout);
         self.standings.restore(stored.tenures, is_same_ring, &mut self.store);

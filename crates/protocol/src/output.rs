@@ -20,7 +20,7 @@ pub enum Output {
     /// A read failed, and the node has let go of its disk; it goes on coordinating. Forget the batch in
     /// flight, open the disk again, and call [`Node::replace_disk`](crate::Node::replace_disk).
     DiskFailed(DiskError),
-    /// The node is now part of a founded cluster. Remember that somewhere other than its disk, for
+    /// The node is part of a founded cluster. Remember that somewhere other than its disk, for
     /// [`Settings::expects_new_cluster`](crate::Settings::expects_new_cluster).
     Founded,
     /// The node has left or been removed, has handed everything over, and may exit.

@@ -35,7 +35,7 @@ const MAX_SEEDS: usize = 256;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Seed {
     Silent,
-    Reached { expects_new_cluster: bool },
+    Reached,
     Myself,
 }
 
@@ -125,9 +125,7 @@ impl Gossip {
                 if let Some(seed) = theirs.seed.and_then(|seed| self.seeds.get_mut(seed as usize))
                     && agrees
                 {
-                    let Greeting { expects_new_cluster, .. } = theirs;
-                    *seed =
-                        if from == local.me { Seed::Myself } else { Seed::Reached { expects_new_cluster } };
+                    *seed = if from == local.me { Seed::Myself } else { Seed::Reached };
                 }
                 // While a rumour is doing its rounds, lists differ for a reason that will pass.
                 if !agrees && local.now - self.changed >= 2 * redraw_interval(local) {
@@ -150,6 +148,7 @@ impl Gossip {
     /// Says whether the sender holds the same list.
     fn greeted(&mut self, local: &mut Local, from: NodeId, theirs: &Greeting) -> bool {
         self.learn(local, [theirs.sender.clone()]);
+        local.settings.expects_new_cluster &= theirs.expects_new_cluster && !theirs.founded;
         for node in theirs.unreachable.iter().copied().take(MAX_UNREACHABLE_NAMED) {
             let is_news = node != local.me && local.view.is_present(node) && !local.liveness.is_awaited(node);
             if is_news && self.checks_left > 0 {
@@ -205,7 +204,7 @@ impl Gossip {
 
     /// A few wiped nodes that can reach only each other look just like a new cluster. What tells them
     /// apart is their seeds, so those must have been reached, and found none older. Half will do
-    /// if all of them know that they were not wiped.
+    /// only while nobody that this node has met knows of an earlier founding.
     fn consider_founding(&mut self, local: &mut Local) {
         if local.view.founded {
             return;
@@ -215,9 +214,7 @@ impl Gossip {
         let is_whole = (0..layout.datacenters.len())
             .all(|dc| local.view.ring().members_in(dc) >= layout.replicas_per_dc);
         let is_vouched_for = self.is_echoed || layout.replicas() == 1;
-        let reached = |expects_new_cluster| count(Seed::Reached { expects_new_cluster });
-        let is_surely_new = local.settings.expects_new_cluster && reached(false) == 0;
-        let may_be_silent = if is_surely_new { reached(true) } else { 0 };
+        let may_be_silent = if local.settings.expects_new_cluster { count(Seed::Reached) } else { 0 };
         if is_whole && is_vouched_for && count(Seed::Silent) <= may_be_silent {
             self.may_rejoin = false;
             found(local);

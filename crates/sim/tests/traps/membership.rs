@@ -68,15 +68,18 @@ fn wiped_nodes_that_cannot_reach_their_seeds_do_not_found_a_second_cluster() {
 
 /// Found by random search. Four of the five seeds are among the wiped.
 #[test]
-fn one_silent_seed_stops_them_if_any_seed_knows_that_it_was_wiped() {
-    let mut cluster = Cluster::settled(Shape::default(), 0);
-    let lost = [0, 1, 2, 3, 7, 8];
-    cluster.isolate(&lost);
-    cluster.wipe(0);
-    lost[1..].iter().for_each(|host| cluster.replace_machine(*host));
-    lost.into_iter().for_each(|host| cluster.start(host));
-    cluster.run_for(seconds(30));
-    assert!(lost.iter().all(|host| !cluster.node(*host).unwrap().status().founded));
+fn one_silent_seed_stops_them_if_any_of_them_knows_that_it_was_wiped() {
+    // The one with a note is a seed, and then it is not.
+    for wiped in [0, 8] {
+        let mut cluster = Cluster::settled(Shape::default(), 0);
+        let lost = [0, 1, 2, 3, 7, 8];
+        cluster.isolate(&lost);
+        lost.into_iter().filter(|host| *host != wiped).for_each(|host| cluster.replace_machine(host));
+        cluster.wipe(wiped);
+        lost.into_iter().for_each(|host| cluster.start(host));
+        cluster.run_for(seconds(30));
+        assert!(lost.iter().all(|host| !cluster.node(*host).unwrap().status().founded));
+    }
 }
 
 #[test]
