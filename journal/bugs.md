@@ -49,3 +49,4 @@
 | A write whose confirmations all took over two seconds was refused after 15, though the nodes and their disks worked. | Reading the code, then a story | Late confirmations keep it alive |
 | Background traffic passed the cap on a link threefold: only rows were paid for, and an offer that was turned down came again. | A story with a cap low enough to bind | Whoever asks pays for the request and its reply ([pacing](pacing.md)) |
 | Reads that had to go around new homes counted as late, and so held the move that would end that at its slowest. | Logging each late read in a burst of churn | They are not counted |
+| A node paused while two homes were down, and woke after they were back, still taking them for dead. It gave up a retry's claim at once and stored it on stand-ins with new dots: units counted twice, through the pause of one node. | Simulator, 1 seed in 1,000,000 | After a long pause every peer's silence starts again |

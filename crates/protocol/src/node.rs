@@ -25,6 +25,8 @@ const BEAT: Duration = millis(100);
 
 /// A node that is this late for a tick was paused, or starved of the processor.
 const PAUSE: Duration = millis(25);
+/// After one this long, any peer that was silent may have come back.
+const LONG_PAUSE: Duration = millis(300);
 
 pub struct Node {
     local: Local,
@@ -245,6 +247,9 @@ impl Node {
         let allowed = (self.next_tick - self.local.real_now) + PAUSE;
         self.local.now += elapsed.min(allowed);
         self.local.real_now += elapsed;
+        if elapsed > allowed + LONG_PAUSE {
+            self.local.liveness.forgive(self.local.now);
+        }
     }
 
     fn finish(&mut self) {

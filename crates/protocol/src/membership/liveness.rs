@@ -165,6 +165,13 @@ impl Liveness {
         self.peers.get(&node).is_some_and(|peer| now < peer.catching_up_until)
     }
 
+    /// Every silence starts again, so that nobody is given up on without being asked.
+    pub fn forgive(&mut self, now: Time) {
+        for peer in self.peers.values_mut() {
+            (peer.silent_since, peer.unanswered) = (peer.silent_since.and(Some(now)), 0);
+        }
+    }
+
     pub fn forget(&mut self, node: NodeId) {
         self.peers.remove(&node);
     }

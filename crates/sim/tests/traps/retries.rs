@@ -39,6 +39,26 @@ fn a_paused_first_attempt_does_not_double_its_retry_whenever_it_was_paused() {
     }
 }
 
+/// Found by random search: it went ahead on stand-ins, without waiting for homes that it still took for dead.
+#[test]
+fn a_node_that_wakes_from_a_pause_asks_the_homes_that_were_down_before_it() {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = nine(&key);
+    [b, c].into_iter().for_each(|home| cluster.crash(home));
+    cluster.save(a, &key, add("pen", 1));
+    cluster.run_for(seconds(1));
+    cluster.pause(a);
+    [b, c].into_iter().for_each(|home| cluster.start(home));
+    cluster.run_for(seconds(5));
+
+    let paused = cluster.begin(a, &key, add_once("mug"));
+    cluster.save(b, &key, add_once("mug"));
+    cluster.resume(a);
+    cluster.wait(paused);
+    cluster.finish();
+    assert_eq!(cluster.shows(b, &key), "1 mug, 1 pen");
+}
+
 /// Found by random search: two attempts swapped dots for ever beside a third that had gone ahead.
 #[test]
 fn three_attempts_at_once_agree_however_they_are_spaced() {
