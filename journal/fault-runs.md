@@ -28,7 +28,7 @@ rare events to meet, and these runs cause one trouble at a time.
 ## Again, after the last fixes
 
 `scripts/faults --rate 2000 --shoppers 90` on 9074595, with new seeds, once each, side by side on a busy shared machine. Each went
-through all 23 troubles. The first is [the published report](../docs/faults/report.md).
+through all 23 troubles.
 
 | Options | N | Operations | Anomalies | Writes saved | Excused by a lost disk | Fresh reads | Retries held to once / allowed to double | Worst p99 of a trouble, read / write |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
@@ -39,6 +39,30 @@ Two troubles were mild at N=6: the full disk degraded no write, and the deleted 
 speak only HTTP. Neither run says anything of syncing, or of P5's 50 ms.
 
 Two fixes followed, to leaving and to catching up. One more run at N=3, on 1ad0180, had no anomaly in 183,849 saved writes.
+
+## On the final code
+
+**The workload had gone blind.** Convoys changed how every request travels, and the fault runs passed. But the nodes' counters showed
+that 7 of 366,000 requests had shared one: twenty busy keys over nine nodes are not hot. `--rush` sends all the shoppers to one key at
+the same instant, and `--redis` sends some through the door that no fault run had used. The usual workload is as it was.
+
+Each run is of all 23 troubles on bc8e6d5, once, on a rented machine with eight cores. The first is
+[the published report](../docs/faults/report.md). The same six had no anomaly on 1b83ed2 either.
+
+| Options | N | Operations | Anomalies | Writes saved | Excused by a lost disk | Reads / writes that shared a convoy | Worst p99 of a trouble, read / write |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `--rate 2000 --shoppers 90` | 3 | 385,045 | 0 | 183,653 | 14,709 | 7 / 6 | 259 / 128 ms |
+| The same, `--replicas-per-dc 2` | 6 | 452,937 | 0 | 216,636 | 17,402 | 4 / 3 | 353 / 386 ms |
+| The first, `--redis 0.5 --hold 8 --seed 5` | 3 | 495,108 | 0 | 231,051 | 18,695 | 14 / 2 | 288 / 239 ms |
+| `--rush --redis 0.33 --rate 2500 --shoppers 360 --seed 3` | 3 | 724,266 | 0 | 338,169 | 27,226 | 100,801 / 66,490 | 977 / 1,833 ms |
+| `--rush --redis 0.5 --rate 2500 --shoppers 360 --replicas-per-dc 2 --seed 4` | 6 | 868,282 | 0 | 406,562 | 31,980 | 80,288 / 37,511 | 1,006 / 1,846 ms |
+| `--rush --redis 0.33 --rate 5000 --shoppers 720 --seed 6` | 3 | 1,477,127 | 0 | 689,769 | 54,952 | 285,411 / 249,522 | 403 / 2,045 ms |
+
+The write p99s near two seconds are from pausing seven nodes of nine: over 1% of those writes were sent to a paused node, and waited for it.
+They were 0.5 to 0.7 s on 1b83ed2, so we suspected the last fix, which acts on waking. But two runs on 03c7ee1 also gave 1.8 s.
+
+The HTTP shortcut was compared with hyper, on 20,000 damaged pipelines sent to each. Thirteen differed, and only in whether a last,
+malformed request got a 400 before the connection closed.
 
 ## Overload: a miss
 
@@ -60,3 +84,4 @@ target is to keep 80% of the goodput. Other work shared those cores, so the figu
 Memory levels off after about ten seconds, and no run refused, lost or misreported anything. Goodput fell short in four of the
 first six runs. The last three came after [admission](admission.md) was changed, and ran at once, each on cores of its own, beside another
 benchmark; their memory is the last second's. One of the three still falls short. [It was mended later](convoys.md#twice-saturation).
+Three runs on bc8e6d5, on a rented machine of their own, kept 121, 108 and 104% of 90,000 to 102,000 operations a second, in at most 133 MiB.

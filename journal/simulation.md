@@ -56,6 +56,9 @@ the acknowledgement from before a wipe, which takes five events in order within 
   wanted six copies on five homes after a crash; and its operator never removed a leaver whose one witness had been wiped.
   That last correction at first excused too much: it applied once *any* disk had been lost, and so hid a bug in which the
   witness only crashes ([bugs.md](bugs.md)). It now applies only when a node that may have heard has lost its disk.
+- A sixth was the ledger's. It counted a key's homes when a release reached the disk. In seed 2367734 a data center was empty, a node
+  rightly handed a write to the two homes that there were, and a third joined 2 ms later, before the sync. It now counts them at
+  the release, which also stops a ring that shrinks meanwhile from excusing anything. The planted bugs are all still caught.
 - We took 230,000 clean seeds for good evidence. Reading the code then found two stale reads in that same commit. One needs a
   sync that takes seconds, a handoff and a change of ring back again, all at once.
 
@@ -66,6 +69,11 @@ seeds. Asking for more than half would have passed that seed and fixed nothing; 
 
 Another: at W=3, two homes lost their disks together and caught up from each other, since N−W+1 is one. A node now syncs with all N−1
 others, as it already did at W=2. The price is at N=6 and W=4: no voting after a restart while a data center is out.
+
+A third: a node's clock stands still while it is paused, so that its peers are not blamed for the pause. But that also kept its
+suspicions fresh. It woke nine seconds later, sure that two homes were still dead, and doubled a retry. We could have made every claim
+wait for suspects, but that would slow each keyed write for the whole of a split. Instead a pause of over 300 ms starts every silence
+again, which costs only the first moments after waking.
 
 ## What it cannot see
 
