@@ -163,7 +163,7 @@ impl Bench {
                     meter.add(read_at(Instant::now() + CPU_INTERVAL));
                 }
                 meter.add(read_at(end));
-                meter.seconds
+                meter
             })
         });
 
@@ -183,7 +183,12 @@ impl Bench {
             Ok(())
         };
         self.on_every_lane(run, progress).expect("a lane's run does not fail");
-        self.server_cpu_seconds = meter.map_or(0.0, |meter| meter.join().expect("the meter does not panic"));
+        if let Some(meter) = meter.map(|meter| meter.join().expect("the meter does not panic")) {
+            self.server_cpu_seconds = meter.seconds;
+            let members: usize = lock(&self.ring).dcs.iter().map(|dc| dc.members.len()).sum();
+            lock(&self.lanes[0].tally).counts.unmetered_nodes =
+                members.saturating_sub(meter.last_read) as u64;
+        }
     }
 
     /// Reads every cart once more, and reports.

@@ -127,6 +127,10 @@ impl fmt::Display for Report {
         )?;
         write!(f, "ops per second: {:.0} (over {seconds} s, seed {seed})", self.ops_per_second)?;
         if let Some(rate) = self.ops_per_server_cpu_second {
+            if counts.unmetered_nodes > 0 {
+                let missing = counts.unmetered_nodes;
+                write!(f, "\n{missing} nodes gave no CPU time at the end, so what follows may flatter them")?;
+            }
             write!(f, "\nserver cores busy: {:.2}", self.tally.server_cpu_seconds / *seconds as f64)?;
             write!(f, "\nops per server CPU-second: {rate:.0}")?;
         }

@@ -183,14 +183,17 @@ pub fn resolve(address: &str) -> Result<SocketAddr> {
 pub struct CpuMeter {
     last: BTreeMap<usize, f64>,
     pub seconds: f64,
+    /// How many nodes gave the latest reading.
+    pub last_read: usize,
 }
 
 impl CpuMeter {
     pub fn new(readings: Vec<(usize, f64)>) -> Self {
-        Self { last: readings.into_iter().collect(), seconds: 0.0 }
+        Self { last_read: readings.len(), last: readings.into_iter().collect(), seconds: 0.0 }
     }
 
     pub fn add(&mut self, readings: Vec<(usize, f64)>) {
+        self.last_read = readings.len();
         for (node, now) in readings {
             // A node that is new, or whose count fell, has started since the last reading.
             self.seconds += now - self.last.insert(node, now).filter(|&last| last <= now).unwrap_or(0.0);

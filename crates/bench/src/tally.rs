@@ -99,6 +99,8 @@ counts! {
     /// Those of them that an open loop was still holding back when the run ended.
     never_sent,
     wrong,
+    /// Members that did not give their CPU time at the end.
+    unmetered_nodes,
     audited_carts,
     exactly_audited_carts,
 }
