@@ -1,6 +1,6 @@
 # Data larger than memory
 
-The figures are in [docs/results](../docs/results/larger-than-memory.md). All were taken on an overloaded machine.
+The figures are in [docs/results](../docs/results/larger-than-memory.md). Those below were taken on an overloaded machine.
 
 ## Filling the disk
 
