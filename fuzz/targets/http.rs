@@ -1,5 +1,5 @@
 #![no_main]
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    cartwheel_clients::fuzz::http_request(input);
+    cartwheel_api::fuzz::http_request(input);
 });

@@ -1,3 +1,3 @@
 #![no_main]
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| cartwheel_peers::fuzz::transport(input));
+libfuzzer_sys::fuzz_target!(|input: &[u8]| cartwheel_transport::fuzz::transport(input));

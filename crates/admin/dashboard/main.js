@@ -35,7 +35,7 @@ function drawWork({ work, health }) {
     const [name, unit, tone] = WORK[kind];
     if (!left) return bar("idle", html("b", {}, name), ["none"], 0);
     const isHeld = kind === "hints" && health.level !== "settling";
-    const outlook = seconds !== null ? `about ${duration(seconds)} left` : isHeld ? "held for their homes" : "under way";
+    const outlook = seconds !== null ? `about ${duration(seconds)} left` : isHeld ? "held for their owners" : "under way";
     return bar(tone, html("b", {}, name), [html("b", {}, count(left)), ` ${unit} · ${outlook}`], left / peak);
   };
   $("#work ul").replaceChildren(...work.map(row));

@@ -91,17 +91,17 @@ function drawChosen(node) {
   $("#chosen").replaceChildren(...facts(known));
 }
 
-function drawRing({ datacenters, by_homes_up: byHomesUp, partitions, replicas }, nodes) {
+function drawRing({ datacenters, by_owners_up: byOwnersUp, partitions, replicas }, nodes) {
   $("#ring h2 small").textContent = `each node's share, with ${datacenters[0].name} outermost`;
   const band = 54 / datacenters.length;
   const arcs = datacenters.flatMap((dc, index) => {
     const radius = 100 - band * (index + 0.5);
-    const homes = dc.nodes.filter((node) => node.partitions);
-    const perPartition = (2 * Math.PI) / homes.reduce((sum, node) => sum + node.partitions, 0);
-    const gap = Math.min(2.4 / radius, 1.2 / homes.length);
+    const owners = dc.nodes.filter((node) => node.partitions);
+    const perPartition = (2 * Math.PI) / owners.reduce((sum, node) => sum + node.partitions, 0);
+    const gap = Math.min(2.4 / radius, 1.2 / owners.length);
     const point = (angle) => `${radius * Math.sin(angle)},${-radius * Math.cos(angle)}`;
     let angle = index * 0.5;
-    return homes.map((node) => {
+    return owners.map((node) => {
       const [from, to] = [angle + gap / 2, (angle += node.partitions * perPartition) - gap / 2];
       const d = `M${point(from)}A${radius},${radius} 0 ${to - from > Math.PI ? 1 : 0} 1 ${point(to)}`;
       const title = svg("title", {}, `${node.name}: ${count(node.partitions)} partitions`);
@@ -111,10 +111,10 @@ function drawRing({ datacenters, by_homes_up: byHomesUp, partitions, replicas },
   const centre = [svg("text", { class: "big", y: 3 }, count(partitions)), svg("text", { y: 18 }, "partitions")];
   $("#ring svg").replaceChildren(...arcs, ...centre);
 
-  const coverage = byHomesUp.flatMap((found, up) => {
+  const coverage = byOwnersUp.flatMap((found, up) => {
     const percent = Math.min(Math.max((100 * found) / partitions, 0.1), found < partitions ? 99.9 : 100);
     const tone = up === replicas ? "" : up ? "warn" : "bad";
-    return found ? [[`with ${up} of ${replicas} homes up`, `${Number(percent.toFixed(1))}%`, tone]] : [];
+    return found ? [[`with ${up} of ${replicas} owners up`, `${Number(percent.toFixed(1))}%`, tone]] : [];
   });
   const sum = (field) => nodes.reduce((total, node) => total + (node.vitals?.[field] ?? 0), 0);
   const held = [`rows, in ${bytes(sum("disk_bytes"))}`, count(sum("rows"))];

@@ -11,7 +11,7 @@ const NAMES_SHOWN: usize = 3;
 pub(crate) fn judge(overview: &Overview) -> Health {
     let mut findings = Vec::new();
     let mut note = |level, reason: String| findings.push((level, reason));
-    let Overview { shape, load, by_homes_up, .. } = overview;
+    let Overview { shape, load, by_owners_up, .. } = overview;
     let in_state = |state| overview.nodes().filter(move |node| node.state == state);
 
     if overview.nodes().flat_map(|node| &node.vitals).all(|vitals| !vitals.founded) {
@@ -22,10 +22,10 @@ pub(crate) fn judge(overview: &Overview) -> Health {
     if writable < shape.w {
         note(Level::Failing, format!("Writes need {} nodes, and {writable} can take them.", shape.w));
     }
-    if by_homes_up[0] > 0 {
+    if by_owners_up[0] > 0 {
         note(
             Level::Failing,
-            format!("{} of the keys have no home up, and cannot be read.", share(by_homes_up[0], overview)),
+            format!("{} of the keys have no owner up, and cannot be read.", share(by_owners_up[0], overview)),
         );
     }
     for (flow, what) in [(&load.writes, "writes"), (&load.reads, "reads")] {
@@ -72,12 +72,12 @@ pub(crate) fn judge(overview: &Overview) -> Health {
             note(level, format!("{what}: {}.", names(&nodes)));
         }
     }
-    let below_quorum: usize = by_homes_up[1..shape.r].iter().sum();
+    let below_quorum: usize = by_owners_up[1..shape.r].iter().sum();
     if below_quorum > 0 {
         let keys = share(below_quorum, overview);
         note(
             Level::Impaired,
-            format!("{keys} of the keys have fewer than {} homes up, so their reads are degraded.", shape.r),
+            format!("{keys} of the keys have fewer than {} owners up, so their reads are degraded.", shape.r),
         );
     }
     if !overview.rings_agree {

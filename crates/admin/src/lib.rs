@@ -20,8 +20,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Instant, SystemTime};
 
-use cartwheel_clients::Meters;
-use cartwheel_clients::http::Problem;
+use cartwheel_api::Meters;
+use cartwheel_api::http::Problem;
 use cartwheel_runtime::Handle;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use cartwheel_clients::http::Problem;
+use cartwheel_api::http::Problem;
 use cartwheel_protocol::{MemberStatus, WrongMember};
 use cartwheel_ring::{Layout, Member, Members, NodeId, Phase, Ring};
 use cartwheel_runtime::check_name;
@@ -125,8 +125,8 @@ pub(crate) async fn preview(
     off_thread(move || {
         let preview = compare(&layout, &status.members, &up, changed);
         let scale =
-            |own: u64| own.saturating_mul(preview.moving as u64) / status.home_partitions.max(1) as u64;
-        Json(Preview { rows: scale(status.home_rows), bytes: scale(disk_bytes), ..preview })
+            |own: u64| own.saturating_mul(preview.moving as u64) / status.owned_partitions.max(1) as u64;
+        Json(Preview { rows: scale(status.owned_rows), bytes: scale(disk_bytes), ..preview })
     })
     .await
 }
@@ -141,24 +141,24 @@ fn compare(layout: &Layout, known: &[MemberStatus], up: &HashSet<NodeId>, change
 
     let blank = |member: &Member| Share { node: member.name.clone(), before: 0, gains: 0, loses: 0 };
     let mut shares: BTreeMap<NodeId, Share> = members.all().map(|(id, member)| (id, blank(member))).collect();
-    let (mut moving, mut short_of_homes, mut by_other_homes) = (0, 0, vec![0; layout.replicas()]);
+    let (mut moving, mut short_of_owners, mut by_other_owners) = (0, 0, vec![0; layout.replicas()]);
     for partition in layout.all_partitions() {
-        let (old, new) = (before.homes(partition), after.homes(partition));
-        for home in old.iter() {
-            let share = shares.get_mut(home).expect("homes are members");
+        let (old, new) = (before.owners(partition), after.owners(partition));
+        for owner in old.iter() {
+            let share = shares.get_mut(owner).expect("owners are members");
             share.before += 1;
-            share.loses += usize::from(!new.contains(home));
+            share.loses += usize::from(!new.contains(owner));
         }
-        for home in new.iter().filter(|home| !old.contains(home)) {
-            shares.get_mut(home).expect("homes are members").gains += 1;
+        for owner in new.iter().filter(|owner| !old.contains(owner)) {
+            shares.get_mut(owner).expect("owners are members").gains += 1;
             moving += 1;
         }
-        short_of_homes += usize::from(new.len() < layout.replicas());
+        short_of_owners += usize::from(new.len() < layout.replicas());
         if old.contains(&id) {
-            by_other_homes[old.iter().filter(|home| **home != id && up.contains(home)).count()] += 1;
+            by_other_owners[old.iter().filter(|owner| **owner != id && up.contains(owner)).count()] += 1;
         }
     }
     let mut shares: Vec<_> = shares.into_values().filter(|share| share.gains + share.loses > 0).collect();
     shares.sort_by_key(|share| std::cmp::Reverse(share.gains + share.loses));
-    Preview { dc, moving, rows: 0, bytes: 0, shares, short_of_homes, by_other_homes }
+    Preview { dc, moving, rows: 0, bytes: 0, shares, short_of_owners, by_other_owners }
 }

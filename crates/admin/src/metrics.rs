@@ -8,7 +8,7 @@ use std::time::UNIX_EPOCH;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use cartwheel_clients::http::Problem;
+use cartwheel_api::http::Problem;
 use cartwheel_protocol::Status;
 use cartwheel_runtime::Dropped;
 use cartwheel_runtime::meter::{LATENCY_BOUNDS_MICROS, Tallies};
@@ -79,15 +79,15 @@ impl Page {
             ("founded", "1 once the node knows that its member list is the real cluster's", status.founded.into()),
             ("settled", "1 if the node has nothing to catch up on, hand off or move", status.settled.into()),
             ("disk_works", "0 while the disk has failed, and the node confirms no write", status.disk_works.into()),
-            ("home_partitions", "Partitions that this node is home to", status.home_partitions as u64),
-            ("catching_up_partitions", "Home partitions in which it does not vote yet", status.catching_up as u64),
-            ("moving_in_partitions", "Home partitions that it has yet to copy", status.moving_in as u64),
-            ("moving_out_partitions", "Former home partitions that it has yet to hand over", status.moving_out as u64),
+            ("owned_partitions", "Partitions that this node owns", status.owned_partitions as u64),
+            ("catching_up_partitions", "Owner partitions in which it does not vote yet", status.catching_up as u64),
+            ("moving_in_partitions", "Owner partitions that it has yet to copy", status.moving_in as u64),
+            ("moving_out_partitions", "Former owned partitions that it has yet to hand over", status.moving_out as u64),
             ("hinted_partitions", "Partitions in which it holds hints", status.hinted_partitions as u64),
             ("syncing_partitions", "Partitions known to differ from another replica's", status.syncing as u64),
-            ("home_rows", "Rows in home partitions, deleted keys included", status.home_rows),
-            ("moving_out_rows", "Rows that it has yet to hand over to their new homes", status.moving_out_rows),
-            ("hints", "Rows held as a stand-in", status.hints),
+            ("owned_rows", "Rows in owned partitions, deleted keys included", status.owned_rows),
+            ("moving_out_rows", "Rows that it has yet to hand over to their new owners", status.moving_out_rows),
+            ("hints", "Rows held as a fallback", status.hints),
             ("pacing_enabled", "0 if background work goes as fast as it can", pacing.enabled.into()),
             ("pace_bytes_per_second", "The rate of background work allowed just now", status.pace_bytes_per_second),
             ("requests_in_flight", "Requests being coordinated", status.requests_in_flight as u64),

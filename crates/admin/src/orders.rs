@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use cartwheel_clients::http::Problem;
+use cartwheel_api::http::Problem;
 use cartwheel_runtime::Link;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};

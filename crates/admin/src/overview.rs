@@ -8,7 +8,7 @@ use axum::extract::State as With;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use bytes::Bytes;
-use cartwheel_clients::http::Problem;
+use cartwheel_api::http::Problem;
 use cartwheel_ring::{Layout, Member, NodeId, Phase, Ring};
 
 use crate::api::{Backlog, Datacenter, Health, HotKey, Level, Load, Node, Overview, Shape, State, WorkKind};
@@ -70,11 +70,11 @@ fn summarise(
     let Roll { members, replies: reports } = roll;
     let ring = Ring::new(layout, members);
     let mut shares = HashMap::<NodeId, usize>::new();
-    let mut by_homes_up = vec![0; layout.replicas() + 1];
-    for homes in layout.all_partitions().map(|partition| ring.homes(partition)) {
-        homes.iter().for_each(|home| *shares.entry(*home).or_default() += 1);
-        let is_up = |home: &&NodeId| reports.get(home).is_some_and(|report| report.vitals.disk_works);
-        by_homes_up[homes.iter().filter(is_up).count()] += 1;
+    let mut by_owners_up = vec![0; layout.replicas() + 1];
+    for owners in layout.all_partitions().map(|partition| ring.owners(partition)) {
+        owners.iter().for_each(|owner| *shares.entry(*owner).or_default() += 1);
+        let is_up = |owner: &&NodeId| reports.get(owner).is_some_and(|report| report.vitals.disk_works);
+        by_owners_up[owners.iter().filter(is_up).count()] += 1;
     }
 
     let node = |(id, member): &(NodeId, &Arc<Member>)| Node {
@@ -105,7 +105,7 @@ fn summarise(
         rings_agree: reports.values().all(|report| report.members_digest == members.digest()),
         load: load(reports.values()),
         datacenters: layout.datacenters.iter().map(datacenter).collect(),
-        by_homes_up,
+        by_owners_up,
         work: work.collect(),
         hot_keys: hot_keys(reports.values()),
     };

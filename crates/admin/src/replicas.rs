@@ -1,4 +1,4 @@
-//! One key as each of its homes holds it.
+//! One key as each of its owners holds it.
 
 use std::sync::Arc;
 
@@ -9,15 +9,15 @@ use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use bytes::Bytes;
+use cartwheel_api::http::{CartKey, ObjectKey, Problem, items};
 use cartwheel_causal::{Dot, Purpose, Sealer};
-use cartwheel_clients::http::{CartKey, ObjectKey, Problem, items};
 use cartwheel_protocol::{Found, Inspected, Reply, Request};
 use cartwheel_ring::{Key, NodeId};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use crate::Admin;
-use crate::api::{CartReplica, CartReplicas, Home, ObjectReplica, ObjectReplicas, StoredVersion};
+use crate::api::{CartReplica, CartReplicas, ObjectReplica, ObjectReplicas, Owner, StoredVersion};
 
 /// All the copies of one object are held in memory together, and blind puts have no limit.
 const MAX_SHOWN_BYTES: u64 = 256 << 20;
@@ -25,16 +25,16 @@ const MAX_SHOWN_BYTES: u64 = 256 << 20;
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(crate) struct Scope {
-    /// Show only this node's copy, even if it is a stand-in's.
+    /// Show only this node's copy, even if it is a fallback's.
     #[serde(default)]
     local: bool,
 }
 
-/// Each home's own copy of a cart, with no merge and no repair
+/// Each owner's own copy of a cart, with no merge and no repair
 #[utoipa::path(
     get, path = "/v1/admin/replicas/carts/{key}", tag = "admin",
     params(("key" = String, Path, min_length = 1, max_length = 1024), Scope),
-    responses((status = 200, description = "One entry for each home", body = CartReplicas), Problem),
+    responses((status = 200, description = "One entry for each owner", body = CartReplicas), Problem),
 )]
 pub(crate) async fn cart_replicas(
     State(admin): State<Arc<Admin>>,
@@ -44,17 +44,17 @@ pub(crate) async fn cart_replicas(
     let copies =
         if local { vec![admin.own_copy(key.clone()).await?] } else { admin.copies(key.clone()).await? };
     let sealer = Sealer::new(admin.handle.cluster().context_key.0);
-    let replica = |(home, copy): (Home, Option<Copy>)| CartReplica {
-        home,
+    let replica = |(owner, copy): (Owner, Option<Copy>)| CartReplica {
+        owner,
         items: copy.as_ref().map(|copy| items(&copy.first)),
         context_bytes: copy.map(|copy| sealer.seal(Purpose::Context, key.as_bytes(), &copy.first.row).len()),
     };
     Ok(Json(CartReplicas { replicas: copies.into_iter().map(replica).collect() }))
 }
 
-/// Each home's own copy of an object, with no merge and no repair
+/// Each owner's own copy of an object, with no merge and no repair
 #[utoipa::path(get, path = "/v1/admin/replicas/objects/{key}", tag = "admin", params(("key" = String, Path, min_length = 1, max_length = 1024)),
-    responses((status = 200, description = "One entry for each home", body = ObjectReplicas), Problem))]
+    responses((status = 200, description = "One entry for each owner", body = ObjectReplicas), Problem))]
 pub(crate) async fn object_replicas(
     State(admin): State<Arc<Admin>>,
     ObjectKey(key): ObjectKey,
@@ -64,13 +64,13 @@ pub(crate) async fn object_replicas(
         let versions = |copy: Copy| {
             copy.values.iter().map(|value| StoredVersion { value: BASE64.encode(value) }).collect()
         };
-        let replicas = copies.map(|(home, copy)| ObjectReplica { home, versions: copy.map(versions) });
+        let replicas = copies.map(|(owner, copy)| ObjectReplica { owner, versions: copy.map(versions) });
         Json(ObjectReplicas { replicas: replicas.collect() }).into_response()
     })
     .await
 }
 
-/// One home's copy, as far as it has been read.
+/// One owner's copy, as far as it has been read.
 struct Copy {
     first: Found,
     values: Vec<Bytes>,
@@ -92,12 +92,12 @@ impl Copy {
 }
 
 impl Admin {
-    async fn copies(&self, key: Key) -> Result<Vec<(Home, Option<Copy>)>, Problem> {
+    async fn copies(&self, key: Key) -> Result<Vec<(Owner, Option<Copy>)>, Problem> {
         let first = self.inspect(&key, Dot::FIRST).await?;
         let mut copies: Vec<_> =
-            first.into_iter().map(|home| (home.node, home.copy.map(Copy::new))).collect();
+            first.into_iter().map(|owner| (owner.node, owner.copy.map(Copy::new))).collect();
 
-        // Homes that differ break their pages at different dots, so each follows its own trail.
+        // Owners that differ break their pages at different dots, so each follows its own trail.
         let next_of = |copy: &Option<Copy>| copy.as_ref()?.next;
         while let Some(page) = copies.iter().filter_map(|(_, copy)| next_of(copy)).min() {
             if copies.iter().flat_map(|(_, copy)| copy).map(|copy| copy.bytes).sum::<u64>() > MAX_SHOWN_BYTES
@@ -108,35 +108,38 @@ impl Admin {
             let mut pages = self.inspect(&key, page).await?;
             for (node, copy) in copies.iter_mut().filter(|(_, copy)| next_of(copy) == Some(page)) {
                 let found =
-                    pages.iter_mut().find(|home| home.node == *node).and_then(|home| home.copy.take());
+                    pages.iter_mut().find(|owner| owner.node == *node).and_then(|owner| owner.copy.take());
                 *copy = copy.take().zip(found).map(|(copy, found)| copy.with(found));
             }
         }
 
-        let homes = self.handle.with_node(|node, _| {
+        let owners = self.handle.with_node(|node, _| {
             let name =
                 |id: NodeId| node.members().get(id).map_or(format!("{id:?}"), |member| member.name.clone());
-            let home = |id, copy: Option<&Copy>| Home {
+            let owner = |id, copy: Option<&Copy>| Owner {
                 node: name(id),
                 votes: copy.map(|copy| !copy.first.degraded),
                 bytes: copy.map(|copy| copy.bytes),
             };
-            copies.into_iter().map(|(id, copy)| (home(id, copy.as_ref()), copy)).collect()
+            copies.into_iter().map(|(id, copy)| (owner(id, copy.as_ref()), copy)).collect()
         });
-        Ok(homes.await?)
+        Ok(owners.await?)
     }
 
-    async fn own_copy(&self, key: Key) -> Result<(Home, Option<Copy>), Problem> {
+    async fn own_copy(&self, key: Key) -> Result<(Owner, Option<Copy>), Problem> {
         let copy = self.handle.with_node(move |node, _| node.own_copy(&key)).await?.map(Copy::new);
-        Ok((Home { node: self.name.clone(), votes: None, bytes: copy.as_ref().map(|copy| copy.bytes) }, copy))
+        Ok((
+            Owner { node: self.name.clone(), votes: None, bytes: copy.as_ref().map(|copy| copy.bytes) },
+            copy,
+        ))
     }
 
     async fn inspect(&self, key: &Key, page: Dot) -> Result<Vec<Inspected>, Problem> {
         match self.handle.call(Request::Inspect { key: key.clone(), page }).await? {
-            Reply::Inspected(homes) => Ok(homes),
+            Reply::Inspected(owners) => Ok(owners),
             _ => Err(Problem::new(
                 StatusCode::SERVICE_UNAVAILABLE,
-                "the homes could not be asked; try again shortly",
+                "the owners could not be asked; try again shortly",
             )),
         }
     }

@@ -51,7 +51,7 @@ impl Admin {
             founded: status.founded,
             settled: status.settled,
             disk_works: status.disk_works,
-            rows: status.home_rows,
+            rows: status.owned_rows,
             disk_bytes: self.disk_bytes(),
             backlog: Backlog {
                 catching_up: status.catching_up as u64,

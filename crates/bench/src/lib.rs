@@ -229,12 +229,12 @@ impl Bench {
     }
 }
 
-/// The name of each partition's home in each data center, as stock clients are told.
-pub fn homes(seeds: &[SocketAddr]) -> Result<Vec<String>> {
+/// The name of each partition's owner in each data center, as stock clients are told.
+pub fn owners(seeds: &[SocketAddr]) -> Result<Vec<String>> {
     let (ring, _) = Survey::new(None).discover(seeds)?;
-    ensure!(ring.dcs.iter().all(|dc| !dc.homes.is_empty()), "a data center gave no list of slots");
-    let homes = ring.dcs.iter().flat_map(|dc| &dc.homes);
-    Ok(homes.map(|&home| ring.nodes[usize::from(home)].name.clone()).collect())
+    ensure!(ring.dcs.iter().all(|dc| !dc.owners.is_empty()), "a data center gave no list of slots");
+    let owners = ring.dcs.iter().flat_map(|dc| &dc.owners);
+    Ok(owners.map(|&owner| ring.nodes[usize::from(owner)].name.clone()).collect())
 }
 
 pub fn sleep_until(time: Instant) {

@@ -19,8 +19,8 @@ pub struct DataCenter {
     pub name: String,
     /// Its nodes that are on the ring now.
     pub members: Vec<usize>,
-    /// Each partition's home, or nothing until one of its nodes has said.
-    pub homes: Vec<u16>,
+    /// Each partition's owner, or nothing until one of its nodes has said.
+    pub owners: Vec<u16>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -31,13 +31,18 @@ pub struct Ring {
 }
 
 impl Ring {
-    /// The first node that is up among: the partition's home in the first of the shopper's data centers, that
+    /// The first node that is up among: the partition's owner in the first of the shopper's data centers, that
     /// one's other members, the same in their second, and the same anywhere.
     pub fn route(&self, partition: usize, dcs: [usize; 2], is_up: impl Fn(usize) -> bool) -> Option<usize> {
         dcs.into_iter().chain(0..self.dcs.len()).find_map(|dc| {
-            let DataCenter { members, homes, .. } = &self.dcs[dc];
+            let DataCenter { members, owners, .. } = &self.dcs[dc];
             let others = (0..members.len()).map(|step| members[(partition + step) % members.len()]);
-            homes.get(partition).map(|&home| home.into()).into_iter().chain(others).find(|&node| is_up(node))
+            owners
+                .get(partition)
+                .map(|&owner| owner.into())
+                .into_iter()
+                .chain(others)
+                .find(|&node| is_up(node))
         })
     }
 

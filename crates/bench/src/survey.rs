@@ -77,7 +77,7 @@ impl Survey {
             );
         }
         for dc in 0..ring.dcs.len() {
-            _ = (0..5).any(|_| self.refresh_homes(&mut ring, dc).is_some());
+            _ = (0..5).any(|_| self.refresh_owners(&mut ring, dc).is_some());
         }
         Ok(ring)
     }
@@ -90,19 +90,19 @@ impl Survey {
             note_members(&mut ring, &status);
         }
         for dc in 0..ring.dcs.len() {
-            self.refresh_homes(&mut ring, dc);
+            self.refresh_owners(&mut ring, dc);
         }
         Arc::new(ring)
     }
 
-    fn refresh_homes(&self, ring: &mut Ring, dc: usize) -> Option<()> {
+    fn refresh_owners(&self, ring: &mut Ring, dc: usize) -> Option<()> {
         let asked = *ring.dcs[dc].members.choose(&mut rand::rng())?;
         let by_address: BTreeMap<_, _> = ring.nodes.iter().map(|node| &node.advertised[1]).zip(0..).collect();
-        let mut homes = vec![asked as u16; PARTITIONS];
+        let mut owners = vec![asked as u16; PARTITIONS];
         for (partitions, address) in self.slots(ring.nodes[asked].redis).ok()? {
-            homes.get_mut(partitions)?.fill(*by_address.get(&address)?);
+            owners.get_mut(partitions)?.fill(*by_address.get(&address)?);
         }
-        ring.dcs[dc].homes = homes;
+        ring.dcs[dc].owners = owners;
         Some(())
     }
 

@@ -38,7 +38,7 @@ enum Command {
     /// Load a running cluster with shoppers, check every answer, and report speed and latency
     Bench(cartwheel_bench::Options),
     #[command(flatten)]
-    Console(cartwheel_console::Command),
+    Console(cartwheel_cli::Command),
     /// Print a script that has a shell complete these commands
     Completions { shell: clap_complete::Shell },
 }
@@ -71,7 +71,7 @@ fn run(command: Command) -> Result<()> {
         Command::Secret(args) => secret::run(args),
         Command::Token(args) => token::run(args),
         Command::Bench(options) => cartwheel_bench::run(&options),
-        Command::Console(command) => cartwheel_console::run(command),
+        Command::Console(command) => cartwheel_cli::run(command),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "cartwheel", &mut script);

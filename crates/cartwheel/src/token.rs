@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use cartwheel_clients::{Role, add_token};
+use cartwheel_api::{Role, add_token};
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -118,7 +118,7 @@ impl Client {
         self.get("/v1/admin/status")?.json()
     }
 
-    /// Each home's own copy of `carts/KEY` or `objects/KEY`, by node. Asking repairs nothing.
+    /// Each owner's own copy of `carts/KEY` or `objects/KEY`, by node. Asking repairs nothing.
     pub fn replicas(&mut self, path: &str) -> Result<Vec<(String, Value)>> {
         let answer = self.get(&format!("/v1/admin/replicas/{path}"))?.json()?;
         let field = if path.starts_with("carts/") { "items" } else { "versions" };

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
-use cartwheel_history::Time;
+use cartwheel_checker::Time;
 
 /// Nanoseconds since 1970, so that faults can be noted by other programs. It never steps.
 pub fn now() -> Time {

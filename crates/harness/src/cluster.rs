@@ -7,7 +7,7 @@ use std::process::{Command, ExitStatus};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use cartwheel_history::{Fault, FaultKind, History, Operation, Setup, Time};
+use cartwheel_checker::{Fault, FaultKind, History, Operation, Setup, Time};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
@@ -151,7 +151,7 @@ impl Cluster {
         Ok(name)
     }
 
-    /// How many homes each key has.
+    /// How many owners each key has.
     pub fn n(&self) -> usize {
         self.spec.datacenters.len() * self.spec.replicas_per_dc
     }
@@ -216,8 +216,8 @@ impl Cluster {
         self.nodes().map(|node| self.target(&node.name)).collect()
     }
 
-    /// The homes of `carts/KEY` or `objects/KEY`.
-    pub fn homes(&self, path: &str) -> Result<Vec<String>> {
+    /// The owners of `carts/KEY` or `objects/KEY`.
+    pub fn owners(&self, path: &str) -> Result<Vec<String>> {
         Ok(self.any_client()?.replicas(path)?.into_iter().map(|(node, _)| node).collect())
     }
 
@@ -418,7 +418,7 @@ impl Cluster {
         Ok(())
     }
 
-    /// Waits for a healed cluster to settle and its homes to agree, and puts the history together.
+    /// Waits for a healed cluster to settle and its owners to agree, and puts the history together.
     pub fn conclude(&mut self, operations: Vec<Operation>) -> Result<History> {
         self.settle()?;
         let copies = final_copies(&self.any_client()?, &operations, self.spec.patience)?;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use cartwheel_history::{FaultKind, Time};
+use cartwheel_checker::{FaultKind, Time};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 

@@ -13,7 +13,7 @@
 //! cluster.restart("east-1")?;
 //! cluster.heal()?;
 //! let history = cluster.conclude(recorder.stop())?;
-//! assert!(cartwheel_history::check(&history).passed());
+//! assert!(cartwheel_checker::check(&history).passed());
 //! # Ok(()) }
 //! ```
 

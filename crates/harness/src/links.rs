@@ -1,7 +1,7 @@
 //! Delay, loss and cuts between nodes, through `PUT /v1/admin/links`.
 
 use anyhow::{Context, Result};
-use cartwheel_history::FaultKind;
+use cartwheel_checker::FaultKind;
 use serde_json::{Value, json};
 
 use crate::Cluster;

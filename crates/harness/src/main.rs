@@ -7,11 +7,11 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use cartwheel_checker::{Fault, FaultKind, History, SECOND, Time, Verdict, check};
 use cartwheel_harness::{
     Client, Links, Overload, Recorder, Run, Spec, Stretch, Target, Trouble, Workload, final_copies, wait_for,
     write_report,
 };
-use cartwheel_history::{Fault, FaultKind, History, SECOND, Time, Verdict, check};
 use clap::{Parser, ValueEnum};
 
 /// Puts a cluster through faults under load, and checks its promises
@@ -79,7 +79,7 @@ struct CheckArgs {
     /// disk-failing, disk-lost, joining, leaving, or cut with two lists of nodes.
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
-    /// Seconds to wait for the cluster to settle, and again for its homes to agree
+    /// Seconds to wait for the cluster to settle, and again for its owners to agree
     #[arg(long, default_value_t = 300)]
     wait: u64,
     dir: PathBuf,

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cartwheel_history::{Time, Verdict, check};
+use cartwheel_checker::{Time, Verdict, check};
 use serde_json::Value;
 
 use crate::{Cluster, Recorder, Spec, Workload};

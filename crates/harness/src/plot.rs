@@ -1,6 +1,6 @@
 //! Latency above, outcomes below, and a grey band for each trouble.
 
-use cartwheel_history::{Operation, Outcome, SECOND, Time, Verdict};
+use cartwheel_checker::{Operation, Outcome, SECOND, Time, Verdict};
 
 use crate::Stretch;
 

@@ -9,7 +9,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cartwheel_history::{FinalCopy, Key, Operation, Outcome, Time};
+use cartwheel_checker::{FinalCopy, Key, Operation, Outcome, Time};
 
 use crate::shopper::{Shopper, contents};
 use crate::{Client, now, wait_for};
@@ -98,8 +98,8 @@ pub struct Recorder {
 impl Recorder {
     /// The cluster must be up, with N at least 2.
     pub fn start(targets: Vec<Target>, workload: Workload) -> Self {
-        let homes = |target: &Target| Client::new(target.addr).replicas("carts/any").ok();
-        let n = targets.iter().find_map(homes).map_or(2, |homes| homes.len().max(2) as u8);
+        let owners = |target: &Target| Client::new(target.addr).replicas("carts/any").ok();
+        let n = targets.iter().find_map(owners).map_or(2, |owners| owners.len().max(2) as u8);
         let (targets, (closed, progress, next_id)) = (Mutex::new(targets), Default::default());
         let shop = Arc::new(Shop { workload, opened: now(), n, targets, closed, progress, next_id });
         let spawn = |number| {
@@ -135,7 +135,7 @@ impl Drop for Recorder {
     }
 }
 
-/// Each home's copy of each key in a record, taken without repairing anything. Homes get until the
+/// Each owner's copy of each key in a record, taken without repairing anything. Owners get until the
 /// limit to agree; after that their differences are left for the checker to report.
 pub fn final_copies(client: &Client, operations: &[Operation], limit: Duration) -> Result<Vec<FinalCopy>> {
     // Each key costs a round trip between data centers, and a long record has thousands.
@@ -154,7 +154,7 @@ pub fn final_copies(client: &Client, operations: &[Operation], limit: Duration) 
 
 fn agreed_copies(client: &mut Client, keys: &[&Key], limit: Duration) -> Result<Vec<FinalCopy>> {
     let mut differing = keys.to_vec();
-    _ = wait_for("homes to agree", limit, || {
+    _ = wait_for("owners to agree", limit, || {
         let agree = |copies: Vec<FinalCopy>| copies.iter().all(|copy| copy.contents == copies[0].contents);
         differing.retain(|key| !copies_of(client, key).is_ok_and(agree));
         ensure!(differing.is_empty());
@@ -162,7 +162,7 @@ fn agreed_copies(client: &mut Client, keys: &[&Key], limit: Duration) -> Result<
     });
     let mut copies = Vec::new();
     for key in keys {
-        copies.extend(wait_for("every home to answer", limit, || copies_of(client, key))?);
+        copies.extend(wait_for("every owner to answer", limit, || copies_of(client, key))?);
     }
     Ok(copies)
 }

@@ -5,7 +5,7 @@ use std::io;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use cartwheel_history::{Change, Key, Read, Write};
+use cartwheel_checker::{Change, Key, Read, Write};
 use serde_json::{Map, Value, json};
 
 use crate::shopper::value;

@@ -6,7 +6,7 @@ use std::io::{BufWriter, Write as _};
 use std::path::Path;
 
 use anyhow::Result;
-use cartwheel_history::{History, Operation, Outcome, Request, SECOND, Time, Verdict};
+use cartwheel_checker::{History, Operation, Outcome, Request, SECOND, Time, Verdict};
 
 use crate::plot::{percentile_ms, plot};
 

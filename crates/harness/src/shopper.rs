@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use cartwheel_history::{
+use cartwheel_checker::{
     Change, Contents, Key, Operation, OperationId, Outcome, Read, Request, SECOND, Setup, Time, Write,
 };
 use rand::rngs::StdRng;

@@ -56,17 +56,17 @@ counters! {
     retries_recognised,
     /// Rounds in which two attempts at one write had claimed different dots
     claim_conflicts,
-    /// Deltas kept for partitions that this node is not home to
+    /// Deltas kept for partitions that this node does not own
     hints_stored,
     /// Deltas turned away because the disk had failed or fallen far behind
     stores_declined,
     /// Rows asked for because a copy had too many gaps
     backfills,
-    /// Rows let go after every home had them on disk
+    /// Rows let go after every owner had them on disk
     rows_released,
     /// Bytes of the rows sent in handoff
     handoff_sent_bytes,
-    /// Handoffs to the homes that had come back, while others were still away
+    /// Handoffs to the owners that had come back, while others were still away
     partial_handoffs,
     /// Rows fetched for catching up, moves and Merkle repair
     rows_fetched,
@@ -80,8 +80,8 @@ counters! {
     repairs,
     /// Syncs given up because the peer fell silent or restarted
     syncs_abandoned,
-    /// Partitions that began to vote after syncing with enough other homes
-    caught_up_from_homes,
+    /// Partitions that began to vote after syncing with enough other owners
+    caught_up_from_owners,
     /// Partitions that began to vote after syncing with every member
     caught_up_by_census,
     /// Times that late replies slowed the background work

@@ -5,19 +5,19 @@ use std::sync::Arc;
 
 use cartwheel_causal::Row;
 use cartwheel_disk::Disk;
-use cartwheel_ring::{Homes, Key, Member, NodeId, Partition, Phase};
+use cartwheel_ring::{Key, Member, NodeId, Owners, Partition, Phase};
 
 use crate::background::{Links, Pacer};
 use crate::coordinator::HedgeBudget;
-use crate::membership::{Liveness, View};
+use crate::membership::{FailureDetector, View};
 use crate::message::{Body, Id};
 use crate::replica::{Issuer, Standings};
-use crate::store::{Merged, NoDisk, Parcel, Store};
+use crate::store::{Merged, Parcel, Store, StoreUnavailable};
 use crate::{Counters, Destination, Message, Output, Reply, Settings, Ticket, Time, Traffic};
 
 /// Where a reply goes.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct Asker {
+pub(crate) struct ReplyTo {
     pub node: NodeId,
     pub traffic: Traffic,
 }
@@ -36,7 +36,7 @@ pub(crate) struct Local {
     pub run_began: Time,
 
     pub view: View,
-    pub liveness: Liveness,
+    pub liveness: FailureDetector,
     pub store: Store,
     pub standings: Standings,
     pub issuer: Issuer,
@@ -50,7 +50,7 @@ pub(crate) struct Local {
     /// Messages to itself, delivered before the present event ends.
     pub loopback: VecDeque<Body>,
     /// Replies that may leave once the batch with that number is synced.
-    unsynced: VecDeque<(u64, Asker, Body)>,
+    unsynced: VecDeque<(u64, ReplyTo, Body)>,
     next_id: u64,
 }
 
@@ -68,7 +68,7 @@ impl Local {
             run: Id(0),
             run_began: now,
             view: View::new(layout),
-            liveness: Liveness::new(layout.datacenters.len()),
+            liveness: FailureDetector::new(layout.datacenters.len()),
             store: Store::new(layout.clone(), settings.cache_bytes),
             standings: Standings::new(layout),
             issuer: Issuer::default(),
@@ -147,9 +147,9 @@ impl Local {
         news
     }
 
-    /// Merges a parcel into this node's copy. A node keeps whatever it is sent, home or not, and
+    /// Merges a parcel into this node's copy. A node keeps whatever it is sent, owner or not, and
     /// hands on later what is not its own.
-    pub fn keep(&mut self, parcel: &Parcel, row: &Row) -> Result<Merged, NoDisk> {
+    pub fn keep(&mut self, parcel: &Parcel, row: &Row) -> Result<Merged, StoreUnavailable> {
         let merged = self.store.merge(parcel, row)?;
         self.standings.holds(self.partition_of(&parcel.key));
         self.issuer.is_shown(&parcel.key, &merged.row);
@@ -160,8 +160,8 @@ impl Local {
         self.settings.layout.partition_of(key)
     }
 
-    pub fn homes_of(&self, key: &Key) -> Homes {
-        self.view.ring().homes(self.partition_of(key))
+    pub fn owners_of(&self, key: &Key) -> Owners {
+        self.view.ring().owners(self.partition_of(key))
     }
 
     /// The other members in this data center.
@@ -213,17 +213,17 @@ impl Local {
         self.send(to, traffic, body);
     }
 
-    pub fn answer(&mut self, asker: Asker, body: impl Into<Body>) {
-        self.send(asker.node, asker.traffic, body);
+    pub fn answer(&mut self, reply_to: ReplyTo, body: impl Into<Body>) {
+        self.send(reply_to.node, reply_to.traffic, body);
     }
 
     /// Replies once everything changed so far is on disk, and never if that fails. This holds for a
     /// request that changed nothing too: what made it redundant may not be synced yet.
-    pub fn answer_when_synced(&mut self, asker: Asker, body: impl Into<Body>) {
+    pub fn reply_when_durable(&mut self, reply_to: ReplyTo, body: impl Into<Body>) {
         match self.store.awaited_batch() {
             _ if !self.store.is_open() => {}
-            Some(batch) => self.unsynced.push_back((batch, asker, body.into())),
-            None => self.answer(asker, body),
+            Some(batch) => self.unsynced.push_back((batch, reply_to, body.into())),
+            None => self.answer(reply_to, body),
         }
     }
 
@@ -236,8 +236,8 @@ impl Local {
     pub fn batch_synced(&mut self) {
         let Some(synced) = self.store.batch_synced() else { return };
         self.counters.batches += 1;
-        while let Some((_, asker, body)) = self.unsynced.pop_front_if(|(batch, ..)| *batch <= synced) {
-            self.answer(asker, body);
+        while let Some((_, reply_to, body)) = self.unsynced.pop_front_if(|(batch, ..)| *batch <= synced) {
+            self.answer(reply_to, body);
         }
     }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::Time;
 use crate::background::Steps;
 use crate::replica::{Claim, Fitness, ReceiptId, Standing};
-use crate::store::{Bookmark, Description, Digest, Lens, Page, Parcel, Position, Print, Stretch};
+use crate::store::{Cursor, Description, Digest, HashRange, Lens, Page, Parcel, Position, Print};
 
 pub const WIRE_VERSION: u8 = 1;
 
@@ -40,8 +40,10 @@ impl Message {
     /// The key whose row a client's request needs here, if any.
     pub fn key(&self) -> Option<&Key> {
         match &self.0 {
-            Body::Ask(Ask::Read { key, .. } | Ask::Lease { key, .. }) => Some(key),
-            Body::Ask(Ask::Store { delta: parcel, .. } | Ask::Mend(parcel)) => Some(&parcel.key),
+            Body::Request(ReplicaRequest::Read { key, .. } | ReplicaRequest::Lease { key, .. }) => Some(key),
+            Body::Request(ReplicaRequest::Store { delta: parcel, .. } | ReplicaRequest::Mend(parcel)) => {
+                Some(&parcel.key)
+            }
             _ => None,
         }
     }
@@ -52,30 +54,30 @@ impl Message {
             Body::Gossip(GossipMessage::Pong(_)) => "pong",
             Body::Gossip(GossipMessage::Buckets(_)) => "buckets",
             Body::Gossip(GossipMessage::Records { .. }) => "records",
-            Body::Ask(Ask::Read { .. }) => "read",
-            Body::Ask(Ask::Lease { .. }) => "lease",
-            Body::Ask(Ask::Return { .. }) => "return",
-            Body::Ask(Ask::Claim { .. }) => "claim",
-            Body::Ask(Ask::Store { .. }) => "store",
-            Body::Ask(Ask::Mend(_)) => "mend",
-            Body::Ask(Ask::Backfill(_)) => "backfill",
-            Body::Answer(Answer::Found { .. }) => "found",
-            Body::Answer(Answer::Leased { .. }) => "leased",
-            Body::Answer(Answer::Claimed { .. }) => "claimed",
-            Body::Answer(Answer::Stored { .. }) => "stored",
-            Body::Answer(Answer::Declined { .. }) => "declined",
-            Body::Background(Chore::Glance { .. }) => "glance",
-            Body::Background(Chore::Compare { .. }) => "compare",
-            Body::Background(Chore::Compared { .. }) => "compared",
-            Body::Background(Chore::Describe { .. }) => "describe",
-            Body::Background(Chore::Described { .. }) => "described",
-            Body::Background(Chore::Fetch { .. }) => "fetch",
-            Body::Background(Chore::Fetched { .. }) => "fetched",
-            Body::Background(Chore::Nudge { .. }) => "nudge",
-            Body::Background(Chore::Hand { step: HandoffStep::Survey { .. }, .. }) => "survey",
-            Body::Background(Chore::Hand { step: HandoffStep::Offer { .. }, .. }) => "offer",
-            Body::Background(Chore::Hand { step: HandoffStep::Give(_), .. }) => "give",
-            Body::Background(Chore::Handed { .. }) => "handed",
+            Body::Request(ReplicaRequest::Read { .. }) => "read",
+            Body::Request(ReplicaRequest::Lease { .. }) => "lease",
+            Body::Request(ReplicaRequest::Return { .. }) => "return",
+            Body::Request(ReplicaRequest::Claim { .. }) => "claim",
+            Body::Request(ReplicaRequest::Store { .. }) => "store",
+            Body::Request(ReplicaRequest::Mend(_)) => "mend",
+            Body::Request(ReplicaRequest::Backfill(_)) => "backfill",
+            Body::Response(ReplicaResponse::Found { .. }) => "found",
+            Body::Response(ReplicaResponse::Leased { .. }) => "leased",
+            Body::Response(ReplicaResponse::Claimed { .. }) => "claimed",
+            Body::Response(ReplicaResponse::Stored { .. }) => "stored",
+            Body::Response(ReplicaResponse::Declined { .. }) => "declined",
+            Body::Background(RepairMessage::Glance { .. }) => "glance",
+            Body::Background(RepairMessage::Compare { .. }) => "compare",
+            Body::Background(RepairMessage::Compared { .. }) => "compared",
+            Body::Background(RepairMessage::Describe { .. }) => "describe",
+            Body::Background(RepairMessage::Described { .. }) => "described",
+            Body::Background(RepairMessage::Fetch { .. }) => "fetch",
+            Body::Background(RepairMessage::Fetched { .. }) => "fetched",
+            Body::Background(RepairMessage::Nudge { .. }) => "nudge",
+            Body::Background(RepairMessage::Hand { step: HandoffStep::Survey { .. }, .. }) => "survey",
+            Body::Background(RepairMessage::Hand { step: HandoffStep::Offer { .. }, .. }) => "offer",
+            Body::Background(RepairMessage::Hand { step: HandoffStep::Give(_), .. }) => "give",
+            Body::Background(RepairMessage::Handed { .. }) => "handed",
         }
     }
 }
@@ -88,9 +90,9 @@ pub(crate) struct Id(#[serde(with = "postcard::fixint::le")] pub u64);
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Body {
     Gossip(GossipMessage),
-    Ask(Ask),
-    Answer(Answer),
-    Background(Chore),
+    Request(ReplicaRequest),
+    Response(ReplicaResponse),
+    Background(RepairMessage),
 }
 
 impl Body {
@@ -98,7 +100,7 @@ impl Body {
     pub fn is_reply(&self) -> bool {
         match self {
             Self::Background(chore) => chore.is_reply(),
-            _ => matches!(self, Self::Answer(_) | Self::Gossip(GossipMessage::Pong(_))),
+            _ => matches!(self, Self::Response(_) | Self::Gossip(GossipMessage::Pong(_))),
         }
     }
 }
@@ -131,7 +133,7 @@ pub(crate) struct Greeting {
 
 /// To a replica, on behalf of a client.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum Ask {
+pub(crate) enum ReplicaRequest {
     /// `have` is the hash of a row that the coordinator already holds, and need not be sent.
     Read {
         id: Id,
@@ -171,13 +173,13 @@ pub(crate) enum Ask {
     Backfill(Key),
 }
 
-/// From a replica to a coordinator. `homes` is the digest of the homes that the replica believes in.
+/// From a replica to a coordinator. `owners` is the digest of the owners that the replica believes in.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum Answer {
+pub(crate) enum ReplicaResponse {
     /// No page if the coordinator has it already, or if the replica is unfit.
     Found {
         id: Id,
-        homes: u32,
+        owners: u32,
         fitness: Fitness,
         page: Option<Page>,
     },
@@ -193,11 +195,11 @@ pub(crate) enum Answer {
         rivals: Vec<Claim>,
         applied: Option<Row>,
     },
-    /// The delta is on disk. No `homes` from a node that keeps it as a stand-in.
+    /// The delta is on disk. No `owners` from a node that keeps it as a fallback.
     Stored {
         id: Id,
         round: u8,
-        homes: Option<u32>,
+        owners: Option<u32>,
         row: Option<Bytes>,
     },
     /// The node cannot write, so the coordinator should look elsewhere at once. With `is_behind` its disk
@@ -210,7 +212,7 @@ pub(crate) enum Answer {
 
 /// Background work. `run` tells one life of the replier's disk from the next.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum Chore {
+pub(crate) enum RepairMessage {
     /// One hash for all the partitions that two nodes share. No reply if it is the same.
     Glance {
         members: Digest,
@@ -235,7 +237,7 @@ pub(crate) enum Chore {
         id: Id,
         partition: Partition,
         lens: Lens,
-        branches: Vec<Stretch>,
+        branches: Vec<HashRange>,
     },
     /// The first few branches, or all of them, and how many rows had to be scanned for that.
     Described {
@@ -249,9 +251,9 @@ pub(crate) enum Chore {
     Fetch {
         id: Id,
         partition: Partition,
-        stretches: Vec<Stretch>,
+        stretches: Vec<HashRange>,
         held: Vec<Digest>,
-        resume: Option<Bookmark>,
+        resume: Option<Cursor>,
     },
     /// `strained`: the sender's own requests are running late, so the receiver should ease off.
     Fetched {
@@ -259,18 +261,18 @@ pub(crate) enum Chore {
         run: Id,
         partition: Partition,
         parcels: Vec<Parcel>,
-        resume: Option<Bookmark>,
+        resume: Option<Cursor>,
         strained: bool,
     },
     /// "I have something here that you lack; fetch it when you can."
     Nudge {
         partition: Partition,
-        stretches: Vec<Stretch>,
+        stretches: Vec<HashRange>,
     },
     Hand {
         id: Id,
         partition: Partition,
-        homes: u32,
+        owners: u32,
         step: HandoffStep,
     },
     Handed {
@@ -280,7 +282,7 @@ pub(crate) enum Chore {
     },
 }
 
-impl Chore {
+impl RepairMessage {
     pub fn is_reply(&self) -> bool {
         matches!(
             self,
@@ -291,13 +293,13 @@ impl Chore {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum HandoffStep {
-    /// Which of these stretches hash differently at the home? And has it credit for an offer of so many
+    /// Which of these stretches hash differently at the owner? And has it credit for an offer of so many
     /// more rows?
     Survey {
-        stretches: Vec<(Stretch, Digest)>,
+        stretches: Vec<(HashRange, Digest)>,
         unhashed: u16,
     },
-    /// Which of these rows would add something to the home's? They are in order, with no names.
+    /// Which of these rows would add something to the owner's? They are in order, with no names.
     Offer {
         positions: Vec<Position>,
         outlines: Outlines,
@@ -308,15 +310,15 @@ pub(crate) enum HandoffStep {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Verdict {
-    /// What was given is on the home's disk.
+    /// What was given is on the owner's disk.
     Kept,
     /// Out of credit: ask again soon.
     Busy,
-    /// Not a home by the same ring, or not yet fit to take this on.
+    /// Not an owner by the same ring, or not yet fit to take this on.
     NotReady,
     /// The stretches with these indexes hash differently. Rows with these digests are on disk in them.
     Differs(Vec<u16>, Vec<Digest>),
-    /// Each outline but those with these indexes is covered by a row on the home's disk. Two keys may share
+    /// Each outline but those with these indexes is covered by a row on the owner's disk. Two keys may share
     /// a position, so `keys` says whose rows those are. `covers` has their digests, if they were wanted.
     Lacks { lacking: Vec<u16>, keys: Digest, covers: Vec<Digest> },
 }
@@ -331,4 +333,4 @@ macro_rules! into_body {
     )*};
 }
 
-into_body!(GossipMessage => Gossip, Ask => Ask, Answer => Answer, Chore => Background);
+into_body!(GossipMessage => Gossip, ReplicaRequest => Request, ReplicaResponse => Response, RepairMessage => Background);

@@ -7,7 +7,7 @@ use cartwheel_ring::{Key, Layout, Members, NodeId, Phase, Ring};
 
 use crate::background::Background;
 use crate::coordinator::Coordinator;
-use crate::local::{Asker, Local};
+use crate::local::{Local, ReplyTo};
 use crate::membership::{Gossip, RollCall};
 use crate::message::Body;
 use crate::replica::Replica;
@@ -66,7 +66,7 @@ impl Node {
     /// `from` is the sender's id as the transport authenticated it.
     pub fn receive(&mut self, now: Time, from: NodeId, traffic: Traffic, message: Message) {
         self.begin(now);
-        self.route(Asker { node: from, traffic }, message.0);
+        self.route(ReplyTo { node: from, traffic }, message.0);
         self.finish();
     }
 
@@ -144,7 +144,7 @@ impl Node {
         self.local.store.cold_entry(key)
     }
 
-    /// This node's own copy of a key, whether it is a home or not, with no values. For looking at only.
+    /// This node's own copy of a key, whether it is an owner or not, with no values. For looking at only.
     pub fn own_copy(&mut self, key: &Key) -> Option<Found> {
         let decoded = self.local.store.row(key).ok();
         self.finish();
@@ -227,15 +227,15 @@ impl Node {
         result
     }
 
-    fn route(&mut self, from: Asker, body: Body) {
+    fn route(&mut self, from: ReplyTo, body: Body) {
         let local = &mut self.local;
         if body.is_reply() {
             local.liveness.replied(from.node, local.now);
         }
         match body {
             Body::Gossip(message) => self.gossip.receive(local, from.node, message),
-            Body::Ask(message) => self.replica.receive(local, from, message),
-            Body::Answer(message) => self.coordinator.receive(local, from, message),
+            Body::Request(message) => self.replica.receive(local, from, message),
+            Body::Response(message) => self.coordinator.receive(local, from, message),
             Body::Background(message) => self.background.receive(local, from, message),
         }
     }
@@ -261,7 +261,7 @@ impl Node {
                 self.local.outputs.push_back(Output::DiskFailed(error));
             }
             let Some(body) = self.local.loopback.pop_front() else { break };
-            self.route(Asker { node: self.local.me, traffic: Traffic::Request }, body);
+            self.route(ReplyTo { node: self.local.me, traffic: Traffic::Request }, body);
         }
         if self.coordinator.in_flight() > 0 {
             self.next_tick = self.next_tick.min(self.local.real_now + BUSY_TICK);

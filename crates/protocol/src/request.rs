@@ -18,7 +18,7 @@ pub struct Ticket(pub u64);
 pub enum Request {
     Read(Read),
     Write(Write),
-    /// Each home's own copy, fit to answer or not, with no merge and no repair.
+    /// Each owner's own copy, fit to answer or not, with no merge and no repair.
     Inspect {
         key: Key,
         page: Dot,
@@ -113,7 +113,7 @@ pub struct Saved {
 #[derive(Debug, Clone)]
 pub struct Inspected {
     pub node: NodeId,
-    /// `None` if the home did not reply. `degraded` here means that it does not vote yet.
+    /// `None` if the owner did not reply. `degraded` here means that it does not vote yet.
     pub copy: Option<Found>,
 }
 
@@ -123,7 +123,7 @@ pub enum Refusal {
         "only {confirmed} of {w} nodes confirmed the write; it may still appear, so retry with the same idempotency key"
     )]
     Unconfirmed { confirmed: usize, w: usize },
-    #[error("no home replica of this key is both reachable and caught up; try again shortly")]
+    #[error("no owner of this key is both reachable and caught up; try again shortly")]
     Unavailable,
     #[error("only a degraded answer is possible now; try again shortly, or read without strict")]
     OnlyDegraded,

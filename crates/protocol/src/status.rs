@@ -19,21 +19,21 @@ pub struct Status {
     pub settled: bool,
     pub disk_works: bool,
 
-    /// Partitions that this node is home to.
-    pub home_partitions: usize,
+    /// Partitions that this node owns.
+    pub owned_partitions: usize,
     /// Those of them in which it does not vote yet.
     pub catching_up: usize,
     /// Those of them for which it is also new, or has lost its disk.
     pub moving_in: usize,
-    /// Partitions that it was home to and has yet to hand over.
+    /// Partitions that it owned and has yet to hand over.
     pub moving_out: usize,
     /// Other partitions in which it holds hints.
     pub hinted_partitions: usize,
     /// Partitions known to differ from another replica's, being mended or waiting for their turn.
     pub syncing: usize,
 
-    /// Rows in home partitions, deleted keys included.
-    pub home_rows: u64,
+    /// Rows in owned partitions, deleted keys included.
+    pub owned_rows: u64,
     pub moving_out_rows: u64,
     pub hints: u64,
 
@@ -75,13 +75,13 @@ pub(crate) fn of(local: &Local, requests_in_flight: usize, syncing: usize) -> St
         founded: local.view.founded,
         settled: false,
         disk_works: local.store.is_open(),
-        home_partitions: 0,
+        owned_partitions: 0,
         catching_up: local.standings.catching_up().len(),
         moving_in: 0,
         moving_out: 0,
         hinted_partitions: 0,
         syncing,
-        home_rows: 0,
+        owned_rows: 0,
         moving_out_rows: 0,
         hints: 0,
         pacing: local.pacer.pacing(),
@@ -93,10 +93,10 @@ pub(crate) fn of(local: &Local, requests_in_flight: usize, syncing: usize) -> St
     };
     for partition in local.settings.layout.all_partitions() {
         let (standing, rows) = (local.standings.of(partition), local.store.row_count(partition));
-        if standing.is_home {
-            status.home_partitions += 1;
+        if standing.is_owner {
+            status.owned_partitions += 1;
             status.moving_in += usize::from(standing.tenure != Tenure::MovedIn);
-            status.home_rows += rows;
+            status.owned_rows += rows;
         } else if standing.tenure == Tenure::Former {
             status.moving_out += 1;
             status.moving_out_rows += rows;

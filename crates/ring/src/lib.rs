@@ -2,7 +2,7 @@
 //!
 //! A [`Key`] falls in a fixed [`Partition`]. The [`Members`] are a list that any two nodes can merge,
 //! and the [`Ring`] is a pure function of that list, so nodes that have heard the same news agree on
-//! every partition's homes with no leader to tell them.
+//! every partition's owners with no leader to tell them.
 
 mod key;
 mod members;
@@ -11,4 +11,4 @@ mod ring;
 
 pub use key::{Key, MAX_KEY_BYTES, Partition, SLOTS, Space, WrongKeyLength, slot_of};
 pub use members::{BUCKETS, Member, Members, NodeId, Phase};
-pub use ring::{Homes, Layout, Ring};
+pub use ring::{Layout, Owners, Ring};

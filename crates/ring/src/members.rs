@@ -39,7 +39,7 @@ impl fmt::Debug for NodeId {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Phase {
     Active,
-    /// Home to nothing any more, but still handing over what it holds.
+    /// It owns nothing any more, but still handing over what it holds.
     Leaving,
     Left,
     Removed,

@@ -29,14 +29,14 @@ pub(crate) struct Claimant {
     id: NodeId,
     /// What its virtual nodes are drawn from.
     place: u64,
-    /// One that is leaving is home to nothing, but keeps its place on the circle, so that those who
+    /// One that is leaving owns nothing, but keeps its place on the circle, so that those who
     /// take over from it can find it.
     is_active: bool,
 }
 
 impl Claimant {
     /// `cart-7.east` and `cart-7.west` are **twins**: a name's own data center, as its last part, does not
-    /// count toward its place. Twins are home to the same partitions, so a node's requests go to one peer
+    /// count toward its place. Twins own the same partitions, so a node's requests go to one peer
     /// in each data center and share packets, where they would otherwise be scattered over a hundred.
     pub fn new(id: NodeId, member: &Member) -> Self {
         let stem = member.name.strip_suffix(&member.dc).filter(|stem| stem.ends_with('.'));
@@ -116,7 +116,7 @@ impl Circle {
         after.iter().chain(before).map(|(_, member)| *member)
     }
 
-    pub fn homes(&self, partition: Partition) -> impl Iterator<Item = NodeId> {
+    pub fn owners(&self, partition: Partition) -> impl Iterator<Item = NodeId> {
         let seats = &self.seats[partition.index() * self.plan.replicas..][..self.plan.replicas];
         seats.iter().filter(|seat| **seat != VACANT).map(|seat| self.plan.members[*seat as usize].id)
     }

@@ -1,4 +1,4 @@
-//! The homes of every partition, across the data centers.
+//! The owners of every partition, across the data centers.
 
 use std::sync::Arc;
 
@@ -40,19 +40,19 @@ impl Layout {
     }
 }
 
-/// A partition's home replicas, by data center. Fewer than N only while one is short of members.
+/// A partition's owners, by data center. Fewer than N only while one is short of members.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct Homes(SmallVec<[NodeId; 6]>);
+pub struct Owners(SmallVec<[NodeId; 6]>);
 
-impl Homes {
-    /// Equal on two nodes when they believe in the same homes.
+impl Owners {
+    /// Equal on two nodes when they believe in the same owners.
     pub fn digest(&self) -> u32 {
         let sum = self.0.iter().fold(0, |sum: u64, id| sum.wrapping_add(id.0));
         (sum ^ sum >> 32) as u32
     }
 }
 
-impl std::ops::Deref for Homes {
+impl std::ops::Deref for Owners {
     type Target = [NodeId];
 
     fn deref(&self) -> &[NodeId] {
@@ -79,19 +79,19 @@ impl Ring {
         Self { circles: layout.datacenters.iter().map(circle).collect() }
     }
 
-    pub fn homes(&self, partition: Partition) -> Homes {
-        let mut homes = Homes::default();
-        self.circles.iter().flat_map(|circle| circle.homes(partition)).for_each(|id| homes.0.push(id));
-        homes
+    pub fn owners(&self, partition: Partition) -> Owners {
+        let mut owners = Owners::default();
+        self.circles.iter().flat_map(|circle| circle.owners(partition)).for_each(|id| owners.0.push(id));
+        owners
     }
 
-    /// A partition's homes in one data center, named by its index in the layout.
-    pub fn homes_in(&self, dc: usize, partition: Partition) -> impl Iterator<Item = NodeId> {
-        self.circles[dc].homes(partition)
+    /// A partition's owners in one data center, named by its index in the layout.
+    pub fn owners_in(&self, dc: usize, partition: Partition) -> impl Iterator<Item = NodeId> {
+        self.circles[dc].owners(partition)
     }
 
     /// A data center's members, leaving ones included, in the order of their claim to a partition.
-    /// After its homes come its preferred stand-ins, who are also its likely former homes.
+    /// After its owners come its preferred fallbacks, who are also its likely previous owners.
     pub fn preference_list(&self, dc: usize, partition: Partition) -> impl Iterator<Item = NodeId> {
         self.circles[dc].clockwise(partition)
     }

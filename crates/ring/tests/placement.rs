@@ -19,7 +19,7 @@ fn member(dc: &str, number: usize) -> Member {
 
 fn owners(layout: &Layout, members: &Members) -> Vec<NodeId> {
     let ring = Ring::new(layout, members);
-    layout.all_partitions().map(|partition| ring.homes(partition)[0]).collect()
+    layout.all_partitions().map(|partition| ring.owners(partition)[0]).collect()
 }
 
 #[test]
@@ -49,18 +49,18 @@ fn two_hundred_members_share_evenly_and_move_little() {
 }
 
 #[test]
-fn homes_are_distinct_members_spread_over_the_data_centers() {
+fn owners_are_distinct_members_spread_over_the_data_centers() {
     let datacenters = ["east", "central", "west"];
     for (replicas_per_dc, size) in [(1, 1), (1, 3), (2, 1), (2, 2), (2, 3), (3, 4)] {
         let layout = layout(&datacenters, replicas_per_dc);
         let members: Members = datacenters.iter().flat_map(|dc| (0..size).map(|n| member(dc, n))).collect();
         let ring = Ring::new(&layout, &members);
         for partition in layout.all_partitions() {
-            let mut homes = ring.homes(partition).to_vec();
-            homes.sort();
-            homes.dedup();
+            let mut owners = ring.owners(partition).to_vec();
+            owners.sort();
+            owners.dedup();
             for dc in datacenters {
-                let there = homes.iter().filter(|home| members.get(**home).unwrap().dc == dc);
+                let there = owners.iter().filter(|owner| members.get(**owner).unwrap().dc == dc);
                 assert_eq!(there.count(), replicas_per_dc.min(size));
             }
         }
@@ -75,11 +75,11 @@ fn twins_share_their_partitions_and_one_that_is_missing_parts_few_others() {
     let mut members: Members = datacenters.iter().flat_map(|dc| (0..200).map(|n| twin(dc, n))).collect();
     let parted = |members: &Members| {
         let ring = Ring::new(&layout, members);
-        let stem = |home: NodeId| members.get(home).unwrap().name.split('.').next();
+        let stem = |owner: NodeId| members.get(owner).unwrap().name.split('.').next();
         layout
             .all_partitions()
-            .map(|it| ring.homes(it))
-            .filter(|homes| stem(homes[0]) != stem(homes[1]))
+            .map(|it| ring.owners(it))
+            .filter(|owners| stem(owners[0]) != stem(owners[1]))
             .count()
     };
     assert_eq!(parted(&members), 0);

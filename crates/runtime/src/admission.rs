@@ -1,6 +1,6 @@
 //! How many requests a node takes on at once.
 //!
-//! A request that waits inside the cluster is asked for again, sent to stand-ins, and in the end has its
+//! A request that waits inside the cluster is asked for again, sent to fallbacks, and in the end has its
 //! acknowledgements thrown away as stale, all of which adds to the load that made it wait. One that
 //! waits at the door costs nothing. So when requests keep taking longer than the links explain, the node
 //! admits only as many as it has been finishing in that time (Little's law), and feels its way back up.

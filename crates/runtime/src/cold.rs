@@ -116,11 +116,11 @@ impl Warmer {
         self.is_cold = slow > SLOW_READS_TOLERATED && slow > reads / SLOW_SHARE_TOLERATED;
     }
 
-    /// What to read ahead before the node hears of this key, if anything. Only homes hold many rows.
+    /// What to read ahead before the node hears of this key, if anything. Only owners hold many rows.
     pub fn entry_to_warm(&self, node: &Node, key: Option<&Key>) -> Option<Vec<u8>> {
         let key = key.filter(|_| self.is_cold && !self.is_full())?;
-        let is_home = || node.ring().homes(node.layout().partition_of(key)).contains(&node.id());
-        node.cold_entry(key).filter(|_| is_home())
+        let is_owner = || node.ring().owners(node.layout().partition_of(key)).contains(&node.id());
+        node.cold_entry(key).filter(|_| is_owner())
     }
 
     pub fn is_full(&self) -> bool {

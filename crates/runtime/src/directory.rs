@@ -5,9 +5,9 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cartwheel_peers::{Card, Peers, To};
 use cartwheel_protocol::Destination;
 use cartwheel_ring::{Member, Members, NodeId};
+use cartwheel_transport::{Card, Peers, To};
 use foldhash::HashMap;
 use tokio::net::lookup_host;
 use tokio::sync::watch;

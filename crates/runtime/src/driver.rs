@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cartwheel_disk::DiskError;
-use cartwheel_peers::{Card, Peers, Sockets, To, Traffic};
 use cartwheel_protocol::{self as protocol, Message, Node, Output, Reply, Scans, Settings, Ticket, Time};
 use cartwheel_ring::NodeId;
 use cartwheel_storage::Storage;
+use cartwheel_transport::{Card, Peers, Sockets, To, Traffic};
 use foldhash::HashMap;
 use tokio::time::{Instant, Sleep, sleep_until};
 
@@ -23,7 +23,7 @@ use crate::disk::{DiskEvent, DiskThreads, Scrub};
 use crate::handle::{Client, Errand, Handle, Mailbox, Submitted};
 use crate::{ClusterFile, FoundingNote, Rhythm, clock};
 
-const _: () = assert!(cartwheel_peers::WIRE_VERSION as u64 == protocol::WIRE_VERSION as u64);
+const _: () = assert!(cartwheel_transport::WIRE_VERSION as u64 == protocol::WIRE_VERSION as u64);
 
 /// One poll takes so many batches from peers, and so many from clients, and then lets others run.
 const BATCHES_PER_POLL: usize = 4;
@@ -78,7 +78,7 @@ impl Driver {
         let Parts { cluster, mut settings, seeds, founding_note, sockets, storage, scrub, rhythm } = parts;
         let me = &settings.me;
         let addr = me.peer_addr.parse().map_err(io::Error::other)?;
-        let transport = cartwheel_peers::Settings {
+        let transport = cartwheel_transport::Settings {
             cluster_id: cluster.identity(),
             secrets: cluster.secrets(),
             datacenters: cluster.datacenters.clone(),

@@ -6,10 +6,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use cartwheel_peers::Control;
 use cartwheel_protocol::{Node, Reply, Request, Time};
 use cartwheel_ring::NodeId;
 use cartwheel_storage::Storage;
+use cartwheel_transport::Control;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::meter::Meter;

@@ -16,7 +16,7 @@ mod handle;
 pub mod meter;
 mod rhythm;
 
-pub use cartwheel_peers::{Control, Dropped, Link, Sent, Sockets, Traffic, WrongLink};
+pub use cartwheel_transport::{Control, Dropped, Link, Sent, Sockets, Traffic, WrongLink};
 pub use cluster_file::{ClusterFile, ClusterFileError, Secret, check_name};
 pub use directory::Seed;
 pub use disk::Scrub;

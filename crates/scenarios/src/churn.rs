@@ -98,7 +98,7 @@ pub fn run(args: &Args) -> Result<Findings> {
     {
         show.wait_until(LEAD_IN_SECONDS + number * gap)?;
         let slot_bytes = copies::stored_bytes(&show.cluster, &carts)? / SLOTS;
-        let old_homes = homes(&mut show.cluster)?;
+        let old_owners = owners(&mut show.cluster)?;
         let before = show.mark(name);
         for &change in changes {
             make(change, &mut show, carts.len())?;
@@ -107,9 +107,9 @@ pub fn run(args: &Args) -> Result<Findings> {
         show.cluster.settle()?;
 
         // Only the first ring and the last count: a partition that moved twice on the way was sent once too often.
-        let new_homes = homes(&mut show.cluster)?;
+        let new_owners = owners(&mut show.cluster)?;
         let owners: Vec<_> =
-            new_homes.iter().zip(&old_homes).filter(|(new, old)| new != old).map(|pair| pair.0).collect();
+            new_owners.iter().zip(&old_owners).filter(|(new, old)| new != old).map(|pair| pair.0).collect();
         let (moved, sent) =
             (owners.len() as f64 * slot_bytes, after.since(&before, SENT_BYTES, &[BACKGROUND]));
         all_moved += moved;
@@ -157,11 +157,11 @@ pub fn run(args: &Args) -> Result<Findings> {
 }
 
 /// A node leaves out of its slots any member that is slow at that moment.
-fn homes(cluster: &mut Cluster) -> Result<Vec<String>> {
+fn owners(cluster: &mut Cluster) -> Result<Vec<String>> {
     cluster.wait_for("slots that name every member", |cluster| {
-        let homes = cartwheel_bench::homes(&addresses(cluster))?;
-        ensure!(cluster.names().iter().all(|name| homes.contains(name)), "a member has no slot");
-        Ok(homes)
+        let owners = cartwheel_bench::owners(&addresses(cluster))?;
+        ensure!(cluster.names().iter().all(|name| owners.contains(name)), "a member has no slot");
+        Ok(owners)
     })
 }
 

@@ -1,4 +1,4 @@
-//! Looks at each home's own copy of many carts. Looking repairs nothing.
+//! Looks at each owner's own copy of many carts. Looking repairs nothing.
 
 use std::thread;
 use std::time::Duration;
@@ -25,7 +25,7 @@ pub fn carts_of(load: &Load) -> Vec<CartId> {
     (0..load.carts).map(|rank| CartId::new(load.seed, rank)).collect()
 }
 
-/// The carts whose homes do not all hold the same.
+/// The carts whose owners do not all hold the same.
 pub fn differing(cluster: &Cluster, carts: &[CartId]) -> Result<Vec<CartId>> {
     let agree = |copies: Vec<Value>| {
         copies.iter().all(|copy| !copy["items"].is_null() && copy["items"] == copies[0]["items"])

@@ -37,8 +37,8 @@ pub struct Args {
 /// The largest causal metadata in any copy of the cart, over time.
 #[derive(Default)]
 struct Metadata {
-    homes: Points,
-    stand_ins: Points,
+    owners: Points,
+    fallbacks: Points,
 }
 
 pub fn run(args: &Args) -> Result<Findings> {
@@ -53,8 +53,9 @@ pub fn run(args: &Args) -> Result<Findings> {
     let beside = Load::from_flags(&format!("{timing} --rate {others} --carts {} --threads 1", 5 * others))?;
     let cluster = args.stage.start(10, 0)?;
     let cart = CartId::new(hot.seed, 0);
-    let homes = cluster.homes(&format!("carts/{cart}"))?;
-    let issuer = homes.iter().find(|home| cluster.node(home).dc == "east").context("no home in the east")?;
+    let owners = cluster.owners(&format!("carts/{cart}"))?;
+    let issuer =
+        owners.iter().find(|owner| cluster.node(owner).dc == "east").context("no owner in the east")?;
     let benches =
         [Bench::preload(&addresses(&cluster), &hot)?, Bench::preload(&addresses(&cluster), &beside)?];
     let (nodes, west) = (cluster.names().len(), cluster.names_in("west"));
@@ -65,7 +66,7 @@ pub fn run(args: &Args) -> Result<Findings> {
     let mut watch_until = |show: &mut Show, percent: u64| {
         for second in show.seconds() as u64 + 1..=seconds * percent / 100 {
             show.wait_until(second)?;
-            metadata.measure(&show.cluster, cart, &homes, show.seconds())?;
+            metadata.measure(&show.cluster, cart, &owners, show.seconds())?;
         }
         anyhow::Ok(())
     };
@@ -105,7 +106,7 @@ pub fn run(args: &Args) -> Result<Findings> {
             "Units the audit accepted in the ten lines that are only added to (a resent add may double)";
         findings.note(what, format!("{least} to {most}"));
     }
-    findings.count("Its homes hold the same at the end", agree.to_string(), "true", agree);
+    findings.count("Its owners hold the same at the end", agree.to_string(), "true", agree);
     findings.latency("of the hot cart", &hot, 0..seconds);
     findings.answers("Other carts", &beside);
     findings.latency("of other carts", &beside, 0..seconds);
@@ -116,8 +117,9 @@ pub fn run(args: &Args) -> Result<Findings> {
         within.map(|point| point.1).fold(f64::NAN, f64::max)
     };
     let lines =
-        vec![("context", context), ("on homes", metadata.homes), ("on stand-ins", metadata.stand_ins)];
-    for ((_, points), what) in lines.iter().zip(["context", "metadata on a home", "metadata on a stand-in"]) {
+        vec![("context", context), ("on owners", metadata.owners), ("on fallbacks", metadata.fallbacks)];
+    for ((_, points), what) in lines.iter().zip(["context", "metadata on an owner", "metadata on a fallback"])
+    {
         let bytes = largest(points, 0.0, 1.0);
         findings.count(
             &format!("Largest {what}"),
@@ -145,8 +147,8 @@ pub fn run(args: &Args) -> Result<Findings> {
 }
 
 impl Metadata {
-    fn measure(&mut self, cluster: &Cluster, cart: CartId, homes: &[String], seconds: f64) -> Result<()> {
-        let (mut on_homes, mut on_stand_ins) = (0f64, 0f64);
+    fn measure(&mut self, cluster: &Cluster, cart: CartId, owners: &[String], seconds: f64) -> Result<()> {
+        let (mut on_owners, mut on_fallbacks) = (0f64, 0f64);
         for node in cluster.nodes().filter(|node| node.is_running()) {
             let path = format!("/v1/admin/replicas/carts/{cart}?local=true");
             let copy = cluster
@@ -155,11 +157,11 @@ impl Metadata {
                 .with_context(|| format!("{} is stuck", node.name))?
                 .json()?;
             let bytes = copy["replicas"][0]["context_bytes"].as_f64().context("a copy has no size")?;
-            let largest = if homes.contains(&node.name) { &mut on_homes } else { &mut on_stand_ins };
+            let largest = if owners.contains(&node.name) { &mut on_owners } else { &mut on_fallbacks };
             *largest = largest.max(bytes);
         }
-        self.homes.push((seconds, on_homes));
-        self.stand_ins.push((seconds, on_stand_ins));
+        self.owners.push((seconds, on_owners));
+        self.fallbacks.push((seconds, on_fallbacks));
         Ok(())
     }
 }

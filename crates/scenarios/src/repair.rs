@@ -1,6 +1,6 @@
 //! What replicas cost when they agree, and what Merkle repair sends when one cart in a thousand differs.
 //!
-//! With one node in each data center there is no stand-in, so no hint can do repair's work; and nothing is
+//! With one node in each data center there is no fallback, so no hint can do repair's work; and nothing is
 //! read, so read repair cannot either.
 
 use std::thread::sleep;

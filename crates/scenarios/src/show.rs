@@ -113,7 +113,7 @@ impl Show {
             self.cluster.save_logs(logs)?;
         }
         let history = history?;
-        let verdict = cartwheel_history::check(&history);
+        let verdict = cartwheel_checker::check(&history);
         let measured = format!("{} in {} operations", verdict.anomalies.len(), history.operations.len());
         findings.count("Anomalies that the history checker found", measured, "0", verdict.passed());
         if !verdict.passed() {

@@ -1,6 +1,6 @@
 //! The short words that scenarios are written in.
 
-use cartwheel_history::{Change, OperationId, Outcome, Read, Request, Write};
+use cartwheel_checker::{Change, OperationId, Outcome, Read, Request, Write};
 use cartwheel_ring::{Key, Space};
 
 use crate::{Cluster, Host};
@@ -84,10 +84,10 @@ impl Cluster {
         self.says(id)
     }
 
-    /// The founders and joiners that are not homes of a key.
+    /// The founders and joiners that are not owners of a key.
     pub fn strangers(&self, key: &Key) -> Vec<Host> {
-        let homes = self.homes(key);
-        self.hosts().filter(|host| !homes.contains(host)).collect()
+        let owners = self.owners(key);
+        self.hosts().filter(|host| !owners.contains(host)).collect()
     }
 
     /// The machines that have synced something of a key.

@@ -5,7 +5,7 @@
 //! their input as *edits* to the messages and disks of a real cluster.
 
 use cartwheel_causal::{Actor, Change, Dot, Item, Outlines, Purpose, Row, Sealer, apply};
-use cartwheel_history::{Read, Request, Write};
+use cartwheel_checker::{Read, Request, Write};
 use cartwheel_protocol::{Message, Traffic};
 
 use crate::{Cluster, Packet, Shape, add, cart, millis, object, put, seconds, set};
@@ -120,7 +120,7 @@ fn shop(cluster: &mut Cluster, host: usize) {
     let reads = [&cart, &object]
         .map(|key| cluster.submit(host, key, Request::Read(Read { r: 3, ..Read::default() })));
     cluster.run_for(millis(400));
-    let shown = |id: &u64| matches!(cluster.outcome(*id), Some(cartwheel_history::Outcome::Shown { .. }));
+    let shown = |id: &u64| matches!(cluster.outcome(*id), Some(cartwheel_checker::Outcome::Shown { .. }));
     if reads.iter().all(shown) {
         cluster.begin(host, &cart, set(reads[0], "mug", 1));
         cluster.begin(host, &object, put(Some(reads[1]), "w"));

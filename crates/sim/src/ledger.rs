@@ -10,8 +10,8 @@
 use std::collections::BTreeMap;
 
 use cartwheel_causal::{Dot, Row};
+use cartwheel_checker::OperationId;
 use cartwheel_disk::Disk;
-use cartwheel_history::OperationId;
 use cartwheel_protocol::{Found, Read, Reply, Request, Saved, StoredCopy, Write};
 use cartwheel_ring::{Key, Layout};
 
@@ -40,7 +40,7 @@ struct Account {
     /// A disk's row before and after each fault that took something from it.
     losses: Vec<(Row, Row)>,
     /// The fewest that it has been handed to. Less than N while a data center is short of members.
-    fewest_homes: Option<usize>,
+    fewest_owners: Option<usize>,
 }
 
 struct Confirmed {
@@ -94,8 +94,8 @@ impl Ledger {
         self.accounts.iter().filter_map(change).collect()
     }
 
-    /// A node has changed a row on its disk. If it let rows go, `homes` is how many it had handed them to.
-    pub fn stored(&mut self, host: Host, key: &Key, row: Row, homes: Option<usize>) {
+    /// A node has changed a row on its disk. If it let rows go, `owners` is how many it had handed them to.
+    pub fn stored(&mut self, host: Host, key: &Key, row: Row, owners: Option<usize>) {
         let account = self.accounts.get_mut(key).expect("only known keys change");
         if !self.audits {
             return drop(account.rows.insert(host, row));
@@ -112,7 +112,7 @@ impl Ledger {
 
         let old = account.rows.insert(host, row.clone()).unwrap_or_default();
         if !row.covers(&old) {
-            account.fewest_homes = account.fewest_homes.into_iter().chain(homes).min();
+            account.fewest_owners = account.fewest_owners.into_iter().chain(owners).min();
             for write in account.confirmed.iter().filter(|write| old.covers(&write.token)) {
                 account.check_copies(key, write);
             }
@@ -147,9 +147,9 @@ impl Ledger {
         }
     }
 
-    /// `home` has the row that all the homes agree on.
-    pub fn check_end(&self, key: &Key, home: Host) {
-        let (account, row) = (&self.accounts[key], self.row(home, key));
+    /// `owner` has the row that all the owners agree on.
+    pub fn check_end(&self, key: &Key, owner: Host) {
+        let (account, row) = (&self.accounts[key], self.row(owner, key));
         for write in account.confirmed.iter().filter(|write| !row.covers(&write.token)) {
             assert!(
                 account.destroyed(write) >= account.copies_due(write),
@@ -214,7 +214,7 @@ impl Ledger {
 
 impl Account {
     fn copies_due(&self, write: &Confirmed) -> usize {
-        self.fewest_homes.map_or(write.w, |homes| homes.min(write.w))
+        self.fewest_owners.map_or(write.w, |owners| owners.min(write.w))
     }
 
     /// How many copies of a write faults have destroyed.

@@ -10,7 +10,7 @@ fn two_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
 
     for rare in [
         "actors_retired",
-        "caught_up_from_homes",
+        "caught_up_from_owners",
         "claim_conflicts",
         "leases_returned",
         "partial_handoffs",

@@ -9,21 +9,21 @@
 
 use std::collections::{HashSet, VecDeque};
 
-const HOMES: usize = 3;
-const STAND_IN: usize = 3;
-const NAMES: [&str; 4] = ["a", "b", "c", "the stand-in"];
-const ALL_HOMES: u8 = 0b111;
+const OWNERS: usize = 3;
+const FALLBACK: usize = 3;
+const NAMES: [&str; 4] = ["a", "b", "c", "the fallback"];
+const ALL_OWNERS: u8 = 0b111;
 
 /// Each adds to those before it.
 #[derive(Debug, Clone, Copy, PartialEq, PartialOrd)]
 enum Guard {
     /// A member vouches when it holds no hint. This is the starting design's sketch.
     NoHints,
-    /// Once all have, a home must also sync with every other home.
+    /// Once all have, an owner must also sync with every other owner.
     SyncFirst,
     /// And do so again after each start.
     InThisRun,
-    /// Counting only homes that have themselves synced with all the others since they started.
+    /// Counting only owners that have themselves synced with all the others since they started.
     FromCaughtUp,
 }
 
@@ -33,7 +33,7 @@ struct Node {
     /// A disk put aside, which may come back. It starts empty, so changing to it is then a wipe.
     spare_has_dot: bool,
     has_vouched: bool,
-    /// The homes synced with since this node started, and those that count toward stamping.
+    /// The owners synced with since this node started, and those that count toward stamping.
     caught_up_with: u8,
     cleared_with: u8,
 }
@@ -41,7 +41,7 @@ struct Node {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct World {
     nodes: [Node; 4],
-    /// The homes that have confirmed the stand-in's handoff.
+    /// The owners that have confirmed the fallback's handoff.
     handed_to: u8,
     disk_changes: u8,
 }
@@ -54,7 +54,7 @@ struct Faults {
 
 impl World {
     fn saved_on(holders: [usize; 2]) -> Self {
-        let mut nodes = [Node { caught_up_with: ALL_HOMES, ..Node::default() }; 4];
+        let mut nodes = [Node { caught_up_with: ALL_OWNERS, ..Node::default() }; 4];
         holders.into_iter().for_each(|node| nodes[node].has_dot = true);
         Self { nodes, handed_to: 0, disk_changes: 0 }
     }
@@ -63,12 +63,13 @@ impl World {
         self.nodes.iter().all(|node| node.has_vouched)
     }
 
-    /// A home that would kill the dot while some running node still has it.
+    /// An owner that would kill the dot while some running node still has it.
     fn killer(&self, guard: Guard) -> Option<usize> {
-        let may_stamp =
-            |home: usize| guard == Guard::NoHints || self.nodes[home].cleared_with | 1 << home == ALL_HOMES;
+        let may_stamp = |owner: usize| {
+            guard == Guard::NoHints || self.nodes[owner].cleared_with | 1 << owner == ALL_OWNERS
+        };
         let is_at_risk = self.all_have_vouched() && self.nodes.iter().any(|node| node.has_dot);
-        (0..HOMES).find(|home| is_at_risk && !self.nodes[*home].has_dot && may_stamp(*home))
+        (0..OWNERS).find(|owner| is_at_risk && !self.nodes[*owner].has_dot && may_stamp(*owner))
     }
 
     fn steps(&self, guard: Guard, faults: &Faults) -> Vec<(String, Self)> {
@@ -79,7 +80,7 @@ impl World {
             steps.push((story, next));
         };
         for (n, name) in NAMES.into_iter().enumerate() {
-            if n != STAND_IN || !self.nodes[n].has_dot {
+            if n != FALLBACK || !self.nodes[n].has_dot {
                 step(format!("{name} vouches"), &|world| world.nodes[n].has_vouched = true);
             }
             if self.disk_changes < faults.disk_changes {
@@ -87,27 +88,27 @@ impl World {
                     world.change_disk(n, guard, faults)
                 });
             }
-            if n == STAND_IN {
+            if n == FALLBACK {
                 continue;
             }
-            if self.nodes[STAND_IN].has_dot {
+            if self.nodes[FALLBACK].has_dot {
                 step(format!("{name} gets the hint"), &|world| {
                     (world.nodes[n].has_dot, world.handed_to) = (true, world.handed_to | 1 << n);
-                    world.nodes[STAND_IN].has_dot = world.handed_to != ALL_HOMES;
+                    world.nodes[FALLBACK].has_dot = world.handed_to != ALL_OWNERS;
                 });
             }
-            for source in (0..HOMES).filter(|source| *source != n) {
+            for source in (0..OWNERS).filter(|source| *source != n) {
                 step(format!("{name} syncs with {}", NAMES[source]), &|world| world.sync(n, source, guard));
             }
         }
         steps
     }
 
-    fn sync(&mut self, home: usize, source: usize, guard: Guard) {
+    fn sync(&mut self, owner: usize, source: usize, guard: Guard) {
         let from = self.nodes[source];
         let counts = self.all_have_vouched()
-            && (guard < Guard::FromCaughtUp || from.caught_up_with | 1 << source == ALL_HOMES);
-        let node = &mut self.nodes[home];
+            && (guard < Guard::FromCaughtUp || from.caught_up_with | 1 << source == ALL_OWNERS);
+        let node = &mut self.nodes[owner];
         node.has_dot |= from.has_dot;
         node.caught_up_with |= 1 << source;
         node.cleared_with |= u8::from(counts) << source;
@@ -118,7 +119,7 @@ impl World {
         (node.has_dot, node.spare_has_dot) = (node.spare_has_dot, node.has_dot && faults.disks_return);
         node.caught_up_with = 0;
         node.cleared_with *= u8::from(guard < Guard::InThisRun);
-        self.handed_to *= u8::from(n != STAND_IN);
+        self.handed_to *= u8::from(n != FALLBACK);
         self.disk_changes += 1;
     }
 }
@@ -126,11 +127,11 @@ impl World {
 /// The shortest story in which a saved write is killed, if there is one.
 fn loss(guard: Guard, disk_changes: u8, disks_return: bool) -> Option<String> {
     let starts =
-        [[0, 1], [0, STAND_IN]].map(|on| (format!("saved on a and {}", NAMES[on[1]]), World::saved_on(on)));
+        [[0, 1], [0, FALLBACK]].map(|on| (format!("saved on a and {}", NAMES[on[1]]), World::saved_on(on)));
     let (mut queue, mut met) = (VecDeque::from(starts), HashSet::new());
     while let Some((story, world)) = queue.pop_front() {
-        if let Some(home) = world.killer(guard) {
-            println!("{guard:?}, {disk_changes} disk changes: {story}; {} stamps", NAMES[home]);
+        if let Some(owner) = world.killer(guard) {
+            println!("{guard:?}, {disk_changes} disk changes: {story}; {} stamps", NAMES[owner]);
             return Some(story);
         }
         let steps = world.steps(guard, &Faults { disk_changes, disks_return }).into_iter();

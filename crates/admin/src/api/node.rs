@@ -36,7 +36,7 @@ pub struct Member {
     pub name: String,
     pub dc: String,
     pub reachable: bool,
-    /// Home to nothing any more, but still handing over what it holds.
+    /// It owns nothing any more, but still handing over what it holds.
     pub leaving: bool,
     pub peer_addr: String,
     pub http_addr: String,
@@ -54,7 +54,7 @@ pub struct Vitals {
     /// The node has nothing to catch up on, hand off or move.
     pub settled: bool,
     pub disk_works: bool,
-    /// Rows in home partitions, deleted keys included.
+    /// Rows in owned partitions, deleted keys included.
     pub rows: u64,
     pub disk_bytes: u64,
     pub backlog: Backlog,
@@ -67,13 +67,13 @@ pub struct Vitals {
 /// The background work that a node has yet to do.
 #[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
 pub struct Backlog {
-    /// Home partitions in which it does not vote yet.
+    /// Owner partitions in which it does not vote yet.
     pub catching_up: u64,
     /// Those of them for which it is also new, or has lost its disk.
     pub moving_in: u64,
-    /// Partitions that it was home to and has yet to hand over.
+    /// Partitions that it owned and has yet to hand over.
     pub moving_out: u64,
-    /// Rows that it holds as a stand-in.
+    /// Rows that it holds as a fallback.
     pub hints: u64,
     /// Partitions known to differ from another replica's.
     pub syncing: u64,
@@ -85,11 +85,11 @@ pub struct Done {
     /// Comparisons of Merkle trees finished for repair.
     pub repairs: u64,
     pub rows_mended: u64,
-    /// Rows let go after every home had them on disk.
+    /// Rows let go after every owner had them on disk.
     pub rows_released: u64,
 }
 
-/// Each home's own copy of a cart, with no merge and no repair.
+/// Each owner's own copy of a cart, with no merge and no repair.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct CartReplicas {
     pub replicas: Vec<CartReplica>,
@@ -98,14 +98,14 @@ pub struct CartReplicas {
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct CartReplica {
     #[serde(flatten)]
-    pub home: Home,
-    /// Null if the home is unreachable.
+    pub owner: Owner,
+    /// Null if the owner is unreachable.
     pub items: Option<BTreeMap<String, u64>>,
     /// How long the context of a read of this copy would be.
     pub context_bytes: Option<usize>,
 }
 
-/// Each home's own copy of an object, with no merge and no repair.
+/// Each owner's own copy of an object, with no merge and no repair.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct ObjectReplicas {
     pub replicas: Vec<ObjectReplica>,
@@ -114,8 +114,8 @@ pub struct ObjectReplicas {
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct ObjectReplica {
     #[serde(flatten)]
-    pub home: Home,
-    /// Those of every page. Null if the home is unreachable.
+    pub owner: Owner,
+    /// Those of every page. Null if the owner is unreachable.
     pub versions: Option<Vec<StoredVersion>>,
 }
 
@@ -125,9 +125,9 @@ pub struct StoredVersion {
     pub value: String,
 }
 
-/// A home of a key, and the state of its copy. All but the name are null if it is unreachable.
+/// An owner of a key, and the state of its copy. All but the name are null if it is unreachable.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
-pub struct Home {
+pub struct Owner {
     pub node: String,
     /// Whether it has caught up in the key's partition.
     pub votes: Option<bool>,

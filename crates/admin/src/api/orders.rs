@@ -98,7 +98,7 @@ pub enum Backup {
         /// On the node's own machine.
         path: String,
         /// The node's count of released rows once the copy was made. If it has not risen since before
-        /// the backup was ordered, no row slipped from this node's copy into a home's too late.
+        /// the backup was ordered, no row slipped from this node's copy into an owner's too late.
         rows_released: u64,
     },
     Failed {
@@ -110,23 +110,23 @@ pub enum Backup {
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Preview {
     pub dc: String,
-    /// Partitions that would gain a new home, which must copy them.
+    /// Partitions that would gain a new owner, which must copy them.
     pub moving: usize,
     /// Estimated from the partitions of the node that answered.
     pub rows: u64,
     pub bytes: u64,
     /// The members whose share would change.
     pub shares: Vec<Share>,
-    /// Partitions that would have fewer than N homes, because the data center would be short of nodes.
-    pub short_of_homes: usize,
-    /// The member's partitions, counted by how many of their other homes are up: none first.
-    pub by_other_homes: Vec<usize>,
+    /// Partitions that would have fewer than N owners, because the data center would be short of nodes.
+    pub short_of_owners: usize,
+    /// The member's partitions, counted by how many of their other owners are up: none first.
+    pub by_other_owners: Vec<usize>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Share {
     pub node: String,
-    /// Partitions that it is home to now.
+    /// Partitions that it owns now.
     pub before: usize,
     pub gains: usize,
     pub loses: usize,

@@ -17,8 +17,8 @@ pub struct Overview {
     #[serde(flatten)]
     pub load: Load,
     pub datacenters: Vec<Datacenter>,
-    /// The partitions, counted by how many of their homes are up with a working disk: none first, N last.
-    pub by_homes_up: Vec<usize>,
+    /// The partitions, counted by how many of their owners are up with a working disk: none first, N last.
+    pub by_owners_up: Vec<usize>,
     pub work: Vec<Work>,
     pub hot_keys: Vec<HotKey>,
 }
@@ -63,7 +63,7 @@ pub struct Node {
     pub state: State,
     pub leaving: bool,
     pub http_addr: String,
-    /// The partitions that it is home to.
+    /// The partitions that it owns.
     pub partitions: usize,
     #[serde(flatten)]
     pub load: Load,

@@ -103,7 +103,7 @@ fn header(out: &mut Vec<u8>, marker: u8, length: usize) {
 
 pub type SlotRange = (RangeInclusive<usize>, String);
 
-/// Decodes the replies to a greeting and to `CLUSTER SLOTS`: each range with its first home.
+/// Decodes the replies to a greeting and to `CLUSTER SLOTS`: each range with its first owner.
 pub fn decode_slots(bytes: &[u8]) -> Result<Vec<SlotRange>, Undecoded> {
     let mut reply = Reader(bytes);
     reply.line(b'+')?;

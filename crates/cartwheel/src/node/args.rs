@@ -54,7 +54,7 @@ pub struct Args {
     #[arg(long, value_name = "JSON", requires = "allow_faults")]
     pub links: Option<String>,
     #[command(flatten)]
-    pub clients: cartwheel_clients::Options,
+    pub clients: cartwheel_api::Options,
     #[command(flatten)]
     pub admin: cartwheel_admin::Options,
     #[command(flatten)]

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cartwheel_clients::Doors;
+use cartwheel_api::Doors;
 use cartwheel_ring::Member;
 use cartwheel_runtime::{ClusterFile, Driver, FoundingNote, Handle, Parts, Rhythm, Sockets};
 use cartwheel_storage::{Identity, Storage};
@@ -18,7 +18,7 @@ use tokio::time::sleep;
 pub use self::args::Args;
 use self::args::LogFormat;
 
-/// How long a stopping node stays, after its last client, to get its last writes to their other homes.
+/// How long a stopping node stays, after its last client, to get its last writes to their other owners.
 const LINGER: Duration = Duration::from_millis(200);
 const FOUNDING_REMINDER: Duration = Duration::from_secs(15);
 

@@ -163,7 +163,7 @@ fn slots(redis: &mut Redis) -> Result<Vec<String>> {
 }
 
 #[test]
-fn slots_go_to_homes_in_this_data_center_and_a_dead_one_s_to_the_living() -> Result<()> {
+fn slots_go_to_owners_in_this_data_center_and_a_dead_one_s_to_the_living() -> Result<()> {
     let mut cluster = Cluster::start(Spec::new(BINARY))?;
     let mut redis = redis(&cluster)?;
     let east = cluster.names_in("east").into_iter().map(|name| cluster.node(&name).redis_addr.to_string());
@@ -172,8 +172,8 @@ fn slots_go_to_homes_in_this_data_center_and_a_dead_one_s_to_the_living() -> Res
     assert_eq!(BTreeSet::from_iter(&before), BTreeSet::from_iter(&east));
     for key in 0..20 {
         let slot: usize = redis.say(&format!("CLUSTER KEYSLOT {key}"))?[1..].parse()?;
-        let homes = cluster.homes(&format!("carts/{key}"))?;
-        assert!(homes.iter().any(|home| cluster.node(home).redis_addr.to_string() == before[slot]));
+        let owners = cluster.owners(&format!("carts/{key}"))?;
+        assert!(owners.iter().any(|owner| cluster.node(owner).redis_addr.to_string() == before[slot]));
     }
 
     cluster.kill("east-2")?;

@@ -33,7 +33,7 @@ fn a_destroyed_cluster_comes_back_with_every_write_saved_before_its_backup() -> 
             }
             anyhow::Ok(())
         });
-        // A slow home earns a hint, and a backup taken while one is handed off says to take another.
+        // A slow owner earns a hint, and a backup taken while one is handed off says to take another.
         let mut attempts = 0;
         let backup = wait_for("a complete backup", spec(2).patience, || {
             let saved_before = saved.load(Relaxed);

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use crate::{BINARY, Run, cartwheel, expect_in, spec};
 
 #[test]
-fn carts_and_objects_are_read_written_and_shown_on_every_home() -> Result<()> {
+fn carts_and_objects_are_read_written_and_shown_on_every_owner() -> Result<()> {
     let mut cluster = Cluster::start(spec(1))?;
     let run = |words| cartwheel(&cluster, words);
     for words in ["add a/b mug 3", "add a/b pen", "add a/b \x1b[2J", "set a/b mug 2", "remove a/b pen"] {
@@ -19,7 +19,7 @@ fn carts_and_objects_are_read_written_and_shown_on_every_home() -> Result<()> {
     }
     assert_eq!(run("cart get a/b").json()?["items"], json!({"mug": 2, "\x1b[2J": 1}));
     assert!(!run("cart get a/b").text()?.contains('\x1b'), "a shopper's bytes reached the terminal");
-    expect_in(&run("replicas cart a/b").text()?, "The 3 reachable homes agree.");
+    expect_in(&run("replicas cart a/b").text()?, "The 3 reachable owners agree.");
     expect_in(&run("cart add a/b mug 0").complaint()?, "quantity");
     run("cart clear a/b").text()?;
     expect_in(&run("cart get a/b").text()?, "empty");
@@ -31,8 +31,8 @@ fn carts_and_objects_are_read_written_and_shown_on_every_home() -> Result<()> {
     }
     assert!(cluster.client("west-1").object("big")?.json()?["next"].is_string());
     assert!(Client::values(&run("object get big").json()?["versions"])? == values);
-    for home in run("replicas object big").json()?["replicas"].as_array().context("no homes")? {
-        assert!(Client::values(&home["versions"])? == values, "{} shows other values", home["node"]);
+    for owner in run("replicas object big").json()?["replicas"].as_array().context("no owners")? {
+        assert!(Client::values(&owner["versions"])? == values, "{} shows other values", owner["node"]);
     }
     expect_in(&run("object get big --raw").complaint()?, "7 versions");
     run("object put big small").text()?;
@@ -43,8 +43,8 @@ fn carts_and_objects_are_read_written_and_shown_on_every_home() -> Result<()> {
     expect_in(&run("object get big").text()?, "no versions");
 
     cluster.kill("west-1")?;
-    let homes = cluster.client("east-1").replicas("carts/a%2Fb")?;
-    assert!(homes.contains(&("west-1".into(), Value::Null)), "{homes:?}");
+    let owners = cluster.client("east-1").replicas("carts/a%2Fb")?;
+    assert!(owners.contains(&("west-1".into(), Value::Null)), "{owners:?}");
     Ok(())
 }
 
@@ -71,11 +71,11 @@ fn foretold(cluster: &Cluster, change: &str) -> Result<BTreeMap<String, u64>> {
     Ok(shares)
 }
 
-fn expect_carts_on_all_homes(cluster: &Cluster) -> Result<()> {
+fn expect_carts_on_all_owners(cluster: &Cluster) -> Result<()> {
     let mut client = cluster.client("east-1");
     for key in 0..100 {
-        let homes = client.replicas(&format!("carts/{key}"))?;
-        ensure!(homes.len() == 3 && homes.iter().all(|(_, copy)| *copy == json!({"mug": 1})), "{homes:?}");
+        let owners = client.replicas(&format!("carts/{key}"))?;
+        ensure!(owners.len() == 3 && owners.iter().all(|(_, copy)| *copy == json!({"mug": 1})), "{owners:?}");
     }
     Ok(())
 }
@@ -92,7 +92,7 @@ fn a_change_to_the_ring_is_previewed_exactly_and_watched_until_the_data_has_move
     cluster.join("west")?;
     assert!(cluster.wait_for("the join", |_| watcher.try_wait()?.context("it is under way"))?.success());
     assert_eq!(shares(&cluster)?, expected);
-    expect_carts_on_all_homes(&cluster)?;
+    expect_carts_on_all_owners(&cluster)?;
 
     expect_in(&cartwheel(&cluster, "leave nobody --yes").complaint()?, "no member is called");
     expect_in(&cartwheel(&cluster, "leave west-1").complaint()?, "nothing was changed");
@@ -104,14 +104,14 @@ fn a_change_to_the_ring_is_previewed_exactly_and_watched_until_the_data_has_move
         ensure!(shares(cluster)? == expected);
         Ok(())
     })?;
-    expect_carts_on_all_homes(&cluster)?;
+    expect_carts_on_all_owners(&cluster)?;
 
     cluster.kill_all(&["east-2", "central-1", "west-2"])?;
     expect_in(&cartwheel(&cluster, "remove east-2").complaint()?, "their data is LOST");
-    expect_in(&cartwheel(&cluster, "status").text()?, "of the keys have no home up");
+    expect_in(&cartwheel(&cluster, "status").text()?, "of the keys have no owner up");
     cluster.restart_all(&["central-1", "west-2"])?;
     cartwheel(&cluster, "remove east-2 --yes").text()?;
-    expect_carts_on_all_homes(&cluster)
+    expect_carts_on_all_owners(&cluster)
 }
 
 #[test]
@@ -142,13 +142,13 @@ fn status_and_pacing_reach_every_node_through_any_one() -> Result<()> {
     expect_in(&cartwheel(&cluster, "pacing --off").complaint()?, "west-1, west-2");
     cluster.heal()?;
     cartwheel(&cluster, "status --wait").text()?;
-    expect_in(&cartwheel(&cluster, "replicas cart ada").text()?, "The 3 reachable homes agree.");
+    expect_in(&cartwheel(&cluster, "replicas cart ada").text()?, "The 3 reachable owners agree.");
     Ok(())
 }
 
 #[test]
-fn repair_returns_once_the_homes_agree() -> Result<()> {
-    // With no node to stand in and no repair due, nothing else would mend the west.
+fn repair_returns_once_the_owners_agree() -> Result<()> {
+    // With no fallback and no repair due, nothing else would mend the west.
     let mut cluster =
         Cluster::start(Spec { node_args: vec!["--repair-interval=1000000000".into()], ..spec(1) })?;
     cluster.cut_off(&["west-1"])?;
@@ -159,10 +159,10 @@ fn repair_returns_once_the_homes_agree() -> Result<()> {
     })?;
     (0..100).try_for_each(|key| client.add(&key.to_string(), "mug", 1)?.json().map(drop))?;
     cluster.heal()?;
-    assert!(expect_carts_on_all_homes(&cluster).is_err());
+    assert!(expect_carts_on_all_owners(&cluster).is_err());
     let repair = cartwheel(&cluster, "repair").json()?;
     assert!(repair["nodes"] == 3 && repair["rows_mended"].as_u64() > Some(0), "{repair}");
-    expect_carts_on_all_homes(&cluster)
+    expect_carts_on_all_owners(&cluster)
 }
 
 #[test]

@@ -98,7 +98,7 @@ fn it_follows_a_cluster_through_an_outage_and_fits_600_nodes_on_a_screen() -> Re
     shopper.add("ada", "mug", 1)?.json()?;
     browser.wait_until_shown("#health", "Data center west is unreachable.")?;
     browser.wait_until_shown("#work", "1 rows")?;
-    browser.wait_until_shown("#ring", "2 of 3 homes up")?;
+    browser.wait_until_shown("#ring", "2 of 3 owners up")?;
     browser.act(".node.holding_hints", "click", json!({}))?;
     browser.shows("#chosen", "holding hints")?;
     cluster.heal()?;

@@ -1,8 +1,8 @@
 //! The runbook's rolling restart.
 
 use anyhow::{Result, ensure};
+use cartwheel_checker::{FaultKind, Operation, Outcome, Request, check};
 use cartwheel_harness::{Cluster, Recorder, Workload};
-use cartwheel_history::{FaultKind, Operation, Outcome, Request, check};
 
 use crate::{Run, cartwheel, spec};
 

@@ -7,7 +7,7 @@ use anyhow::Result;
 use cartwheel_harness::{Client, Cluster, Spec};
 use serde_json::{Value, json};
 
-use crate::{LONG_ENOUGH, NO_CONTEXT, each_cart, expect_on_all_homes, keys, spec, versions};
+use crate::{LONG_ENOUGH, NO_CONTEXT, each_cart, expect_on_all_owners, keys, spec, versions};
 
 /// Reads round and round, and gives each status and successful answer to `judge`.
 fn keep_reading(client: &mut Client, keys: &[String], query: &str, judge: impl Fn(u16, Value)) -> Result<()> {
@@ -24,7 +24,7 @@ fn keep_reading(client: &mut Client, keys: &[String], query: &str, judge: impl F
 fn set_west_back(cluster: &mut Cluster, keys: &[String], wipe: bool) -> Result<()> {
     let mut client = cluster.client("east-1");
     keys.iter().try_for_each(|key| client.add(key, "mug", 1)?.json().map(drop))?;
-    expect_on_all_homes(cluster, each_cart(keys.to_vec(), json!({"mug": 1})))?;
+    expect_on_all_owners(cluster, each_cart(keys.to_vec(), json!({"mug": 1})))?;
     cluster.kill("west-1")?;
     let old = cluster.copy_disk("west-1")?;
     cluster.restart("west-1")?;
@@ -33,7 +33,7 @@ fn set_west_back(cluster: &mut Cluster, keys: &[String], wipe: bool) -> Result<(
         client.change(key, &context, json!({"op": "clear"}))?.json()?;
         client.add(key, "cup", 1)?.json()?;
     }
-    expect_on_all_homes(cluster, each_cart(keys.to_vec(), json!({"cup": 1})))?;
+    expect_on_all_owners(cluster, each_cart(keys.to_vec(), json!({"cup": 1})))?;
     cluster.settle()?;
     cluster.kill("west-1")?;
     if wipe { cluster.wipe("west-1") } else { cluster.roll_back(&old) }
@@ -49,7 +49,7 @@ fn an_old_or_empty_disk_catches_up_before_it_answers() -> Result<()> {
         keep_reading(&mut cluster.client("west-1"), keys, "?r=1", |status, read| {
             assert!(status == 503 || read["items"] == json!({"cup": 1}), "{status} {read}");
         })?;
-        expect_on_all_homes(&mut cluster, each_cart(keys.to_vec(), json!({"cup": 1})))?;
+        expect_on_all_owners(&mut cluster, each_cart(keys.to_vec(), json!({"cup": 1})))?;
     }
     Ok(())
 }
@@ -67,11 +67,11 @@ fn a_node_that_restarts_alone_takes_writes_and_serves_no_reads() -> Result<()> {
     keys.iter().try_for_each(|key| west.add(&format!("{key}?w=1"), "mug", 5)?.json().map(drop))?;
     keep_reading(&mut west, &keys, "?r=1", |status, read| assert_eq!(status, 503, "{read}"))?;
     cluster.heal()?;
-    expect_on_all_homes(&mut cluster, each_cart(keys, json!({"cup": 1, "mug": 5})))
+    expect_on_all_owners(&mut cluster, each_cart(keys, json!({"cup": 1, "mug": 5})))
 }
 
 #[test]
-fn a_wiped_home_does_not_vote_until_it_has_heard_from_enough_others() -> Result<()> {
+fn a_wiped_owner_does_not_vote_until_it_has_heard_from_enough_others() -> Result<()> {
     let mut cluster = Cluster::start(spec(1))?;
     let keys: Vec<_> = keys(10).collect();
     cluster.kill("west-1")?;
@@ -104,14 +104,14 @@ fn a_delete_outlasts_a_late_hint_and_an_old_disk() -> Result<()> {
     let paths = |contents: Value| keys(20).map(move |key| (format!("objects/{key}"), contents.clone()));
     let mut client = cluster.client("east-1");
 
-    // The first version is saved by two nodes, as a hint wherever they are not homes.
+    // The first version is saved by two nodes, as a hint wherever they are not owners.
     let sleepers = ["east-1", "west-2"];
     cluster.kill_all(&cluster.names_except(&sleepers))?;
     keys(20).try_for_each(|key| client.put(&key, NO_CONTEXT, b"first")?.json().map(drop))?;
     cluster.kill_all(&sleepers)?;
     let old = [cluster.copy_disk("east-1")?, cluster.copy_disk("west-2")?];
     cluster.restart_all(&cluster.names())?;
-    expect_on_all_homes(&mut cluster, paths(versions(&["first"])))?;
+    expect_on_all_owners(&mut cluster, paths(versions(&["first"])))?;
     cluster.settle()?;
 
     for key in keys(20) {
@@ -120,13 +120,13 @@ fn a_delete_outlasts_a_late_hint_and_an_old_disk() -> Result<()> {
         let second = client.object(&key)?.json()?;
         client.delete(&key, &second["context"])?.json()?;
     }
-    expect_on_all_homes(&mut cluster, paths(versions(&[])))?;
+    expect_on_all_owners(&mut cluster, paths(versions(&[])))?;
 
     cluster.kill_all(&sleepers)?;
     old.iter().try_for_each(|disk| cluster.roll_back(disk))?;
     cluster.restart_all(&sleepers)?;
     cluster.settle()?;
-    expect_on_all_homes(&mut cluster, paths(versions(&[])))
+    expect_on_all_owners(&mut cluster, paths(versions(&[])))
 }
 
 #[test]
@@ -163,12 +163,12 @@ fn wipe_one_node_in_each_data_center(seeds: Vec<String>) -> Result<()> {
     let kept: Vec<_> = keys
         .iter()
         .filter(|key| {
-            let homes = cluster.homes(&format!("carts/{key}")).unwrap();
-            homes.iter().any(|home| !wiped.contains(&home.as_str()))
+            let owners = cluster.owners(&format!("carts/{key}")).unwrap();
+            owners.iter().any(|owner| !wiped.contains(&owner.as_str()))
         })
         .cloned()
         .collect();
-    expect_on_all_homes(&mut cluster, each_cart(kept.clone(), json!({"mug": 1})))?;
+    expect_on_all_owners(&mut cluster, each_cart(kept.clone(), json!({"mug": 1})))?;
     cluster.kill_all(&cluster.names())?;
     wiped.iter().try_for_each(|name| cluster.wipe(name))?;
     cluster.restart_all(&wiped)?;
@@ -178,5 +178,8 @@ fn wipe_one_node_in_each_data_center(seeds: Vec<String>) -> Result<()> {
 
     cluster.restart_all(&cluster.names_except(&wiped))?;
     cluster.settle()?;
-    expect_on_all_homes(&mut cluster, each_cart([kept, vec!["meanwhile".into()]].concat(), json!({"mug": 1})))
+    expect_on_all_owners(
+        &mut cluster,
+        each_cart([kept, vec!["meanwhile".into()]].concat(), json!({"mug": 1})),
+    )
 }

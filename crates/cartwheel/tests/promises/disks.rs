@@ -6,7 +6,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
 
-use crate::{NO_CONTEXT, each_cart, expect_on_all_homes, keys, spec};
+use crate::{NO_CONTEXT, each_cart, expect_on_all_owners, keys, spec};
 
 #[test]
 fn a_node_that_cannot_write_to_its_disk_confirms_nothing_and_recovers() -> Result<()> {
@@ -21,7 +21,7 @@ fn a_node_that_cannot_write_to_its_disk_confirms_nothing_and_recovers() -> Resul
 
     cluster.mend_disk("east-1")?;
     cluster.mend_disk("west-1")?;
-    expect_on_all_homes(&mut cluster, each_cart(keys(20), json!({"mug": 1})))?;
+    expect_on_all_owners(&mut cluster, each_cart(keys(20), json!({"mug": 1})))?;
     cluster.wait_for("all three to save a write", |_| east.add("again?w=3", "mug", 1)?.json())?;
     cluster.settle()
 }
@@ -108,15 +108,15 @@ fn damage_the_largest_table(damage: Damage) -> Result<()> {
         cluster.settle()?;
     }
     for (key, value) in values() {
-        cluster.wait_for(&format!("every home to hold {key}"), |_| {
+        cluster.wait_for(&format!("every owner to hold {key}"), |_| {
             let copies = west.replicas(&format!("objects/{key}"))?;
-            copies.iter().try_for_each(|(home, copy)| {
-                ensure!(Client::values(copy)? == [&value[..]], "{home} does not");
+            copies.iter().try_for_each(|(owner, copy)| {
+                ensure!(Client::values(copy)? == [&value[..]], "{owner} does not");
                 Ok(())
             })
         })?;
     }
-    expect_on_all_homes(&mut cluster, each_cart(["only-here".into()], json!({"mug": 1})))
+    expect_on_all_owners(&mut cluster, each_cart(["only-here".into()], json!({"mug": 1})))
 }
 
 /// Bytes that will not compress.

@@ -9,7 +9,7 @@ use anyhow::Result;
 use cartwheel_harness::{Cluster, Links, Recorder, Spec, Workload};
 use serde_json::json;
 
-use crate::{NO_CONTEXT, each_cart, expect_on_all_homes, expect_promises_kept, keys, spec, versions};
+use crate::{NO_CONTEXT, each_cart, expect_on_all_owners, expect_promises_kept, keys, spec, versions};
 
 #[test]
 fn the_last_two_of_nine_save_every_write_and_one_of_them_is_enough_to_keep_it() -> Result<()> {
@@ -34,9 +34,9 @@ fn the_last_two_of_nine_save_every_write_and_one_of_them_is_enough_to_keep_it() 
 
     cluster.wipe("west-3")?;
     cluster.restart_all(&cluster.names_except(&["east-2"]))?;
-    expect_on_all_homes(&mut cluster, each_cart(keys(40), json!({"mug": 2})))?;
-    expect_on_all_homes(&mut cluster, keys(40).map(|key| (format!("objects/{key}"), versions(&["saved"]))))?;
-    expect_on_all_homes(&mut cluster, each_cart(["alone-with-w-1".into()], json!({"mug": 1})))?;
+    expect_on_all_owners(&mut cluster, each_cart(keys(40), json!({"mug": 2})))?;
+    expect_on_all_owners(&mut cluster, keys(40).map(|key| (format!("objects/{key}"), versions(&["saved"]))))?;
+    expect_on_all_owners(&mut cluster, each_cart(["alone-with-w-1".into()], json!({"mug": 1})))?;
     cluster.settle()
 }
 
@@ -57,7 +57,7 @@ fn two_nodes_save_every_write_when_the_others_fall_silent() -> Result<()> {
     // Waking, they find the requests that the coordinator gave up on. None may count twice.
     silent.iter().try_for_each(|name| cluster.resume(name))?;
     cluster.settle()?;
-    expect_on_all_homes(&mut cluster, each_cart(keys(40), json!({"mug": 1})))
+    expect_on_all_owners(&mut cluster, each_cart(keys(40), json!({"mug": 1})))
 }
 
 #[test]
@@ -78,12 +78,12 @@ fn a_coordinator_finds_the_one_other_live_node_among_sixty() -> Result<()> {
 }
 
 #[test]
-fn a_redis_add_needs_no_home_and_a_redis_remove_does() -> Result<()> {
+fn a_redis_add_needs_no_owner_and_a_redis_remove_does() -> Result<()> {
     let mut cluster = Cluster::start(spec(2))?;
-    let homes = cluster.homes("carts/cart")?;
-    cluster.kill_all(&homes)?;
+    let owners = cluster.owners("carts/cart")?;
+    cluster.kill_all(&owners)?;
     let mut redis =
-        BufReader::new(TcpStream::connect(cluster.node(&cluster.names_except(&homes)[0]).redis_addr)?);
+        BufReader::new(TcpStream::connect(cluster.node(&cluster.names_except(&owners)[0]).redis_addr)?);
     let mut ask = |command: &str| -> Result<String> {
         let mut reply = String::new();
         write!(redis.get_mut(), "{command}\r\n")?;
@@ -92,8 +92,8 @@ fn a_redis_add_needs_no_home_and_a_redis_remove_does() -> Result<()> {
     };
     assert_eq!(ask("HINCRBY cart mug 2")?, ":2\r\n");
     assert!(ask("HDEL cart mug")?.starts_with("-UNAVAILABLE"));
-    cluster.restart_all(&homes)?;
-    expect_on_all_homes(&mut cluster, each_cart(["cart".into()], json!({"mug": 2})))
+    cluster.restart_all(&owners)?;
+    expect_on_all_owners(&mut cluster, each_cart(["cart".into()], json!({"mug": 2})))
 }
 
 #[test]
@@ -111,21 +111,21 @@ fn every_saved_write_survives_killing_every_node() -> Result<()> {
 }
 
 #[test]
-fn a_stand_in_keeps_its_hint_until_every_home_has_it() -> Result<()> {
+fn a_fallback_keeps_its_hint_until_every_owner_has_it() -> Result<()> {
     let mut cluster = Cluster::start(spec(2))?;
-    let (homes, stand_ins) = (["east-1", "central-1", "west-1"], ["east-2", "west-2"]);
-    let keys = crate::keys_homed_on(&cluster, &homes, 10)?;
-    cluster.kill_all(&cluster.names_except(&stand_ins))?;
+    let (owners, fallbacks) = (["east-1", "central-1", "west-1"], ["east-2", "west-2"]);
+    let keys = crate::keys_owned_by(&cluster, &owners, 10)?;
+    cluster.kill_all(&cluster.names_except(&fallbacks))?;
     for key in &keys {
         assert_eq!(cluster.client("east-2").add(key, "mug", 1)?.json()?["degraded"], true);
     }
 
-    // One home takes the hints and dies with them. The stand-ins must not have let go.
+    // One owner takes the hints and dies with them. The fallbacks must not have let go.
     cluster.restart("east-1")?;
     sleep(crate::LONG_ENOUGH);
     cluster.kill_all(&["east-1", "east-2", "west-2"])?;
     cluster.wipe("east-1")?;
     cluster.wipe("west-2")?;
     cluster.restart_all(&cluster.names())?;
-    expect_on_all_homes(&mut cluster, each_cart(keys, json!({"mug": 1})))
+    expect_on_all_owners(&mut cluster, each_cart(keys, json!({"mug": 1})))
 }

@@ -14,8 +14,8 @@ mod under_load;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use cartwheel_checker::{Coverage, check};
 use cartwheel_harness::{Client, Cluster, Recorder, Spec};
-use cartwheel_history::{Coverage, check};
 use serde_json::{Value, json};
 
 const NO_CONTEXT: &Value = &Value::Null;
@@ -33,18 +33,18 @@ fn keys(count: usize) -> impl Iterator<Item = String> + Clone {
     (0..count).map(|number| format!("key-{number}"))
 }
 
-/// Keys whose homes are exactly these nodes.
-fn keys_homed_on(cluster: &Cluster, homes: &[&str], count: usize) -> Result<Vec<String>> {
+/// Keys whose owners are exactly these nodes.
+fn keys_owned_by(cluster: &Cluster, owners: &[&str], count: usize) -> Result<Vec<String>> {
     let mut found = Vec::new();
     for key in keys(10_000) {
-        if cluster.homes(&format!("carts/{key}"))?.iter().all(|home| homes.contains(&home.as_str())) {
+        if cluster.owners(&format!("carts/{key}"))?.iter().all(|owner| owners.contains(&owner.as_str())) {
             found.push(key);
         }
         if found.len() == count {
             break;
         }
     }
-    ensure!(found.len() == count, "too few keys have the homes {homes:?}");
+    ensure!(found.len() == count, "too few keys have the owners {owners:?}");
     Ok(found)
 }
 
@@ -60,23 +60,23 @@ fn texts(listed: &Value) -> Result<Value> {
 /// What one node holds of a cart, whether or not it can reach the others.
 fn own_copy(cluster: &Cluster, node: &str, key: &str) -> Result<Value> {
     let copies = cluster.client(node).replicas(&format!("carts/{key}"))?;
-    Ok(copies.into_iter().find(|(home, _)| home == node).map(|(_, copy)| copy).unwrap_or_default())
+    Ok(copies.into_iter().find(|(owner, _)| owner == node).map(|(_, copy)| copy).unwrap_or_default())
 }
 
-/// Waits until every home's own copy of each path is as expected. No read helps them.
-fn expect_on_all_homes(
+/// Waits until every owner's own copy of each path is as expected. No read helps them.
+fn expect_on_all_owners(
     cluster: &mut Cluster,
     expected: impl IntoIterator<Item = (String, Value)>,
 ) -> Result<()> {
     let asked = cluster.nodes().find(|node| node.is_running()).expect("no node runs").name.clone();
     let mut client = cluster.client(&asked);
     for (path, contents) in expected {
-        cluster.wait_for(&format!("every home of {path} to hold {contents}"), |cluster| {
+        cluster.wait_for(&format!("every owner of {path} to hold {contents}"), |cluster| {
             let copies = client.replicas(&path)?;
-            ensure!(copies.len() == cluster.n(), "its homes are {copies:?}");
-            for (home, copy) in copies {
+            ensure!(copies.len() == cluster.n(), "its owners are {copies:?}");
+            for (owner, copy) in copies {
                 let copy = if copy.is_array() { texts(&copy)? } else { copy };
-                ensure!(copy == contents, "{home} holds {copy}");
+                ensure!(copy == contents, "{owner} holds {copy}");
             }
             Ok(())
         })?;

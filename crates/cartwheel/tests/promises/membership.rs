@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use cartwheel_harness::{Cluster, Links, Recorder, Spec, Workload};
 use serde_json::json;
 
-use crate::{each_cart, expect_on_all_homes, expect_promises_kept, keys, spec};
+use crate::{each_cart, expect_on_all_owners, expect_promises_kept, keys, spec};
 
 #[test]
 fn nodes_join_leave_and_are_removed_while_serving() -> Result<()> {
@@ -14,17 +14,17 @@ fn nodes_join_leave_and_are_removed_while_serving() -> Result<()> {
 }
 
 #[test]
-fn nodes_join_leave_and_are_removed_while_serving_six_homes() -> Result<()> {
+fn nodes_join_leave_and_are_removed_while_serving_six_owners() -> Result<()> {
     churn(Spec { replicas_per_dc: 2, ..spec(3) })
 }
 
 fn churn(spec: Spec) -> Result<()> {
     let mut cluster = Cluster::start(spec)?;
-    // Nobody touches these again, so only the moves can take them to their new homes.
+    // Nobody touches these again, so only the moves can take them to their new owners.
     keys(200).try_for_each(|key| cluster.client("east-1").add(&key, "mug", 1)?.json().map(drop))?;
     let recorder = Recorder::start(cluster.targets(), Workload::default());
 
-    // In all three data centers at once, so that some keys change every home.
+    // In all three data centers at once, so that some keys change every owner.
     cluster.join("east")?;
     cluster.join("central")?;
     cluster.leave("west-2")?;
@@ -37,9 +37,9 @@ fn churn(spec: Spec) -> Result<()> {
     cluster.settle()?;
     expect_promises_kept(&mut cluster, recorder)?;
 
-    expect_on_all_homes(&mut cluster, each_cart(keys(200), json!({"mug": 1})))?;
-    let homes = keys(200).map(|key| cluster.homes(&format!("carts/{key}"))).collect::<Result<Vec<_>>>()?;
-    assert_eq!(BTreeSet::from_iter(homes.concat()), BTreeSet::from_iter(cluster.names()));
+    expect_on_all_owners(&mut cluster, each_cart(keys(200), json!({"mug": 1})))?;
+    let owners = keys(200).map(|key| cluster.owners(&format!("carts/{key}"))).collect::<Result<Vec<_>>>()?;
+    assert_eq!(BTreeSet::from_iter(owners.concat()), BTreeSet::from_iter(cluster.names()));
     Ok(())
 }
 
@@ -67,7 +67,7 @@ fn a_removed_node_that_comes_back_revives_nothing_and_answers_nothing_stale() ->
         let context = client.cart(&key)?.json()?["context"].take();
         client.change(&key, &context, json!({"op": "clear"}))?.json()?;
     }
-    expect_on_all_homes(&mut cluster, each_cart(keys(30), json!({})))?;
+    expect_on_all_owners(&mut cluster, each_cart(keys(30), json!({})))?;
 
     // It may refuse to start, or to answer. It may not show what it remembers.
     _ = cluster.restart("west-2");
@@ -78,7 +78,7 @@ fn a_removed_node_that_comes_back_revives_nothing_and_answers_nothing_stale() ->
         }
         std::thread::sleep(start.elapsed() / 500);
     }
-    expect_on_all_homes(&mut cluster, each_cart(keys(30), json!({})))
+    expect_on_all_owners(&mut cluster, each_cart(keys(30), json!({})))
 }
 
 #[test]
@@ -96,10 +96,10 @@ fn a_whole_cluster_can_be_replaced_at_once() -> Result<()> {
     let meanwhile = recorder.progress();
     assert!(meanwhile.saved_writes > 100, "{meanwhile:?}");
     // Until now the newcomers' answers were degraded, and so were not held to the writes before them.
-    cluster.wait_for("the new homes to show what they hold", |_| {
+    cluster.wait_for("the new owners to show what they hold", |_| {
         ensure!(recorder.progress().fresh_reads > meanwhile.fresh_reads + 300, "{:?}", recorder.progress());
         Ok(())
     })?;
     expect_promises_kept(&mut cluster, recorder)?;
-    expect_on_all_homes(&mut cluster, each_cart(keys(200), json!({"mug": 1})))
+    expect_on_all_owners(&mut cluster, each_cart(keys(200), json!({"mug": 1})))
 }

@@ -5,19 +5,19 @@ use cartwheel_harness::{Cluster, Links, Recorder, Spec, Workload};
 use serde_json::json;
 
 use crate::{
-    NO_CONTEXT, each_cart, expect_on_all_homes, expect_promises_kept, keys, keys_homed_on, own_copy, spec,
+    NO_CONTEXT, each_cart, expect_on_all_owners, expect_promises_kept, keys, keys_owned_by, own_copy, spec,
     versions,
 };
 
-const HOMES: [&str; 3] = ["east-1", "central-1", "west-1"];
+const OWNERS: [&str; 3] = ["east-1", "central-1", "west-1"];
 
 #[test]
-fn both_sides_of_a_split_write_and_all_homes_agree_after_it() -> Result<()> {
+fn both_sides_of_a_split_write_and_all_owners_agree_after_it() -> Result<()> {
     split_and_heal(spec(3))
 }
 
 #[test]
-fn both_sides_of_a_split_write_and_all_six_homes_agree_after_it() -> Result<()> {
+fn both_sides_of_a_split_write_and_all_six_owners_agree_after_it() -> Result<()> {
     split_and_heal(Spec { replicas_per_dc: 2, ..spec(3) })
 }
 
@@ -43,9 +43,9 @@ fn split_and_heal(spec: Spec) -> Result<()> {
     }
 
     cluster.heal()?;
-    expect_on_all_homes(&mut cluster, each_cart(keys(12), json!({"mug": 1, "cup": 3})))?;
+    expect_on_all_owners(&mut cluster, each_cart(keys(12), json!({"mug": 1, "cup": 3})))?;
     let siblings = keys(12).map(|key| (format!("objects/{key}"), versions(&["east", "west"])));
-    expect_on_all_homes(&mut cluster, siblings)?;
+    expect_on_all_owners(&mut cluster, siblings)?;
     cluster.settle()
 }
 
@@ -54,7 +54,7 @@ fn the_small_side_of_a_split_says_that_it_is_degraded() -> Result<()> {
     let mut cluster = Cluster::start(spec(2))?;
     let (mut east, mut west) = (cluster.client("east-1"), cluster.client("west-1"));
     east.add("cart?w=3", "old", 1)?.json()?;
-    expect_on_all_homes(&mut cluster, each_cart(["cart".into()], json!({"old": 1})))?;
+    expect_on_all_owners(&mut cluster, each_cart(["cart".into()], json!({"old": 1})))?;
 
     cluster.cut_off(&cluster.names_in("west"))?;
     let token = east.add("cart", "east", 1)?.json()?["token"].take();
@@ -64,7 +64,7 @@ fn the_small_side_of_a_split_says_that_it_is_degraded() -> Result<()> {
     assert_eq!(west.cart("cart?strict=true")?.status, 503);
     assert_eq!(east.cart("cart?strict=true")?.json()?["items"], json!({"old": 1, "east": 1}));
 
-    // One home is a quorum of one, until a token shows that it is behind.
+    // One owner is a quorum of one, until a token shows that it is behind.
     let after = format!("cart?r=1&after={}", token.as_str().unwrap_or_default());
     assert_eq!(west.cart("cart?r=1")?.json()?["degraded"], false);
     assert_eq!(west.cart(&after)?.json()?["degraded"], true);
@@ -78,32 +78,32 @@ fn the_small_side_of_a_split_says_that_it_is_degraded() -> Result<()> {
 }
 
 #[test]
-fn repair_alone_mends_a_home_whose_hints_were_destroyed() -> Result<()> {
+fn repair_alone_mends_an_owner_whose_hints_were_destroyed() -> Result<()> {
     let mut cluster = Cluster::start(spec(2))?;
-    let keys = keys_homed_on(&cluster, &HOMES, 20)?;
+    let keys = keys_owned_by(&cluster, &OWNERS, 20)?;
     // Cut off and not restarted, so that catching up plays no part.
     cluster.cut_off(&["east-1"])?;
     for key in &keys {
         cluster.client("central-2").add(key, "mug", 1)?.json()?;
     }
-    for (key, home) in keys.iter().flat_map(|key| [(key, "central-1"), (key, "west-1")]) {
-        cluster.wait_for("the other homes", |c| {
-            ensure!(own_copy(c, home, key)? == json!({"mug": 1}));
+    for (key, owner) in keys.iter().flat_map(|key| [(key, "central-1"), (key, "west-1")]) {
+        cluster.wait_for("the other owners", |c| {
+            ensure!(own_copy(c, owner, key)? == json!({"mug": 1}));
             Ok(())
         })?;
     }
 
-    // The coordinator and every possible stand-in lose their disks, and stay down.
-    let others = cluster.names_except(&HOMES);
+    // The coordinator and every possible fallback lose their disks, and stay down.
+    let others = cluster.names_except(&OWNERS);
     cluster.kill_all(&others)?;
     others.iter().try_for_each(|name| cluster.wipe(name))?;
     assert_eq!(own_copy(&cluster, "east-1", &keys[0])?, json!({}));
     cluster.heal()?;
-    expect_on_all_homes(&mut cluster, each_cart(keys, json!({"mug": 1})))
+    expect_on_all_owners(&mut cluster, each_cart(keys, json!({"mug": 1})))
 }
 
 #[test]
-fn homes_come_to_agree_while_traffic_goes_on() -> Result<()> {
+fn owners_come_to_agree_while_traffic_goes_on() -> Result<()> {
     let mut cluster = Cluster::start(Spec { links: Links::REGIONAL, ..spec(2) })?;
     let recorder = Recorder::start(cluster.targets(), Workload { rate: 1000, ..Workload::default() });
     cluster.cut_off(&cluster.names_in("west"))?;
@@ -112,19 +112,19 @@ fn homes_come_to_agree_while_traffic_goes_on() -> Result<()> {
         keys(100).try_for_each(|key| client.add(&key, "mug", 1)?.json().map(drop))?;
     }
     cluster.heal()?;
-    expect_on_all_homes(&mut cluster, each_cart(keys(100), json!({"mug": 2})))?;
+    expect_on_all_owners(&mut cluster, each_cart(keys(100), json!({"mug": 2})))?;
     cluster.settle()?;
     expect_promises_kept(&mut cluster, recorder).map(drop)
 }
 
 #[test]
-fn a_read_repairs_homes_that_cannot_reach_each_other() -> Result<()> {
+fn a_read_repairs_owners_that_cannot_reach_each_other() -> Result<()> {
     let mut cluster = Cluster::start(spec(2))?;
-    let key = keys_homed_on(&cluster, &HOMES, 1)?.remove(0);
+    let key = keys_owned_by(&cluster, &OWNERS, 1)?.remove(0);
     cluster.cut_off(&["east-1"])?;
     cluster.client("east-1").add(&format!("{key}?w=1"), "mug", 1)?.json()?;
 
-    // Only a coordinator that is no home can now carry anything out of east-1.
+    // Only a coordinator that is no owner can now carry anything out of east-1.
     cluster.kill_all(&["central-1", "west-1"])?;
     cluster.heal()?;
     cluster.cut_one_way(&["east-1"], &["central-1", "west-1"])?;

@@ -8,7 +8,7 @@ use anyhow::Result;
 use cartwheel_harness::{Answer, Client, Cluster, Failure, Links, Spec};
 use serde_json::json;
 
-use crate::{each_cart, expect_on_all_homes, spec};
+use crate::{each_cart, expect_on_all_owners, spec};
 
 const SHOPPERS: usize = 48;
 
@@ -32,7 +32,7 @@ fn attempts_that_race_through_every_node_apply_once() -> Result<()> {
     });
     assert_eq!(add_once(&mut cluster.client("east-1"), "cart", "0", 2)?.status, 422);
     cluster.settle()?;
-    expect_on_all_homes(&mut cluster, each_cart(["cart".into()], json!({"mug": 30})))
+    expect_on_all_owners(&mut cluster, each_cart(["cart".into()], json!({"mug": 30})))
 }
 
 #[test]
@@ -53,7 +53,7 @@ fn a_retry_applies_once_through_a_pause() -> Result<()> {
 }
 
 /// Slow links keep each write in flight, so that every fault catches some at every stage, with the
-/// victim as their coordinator, their issuer, another home or none.
+/// victim as their coordinator, their issuer, another owner or none.
 fn retry_through(fault: impl Fn(&mut Cluster, &str) -> Result<()>) -> Result<()> {
     let mut cluster = Cluster::start(Spec { links: Links::CONTINENTAL, ..spec(2) })?;
     let (targets, done) = (cluster.targets(), AtomicBool::new(false));
@@ -89,5 +89,5 @@ fn retry_through(fault: impl Fn(&mut Cluster, &str) -> Result<()>) -> Result<()>
 
     // Once settled, no twin is still on its way.
     cluster.settle()?;
-    expect_on_all_homes(&mut cluster, expected)
+    expect_on_all_owners(&mut cluster, expected)
 }

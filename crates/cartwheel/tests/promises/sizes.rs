@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use cartwheel_harness::{Client, Cluster};
 use serde_json::{Map, Value, json};
 
-use crate::{NO_CONTEXT, each_cart, expect_on_all_homes, spec};
+use crate::{NO_CONTEXT, each_cart, expect_on_all_owners, spec};
 
 #[test]
 fn an_enormous_cart_is_written_handed_off_read_and_cleared() -> Result<()> {
@@ -28,11 +28,11 @@ fn an_enormous_cart_is_written_handed_off_read_and_cleared() -> Result<()> {
     let read = cluster.client("west-1").cart("big?r=3")?.json()?;
     ensure!(read["items"] == Value::Object(expected), "the cart is wrong");
     clients[0].change("big", &read["context"], json!({"op": "clear"}))?.json()?;
-    expect_on_all_homes(&mut cluster, each_cart(["big".into()], json!({})))
+    expect_on_all_owners(&mut cluster, each_cart(["big".into()], json!({})))
 }
 
 #[test]
-fn an_enormous_pile_of_siblings_reaches_a_home_that_missed_it() -> Result<()> {
+fn an_enormous_pile_of_siblings_reaches_an_owner_that_missed_it() -> Result<()> {
     const SIBLINGS: u8 = 80;
     let mut cluster = Cluster::start(spec(2))?;
     let west = cluster.names_in("west");

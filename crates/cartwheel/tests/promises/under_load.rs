@@ -51,6 +51,6 @@ fn promises_hold_while_the_ring_changes() -> Result<()> {
 }
 
 #[test]
-fn promises_hold_with_six_homes() -> Result<()> {
-    run("six-homes", Spec { replicas_per_dc: 2, ..spec(3) }, &[Pause, KillDatacenter, Split, OldDiskCutOff])
+fn promises_hold_with_six_owners() -> Result<()> {
+    run("six-owners", Spec { replicas_per_dc: 2, ..spec(3) }, &[Pause, KillDatacenter, Split, OldDiskCutOff])
 }

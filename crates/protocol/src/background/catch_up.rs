@@ -1,14 +1,14 @@
 //! Earning the right to answer and to vote, after a start or a change of ring.
 //!
-//! A saved write that was not degraded is on W homes that had moved in. So a node that has synced with
-//! all the other such homes has it too, whatever disks have been lost, and may vote. It makes no difference
+//! A saved write that was not degraded is on W owners that had moved in. So a node that has synced with
+//! all the other such owners has it too, whatever disks have been lost, and may vote. It makes no difference
 //! whether the node is new to the partition or only restarted, except that a newcomer must also sync with
-//! its **neighbours**, the rest of its data center. One of them is the home it replaces: that is the cheap
+//! its **neighbours**, the rest of its data center. One of them is the owner it replaces: that is the cheap
 //! place to copy from, and once it has replied under the new ring it no longer votes under the old.
 //!
-//! When too few homes have moved in, as when several change at once or a cluster is founded, nobody knows
+//! When too few owners have moved in, as when several change at once or a cluster is founded, nobody knows
 //! where the writes are. The node then takes a **census**: it syncs with every member. That needs them all
-//! to be up. Until they are it only answers, once it has synced with another home and with all that are.
+//! to be up. Until they are it only answers, once it has synced with another owner and with all that are.
 //!
 //! Only syncs with a peer that holds the very same member list count, and any change starts the count
 //! again. The rows already fetched stay, so that costs a round trip.
@@ -38,7 +38,7 @@ struct Progress {
     /// A bit for each present member, in the view's order.
     synced: SmallVec<[u64; 1]>,
     count: usize,
-    moved_in_homes: SmallVec<[NodeId; 2]>,
+    moved_in_owners: SmallVec<[NodeId; 2]>,
 }
 
 impl Progress {
@@ -50,10 +50,10 @@ impl Progress {
         local.view.present().binary_search(&node).is_ok_and(|member| self.has(member))
     }
 
-    /// It has synced with another home, and still may not answer, so that one is as new as itself.
-    fn has_only_empty_homes(&self, local: &Local, partition: Partition) -> bool {
+    /// It has synced with another owner, and still may not answer, so that one is as new as itself.
+    fn has_only_empty_owners(&self, local: &Local, partition: Partition) -> bool {
         local.standings.of(partition).fitness == Fitness::Unfit
-            && local.view.ring().homes(partition).iter().any(|home| self.has_node(local, *home))
+            && local.view.ring().owners(partition).iter().any(|owner| self.has_node(local, *owner))
     }
 
     fn add(&mut self, member: usize) {
@@ -124,8 +124,8 @@ impl CatchUp {
             }
         }
 
-        // With no other home there may be no sync to wait for.
-        let is_alone = |partition: &Partition| local.view.ring().homes(*partition).len() == 1;
+        // With no other owner there may be no sync to wait for.
+        let is_alone = |partition: &Partition| local.view.ring().owners(*partition).len() == 1;
         for partition in local.standings.catching_up().iter().copied().filter(is_alone).collect::<Vec<_>>() {
             self.consider_voting(local, partition);
         }
@@ -139,7 +139,7 @@ impl CatchUp {
         for (&partition, progress) in &self.progress {
             let has_all_others =
                 || (0..is_absent.len()).all(|member| is_absent[member] || progress.has(member));
-            if progress.has_only_empty_homes(local, partition) && has_all_others() {
+            if progress.has_only_empty_owners(local, partition) && has_all_others() {
                 local.standings.may_answer(partition);
             }
         }
@@ -157,18 +157,18 @@ impl CatchUp {
             peers.extend(local.neighbours().filter(|node| !progress.has_node(local, *node)));
         }
         if peers.iter().any(|node| !self.is_absent(local, *node))
-            || has_enough_homes(local, partition, progress)
+            || has_enough_owners(local, partition, progress)
         {
             return (peers, false);
         }
-        let mut homes = local.view.ring().homes(partition).to_vec();
-        homes.retain(|home| *home != local.me && !progress.moved_in_homes.contains(home));
-        // With a home absent no census can end in a vote, but a partial one can still end in answers.
-        let is_partial_enough = progress.has_only_empty_homes(local, partition);
-        let needs_census = homes
-            .iter()
-            .all(|home| progress.has_node(local, *home) || is_partial_enough && self.is_absent(local, *home));
-        peers.extend(homes);
+        let mut owners = local.view.ring().owners(partition).to_vec();
+        owners.retain(|owner| *owner != local.me && !progress.moved_in_owners.contains(owner));
+        // With an owner absent no census can end in a vote, but a partial one can still end in answers.
+        let is_partial_enough = progress.has_only_empty_owners(local, partition);
+        let needs_census = owners.iter().all(|owner| {
+            progress.has_node(local, *owner) || is_partial_enough && self.is_absent(local, *owner)
+        });
+        peers.extend(owners);
         (peers, needs_census)
     }
 
@@ -180,13 +180,13 @@ impl CatchUp {
         for Synced { peer, partition, standing, epoch } in finished {
             self.asked.entry(peer).and_modify(|(_, times)| *times = 0);
             let own = local.standings.of(partition);
-            if !own.is_home || own.fitness == Fitness::Votes {
+            if !own.is_owner || own.fitness == Fitness::Votes {
                 continue;
             }
             // Two empty newcomers have nothing to tell each other.
             let has_moved_in = standing.tenure == Tenure::MovedIn;
             if standing.fitness > Fitness::Unfit
-                || standing.is_home && (has_moved_in || own.tenure == Tenure::MovedIn)
+                || standing.is_owner && (has_moved_in || own.tenure == Tenure::MovedIn)
             {
                 local.standings.may_answer(partition);
             }
@@ -198,8 +198,8 @@ impl CatchUp {
                     self.next_plan = local.now;
                 }
                 progress.add(member);
-                if has_moved_in && !progress.moved_in_homes.contains(&peer) {
-                    progress.moved_in_homes.push(peer);
+                if has_moved_in && !progress.moved_in_owners.contains(&peer) {
+                    progress.moved_in_owners.push(peer);
                 }
                 self.consider_voting(local, partition);
             }
@@ -221,8 +221,8 @@ impl CatchUp {
         let has_neighbours = || local.neighbours().all(|node| progress.has_node(local, node));
         let counter = match () {
             () if !self.basis.1 => return,
-            () if has_enough_homes(local, partition, progress) && (has_moved_in || has_neighbours()) => {
-                &mut local.counters.caught_up_from_homes
+            () if has_enough_owners(local, partition, progress) && (has_moved_in || has_neighbours()) => {
+                &mut local.counters.caught_up_from_owners
             }
             () if progress.count + 1 == local.view.present().len() => &mut local.counters.caught_up_by_census,
             () => return,
@@ -233,13 +233,13 @@ impl CatchUp {
     }
 }
 
-fn has_enough_homes(local: &Local, partition: Partition, progress: &Progress) -> bool {
-    let others = local.view.ring().homes(partition).len() - 1;
+fn has_enough_owners(local: &Local, partition: Partition, progress: &Progress) -> bool {
+    let others = local.view.ring().owners(partition).len() - 1;
     let n = local.settings.layout.replicas();
     // When a data center runs short, a leaver that nobody replaces may hold one of a write's W copies.
     let has_leavers = || local.view.members().present().any(|(_, member)| member.phase == Phase::Leaving);
     let needed = if others < n - 1 && has_leavers() { n - 1 } else { others };
-    // A newcomer that is the only home has nobody's word for where the writes are.
+    // A newcomer that is the only owner has nobody's word for where the writes are.
     let is_vouched_for = needed > 0 || local.standings.of(partition).tenure == Tenure::MovedIn;
-    is_vouched_for && progress.moved_in_homes.len() >= needed
+    is_vouched_for && progress.moved_in_owners.len() >= needed
 }

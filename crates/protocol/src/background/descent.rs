@@ -12,8 +12,8 @@ use super::retry::{Retry, likely_reply_bytes};
 use super::serve::{MAX_NAMED, MAX_SCANNED};
 use crate::Traffic;
 use crate::local::Local;
-use crate::message::{Chore, Id};
-use crate::store::{Bookmark, Description, Digest, Entry, Lens, NoDisk, Parcel, Print, Stretch};
+use crate::message::{Id, RepairMessage};
+use crate::store::{Cursor, Description, Digest, Entry, HashRange, Lens, Parcel, Print, StoreUnavailable};
 
 const BRANCHES_PER_REQUEST: usize = 64;
 const STRETCHES_PER_REQUEST: usize = 256;
@@ -32,11 +32,11 @@ pub(super) struct Descent {
     /// For repair: leave rows alone where this node is ahead, and tell the peer to fetch them.
     is_mutual: bool,
     lens: Lens,
-    to_describe: Vec<Stretch>,
+    to_describe: Vec<HashRange>,
     to_fetch: Vec<Wanted>,
-    to_nudge: Vec<Stretch>,
+    to_nudge: Vec<HashRange>,
     /// What is being fetched, sorted, and how far that has got.
-    fetching: (Vec<Wanted>, Option<Bookmark>),
+    fetching: (Vec<Wanted>, Option<Cursor>),
     /// With the credit set aside for it.
     waiting: Option<(Retry, i64)>,
     /// The credit for the last scans, which is set aside for the next.
@@ -46,12 +46,12 @@ pub(super) struct Descent {
 /// The rows in a stretch, except those with these digests.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Wanted {
-    stretch: Stretch,
+    stretch: HashRange,
     held: Vec<Digest>,
 }
 
-impl From<Stretch> for Wanted {
-    fn from(stretch: Stretch) -> Self {
+impl From<HashRange> for Wanted {
+    fn from(stretch: HashRange) -> Self {
         Self { stretch, held: Vec::new() }
     }
 }
@@ -75,13 +75,13 @@ impl Descent {
     ) -> Self {
         let mut descent =
             Self { run: Some(run), is_mutual, lens, ..Self::fetching(peer, partition, Vec::new()) };
-        if descent.compare(Stretch::ALL, local.store.root(partition), root) {
-            descent.to_describe.push(Stretch::ALL);
+        if descent.compare(HashRange::ALL, local.store.root(partition), root) {
+            descent.to_describe.push(HashRange::ALL);
         }
         descent
     }
 
-    pub fn fetching(peer: NodeId, partition: Partition, stretches: Vec<Stretch>) -> Self {
+    pub fn fetching(peer: NodeId, partition: Partition, stretches: Vec<HashRange>) -> Self {
         let to_fetch = stretches.into_iter().map(Wanted::from).collect();
         let (to_describe, to_nudge, fetching) = Default::default();
         Self {
@@ -105,7 +105,7 @@ impl Descent {
         }
         let (peer, partition, lens) = (self.peer, self.partition, self.lens);
         for stretches in std::mem::take(&mut self.to_nudge).chunks(STRETCHES_PER_REQUEST) {
-            let nudge = Chore::Nudge { partition, stretches: stretches.to_vec() };
+            let nudge = RepairMessage::Nudge { partition, stretches: stretches.to_vec() };
             local.links.pay(local.view.dc_of(peer), links::bytes_of(&nudge));
             local.send(peer, Traffic::Background, nudge);
         }
@@ -134,9 +134,9 @@ impl Descent {
         let retry = if stretches.is_empty() {
             let branches = take_last(&mut self.to_describe, BRANCHES_PER_REQUEST);
             local.pacer.spend(self.scan_cost);
-            Retry::send(local, peer, |id| Chore::Describe { id, partition, lens, branches })
+            Retry::send(local, peer, |id| RepairMessage::Describe { id, partition, lens, branches })
         } else {
-            Retry::send(local, peer, |id| Chore::Fetch { id, partition, stretches, held, resume })
+            Retry::send(local, peer, |id| RepairMessage::Fetch { id, partition, stretches, held, resume })
         };
         let set_aside = likely_reply_bytes(retry.request());
         local.pacer.spend(set_aside);
@@ -144,8 +144,14 @@ impl Descent {
         Step::UnderWay
     }
 
-    pub fn replied(&mut self, local: &mut Local, from: NodeId, reply: Chore) -> Result<Step, NoDisk> {
-        let (Chore::Described { id, run, .. } | Chore::Fetched { id, run, .. }) = reply else {
+    pub fn replied(
+        &mut self,
+        local: &mut Local,
+        from: NodeId,
+        reply: RepairMessage,
+    ) -> Result<Step, StoreUnavailable> {
+        let (RepairMessage::Described { id, run, .. } | RepairMessage::Fetched { id, run, .. }) = reply
+        else {
             return Ok(Step::UnderWay);
         };
         let Some((mut retry, set_aside)) = self.waiting.take_if(|(retry, _)| retry.is_answered_by(from, id))
@@ -157,9 +163,10 @@ impl Descent {
             return Ok(Step::Abandoned);
         }
         match (retry.request(), reply) {
-            (Chore::Describe { branches, .. }, Chore::Described { descriptions, scanned, .. })
-                if (1..=branches.len()).contains(&descriptions.len()) =>
-            {
+            (
+                RepairMessage::Describe { branches, .. },
+                RepairMessage::Described { descriptions, scanned, .. },
+            ) if (1..=branches.len()).contains(&descriptions.len()) => {
                 let (before, mut branches) = (local.store.rows_scanned(), branches.iter());
                 for (description, branch) in descriptions.into_iter().zip(&mut branches) {
                     self.described(local, *branch, description)?;
@@ -173,7 +180,7 @@ impl Descent {
                 let cost = cost::SCANNED * scanned as i64;
                 local.pacer.spend(cost - std::mem::replace(&mut self.scan_cost, cost));
             }
-            (Chore::Fetch { .. }, Chore::Fetched { parcels, resume, strained, .. }) => {
+            (RepairMessage::Fetch { .. }, RepairMessage::Fetched { parcels, resume, strained, .. }) => {
                 let bytes: usize = parcels.iter().map(Parcel::bytes).sum();
                 local.pacer.spend(cost::of_keeping(&parcels) - set_aside);
                 if strained {
@@ -198,9 +205,9 @@ impl Descent {
     fn described(
         &mut self,
         local: &mut Local,
-        branch: Stretch,
+        branch: HashRange,
         description: Description,
-    ) -> Result<(), NoDisk> {
+    ) -> Result<(), StoreUnavailable> {
         match (description, branch.children()) {
             (Description::Children(theirs, rows), Some(children)) => {
                 let mine = local.store.sums(self.partition, &children)?;
@@ -231,7 +238,7 @@ impl Descent {
                 } else {
                     let is_held = |entry: &Entry| mine.iter().any(|own| own.print == entry.print);
                     let differing = theirs.iter().filter(|entry| !is_held(entry));
-                    self.to_fetch.extend(differing.map(|entry| Wanted::from(Stretch::at(entry.position))));
+                    self.to_fetch.extend(differing.map(|entry| Wanted::from(HashRange::at(entry.position))));
                 }
             }
             (Description::Children(..), None) => self.to_fetch.push(branch.into()),
@@ -240,7 +247,7 @@ impl Descent {
     }
 
     /// Deals with a branch that is the same, or empty at one end. Says whether it needs a closer look instead.
-    fn compare(&mut self, branch: Stretch, mine: Digest, theirs: Print) -> bool {
+    fn compare(&mut self, branch: HashRange, mine: Digest, theirs: Print) -> bool {
         let mine = self.lens.print(mine);
         match (mine, theirs) {
             _ if mine == theirs => {}
@@ -255,7 +262,7 @@ impl Descent {
 
 /// Where `from` has a row that `to` certainly lacks something of. If each has something for the other,
 /// the lighter fetches now and the heavier in the next round.
-fn news<'a>(from: &'a [Entry], to: &'a [Entry]) -> impl Iterator<Item = Stretch> + 'a {
+fn news<'a>(from: &'a [Entry], to: &'a [Entry]) -> impl Iterator<Item = HashRange> + 'a {
     let is_news = |entry: &&Entry| {
         let others = || to.iter().filter(|other| other.position == entry.position);
         // Two keys may share a position, and then the weights are not comparable.
@@ -263,7 +270,7 @@ fn news<'a>(from: &'a [Entry], to: &'a [Entry]) -> impl Iterator<Item = Stretch>
             from.iter().filter(|own| own.position == entry.position).count() == 1 && others().count() == 1;
         others().all(|other| other.print != entry.print && !(is_alone && other.weight > entry.weight))
     };
-    from.iter().filter(is_news).map(|entry| Stretch::at(entry.position))
+    from.iter().filter(is_news).map(|entry| HashRange::at(entry.position))
 }
 
 fn take_last<T>(list: &mut Vec<T>, count: usize) -> Vec<T> {

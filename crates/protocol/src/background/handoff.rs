@@ -1,38 +1,38 @@
-//! Handing one partition to its homes, a chunk of rows at a time.
+//! Handing one partition to its owners, a chunk of rows at a time.
 //!
-//! Each home is asked ever finer questions, so that a row is sent only to one that lacks something of it:
+//! Each owner is asked ever finer questions, so that a row is sent only to one that lacks something of it:
 //!
-//! 1. **Survey.** A hash for every few rows. Only a former home has any to send, since a home's copy is
-//!    likely to equal its own; for hints this just asks whether every home is ready and has credit. Where a
-//!    hash differs, the home lists its rows' digests: usually a write has changed one row, and the rest are in
+//! 1. **Survey.** A hash for every few rows. Only a previous owner has any to send, since an owner's copy is
+//!    likely to equal its own; for hints this just asks whether every owner is ready and has credit. Where a
+//!    hash differs, the owner lists its rows' digests: usually a write has changed one row, and the rest are in
 //!    no doubt.
 //! 2. **Offer.** The dots of each row that is still in doubt.
-//! 3. **Give.** The rows that the home asked for.
+//! 3. **Give.** The rows that the owner asked for.
 //!
-//! A former home misses every write since the ring changed, and the homes agree with each other. So it asks
+//! A previous owner misses every write since the ring changed, and the owners agree with each other. So it asks
 //! the nearest first, learns the digests of the rows that cover its own, and surveys the others with those.
 //!
-//! When every home has the chunk on disk, its rows are released, except any that has changed meanwhile.
+//! When every owner has the chunk on disk, its rows are released, except any that has changed meanwhile.
 
 use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
 use bytes::Bytes;
 use cartwheel_causal::Outlines;
-use cartwheel_ring::{Homes, Key, NodeId, Partition};
+use cartwheel_ring::{Key, NodeId, Owners, Partition};
 
 use super::pacer::cost;
 use super::retry::Retry;
 use crate::local::Local;
-use crate::message::{Chore, HandoffStep, Id, Verdict};
+use crate::message::{HandoffStep, Id, RepairMessage, Verdict};
 use crate::replica::Tenure;
-use crate::store::{Bookmark, Digest, NoDisk, Parcel, Position, Stretch};
+use crate::store::{Cursor, Digest, HashRange, Parcel, Position, StoreUnavailable};
 use crate::time::millis;
 
 const CHUNK_ROWS: usize = 256;
 const CHUNK_BYTES: usize = 48 << 10;
 pub(super) const ROWS_PER_SURVEYED_STRETCH: usize = 16;
-/// A home without credit is asked again after this, doubled each time: every request repeats its hashes.
+/// An owner without credit is asked again after this, doubled each time: every request repeats its hashes.
 const BUSY_PAUSE: Duration = millis(100);
 const MAX_DOUBLINGS: u32 = 4;
 
@@ -40,29 +40,29 @@ const MAX_DOUBLINGS: u32 = 4;
 pub(super) enum Step {
     UnderWay,
     Finished,
-    /// This home is silent or not ready.
+    /// This owner is silent or not ready.
     Blocked(NodeId),
 }
 
 struct Held {
     key: Key,
     digest: Digest,
-    /// The digest of a row that covers this one: its own, until a home shows another.
+    /// The digest of a row that covers this one: its own, until an owner shows another.
     cover: Digest,
     row: Bytes,
 }
 
 enum Stage {
-    /// For the nearest home to finish.
+    /// For the nearest owner to finish.
     Waiting,
     Surveying,
     /// With the rows in doubt, by their place in the chunk.
     Surveyed(Vec<usize>),
     Offering(Vec<usize>),
-    /// With the rows that the home lacks, and where the load after this one begins.
-    Giving(Vec<Stretch>, Option<Bookmark>),
+    /// With the rows that the owner lacks, and where the load after this one begins.
+    Giving(Vec<HashRange>, Option<Cursor>),
     /// Asking for credit before that load.
-    Pausing(Vec<Stretch>, Bookmark),
+    Pausing(Vec<HashRange>, Cursor),
     Done,
 }
 
@@ -76,7 +76,7 @@ struct Recipient {
 
 pub(super) struct Handoff {
     partition: Partition,
-    homes: Homes,
+    owners: Owners,
     recipients: Vec<Recipient>,
     chunk: Vec<Held>,
     is_surveyed_by_hash: bool,
@@ -85,12 +85,12 @@ pub(super) struct Handoff {
 }
 
 impl Handoff {
-    /// Nothing is released unless `recipients` are all the homes.
+    /// Nothing is released unless `recipients` are all the owners.
     pub fn new(local: &mut Local, partition: Partition, recipients: &[NodeId]) -> Self {
         let recipient = |&node: &NodeId| Recipient { node, stage: Stage::Done, retry: None, doublings: 0 };
         let mut handoff = Self {
             partition,
-            homes: local.view.ring().homes(partition),
+            owners: local.view.ring().owners(partition),
             recipients: recipients.iter().map(recipient).collect(),
             chunk: Vec::new(),
             is_surveyed_by_hash: local.standings.of(partition).tenure == Tenure::Former,
@@ -98,7 +98,7 @@ impl Handoff {
         };
         handoff.recipients.sort_by_key(|recipient| local.remoteness(recipient.node));
         if handoff.is_surveyed_by_hash {
-            // A new home turns this down until it has fetched the partition, so begin with an empty chunk.
+            // A new owner turns this down until it has fetched the partition, so begin with an empty chunk.
             handoff.survey(local, 0..recipients.len());
         }
         handoff
@@ -108,7 +108,7 @@ impl Handoff {
         self.recipients.iter().map(|recipient| recipient.node)
     }
 
-    pub fn tick(&mut self, local: &mut Local) -> Result<Step, NoDisk> {
+    pub fn tick(&mut self, local: &mut Local) -> Result<Step, StoreUnavailable> {
         for Recipient { node, retry, .. } in &mut self.recipients {
             if retry.as_mut().is_some_and(|retry| !retry.keep_trying(local)) {
                 return Ok(Step::Blocked(*node));
@@ -124,7 +124,7 @@ impl Handoff {
         from: NodeId,
         id: Id,
         verdict: Verdict,
-    ) -> Result<Step, NoDisk> {
+    ) -> Result<Step, StoreUnavailable> {
         let is_awaited = |recipient: &Recipient| {
             recipient.retry.as_ref().is_some_and(|retry| retry.is_answered_by(from, id))
         };
@@ -158,7 +158,7 @@ impl Handoff {
         self.advance(local)
     }
 
-    fn advance(&mut self, local: &mut Local) -> Result<Step, NoDisk> {
+    fn advance(&mut self, local: &mut Local) -> Result<Step, StoreUnavailable> {
         // No rows go to anyone until all that were asked are ready, or they would go again at the next attempt.
         if !self.recipients.iter().any(|recipient| matches!(recipient.stage, Stage::Surveying)) {
             (0..self.recipients.len()).try_for_each(|index| self.offer(local, index))?;
@@ -171,7 +171,7 @@ impl Handoff {
         if !self.is_chunk_done() {
             return Ok(Step::UnderWay);
         }
-        if self.recipients.len() == self.homes.len() && (!self.chunk.is_empty() || self.next.is_none()) {
+        if self.recipients.len() == self.owners.len() && (!self.chunk.is_empty() || self.next.is_none()) {
             self.release(local)?;
         }
         self.take_next_chunk(local)?;
@@ -183,13 +183,13 @@ impl Handoff {
     }
 
     /// If the last is done, and this node has credit for reading and releasing another.
-    fn take_next_chunk(&mut self, local: &mut Local) -> Result<(), NoDisk> {
+    fn take_next_chunk(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
         let Some(from) = self.next.filter(|_| self.is_chunk_done() && local.pacer.has_credit()) else {
             return Ok(());
         };
         let (chunk, mut bytes, mut next) = (&mut self.chunk, 0, None);
         chunk.clear();
-        local.store.scan(self.partition, Stretch::between(from, u32::MAX), |key, row| {
+        local.store.scan(self.partition, HashRange::between(from, u32::MAX), |key, row| {
             let is_full = chunk.len() >= CHUNK_ROWS || bytes >= CHUNK_BYTES;
             if is_full && chunk.last().is_some_and(|last| last.key.position() < key.position()) {
                 next = Some(key.position());
@@ -210,7 +210,7 @@ impl Handoff {
 
     fn survey(&mut self, local: &mut Local, recipients: Range<usize>) {
         let summarise = |rows: &[Held]| {
-            let stretch = Stretch::between(rows[0].key.position(), rows[rows.len() - 1].key.position());
+            let stretch = HashRange::between(rows[0].key.position(), rows[rows.len() - 1].key.position());
             (stretch, Digest::of_all(rows.iter().map(|held| held.cover)))
         };
         let (hashed, unhashed) =
@@ -231,7 +231,7 @@ impl Handoff {
         self.recipients[index].stage = Stage::Surveyed(in_doubt.collect());
     }
 
-    fn offer(&mut self, local: &mut Local, index: usize) -> Result<(), NoDisk> {
+    fn offer(&mut self, local: &mut Local, index: usize) -> Result<(), StoreUnavailable> {
         let Stage::Surveyed(rows) = &self.recipients[index].stage else { return Ok(()) };
         if rows.is_empty() {
             self.recipients[index].stage = Stage::Done;
@@ -248,14 +248,14 @@ impl Handoff {
         Ok(())
     }
 
-    /// Where the rows are that a home must be given, of those that it was offered.
+    /// Where the rows are that an owner must be given, of those that it was offered.
     fn lacks(
         &mut self,
         offered: Vec<usize>,
         lacking: &[u16],
         keys: Digest,
         covers: Vec<Digest>,
-    ) -> Vec<Stretch> {
+    ) -> Vec<HashRange> {
         let (mut wanted, mut covered) = (Vec::new(), Vec::new());
         for (index, &row) in (0..).zip(&offered) {
             if lacking.contains(&index) { &mut wanted } else { &mut covered }.push(row);
@@ -267,7 +267,7 @@ impl Handoff {
             wanted = offered;
         }
         let mut stretches: Vec<_> =
-            wanted.iter().map(|row| Stretch::at(self.chunk[*row].key.position())).collect();
+            wanted.iter().map(|row| HashRange::at(self.chunk[*row].key.position())).collect();
         stretches.dedup();
         stretches
     }
@@ -277,9 +277,9 @@ impl Handoff {
         &mut self,
         local: &mut Local,
         index: usize,
-        stretches: Vec<Stretch>,
-        from: Option<Bookmark>,
-    ) -> Result<(), NoDisk> {
+        stretches: Vec<HashRange>,
+        from: Option<Cursor>,
+    ) -> Result<(), StoreUnavailable> {
         if !stretches.is_empty() {
             let (parcels, rest) = local.store.load(self.partition, &stretches, &[], from.as_ref())?;
             local.counters.handoff_sent_bytes += parcels.iter().map(Parcel::bytes).sum::<usize>() as u64;
@@ -289,14 +289,18 @@ impl Handoff {
     }
 
     fn send(&mut self, local: &mut Local, index: usize, stage: Stage, step: HandoffStep) {
-        let (partition, homes, recipient) =
-            (self.partition, self.homes.digest(), &mut self.recipients[index]);
-        recipient.retry =
-            Some(Retry::send(local, recipient.node, |id| Chore::Hand { id, partition, homes, step }));
+        let (partition, owners, recipient) =
+            (self.partition, self.owners.digest(), &mut self.recipients[index]);
+        recipient.retry = Some(Retry::send(local, recipient.node, |id| RepairMessage::Hand {
+            id,
+            partition,
+            owners,
+            step,
+        }));
         (recipient.stage, recipient.doublings) = (stage, recipient.doublings / 2);
     }
 
-    fn release(&mut self, local: &mut Local) -> Result<(), NoDisk> {
+    fn release(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
         local.standings.is_releasing(self.partition);
         for Held { key, digest, .. } in &self.chunk {
             if let Some(row) = local.store.release(key, *digest)? {

@@ -1,10 +1,10 @@
 //! Which partitions to hand off, and when.
 //!
-//! There is no queue of hints: they are rows on disk, in partitions that this node is not home to. So they
+//! There is no queue of hints: they are rows on disk, in partitions that this node does not own. So they
 //! merge per key, cost no memory, never expire, and are found again after a restart. The node goes round
-//! those partitions and hands off each one whose homes are all back. If some home that was away returns
+//! those partitions and hands off each one whose owners are all back. If some owner that was away returns
 //! while another stays away, it gets the rows without waiting, and nothing is released. So, now and then,
-//! do the homes that never seemed to be away, since the coordinator may have been the only one to miss them.
+//! do the owners that never seemed to be away, since the coordinator may have been the only one to miss them.
 
 use std::ops::Bound;
 use std::time::Duration;
@@ -22,7 +22,7 @@ use crate::{Map, Time};
 const MAX_HANDOFFS: usize = 32;
 /// How many partitions are looked at in one beat, so that a long outage costs little.
 const CONSIDERED_PER_BEAT: usize = 1024;
-/// A partition is left alone for this long after a pass, and a home after it blocked one. A home that is moving
+/// A partition is left alone for this long after a pass, and an owner after it blocked one. An owner that is moving
 /// in may block them for hours, so its rest doubles a few times.
 const REST: Duration = millis(300);
 const MAX_DOUBLINGS: u32 = 3;
@@ -33,7 +33,7 @@ const LATEST_REOFFER: Duration = Duration::from_secs(1800);
 
 #[derive(Default)]
 struct Stray {
-    /// The homes that were away at some time when it held these rows, and have not been given them.
+    /// The owners that were away at some time when it held these rows, and have not been given them.
     missed: SmallVec<[NodeId; 2]>,
     rests_until: Time,
 }
@@ -52,7 +52,7 @@ pub(super) struct Handoffs {
 }
 
 impl Handoffs {
-    /// Nothing is known of what the homes got before this run, so any of them may have missed it.
+    /// Nothing is known of what the owners got before this run, so any of them may have missed it.
     pub fn new(local: &Local) -> Self {
         let mut handoffs = Self::default();
         handoffs.offer_to_all(local);
@@ -63,7 +63,7 @@ impl Handoffs {
         self.offered_to_all = local.now;
         for &partition in local.standings.strays() {
             self.strays.entry(partition).or_default().missed =
-                local.view.ring().homes(partition).iter().copied().collect();
+                local.view.ring().owners(partition).iter().copied().collect();
         }
     }
 
@@ -113,7 +113,7 @@ impl Handoffs {
         }
     }
 
-    /// Any change of ring cancels them all. In particular, a node that has been a home for a moment may
+    /// Any change of ring cancels them all. In particular, a node that has been an owner for a moment may
     /// have accepted another's handoff, and must not go on to release on the strength of its own.
     fn follow_ring(&mut self, local: &Local) {
         if std::mem::replace(&mut self.members, local.view.digest()) != self.members {
@@ -129,14 +129,14 @@ impl Handoffs {
         let stray = self.strays.entry(partition).or_default();
         stray.rests_until = local.now + REST;
         match step {
-            Step::Blocked(home) => {
-                let (until, doublings) = self.blocked.entry(home).or_default();
+            Step::Blocked(owner) => {
+                let (until, doublings) = self.blocked.entry(owner).or_default();
                 if *until <= local.now {
                     (*until, *doublings) =
                         (local.now + REST * (1 << *doublings), MAX_DOUBLINGS.min(*doublings + 1));
                 }
             }
-            _ => stray.missed.retain(|home| handoff.recipients().all(|recipient| recipient != *home)),
+            _ => stray.missed.retain(|owner| handoff.recipients().all(|recipient| recipient != *owner)),
         }
     }
 
@@ -155,21 +155,23 @@ impl Handoffs {
     }
 
     fn consider(&mut self, local: &mut Local, partition: Partition) {
-        let (homes, stray) = (local.view.ring().homes(partition), self.strays.entry(partition).or_default());
-        let is_blocked = |home: &NodeId| self.blocked.get(home).is_some_and(|(until, _)| local.now < *until);
-        let is_away = |home: &NodeId| local.is_suspect(*home) || is_blocked(home);
-        stray.missed.retain(|home| homes.contains(home));
+        let (owners, stray) =
+            (local.view.ring().owners(partition), self.strays.entry(partition).or_default());
+        let is_blocked =
+            |owner: &NodeId| self.blocked.get(owner).is_some_and(|(until, _)| local.now < *until);
+        let is_away = |owner: &NodeId| local.is_suspect(*owner) || is_blocked(owner);
+        stray.missed.retain(|owner| owners.contains(owner));
         let returned: SmallVec<[NodeId; 2]> =
-            stray.missed.iter().copied().filter(|home| !is_away(home)).collect();
+            stray.missed.iter().copied().filter(|owner| !is_away(owner)).collect();
         // One that is only not ready is fetching the rows by itself.
-        for &home in homes.iter().filter(|home| local.is_suspect(**home)) {
-            if !stray.missed.contains(&home) {
-                stray.missed.push(home);
+        for &owner in owners.iter().filter(|owner| local.is_suspect(**owner)) {
+            if !stray.missed.contains(&owner) {
+                stray.missed.push(owner);
             }
         }
 
-        let are_all_here = !homes.iter().any(is_away);
-        let recipients = if are_all_here { &homes[..] } else { &returned[..] };
+        let are_all_here = !owners.iter().any(is_away);
+        let recipients = if are_all_here { &owners[..] } else { &returned[..] };
         if local.now >= stray.rests_until && !recipients.is_empty() {
             local.counters.partial_handoffs += u64::from(!are_all_here);
             self.under_way.insert(partition, Handoff::new(local, partition, recipients));

@@ -9,7 +9,7 @@ use std::time::Duration;
 use postcard::ser_flavors::Size;
 
 use crate::Time;
-use crate::message::Chore;
+use crate::message::RepairMessage;
 use crate::time::millis;
 
 /// Each data center's part of the cap. The tenth that is left is for bursts: a load is sent whole.
@@ -87,7 +87,7 @@ impl Links {
 }
 
 /// No fewer than it takes on the wire.
-pub(super) fn bytes_of(chore: &Chore) -> i64 {
+pub(super) fn bytes_of(chore: &RepairMessage) -> i64 {
     let bytes: usize = postcard::serialize_with_flavor(chore, Size::default()).unwrap_or_default();
     (FRAMING_BYTES + bytes + bytes / BYTES_PER_HEADER_BYTE) as i64
 }

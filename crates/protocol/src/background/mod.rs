@@ -2,7 +2,7 @@
 //!
 //! There are only two mechanisms. A **sync** pulls what a peer has in a partition and this node lacks;
 //! catching up, moving in and Merkle repair are all syncs, begun for different reasons. A **handoff** gives
-//! away a partition that this node is not home to, whether it holds a few hints or the whole of it. In both,
+//! away a partition that this node does not own, whether it holds a few hints or the whole of it. In both,
 //! rows move only when their receiver asks for them, and it asks only when its **pacer** has credit.
 //! Between data centers all of it also stays under the cap of their **link**.
 
@@ -22,9 +22,9 @@ mod syncs;
 pub use self::scans::Scans;
 use self::{catch_up::CatchUp, handoffs::Handoffs, repair::Repair, syncs::Syncs};
 pub(crate) use self::{links::Links, pacer::Pacer, steps::Steps};
-use crate::local::{Asker, Local};
-use crate::message::{Chore, Id};
-use crate::store::NoDisk;
+use crate::local::{Local, ReplyTo};
+use crate::message::{Id, RepairMessage};
+use crate::store::StoreUnavailable;
 
 #[derive(Default)]
 pub(crate) struct Background {
@@ -65,7 +65,7 @@ impl Background {
         }
     }
 
-    pub fn receive(&mut self, local: &mut Local, from: Asker, chore: Chore) {
+    pub fn receive(&mut self, local: &mut Local, from: ReplyTo, chore: RepairMessage) {
         if chore.is_reply() {
             local.links.pay(local.view.dc_of(from.node), links::bytes_of(&chore));
         }
@@ -76,30 +76,37 @@ impl Background {
         }
     }
 
-    fn route(&mut self, local: &mut Local, from: Asker, chore: Chore) -> Result<(), NoDisk> {
+    fn route(
+        &mut self,
+        local: &mut Local,
+        from: ReplyTo,
+        chore: RepairMessage,
+    ) -> Result<(), StoreUnavailable> {
         match chore {
-            Chore::Compare { id, steps, lens, groups } => {
+            RepairMessage::Compare { id, steps, lens, groups } => {
                 serve::compare(local, from, id, &steps, lens, &groups)
             }
-            Chore::Describe { id, partition, lens, branches } => {
+            RepairMessage::Describe { id, partition, lens, branches } => {
                 serve::describe(local, from, id, partition, lens, &branches)?
             }
-            Chore::Fetch { id, partition, stretches, held, resume } => {
+            RepairMessage::Fetch { id, partition, stretches, held, resume } => {
                 serve::fetch(local, from, id, partition, &stretches, held, resume)?
             }
-            Chore::Hand { id, partition, homes, step } => {
-                serve::take_over(local, from, id, partition, homes, step)?
+            RepairMessage::Hand { id, partition, owners, step } => {
+                serve::take_over(local, from, id, partition, owners, step)?
             }
-            Chore::Glance { members, shared } => self.repair.glanced(local, from.node, members, shared),
-            Chore::Nudge { partition, stretches } => {
+            RepairMessage::Glance { members, shared } => {
+                self.repair.glanced(local, from.node, members, shared)
+            }
+            RepairMessage::Nudge { partition, stretches } => {
                 self.syncs.nudged(local, from.node, partition, stretches)
             }
-            Chore::Handed { id, partition, verdict } => {
+            RepairMessage::Handed { id, partition, verdict } => {
                 self.handoffs.handed(local, from.node, id, partition, verdict)
             }
-            Chore::Compared { .. } | Chore::Described { .. } | Chore::Fetched { .. } => {
-                self.syncs.replied(local, from.node, chore)
-            }
+            RepairMessage::Compared { .. }
+            | RepairMessage::Described { .. }
+            | RepairMessage::Fetched { .. } => self.syncs.replied(local, from.node, chore),
         }
         Ok(())
     }

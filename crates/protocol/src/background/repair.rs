@@ -13,7 +13,7 @@ use cartwheel_ring::{NodeId, Partition};
 
 use super::syncs::{Purpose, Syncs};
 use crate::local::Local;
-use crate::message::Chore;
+use crate::message::RepairMessage;
 use crate::store::{Digest, Lens};
 use crate::time::millis;
 use crate::{Time, Traffic};
@@ -49,7 +49,8 @@ impl Repair {
             if is_ordered || pair.due.is_some_and(is_time) {
                 pair.due =
                     pair.due.map(|due| if is_ordered { now + interval } else { (due + interval).max(now) });
-                let glance = Chore::Glance { members: self.members, shared: sum(local, &pair.shared) };
+                let glance =
+                    RepairMessage::Glance { members: self.members, shared: sum(local, &pair.shared) };
                 // As gossip: it is tiny, and not worth keeping a connection open for.
                 local.send(peer, Traffic::Gossip, glance);
             }
@@ -76,8 +77,8 @@ impl Repair {
     }
 
     /// Notes whether a message is part of a walk, at either end of it.
-    pub fn overhear(&mut self, local: &Local, chore: &Chore) {
-        use Chore::{Compare, Describe, Described, Fetched};
+    pub fn overhear(&mut self, local: &Local, chore: &RepairMessage) {
+        use RepairMessage::{Compare, Describe, Described, Fetched};
         if matches!(
             chore,
             Compare { lens: Lens::Short { .. }, .. } | Describe { .. } | Described { .. } | Fetched { .. }
@@ -97,9 +98,9 @@ impl Repair {
         self.members = local.view.digest();
         self.pairs.values_mut().for_each(|pair| pair.shared.clear());
         for partition in
-            local.settings.layout.all_partitions().filter(|partition| local.standings.of(*partition).is_home)
+            local.settings.layout.all_partitions().filter(|partition| local.standings.of(*partition).is_owner)
         {
-            for &peer in local.view.ring().homes(partition).iter().filter(|home| **home != local.me) {
+            for &peer in local.view.ring().owners(partition).iter().filter(|owner| **owner != local.me) {
                 let first = || local.now + local.settings.repair_interval.mul_f64(local.rng.f64());
                 let pair = self.pairs.entry(peer).or_insert_with(|| Pair {
                     shared: Vec::new(),

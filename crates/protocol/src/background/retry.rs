@@ -7,8 +7,8 @@ use cartwheel_ring::NodeId;
 use super::links;
 use crate::local::Local;
 use crate::membership::Wait;
-use crate::message::{Chore, HandoffStep, Id};
-use crate::store::{LOAD_BYTES, Stretch};
+use crate::message::{HandoffStep, Id, RepairMessage};
+use crate::store::{HashRange, LOAD_BYTES};
 use crate::time::millis;
 use crate::{Time, Traffic};
 
@@ -24,7 +24,7 @@ const BRANCH_BYTES: usize = 16 << 10;
 pub(super) struct Retry {
     peer: NodeId,
     id: Id,
-    request: Chore,
+    request: RepairMessage,
     bytes: i64,
     tries: u32,
     due: Time,
@@ -33,7 +33,7 @@ pub(super) struct Retry {
 }
 
 impl Retry {
-    pub fn send(local: &mut Local, peer: NodeId, request: impl FnOnce(Id) -> Chore) -> Self {
+    pub fn send(local: &mut Local, peer: NodeId, request: impl FnOnce(Id) -> RepairMessage) -> Self {
         let id = local.new_id();
         let request = request(id);
         let mut retry = Self {
@@ -58,7 +58,7 @@ impl Retry {
         local.links.pay(local.view.dc_of(self.peer), -std::mem::take(&mut self.set_aside));
     }
 
-    pub fn request(&self) -> &Chore {
+    pub fn request(&self) -> &RepairMessage {
         &self.request
     }
 
@@ -92,17 +92,19 @@ impl Retry {
     }
 }
 
-pub(super) fn likely_reply_bytes(request: &Chore) -> i64 {
-    let rows_in = |stretch: &Stretch| match stretch.is_narrow() {
+pub(super) fn likely_reply_bytes(request: &RepairMessage) -> i64 {
+    let rows_in = |stretch: &HashRange| match stretch.is_narrow() {
         true if stretch.first() == stretch.last() => ROW_BYTES,
         true => LEAF_BYTES,
         false => BRANCH_BYTES,
     };
     let bytes = match request {
-        Chore::Fetch { stretches, .. } => stretches.iter().map(rows_in).sum::<usize>().min(LOAD_BYTES),
-        Chore::Compare { groups, .. } => DESCRIPTION_BYTES / 2 * groups.len(),
-        Chore::Describe { branches, .. } => DESCRIPTION_BYTES * branches.len(),
-        Chore::Hand { step: HandoffStep::Survey { stretches, .. }, .. } => {
+        RepairMessage::Fetch { stretches, .. } => {
+            stretches.iter().map(rows_in).sum::<usize>().min(LOAD_BYTES)
+        }
+        RepairMessage::Compare { groups, .. } => DESCRIPTION_BYTES / 2 * groups.len(),
+        RepairMessage::Describe { branches, .. } => DESCRIPTION_BYTES * branches.len(),
+        RepairMessage::Hand { step: HandoffStep::Survey { stretches, .. }, .. } => {
             DESCRIPTION_BYTES * stretches.len()
         }
         _ => 0,

@@ -7,10 +7,10 @@ use super::handoff::ROWS_PER_SURVEYED_STRETCH;
 use super::pacer::cost;
 use super::steps::Steps;
 use super::syncs::GROUP;
-use crate::local::{Asker, Local};
-use crate::message::{Chore, HandoffStep, Id, Verdict};
+use crate::local::{Local, ReplyTo};
+use crate::message::{HandoffStep, Id, RepairMessage, Verdict};
 use crate::replica::Fitness;
-use crate::store::{Bookmark, Digest, Lens, NoDisk, Print, Stretch};
+use crate::store::{Cursor, Digest, HashRange, Lens, Print, StoreUnavailable};
 
 /// A request that names more things than this did not come from a sound peer.
 pub(super) const MAX_NAMED: usize = 1024;
@@ -19,7 +19,7 @@ pub(super) const MAX_SCANNED: u64 = 2000;
 
 /// The reply waits for the disk. That way it also promises that the ring it names is stored, and that
 /// every write confirmed under an earlier one is where the scans that follow will find it.
-pub(super) fn compare(local: &mut Local, from: Asker, id: Id, steps: &Steps, lens: Lens, groups: &[Print]) {
+pub(super) fn compare(local: &mut Local, from: ReplyTo, id: Id, steps: &Steps, lens: Lens, groups: &[Print]) {
     let partitions: Vec<_> = steps.partitions().take(local.settings.layout.partitions.into()).collect();
     if !partitions.iter().all(|partition| local.standings.has(*partition)) {
         return;
@@ -37,20 +37,20 @@ pub(super) fn compare(local: &mut Local, from: Asker, id: Id, steps: &Steps, len
             roots.push((index as u16, shown.map(|root| lens.print(root)).collect()));
         }
     }
-    local.answer_when_synced(
+    local.reply_when_durable(
         from,
-        Chore::Compared { id, run: local.run, members: local.view.digest(), standings, roots },
+        RepairMessage::Compared { id, run: local.run, members: local.view.digest(), standings, roots },
     );
 }
 
 pub(super) fn describe(
     local: &mut Local,
-    from: Asker,
+    from: ReplyTo,
     id: Id,
     partition: Partition,
     lens: Lens,
-    branches: &[Stretch],
-) -> Result<(), NoDisk> {
+    branches: &[HashRange],
+) -> Result<(), StoreUnavailable> {
     if local.standings.has(partition) && branches.len() <= MAX_NAMED {
         let (before, mut descriptions) = (local.store.rows_scanned(), Vec::new());
         for branch in branches {
@@ -60,47 +60,50 @@ pub(super) fn describe(
             }
         }
         let scanned = (local.store.rows_scanned() - before) as u32;
-        local.answer(from, Chore::Described { id, run: local.run, partition, descriptions, scanned });
+        local.answer(from, RepairMessage::Described { id, run: local.run, partition, descriptions, scanned });
     }
     Ok(())
 }
 
 pub(super) fn fetch(
     local: &mut Local,
-    from: Asker,
+    from: ReplyTo,
     id: Id,
     partition: Partition,
-    stretches: &[Stretch],
+    stretches: &[HashRange],
     mut held: Vec<Digest>,
-    resume: Option<Bookmark>,
-) -> Result<(), NoDisk> {
+    resume: Option<Cursor>,
+) -> Result<(), StoreUnavailable> {
     if local.standings.has(partition) && stretches.len().max(held.len()) <= MAX_NAMED {
         held.sort_unstable();
         let (parcels, resume) = local.store.load(partition, stretches, &held, resume.as_ref())?;
         let strained = local.pacer.is_strained();
-        local.answer(from, Chore::Fetched { id, run: local.run, partition, parcels, resume, strained });
+        local.answer(
+            from,
+            RepairMessage::Fetched { id, run: local.run, partition, parcels, resume, strained },
+        );
     }
     Ok(())
 }
 
-/// Only a node that takes itself for a home, by the sender's ring, accepts a handoff. Otherwise two
-/// groups could each hand a partition to the other, and both let go. A home that has not synced with anyone
+/// Only a node that takes itself for an owner, by the sender's ring, accepts a handoff. Otherwise two
+/// groups could each hand a partition to the other, and both let go. An owner that has not synced with anyone
 /// yet waits too: it is about to fetch the same rows.
 pub(super) fn take_over(
     local: &mut Local,
-    from: Asker,
+    from: ReplyTo,
     id: Id,
     partition: Partition,
-    homes: u32,
+    owners: u32,
     step: HandoffStep,
-) -> Result<(), NoDisk> {
+) -> Result<(), StoreUnavailable> {
     if !local.standings.has(partition) {
         return Ok(());
     }
     let standing = local.standings.of(partition);
-    let is_ready = standing.is_home && standing.fitness > Fitness::Unfit && local.can_write();
+    let is_ready = standing.is_owner && standing.fitness > Fitness::Unfit && local.can_write();
     let verdict = match step {
-        _ if !is_ready || homes != local.view.ring().homes(partition).digest() => Verdict::NotReady,
+        _ if !is_ready || owners != local.view.ring().owners(partition).digest() => Verdict::NotReady,
         HandoffStep::Survey { .. } if !has_credit_for_peer(local) => Verdict::Busy,
         HandoffStep::Survey { stretches, unhashed } if stretches.len() <= MAX_NAMED => {
             let (before, mut differing, mut rows) = (local.store.rows_scanned(), Vec::new(), Vec::new());
@@ -141,7 +144,7 @@ pub(super) fn take_over(
         }
         HandoffStep::Survey { .. } | HandoffStep::Offer { .. } => return Ok(()),
     };
-    local.answer_when_synced(from, Chore::Handed { id, partition, verdict });
+    local.reply_when_durable(from, RepairMessage::Handed { id, partition, verdict });
     Ok(())
 }
 

@@ -15,9 +15,9 @@ use super::steps::Steps;
 use crate::Map;
 use crate::local::Local;
 use crate::membership::reconcile;
-use crate::message::{Chore, Id};
+use crate::message::{Id, RepairMessage};
 use crate::replica::{Fitness, Standing};
-use crate::store::{Digest, Lens, Print, Stretch};
+use crate::store::{Digest, HashRange, Lens, Print};
 
 /// Roots are first compared this many at a time.
 pub(super) const GROUP: usize = 8;
@@ -58,7 +58,7 @@ struct Comparison {
 
 enum Start {
     Root { run: Id, lens: Lens, root: Print },
-    Nudged(Vec<Stretch>),
+    Nudged(Vec<HashRange>),
 }
 
 #[derive(Clone, Copy)]
@@ -109,7 +109,7 @@ impl Syncs {
         let mut request = Id(0);
         let retry = Retry::send(local, peer, |id| {
             request = id;
-            Chore::Compare { id, steps, lens, groups }
+            RepairMessage::Compare { id, steps, lens, groups }
         });
         self.open.insert((peer, purpose), 1);
         self.comparisons.insert(
@@ -118,18 +118,24 @@ impl Syncs {
         );
     }
 
-    pub fn nudged(&mut self, local: &mut Local, peer: NodeId, partition: Partition, stretches: Vec<Stretch>) {
+    pub fn nudged(
+        &mut self,
+        local: &mut Local,
+        peer: NodeId,
+        partition: Partition,
+        stretches: Vec<HashRange>,
+    ) {
         let is_sound = local.standings.has(partition) && stretches.len() <= MAX_NAMED;
-        if is_sound && local.standings.of(partition).is_home && self.len() < MAX_QUEUED {
+        if is_sound && local.standings.of(partition).is_owner && self.len() < MAX_QUEUED {
             let synced = Synced { peer, partition, standing: Standing::default(), epoch: None };
             self.queues[1].push_front((Job { purpose: None, synced }, Start::Nudged(stretches)));
             self.start_descents(local);
         }
     }
 
-    pub fn replied(&mut self, local: &mut Local, from: NodeId, reply: Chore) {
+    pub fn replied(&mut self, local: &mut Local, from: NodeId, reply: RepairMessage) {
         match reply {
-            Chore::Compared { id, run, members, standings, roots } => {
+            RepairMessage::Compared { id, run, members, standings, roots } => {
                 if self.comparisons.get(&id).is_some_and(|comparison| comparison.peer == from)
                     && let Some(mut comparison) = self.comparisons.remove(&id)
                 {
@@ -138,7 +144,7 @@ impl Syncs {
                     self.close(local, from, comparison.purpose);
                 }
             }
-            Chore::Described { partition, .. } | Chore::Fetched { partition, .. } => {
+            RepairMessage::Described { partition, .. } | RepairMessage::Fetched { partition, .. } => {
                 if let Some((_, descent)) = self.descents.get_mut(&partition) {
                     let step = descent.replied(local, from, reply).unwrap_or(Step::Abandoned);
                     self.stepped(local, partition, step);
@@ -174,7 +180,7 @@ impl Syncs {
             };
             let synced = Synced { peer, partition, standing, epoch };
             // A replica that is still unfit is fetching everything anyway.
-            let is_fit = |standing: Standing| standing.is_home && standing.fitness > Fitness::Unfit;
+            let is_fit = |standing: Standing| standing.is_owner && standing.fitness > Fitness::Unfit;
             match purpose {
                 Purpose::CatchUp if root == sent || root == Print::EMPTY => self.finished.push(synced),
                 Purpose::Repair
@@ -239,7 +245,7 @@ impl Syncs {
         if let Some((_, descent)) = self.descents.get_mut(&partition) {
             // It would only fetch rows that this node must then hand back.
             let step =
-                if local.standings.of(partition).is_home { descent.advance(local) } else { Step::Abandoned };
+                if local.standings.of(partition).is_owner { descent.advance(local) } else { Step::Abandoned };
             self.stepped(local, partition, step);
         }
     }

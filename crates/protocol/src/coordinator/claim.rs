@@ -4,15 +4,15 @@
 //! twins, and no later merge can tell them from two honest adds; killing one after shoppers have seen both
 //! would lose somebody's edit. So the agreement has to come before any delta is stored, anywhere.
 //!
-//! An attempt records a claim to its dots on the homes, and goes ahead once a majority have it on disk
-//! and know of no rival with other dots. Any two majorities share a home, which recorded one claim first
+//! An attempt records a claim to its dots on the owners, and goes ahead once a majority have it on disk
+//! and know of no rival with other dots. Any two majorities share an owner, which recorded one claim first
 //! and told the other; and an attempt that has gone ahead never changes its claim. So two cannot go ahead
 //! with different dots. An attempt that meets a rival claims again, with the dots that all can settle on:
 //! those of a delta that some replica already has; or else of the rival that has stood still the longest,
 //! since it has gone ahead or its coordinator has stopped; or else the lowest.
 //!
 //! Without a majority the write must still be saved, so it goes by whatever nodes it can reach. It
-//! may then have a twin, or get one, so it is answered as degraded even if the homes go on to store it.
+//! may then have a twin, or get one, so it is answered as degraded even if the owners go on to store it.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -23,12 +23,12 @@ use cartwheel_ring::{Key, NodeId};
 use super::fanout::{Fanout, Tally};
 use crate::Time;
 use crate::local::Local;
-use crate::message::{Ask, Id};
+use crate::message::{Id, ReplicaRequest};
 use crate::replica::{Claim, ReceiptId};
 use crate::store::Digest;
 use crate::time::millis;
 
-/// How long to hold out for a majority of homes that seem alive.
+/// How long to hold out for a majority of owners that seem alive.
 const MAJORITY_PATIENCE: Duration = millis(1500);
 /// Rivals that never give way have both gone ahead already, on two sides of a partition.
 const MAX_ROUNDS: u8 = 10;
@@ -77,7 +77,7 @@ impl Claiming {
     ) {
         self.applied = self.applied.take().or(applied);
         if round == self.claim.round {
-            self.fanout.confirmed(local, from, Some(self.fanout.homes.digest()));
+            self.fanout.confirmed(local, from, Some(self.fanout.owners.digest()));
         }
         for rival in rivals {
             match self.rivals.iter_mut().find(|(known, _)| known.attempt == rival.attempt) {
@@ -99,11 +99,11 @@ impl Claiming {
         if local.now < self.began {
             return Outcome::Pending(self.fanout.tally(local), self.began);
         }
-        // A node with an empty disk learns who the homes are only after it has begun to take writes.
-        if self.fanout.homes != local.homes_of(&self.key) {
+        // A node with an empty disk learns who the owners are only after it has begun to take writes.
+        if self.fanout.owners != local.owners_of(&self.key) {
             self.fanout = Fanout::new(local, local.partition_of(&self.key), self.w, 0);
         }
-        let message = || Ask::Claim {
+        let message = || ReplicaRequest::Claim {
             id: self.claim.attempt,
             key: self.key.clone(),
             receipt: self.receipt,
@@ -113,15 +113,15 @@ impl Claiming {
 
         // Everyone who may reply is heard out, because any one of them may know of the first attempt.
         let majority = local.settings.layout.replicas() / 2 + 1;
-        let is_hopeless = local.view.founded && tally.at_home + tally.homes_alive < majority
+        let is_hopeless = local.view.founded && tally.as_owner + tally.owners_alive < majority
             || local.now - self.began >= MAJORITY_PATIENCE;
-        if tally.expected > 0 || !(tally.at_home >= majority || is_hopeless && tally.confirmed >= self.w) {
+        if tally.expected > 0 || !(tally.as_owner >= majority || is_hopeless && tally.confirmed >= self.w) {
             return Outcome::Pending(tally, wake);
         }
 
         if self.rivals.iter().all(|(rival, _)| rival.dots == self.claim.dots) {
             let dots = std::mem::take(&mut self.claim.dots);
-            return Outcome::Agreed { dots, is_sure: tally.at_home >= majority };
+            return Outcome::Agreed { dots, is_sure: tally.as_owner >= majority };
         }
         local.counters.claim_conflicts += 1;
         let favourite = self.favourite();

@@ -1,10 +1,10 @@
 //! Requests for one key that travel together.
 //!
-//! Each message about a key costs its homes a walk over the whole row, and a row grows with the writes
+//! Each message about a key costs its owners a walk over the whole row, and a row grows with the writes
 //! in flight. If every request sent its own, a hot cart that fell behind would only fall further. So a
 //! request may wait a moment for others like it, and they go as one convoy: one read, or one lease and one
 //! delta. The more convoys a key has under way, and the slower its last one was, the longer the next
-//! gathers. Homes that slow down are thus sent fewer messages, however many requests there are.
+//! gathers. Owners that slow down are thus sent fewer messages, however many requests there are.
 //!
 //! Nobody joins a convoy that has left, so whatever it finds was found after each of its riders asked.
 
@@ -21,7 +21,7 @@ use crate::{Map, Time};
 const FREE_CONVOYS: u32 = 4;
 /// The time between departures with that many under way. Each further one doubles it.
 const LEAST_GAP: Duration = Duration::from_micros(250);
-/// Hundreds of coordinators can swamp a home with a few convoys each. So whatever a convoy took beyond
+/// Hundreds of coordinators can swamp an owner with a few convoys each. So whatever a convoy took beyond
 /// this, the next waits too, unless it would be the only one.
 const SLOW_TRIP: Duration = millis(200);
 const LONGEST_GAP: Duration = millis(500);

@@ -1,19 +1,19 @@
-//! Getting one message onto N disks: the homes' if they reply, and otherwise anybody's.
+//! Getting one message onto N disks: the owners' if they reply, and otherwise anybody's.
 //!
-//! Each home that is silent is replaced by the next stand-in on the preference list. When two waves of
+//! Each owner that is silent is replaced by the next fallback on the preference list. When two waves of
 //! those leave fewer than W in prospect, the node calls out to every member and goes on with those that
 //! reply. So even the last two nodes of six hundred find each other within a second, without waiting for
 //! any failure detector, and all the writes under way share the one search.
 
 use std::time::Duration;
 
-use cartwheel_ring::{Homes, NodeId, Partition, Phase};
+use cartwheel_ring::{NodeId, Owners, Partition, Phase};
 use smallvec::SmallVec;
 
 use super::hedging::POSTPONEMENT;
 use crate::local::Local;
 use crate::membership::{Wait, call_out, probe};
-use crate::message::Ask;
+use crate::message::ReplicaRequest;
 use crate::time::millis;
 use crate::{Time, Traffic};
 
@@ -35,9 +35,9 @@ enum State {
     /// It declined, but only until its disk catches up.
     Behind,
     Declined,
-    StoodIn,
-    /// As a home, by the same ring.
-    AtHome,
+    AsFallback,
+    /// As an owner, by the same ring.
+    AsOwner,
 }
 
 struct Target {
@@ -50,7 +50,7 @@ struct Target {
 
 impl Target {
     fn is_confirmed(&self) -> bool {
-        matches!(self.state, State::StoodIn | State::AtHome)
+        matches!(self.state, State::AsFallback | State::AsOwner)
     }
 }
 
@@ -58,11 +58,11 @@ impl Target {
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Tally {
     pub confirmed: usize,
-    pub at_home: usize,
+    pub as_owner: usize,
     /// Nodes that may yet confirm, and have not been found unreachable.
     pub reachable: usize,
-    /// Homes, and nodes of any kind, that have yet to reply and are not even suspects.
-    pub homes_alive: usize,
+    /// Owners, and nodes of any kind, that have yet to reply and are not even suspects.
+    pub owners_alive: usize,
     pub alive: usize,
     /// Those of them that are not overdue either.
     pub expected: usize,
@@ -70,11 +70,11 @@ pub(super) struct Tally {
 
 pub(super) struct Fanout {
     partition: Partition,
-    pub homes: Homes,
+    pub owners: Owners,
     w: usize,
     /// Extra time for a large message to arrive.
     allowance: Duration,
-    /// The homes come first.
+    /// The owners come first.
     targets: SmallVec<[Target; 4]>,
     waves: u32,
     /// After a search that found nobody, when to look again.
@@ -83,7 +83,7 @@ pub(super) struct Fanout {
 
 impl Fanout {
     pub fn new(local: &Local, partition: Partition, w: usize, bytes: usize) -> Self {
-        let homes = local.view.ring().homes(partition);
+        let owners = local.view.ring().owners(partition);
         let target = |&node: &NodeId| {
             // Nothing is sent to a node long dead unless the write turns out to need it.
             let due = if local.liveness.is_reachable(node, local.now) {
@@ -94,17 +94,17 @@ impl Fanout {
             Target { node, state: State::Awaited, tries: 0, chosen: local.now, due }
         };
         let (targets, allowance) =
-            (homes.iter().map(target).collect(), Duration::from_micros(bytes as u64 / 8));
-        Self { partition, homes, w, allowance, targets, waves: 0, next_search: local.now }
+            (owners.iter().map(target).collect(), Duration::from_micros(bytes as u64 / 8));
+        Self { partition, owners, w, allowance, targets, waves: 0, next_search: local.now }
     }
 
-    /// `homes` is the ring that the node confirmed under, if it did so as a home.
-    pub fn confirmed(&mut self, local: &mut Local, from: NodeId, homes: Option<u32>) {
-        let at_home = homes == Some(self.homes.digest()) && self.homes.contains(&from);
+    /// `owners` is the ring that the node confirmed under, if it did so as an owner.
+    pub fn confirmed(&mut self, local: &mut Local, from: NodeId, owners: Option<u32>) {
+        let as_owner = owners == Some(self.owners.digest()) && self.owners.contains(&from);
         if let Some(target) =
             self.targets.iter_mut().find(|target| target.node == from && !target.is_confirmed())
         {
-            target.state = if at_home { State::AtHome } else { State::StoodIn };
+            target.state = if as_owner { State::AsOwner } else { State::AsFallback };
             // Timed from the first try. That overstates a loss, but leaving out every reply that was
             // asked for twice would keep a disk that has slowed down looking fast for ever.
             if target.tries > 0 {
@@ -129,7 +129,7 @@ impl Fanout {
         let mut tally = Tally::default();
         for (index, target) in self.targets.iter().enumerate() {
             tally.confirmed += usize::from(target.is_confirmed());
-            tally.at_home += usize::from(target.state == State::AtHome);
+            tally.as_owner += usize::from(target.state == State::AsOwner);
             let may_confirm = matches!(target.state, State::Awaited | State::Behind);
             if !may_confirm || !local.liveness.is_reachable(target.node, local.now) {
                 continue;
@@ -137,7 +137,7 @@ impl Fanout {
             tally.reachable += 1;
             if target.state == State::Awaited && !local.is_suspect(target.node) {
                 tally.alive += 1;
-                tally.homes_alive += usize::from(index < self.homes.len());
+                tally.owners_alive += usize::from(index < self.owners.len());
                 tally.expected += usize::from(!self.is_overdue(local, target));
             }
         }
@@ -163,11 +163,11 @@ impl Fanout {
 
     /// How many copies there should be.
     pub fn copies(&self) -> usize {
-        self.homes.len().max(self.w)
+        self.owners.len().max(self.w)
     }
 
-    /// Brings in stand-ins and sends whatever is due. Returns the new tally and when to call again.
-    pub fn advance(&mut self, local: &mut Local, message: impl Fn() -> Ask) -> (Tally, Time) {
+    /// Brings in fallbacks and sends whatever is due. Returns the new tally and when to call again.
+    pub fn advance(&mut self, local: &mut Local, message: impl Fn() -> ReplicaRequest) -> (Tally, Time) {
         let mut tally = self.tally(local);
         let prospects = tally.confirmed + tally.expected;
         let is_desperate = prospects < self.w;
@@ -176,7 +176,7 @@ impl Fanout {
             && local.now >= self.next_search
         {
             let missing = self.copies() - prospects;
-            self.add_stand_ins(
+            self.add_fallbacks(
                 local,
                 if is_desperate { missing << self.waves.min(BLIND_WAVES) } else { missing },
                 is_desperate,
@@ -214,9 +214,9 @@ impl Fanout {
         (tally, wake.min(local.now + LEAST_SILENCE))
     }
 
-    /// Stand-ins come from this data center first, and in ring order, so that all its coordinators
+    /// Fallbacks come from this data center first, and in ring order, so that all its coordinators
     /// choose the same one and a key's hints merge there.
-    fn add_stand_ins(&mut self, local: &mut Local, count: usize, is_desperate: bool) {
+    fn add_fallbacks(&mut self, local: &mut Local, count: usize, is_desperate: bool) {
         let mut dcs: SmallVec<[usize; 4]> = (0..local.settings.layout.datacenters.len()).collect();
         dcs.sort_by_key(|dc| (*dc != local.dc, local.liveness.distance(*dc)));
         let everyone = || dcs.iter().flat_map(|dc| local.view.ring().preference_list(*dc, self.partition));

@@ -1,4 +1,4 @@
-//! An operator's look at each home's own copy of a key, with no merge and no repair.
+//! An operator's look at each owner's own copy of a key, with no merge and no repair.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use cartwheel_ring::{Key, NodeId};
 
 use super::{Progress, read::answer};
 use crate::local::Local;
-use crate::message::{Ask, Id};
+use crate::message::{Id, ReplicaRequest};
 use crate::replica::Fitness;
 use crate::store::Page;
 use crate::time::millis;
@@ -26,23 +26,24 @@ pub(super) struct Inspection {
     began: Time,
     next_ask: Time,
     awaited: Vec<NodeId>,
-    homes: Vec<Inspected>,
+    owners: Vec<Inspected>,
 }
 
 impl Inspection {
     pub fn start(local: &mut Local, id: Id, ticket: Ticket, key: Key, page: Dot) -> Self {
-        let awaited = local.homes_of(&key).to_vec();
-        let homes = awaited.iter().map(|&node| Inspected { node, copy: None }).collect();
+        let awaited = local.owners_of(&key).to_vec();
+        let owners = awaited.iter().map(|&node| Inspected { node, copy: None }).collect();
         let read = Read { page, ..Read::of(key) };
-        let mut inspection = Self { id, ticket, read, began: local.now, next_ask: local.now, awaited, homes };
+        let mut inspection =
+            Self { id, ticket, read, began: local.now, next_ask: local.now, awaited, owners };
         inspection.ask(local, Traffic::Request);
         inspection
     }
 
     pub fn found(&mut self, from: NodeId, fitness: Fitness, page: Option<Page>) {
         self.awaited.retain(|node| *node != from);
-        let Some(home) = self.homes.iter_mut().find(|home| home.node == from) else { return };
-        home.copy = page.and_then(|page| {
+        let Some(owner) = self.owners.iter_mut().find(|owner| owner.node == from) else { return };
+        owner.copy = page.and_then(|page| {
             let row = Arc::new(Row::decode(&page.row).ok()?);
             Some(answer(&self.read, row, page.row.clone(), &[page], fitness < Fitness::Votes).0)
         });
@@ -52,7 +53,7 @@ impl Inspection {
         let elapsed = local.now - self.began;
         let patience = |node| if local.is_suspect(node) { SUSPECT_PATIENCE } else { PATIENCE };
         if self.awaited.iter().all(|node| elapsed >= patience(*node)) {
-            local.reply(self.ticket, Reply::Inspected(std::mem::take(&mut self.homes)));
+            local.reply(self.ticket, Reply::Inspected(std::mem::take(&mut self.owners)));
             return Progress::Done;
         }
         if local.now >= self.next_ask {
@@ -65,7 +66,11 @@ impl Inspection {
         self.next_ask = local.now + ASK_EVERY;
         for node in &self.awaited {
             let (key, page) = (self.read.key.clone(), self.read.page);
-            local.ask(*node, traffic, Ask::Read { id: self.id, key, page, have: None, even_unfit: true });
+            local.ask(
+                *node,
+                traffic,
+                ReplicaRequest::Read { id: self.id, key, page, have: None, even_unfit: true },
+            );
         }
     }
 }

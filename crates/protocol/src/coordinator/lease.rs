@@ -1,7 +1,7 @@
 //! The first stage of a write: getting dots.
 //!
-//! They come from the key's nearest home, so that a row has a few actors however many nodes coordinate
-//! its writes. Failing that they come from a stand-in, and at the last from the coordinator itself. A
+//! They come from the key's nearest owner, so that a row has a few actors however many nodes coordinate
+//! its writes. Failing that they come from a fallback, and at the last from the coordinator itself. A
 //! lease changes no data, so asking several issuers is safe: the first to reply is used, and the rest get
 //! their dots back.
 
@@ -13,11 +13,11 @@ use smallvec::SmallVec;
 
 use crate::local::Local;
 use crate::membership::Wait;
-use crate::message::{Ask, Id};
+use crate::message::{Id, ReplicaRequest};
 use crate::time::millis;
 use crate::{Time, Traffic};
 
-const HOMES_TRIED: usize = 2;
+const OWNERS_TRIED: usize = 2;
 /// An issuer is passed over when it has said nothing for two round trips, within these limits, or when
 /// it has been replying to others for this long.
 const LEAST_SILENCE: Duration = millis(25);
@@ -57,7 +57,7 @@ impl Leases {
 }
 
 pub(super) fn give_back(local: &mut Local, issuer: NodeId, lease: Id) {
-    local.send(issuer, Traffic::Request, Ask::Return { lease });
+    local.send(issuer, Traffic::Request, ReplicaRequest::Return { lease });
 }
 
 struct Attempt {
@@ -88,7 +88,7 @@ impl Leasing {
         leases: &mut Leases,
         write: Id,
         key: &Key,
-        message: impl Fn(Id) -> Ask,
+        message: impl Fn(Id) -> ReplicaRequest,
     ) -> Time {
         match &mut self.current {
             Some(attempt) if !attempt.has_failed(local) => {
@@ -111,15 +111,15 @@ impl Leasing {
 
     fn next_issuer(&self, local: &Local, key: &Key) -> NodeId {
         let is_open = |node: &NodeId| !self.tried.contains(node) && !local.is_suspect(*node);
-        let homes = local.homes_of(key);
-        let home = || homes.iter().copied().filter(is_open).min_by_key(|home| local.remoteness(*home));
-        let stand_in = || {
+        let owners = local.owners_of(key);
+        let owner = || owners.iter().copied().filter(is_open).min_by_key(|owner| local.remoteness(*owner));
+        let fallback = || {
             let mut preferred = local.view.ring().preference_list(local.dc, local.partition_of(key));
-            preferred.find(|node| !homes.contains(node) && is_open(node))
+            preferred.find(|node| !owners.contains(node) && is_open(node))
         };
         let issuer = match self.tried.len() {
-            ..HOMES_TRIED => home().or_else(stand_in),
-            HOMES_TRIED => stand_in(),
+            ..OWNERS_TRIED => owner().or_else(fallback),
+            OWNERS_TRIED => fallback(),
             _ => None,
         };
         issuer.unwrap_or(local.me)

@@ -18,8 +18,8 @@ use self::readers::{ReadConvoys, Readers};
 pub(crate) use self::store::ACKNOWLEDGEMENT_LIFE;
 use self::writers::{WriteConvoys, Writer};
 use self::{inspect::Inspection, lease::Leases, read_repair::ReadRepairs, write::Writing};
-use crate::local::{Asker, Local};
-use crate::message::{Answer, Id};
+use crate::local::{Local, ReplyTo};
+use crate::message::{Id, ReplicaResponse};
 use crate::{Map, Request, Ticket};
 
 /// Whether a request still needs its coordinator.
@@ -77,12 +77,12 @@ impl Coordinator {
         }
     }
 
-    pub fn receive(&mut self, local: &mut Local, replier: Asker, answer: Answer) {
+    pub fn receive(&mut self, local: &mut Local, replier: ReplyTo, answer: ReplicaResponse) {
         let from = replier.node;
         match answer {
-            Answer::Found { id, homes, fitness, page } => {
+            ReplicaResponse::Found { id, owners, fitness, page } => {
                 if let Some(readers) = self.reads.get_mut(&id) {
-                    readers.reading.found(local, replier, homes, fitness, page);
+                    readers.reading.found(local, replier, owners, fitness, page);
                     if readers.advance(local, &mut self.read_convoys, &mut self.repairs) == Progress::Done {
                         self.reads.remove(&id);
                     }
@@ -90,7 +90,7 @@ impl Coordinator {
                     inspection.found(from, fitness, page);
                 }
             }
-            Answer::Leased { id, dots, dead } => {
+            ReplicaResponse::Leased { id, dots, dead } => {
                 let Some(write) = self.leases.close(id) else { return };
                 let writing = self.writes.get_mut(&write);
                 let Some(claimants) = writing.and_then(|writing| writing.leased(local, dots, dead)) else {
@@ -99,7 +99,9 @@ impl Coordinator {
                 claimants.into_iter().for_each(|claimant| self.start_write(local, Box::new(claimant)));
                 self.advance_write(local, write);
             }
-            Answer::Claimed { id, .. } | Answer::Stored { id, .. } | Answer::Declined { id, .. } => {
+            ReplicaResponse::Claimed { id, .. }
+            | ReplicaResponse::Stored { id, .. }
+            | ReplicaResponse::Declined { id, .. } => {
                 let id = self.leases.write_of(id).unwrap_or(id);
                 if let Some(writing) = self.writes.get_mut(&id) {
                     writing.answered(local, from, answer);

@@ -1,28 +1,28 @@
-//! A read: ask the nearest R homes, merge what they have, and say so if fewer than R could vote.
+//! A read: ask the nearest R owners, merge what they have, and say so if fewer than R could vote.
 //!
-//! A coordinator that is itself a home sends the hash of its own row, so a replica that agrees replies
+//! A coordinator that is itself an owner sends the hash of its own row, so a replica that agrees replies
 //! in a few bytes and one that differs replies with its row. Either way it is one round trip. A reply
-//! that is late is asked for again and from the next home as well, and whichever comes first counts.
+//! that is late is asked for again and from the next owner as well, and whichever comes first counts.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cartwheel_causal::{Dot, Row};
-use cartwheel_ring::{Homes, NodeId, Space};
+use cartwheel_ring::{NodeId, Owners, Space};
 use smallvec::SmallVec;
 
 use super::hedging::POSTPONEMENT;
 use super::read_repair::ReadRepairs;
-use crate::local::{Asker, Local};
+use crate::local::{Local, ReplyTo};
 use crate::membership::Wait;
-use crate::message::{Ask, Id};
+use crate::message::{Id, ReplicaRequest};
 use crate::replica::Fitness;
 use crate::store::{Digest, Page, Parcel};
 use crate::time::millis;
 use crate::{Found, Read, Refusal, Time, Traffic};
 
-/// While homes that are alive have yet to reply: when to settle for a degraded answer, or for none.
+/// While owners that are alive have yet to reply: when to settle for a degraded answer, or for none.
 const DEGRADE_AFTER: Duration = millis(1000);
 const REFUSE_AFTER: Duration = millis(15_000);
 /// Once all have replied: how long to keep asking for a token's write, or for one to become fit.
@@ -30,8 +30,8 @@ const TOKEN_PATIENCE: Duration = millis(120);
 const FITNESS_PATIENCE: Duration = millis(400);
 const ASK_AGAIN_AFTER: Duration = millis(40);
 const RECHECK: Duration = millis(6);
-/// How far down each data center's preference list to look for a former home.
-const FORMER_HOMES_ASKED: usize = 4;
+/// How far down each data center's preference list to look for a previous owner.
+const PREVIOUS_OWNERS_ASKED: usize = 4;
 
 struct Asked {
     node: NodeId,
@@ -48,7 +48,7 @@ struct Asked {
 pub(super) struct Reading {
     id: Id,
     read: Read,
-    homes: Homes,
+    owners: Owners,
     began: Time,
     pub wake: Time,
     next_look: Time,
@@ -63,13 +63,13 @@ pub(super) struct Reading {
 impl Reading {
     pub fn new(local: &mut Local, id: Id, read: Read) -> Self {
         let now = local.now;
-        let (homes, standing) =
-            (local.homes_of(&read.key), local.standings.of(local.partition_of(&read.key)));
+        let (owners, standing) =
+            (local.owners_of(&read.key), local.standings.of(local.partition_of(&read.key)));
         let (asked, copies) = (SmallVec::new(), SmallVec::new());
         let mut reading = Self {
             id,
             read,
-            homes,
+            owners,
             began: now,
             wake: now,
             next_look: now + RECHECK,
@@ -78,7 +78,7 @@ impl Reading {
             own: None,
             merged: None,
         };
-        if standing.is_home
+        if standing.is_owner
             && standing.fitness > Fitness::Unfit
             && let Ok(page) = local.store.page(&reading.read.key, reading.read.page)
             && let Ok(row) = local.store.decode(&reading.read.key, &page.row)
@@ -103,8 +103,8 @@ impl Reading {
     pub fn found(
         &mut self,
         local: &mut Local,
-        Asker { node: from, traffic }: Asker,
-        homes: u32,
+        ReplyTo { node: from, traffic }: ReplyTo,
+        owners: u32,
         fitness: Fitness,
         page: Option<Page>,
     ) {
@@ -136,7 +136,7 @@ impl Reading {
                 }
             },
         };
-        let agrees = homes == self.homes.digest();
+        let agrees = owners == self.owners.digest();
         asked.fitness = asked.fitness.max(if agrees { fitness } else { Fitness::Answers });
         asked.copy = Some(copy);
     }
@@ -157,7 +157,7 @@ impl Reading {
 
         self.postpone_hedges(local);
         let may_degrade = !self.copies.is_empty() && !self.read.strict;
-        self.ask_homes(local, if votes >= r { self.homes.len() } else { r }, may_degrade);
+        self.ask_owners(local, if votes >= r { self.owners.len() } else { r }, may_degrade);
         let elapsed = local.now - self.began;
         let is_hopeful = self.asked.iter().any(|asked| asked.is_awaited && !local.is_suspect(asked.node));
         if may_degrade
@@ -165,7 +165,7 @@ impl Reading {
         {
             return Some(Ok(self.finish(local, repairs, true)));
         }
-        let has_asked_more = !is_hopeful && self.copies.is_empty() && self.ask_former_homes(local);
+        let has_asked_more = !is_hopeful && self.copies.is_empty() && self.ask_previous_owners(local);
         // With nothing at all to answer from, a suspect is worth waiting for: it may only be overloaded.
         let may_reply =
             |asked: &Asked| asked.is_awaited && local.liveness.is_reachable(asked.node, local.now);
@@ -198,8 +198,8 @@ impl Reading {
         }
     }
 
-    /// Asks more homes, nearest first, until `wanted` of them have voted or can be expected to.
-    fn ask_homes(&mut self, local: &mut Local, wanted: usize, skip_suspects: bool) {
+    /// Asks more owners, nearest first, until `wanted` of them have voted or can be expected to.
+    fn ask_owners(&mut self, local: &mut Local, wanted: usize, skip_suspects: bool) {
         let is_promising =
             |local: &Local, node| !local.is_suspect(node) && !local.liveness.is_catching_up(node, local.now);
         let is_on_time = |asked: &Asked| asked.is_awaited && asked.tries == 1 && local.now < asked.due;
@@ -210,20 +210,20 @@ impl Reading {
         let is_late = self.asked.iter().any(|asked| asked.is_awaited && !is_on_time(asked));
         while expected < wanted {
             let unasked =
-                self.homes.iter().filter(|home| self.asked.iter().all(|asked| asked.node != **home));
-            let Some(&home) = unasked.min_by_key(|home| slowness(local, **home)) else { return };
-            if skip_suspects && local.is_suspect(home) {
+                self.owners.iter().filter(|owner| self.asked.iter().all(|asked| asked.node != **owner));
+            let Some(&owner) = unasked.min_by_key(|owner| slowness(local, **owner)) else { return };
+            if skip_suspects && local.is_suspect(owner) {
                 return;
             }
-            expected += usize::from(is_promising(local, home));
-            self.ask(local, home, if is_late { Traffic::Hedge } else { Traffic::Request });
+            expected += usize::from(is_promising(local, owner));
+            self.ask(local, owner, if is_late { Traffic::Hedge } else { Traffic::Request });
         }
     }
 
-    /// When every home of a partition is new at once, only those they took over from can answer.
-    fn ask_former_homes(&mut self, local: &mut Local) -> bool {
+    /// When every owner of a partition is new at once, only those they took over from can answer.
+    fn ask_previous_owners(&mut self, local: &mut Local) -> bool {
         let (partition, ring) = (local.partition_of(&self.read.key), local.view.ring());
-        let depth = local.settings.layout.replicas_per_dc + FORMER_HOMES_ASKED;
+        let depth = local.settings.layout.replicas_per_dc + PREVIOUS_OWNERS_ASKED;
         let likely = (0..local.settings.layout.datacenters.len())
             .flat_map(|dc| ring.preference_list(dc, partition).take(depth));
         let is_unasked = |node: &NodeId| self.asked.iter().all(|asked| asked.node != *node);
@@ -253,7 +253,7 @@ impl Reading {
         for index in 0..self.asked.len() {
             let asked = &mut self.asked[index];
             let node = asked.node;
-            if local.now >= asked.due && (asked.is_awaited || even_answered && self.homes.contains(&node)) {
+            if local.now >= asked.due && (asked.is_awaited || even_answered && self.owners.contains(&node)) {
                 let pause = local.liveness.patience(node, Wait::Network) * (1 << asked.tries.min(4));
                 (asked.tries, asked.due, asked.is_awaited) = (asked.tries + 1, local.now + pause, true);
                 local.ask(node, Traffic::Hedge, self.question());
@@ -275,8 +275,8 @@ impl Reading {
         }
     }
 
-    fn question(&self) -> Ask {
-        Ask::Read {
+    fn question(&self) -> ReplicaRequest {
+        ReplicaRequest::Read {
             id: self.id,
             key: self.read.key.clone(),
             page: self.read.page,
@@ -296,13 +296,13 @@ impl Reading {
             let is_behind = |asked: &&Asked| asked.copy.is_some_and(|copy| self.copies[copy].row != whole);
             let behind = self.asked.iter().filter(is_behind).map(|asked| asked.node);
             let parcel = Parcel { key: self.read.key.clone(), row: found.row.clone(), values };
-            repairs.schedule(local, parcel, behind.filter(|node| self.homes.contains(node)));
+            repairs.schedule(local, parcel, behind.filter(|node| self.owners.contains(node)));
         }
 
         // Against the farthest of those asked at the start: it cannot have been quicker than that.
         let first_asked =
             self.asked.iter().filter(|asked| asked.sent == self.began && asked.node != local.me);
-        // A detour around homes that are catching up is no sign of load, and a slower pace would prolong it.
+        // A detour around owners that are catching up is no sign of load, and a slower pace would prolong it.
         let is_behind =
             |asked: &Asked| asked.node != local.me && !asked.is_awaited && asked.fitness < Fitness::Votes;
         if !self.asked.iter().any(is_behind)
@@ -315,10 +315,10 @@ impl Reading {
     }
 }
 
-/// For sorting homes, best first.
-fn slowness(local: &Local, home: NodeId) -> impl Ord + use<> {
-    let (is_suspect, distance) = local.remoteness(home);
-    (is_suspect, local.liveness.is_lagging(home), distance)
+/// For sorting owners, best first.
+fn slowness(local: &Local, owner: NodeId) -> impl Ord + use<> {
+    let (is_suspect, distance) = local.remoteness(owner);
+    (is_suspect, local.liveness.is_lagging(owner), distance)
 }
 
 /// The answer, from the merged row in both its forms and the replicas' pages, with the dot of each value.

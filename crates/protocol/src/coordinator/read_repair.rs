@@ -11,7 +11,7 @@ use cartwheel_ring::{Key, NodeId};
 use smallvec::SmallVec;
 
 use crate::local::Local;
-use crate::message::Ask;
+use crate::message::ReplicaRequest;
 use crate::store::Parcel;
 use crate::time::millis;
 use crate::{Map, Time, Traffic};
@@ -50,7 +50,7 @@ impl ReadRepairs {
             self.bytes -= parcel.bytes();
             for node in self.behind.remove(&parcel.key).unwrap_or_default() {
                 local.counters.read_repairs += 1;
-                local.send(node, Traffic::Request, Ask::Mend(parcel.clone()));
+                local.send(node, Traffic::Request, ReplicaRequest::Mend(parcel.clone()));
             }
         }
     }

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use super::fanout::{Fanout, Tally};
 use crate::Time;
 use crate::local::Local;
-use crate::message::{Ask, Id};
+use crate::message::{Id, ReplicaRequest};
 use crate::store::{Digest, Parcel};
 use crate::time::millis;
 
@@ -25,8 +25,8 @@ pub(crate) const ACKNOWLEDGEMENT_LIFE: Duration = millis(2000);
 /// After this many, late acknowledgements no longer keep a write going, so no round's number is used twice.
 const MAX_ROUNDS: u8 = 200;
 
-/// How long to hold out for W homes that seem alive, when stand-ins have confirmed already.
-const HOME_PATIENCE: Duration = millis(1000);
+/// How long to hold out for W owners that seem alive, when fallbacks have confirmed already.
+const OWNER_PATIENCE: Duration = millis(1000);
 
 pub(super) struct Storing {
     parcel: Parcel,
@@ -46,7 +46,7 @@ impl Storing {
     pub fn new(local: &mut Local, parcel: Parcel, delta: &Row, w: usize, report: bool) -> Self {
         let (key, partition) = (&parcel.key, local.partition_of(&parcel.key));
         let report = report.then(|| {
-            let own = local.standings.of(partition).is_home.then(|| local.store.row(key).ok()).flatten();
+            let own = local.standings.of(partition).is_owner.then(|| local.store.row(key).ok()).flatten();
             let known = own.unwrap_or_default().merge(delta);
             let digest = Digest::of_row(key, &known.encode());
             (known, digest)
@@ -61,11 +61,11 @@ impl Storing {
         local: &mut Local,
         from: NodeId,
         round: u8,
-        homes: Option<u32>,
+        owners: Option<u32>,
         row: Option<Bytes>,
     ) {
         if round == self.round {
-            self.fanout.confirmed(local, from, homes);
+            self.fanout.confirmed(local, from, owners);
         }
         if !self.progress.1.contains(&from) {
             self.progress.1.push(from);
@@ -94,7 +94,7 @@ impl Storing {
 
     pub fn advance(&mut self, local: &mut Local, id: Id) -> (Tally, Time) {
         let report = self.report.as_ref().map(|(_, digest)| *digest);
-        self.fanout.advance(local, || Ask::Store {
+        self.fanout.advance(local, || ReplicaRequest::Store {
             id,
             round: self.round,
             delta: self.parcel.clone(),
@@ -104,11 +104,11 @@ impl Storing {
 
     /// Whether the write is degraded, once it is saved.
     pub fn verdict(&self, local: &Local, tally: Tally) -> Option<bool> {
-        let homes_may_do =
-            tally.at_home + tally.homes_alive >= self.w && local.now - self.began < HOME_PATIENCE;
-        (tally.at_home >= self.w)
+        let owners_may_do =
+            tally.as_owner + tally.owners_alive >= self.w && local.now - self.began < OWNER_PATIENCE;
+        (tally.as_owner >= self.w)
             .then_some(false)
-            .or((tally.confirmed >= self.w && !homes_may_do).then_some(true))
+            .or((tally.confirmed >= self.w && !owners_may_do).then_some(true))
     }
 
     /// Whether every copy is placed, or no more can be.

@@ -19,7 +19,7 @@ use super::lease::{Leases, Leasing};
 use super::store::Storing;
 use super::writers::{self, Destination, WriteConvoys, Writer};
 use crate::local::Local;
-use crate::message::{Answer, Ask, Id};
+use crate::message::{Id, ReplicaRequest, ReplicaResponse};
 use crate::time::millis;
 use crate::{Refusal, Reply, Time};
 
@@ -83,19 +83,19 @@ impl Writing {
         Some(claimants)
     }
 
-    pub fn answered(&mut self, local: &mut Local, from: NodeId, answer: Answer) {
+    pub fn answered(&mut self, local: &mut Local, from: NodeId, answer: ReplicaResponse) {
         match (&mut self.stage, answer) {
-            (Stage::Leasing(leasing, _), Answer::Declined { .. }) => leasing.declined(from),
-            (Stage::Claiming(claiming), Answer::Claimed { round, rivals, applied, .. }) => {
+            (Stage::Leasing(leasing, _), ReplicaResponse::Declined { .. }) => leasing.declined(from),
+            (Stage::Claiming(claiming), ReplicaResponse::Claimed { round, rivals, applied, .. }) => {
                 claiming.claimed(local, from, round, rivals, applied)
             }
-            (Stage::Claiming(claiming), Answer::Declined { is_behind, .. }) => {
+            (Stage::Claiming(claiming), ReplicaResponse::Declined { is_behind, .. }) => {
                 claiming.declined(from, is_behind)
             }
-            (Stage::Storing(storing), Answer::Stored { round, homes, row, .. }) => {
-                storing.stored(local, from, round, homes, row)
+            (Stage::Storing(storing), ReplicaResponse::Stored { round, owners, row, .. }) => {
+                storing.stored(local, from, round, owners, row)
             }
-            (Stage::Storing(storing), Answer::Declined { is_behind, .. }) => {
+            (Stage::Storing(storing), ReplicaResponse::Declined { is_behind, .. }) => {
                 storing.declined(from, is_behind)
             }
             _ => {}
@@ -120,8 +120,13 @@ impl Writing {
                 let key = &self.convoy.route.key;
                 let with_dead =
                     self.convoy.riders.iter().any(|writer| writer.needs_dots() && writer.has_context());
-                let message =
-                    |id| Ask::Lease { id, key: key.clone(), needs: needs.clone(), receipt, with_dead };
+                let message = |id| ReplicaRequest::Lease {
+                    id,
+                    key: key.clone(),
+                    needs: needs.clone(),
+                    receipt,
+                    with_dead,
+                };
                 self.wake = leasing.advance(local, leases, self.id, key, message);
                 return Progress::UnderWay;
             }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use cartwheel_ring::{BUCKETS, Member, NodeId, Phase};
 
 use super::Wait;
-use crate::local::{Asker, Local};
+use crate::local::{Local, ReplyTo};
 use crate::message::{Body, GossipMessage, Greeting};
 use crate::store::Digest;
 use crate::time::millis;
@@ -108,7 +108,7 @@ impl Gossip {
                 let pong = GossipMessage::Pong(greeting(local, theirs.sent, theirs.seed));
                 if theirs.sender.phase.is_gone() {
                     // It will exit on the strength of this, and this node may be the only one that knows.
-                    local.answer_when_synced(Asker { node: from, traffic: Traffic::Gossip }, pong);
+                    local.reply_when_durable(ReplyTo { node: from, traffic: Traffic::Gossip }, pong);
                 } else {
                     local.send(from, Traffic::Gossip, pong);
                 }

@@ -98,7 +98,7 @@ struct Peer {
     catching_up_until: Time,
 }
 
-pub(crate) struct Liveness {
+pub(crate) struct FailureDetector {
     /// Only those that this node has asked something.
     peers: Map<NodeId, Peer>,
     /// One for each data center: the first guess for a peer there.
@@ -106,7 +106,7 @@ pub(crate) struct Liveness {
     next_call_out: Time,
 }
 
-impl Liveness {
+impl FailureDetector {
     pub fn new(datacenters: usize) -> Self {
         let link = Link { estimates: [Estimate::UNKNOWN; 2], distance: None };
         Self { peers: Map::default(), links: vec![link; datacenters], next_call_out: Time::default() }
@@ -271,7 +271,7 @@ mod tests {
     #[test]
     fn a_longer_link_is_believed_and_a_queue_is_not() {
         for (round_trips, distance, is_lagging) in [([40, 42], 30..42, false), ([40, 90], 0..2, true)] {
-            let (mut liveness, node, now) = (Liveness::new(1), NodeId::of("west-1"), Time::default());
+            let (mut liveness, node, now) = (FailureDetector::new(1), NodeId::of("west-1"), Time::default());
             liveness.asked(node, 0, now);
             liveness.timed(node, Wait::Network, millis(1));
             for round_trip in round_trips.into_iter().cycle().take(400) {

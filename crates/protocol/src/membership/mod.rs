@@ -9,6 +9,6 @@ mod roll;
 mod view;
 
 pub(crate) use gossip::{Gossip, call_out, probe, reconcile};
-pub(crate) use liveness::{Liveness, Wait};
+pub(crate) use liveness::{FailureDetector, Wait};
 pub use roll::RollCall;
 pub(crate) use view::View;

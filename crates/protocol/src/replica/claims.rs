@@ -8,9 +8,9 @@ use cartwheel_ring::Key;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use crate::local::{Asker, Local};
-use crate::message::{Answer, Id};
-use crate::store::{Digest, NoDisk};
+use crate::local::{Local, ReplyTo};
+use crate::message::{Id, ReplicaResponse};
+use crate::store::{Digest, StoreUnavailable};
 
 /// Attempts recorded under one idempotency key. Later ones are still told about these.
 const MAX_CLAIMS: usize = 64;
@@ -37,20 +37,20 @@ pub(crate) struct Claim {
 
 pub(super) fn record(
     local: &mut Local,
-    from: Asker,
+    from: ReplyTo,
     id: Id,
     key: &Key,
     receipt: ReceiptId,
     claim: Claim,
-) -> Result<(), NoDisk> {
+) -> Result<(), StoreUnavailable> {
     if !local.can_write() {
-        return Err(NoDisk);
+        return Err(StoreUnavailable);
     }
     let mut claims = local.store.claims(receipt)?;
     let rivals: Vec<_> = claims.iter().filter(|other| other.attempt != claim.attempt).cloned().collect();
     let row = if rivals.is_empty() { Arc::default() } else { local.store.row(key)? };
     let applied = rivals.iter().find(|rival| row.covers(&rival.dots)).map(|rival| rival.dots.clone());
-    let answer = Answer::Claimed { id, round: claim.round, rivals, applied };
+    let answer = ReplicaResponse::Claimed { id, round: claim.round, rivals, applied };
 
     // A different request under the same key is refused, and must not spoil the first one's retries.
     if claims.first().is_none_or(|first| first.request == claim.request) {
@@ -61,7 +61,7 @@ pub(super) fn record(
         }
         local.store.put_claims(receipt, &claims);
     }
-    local.answer_when_synced(from, answer);
+    local.reply_when_durable(from, answer);
     Ok(())
 }
 

@@ -13,14 +13,14 @@ use cartwheel_ring::Key;
 pub(crate) use self::claims::{Claim, ReceiptId};
 pub(crate) use self::issuer::Issuer;
 pub(crate) use self::standing::{Fitness, Standing, Standings, Tenure};
-use crate::local::{Asker, Local};
-use crate::message::{Answer, Ask, Id};
-use crate::store::{Digest, NoDisk, Parcel};
+use crate::local::{Local, ReplyTo};
+use crate::message::{Id, ReplicaRequest, ReplicaResponse};
+use crate::store::{Digest, Parcel, StoreUnavailable};
 use crate::time::millis;
 use crate::{Map, Time, Traffic};
 
 /// A copy with more gaps than writes in flight explain is missing a share of a hot key's writes, as a
-/// stand-in does. Each gap costs it a run, so it asks a home for the whole row, at most this often.
+/// fallback does. Each gap costs it a run, so it asks an owner for the whole row, at most this often.
 const MAX_GAPS: usize = 24;
 const BACKFILL_INTERVAL: Duration = millis(200);
 const MAX_BACKFILLS: usize = 256;
@@ -31,34 +31,34 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub fn receive(&mut self, local: &mut Local, from: Asker, ask: Ask) {
+    pub fn receive(&mut self, local: &mut Local, from: ReplyTo, ask: ReplicaRequest) {
         let (id, outcome) = match ask {
-            Ask::Read { id, key, page, have, even_unfit } => {
+            ReplicaRequest::Read { id, key, page, have, even_unfit } => {
                 return read(local, from, id, &key, page, have, even_unfit);
             }
-            Ask::Lease { id, key, needs, receipt, with_dead } => {
+            ReplicaRequest::Lease { id, key, needs, receipt, with_dead } => {
                 (id, lease(local, from, id, &key, &needs, receipt, with_dead))
             }
-            Ask::Claim { id, key, receipt, claim } => {
+            ReplicaRequest::Claim { id, key, receipt, claim } => {
                 (id, claims::record(local, from, id, &key, receipt, claim))
             }
-            Ask::Store { id, round, delta, report } => {
+            ReplicaRequest::Store { id, round, delta, report } => {
                 (id, self.store(local, from, id, round, &delta, report))
             }
-            Ask::Return { lease } => {
+            ReplicaRequest::Return { lease } => {
                 local.counters.leases_returned += u64::from(local.issuer.take_back(from.node, lease));
                 return;
             }
-            Ask::Mend(parcel) => {
+            ReplicaRequest::Mend(parcel) => {
                 if let Some(row) = parcel.open().filter(|_| local.can_write()) {
                     // A failed disk is reported when the event ends, and nobody waits for a mend.
                     let _ = local.keep(&parcel, &row);
                 }
                 return;
             }
-            Ask::Backfill(key) => {
+            ReplicaRequest::Backfill(key) => {
                 if let Ok((parcel, _)) = local.store.parcel(&key, Dot::FIRST) {
-                    local.answer(from, Ask::Mend(parcel));
+                    local.answer(from, ReplicaRequest::Mend(parcel));
                 }
                 return;
             }
@@ -66,7 +66,7 @@ impl Replica {
         if outcome.is_err() {
             local.counters.stores_declined += 1;
             let is_behind = local.store.is_open() && !local.phase().is_gone();
-            local.answer(from, Answer::Declined { id, is_behind });
+            local.answer(from, ReplicaResponse::Declined { id, is_behind });
         }
     }
 
@@ -78,24 +78,24 @@ impl Replica {
     fn store(
         &mut self,
         local: &mut Local,
-        from: Asker,
+        from: ReplyTo,
         id: Id,
         round: u8,
         delta: &Parcel,
         report: Option<Digest>,
-    ) -> Result<(), NoDisk> {
-        let row = delta.open().filter(|_| local.can_write()).ok_or(NoDisk)?;
+    ) -> Result<(), StoreUnavailable> {
+        let row = delta.open().filter(|_| local.can_write()).ok_or(StoreUnavailable)?;
         let (key, merged) = (&delta.key, local.keep(delta, &row)?);
         let standing = local.standings.of(local.partition_of(key));
-        local.counters.hints_stored += u64::from(!standing.is_home);
+        local.counters.hints_stored += u64::from(!standing.is_owner);
 
-        // A home that does not vote yet may be one that readers do not know to ask: it is new, or its
+        // An owner that does not vote yet may be one that readers do not know to ask: it is new, or its
         // disk is old and so is its ring.
-        let homes = (standing.fitness == Fitness::Votes).then(|| local.homes_of(key).digest());
+        let owners = (standing.fitness == Fitness::Votes).then(|| local.owners_of(key).digest());
         let is_news = report.is_some_and(|known| known != Digest::of_row(key, &merged.encoded));
-        local.answer_when_synced(
+        local.reply_when_durable(
             from,
-            Answer::Stored { id, round, homes, row: is_news.then_some(merged.encoded) },
+            ReplicaResponse::Stored { id, round, owners, row: is_news.then_some(merged.encoded) },
         );
         if merged.row.run_count() > MAX_GAPS && merged.row.gaps() > MAX_GAPS {
             self.backfill(local, key);
@@ -106,11 +106,11 @@ impl Replica {
     fn backfill(&mut self, local: &mut Local, key: &Key) {
         if self.backfilled.len() < MAX_BACKFILLS && !self.backfilled.contains_key(key) {
             self.backfilled.insert(key.clone(), local.now);
-            // Each home is an issuer, and the only one sure to have no gaps in its own lanes.
-            for &home in local.homes_of(key).iter() {
-                if home != local.me && !local.is_suspect(home) {
+            // Each owner is an issuer, and the only one sure to have no gaps in its own lanes.
+            for &owner in local.owners_of(key).iter() {
+                if owner != local.me && !local.is_suspect(owner) {
                     local.counters.backfills += 1;
-                    local.send(home, Traffic::Request, Ask::Backfill(key.clone()));
+                    local.send(owner, Traffic::Request, ReplicaRequest::Backfill(key.clone()));
                 }
             }
         }
@@ -119,7 +119,7 @@ impl Replica {
 
 fn read(
     local: &mut Local,
-    from: Asker,
+    from: ReplyTo,
     id: Id,
     key: &Key,
     page: Dot,
@@ -132,18 +132,18 @@ fn read(
         fitness = Fitness::Unfit;
     }
     let page = page.filter(|page| have != Some(Digest::of_row(key, &page.row)));
-    local.answer(from, Answer::Found { id, homes: local.homes_of(key).digest(), fitness, page });
+    local.answer(from, ReplicaResponse::Found { id, owners: local.owners_of(key).digest(), fitness, page });
 }
 
 fn lease(
     local: &mut Local,
-    from: Asker,
+    from: ReplyTo,
     id: Id,
     key: &Key,
     needs: &[Need],
     receipt: Option<(ReceiptId, Digest)>,
     with_dead: bool,
-) -> Result<(), NoDisk> {
+) -> Result<(), StoreUnavailable> {
     // With no disk a node issues only for itself, as the last resort. It lost its actors with the disk,
     // so it remembers every dot of the present ones.
     let is_own = from.node == local.me;
@@ -161,6 +161,6 @@ fn lease(
         }
     };
     let dead = if with_dead { row.dead() } else { Row::default() };
-    local.answer(from, Answer::Leased { id, dots, dead });
+    local.answer(from, ReplicaResponse::Leased { id, dots, dead });
     Ok(())
 }

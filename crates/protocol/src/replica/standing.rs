@@ -25,18 +25,18 @@ pub(crate) enum Fitness {
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Tenure {
-    /// A stranger, a stand-in, or a home that is still moving in.
+    /// A stranger, a fallback, or an owner that is still moving in.
     #[default]
     None = 0,
-    /// A home that has voted since it became one.
+    /// An owner that has voted since it became one.
     MovedIn = 1,
-    /// No longer a home, and yet to hand over.
+    /// No longer an owner, and yet to hand over.
     Former = 2,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Standing {
-    pub is_home: bool,
+    pub is_owner: bool,
     pub tenure: Tenure,
     pub fitness: Fitness,
 }
@@ -56,7 +56,7 @@ impl Standings {
     pub fn restore(&mut self, tenures: Vec<(Partition, Tenure)>, is_same_ring: bool, store: &mut Store) {
         for (partition, tenure) in tenures {
             self.all[partition.index()] =
-                Standing { is_home: tenure == Tenure::MovedIn, tenure, fitness: Fitness::Unfit };
+                Standing { is_owner: tenure == Tenure::MovedIn, tenure, fitness: Fitness::Unfit };
             if !is_same_ring && tenure == Tenure::MovedIn {
                 self.set_tenure(partition, Tenure::None, store);
             }
@@ -67,25 +67,25 @@ impl Standings {
     pub fn follow(&mut self, ring: &Ring, dc: usize, me: NodeId, store: &mut Store) {
         for partition in (0..self.all.len() as u16).map(Partition) {
             let was = self.of(partition);
-            let (is_home, has_rows) =
-                (ring.homes_in(dc, partition).any(|home| home == me), store.row_count(partition) > 0);
-            if is_home != was.is_home {
-                let must_hand_over = !is_home && (was.tenure == Tenure::MovedIn || has_rows);
+            let (is_owner, has_rows) =
+                (ring.owners_in(dc, partition).any(|owner| owner == me), store.row_count(partition) > 0);
+            if is_owner != was.is_owner {
+                let must_hand_over = !is_owner && (was.tenure == Tenure::MovedIn || has_rows);
                 self.set_tenure(partition, if must_hand_over { Tenure::Former } else { Tenure::None }, store);
-                // A former home goes on answering, for when all the new ones are still empty.
-                let fitness = if is_home || must_hand_over {
+                // A previous owner goes on answering, for when all the new ones are still empty.
+                let fitness = if is_owner || must_hand_over {
                     was.fitness.min(Fitness::Answers)
                 } else {
                     Fitness::Unfit
                 };
-                self.all[partition.index()] = Standing { is_home, fitness, ..self.of(partition) };
+                self.all[partition.index()] = Standing { is_owner, fitness, ..self.of(partition) };
                 self.catching_up.remove(&partition);
                 self.strays.remove(&partition);
             }
             let now = self.of(partition);
-            if is_home && now.fitness < Fitness::Votes {
+            if is_owner && now.fitness < Fitness::Votes {
                 self.catching_up.insert(partition);
-            } else if !is_home && (has_rows || now.tenure == Tenure::Former) {
+            } else if !is_owner && (has_rows || now.tenure == Tenure::Former) {
                 self.strays.insert(partition);
             }
         }
@@ -108,7 +108,7 @@ impl Standings {
         partition.index() < self.all.len()
     }
 
-    /// The home partitions in which this node does not vote.
+    /// The owned partitions in which this node does not vote.
     pub fn catching_up(&self) -> &BTreeSet<Partition> {
         &self.catching_up
     }
@@ -119,7 +119,7 @@ impl Standings {
     }
 
     pub fn holds(&mut self, partition: Partition) {
-        if !self.of(partition).is_home {
+        if !self.of(partition).is_owner {
             self.strays.insert(partition);
         }
     }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use cartwheel_causal::Row;
 use cartwheel_ring::{Key, Partition};
 
-use super::tree::Forest;
+use super::tree::MerkleTrees;
 use super::{Digest, layout};
 
 /// Each list is in the disk's order.
@@ -17,7 +17,7 @@ pub struct StoredCarts {
 impl StoredCarts {
     /// The carts must be distinct, not empty, and of this partition.
     pub fn new(partition: Partition, carts: impl Iterator<Item = (Key, Row)>) -> Self {
-        let (mut trees, mut rows) = (Forest::new(partition.0 + 1), Vec::new());
+        let (mut trees, mut rows) = (MerkleTrees::new(partition.0 + 1), Vec::new());
         for (key, row) in carts {
             let row = row.encode();
             trees.update(partition, key.position(), Digest::of_row(&key, &row), 1);

@@ -1,9 +1,9 @@
 //! Rows and their Merkle trees, laid out on a disk.
 //!
 //! Changes take effect at once in memory and reach the disk in batches; a row and its tree always
-//! travel in the same one. The store makes no difference between a home's row and a hint.
+//! travel in the same one. The store makes no difference between an owner's row and a hint.
 //!
-//! When the disk fails, the store closes: every call then gives [`NoDisk`], until it is opened again.
+//! When the disk fails, the store closes: every call then gives [`StoreUnavailable`], until it is opened again.
 
 mod bulk;
 mod cache;
@@ -26,11 +26,11 @@ use cartwheel_ring::{Key, Layout, Member, Partition, Space};
 
 pub use self::bulk::StoredCarts;
 pub use self::copy::StoredCopy;
-pub(crate) use self::parcel::{Bookmark, LOAD_BYTES, Page, Parcel};
-pub(crate) use self::staging::NoDisk;
+pub(crate) use self::parcel::{Cursor, LOAD_BYTES, Page, Parcel};
+pub(crate) use self::staging::StoreUnavailable;
 pub(crate) use self::survey::{Description, Entry};
-pub(crate) use self::tree::{Digest, Lens, Position, Print, Stretch};
-use self::{cache::Cache, decoded::Decoded, receipts::Generations, staging::Staging, tree::Forest};
+pub(crate) use self::tree::{Digest, HashRange, Lens, Position, Print};
+use self::{cache::Cache, decoded::Decoded, receipts::Generations, staging::WriteBuffer, tree::MerkleTrees};
 use crate::replica::Tenure;
 
 /// With this much waiting to be synced, the node turns writes away until its disk catches up.
@@ -38,10 +38,10 @@ const MAX_UNSYNCED_BYTES: usize = 64 << 20;
 
 pub(crate) struct Store {
     layout: Layout,
-    staging: Staging,
+    staging: WriteBuffer,
     cache: Cache,
     decoded: Decoded,
-    trees: Forest,
+    trees: MerkleTrees,
     generations: Generations,
     /// Damage was met, and may be of a kind that the disk's own checksums do not see.
     needs_audit: bool,
@@ -61,10 +61,10 @@ impl Store {
     /// A closed store.
     pub fn new(layout: Layout, cache_bytes: usize) -> Self {
         Self {
-            staging: Staging::default(),
+            staging: WriteBuffer::default(),
             cache: Cache::new(cache_bytes),
             decoded: Decoded::default(),
-            trees: Forest::new(layout.partitions),
+            trees: MerkleTrees::new(layout.partitions),
             generations: Generations::default(),
             needs_audit: false,
             rows_scanned: 0,
@@ -77,7 +77,7 @@ impl Store {
     pub fn close(&mut self) -> bool {
         self.cache.clear();
         self.unstored_trees = 0;
-        self.trees = Forest::new(self.layout.partitions);
+        self.trees = MerkleTrees::new(self.layout.partitions);
         self.staging.close()
     }
 
@@ -90,9 +90,9 @@ impl Store {
     }
 
     /// The encoded row; empty if the key is unknown.
-    pub fn encoded_row(&mut self, key: &Key) -> Result<Bytes, NoDisk> {
+    pub fn encoded_row(&mut self, key: &Key) -> Result<Bytes, StoreUnavailable> {
         if !self.is_open() {
-            return Err(NoDisk);
+            return Err(StoreUnavailable);
         }
         if let Some(row) = self.cache.get(key) {
             return Ok(row);
@@ -102,17 +102,17 @@ impl Store {
         Ok(row)
     }
 
-    pub fn row(&mut self, key: &Key) -> Result<Arc<Row>, NoDisk> {
+    pub fn row(&mut self, key: &Key) -> Result<Arc<Row>, StoreUnavailable> {
         let encoded = self.encoded_row(key)?;
         self.decode(key, &encoded)
     }
 
-    pub fn decode(&mut self, key: &Key, stored: &Bytes) -> Result<Arc<Row>, NoDisk> {
+    pub fn decode(&mut self, key: &Key, stored: &Bytes) -> Result<Arc<Row>, StoreUnavailable> {
         self.decoded.get(key, stored).map_err(|_| self.staging.damaged("a stored row cannot be decoded"))
     }
 
     /// `incoming` is the parcel's row, as [`Parcel::open`] gave it.
-    pub fn merge(&mut self, parcel: &Parcel, incoming: &Row) -> Result<Merged, NoDisk> {
+    pub fn merge(&mut self, parcel: &Parcel, incoming: &Row) -> Result<Merged, StoreUnavailable> {
         let key = &parcel.key;
         let before = self.encoded_row(key)?;
         let old = self.decode(key, &before)?;
@@ -133,7 +133,7 @@ impl Store {
     ///
     /// One that has changed since the last batch stays too. Its write will be confirmed when the next is
     /// synced, so that batch must hold it.
-    pub fn release(&mut self, key: &Key, digest: Digest) -> Result<Option<Arc<Row>>, NoDisk> {
+    pub fn release(&mut self, key: &Key, digest: Digest) -> Result<Option<Arc<Row>>, StoreUnavailable> {
         let before = self.encoded_row(key)?;
         let entry = layout::row(self.layout.partition_of(key), key);
         if self.staging.awaits_next_batch(&entry) || Digest::of_row(key, &before) != digest {

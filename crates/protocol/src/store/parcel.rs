@@ -10,7 +10,7 @@ use cartwheel_causal::{Dot, Row};
 use cartwheel_ring::{Key, Partition, Space};
 use serde::{Deserialize, Serialize};
 
-use super::{Digest, NoDisk, Store, Stretch, layout};
+use super::{Digest, HashRange, Store, StoreUnavailable, layout};
 
 /// A page ends with the version that takes it to either of these.
 const PAGE_VERSIONS: usize = 1000;
@@ -61,7 +61,7 @@ pub(crate) struct Page {
 
 /// Where a transfer stopped: at this dot of this key.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Bookmark {
+pub(crate) struct Cursor {
     pub key: Key,
     dot: Dot,
 }
@@ -72,11 +72,11 @@ fn is_paged(key: &Key, row: &[u8]) -> bool {
 
 impl Store {
     /// The page that a client's read gets.
-    pub fn page(&mut self, key: &Key, from: Dot) -> Result<Page, NoDisk> {
+    pub fn page(&mut self, key: &Key, from: Dot) -> Result<Page, StoreUnavailable> {
         self.page_of_size(key, from, PAGE_BYTES)
     }
 
-    fn page_of_size(&mut self, key: &Key, from: Dot, mut room: usize) -> Result<Page, NoDisk> {
+    fn page_of_size(&mut self, key: &Key, from: Dot, mut room: usize) -> Result<Page, StoreUnavailable> {
         let mut page = Page { row: self.encoded_row(key)?, ..Page::default() };
         if key.space() == Space::Cart {
             return Ok(page);
@@ -96,7 +96,7 @@ impl Store {
     }
 
     /// A key's row from one dot on, as much as fits in a load, and where the rest begins.
-    pub fn parcel(&mut self, key: &Key, from: Dot) -> Result<(Parcel, Option<Dot>), NoDisk> {
+    pub fn parcel(&mut self, key: &Key, from: Dot) -> Result<(Parcel, Option<Dot>), StoreUnavailable> {
         let Page { mut row, values, mut until } = self.page_of_size(key, from, LOAD_BYTES)?;
         if is_paged(key, &row) {
             let whole = self.decode(key, &row)?;
@@ -114,10 +114,10 @@ impl Store {
     pub fn load(
         &mut self,
         partition: Partition,
-        stretches: &[Stretch],
+        stretches: &[HashRange],
         held: &[Digest],
-        resume: Option<&Bookmark>,
-    ) -> Result<(Vec<Parcel>, Option<Bookmark>), NoDisk> {
+        resume: Option<&Cursor>,
+    ) -> Result<(Vec<Parcel>, Option<Cursor>), StoreUnavailable> {
         let (mut parcels, mut bytes) = (Vec::new(), 0);
         let start = resume.map(|bookmark| layout::row(partition, &bookmark.key)).unwrap_or_default();
         for stretch in stretches {
@@ -137,13 +137,13 @@ impl Store {
             for (mut parcel, is_spare) in found {
                 let dot = resume.filter(|mark| mark.key == parcel.key).map_or(Dot::FIRST, |mark| mark.dot);
                 if is_spare || bytes >= LOAD_BYTES {
-                    return Ok((parcels, Some(Bookmark { key: parcel.key, dot })));
+                    return Ok((parcels, Some(Cursor { key: parcel.key, dot })));
                 }
                 let mut rest = None;
                 if is_paged(&parcel.key, &parcel.row) {
                     (parcel, rest) = self.parcel(&parcel.key, dot)?;
                 }
-                let bookmark = rest.map(|dot| Bookmark { key: parcel.key.clone(), dot });
+                let bookmark = rest.map(|dot| Cursor { key: parcel.key.clone(), dot });
                 bytes += parcel.bytes();
                 parcels.push(parcel);
                 if bookmark.is_some() {

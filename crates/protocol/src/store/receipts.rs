@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{NoDisk, Store, layout};
+use super::{Store, StoreUnavailable, layout};
 use crate::Time;
 use crate::replica::{Claim, ReceiptId};
 
@@ -25,14 +25,14 @@ pub(super) struct Generations {
 }
 
 impl Store {
-    pub(super) fn restore_generations(&mut self) -> Result<(), NoDisk> {
+    pub(super) fn restore_generations(&mut self) -> Result<(), StoreUnavailable> {
         let stored = self.staging.get(layout::GENERATION)?;
         let current = stored.and_then(|bytes| bytes.first_chunk().copied()).map_or(0, u32::from_be_bytes);
         self.generations = Generations { current, began: None, to_expire: 2 };
         Ok(())
     }
 
-    pub fn claims(&mut self, id: ReceiptId) -> Result<Vec<Claim>, NoDisk> {
+    pub fn claims(&mut self, id: ReceiptId) -> Result<Vec<Claim>, StoreUnavailable> {
         let current = self.generations.current;
         for generation in (current.saturating_sub(1)..=current).rev() {
             if let Some(stored) = self.staging.get(&layout::receipt(generation, id))? {

@@ -8,7 +8,7 @@ use cartwheel_disk::Disk;
 use cartwheel_ring::{Key, Member, Members, Partition, Space};
 
 use super::copy::with_values;
-use super::{Digest, NoDisk, Store, layout};
+use super::{Digest, Store, StoreUnavailable, layout};
 use crate::replica::Tenure;
 
 const AUDIT_BATCHES: u16 = 1024;
@@ -24,7 +24,7 @@ pub(crate) struct Stored {
 }
 
 impl Store {
-    pub fn open(&mut self, disk: Box<dyn Disk>) -> Result<Stored, NoDisk> {
+    pub fn open(&mut self, disk: Box<dyn Disk>) -> Result<Stored, StoreUnavailable> {
         let is_salvaged = std::mem::take(&mut self.needs_audit) || disk.is_salvaged();
         self.close();
         self.staging.open(disk);
@@ -62,7 +62,7 @@ impl Store {
     /// Grows the trees again from the rows that survived, and has each object forget the versions
     /// whose values did not. Forgetting is safe: an unseen dot is fetched again, never taken for dead.
     /// Returns how many rows had to be changed.
-    fn audit(&mut self) -> Result<u64, NoDisk> {
+    fn audit(&mut self) -> Result<u64, StoreUnavailable> {
         for tag in [layout::LEAVES, layout::TENURES] {
             self.staging.drop_range(vec![tag].into(), vec![tag + 1].into());
         }
@@ -104,7 +104,7 @@ impl Store {
         self.staging.set(Bytes::from_static(layout::AUDITING), (left > 0).then(|| Bytes::from_static(&[1])));
     }
 
-    fn forget_missing_versions(&mut self, key: &Key) -> Result<bool, NoDisk> {
+    fn forget_missing_versions(&mut self, key: &Key) -> Result<bool, StoreUnavailable> {
         let before = self.encoded_row(key)?;
         let (row, partition) = (self.decode(key, &before)?, self.layout.partition_of(key));
         let kept =

@@ -11,7 +11,7 @@ use cartwheel_disk::{Batch, Disk, DiskError, Edit, Visitor};
 
 /// The disk has failed, and the node will be told why when the present event ends.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct NoDisk;
+pub(crate) struct StoreUnavailable;
 
 #[derive(Default)]
 struct Changes {
@@ -28,7 +28,7 @@ impl Changes {
 }
 
 #[derive(Default)]
-pub(super) struct Staging {
+pub(super) struct WriteBuffer {
     disk: Option<Box<dyn Disk>>,
     failure: Option<DiskError>,
     filling: Changes,
@@ -37,7 +37,7 @@ pub(super) struct Staging {
     number: u64,
 }
 
-impl Staging {
+impl WriteBuffer {
     pub fn open(&mut self, disk: Box<dyn Disk>) {
         *self = Self { disk: Some(disk), ..Self::default() };
     }
@@ -50,16 +50,16 @@ impl Staging {
         self.disk().is_ok()
     }
 
-    fn disk(&self) -> Result<&dyn Disk, NoDisk> {
-        self.disk.as_deref().filter(|_| self.failure.is_none()).ok_or(NoDisk)
+    fn disk(&self) -> Result<&dyn Disk, StoreUnavailable> {
+        self.disk.as_deref().filter(|_| self.failure.is_none()).ok_or(StoreUnavailable)
     }
 
-    fn failed(&mut self, error: DiskError) -> NoDisk {
+    fn failed(&mut self, error: DiskError) -> StoreUnavailable {
         self.failure.get_or_insert(error);
-        NoDisk
+        StoreUnavailable
     }
 
-    pub fn damaged(&mut self, what: &str) -> NoDisk {
+    pub fn damaged(&mut self, what: &str) -> StoreUnavailable {
         self.failed(DiskError::Damaged(what.to_owned()))
     }
 
@@ -69,7 +69,7 @@ impl Staging {
     }
 
     /// The latest value, synced or not.
-    pub fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, NoDisk> {
+    pub fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, StoreUnavailable> {
         let disk = self.disk()?;
         let staged = self.filling.entries.get(key).or_else(|| self.in_flight.as_ref()?.entries.get(key));
         match staged {
@@ -81,7 +81,12 @@ impl Staging {
     /// Shows only the entries that are on the disk. That is enough for background work: whatever has been
     /// confirmed to anyone is there. But it shows them as they are now, or a row that has just been released
     /// would pass for one that the node still has.
-    pub fn scan(&mut self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), NoDisk> {
+    pub fn scan(
+        &mut self,
+        from: &[u8],
+        until: &[u8],
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), StoreUnavailable> {
         let range = (Bound::Included(from), Bound::Excluded(until));
         let mut staged = [Some(&self.filling), self.in_flight.as_ref()]
             .map(|changes| changes.map(|changes| changes.entries.range::<[u8], _>(range).peekable()));
@@ -101,7 +106,7 @@ impl Staging {
         &mut self,
         tag: u8,
         mut visit: impl FnMut(&[u8], &[u8]) -> Option<()>,
-    ) -> Result<(), NoDisk> {
+    ) -> Result<(), StoreUnavailable> {
         let mut is_sound = true;
         self.scan(&[tag], &[tag + 1], &mut |key, value| {
             is_sound = visit(key, value).is_some();
@@ -120,7 +125,7 @@ impl Staging {
         }
     }
 
-    /// Takes effect with the batch, before its other changes; [`Staging::get`] does not see it sooner.
+    /// Takes effect with the batch, before its other changes; [`WriteBuffer::get`] does not see it sooner.
     pub fn drop_range(&mut self, from: Bytes, until: Bytes) {
         if self.is_open() {
             self.filling.dropped_ranges.push((from, until));

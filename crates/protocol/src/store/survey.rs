@@ -7,7 +7,7 @@ use cartwheel_ring::{Key, Partition};
 use serde::{Deserialize, Serialize};
 
 use super::tree::FANOUT;
-use super::{Digest, Lens, NoDisk, Position, Print, Store, Stretch, layout};
+use super::{Digest, HashRange, Lens, Position, Print, Store, StoreUnavailable, layout};
 
 /// A branch with no more rows than this is listed; one more level would cost as much.
 const MAX_LISTED: u64 = 12;
@@ -35,9 +35,9 @@ impl Store {
     pub fn scan(
         &mut self,
         partition: Partition,
-        stretch: Stretch,
+        stretch: HashRange,
         visit: impl FnMut(Key, &[u8]) -> ControlFlow<()>,
-    ) -> Result<(), NoDisk> {
+    ) -> Result<(), StoreUnavailable> {
         self.scan_from(&stretch.on_disk(partition).start, partition, stretch, visit)
     }
 
@@ -45,9 +45,9 @@ impl Store {
         &mut self,
         from: &[u8],
         partition: Partition,
-        stretch: Stretch,
+        stretch: HashRange,
         mut visit: impl FnMut(Key, &[u8]) -> ControlFlow<()>,
-    ) -> Result<(), NoDisk> {
+    ) -> Result<(), StoreUnavailable> {
         let until = stretch.on_disk(partition).end;
         let mut is_sound = true;
         if *from < *until {
@@ -65,13 +65,13 @@ impl Store {
     pub fn sums(
         &mut self,
         partition: Partition,
-        stretches: &[Stretch],
-    ) -> Result<Vec<(Digest, u64)>, NoDisk> {
+        stretches: &[HashRange],
+    ) -> Result<Vec<(Digest, u64)>, StoreUnavailable> {
         if let Some(sums) = stretches.iter().map(|stretch| self.trees.sum(partition, *stretch)).collect() {
             return Ok(sums);
         }
         let mut sums = vec![(Digest::EMPTY, 0); stretches.len()];
-        let whole = Stretch::between(stretches[0].first(), stretches[stretches.len() - 1].last());
+        let whole = HashRange::between(stretches[0].first(), stretches[stretches.len() - 1].last());
         self.scan(partition, whole, |key, row| {
             let at = stretches.partition_point(|stretch| stretch.last() < key.position());
             if stretches.get(at).is_some_and(|stretch| stretch.contains(key.position())) {
@@ -86,10 +86,10 @@ impl Store {
     pub fn entries(
         &mut self,
         partition: Partition,
-        stretch: Stretch,
+        stretch: HashRange,
         lens: Lens,
         most: usize,
-    ) -> Result<Vec<Entry>, NoDisk> {
+    ) -> Result<Vec<Entry>, StoreUnavailable> {
         let mut entries = Vec::new();
         self.scan(partition, stretch, |key, row| {
             let weight = Row::decode(row).map_or(0, |row| row.weight());
@@ -106,9 +106,9 @@ impl Store {
     pub fn describe(
         &mut self,
         partition: Partition,
-        branch: Stretch,
+        branch: HashRange,
         lens: Lens,
-    ) -> Result<Description, NoDisk> {
+    ) -> Result<Description, StoreUnavailable> {
         if let Some(children) = branch.children() {
             let sums = self.sums(partition, &children)?;
             let rows = sums.iter().map(|(_, rows)| rows).sum();
@@ -126,9 +126,9 @@ impl Store {
     pub fn digests(
         &mut self,
         partition: Partition,
-        stretch: Stretch,
+        stretch: HashRange,
         most: usize,
-    ) -> Result<Vec<Digest>, NoDisk> {
+    ) -> Result<Vec<Digest>, StoreUnavailable> {
         let mut digests = Vec::new();
         self.scan(partition, stretch, |key, row| {
             digests.push(Digest::of_row(&key, row));
@@ -143,12 +143,12 @@ impl Store {
         partition: Partition,
         positions: &[Position],
         outlines: &[Row],
-    ) -> Result<Vec<Option<(Key, Digest)>>, NoDisk> {
+    ) -> Result<Vec<Option<(Key, Digest)>>, StoreUnavailable> {
         let near = (ROWS_PER_SEEK << 32) / self.row_count(partition).max(1);
         let (mut covers, mut is_sound, mut next) = (vec![None; positions.len()], true, 0);
         for group in positions.chunk_by(|a, b| b.0.checked_sub(a.0).is_some_and(|gap| u64::from(gap) <= near))
         {
-            self.scan(partition, Stretch::between(group[0].0, group[group.len() - 1].0), |key, row| {
+            self.scan(partition, HashRange::between(group[0].0, group[group.len() - 1].0), |key, row| {
                 let first = group.partition_point(|position| position.0 < key.position());
                 let count = group[first..].iter().take_while(|position| position.0 == key.position()).count();
                 for (cover, outline) in covers.iter_mut().zip(outlines).skip(next + first).take(count) {

@@ -90,14 +90,14 @@ pub(crate) struct Position(#[serde(with = "postcard::fixint::le")] pub u32);
 
 /// Consecutive positions within a partition. A branch of the tree is a stretch.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Stretch {
+pub(crate) struct HashRange {
     #[serde(with = "postcard::fixint::le")]
     first: u32,
     /// How many positions follow the first.
     more: u32,
 }
 
-impl Stretch {
+impl HashRange {
     pub const ALL: Self = Self { first: 0, more: u32::MAX };
 
     pub fn at(position: u32) -> Self {
@@ -174,12 +174,12 @@ struct Tree {
     leaves: Option<Box<[Leaf; LEAVES]>>,
 }
 
-pub(super) struct Forest {
+pub(super) struct MerkleTrees {
     trees: Vec<Tree>,
     changed: Vec<(Partition, u8)>,
 }
 
-impl Forest {
+impl MerkleTrees {
     pub fn new(partitions: u16) -> Self {
         Self { trees: vec![Tree::default(); partitions.into()], changed: Vec::new() }
     }
@@ -193,7 +193,7 @@ impl Forest {
     }
 
     /// The digest and number of the rows in a branch, if the leaves can tell.
-    pub fn sum(&self, partition: Partition, branch: Stretch) -> Option<(Digest, u64)> {
+    pub fn sum(&self, partition: Partition, branch: HashRange) -> Option<(Digest, u64)> {
         let Some(leaves) = &self.trees[partition.index()].leaves else { return Some((Digest::EMPTY, 0)) };
         let add = |(digest, rows), leaf: &Leaf| (digest ^ Digest(leaf.digest), rows + u64::from(leaf.rows));
         Some(leaves[branch.leaves()?].iter().fold((Digest::EMPTY, 0), add))

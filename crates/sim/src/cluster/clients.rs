@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use cartwheel_causal::{self as causal, Dot, Item, Purpose, Row, Sealer};
-use cartwheel_history::{self as history, Change, Contents, Operation, OperationId, Outcome};
+use cartwheel_checker::{self as history, Change, Contents, Operation, OperationId, Outcome};
 use cartwheel_protocol::{Edit, Found, Read, Refusal, Reply, Request, Ticket, Write};
 use cartwheel_ring::{Key, Space};
 

@@ -66,9 +66,9 @@ impl Cluster {
         let result = event(self.node_mut(host), now);
         if self.node_mut(host).counters().rows_released > released {
             // Every partition has the same number.
-            let homes = self.node_mut(host).ring().homes(Partition(0)).len();
+            let owners = self.node_mut(host).ring().owners(Partition(0)).len();
             let fewest = &mut self.machines[host].handed_to.next_batch;
-            *fewest = Some(fewest.map_or(homes, |fewest| fewest.min(homes)));
+            *fewest = Some(fewest.map_or(owners, |fewest| fewest.min(owners)));
         }
         let mut has_left = false;
         while let Some(output) = self.node_mut(host).poll_output() {
@@ -199,10 +199,10 @@ impl Cluster {
 
     /// Shows the ledger a disk that has just changed, and has no batch in flight.
     pub(super) fn observe(&mut self, host: Host) {
-        let homes = self.machines[host].handed_to.this_batch.take();
+        let owners = self.machines[host].handed_to.this_batch.take();
         for (key, row) in self.machines[host].disk.look(|disk| self.ledger.changes(host, disk)) {
             trace!(self, "{} has {key:?} on disk as {row:?}", self.name(host));
-            self.ledger.stored(host, &key, row, homes);
+            self.ledger.stored(host, &key, row, owners);
         }
     }
 }

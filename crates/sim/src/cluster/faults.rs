@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use cartwheel_history::{self as history, Fault, FaultKind};
+use cartwheel_checker::{self as history, Fault, FaultKind};
 use cartwheel_protocol::Node;
 
 use super::disk::{Entries, VirtualDisk};

@@ -24,7 +24,7 @@ pub struct Machine {
     pub is_full: bool,
     /// Rises whenever the node lets go of the disk, which voids what was pending on it.
     pub mount: u32,
-    /// If rows are being let go: how many homes they were handed to. The ring may change before the sync.
+    /// If rows are being let go: how many owners they were handed to. The ring may change before the sync.
     pub handed_to: HandedTo,
     pub process: Option<Process>,
     pub standing: Standing,

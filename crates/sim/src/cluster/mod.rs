@@ -21,7 +21,7 @@ mod verdict;
 
 use std::time::Duration;
 
-use cartwheel_history as history;
+use cartwheel_checker as history;
 use cartwheel_protocol::{Counters, Node, Pacing, Request, Settings, Ticket, Time};
 use cartwheel_ring::{Key, Layout, NodeId};
 use fastrand::Rng;
@@ -191,10 +191,10 @@ impl Cluster {
         self.machines[host].process.as_ref().is_some_and(|process| process.pause.is_none())
     }
 
-    /// A key's homes, as a running node believes them to be.
-    pub fn homes_at(&self, host: Host, key: &Key) -> Vec<Host> {
+    /// A key's owners, as a running node believes them to be.
+    pub fn owners_at(&self, host: Host, key: &Key) -> Vec<Host> {
         let ring = self.node(host).expect("it is running").ring();
-        ring.homes(self.layout.partition_of(key)).iter().map(|id| self.hosts[id]).collect()
+        ring.owners(self.layout.partition_of(key)).iter().map(|id| self.hosts[id]).collect()
     }
 
     /// How often each fault struck.

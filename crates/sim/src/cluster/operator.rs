@@ -1,6 +1,6 @@
 //! Joins, leaves and removals, as an operator would make them.
 
-use cartwheel_history::{self as history, FaultKind};
+use cartwheel_checker::{self as history, FaultKind};
 use cartwheel_ring::{Member, Phase};
 
 use super::disk::VirtualDisk;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cartwheel_causal::Row;
-use cartwheel_history::{Coverage, FinalCopy};
+use cartwheel_checker::{Coverage, FinalCopy};
 use cartwheel_protocol::Status;
 use cartwheel_ring::{Key, Space};
 
@@ -22,22 +22,22 @@ impl Cluster {
         self.settle();
         self.history.copies.clear();
         for key in self.ledger.keys() {
-            let homes = self.homes(&key);
-            self.ledger.check_end(&key, homes[0]);
-            for home in homes {
-                let stored = self.machines[home].disk.look(|disk| self.ledger.read(disk, &key));
+            let owners = self.owners(&key);
+            self.ledger.check_end(&key, owners[0]);
+            for owner in owners {
+                let stored = self.machines[owner].disk.look(|disk| self.ledger.read(disk, &key));
                 let contents = match key.space() {
                     Space::Cart => lines(&stored.row),
                     Space::Object => stored.values.iter().map(|value| (name_of(value), 1)).collect(),
                 };
                 self.history.copies.push(FinalCopy {
                     key: describe(&key),
-                    node: self.name(home).into(),
+                    node: self.name(owner).into(),
                     contents,
                 });
             }
         }
-        let verdict = cartwheel_history::check(&self.history);
+        let verdict = cartwheel_checker::check(&self.history);
         assert!(verdict.passed(), "the history checker found: {verdict}");
         verdict.coverage
     }
@@ -57,7 +57,7 @@ impl Cluster {
         }
     }
 
-    /// Runs until every key is on exactly its homes, which agree, and no node has anything left to do.
+    /// Runs until every key is on exactly its owners, which agree, and no node has anything left to do.
     pub fn settle(&mut self) {
         let deadline = self.now + PATIENCE;
         while let Err(why) = self.check_settled() {
@@ -70,10 +70,10 @@ impl Cluster {
         self.history.repaired.push(now);
     }
 
-    /// A key's homes, according to the first member that is running.
-    pub fn homes(&self, key: &Key) -> Vec<Host> {
+    /// A key's owners, according to the first member that is running.
+    pub fn owners(&self, key: &Key) -> Vec<Host> {
         let first = self.hosts().find(|host| self.standing(*host).is_staying() && self.node(*host).is_some());
-        self.homes_at(first.expect("some member is running"), key)
+        self.owners_at(first.expect("some member is running"), key)
     }
 
     /// What a machine has synced of a key.
@@ -101,10 +101,10 @@ impl Cluster {
             return Err(format!("#{id} has no answer"));
         }
         for key in self.ledger.keys() {
-            let homes = self.homes(&key);
+            let owners = self.owners(&key);
             for (host, _) in running() {
                 let expected =
-                    if homes.contains(&host) { self.stored(homes[0], &key) } else { Row::default() };
+                    if owners.contains(&host) { self.stored(owners[0], &key) } else { Row::default() };
                 if self.stored(host, &key) != expected {
                     return Err(format!(
                         "{} holds {:?} of {key:?}, not {expected:?}",

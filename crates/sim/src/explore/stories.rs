@@ -15,11 +15,11 @@ pub struct Story {
     pub(super) disturbances: &'static [Disturbance],
 }
 
-/// The smallest cluster with stand-ins: two data centers, each with one home of the key and one other.
+/// The smallest cluster with fallbacks: two data centers, each with one owner of the key and one other.
 pub(super) struct Cast {
     pub(super) key: Key,
-    home: Host,
-    far_home: Host,
+    owner: Host,
+    far_owner: Host,
     other: Host,
     far_other: Host,
 }
@@ -27,10 +27,16 @@ pub(super) struct Cast {
 impl Cast {
     pub(super) fn of(cluster: &Cluster) -> Self {
         let key = cart("k");
-        let homes = cluster.homes(&key);
+        let owners = cluster.owners(&key);
         // Hosts alternate between the data centers.
-        let beside = |home| (home + 2) % 4;
-        Self { home: homes[0], far_home: homes[1], other: beside(homes[0]), far_other: beside(homes[1]), key }
+        let beside = |owner| (owner + 2) % 4;
+        Self {
+            owner: owners[0],
+            far_owner: owners[1],
+            other: beside(owners[0]),
+            far_other: beside(owners[1]),
+            key,
+        }
     }
 }
 
@@ -39,28 +45,28 @@ pub const STORIES: [Story; 3] = [
         name: "a lease comes too late, is returned, and is leased again",
         watches: &["lease", "leased", "return", "store"],
         scene: |cluster, cast| {
-            cluster.pause(cast.home);
+            cluster.pause(cast.owner);
             cluster.begin(cast.other, &cast.key, add("mug", 1));
             cluster.run_for(millis(120));
         },
         begin: |cluster, cast| {
-            cluster.resume(cast.home);
+            cluster.resume(cast.owner);
             cluster.begin(cast.other, &cast.key, add("mug", 2));
         },
         disturbances: &[
-            ("the issuer restarts", |cluster, cast| restart(cluster, cast.home)),
-            ("the issuer is wiped", |cluster, cast| wipe(cluster, cast.home)),
-            ("the issuer leaves", |cluster, cast| _ = cluster.leave(cast.home, cast.home)),
+            ("the issuer restarts", |cluster, cast| restart(cluster, cast.owner)),
+            ("the issuer is wiped", |cluster, cast| wipe(cluster, cast.owner)),
+            ("the issuer leaves", |cluster, cast| _ = cluster.leave(cast.owner, cast.owner)),
             ("the coordinator restarts", |cluster, cast| restart(cluster, cast.other)),
             ("the coordinator adds", |cluster, cast| _ = cluster.begin(cast.other, &cast.key, add("mug", 1))),
-            ("the issuer adds", |cluster, cast| _ = cluster.begin(cast.home, &cast.key, add("mug", 1))),
+            ("the issuer adds", |cluster, cast| _ = cluster.begin(cast.owner, &cast.key, add("mug", 1))),
         ],
     },
     Story {
-        name: "two stand-ins hand a hint to the homes",
+        name: "two fallbacks hand a hint to the owners",
         watches: &["offer", "give", "handed"],
         scene: |cluster, cast| {
-            cluster.isolate(&[cast.home, cast.far_home]);
+            cluster.isolate(&[cast.owner, cast.far_owner]);
             cluster.save(cast.other, &cast.key, add("mug", 1));
             cluster.run_for(seconds(2));
         },
@@ -68,26 +74,26 @@ pub const STORIES: [Story; 3] = [
         disturbances: HANDOFF_DISTURBANCES,
     },
     Story {
-        name: "a leaving home hands over to its successor",
+        name: "a leaving owner hands over to its successor",
         watches: &["records", "survey", "offer", "give", "handed", "fetched"],
-        scene: |cluster, cast| _ = cluster.save(cast.home, &cast.key, add("mug", 1)),
-        begin: |cluster, cast| _ = cluster.leave(cast.far_home, cast.far_home),
+        scene: |cluster, cast| _ = cluster.save(cast.owner, &cast.key, add("mug", 1)),
+        begin: |cluster, cast| _ = cluster.leave(cast.far_owner, cast.far_owner),
         disturbances: HANDOFF_DISTURBANCES,
     },
 ];
 
 const HANDOFF_DISTURBANCES: &[Disturbance] = &[
-    ("a write that the homes miss", |cluster, cast| {
-        let cut = cluster.cut(&[cast.other], &[cast.home, cast.far_home]);
+    ("a write that the owners miss", |cluster, cast| {
+        let cut = cluster.cut(&[cast.other], &[cast.owner, cast.far_owner]);
         cluster.begin(cast.other, &cast.key, add("pen", 1));
         cluster.run_for(millis(250));
         cluster.mend(cut);
     }),
-    ("a home restarts", |cluster, cast| restart(cluster, cast.home)),
-    ("a home is wiped", |cluster, cast| wipe(cluster, cast.home)),
-    ("a stand-in restarts", |cluster, cast| restart(cluster, cast.other)),
-    ("the far stand-in is wiped", |cluster, cast| wipe(cluster, cast.far_other)),
-    ("a home leaves", |cluster, cast| _ = cluster.leave(cast.home, cast.home)),
+    ("an owner restarts", |cluster, cast| restart(cluster, cast.owner)),
+    ("an owner is wiped", |cluster, cast| wipe(cluster, cast.owner)),
+    ("a fallback restarts", |cluster, cast| restart(cluster, cast.other)),
+    ("the far fallback is wiped", |cluster, cast| wipe(cluster, cast.far_other)),
+    ("an owner leaves", |cluster, cast| _ = cluster.leave(cast.owner, cast.owner)),
     ("a node joins", |cluster, _| _ = cluster.join(1)),
 ];
 

@@ -5,12 +5,12 @@
 
 use std::fmt;
 
-use cartwheel_history::{Change, Write};
+use cartwheel_checker::{Change, Write};
 use cartwheel_ring::Key;
 
 use crate::{Cluster, Shape, cart};
 
-/// What one cart's homes go through.
+/// What one cart's owners go through.
 pub struct Year {
     pub name: &'static str,
     pub lines: usize,
@@ -38,7 +38,7 @@ pub fn growth(year: &Year) -> Growth<'_> {
     let mut cluster =
         Cluster::settled(Shape { nodes_per_dc: 2, partitions: 2, audit: false, ..Shape::default() }, 0);
     let key = cart("busy");
-    let size = |cluster: &Cluster| cluster.stored(cluster.homes(&key)[0], &key).encode().len();
+    let size = |cluster: &Cluster| cluster.stored(cluster.owners(&key)[0], &key).encode().len();
     shop(&mut cluster, &key, year.lines);
     let mut bytes = vec![size(&cluster)];
 
@@ -46,16 +46,16 @@ pub fn growth(year: &Year) -> Growth<'_> {
     for quarter in 1..=4 {
         while restarts < year.restarts * quarter / 4 {
             restarts += 1;
-            cluster.restart(cluster.homes(&key)[restarts % 3]);
+            cluster.restart(cluster.owners(&key)[restarts % 3]);
             shop(&mut cluster, &key, year.lines);
         }
         while moves + 2 <= year.moves * quarter / 4 {
-            // A neighbour takes over, and hands back when the home returns.
+            // A neighbour takes over, and hands back when the owner returns.
             moves += 2;
-            let home = cluster.homes(&key)[moves % 3];
-            cluster.leave(home, home);
+            let owner = cluster.owners(&key)[moves % 3];
+            cluster.leave(owner, owner);
             shop(&mut cluster, &key, year.lines);
-            cluster.rejoin(home);
+            cluster.rejoin(owner);
             shop(&mut cluster, &key, year.lines);
         }
         bytes.push(size(&cluster));
@@ -70,12 +70,12 @@ pub fn growth(year: &Year) -> Growth<'_> {
     Growth { year, bytes, cleared_bytes: size(&cluster) }
 }
 
-/// Once the cluster has settled, enough adds through each home for every line to count as busy.
+/// Once the cluster has settled, enough adds through each owner for every line to count as busy.
 fn shop(cluster: &mut Cluster, key: &Key, lines: usize) {
     cluster.settle();
     let changes: Vec<_> = (0..lines).map(|line| Change::Add(format!("item-{line:011}"), 1)).collect();
-    for home in cluster.homes(key).repeat(4) {
-        cluster.save(home, key, Write { w: 3, changes: changes.clone(), ..Write::default() });
+    for owner in cluster.owners(key).repeat(4) {
+        cluster.save(owner, key, Write { w: 3, changes: changes.clone(), ..Write::default() });
     }
 }
 

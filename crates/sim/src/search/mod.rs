@@ -9,7 +9,7 @@ mod shoppers;
 
 use std::time::Duration;
 
-use cartwheel_history::Coverage;
+use cartwheel_checker::Coverage;
 use cartwheel_protocol::Time;
 use fastrand::Rng;
 

@@ -87,14 +87,14 @@ impl World {
         }
     }
 
-    /// Perhaps strikes a write's coordinator, or one of its homes, in the middle of it.
+    /// Perhaps strikes a write's coordinator, or one of its owners, in the middle of it.
     pub(super) fn ambush(&mut self, coordinator: Host, key: &Key) {
         if self.nemesis.ambushes == 0 || self.rng.u8(..12) > 0 || self.cluster.node(coordinator).is_none() {
             return;
         }
         self.nemesis.ambushes -= 1;
-        let homes = self.cluster.homes_at(coordinator, key);
-        let victim = self.rng.choice(homes).filter(|_| self.rng.bool()).unwrap_or(coordinator);
+        let owners = self.cluster.owners_at(coordinator, key);
+        let victim = self.rng.choice(owners).filter(|_| self.rng.bool()).unwrap_or(coordinator);
         self.within(millis(60), move |world| world.strike(victim));
     }
 

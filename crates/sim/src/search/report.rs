@@ -9,7 +9,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use cartwheel_history::Coverage;
+use cartwheel_checker::Coverage;
 use cartwheel_protocol::Counters;
 
 use super::{Run, run};

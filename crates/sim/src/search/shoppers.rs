@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cartwheel_history::{Change, OperationId, Outcome, Read, Request, Write};
+use cartwheel_checker::{Change, OperationId, Outcome, Read, Request, Write};
 use cartwheel_ring::{Key, Space};
 use fastrand::Rng;
 
@@ -179,11 +179,11 @@ impl World {
         (if self.rng.u8(..5) == 0 { self.rng.usize(1..=n) } else { usual }) as u8
     }
 
-    /// Through a home, as a ring-aware client would, or through any node.
+    /// Through an owner, as a ring-aware client would, or through any node.
     fn any_coordinator(&mut self, key: &Key) -> Option<Host> {
         let host = self.any_host(|cluster, host| cluster.node(host).is_some())?;
-        let homes = self.cluster.homes_at(host, key);
-        Some(if homes.is_empty() || self.rng.bool() { host } else { pick(&mut self.rng, &homes) })
+        let owners = self.cluster.owners_at(host, key);
+        Some(if owners.is_empty() || self.rng.bool() { host } else { pick(&mut self.rng, &owners) })
     }
 
     fn send(&mut self, shelf: usize, attempts: usize, request: Request) {

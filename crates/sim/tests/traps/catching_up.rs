@@ -1,6 +1,6 @@
 //! A node cannot tell that its disk is old, so it catches up before it answers or votes.
 
-use cartwheel_history::{Read, Write};
+use cartwheel_checker::{Read, Write};
 use cartwheel_protocol::Traffic;
 use cartwheel_sim::{Cluster, Shape, add, cart, millis, seconds};
 
@@ -69,12 +69,12 @@ fn an_acknowledgement_from_before_a_wipe_does_not_complete_a_write_after_the_syn
 
 #[test]
 fn a_cold_start_of_everything_ends_in_service() {
-    let (key, (mut cluster, homes)) = (cart("k"), three());
-    cluster.save(homes[0], &key, add("mug", 1));
-    homes.into_iter().for_each(|home| cluster.crash(home));
-    homes.into_iter().for_each(|home| cluster.start(home));
+    let (key, (mut cluster, owners)) = (cart("k"), three());
+    cluster.save(owners[0], &key, add("mug", 1));
+    owners.into_iter().for_each(|owner| cluster.crash(owner));
+    owners.into_iter().for_each(|owner| cluster.start(owner));
     cluster.run_for(seconds(4));
-    assert_eq!(cluster.shows(homes[2], &key), "1 mug");
+    assert_eq!(cluster.shows(owners[2], &key), "1 mug");
     cluster.finish();
 }
 
@@ -97,7 +97,7 @@ fn a_coordinator_on_an_old_ring_gets_only_degraded_answers() {
     cluster.hold(move |packet| packet.to == a && packet.traffic == Traffic::Gossip);
     cluster.join(0);
     cluster.run_for(millis(300));
-    assert_ne!(cluster.homes_at(a, &key), cluster.homes_at(b, &key));
+    assert_ne!(cluster.owners_at(a, &key), cluster.owners_at(b, &key));
 
     let write = cluster.save(a, &key, add("mug", 1));
     assert_eq!([cluster.says(write), cluster.shows(a, &key)], ["saved (degraded)", "1 mug (degraded)"]);
@@ -105,7 +105,7 @@ fn a_coordinator_on_an_old_ring_gets_only_degraded_answers() {
 }
 
 #[test]
-fn new_homes_do_not_vote_on_the_word_of_predecessors_that_never_moved_in() {
+fn new_owners_do_not_vote_on_the_word_of_predecessors_that_never_moved_in() {
     let (mut cluster, old) = three();
     let key = cart_bound_for(&cluster, &["a2", "b2", "c2"]);
     cluster.save(old[0], &key, add("mug", 1));
@@ -117,7 +117,7 @@ fn new_homes_do_not_vote_on_the_word_of_predecessors_that_never_moved_in() {
     cluster.run_for(seconds(1));
     old.into_iter().chain(second).for_each(|host| assert!(cluster.leave(host, third[0])));
     cluster.run_for(seconds(10));
-    assert_eq!(cluster.homes_at(third[0], &key), third);
+    assert_eq!(cluster.owners_at(third[0], &key), third);
     let strict = cluster.read_with(third[0], &key, Read { r: 2, strict: true, ..Read::default() });
     assert_eq!(cluster.says(strict), "refused");
     cluster.finish();
@@ -126,7 +126,7 @@ fn new_homes_do_not_vote_on_the_word_of_predecessors_that_never_moved_in() {
 
 /// Found by random search. No reader would ask this node, so the write must not claim that they will.
 #[test]
-fn a_former_home_on_an_old_disk_does_not_confirm_a_write_as_a_home() {
+fn a_previous_owner_on_an_old_disk_does_not_confirm_a_write_as_an_owner() {
     let (mut cluster, [a, ..]) = three();
     let key = cart_bound_for(&cluster, &["a2"]);
     cluster.run_for(millis(100));
@@ -141,9 +141,9 @@ fn a_former_home_on_an_old_disk_does_not_confirm_a_write_as_a_home() {
     cluster.finish();
 }
 
-/// With only two homes left, one of a write's two copies may be on the node that is leaving.
+/// With only two owners left, one of a write's two copies may be on the node that is leaving.
 #[test]
-fn a_wiped_home_does_not_vote_without_a_leaver_that_nobody_replaces() {
+fn a_wiped_owner_does_not_vote_without_a_leaver_that_nobody_replaces() {
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
     cluster.isolate(&[a]);
     cluster.save(b, &key, add("mug", 1));
@@ -170,7 +170,7 @@ fn a_row_that_was_released_is_fetched_again_though_the_disk_still_shows_it() {
     // The release waits behind a sync that takes seconds.
     cluster.slow_disk(a, seconds(60));
     let mut others = (0..).map(|number| cart(&format!("other {number}")));
-    let other = others.find(|other| cluster.homes(other).contains(&a)).unwrap();
+    let other = others.find(|other| cluster.owners(other).contains(&a)).unwrap();
     cluster.save(b, &other, add("pen", 1));
     cluster.release();
     assert!(cluster.run_until(seconds(2), |cluster| cluster.node(a).unwrap().counters().rows_released > 0));
@@ -183,10 +183,10 @@ fn a_row_that_was_released_is_fetched_again_though_the_disk_still_shows_it() {
     cluster.finish();
 }
 
-/// So many join that the home they replace is nowhere near them on the ring. It never hears of any of
-/// them, and when they are all gone again it is a home as before.
+/// So many join that the owner they replace is nowhere near them on the ring. It never hears of any of
+/// them, and when they are all gone again it is an owner as before.
 #[test]
-fn a_home_that_missed_a_whole_ring_does_not_vote_without_its_writes() {
+fn an_owner_that_missed_a_whole_ring_does_not_vote_without_its_writes() {
     let (mut cluster, [a, b, c]) = three();
     let newcomers: Vec<_> = (0..30).map(|_| cluster.join(0)).collect();
     cluster.isolate(&[a]);
@@ -231,14 +231,14 @@ fn a_crash_while_regrown_trees_are_being_stored_hides_no_row() {
         cluster.start(a);
         cluster.run_for(millis(wait));
         cluster.restart(a);
-        assert_eq!(cluster.node(a).unwrap().status().home_rows, 100, "after {wait} ms");
+        assert_eq!(cluster.node(a).unwrap().status().owned_rows, 100, "after {wait} ms");
         cluster.finish();
     }
 }
 
 /// It replies to pings, so it is no suspect, but it can never be synced with.
 #[test]
-fn a_neighbour_with_a_broken_disk_does_not_keep_a_wiped_home_empty() {
+fn a_neighbour_with_a_broken_disk_does_not_keep_a_wiped_owner_empty() {
     let key = cart("k");
     let (mut cluster, [a, b, _]) = nine(&key);
     cluster.save(b, &key, add("mug", 1));

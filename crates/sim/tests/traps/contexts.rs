@@ -1,6 +1,6 @@
 //! A write replaces exactly what its context saw, and what is removed stays removed.
 
-use cartwheel_history::{Change, Read, Write};
+use cartwheel_checker::{Change, Read, Write};
 use cartwheel_sim::{add, cart, object, put, remove, seconds, set};
 
 use crate::{may_bring_rows, nine, three};
@@ -108,8 +108,8 @@ fn a_deleted_key_does_not_come_back_from_a_hint_or_an_old_disk() {
     cluster.crash(c);
     cluster.save(a, &key, put(None, "v"));
     cluster.run_for(seconds(1));
-    let stand_in = *cluster.holders(&key).iter().find(|host| ![a, b].contains(host)).unwrap();
-    cluster.crash(stand_in);
+    let fallback = *cluster.holders(&key).iter().find(|host| ![a, b].contains(host)).unwrap();
+    cluster.crash(fallback);
     let old = cluster.snapshot(b);
 
     cluster.start(c);

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use cartwheel_history::{OperationId, Outcome, Read, Request, Write};
+use cartwheel_checker::{OperationId, Outcome, Read, Request, Write};
 use cartwheel_protocol::Traffic;
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, add, cart, millis, object, put};
@@ -20,12 +20,12 @@ fn begin_read(cluster: &mut Cluster, host: Host, key: &Key, read: Read) -> Opera
 #[test]
 fn a_hot_cart_that_is_behind_is_sent_few_messages_however_many_requests_wait() {
     let key = cart("k");
-    let (mut cluster, homes) = nine(&key);
+    let (mut cluster, owners) = nine(&key);
     let (coordinator, sent) = (cluster.strangers(&key)[0], Rc::new(Cell::new(0)));
     let count = sent.clone();
     cluster.tamper(move |packet| {
         let costs_a_row = matches!(packet.kind, "read" | "lease" | "store");
-        count.set(count.get() + usize::from(costs_a_row && homes.contains(&packet.to)));
+        count.set(count.get() + usize::from(costs_a_row && owners.contains(&packet.to)));
     });
     cluster.hold(|packet| matches!(packet.kind, "found" | "stored"));
     let mut requests = Vec::new();
@@ -41,9 +41,9 @@ fn a_hot_cart_that_is_behind_is_sent_few_messages_however_many_requests_wait() {
         assert!(matches!(cluster.wait(request), Outcome::Saved { .. } | Outcome::Shown { .. }));
     }
     cluster.run_for(millis(100));
-    assert!(sent.get() < 400, "2,000 requests cost the homes {} messages", sent.get());
+    assert!(sent.get() < 400, "2,000 requests cost the owners {} messages", sent.get());
 
-    let row = cluster.stored(homes[0], &key);
+    let row = cluster.stored(owners[0], &key);
     assert!(row.lines().len() == 100 && row.lines().all(|(_, quantity)| quantity == 10));
     assert!(row.run_count() < 150, "a line's adds should share runs, yet there are {}", row.run_count());
     cluster.finish();

@@ -31,12 +31,12 @@ fn an_issuer_remembers_leases_that_its_row_does_not_show() {
 }
 
 #[test]
-fn a_stand_in_that_has_handed_over_does_not_count_from_zero_again() {
+fn a_fallback_that_has_handed_over_does_not_count_from_zero_again() {
     let key = cart("k");
-    let (mut cluster, homes) = nine(&key);
-    let [coordinator, _] = neighbours(&cluster, homes[0]);
+    let (mut cluster, owners) = nine(&key);
+    let [coordinator, _] = neighbours(&cluster, owners[0]);
     for _ in 0..2 {
-        cluster.isolate(&homes);
+        cluster.isolate(&owners);
         cluster.save(coordinator, &key, add("mug", 1));
         cluster.finish();
     }

@@ -1,24 +1,24 @@
-//! A row is let go only when every home has it, and replicas come together with no reads to help.
+//! A row is let go only when every owner has it, and replicas come together with no reads to help.
 
 use std::cell::Cell;
 use std::rc::Rc;
 
-use cartwheel_history::Write;
+use cartwheel_checker::Write;
 use cartwheel_protocol::Traffic;
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
 
 use crate::{beside, cart_bound_for, may_bring_rows, neighbours, nine, three};
 
-/// A write that only stand-ins have. The homes are still cut off.
+/// A write that only fallbacks have. The owners are still cut off.
 fn hinted(key: &Key) -> (Cluster, [Host; 3], Vec<Host>) {
-    let (mut cluster, homes) = nine(key);
-    cluster.isolate(&homes);
-    let saved = cluster.save(neighbours(&cluster, homes[0])[0], key, add("mug", 1));
+    let (mut cluster, owners) = nine(key);
+    cluster.isolate(&owners);
+    let saved = cluster.save(neighbours(&cluster, owners[0])[0], key, add("mug", 1));
     assert_eq!(cluster.says(saved), "saved (degraded)");
     cluster.run_for(seconds(2));
-    let stand_ins = cluster.holders(key);
-    (cluster, homes, stand_ins)
+    let fallbacks = cluster.holders(key);
+    (cluster, owners, fallbacks)
 }
 
 /// How many messages of a kind are sent from now on.
@@ -30,13 +30,13 @@ fn count(cluster: &mut Cluster, kind: &'static str) -> Rc<Cell<usize>> {
 }
 
 #[test]
-fn a_stand_in_keeps_its_hint_until_every_home_has_it() {
+fn a_fallback_keeps_its_hint_until_every_owner_has_it() {
     let key = cart("k");
-    let (mut cluster, [a, b, c], stand_ins) = hinted(&key);
+    let (mut cluster, [a, b, c], fallbacks) = hinted(&key);
     cluster.crash(c);
     cluster.mend_all();
     cluster.run_for(seconds(10));
-    assert!([a, b].iter().chain(&stand_ins).all(|host| cluster.holders(&key).contains(host)));
+    assert!([a, b].iter().chain(&fallbacks).all(|host| cluster.holders(&key).contains(host)));
 
     cluster.wipe(a);
     cluster.wipe(b);
@@ -57,23 +57,24 @@ fn a_hint_never_expires() {
 #[test]
 fn a_write_that_arrives_during_a_handoff_is_not_let_go_with_it() {
     let key = cart("k");
-    let (mut cluster, homes, stand_ins) = hinted(&key);
+    let (mut cluster, owners, fallbacks) = hinted(&key);
     cluster.mend_all();
-    cluster.hold(move |packet| packet.kind == "give" || packet.kind == "store" && homes.contains(&packet.to));
+    cluster
+        .hold(move |packet| packet.kind == "give" || packet.kind == "store" && owners.contains(&packet.to));
     cluster.run_for(seconds(1));
     let gives = cluster.take_held();
 
-    cluster.save(stand_ins[0], &key, add("pen", 1));
+    cluster.save(fallbacks[0], &key, add("pen", 1));
     cluster.run_for(millis(100));
     gives.into_iter().for_each(|packet| cluster.deliver(packet));
     cluster.run_for(seconds(2));
     cluster.take_held();
     cluster.finish();
-    assert_eq!(cluster.shows(homes[0], &key), "1 mug, 1 pen");
+    assert_eq!(cluster.shows(owners[0], &key), "1 mug, 1 pen");
 }
 
 #[test]
-fn two_groups_that_each_take_the_other_for_the_homes_do_not_both_let_go() {
+fn two_groups_that_each_take_the_other_for_the_owners_do_not_both_let_go() {
     let (mut cluster, old) = three();
     let key = cart_bound_for(&cluster, &["a2", "b2", "c2"]);
     cluster.save(old[0], &key, Write { w: 3, ..add("mug", 1) });
@@ -82,7 +83,7 @@ fn two_groups_that_each_take_the_other_for_the_homes_do_not_both_let_go() {
     cluster.run_for(seconds(5));
     assert_eq!(cluster.holders(&key).len(), 6);
 
-    // The newcomers are told to leave again, and the old homes do not hear of it.
+    // The newcomers are told to leave again, and the old owners do not hear of it.
     cluster.hold(move |packet| match packet.traffic {
         Traffic::Gossip => old.contains(&packet.to),
         _ => matches!(packet.kind, "survey" | "handed"),
@@ -113,7 +114,7 @@ fn hints_merge_on_disk_and_are_replayed_once_for_each_key() {
 
     let gives = count(&mut cluster, "give");
     cluster.finish();
-    assert!(gives.get() <= 1, "the homes that have the row are only offered it");
+    assert!(gives.get() <= 1, "the owners that have the row are only offered it");
 }
 
 #[test]
@@ -141,7 +142,7 @@ fn a_read_mends_the_replica_that_it_found_behind() {
 }
 
 #[test]
-fn a_new_home_copies_each_row_once_from_its_own_data_center() {
+fn a_new_owner_copies_each_row_once_from_its_own_data_center() {
     let (mut cluster, [a, ..]) = three();
     let tag = String::from_utf8(cart_bound_for(&cluster, &["a2"]).name().into()).unwrap();
     for number in 0..300 {
@@ -154,13 +155,13 @@ fn a_new_home_copies_each_row_once_from_its_own_data_center() {
     assert_eq!((counters.get("rows_fetched"), counters.get("handoff_sent_bytes")), (300, 0));
 }
 
-/// A home may acknowledge the others' handoffs at any moment, so it cannot let go on the strength of its own.
+/// An owner may acknowledge the others' handoffs at any moment, so it cannot let go on the strength of its own.
 #[test]
-fn becoming_a_home_cancels_a_handoff() {
+fn becoming_an_owner_cancels_a_handoff() {
     let (mut cluster, [a, far @ ..]) = three();
     let key = cart_bound_for(&cluster, &["a2"]);
     cluster.save(a, &key, Write { w: 3, ..add("mug", 1) });
-    // The two far homes are surveyed last, and their answers are kept. Only a survey with a hash is so long.
+    // The two far owners are surveyed last, and their answers are kept. Only a survey with a hash is so long.
     cluster
         .hold(move |packet| packet.kind == "survey" && packet.bytes.len() > 30 && far.contains(&packet.to));
     let newcomer = cluster.join(0);
@@ -179,9 +180,9 @@ fn becoming_a_home_cancels_a_handoff() {
     cluster.finish();
 }
 
-/// The stand-ins never saw the other two homes go away, and so never see them return.
+/// The fallbacks never saw the other two owners go away, and so never see them return.
 #[test]
-fn a_write_that_no_home_got_does_not_wait_for_a_home_that_stays_away() {
+fn a_write_that_no_owner_got_does_not_wait_for_an_owner_that_stays_away() {
     let key = cart("k");
     let (mut cluster, [a, b, c]) = nine(&key);
     cluster.crash(c);
@@ -197,19 +198,19 @@ fn a_write_that_no_home_got_does_not_wait_for_a_home_that_stays_away() {
     cluster.finish();
 }
 
-/// Found by random search. With two homes, the stand-in's is the third disk that W=3 asks for.
+/// Found by random search. With two owners, the fallback's is the third disk that W=3 asks for.
 #[test]
-fn a_stand_in_does_not_confirm_a_write_that_it_let_go_before_syncing() {
+fn a_fallback_does_not_confirm_a_write_that_it_let_go_before_syncing() {
     for seed in 0..20 {
         let (key, mut cluster) =
             (cart("k"), Cluster::settled(Shape { nodes_per_dc: 1, ..Shape::default() }, seed));
         cluster.join(0);
         cluster.leave(2, 2);
         cluster.settle();
-        let stand_in = cluster.strangers(&key).into_iter().find(|host| cluster.is_awake(*host)).unwrap();
-        cluster.slow_disk(stand_in, millis(800));
+        let fallback = cluster.strangers(&key).into_iter().find(|host| cluster.is_awake(*host)).unwrap();
+        cluster.slow_disk(fallback, millis(800));
         for _ in 0..20 {
-            cluster.begin(stand_in, &key, Write { w: 3, ..add("mug", 1) });
+            cluster.begin(fallback, &key, Write { w: 3, ..add("mug", 1) });
             cluster.run_for(millis(170));
         }
         cluster.finish();
@@ -224,16 +225,16 @@ fn a_hint_is_not_let_go_because_another_key_at_its_position_covers_it() {
     let mut keys = (0..).map(|number| beside(&cart("k"), number));
     let (first, second) =
         keys.find_map(|key| Some((seen.insert(key.position(), key.clone())?, key))).unwrap();
-    let (mut cluster, homes) = nine(&first);
-    let stand_in = neighbours(&cluster, homes[0])[0];
-    cluster.save(stand_in, &first, Write { w: 3, ..add("mug", 1) });
-    cluster.hold(move |packet| packet.kind == "store" && homes.contains(&packet.to));
-    cluster.save(stand_in, &second, add("pen", 1));
+    let (mut cluster, owners) = nine(&first);
+    let fallback = neighbours(&cluster, owners[0])[0];
+    cluster.save(fallback, &first, Write { w: 3, ..add("mug", 1) });
+    cluster.hold(move |packet| packet.kind == "store" && owners.contains(&packet.to));
+    cluster.save(fallback, &second, add("pen", 1));
     cluster.run_for(seconds(5));
     cluster.take_held();
-    assert!(cluster.stored(homes[0], &first).covers(&cluster.stored(homes[0], &second)));
+    assert!(cluster.stored(owners[0], &first).covers(&cluster.stored(owners[0], &second)));
     cluster.finish();
-    assert_eq!(cluster.shows(homes[0], &second), "1 pen");
+    assert_eq!(cluster.shows(owners[0], &second), "1 pen");
 }
 
 /// Each walk takes over half the interval here, so two that did not take turns would nearly always overlap.

@@ -1,7 +1,7 @@
 //! A real partition has millions of rows, and a node serves nobody while it scans them. So no one event
 //! may scan more than a few thousand.
 
-use cartwheel_history::{Change, Write};
+use cartwheel_checker::{Change, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, add, cart, seconds};
 
@@ -58,7 +58,7 @@ fn replicas_that_differ_under_most_leaves_are_repaired_in_small_steps() {
 
 /// As happens to many partitions when several nodes join one after another.
 #[test]
-fn a_home_that_never_moved_in_hands_back_its_few_rows_in_small_steps() {
+fn an_owner_that_never_moved_in_hands_back_its_few_rows_in_small_steps() {
     let (mut cluster, [a, ..]) = three();
     let key = cart_bound_for(&cluster, &["a2"]);
     fill(&mut cluster, a, &key, 0..ROWS, 3);

@@ -20,33 +20,33 @@ use cartwheel_protocol::Traffic;
 use cartwheel_ring::{Key, Member, Members, NodeId, Ring};
 use cartwheel_sim::{Cluster, Host, Packet, Shape, cart};
 
-/// Nine nodes, and the homes of `key` in data centers a, b and c.
+/// Nine nodes, and the owners of `key` in data centers a, b and c.
 fn nine(key: &Key) -> (Cluster, [Host; 3]) {
     let cluster = Cluster::settled(Shape::default(), 0);
-    let homes = cluster.homes(key).try_into().unwrap();
-    (cluster, homes)
+    let owners = cluster.owners(key).try_into().unwrap();
+    (cluster, owners)
 }
 
-/// Three nodes, each home to everything, so that there are no stand-ins. With no more partitions than a
+/// Three nodes, each an owner of everything, so that there are no fallbacks. With no more partitions than a
 /// node hands off at once, the one in a story never has to queue.
 fn three() -> (Cluster, [Host; 3]) {
     (Cluster::settled(Shape { nodes_per_dc: 1, partitions: 32, ..Shape::default() }, 0), [0, 1, 2])
 }
 
-/// The nodes beside a home that are not homes themselves.
-fn neighbours(cluster: &Cluster, home: Host) -> [Host; 2] {
-    let beside = cluster.hosts().filter(|host| *host != home && cluster.dc(*host) == cluster.dc(home));
+/// The nodes beside an owner that are not owners themselves.
+fn neighbours(cluster: &Cluster, owner: Host) -> [Host; 2] {
+    let beside = cluster.hosts().filter(|host| *host != owner && cluster.dc(*host) == cluster.dc(owner));
     beside.collect::<Vec<_>>().try_into().unwrap()
 }
 
-/// A cart of which each of these nodes, yet to join, will be a home.
+/// A cart of which each of these nodes, yet to join, will be an owner.
 fn cart_bound_for(cluster: &Cluster, joiners: &[&str]) -> Key {
     let names = cluster.hosts().map(|host| cluster.name(host)).chain(joiners.iter().copied());
     let members: Members = names.map(|name| Member::new(name, &name[..1])).collect();
     let ring = Ring::new(cluster.layout(), &members);
     let suits = |key: &Key| {
-        let homes = ring.homes(cluster.layout().partition_of(key));
-        joiners.iter().all(|name| homes.contains(&NodeId::of(name)))
+        let owners = ring.owners(cluster.layout().partition_of(key));
+        joiners.iter().all(|name| owners.contains(&NodeId::of(name)))
     };
     (0..1000).map(|number| cart(&number.to_string())).find(suits).unwrap()
 }

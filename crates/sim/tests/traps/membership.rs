@@ -1,6 +1,6 @@
 //! Only joins, leaves and removals change the ring, and there is only ever one cluster.
 
-use cartwheel_history::Write;
+use cartwheel_checker::Write;
 use cartwheel_protocol::Traffic;
 use cartwheel_ring::NodeId;
 use cartwheel_sim::{Cluster, Shape, add, cart, millis, remove, seconds};
@@ -10,10 +10,10 @@ use crate::{cart_bound_for, nine, three};
 #[test]
 fn being_unreachable_never_changes_the_ring() {
     let key = cart("k");
-    let (mut cluster, homes) = nine(&key);
-    cluster.crash(homes[2]);
+    let (mut cluster, owners) = nine(&key);
+    cluster.crash(owners[2]);
     cluster.run_for(seconds(600));
-    assert_eq!(cluster.homes(&key), homes);
+    assert_eq!(cluster.owners(&key), owners);
     cluster.finish();
 }
 
@@ -31,7 +31,7 @@ fn joins_on_both_sides_of_a_partition_need_no_leader() {
 }
 
 #[test]
-fn a_former_home_hands_on_a_delete_that_reaches_it_after_it_has_handed_over() {
+fn a_previous_owner_hands_on_a_delete_that_reaches_it_after_it_has_handed_over() {
     let (mut cluster, [a, b, _]) = three();
     let key = cart_bound_for(&cluster, &["a2"]);
     cluster.save(b, &key, Write { w: 3, ..add("mug", 1) });

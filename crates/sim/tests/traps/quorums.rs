@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use cartwheel_history::Read;
+use cartwheel_checker::Read;
 use cartwheel_protocol::Traffic;
 use cartwheel_sim::{Cluster, Packet, Shape, Weather, add, cart, millis, object, put, seconds};
 
@@ -10,12 +10,12 @@ use crate::{neighbours, nine, three};
 
 #[test]
 fn a_write_waits_for_the_sync() {
-    let (key, (mut cluster, homes)) = (cart("k"), three());
-    homes.into_iter().for_each(|home| cluster.slow_disk(home, seconds(8)));
-    let write = cluster.begin(homes[0], &key, add("mug", 1));
+    let (key, (mut cluster, owners)) = (cart("k"), three());
+    owners.into_iter().for_each(|owner| cluster.slow_disk(owner, seconds(8)));
+    let write = cluster.begin(owners[0], &key, add("mug", 1));
     cluster.run_for(millis(900));
     assert_eq!(cluster.says(write), "waiting");
-    homes.into_iter().for_each(|home| cluster.crash(home));
+    owners.into_iter().for_each(|owner| cluster.crash(owner));
     cluster.finish();
 }
 
@@ -122,7 +122,7 @@ fn a_read_waits_for_its_tokens_write_to_arrive_rather_than_fetch_it() {
 }
 
 #[test]
-fn reads_keep_away_from_a_home_that_is_working_through_a_queue() {
+fn reads_keep_away_from_an_owner_that_is_working_through_a_queue() {
     let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
     let read_from_b = move |packet: &Packet| packet.to == b && packet.kind == "read";
     cluster.hold(move |packet| packet.from == b);
@@ -143,9 +143,9 @@ fn reads_keep_away_from_a_home_that_is_working_through_a_queue() {
 
 #[test]
 fn disks_that_are_behind_slow_writers_down_and_refuse_none() {
-    let (mut cluster, homes) = three();
-    homes.into_iter().for_each(|home| cluster.slow_disk(home, millis(900)));
-    let large = |number| cluster.begin(homes[0], &object(&format!("{number}")), put(None, "large"));
+    let (mut cluster, owners) = three();
+    owners.into_iter().for_each(|owner| cluster.slow_disk(owner, millis(900)));
+    let large = |number| cluster.begin(owners[0], &object(&format!("{number}")), put(None, "large"));
     for write in Vec::from_iter((0..260).map(large)) {
         cluster.wait(write);
         assert!(cluster.says(write).starts_with("saved"), "#{write} was {}", cluster.says(write));
@@ -153,7 +153,7 @@ fn disks_that_are_behind_slow_writers_down_and_refuse_none() {
 }
 
 #[test]
-fn neighbours_too_slow_to_be_chosen_as_stand_ins_cause_no_refusal() {
+fn neighbours_too_slow_to_be_chosen_as_fallbacks_cause_no_refusal() {
     let key = cart("k");
     let (mut cluster, [a, ..]) = nine(&key);
     let beside = neighbours(&cluster, a);

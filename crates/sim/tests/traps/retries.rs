@@ -1,6 +1,6 @@
 //! A write retried with its idempotency key applies once.
 
-use cartwheel_history::Write;
+use cartwheel_checker::Write;
 use cartwheel_sim::{Cluster, Shape, add, cart, millis, seconds, set};
 
 use crate::{neighbours, nine, three};
@@ -39,16 +39,16 @@ fn a_paused_first_attempt_does_not_double_its_retry_whenever_it_was_paused() {
     }
 }
 
-/// Found by random search: it went ahead on stand-ins, without waiting for homes that it still took for dead.
+/// Found by random search: it went ahead on fallbacks, without waiting for owners that it still took for dead.
 #[test]
-fn a_node_that_wakes_from_a_pause_asks_the_homes_that_were_down_before_it() {
+fn a_node_that_wakes_from_a_pause_asks_the_owners_that_were_down_before_it() {
     let key = cart("k");
     let (mut cluster, [a, b, c]) = nine(&key);
-    [b, c].into_iter().for_each(|home| cluster.crash(home));
+    [b, c].into_iter().for_each(|owner| cluster.crash(owner));
     cluster.save(a, &key, add("pen", 1));
     cluster.run_for(seconds(1));
     cluster.pause(a);
-    [b, c].into_iter().for_each(|home| cluster.start(home));
+    [b, c].into_iter().for_each(|owner| cluster.start(owner));
     cluster.run_for(seconds(5));
 
     let paused = cluster.begin(a, &key, add_once("mug"));
@@ -96,18 +96,18 @@ fn twins_from_two_sides_of_a_partition_both_stay_once_a_shopper_has_seen_them() 
 #[test]
 fn a_key_is_remembered_for_two_minutes_through_restarts_and_then_forgotten() {
     for uptime in [0, 100, 175, 355] {
-        let (key, (mut cluster, homes)) = (cart("k"), three());
+        let (key, (mut cluster, owners)) = (cart("k"), three());
         cluster.run_for(seconds(uptime));
-        let first = cluster.save(homes[0], &key, add_once("mug"));
+        let first = cluster.save(owners[0], &key, add_once("mug"));
         cluster.run_for(seconds(60));
-        homes.into_iter().for_each(|home| cluster.restart(home));
+        owners.into_iter().for_each(|owner| cluster.restart(owner));
         cluster.run_for(seconds(60));
-        cluster.save(homes[1], &key, add_once("mug"));
-        assert_eq!(cluster.shows(homes[2], &key), "1 mug", "#{first} was forgotten");
+        cluster.save(owners[1], &key, add_once("mug"));
+        assert_eq!(cluster.shows(owners[2], &key), "1 mug", "#{first} was forgotten");
 
         cluster.run_for(seconds(600));
-        cluster.save(homes[1], &key, add_once("mug"));
-        assert_eq!(cluster.shows(homes[2], &key), "2 mug");
+        cluster.save(owners[1], &key, add_once("mug"));
+        assert_eq!(cluster.shows(owners[2], &key), "2 mug");
     }
 }
 
@@ -122,7 +122,7 @@ fn a_key_used_for_another_request_is_rejected() {
     assert_eq!(cluster.shows(b, &key), "1 mug");
 }
 
-/// Found by random search: it took itself for the only home, and so for a majority.
+/// Found by random search: it took itself for the only owner, and so for a majority.
 #[test]
 fn a_node_that_has_yet_to_meet_the_cluster_does_not_double_a_retry() {
     let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
@@ -135,7 +135,7 @@ fn a_node_that_has_yet_to_meet_the_cluster_does_not_double_a_retry() {
 }
 
 #[test]
-fn a_retry_after_a_partition_has_healed_finds_a_first_attempt_that_one_home_knows_of() {
+fn a_retry_after_a_partition_has_healed_finds_a_first_attempt_that_one_owner_knows_of() {
     let key = cart("k");
     let (mut cluster, [_, b, c]) = nine(&key);
     let [second, third] = neighbours(&cluster, c);
@@ -151,13 +151,13 @@ fn a_retry_after_a_partition_has_healed_finds_a_first_attempt_that_one_home_know
 
 /// Found by random search: the partition healed between the claim and the store.
 #[test]
-fn an_attempt_that_claimed_on_stand_ins_alone_is_degraded_though_the_homes_store_it() {
+fn an_attempt_that_claimed_on_fallbacks_alone_is_degraded_though_the_owners_store_it() {
     let key = cart("k");
-    let (mut cluster, homes) = nine(&key);
-    let [coordinator, _] = neighbours(&cluster, homes[0]);
-    cluster.hold(move |packet| packet.kind == "claim" && homes.contains(&packet.to));
+    let (mut cluster, owners) = nine(&key);
+    let [coordinator, _] = neighbours(&cluster, owners[0]);
+    cluster.hold(move |packet| packet.kind == "claim" && owners.contains(&packet.to));
     let write = cluster.save(coordinator, &key, add_once("mug"));
-    assert!(homes[..2].iter().all(|home| cluster.holders(&key).contains(home)));
+    assert!(owners[..2].iter().all(|owner| cluster.holders(&key).contains(owner)));
     assert_eq!(cluster.says(write), "saved (degraded)");
     cluster.finish();
 }

@@ -1,0 +1,119 @@
+//! The HTTP door. Its OpenAPI document is generated from the handlers.
+
+mod carts;
+mod connection;
+mod extract;
+mod guard;
+mod objects;
+mod parameters;
+mod plain;
+mod problem;
+mod shortcut;
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use bytes::Bytes;
+use cartwheel_protocol::{Saved, Write};
+use cartwheel_ring::Key;
+use serde::Serialize;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
+use utoipa::{OpenApi, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+pub(crate) use self::carts::decode_write;
+pub use self::carts::items;
+pub(crate) use self::connection::{converse, too_many_connections};
+pub use self::extract::{CartKey, ObjectKey};
+pub(crate) use self::extract::{Query, key_in};
+pub use self::objects::{Version, versions};
+pub(crate) use self::plain::Plain;
+pub use self::problem::Problem;
+use crate::bounds::Share;
+pub use crate::check::{decode_page, encode_page};
+use crate::doors::Shared;
+use crate::store::Store;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Cartwheel", description = "A leaderless, always-writable store for shopping carts."),
+    components(schemas(Problem))
+)]
+struct Api;
+
+pub(crate) fn router(shared: &Arc<Shared>, admin: OpenApiRouter) -> Router {
+    let (router, mut api) = OpenApiRouter::with_openapi(Api::openapi())
+        .routes(routes!(carts::read_cart, carts::write_cart))
+        .routes(routes!(objects::read_object, objects::put_object, objects::delete_object))
+        .routes(routes!(ready))
+        .with_state(shared.clone())
+        .merge(admin)
+        .split_for_parts();
+
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    api.components.get_or_insert_default().add_security_scheme("token", bearer);
+    api.security = Some(vec![SecurityRequirement::default(), SecurityRequirement::new("token", [""; 0])]);
+    let document = Bytes::from(api.to_json().expect("a document is plain data"));
+
+    router
+        .route("/openapi.json", get(async move || ([(CONTENT_TYPE, "application/json")], document)))
+        .method_not_allowed_fallback(async || {
+            Problem::new(StatusCode::METHOD_NOT_ALLOWED, "use one of the methods in the Allow header")
+        })
+        .fallback(async || {
+            let detail =
+                "no such path; /openapi.json lists them. A key cannot be empty, and its slashes must be %2F";
+            Problem::new(StatusCode::NOT_FOUND, detail)
+        })
+}
+
+const READY_PATH: &str = "/health/ready";
+
+#[derive(Serialize, ToSchema)]
+struct Ready {
+    ready: bool,
+}
+
+/// Whether this node serves
+#[utoipa::path(get, path = READY_PATH, tag = "health", responses((status = 200, body = Ready, description = "It does")))]
+async fn ready() -> Json<Ready> {
+    Json(Ready { ready: true })
+}
+
+/// The write is on disk at W nodes.
+#[derive(Serialize, ToSchema)]
+struct Receipt {
+    /// Pass it as `after`, and a read includes this write or says that it is degraded.
+    token: String,
+    /// The context to edit with next, if the write had one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    context: Option<String>,
+    /// A fallback counted toward W, or those that confirmed disagree about the ring.
+    degraded: bool,
+}
+
+impl Receipt {
+    fn new(store: &Store, key: &Key, saved: &Saved) -> Self {
+        let (token, context) = store.receipt(key, saved);
+        Self { token, context, degraded: saved.degraded }
+    }
+}
+
+/// An answer that may be large, and so counts against the budget until the client has taken it.
+fn large_json(share: Share, answer: &impl Serialize) -> Response {
+    let body = share.cover(serde_json::to_vec(answer).expect("an answer is plain data"));
+    ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], Body::from(body)).into_response()
+}
+
+async fn save(shared: &Shared, write: Write) -> Result<Json<Receipt>, Problem> {
+    let key = write.key.clone();
+    let saved = shared.store.write(write).await?;
+    Ok(Json(Receipt::new(&shared.store, &key, &saved)))
+}

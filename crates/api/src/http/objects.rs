@@ -1,0 +1,127 @@
+//! `/v1/objects/KEY`.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Request, State};
+use axum::http::HeaderMap;
+use axum::response::Response;
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD as BASE64;
+use cartwheel_protocol::{Edit, Found};
+use cartwheel_ring::Key;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::extract::{self, IDEMPOTENCY_KEY, ObjectKey, Query};
+use super::parameters::{KeyPath, ReadQuery, WriteHeaders, WriteQuery};
+use super::{Problem, Receipt, large_json, save};
+use crate::bounds::PAGE_GUESS_BYTES;
+use crate::check::encode_page;
+use crate::doors::Shared;
+
+#[derive(Serialize, ToSchema)]
+pub struct Page {
+    /// More than one if puts were concurrent.
+    versions: Vec<Version>,
+    /// Covers this page's versions, and no other live one.
+    context: String,
+    /// Fewer than R caught-up owners answered, so recent writes may be missing.
+    degraded: bool,
+    /// Pass it as `page` for more versions.
+    #[schema(required)]
+    next: Option<String>,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Version {
+    #[schema(content_encoding = "base64")]
+    pub value: String,
+}
+
+/// Any bytes, up to 1 MiB.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+#[expect(dead_code, reason = "it describes a body")]
+struct Value(Vec<u8>);
+
+pub fn versions(found: &Found) -> Vec<Version> {
+    found.values.iter().map(|value| Version { value: BASE64.encode(value) }).collect()
+}
+
+/// Read an object's versions
+#[utoipa::path(
+    get, path = "/v1/objects/{key}", tag = "objects",
+    params(
+        KeyPath, ReadQuery,
+        ("page" = Option<String>, Query, nullable = false, description = "The `next` of the page before"),
+    ),
+    responses((status = 200, body = Page, description = "A page of versions. An unknown key has none"), Problem),
+)]
+pub async fn read_object(
+    State(shared): State<Arc<Shared>>,
+    ObjectKey(key): ObjectKey,
+    query: Query,
+) -> Result<Response, Problem> {
+    let store = &shared.store;
+    let (read, mut share) = (query.read(&store.checker, key.clone())?, shared.share());
+    share.wait_to_hold(PAGE_GUESS_BYTES).await;
+    let found = store.read(read).await?;
+    let page = Page {
+        versions: versions(&found),
+        context: store.context(&key, &found),
+        degraded: found.degraded,
+        next: found.next.map(encode_page),
+    };
+    Ok(large_json(share, &page))
+}
+
+/// Put a version
+#[utoipa::path(
+    put, path = "/v1/objects/{key}", tag = "objects",
+    params(
+        KeyPath, WriteQuery, WriteHeaders,
+        ("Cartwheel-Context" = Option<String>, Header, nullable = false, description = "The versions to replace"),
+    ),
+    request_body(content = Option<Value>, content_type = "application/octet-stream"),
+    responses((status = 200, body = Receipt, description = "Saved"), Problem),
+)]
+pub async fn put_object(
+    State(shared): State<Arc<Shared>>,
+    ObjectKey(key): ObjectKey,
+    query: Query,
+    request: Request,
+) -> Result<Json<Receipt>, Problem> {
+    let (head, body) = request.into_parts();
+    write(&shared, key, Edit::Put(extract::body(body).await), query, &head.headers).await
+}
+
+/// Delete versions
+#[utoipa::path(
+    delete, path = "/v1/objects/{key}", tag = "objects",
+    params(
+        KeyPath, WriteQuery, WriteHeaders,
+        ("Cartwheel-Context" = String, Header, description = "The versions to delete"),
+    ),
+    responses((status = 200, body = Receipt, description = "Saved"), Problem),
+)]
+pub async fn delete_object(
+    State(shared): State<Arc<Shared>>,
+    ObjectKey(key): ObjectKey,
+    query: Query,
+    headers: HeaderMap,
+) -> Result<Json<Receipt>, Problem> {
+    write(&shared, key, Edit::Delete, query, &headers).await
+}
+
+async fn write(
+    shared: &Shared,
+    key: Key,
+    edit: Edit,
+    query: Query,
+    headers: &HeaderMap,
+) -> Result<Json<Receipt>, Problem> {
+    let context = extract::header(headers, "cartwheel-context")?;
+    let idempotency_key = extract::header(headers, IDEMPOTENCY_KEY)?;
+    save(shared, shared.store.checker.write(key, edit, context, query.w, idempotency_key)?).await
+}

@@ -1,0 +1,156 @@
+//! `CLUSTER`: this data center, described as a Redis Cluster of masters.
+//!
+//! The map is only advice, since any node serves any key. But clients reject one with a gap, and wait
+//! on one that names a dead node, so every slot goes to the first live member with a claim to it.
+
+use std::fmt::Write;
+use std::time::Duration;
+
+use cartwheel_protocol::Node;
+use cartwheel_ring::{Member, NodeId, SLOTS, slot_of};
+use cartwheel_runtime::{Handle, Stopped};
+
+use super::commands::{Args, Parsed, Work, is, unknown_subcommand};
+use super::reply::Reply;
+use crate::check::Checker;
+use crate::options::split;
+use crate::store::{Failure, Store};
+
+const ROLL_CALL_LOOK: Duration = Duration::from_millis(4);
+
+/// A map with a range for every slot.
+pub const MAP_GUESS_BYTES: usize = 80 * SLOTS as usize;
+
+#[derive(Debug, Clone, Copy)]
+pub enum Question {
+    Slots,
+    Shards,
+    Nodes,
+    Info,
+    MyId,
+    KeySlot(u16),
+}
+
+impl Question {
+    pub fn parse(_: &Checker, args: Args) -> Parsed {
+        Ok(Work::Cluster(match args {
+            [what] if is(what, "slots") => Self::Slots,
+            [what] if is(what, "shards") => Self::Shards,
+            [what] if is(what, "nodes") => Self::Nodes,
+            [what] if is(what, "info") => Self::Info,
+            [what] if is(what, "myid") => Self::MyId,
+            [what, key] if is(what, "keyslot") => Self::KeySlot(slot_of(key)),
+            _ => {
+                return unknown_subcommand(
+                    args[0],
+                    "CLUSTER",
+                    "SLOTS, SHARDS, NODES, INFO, MYID and KEYSLOT",
+                );
+            }
+        }))
+    }
+
+    pub async fn run(self, store: &Store, reply: &mut Reply) -> Result<(), Failure> {
+        let masters = async || masters(&store.handle).await.or(Err(Failure::ReadStopped));
+        match self {
+            Self::Slots => slots(&masters().await?, reply),
+            Self::Shards => shards(&masters().await?, reply),
+            Self::Nodes => _ = reply.text(&nodes(&masters().await?)),
+            Self::Info => _ = reply.text(&info(masters().await?.len())),
+            Self::MyId => _ = reply.optional(masters().await?.first().map(|me| &me.id)),
+            Self::KeySlot(slot) => _ = reply.integer(slot),
+        }
+        Ok(())
+    }
+}
+
+struct Master {
+    id: String,
+    host: String,
+    port: u16,
+    /// First and last slots.
+    ranges: Vec<(u16, u16)>,
+}
+
+impl Master {
+    fn of(member: &Member) -> Option<Self> {
+        let (host, port) = split(member.redis_addr.as_deref()?)?;
+        let id = blake3::hash(member.name.as_bytes()).to_hex()[..40].to_owned();
+        Some(Self { id, host: host.to_owned(), port, ranges: Vec::new() })
+    }
+}
+
+/// The live members of this data center that speak the Redis protocol, this node first.
+async fn masters(handle: &Handle) -> Result<Vec<Master>, Stopped> {
+    let call = handle.with_node(Node::call_roll).await?;
+    loop {
+        let look = move |node: &mut Node, _| node.present_at(call).map(|live| deal_slots(node, live));
+        match handle.with_node(look).await? {
+            Some(masters) => return Ok(masters),
+            None => tokio::time::sleep(ROLL_CALL_LOOK).await,
+        }
+    }
+}
+
+fn deal_slots(node: &Node, live: Vec<NodeId>) -> Vec<Master> {
+    let master = |id| Some((id, Master::of(node.members().get(id)?)?));
+    let (ids, mut masters): (Vec<_>, Vec<_>) = live.into_iter().filter_map(master).unzip();
+    let places: foldhash::HashMap<_, _> = ids.into_iter().zip(0..).collect();
+
+    let dc = node.members().get(node.id()).and_then(|me| node.layout().dc_index(&me.dc));
+    let Some(dc) = dc.filter(|_| !masters.is_empty()) else { return masters };
+    for slot in 0..SLOTS {
+        let partition = node.layout().partition_of_slot(slot);
+        let place = |id| places.get(&id).copied();
+        let owner = node.ring().owners_in(dc, partition).find_map(place);
+        let place = owner.or_else(|| node.ring().preference_list(dc, partition).find_map(place)).unwrap_or(0);
+        let ranges = &mut masters[place].ranges;
+        match ranges.last_mut() {
+            Some((_, last)) if *last + 1 == slot => *last = slot,
+            _ => ranges.push((slot, slot)),
+        }
+    }
+    masters
+}
+
+fn slots(masters: &[Master], reply: &mut Reply) {
+    let mut ranges: Vec<_> =
+        masters.iter().flat_map(|master| master.ranges.iter().map(move |range| (*range, master))).collect();
+    ranges.sort_unstable_by_key(|(range, _)| *range);
+    reply.array(ranges.len());
+    for ((first, last), Master { id, host, port, .. }) in ranges {
+        reply.array(3).integer(first).integer(last).array(3).bulk(host).integer(*port).bulk(id);
+    }
+}
+
+fn shards(masters: &[Master], reply: &mut Reply) {
+    reply.array(masters.len());
+    for Master { id, host, port, ranges } in masters {
+        reply.map(2).bulk("slots").array(2 * ranges.len());
+        ranges.iter().for_each(|(first, last)| _ = reply.integer(*first).integer(*last));
+        reply.bulk("nodes").array(1).map(7).bulk("id").bulk(id).bulk("port").integer(*port);
+        reply.bulk("ip").bulk(host).bulk("endpoint").bulk(host).bulk("role").bulk("master");
+        reply.bulk("replication-offset").integer(0).bulk("health").bulk("online");
+    }
+}
+
+fn nodes(masters: &[Master]) -> String {
+    let mut text = String::new();
+    for (place, Master { id, host, port, ranges }) in masters.iter().enumerate() {
+        let myself = if place == 0 { "myself," } else { "" };
+        let _ = write!(text, "{id} {host}:{port}@0 {myself}master - 0 0 1 connected");
+        for (first, last) in ranges {
+            let _ = if first == last { write!(text, " {first}") } else { write!(text, " {first}-{last}") };
+        }
+        text.push('\n');
+    }
+    text
+}
+
+fn info(size: usize) -> String {
+    format!(
+        "cluster_state:ok\r\ncluster_slots_assigned:{SLOTS}\r\ncluster_slots_ok:{SLOTS}\r\n\
+         cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{size}\r\n\
+         cluster_size:{size}\r\ncluster_current_epoch:1\r\ncluster_my_epoch:1\r\n"
+    )
+}

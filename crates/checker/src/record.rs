@@ -1,0 +1,183 @@
+//! What a history is made of. Nothing here needs a look inside the store.
+
+use serde::{Deserialize, Serialize};
+
+/// Nanoseconds on one clock. An operation that starts at the instant another ends comes after
+/// it, so a clock that can stand still, as a simulated one does, should add one to each reading.
+pub type Time = u64;
+
+/// One second of [`Time`].
+pub const SECOND: Time = 1_000_000_000;
+
+/// Names an operation. Contexts, tokens and page cursors are opaque, so a request refers to each
+/// by the operation that returned it.
+pub type OperationId = u64;
+
+/// Everything the checker is given. No list need be in any order.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct History {
+    pub setup: Setup,
+    /// Every request on the keys concerned, since they were empty. Well-formed requests only.
+    pub operations: Vec<Operation>,
+    pub faults: Vec<Fault>,
+    /// Moments when each write saved so far was known to be on all of its owners. Disks lost
+    /// before such a moment are not counted together with disks lost after it.
+    pub repaired: Vec<Time>,
+    /// Each owner's own copy, taken after healing, once writes had stopped.
+    pub copies: Vec<FinalCopy>,
+}
+
+/// The cluster that a history was recorded on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Setup {
+    /// Every node that was ever a member.
+    pub nodes: Vec<String>,
+    pub n: u8,
+    /// The cluster's configured W, which decides how thoroughly a node catches up.
+    pub w: u8,
+    /// How long after a fault ends its nodes may still count as unreachable.
+    pub recovery: Time,
+    /// A write left unanswered for this long counts as refused.
+    pub patience: Time,
+}
+
+impl Default for Setup {
+    fn default() -> Self {
+        Self { nodes: Vec::new(), n: 3, w: 2, recovery: SECOND, patience: 5 * SECOND }
+    }
+}
+
+/// Carts and objects are separate key spaces.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Key {
+    Cart(String),
+    Object(String),
+}
+
+impl std::fmt::Display for Key {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Key::Cart(name) => write!(f, "carts/{name}"),
+            Key::Object(name) => write!(f, "objects/{name}"),
+        }
+    }
+}
+
+/// One request and its answer. A retry is another operation with the same idempotency key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Operation {
+    pub id: OperationId,
+    pub coordinator: String,
+    pub key: Key,
+    /// No later than the request left.
+    pub start: Time,
+    /// No sooner than the answer came, or the client gave up. Later than `start`.
+    pub end: Time,
+    pub request: Request,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    Read(Read),
+    Write(Write),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Read {
+    pub r: u8,
+    pub strict: bool,
+    /// The writes whose tokens were sent.
+    pub after: Vec<OperationId>,
+    /// The read whose `next` cursor was sent.
+    pub page: Option<OperationId>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Write {
+    pub w: u8,
+    /// The read that returned the context, or the write that returned it updated.
+    pub context: Option<OperationId>,
+    pub idempotency_key: Option<u64>,
+    /// For an object, exactly one `Put` or `Delete`.
+    pub changes: Vec<Change>,
+}
+
+/// The checker is exact about an item or value that only one write creates, and keeps bounds on
+/// the others. A workload should have both.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Change {
+    Add(String, u64),
+    Set(String, u64),
+    Remove(String),
+    Clear,
+    /// The value, or any name that stands for it.
+    Put(String),
+    Delete,
+}
+
+/// Items with their quantities. An object's versions are listed with a quantity of 1 each.
+pub type Contents = Vec<(String, u64)>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// A read's answer. `more` says that another page follows.
+    Shown { contents: Contents, degraded: bool, more: bool },
+    /// A write's answer.
+    Saved { degraded: bool },
+    /// 503. A write may still appear.
+    Refused,
+    /// 4xx. Nothing was written.
+    Rejected,
+    /// A timeout or a broken connection. A write may still appear, at any later time.
+    Unanswered,
+    /// No connection could be made.
+    NotSent,
+}
+
+/// Something done to the cluster. Reporting too much, or for too long, is safe: it only makes the
+/// checker more lenient.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fault {
+    pub start: Time,
+    /// `Time::MAX` if it never ended.
+    pub end: Time,
+    pub kind: FaultKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    /// Killed, powered off or not yet listening. What it had synced is still on its disk.
+    Down(String),
+    Paused(String),
+    /// Its disk was full, failing or stalled.
+    DiskFailing(String),
+    /// At `start`, the node lost what it had stored after `since`: zero for a wipe, for damage and
+    /// for a dead node's removal; the time of the copy for an old disk.
+    DiskLost {
+        node: String,
+        since: Time,
+    },
+    /// What `from` sent to `to` was dropped, or lost or delayed enough to miss a deadline.
+    Cut {
+        from: Vec<String>,
+        to: Vec<String>,
+    },
+    /// No member before `start`, and known to all by `end`.
+    Joining(String),
+    /// Asked to leave, or removed, at `start`; forgotten by all at `end`.
+    Leaving(String),
+}
+
+/// What one owner held at the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FinalCopy {
+    pub key: Key,
+    pub node: String,
+    pub contents: Contents,
+}

@@ -1,0 +1,308 @@
+//! One key's operations, made ready to replay: retries joined into writes, pages into reads,
+//! names turned into numbers.
+
+use foldhash::HashMap;
+
+use crate::excuses::Excuses;
+use crate::{
+    Anomaly, AnomalyKind, Change, Contents, FinalCopy, Key, Operation, OperationId, Outcome, Request, Time,
+    Verdict,
+};
+
+pub(crate) type LineId = usize;
+pub(crate) type WriteId = usize;
+pub(crate) type ViewId = usize;
+
+/// How many owners confirmed a write, or zero if it was degraded. A read *needs* some strength:
+/// N - R + 1 if it is not degraded, and zero if it is a final copy.
+pub(crate) type Strength = u8;
+
+pub(crate) struct Story<'h> {
+    pub key: &'h Key,
+    pub names: Vec<&'h str>,
+    pub writes: Vec<Edit>,
+    pub views: Vec<View<'h>>,
+    numbers: HashMap<&'h str, LineId>,
+}
+
+/// A write, with all its attempts.
+pub(crate) struct Edit {
+    pub id: OperationId,
+    pub start: Time,
+    pub context: Option<Source>,
+    pub steps: Vec<Step>,
+    /// How many times it may have applied.
+    pub times: u64,
+    pub saves: Vec<Save>,
+}
+
+/// Where a context came from, and when.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Source {
+    View(ViewId),
+    Updated(WriteId, Time),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Step {
+    Add(LineId, u64),
+    Set(LineId, u64),
+    Clear,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Save {
+    pub at: Time,
+    pub strength: Strength,
+    /// From when P1 no longer covers it.
+    pub excused: Option<Time>,
+}
+
+/// Something a client was shown.
+#[derive(Clone)]
+pub(crate) struct View<'h> {
+    pub by: Viewer<'h>,
+    pub start: Time,
+    pub end: Time,
+    /// None if degraded.
+    pub needs: Option<Strength>,
+    pub extent: Extent,
+    /// Sorted, each line once.
+    pub shown: Vec<(LineId, u64)>,
+    pub after: Vec<WriteId>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Viewer<'h> {
+    Read(OperationId),
+    FinalCopy(&'h str),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Extent {
+    Whole,
+    /// One moment, but not every line.
+    Page,
+    /// Every line, but not at one moment.
+    AllPages,
+}
+
+impl View<'_> {
+    pub fn quantity(&self, line: LineId) -> u64 {
+        self.shown.binary_search_by_key(&line, |&(line, _)| line).map_or(0, |i| self.shown[i].1)
+    }
+}
+
+impl<'h> Story<'h> {
+    pub fn new(
+        key: &'h Key,
+        mut operations: Vec<&'h Operation>,
+        copies: &[&'h FinalCopy],
+        n: u8,
+        excuses: &Excuses,
+        verdict: &mut Verdict,
+    ) -> Self {
+        let (names, writes, views, numbers) = Default::default();
+        let mut story = Self { key, names, writes, views, numbers };
+        operations.sort_by_key(|operation| (operation.start, operation.id));
+        let mut links = Links::default();
+        for operation in operations {
+            if story.add(operation, n, &mut links).is_none() {
+                let detail = "it ends too soon, or uses what no earlier answer on this key gave";
+                story.report(verdict, AnomalyKind::BadRecord, Some(operation.id), detail.into());
+            }
+        }
+        for (write, attempts) in story.writes.iter_mut().zip(&links.attempts) {
+            write.allow_for_faults(attempts, excuses, verdict);
+        }
+        story.add_copies(copies, verdict);
+        story
+    }
+
+    pub fn has_excused_writes(&self) -> bool {
+        self.writes.iter().flat_map(|write| &write.saves).any(|save| save.excused.is_some())
+    }
+
+    fn add(&mut self, operation: &'h Operation, n: u8, links: &mut Links<'h>) -> Option<()> {
+        let &Operation { id, start, end, .. } = operation;
+        (start < end).then_some(())?;
+        match (&operation.request, &operation.outcome) {
+            (_, Outcome::Rejected | Outcome::NotSent) => {}
+            (Request::Read(read), Outcome::Shown { contents, degraded, more }) => {
+                let mut after = Vec::new();
+                for &token in read.after.iter().filter(|_| !degraded) {
+                    let Source::Updated(write, _) = links.answer(token, start)? else {
+                        return None;
+                    };
+                    after.push(write);
+                }
+                let paged = *more || read.page.is_some();
+                let view = View {
+                    by: Viewer::Read(id),
+                    start,
+                    end,
+                    needs: (!degraded).then_some(n.saturating_sub(read.r) + 1),
+                    extent: if paged { Extent::Page } else { Extent::Whole },
+                    shown: self.number_all(contents),
+                    after,
+                };
+                let previous = match read.page {
+                    Some(page) => Some(links.answer(page, start)?),
+                    None => None,
+                };
+                links.answers.insert(id, (Source::View(self.views.len()), end));
+                if let Some(Source::View(previous)) = previous {
+                    links.previous_page.insert(self.views.len(), previous);
+                }
+                self.views.push(view);
+                if paged && !more {
+                    self.join_pages(links);
+                }
+            }
+            (Request::Read(_), _) => {}
+            (Request::Write(request), outcome) => {
+                let retried = request.idempotency_key.and_then(|key| links.retried.get(&key));
+                let write = retried.copied().unwrap_or(self.writes.len());
+                if retried.is_none() {
+                    let context = match request.context {
+                        Some(context) => Some(links.answer(context, start)?),
+                        None => None,
+                    };
+                    let steps = self.steps(&request.changes);
+                    self.writes.push(Edit { id, start, context, steps, times: 1, saves: vec![] });
+                    links.attempts.push(Vec::new());
+                    links.retried.extend(request.idempotency_key.map(|key| (key, write)));
+                }
+                links.attempts[write].push(operation);
+                if matches!(outcome, Outcome::Saved { .. }) {
+                    links.answers.insert(id, (Source::Updated(write, end), end));
+                }
+            }
+        }
+        Some(())
+    }
+
+    /// Adds one view for the last page and all those before it.
+    fn join_pages(&mut self, links: &Links) {
+        let mut page = self.views.len() - 1;
+        let mut all = View { extent: Extent::AllPages, ..self.views[page].clone() };
+        while let Some(&previous) = links.previous_page.get(&page) {
+            let view = &self.views[previous];
+            all.start = view.start;
+            all.needs = all.needs.zip(view.needs).map(|(a, b)| a.max(b));
+            all.after.retain(|write| view.after.contains(write));
+            all.shown.extend(&view.shown);
+            page = previous;
+        }
+        sum_repeats(&mut all.shown);
+        self.views.push(all);
+    }
+
+    fn add_copies(&mut self, copies: &[&'h FinalCopy], verdict: &mut Verdict) {
+        let first = self.views.len();
+        for copy in copies {
+            let shown = self.number_all(&copy.contents);
+            if self.views[first..].iter().any(|view| view.shown == shown) {
+                continue;
+            }
+            if let Some(other) = self.views.get(first) {
+                let differing = (shown.iter().chain(&other.shown))
+                    .find(|line| !(shown.contains(line) && other.shown.contains(line)));
+                let name = differing.map_or("", |&(line, _)| self.names[line]);
+                let detail = format!("{} and {} differ on {name:?}", copies[0].node, copy.node);
+                self.report(verdict, AnomalyKind::Diverged, None, detail);
+            }
+            self.views.push(View {
+                by: Viewer::FinalCopy(&copy.node),
+                start: Time::MAX - 1,
+                end: Time::MAX,
+                needs: Some(0),
+                extent: Extent::Whole,
+                shown,
+                after: Vec::new(),
+            });
+        }
+    }
+
+    fn steps(&mut self, changes: &'h [Change]) -> Vec<Step> {
+        let mut steps = Vec::new();
+        for change in changes {
+            match change {
+                Change::Add(item, units) => steps.push(Step::Add(self.number(item), *units)),
+                Change::Set(item, units) => steps.push(Step::Set(self.number(item), *units)),
+                Change::Remove(item) => steps.push(Step::Set(self.number(item), 0)),
+                Change::Clear | Change::Delete => steps.push(Step::Clear),
+                Change::Put(value) => steps.extend([Step::Clear, Step::Add(self.number(value), 1)]),
+            }
+        }
+        steps
+    }
+
+    fn number(&mut self, name: &'h str) -> LineId {
+        *self.numbers.entry(name).or_insert_with(|| {
+            self.names.push(name);
+            self.names.len() - 1
+        })
+    }
+
+    fn number_all(&mut self, contents: &'h Contents) -> Vec<(LineId, u64)> {
+        let present = contents.iter().filter(|(_, units)| *units > 0);
+        let mut shown = present.map(|(name, units)| (self.number(name), *units)).collect();
+        sum_repeats(&mut shown);
+        shown
+    }
+
+    fn report(
+        &self,
+        verdict: &mut Verdict,
+        kind: AnomalyKind,
+        operation: Option<OperationId>,
+        detail: String,
+    ) {
+        verdict.anomalies.push(Anomaly { kind, key: self.key.clone(), operation, detail });
+    }
+}
+
+impl Edit {
+    fn allow_for_faults(&mut self, attempts: &[&Operation], excuses: &Excuses, to: &mut Verdict) {
+        if attempts.len() > 1 && excuses.may_double(attempts) {
+            self.times = attempts.len() as u64;
+            to.coverage.retries_excused += 1;
+        } else if attempts.len() > 1 {
+            to.coverage.retries_held_to_once += 1;
+        }
+        for attempt in attempts {
+            if let (Request::Write(write), Outcome::Saved { degraded }) = (&attempt.request, &attempt.outcome)
+            {
+                let excused = excuses.may_be_lost_at(self.start, attempt.end, write.w);
+                to.coverage.excused_writes += u64::from(excused.is_some());
+                let strength = if *degraded { 0 } else { write.w };
+                self.saves.push(Save { at: attempt.end, strength, excused });
+            }
+        }
+    }
+}
+
+/// How operations refer to each other.
+#[derive(Default)]
+struct Links<'h> {
+    answers: HashMap<OperationId, (Source, Time)>,
+    previous_page: HashMap<ViewId, ViewId>,
+    retried: HashMap<u64, WriteId>,
+    attempts: Vec<Vec<&'h Operation>>,
+}
+
+impl Links<'_> {
+    fn answer(&self, id: OperationId, by: Time) -> Option<Source> {
+        self.answers.get(&id).filter(|(_, end)| *end <= by).map(|&(source, _)| source)
+    }
+}
+
+fn sum_repeats(shown: &mut Vec<(LineId, u64)>) {
+    shown.sort_unstable();
+    shown.dedup_by(|next, kept| {
+        let same = next.0 == kept.0;
+        kept.1 += if same { next.1 } else { 0 };
+        same
+    });
+}

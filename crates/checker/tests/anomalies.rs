@@ -1,0 +1,383 @@
+//! Small histories made by hand: each anomaly beside its nearest innocent twin.
+
+use cartwheel_checker::AnomalyKind::*;
+use cartwheel_checker::Change::{Clear, Delete};
+use cartwheel_checker::*;
+
+/// Builds a history of one key, one operation after another, a second apart.
+struct Script {
+    history: History,
+    key: Key,
+}
+
+const SAVED: Outcome = Outcome::Saved { degraded: false };
+const DEGRADED: Outcome = Outcome::Saved { degraded: true };
+
+fn cart() -> Script {
+    let setup = Setup { nodes: names("a b c d"), recovery: 0, ..Setup::default() };
+    Script { history: History { setup, ..History::default() }, key: Key::Cart("k".into()) }
+}
+
+fn object() -> Script {
+    Script { key: Key::Object("k".into()), ..cart() }
+}
+
+fn names(list: &str) -> Vec<String> {
+    list.split_whitespace().map(String::from).collect()
+}
+
+/// `"mug=2 cup"` is two mugs and a cup.
+fn contents(list: &str) -> Contents {
+    let line = |line: &str| match line.split_once('=') {
+        Some((name, units)) => (name.into(), units.parse().unwrap()),
+        None => (line.into(), 1),
+    };
+    list.split_whitespace().map(line).collect()
+}
+
+fn add(item: &str, units: u64) -> Change {
+    Change::Add(item.into(), units)
+}
+
+fn set(item: &str, units: u64) -> Change {
+    Change::Set(item.into(), units)
+}
+
+fn remove(item: &str) -> Change {
+    Change::Remove(item.into())
+}
+
+fn put(value: &str) -> Change {
+    Change::Put(value.into())
+}
+
+impl Script {
+    fn now(&self) -> Time {
+        (self.history.operations.len() as u64 + 1) * SECOND
+    }
+
+    fn push(&mut self, request: Request, outcome: Outcome) -> OperationId {
+        let (id, start) = (self.history.operations.len() as u64, self.now());
+        let (coordinator, key, end) = ("a".into(), self.key.clone(), start + SECOND / 2);
+        self.history.operations.push(Operation { id, coordinator, key, start, end, request, outcome });
+        id
+    }
+
+    fn send(&mut self, context: Option<u64>, changes: &[Change], outcome: Outcome) -> OperationId {
+        let write = Write { w: 2, context, idempotency_key: None, changes: changes.to_vec() };
+        self.push(Request::Write(write), outcome)
+    }
+
+    fn blind(&mut self, change: Change) -> OperationId {
+        self.send(None, &[change], SAVED)
+    }
+
+    fn edit(&mut self, context: OperationId, change: Change) -> OperationId {
+        self.send(Some(context), &[change], SAVED)
+    }
+
+    fn attempt(&mut self, change: Change, outcome: Outcome) {
+        let write = Write { w: 2, context: None, idempotency_key: Some(7), changes: vec![change] };
+        self.push(Request::Write(write), outcome);
+    }
+
+    fn ask(&mut self, read: Read, shown: &str, degraded: bool, more: bool) -> OperationId {
+        self.push(Request::Read(read), Outcome::Shown { contents: contents(shown), degraded, more })
+    }
+
+    fn read(&mut self, shown: &str) -> OperationId {
+        self.ask(quorum(), shown, false, false)
+    }
+
+    /// From now until further notice.
+    fn fault(&mut self, kind: FaultKind) {
+        self.history.faults.push(Fault { start: self.now() - 1, end: Time::MAX, kind });
+    }
+
+    fn lose_disk(&mut self, node: &str, since: Time) {
+        self.fault(FaultKind::DiskLost { node: node.into(), since });
+    }
+
+    fn found(&self) -> Vec<AnomalyKind> {
+        check(&self.history).anomalies.iter().map(|anomaly| anomaly.kind).collect()
+    }
+
+    fn with(&self, more: impl FnOnce(&mut Script)) -> Vec<AnomalyKind> {
+        let mut script = Script { history: self.history.clone(), key: self.key.clone() };
+        more(&mut script);
+        script.found()
+    }
+
+    fn if_read(&self, shown: &str) -> Vec<AnomalyKind> {
+        self.with(|script| _ = script.read(shown))
+    }
+
+    fn if_left(&self, copies: &[&str]) -> Vec<AnomalyKind> {
+        self.with(|script| {
+            for (node, copy) in names("a b c").into_iter().zip(copies) {
+                script.history.copies.push(FinalCopy {
+                    key: self.key.clone(),
+                    node,
+                    contents: contents(copy),
+                });
+            }
+        })
+    }
+
+    /// The quantities of mugs that a read could show now without an alarm.
+    fn mugs_allowed(&self) -> Vec<u64> {
+        (0..20).filter(|units| self.if_read(&format!("mug={units}")).is_empty()).collect()
+    }
+}
+
+fn quorum() -> Read {
+    Read { r: 2, ..Read::default() }
+}
+
+#[test]
+fn a_saved_write_must_be_there_at_the_end_even_if_it_was_degraded() {
+    let mut s = cart();
+    s.send(None, &[add("mug", 2)], DEGRADED);
+    assert_eq!(s.if_read(""), []);
+    assert_eq!(s.if_left(&["mug=2"]), []);
+    assert_eq!(s.if_left(&[""]), [LostWrite]);
+    assert_eq!(s.if_left(&["mug=1"]), [LostWrite]);
+}
+
+#[test]
+fn a_write_is_excused_only_once_w_disks_are_gone() {
+    let mut s = cart();
+    s.lose_disk("c", 0);
+    s.blind(add("mug", 1));
+    s.lose_disk("a", 0);
+    s.lose_disk("a", 0);
+    assert_eq!(s.if_left(&[""]), [LostWrite]);
+    let (recent, missed) = (s.now(), s.with(|s| (s.read(""), s.lose_disk("b", 0)).1));
+    assert_eq!(missed, [LostWrite], "a later loss is no excuse");
+    s.read("mug");
+    assert_eq!(s.with(|s| (s.lose_disk("b", recent), s.read("")).0), [LostWrite]);
+    assert_eq!(s.with(|s| (s.lose_disk("b", 0), s.read("")).0), []);
+    s.history.repaired.push(recent);
+    assert_eq!(s.with(|s| (s.lose_disk("b", 0), s.lose_disk("c", 0), s.read("")).0), [LostWrite]);
+}
+
+#[test]
+fn an_unconfirmed_write_may_come_and_go() {
+    let mut s = cart();
+    s.send(None, &[add("mug", 1)], Outcome::Unanswered);
+    s.read("");
+    s.read("mug");
+    s.read("");
+    assert_eq!(s.if_left(&["mug"]), []);
+    assert_eq!(s.if_left(&[""]), []);
+}
+
+#[test]
+fn a_stale_read_must_say_so_unless_its_quorum_is_too_small() {
+    let mut s = cart();
+    s.blind(add("mug", 1));
+    let then = |read, degraded| s.with(|s| _ = (s.ask(read, "", degraded, false), s.read("mug")));
+    assert_eq!(then(quorum(), false), [StaleRead]);
+    assert_eq!(then(quorum(), true), []);
+    assert_eq!(then(Read { r: 1, ..quorum() }, false), []);
+    assert_eq!(then(Read { strict: true, ..quorum() }, true), [StrictButDegraded]);
+}
+
+#[test]
+fn a_read_that_overlaps_a_write_may_miss_it() {
+    let mut s = cart();
+    s.blind(add("mug", 1));
+    s.history.operations[0].end += SECOND;
+    assert_eq!(s.mugs_allowed(), [0, 1]);
+}
+
+#[test]
+fn a_token_binds_any_read_that_is_not_degraded() {
+    let mut s = cart();
+    let token = s.send(None, &[add("mug", 1)], DEGRADED);
+    let read = Read { r: 1, after: vec![token], ..quorum() };
+    assert_eq!(s.with(|s| _ = (s.ask(read.clone(), "", false, false), s.read("mug"))), [StaleRead]);
+    assert_eq!(s.with(|s| _ = s.ask(read.clone(), "", true, false)), []);
+}
+
+#[test]
+fn a_deleted_version_stays_deleted() {
+    let mut s = object();
+    s.blind(put("v1"));
+    let context = s.read("v1");
+    s.edit(context, Delete);
+    assert_eq!(s.if_left(&[""]), []);
+    assert_eq!(s.if_left(&["v1"]), [Revived]);
+    assert_eq!(s.if_read("v1"), [Revived]);
+}
+
+#[test]
+fn a_delete_buries_ancestors_that_unconfirmed_writes_replaced() {
+    let mut s = object();
+    s.blind(put("v1"));
+    for (old, new) in [("v1", "v2"), ("v2", "v3")] {
+        let context = s.read(old);
+        s.send(Some(context), &[put(new)], Outcome::Unanswered);
+    }
+    assert_eq!(s.if_left(&["v1"]), []);
+    assert_eq!(s.with(|s| _ = s.ask(quorum(), "v1 v3", true, false)), [Revived]);
+    let context = s.read("v3");
+    s.edit(context, Delete);
+    assert_eq!(s.if_left(&["v1"]), [Revived]);
+}
+
+#[test]
+fn a_write_replaces_its_context_and_nothing_else() {
+    let mut s = object();
+    s.blind(put("v1"));
+    let context = s.read("v1");
+    s.blind(put("other"));
+    let updated = s.edit(context, put("v2"));
+    assert_eq!(s.if_left(&["other v2"]), []);
+    assert_eq!(s.if_left(&["v2"]), [ReplacedUnseen]);
+    s.edit(updated, put("v3"));
+    assert_eq!(s.if_left(&["other v3"]), []);
+    assert_eq!(s.if_left(&["v3"]), [ReplacedUnseen]);
+    assert_eq!(s.if_left(&["other v2 v3"]), [Revived]);
+}
+
+#[test]
+fn pages_show_each_version_once_and_cover_only_themselves() {
+    let mut s = object();
+    for value in ["v1", "v2", "v3"] {
+        s.blind(put(value));
+    }
+    let first = s.ask(quorum(), "v1", false, true);
+    let next = Read { page: Some(first), ..quorum() };
+    let then = |shown| s.with(|s| _ = s.ask(next.clone(), shown, false, false));
+    assert_eq!(then("v2 v3"), []);
+    assert_eq!(then("v3"), [LostWrite]);
+    assert_eq!(then("v1 v2 v3"), [CountedTwice]);
+    s.edit(first, Delete);
+    assert_eq!(s.if_left(&["v2 v3"]), []);
+    assert_eq!(s.if_left(&["v3"]), [ReplacedUnseen]);
+}
+
+#[test]
+fn a_remove_beside_an_add_leaves_the_add() {
+    let mut s = cart();
+    s.blind(add("mug", 3));
+    let context = s.read("mug=3");
+    s.blind(add("mug", 1));
+    s.edit(context, remove("mug"));
+    assert_eq!(s.mugs_allowed(), [1]);
+    s.edit(context, Clear);
+    assert_eq!(s.mugs_allowed(), [1]);
+}
+
+#[test]
+fn two_devices_that_lower_agree_and_two_that_raise_sum() {
+    for (to, leaves) in [(2, 2), (4, 5)] {
+        let mut s = cart();
+        s.blind(add("mug", 3));
+        for context in [s.read("mug=3"), s.read("mug=3")] {
+            s.edit(context, set("mug", to));
+        }
+        assert_eq!(s.mugs_allowed(), [leaves]);
+    }
+}
+
+#[test]
+fn a_quiet_read_makes_a_shared_line_exact_again() {
+    let mut s = cart();
+    s.blind(add("mug", 5));
+    let phone = s.read("mug=5");
+    s.blind(add("mug", 2));
+    let laptop = s.read("mug=7");
+    s.edit(phone, set("mug", 3));
+    s.edit(laptop, set("mug", 6));
+    assert_eq!(s.mugs_allowed(), [4, 5]);
+    s.read("mug=5");
+    s.blind(add("mug", 1));
+    assert_eq!(s.mugs_allowed(), [6]);
+}
+
+#[test]
+fn a_saved_set_keeps_units_whose_add_was_never_confirmed() {
+    let mut s = cart();
+    s.send(None, &[add("mug", 3)], Outcome::Unanswered);
+    let context = s.read("mug=3");
+    s.edit(context, set("mug", 2));
+    assert_eq!(s.mugs_allowed(), [2]);
+}
+
+#[test]
+fn the_changes_of_one_request_apply_together() {
+    let mut s = cart();
+    s.blind(add("old", 1));
+    let context = s.read("old");
+    s.send(Some(context), &[remove("old"), add("mug", 1), add("cup", 1)], Outcome::Unanswered);
+    assert_eq!(s.if_read("old"), []);
+    assert_eq!(s.if_read("mug cup"), []);
+    assert_eq!(s.if_read("mug"), [LostWrite]);
+    assert_eq!(s.if_read("old mug cup"), [Revived]);
+}
+
+#[test]
+fn a_retry_applies_once_through_one_crash_but_not_two() {
+    let mut s = cart();
+    s.fault(FaultKind::Down("a".into()));
+    s.attempt(add("mug", 1), Outcome::Unanswered);
+    s.attempt(add("mug", 1), SAVED);
+    assert_eq!(s.mugs_allowed(), [1]);
+    assert_eq!(s.if_read("mug=2"), [CountedTwice]);
+    s.history.faults.push(Fault { start: 0, end: Time::MAX, kind: FaultKind::Paused("b".into()) });
+    assert_eq!(s.mugs_allowed(), [1, 2]);
+}
+
+#[test]
+fn a_split_excuses_a_double_only_if_the_attempts_need_not_have_met() {
+    for (first, allowed) in [(DEGRADED, &[1, 2][..]), (SAVED, &[1])] {
+        let mut s = cart();
+        s.fault(FaultKind::Cut { from: names("a"), to: names("b") });
+        s.attempt(add("mug", 1), first);
+        s.attempt(add("mug", 1), SAVED);
+        assert_eq!(s.mugs_allowed(), allowed);
+    }
+}
+
+#[test]
+fn nothing_comes_from_nowhere_or_from_the_future() {
+    let mut s = cart();
+    s.send(None, &[add("cup", 1)], Outcome::NotSent);
+    assert_eq!(s.if_read("cup"), [NeverWritten]);
+    s.read("mug");
+    s.blind(add("mug", 1));
+    assert_eq!(s.found(), [NeverWritten]);
+}
+
+#[test]
+fn a_refusal_needs_fewer_than_w_reachable_nodes() {
+    let mut s = cart();
+    let refuse = |s: &mut Script| _ = s.send(None, &[add("mug", 1)], Outcome::Refused);
+    s.fault(FaultKind::Down("b".into()));
+    s.fault(FaultKind::Cut { from: names("c"), to: names("a") });
+    assert_eq!(s.with(refuse), [WronglyRefused]);
+    let hang = |s: &mut Script| {
+        s.send(None, &[add("mug", 1)], Outcome::Unanswered);
+        s.history.operations[0].end += s.history.setup.patience;
+    };
+    assert_eq!(s.with(hang), [WronglyRefused]);
+    s.fault(FaultKind::DiskFailing("a".into()));
+    assert_eq!(s.with(refuse), []);
+    assert_eq!(s.with(|s| _ = s.send(None, &[add("mug", 1)], Outcome::Rejected)), [WronglyRefused]);
+}
+
+#[test]
+fn owners_must_agree_even_about_unconfirmed_writes() {
+    let mut s = cart();
+    s.send(None, &[add("mug", 1)], Outcome::Unanswered);
+    assert_eq!(s.if_left(&["mug", "mug", ""]), [Diverged]);
+}
+
+#[test]
+fn a_context_from_nowhere_is_the_recorders_fault() {
+    let mut s = cart();
+    s.edit(99, Clear);
+    assert_eq!(s.found(), [BadRecord]);
+}

@@ -1,0 +1,162 @@
+//! `cartwheel status` and `cartwheel ring`.
+
+use std::collections::HashSet;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use cartwheel_admin::api::{Datacenter, Flow, Level, Node, Overview, State, WorkKind};
+use console::style;
+use serde_json::json;
+
+use crate::client::Connection;
+use crate::progress::{self, Progress};
+use crate::text::{bytes, count, harmless, or_dash, table};
+
+/// A data center with more nodes than this is shown as one line, and those that need attention.
+const MOST_LISTED: usize = 12;
+/// In a large, busy cluster some node always holds a passing hint. After this long, `--wait` overlooks
+/// the hints of a node that it has seen settled: they are newer than whatever is being waited out.
+const STRICTNESS: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Status {
+    /// List every node, however many there are
+    #[arg(long)]
+    all: bool,
+    /// First wait until every node is up and settled
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Status {
+    pub fn run(self) -> Result<()> {
+        use WorkKind::{CatchingUp, Hints, MovingIn, MovingOut};
+        let client = self.connection.open()?;
+        let (began, mut have_settled) = (Instant::now(), HashSet::new());
+        let overview = progress::watch(&client, &[Hints, CatchingUp, MovingIn, MovingOut], |overview| {
+            let settled = overview.nodes().filter(|node| node.state == State::Settled);
+            have_settled.extend(settled.map(|node| node.name.clone()));
+            let will_do = |node: &Node| match node.state {
+                State::HoldingHints => began.elapsed() > STRICTNESS && have_settled.contains(&node.name),
+                state => state == State::Settled,
+            };
+            let is_settled = overview.rings_agree && overview.nodes().all(will_do);
+            if is_settled || !self.wait { Progress::Done } else { Progress::Working }
+        })?;
+        self.connection.show(&overview, |overview| self.print(overview));
+        Ok(())
+    }
+
+    fn print(&self, overview: &Overview) {
+        let Overview { node, shape, health, .. } = overview;
+        let headline = match health.level {
+            Level::Settled => style("Settled.").green(),
+            Level::Settling => style("Settling.").blue(),
+            Level::Impaired => style("Impaired, still serving.").yellow(),
+            Level::Failing => style("Failing.").red(),
+        };
+        say!("{} {}\n", headline.bold(), health.reasons.join(" "));
+
+        let rows = overview.datacenters.iter().flat_map(|dc| {
+            let is_brief = !self.all && dc.nodes.len() > MOST_LISTED;
+            let mut nodes: Vec<_> = dc.nodes.iter().collect();
+            if is_brief {
+                nodes.retain(|node| node.state != State::Settled);
+                nodes.sort_by_key(|node| node.state);
+                nodes.truncate(MOST_LISTED);
+            }
+            is_brief.then(|| summary_row(dc)).into_iter().chain(nodes.into_iter().map(node_row))
+        });
+        let heading = ["NODE", "STATE", ">ROWS", ">DISK", ">HINTS", ">READS/S", ">P99", ">WRITES/S", ">P99"];
+        say!("{}\n", table(heading, rows));
+
+        for work in overview.work.iter().filter(|work| work.left > 0) {
+            say!("{}", progress::describe(work));
+        }
+        for hot in overview.hot_keys.iter().take(3) {
+            say!("Hot {}: {}, about {}/s", hot.space, harmless(&hot.key), count(hot.per_second as u64));
+        }
+        say!(
+            "Cluster {}, N={} R={} W={}, seen from {node}.",
+            shape.cluster,
+            shape.replicas,
+            shape.r,
+            shape.w
+        );
+    }
+}
+
+fn node_row(node: &Node) -> [String; 9] {
+    let state = match node.state {
+        State::Unreachable => style("unreachable").red(),
+        State::DiskFailed => style("disk failed").red(),
+        State::Leaving => style("leaving").magenta(),
+        State::Moving => style("moving").magenta(),
+        State::CatchingUp => style("catching up").blue(),
+        State::HoldingHints => style("holding hints").yellow(),
+        State::Settled => style("settled").green(),
+    };
+    row(
+        node.name.clone(),
+        state.to_string(),
+        std::slice::from_ref(node),
+        [&node.load.reads, &node.load.writes],
+    )
+}
+
+fn summary_row(dc: &Datacenter) -> [String; 9] {
+    let settled = dc.nodes.iter().filter(|node| node.state == State::Settled).count();
+    let state = format!("{settled} of {} settled", dc.nodes.len());
+    row(format!("all of {}", dc.name), state, &dc.nodes, [&dc.load.reads, &dc.load.writes])
+}
+
+fn row(name: String, state: String, nodes: &[Node], flows: [&Flow; 2]) -> [String; 9] {
+    let vitals = || nodes.iter().flat_map(|node| &node.vitals);
+    let known = |text| or_dash(vitals().next().map(|_| text));
+    let rows = known(count(vitals().map(|vitals| vitals.rows).sum::<u64>()));
+    let disk = known(bytes(vitals().map(|vitals| vitals.disk_bytes).sum()));
+    let hints = known(count(vitals().map(|vitals| vitals.backlog.hints).sum::<u64>()));
+    let [reads, writes] = flows.map(|flow| known(count(flow.per_second.ceil() as u64)));
+    let [read_p99, write_p99] = flows.map(|flow| or_dash(flow.p99_ms.map(|ms| format!("{ms:.1} ms"))));
+    [name, state, rows, disk, hints, reads, read_p99, writes, write_p99]
+}
+
+#[derive(clap::Args)]
+pub struct Ring {
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Ring {
+    pub fn run(self) -> Result<()> {
+        let overview = self.connection.open()?.overview()?;
+        let Overview { shape, datacenters, by_owners_up, .. } = &overview;
+        let shares = || datacenters.iter().flat_map(|dc| dc.nodes.iter().map(move |node| (dc, node)));
+        let nodes: Vec<_> = shares()
+            .map(|(dc, node)| json!({"name": node.name, "dc": dc.name, "partitions": node.partitions}))
+            .collect();
+        let ring = json!({"partitions": shape.partitions, "nodes": nodes, "by_owners_up": by_owners_up});
+        self.connection.show(&ring, |_| {
+            let fullest = overview.nodes().map(|node| node.partitions).max().unwrap_or(0).max(1);
+            let rows = shares().map(|(dc, node)| {
+                let share = format!("{:.1}%", 100.0 * node.partitions as f64 / shape.partitions as f64);
+                let bar = "━".repeat((30 * node.partitions).div_ceil(fullest));
+                [
+                    dc.name.clone(),
+                    node.name.clone(),
+                    node.http_addr.clone(),
+                    count(node.partitions),
+                    share,
+                    bar,
+                ]
+            });
+            say!("{}\n", table(["DC", "NODE", "HTTP", ">PARTITIONS", ">OF KEYS", ""], rows));
+            for (up, partitions) in by_owners_up.iter().enumerate().rev().filter(|(_, found)| **found > 0) {
+                say!("{} partitions have {up} of {} owners up.", count(*partitions), shape.replicas);
+            }
+        });
+        Ok(())
+    }
+}
