@@ -18,7 +18,7 @@ use super::extract::{self, CartKey, IDEMPOTENCY_KEY, Query};
 use super::parameters::{KeyPath, ReadQuery, WriteHeaders, WriteQuery};
 use super::{Problem, Receipt, large_json, save};
 use crate::check::{self, Checker, Wrong};
-use crate::doors::Shared;
+use crate::listener::Shared;
 use crate::store::Store;
 
 pub const PREFIX: &str = "/v1/carts/";
@@ -70,7 +70,7 @@ pub async fn read_cart(
 ) -> Result<Response, Problem> {
     let store = &shared.store;
     let found = store.read(query.read(&store.checker, key.clone())?).await?;
-    Ok(large_json(shared.share(), &Cart::new(store, &key, &found)))
+    Ok(large_json(shared.memory_permit(), &Cart::new(store, &key, &found)))
 }
 
 /// Change a cart
@@ -161,7 +161,7 @@ enum Shape {
         #[schema(minimum = 1, maximum = 1_000_000)]
         quantity: u32,
     },
-    /// Turns the quantity that the context saw into this one.
+    /// KeyOrder the quantity that the context saw into this one.
     Set {
         #[schema(max_length = 1024)]
         item: String,

@@ -20,31 +20,38 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tower_service::Service;
 
 use super::guard::Caller;
-use super::{Problem, problem, shortcut};
-use crate::bounds::{Move, Rejection, Share, Watch};
+use super::{Problem, fast_path, problem};
+use crate::auth::Role;
 use crate::check::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES, Wrong};
-use crate::doors::{Shared, Stop, Stream};
-use crate::tokens::Role;
+use crate::limits::{IdleTimer, MemoryPermit, Rejection, WaitingOn};
+use crate::listener::{Shared, Stop, Stream};
 
 /// A request's line and headers: room for the context of an object with very many versions.
 const MAX_HEAD_BYTES: usize = 256 << 10;
 
-pub async fn converse(stream: &mut dyn Stream, router: Router, shared: &Shared, watch: &Watch, stop: &Stop) {
-    if let Ok(Some(unread)) = shortcut::converse(stream, shared, watch, stop).await {
-        let stream = Watched { unread: unread.into(), stream, watch, head_bytes: 0, share: shared.share() };
+pub async fn serve_connection(
+    stream: &mut dyn Stream,
+    router: Router,
+    shared: &Shared,
+    watch: &IdleTimer,
+    stop: &Stop,
+) {
+    if let Ok(Some(unread)) = fast_path::serve_connection(stream, shared, watch, stop).await {
+        let stream =
+            Watched { unread: unread.into(), stream, watch, head_bytes: 0, share: shared.memory_permit() };
         // Boxed, so that connections which never need it stay small.
-        Box::pin(converse_in_full(stream, router, shared, stop)).await;
+        Box::pin(serve_with_hyper(stream, router, shared, stop)).await;
     }
 }
 
-async fn converse_in_full(stream: Watched<'_>, router: Router, shared: &Shared, stop: &Stop) {
+async fn serve_with_hyper(stream: Watched<'_>, router: Router, shared: &Shared, stop: &Stop) {
     let watch = stream.watch;
     let service = service_fn(|request| {
         let router = router.clone();
         async move {
-            watch.set(Move::Node);
+            watch.set(WaitingOn::Node);
             let response = respond(shared, router, request).await;
-            watch.set(Move::Client);
+            watch.set(WaitingOn::Client);
             Ok::<_, Infallible>(response)
         }
     });
@@ -93,7 +100,7 @@ async fn route(
     }
     let (head, body) = request.into_parts();
     let (body, _share) = if body.is_end_stream() || role.is_none() {
-        (Bytes::new(), shared.share())
+        (Bytes::new(), shared.memory_permit())
     } else {
         let limit =
             if head.uri.path().starts_with("/v1/objects/") { MAX_VALUE_BYTES } else { MAX_REQUEST_BYTES };
@@ -104,7 +111,11 @@ async fn route(
 }
 
 /// Keep the share for as long as the bytes, or anything made of them, are in use.
-async fn read_body(shared: &Shared, mut body: Incoming, limit: usize) -> Result<(Bytes, Share), Problem> {
+async fn read_body(
+    shared: &Shared,
+    mut body: Incoming,
+    limit: usize,
+) -> Result<(Bytes, MemoryPermit), Problem> {
     let too_large = || {
         shared.meters.count(Rejection::TooLarge);
         let detail =
@@ -115,7 +126,7 @@ async fn read_body(shared: &Shared, mut body: Incoming, limit: usize) -> Result<
     if declared.is_some_and(|length| length > limit) {
         return Err(too_large());
     }
-    let mut share = shared.share();
+    let mut share = shared.memory_permit();
     share.wait_to_hold(declared.unwrap_or(limit)).await;
     let collect = async {
         let mut bytes = Vec::with_capacity(declared.unwrap_or_default());
@@ -149,13 +160,13 @@ pub fn too_many_connections() -> String {
 
 /// Tells the watch when a request has begun to arrive, and whether a response is being taken.
 struct Watched<'a> {
-    /// Taken from the stream already, by the shortcut.
+    /// Taken from the stream already, by the fast path.
     unread: Bytes,
     stream: &'a mut dyn Stream,
-    watch: &'a Watch,
+    watch: &'a IdleTimer,
     /// How much has been read of a request that no handler has yet. A long one draws on the budget.
     head_bytes: usize,
-    share: Share,
+    share: MemoryPermit,
 }
 
 impl AsyncRead for Watched<'_> {
@@ -166,8 +177,8 @@ impl AsyncRead for Watched<'_> {
         } else {
             into.put_slice(&this.unread.split_to(this.unread.len().min(into.remaining())));
         }
-        if !this.watch.is(Move::Node) {
-            this.watch.set(Move::Client);
+        if !this.watch.is(WaitingOn::Node) {
+            this.watch.set(WaitingOn::Client);
             this.head_bytes += into.filled().len() - before;
         }
         Poll::Ready(if this.share.try_hold(this.head_bytes) {
@@ -191,8 +202,8 @@ impl AsyncWrite for Watched<'_> {
         let poll = Pin::new(&mut *self.stream).poll_write_vectored(cx, parts);
         self.head_bytes = 0;
         self.share.hold(0);
-        if !self.watch.is(Move::Node) {
-            self.watch.set(if poll.is_ready() { Move::Nobody } else { Move::Client });
+        if !self.watch.is(WaitingOn::Node) {
+            self.watch.set(if poll.is_ready() { WaitingOn::Nobody } else { WaitingOn::Client });
         }
         poll
     }

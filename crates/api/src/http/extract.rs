@@ -13,7 +13,7 @@ use cartwheel_ring::{Key, Space};
 
 use super::Problem;
 use crate::check::{self, Checker, Wrong};
-use crate::doors::Shared;
+use crate::listener::Shared;
 
 /// The last segment of the path. The framework's own extractor would refuse a key that is not UTF-8.
 pub struct CartKey(pub Key);

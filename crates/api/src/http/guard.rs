@@ -12,10 +12,10 @@ use axum::http::{HeaderValue, Method, Request, StatusCode};
 
 use super::{Problem, READY_PATH};
 use crate::Options;
-use crate::bounds::Rejection;
-use crate::doors::Shared;
+use crate::auth::{Proof, Role};
+use crate::limits::Rejection;
+use crate::listener::Shared;
 use crate::options::split;
-use crate::tokens::{Proof, Role};
 
 /// The parts of a request that say who wants what.
 pub struct Caller<'a> {

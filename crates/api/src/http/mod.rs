@@ -3,12 +3,12 @@
 mod carts;
 mod connection;
 mod extract;
+mod fast_path;
 mod guard;
 mod objects;
 mod parameters;
 mod plain;
 mod problem;
-mod shortcut;
 
 use std::sync::Arc;
 
@@ -29,15 +29,15 @@ use utoipa_axum::routes;
 
 pub(crate) use self::carts::decode_write;
 pub use self::carts::items;
-pub(crate) use self::connection::{converse, too_many_connections};
+pub(crate) use self::connection::{serve_connection, too_many_connections};
 pub use self::extract::{CartKey, ObjectKey};
 pub(crate) use self::extract::{Query, key_in};
 pub use self::objects::{Version, versions};
 pub(crate) use self::plain::Plain;
 pub use self::problem::Problem;
-use crate::bounds::Share;
 pub use crate::check::{decode_page, encode_page};
-use crate::doors::Shared;
+use crate::limits::MemoryPermit;
+use crate::listener::Shared;
 use crate::store::Store;
 
 #[derive(OpenApi)]
@@ -107,7 +107,7 @@ impl Receipt {
 }
 
 /// An answer that may be large, and so counts against the budget until the client has taken it.
-fn large_json(share: Share, answer: &impl Serialize) -> Response {
+fn large_json(share: MemoryPermit, answer: &impl Serialize) -> Response {
     let body = share.cover(serde_json::to_vec(answer).expect("an answer is plain data"));
     ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], Body::from(body)).into_response()
 }

@@ -16,9 +16,9 @@ use utoipa::ToSchema;
 use super::extract::{self, IDEMPOTENCY_KEY, ObjectKey, Query};
 use super::parameters::{KeyPath, ReadQuery, WriteHeaders, WriteQuery};
 use super::{Problem, Receipt, large_json, save};
-use crate::bounds::PAGE_GUESS_BYTES;
 use crate::check::encode_page;
-use crate::doors::Shared;
+use crate::limits::PAGE_GUESS_BYTES;
+use crate::listener::Shared;
 
 #[derive(Serialize, ToSchema)]
 pub struct Page {
@@ -64,7 +64,7 @@ pub async fn read_object(
     query: Query,
 ) -> Result<Response, Problem> {
     let store = &shared.store;
-    let (read, mut share) = (query.read(&store.checker, key.clone())?, shared.share());
+    let (read, mut share) = (query.read(&store.checker, key.clone())?, shared.memory_permit());
     share.wait_to_hold(PAGE_GUESS_BYTES).await;
     let found = store.read(read).await?;
     let page = Page {

@@ -5,8 +5,8 @@ use super::cluster::Question;
 use super::hashes::{self, HashCommand};
 use super::reply::Reply;
 use super::{own, quote, syntax};
+use crate::auth::Role;
 use crate::check::{Checker, Wrong};
-use crate::tokens::Role;
 
 /// The words after a command's name.
 pub type Args<'a> = &'a [&'a [u8]];

@@ -19,9 +19,9 @@ use super::frame::{Frame, NoFrame};
 use super::pipeline::Pipeline;
 use super::reply::{Protocol, Reply};
 use super::session::Session;
-use crate::bounds::{BUDGET_RETRY, Move, Share, Watch};
 use crate::check::MAX_REQUEST_BYTES;
-use crate::doors::{Shared, Stream};
+use crate::limits::{BUDGET_RETRY, IdleTimer, MemoryPermit, WaitingOn};
+use crate::listener::{Shared, Stream};
 
 const READ_BYTES: usize = 16 << 10;
 const KEPT_OUTPUT_BYTES: usize = 48 << 10;
@@ -29,17 +29,17 @@ const MAX_DEPTH: usize = 1024;
 /// Generous, since some clients send a whole pipeline before they read any of its replies.
 const MAX_HELD_BYTES: usize = 16 << 20;
 
-pub async fn converse(
+pub async fn serve_connection(
     stream: &mut dyn Stream,
     shared: &Shared,
-    watch: &Watch,
+    watch: &IdleTimer,
     stopping: impl Future<Output = ()>,
 ) {
     let mut connection = Connection {
         stream,
         watch,
         session: Session::new(shared),
-        share: shared.share(),
+        share: shared.memory_permit(),
         input: BytesMut::new(),
         needed: 1,
         has_large_room: false,
@@ -60,9 +60,9 @@ pub async fn converse(
 
 struct Connection<'a> {
     stream: &'a mut dyn Stream,
-    watch: &'a Watch,
+    watch: &'a IdleTimer,
     session: Session<'a>,
-    share: Share,
+    share: MemoryPermit,
 
     input: BytesMut,
     /// The least that `input` must hold for there to be a whole command in it.
@@ -100,9 +100,9 @@ impl Connection<'_> {
         let is_stranger = self.session.role().is_none();
         let is_mid_command = lacks_input && !self.input.is_empty() && self.retry.is_none();
         self.watch.set(if is_stranger || is_mid_command || !is_flushed {
-            Move::Client
+            WaitingOn::Client
         } else {
-            Move::Nobody
+            WaitingOn::Nobody
         });
         if (has_started || has_written) && !is_stranger {
             self.watch.restart();

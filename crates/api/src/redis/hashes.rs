@@ -13,9 +13,9 @@ use cartwheel_ring::{Key, Space};
 
 use super::ask::{Ask, Shape};
 use super::commands::{Args, Parsed, Work, wrong_arity};
+use super::key_order::{Access, Turn};
 use super::reply::Reply;
 use super::syntax;
-use super::turns::{Access, Turn};
 use crate::check::{self, Checker, MAX_CHANGES, MAX_QUANTITY, Wrong};
 use crate::store::{Failure, Store};
 

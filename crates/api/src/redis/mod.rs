@@ -12,14 +12,14 @@ mod commands;
 mod connection;
 mod frame;
 mod hashes;
+mod key_order;
 mod own;
 mod pipeline;
 mod reply;
 mod session;
-mod turns;
 
 pub use commands::Spec;
-pub use connection::converse;
+pub use connection::serve_connection;
 pub use frame::{Frame, Limits};
 
 use crate::check::Wrong;

@@ -24,9 +24,9 @@ use super::ask::{Ask, Shape};
 use super::cluster::MAP_GUESS_BYTES;
 use super::commands::Work;
 use super::hashes::HashCommand;
+use super::key_order::{Access, KeyOrder, Turn};
 use super::reply::{Protocol, Reply};
-use super::turns::{Access, Turn, Turns};
-use crate::bounds::PAGE_GUESS_BYTES;
+use crate::limits::PAGE_GUESS_BYTES;
 use crate::store::{Failure, Store};
 
 /// What a command takes while it is under way, apart from its words and its reply.
@@ -40,7 +40,7 @@ const ROOMS_IN_A_TURN: usize = 64;
 
 pub struct Pipeline<'a> {
     store: &'a Store,
-    turns: Turns,
+    turns: KeyOrder,
     places: VecDeque<Queued>,
     /// The next command's number, once the client has asked for its replies in any order.
     next_number: Option<u64>,

@@ -5,10 +5,10 @@ use super::frame::{Limits, NoFrame};
 use super::pipeline::Pipeline;
 use super::reply::{Protocol, Reply};
 use super::{quote, syntax};
-use crate::bounds::Rejection;
+use crate::auth::{Proof, Role};
 use crate::check::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES, Wrong};
-use crate::doors::Shared;
-use crate::tokens::{Proof, Role};
+use crate::limits::Rejection;
+use crate::listener::Shared;
 
 /// The Redis whose replies ours are shaped after. Clients pick their features by it.
 const REDIS_VERSION: &str = "7.0.0";

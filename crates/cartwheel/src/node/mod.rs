@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cartwheel_api::Doors;
+use cartwheel_api::Listeners;
 use cartwheel_ring::Member;
 use cartwheel_runtime::{ClusterFile, Driver, FoundingNote, Handle, Parts, Rhythm, Sockets};
 use cartwheel_storage::{Identity, Storage};
@@ -37,8 +37,8 @@ pub fn run(args: Args) -> Result<()> {
         format!("cannot listen for peers at {}; choose another --peer-addr", args.peer_addr)
     })?;
     let peer_addr = args.advertised_peer(sockets.addr())?;
-    let doors = Doors::bind(args.clients.clone())?;
-    let (http_addr, redis_addr) = doors.advertised(peer_addr.ip());
+    let listeners = Listeners::bind(args.clients.clone())?;
+    let (http_addr, redis_addr) = listeners.advertised(peer_addr.ip());
     let me = Member { peer_addr: peer_addr.to_string(), http_addr, redis_addr, ..Member::new(name, dc) };
     let identity = Identity { cluster_id: cluster.identity(), node_name: name.clone() };
     let storage = Storage::open(&args.data_dir, identity, args.storage())?;
@@ -51,12 +51,12 @@ pub fn run(args: Args) -> Result<()> {
     let (scrub, rhythm) = (args.scrub(), Rhythm::default());
     let founding_note = FoundingNote::if_unwritten(&args.cluster, &cluster);
     let parts = Parts { cluster, settings, seeds, founding_note, sockets, storage, scrub, rhythm };
-    parts.rhythm.runtime()?.block_on(serve(args, parts, doors))?;
+    parts.rhythm.runtime()?.block_on(serve(args, parts, listeners))?;
     tracing::info!("stopped");
     Ok(())
 }
 
-async fn serve(args: Args, parts: Parts, doors: Doors) -> Result<()> {
+async fn serve(args: Args, parts: Parts, listeners: Listeners) -> Result<()> {
     let mut driver = Driver::new(parts)?;
     let handle = driver.handle();
     if let Some(links) = &args.links {
@@ -76,8 +76,8 @@ async fn serve(args: Args, parts: Parts, doors: Doors) -> Result<()> {
     }
 
     let admin =
-        cartwheel_admin::start(&args.name, &args.data_dir, args.admin, handle.clone(), doors.meters());
-    driver.run_until(tokio::spawn(doors.serve(handle, admin))).await??;
+        cartwheel_admin::start(&args.name, &args.data_dir, args.admin, handle.clone(), listeners.meters());
+    driver.run_until(tokio::spawn(listeners.serve(handle, admin))).await??;
     driver.run_until(sleep(LINGER)).await;
     Ok(())
 }

@@ -24,7 +24,7 @@ pub enum Access {
 }
 
 #[derive(Default)]
-pub struct Turns {
+pub struct KeyOrder {
     /// The latest group of each key. Two keys with one digest only wait a little more.
     groups: HashMap<u64, Group>,
     sweep_at: usize,
@@ -42,7 +42,7 @@ pub struct Turn {
     before: Option<Arc<Semaphore>>,
 }
 
-impl Turns {
+impl KeyOrder {
     pub fn take(&mut self, key: &Key, access: Access) -> Turn {
         if self.groups.len() >= self.sweep_at {
             self.groups.retain(|_, group| group.members.available_permits() < PERMITS as usize);
@@ -86,7 +86,7 @@ mod tests {
 
     #[test]
     fn a_group_waits_for_all_of_the_one_before_and_for_no_other_key() {
-        let mut turns = Turns::default();
+        let mut turns = KeyOrder::default();
         let mut take =
             |name: &str, access| turns.take(&Key::new(Space::Cart, name.as_bytes()).unwrap(), access);
         let has_come = |turn: &Turn| {

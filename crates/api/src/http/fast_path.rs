@@ -17,8 +17,8 @@ use tokio::time::timeout;
 use super::carts::Cart;
 use super::plain::{NotPlain, Plain};
 use super::{Problem, READY_PATH, Ready, Receipt, problem};
-use crate::bounds::{Move, Watch};
-use crate::doors::{Shared, Stop, Stream};
+use crate::limits::{IdleTimer, WaitingOn};
+use crate::listener::{Shared, Stop, Stream};
 use crate::store::{self, Failure};
 
 const BUFFER_BYTES: usize = 1 << 10;
@@ -27,14 +27,14 @@ const KEPT_BUFFER_BYTES: usize = 16 << 10;
 const PATIENCE: Duration = Duration::from_millis(200);
 
 /// Gives what it has read of the first request that is not plain, or nothing if the connection is over.
-pub async fn converse(
+pub async fn serve_connection(
     stream: &mut dyn Stream,
     shared: &Shared,
-    watch: &Watch,
+    watch: &IdleTimer,
     stop: &Stop,
 ) -> io::Result<Option<Vec<u8>>> {
     let (mut input, mut output) = (Vec::with_capacity(BUFFER_BYTES), Vec::new());
-    let (mut share, mut stopping) = (shared.share(), pin!(stop.comes()));
+    let (mut share, mut stopping) = (shared.memory_permit(), pin!(stop.comes()));
     loop {
         if input.is_empty() {
             tokio::select! {
@@ -46,7 +46,7 @@ pub async fn converse(
         let (request, length) = match check(shared, &input) {
             Ok(checked) => checked,
             Err(NotPlain::Yet) => {
-                watch.set(Move::Client);
+                watch.set(WaitingOn::Client);
                 match timeout(PATIENCE, stream.read_buf(&mut input)).await.unwrap_or(Ok(0))? {
                     0 => return Ok(Some(input)),
                     _ => continue,
@@ -56,18 +56,18 @@ pub async fn converse(
         };
         input.drain(..length);
 
-        watch.set(Move::Node);
+        watch.set(WaitingOn::Node);
         let status = answer(shared, request, &mut output).await;
         let is_last = stop.has_come();
         put_head(status, is_last, &mut output);
         share.hold(output.len());
-        watch.set(Move::Client);
+        watch.set(WaitingOn::Client);
         stream.write_all(&output).await?;
         stream.flush().await?;
         if is_last {
             return Ok(None);
         }
-        watch.set(Move::Nobody);
+        watch.set(WaitingOn::Nobody);
         output.clear();
         output.shrink_to(KEPT_BUFFER_BYTES);
         share.hold(0);

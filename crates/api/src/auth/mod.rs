@@ -1,6 +1,8 @@
 //! The tokens and the certificate, kept in step with their files so that either can be rotated while
 //! the node runs.
 
+mod api_token;
+
 use std::fs::{self, File};
 use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
@@ -16,19 +18,20 @@ use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
+use self::api_token::ApiTokens;
+pub use self::api_token::{Proof, Role, add_token};
 use crate::Options;
-use crate::tokens::{Proof, Role, Tokens};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Credentials {
-    tokens: Option<watch::Receiver<Tokens>>,
+    tokens: Option<watch::Receiver<ApiTokens>>,
     certificate: Option<watch::Receiver<Certificate>>,
 }
 
 impl Credentials {
     pub fn load(options: &Options) -> anyhow::Result<Self> {
-        let tokens = options.tokens_file.clone().map(|path| follow("tokens", move || Tokens::load(&path)));
+        let tokens = options.tokens_file.clone().map(|path| follow("tokens", move || ApiTokens::load(&path)));
         let paths = options.tls_cert.clone().zip(options.tls_key.clone());
         let certificate =
             paths.map(|(chain, key)| follow("certificate", move || Certificate::load(&chain, &key)));

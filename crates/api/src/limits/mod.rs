@@ -77,13 +77,13 @@ impl Meters {
 }
 
 /// One connection's part of the budget. It is given back when dropped.
-pub struct Share {
+pub struct MemoryPermit {
     meters: Arc<Meters>,
     budget: usize,
     drawn: usize,
 }
 
-impl Share {
+impl MemoryPermit {
     pub fn new(meters: Arc<Meters>, budget: usize) -> Self {
         Self { meters, budget, drawn: 0 }
     }
@@ -110,7 +110,7 @@ impl Share {
     pub fn cover(mut self, bytes: Vec<u8>) -> Bytes {
         struct Covered {
             bytes: Vec<u8>,
-            _share: Share,
+            _share: MemoryPermit,
         }
         impl AsRef<[u8]> for Covered {
             fn as_ref(&self) -> &[u8] {
@@ -135,7 +135,7 @@ impl Share {
     }
 }
 
-impl Drop for Share {
+impl Drop for MemoryPermit {
     fn drop(&mut self) {
         self.hold(0);
     }
@@ -143,7 +143,7 @@ impl Drop for Share {
 
 /// Whose move it is on a connection.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Move {
+pub enum WaitingOn {
     /// It must begin, finish a request, or read a reply.
     Client,
     Node,
@@ -152,19 +152,19 @@ pub enum Move {
 
 /// Notices a client that keeps the node waiting. It counts looks, so requests cost no clock and no timer.
 #[derive(Debug, Default)]
-pub struct Watch {
+pub struct IdleTimer {
     whose: AtomicU8,
     looks: AtomicU8,
 }
 
-impl Watch {
+impl IdleTimer {
     const LOOKS_IN_A_TIMEOUT: u8 = 4;
 
-    pub fn is(&self, whose: Move) -> bool {
+    pub fn is(&self, whose: WaitingOn) -> bool {
         self.whose.load(Relaxed) == whose as u8
     }
 
-    pub fn set(&self, whose: Move) {
+    pub fn set(&self, whose: WaitingOn) {
         if !self.is(whose) {
             self.whose.store(whose as u8, Relaxed);
             self.restart();
@@ -179,7 +179,7 @@ impl Watch {
     pub async fn expiry(&self, timeout: Duration) {
         loop {
             tokio::time::sleep(timeout / u32::from(Self::LOOKS_IN_A_TIMEOUT)).await;
-            if self.is(Move::Client) && self.looks.fetch_add(1, Relaxed) >= Self::LOOKS_IN_A_TIMEOUT {
+            if self.is(WaitingOn::Client) && self.looks.fetch_add(1, Relaxed) >= Self::LOOKS_IN_A_TIMEOUT {
                 return;
             }
         }
@@ -193,7 +193,7 @@ mod tests {
     #[test]
     fn a_spent_budget_holds_back_only_those_who_want_more() {
         let meters = Arc::new(Meters::default());
-        let share = || Share::new(meters.clone(), 1 << 20);
+        let share = || MemoryPermit::new(meters.clone(), 1 << 20);
         let (mut greedy, mut other) = (share(), share());
         assert!(greedy.try_hold((1 << 20) + ALLOWANCE_BYTES));
         assert!(other.try_hold(ALLOWANCE_BYTES));

@@ -14,7 +14,7 @@ use std::path::Path;
 use anyhow::{Context, bail, ensure};
 use clap::ValueEnum;
 
-use crate::credentials::read_private;
+use crate::auth::read_private;
 
 const MIN_SECRET_BYTES: usize = 16;
 
@@ -50,9 +50,9 @@ impl Proof {
 }
 
 #[derive(PartialEq, Eq)]
-pub struct Tokens(Vec<(Proof, Role)>);
+pub struct ApiTokens(Vec<(Proof, Role)>);
 
-impl Tokens {
+impl ApiTokens {
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let bytes = read_private(path)?;
         let tokens = Self::parse(&String::from_utf8_lossy(&bytes));
@@ -109,14 +109,14 @@ mod tests {
         let path = dir.path().join("tokens");
         let reader = add_token(&path, Role::Read, "a note\nadmin 0123456789abcdef").unwrap();
         let admin = add_token(&path, Role::Admin, "").unwrap();
-        let tokens = Tokens::load(&path).unwrap();
+        let tokens = ApiTokens::load(&path).unwrap();
         let role_of = |secret: &str| tokens.role_of(Proof::of(secret.as_bytes()));
         assert_eq!(role_of(&reader), Some(Role::Read));
         assert_eq!(role_of(&admin), Some(Role::Admin));
         assert_eq!(role_of("0123456789abcdef"), None);
 
         fs::set_permissions(&path, Permissions::from_mode(0o644)).unwrap();
-        assert!(Tokens::load(&path).err().unwrap().to_string().contains("chmod 600"));
+        assert!(ApiTokens::load(&path).err().unwrap().to_string().contains("chmod 600"));
     }
 
     #[test]
@@ -127,7 +127,7 @@ mod tests {
             ("hunter2hunter2hunter2 read", "must start with read"),
             ("read hunter2", "at least 16"),
         ] {
-            let error = Tokens::parse(text).err().unwrap().to_string();
+            let error = ApiTokens::parse(text).err().unwrap().to_string();
             assert!(error.contains(complaint) && !error.contains("hunter2"), "{error}");
         }
     }

@@ -15,8 +15,8 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use utoipa_axum::router::OpenApiRouter;
 
-use crate::bounds::{Meters, Rejection, Share, Watch};
-use crate::credentials::Credentials;
+use crate::auth::Credentials;
+use crate::limits::{IdleTimer, MemoryPermit, Meters, Rejection};
 use crate::store::Store;
 use crate::{Options, http, redis};
 
@@ -45,7 +45,7 @@ impl Stop {
 }
 
 /// The listeners, bound but not yet serving.
-pub struct Doors {
+pub struct Listeners {
     options: Options,
     credentials: Credentials,
     meters: Arc<Meters>,
@@ -63,8 +63,8 @@ pub struct Shared {
 }
 
 impl Shared {
-    pub fn share(&self) -> Share {
-        Share::new(self.meters.clone(), (self.options.client_buffer_mib as usize) << 20)
+    pub fn memory_permit(&self) -> MemoryPermit {
+        MemoryPermit::new(self.meters.clone(), (self.options.client_buffer_mib as usize) << 20)
     }
 
     pub fn timeout(&self) -> Duration {
@@ -72,7 +72,7 @@ impl Shared {
     }
 }
 
-impl Doors {
+impl Listeners {
     pub fn bind(options: Options) -> anyhow::Result<Self> {
         let credentials = Credentials::load(&options)?;
         let bind = |flag, address: SocketAddr| {
@@ -115,16 +115,16 @@ impl Doors {
         let Self { options, credentials, meters, http, redis } = self;
         let store = Store::new(handle);
         let shared = Arc::new(Shared { store, credentials, meters, options, started: Instant::now() });
-        let http = http.serve(Door::Http(http::router(&shared, admin)), &shared);
+        let http = http.serve(Service::Http(http::router(&shared, admin)), &shared);
         match redis {
-            Some(redis) => tokio::try_join!(http, redis.serve(Door::Redis, &shared)).map(drop),
+            Some(redis) => tokio::try_join!(http, redis.serve(Service::Redis, &shared)).map(drop),
             None => http.await,
         }
     }
 }
 
 #[derive(Clone)]
-enum Door {
+enum Service {
     Http(axum::Router),
     Redis,
 }
@@ -145,11 +145,11 @@ impl Listener {
         Ok(Self { address: socket.local_addr()?, socket })
     }
 
-    async fn serve(self, door: Door, shared: &Arc<Shared>) -> std::io::Result<()> {
+    async fn serve(self, door: Service, shared: &Arc<Shared>) -> std::io::Result<()> {
         let listener = TcpListener::from_std(self.socket)?;
         let (gauge, full) = match door {
-            Door::Http(_) => (&shared.meters.http_connections, http::too_many_connections()),
-            Door::Redis => (&shared.meters.redis_connections, redis::TOO_MANY_CONNECTIONS.into()),
+            Service::Http(_) => (&shared.meters.http_connections, http::too_many_connections()),
+            Service::Redis => (&shared.meters.redis_connections, redis::TOO_MANY_CONNECTIONS.into()),
         };
         let (mut connections, stop) = (JoinSet::new(), watch::Sender::new(()));
         let mut stopping = std::pin::pin!(shared.store.handle.stopping());
@@ -163,7 +163,7 @@ impl Listener {
             };
             match accepted {
                 Ok((socket, _)) if connections.len() < shared.options.max_connections as usize => {
-                    connections.spawn(greet(socket, door.clone(), shared.clone(), Stop(stop.subscribe())));
+                    connections.spawn(accept(socket, door.clone(), shared.clone(), Stop(stop.subscribe())));
                 }
                 Ok((socket, _)) => {
                     shared.meters.count(Rejection::TooManyConnections);
@@ -183,7 +183,7 @@ impl Listener {
     }
 }
 
-async fn greet(socket: TcpStream, door: Door, shared: Arc<Shared>, stop: Stop) {
+async fn accept(socket: TcpStream, door: Service, shared: Arc<Shared>, stop: Stop) {
     if socket.set_nodelay(true).and_then(|()| SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)).is_err() {
         return;
     }
@@ -194,15 +194,19 @@ async fn greet(socket: TcpStream, door: Door, shared: Arc<Shared>, stop: Stop) {
             Ok(Err(_)) | Err(_) => return shared.meters.count(Rejection::TlsHandshake),
         },
     };
-    converse(stream, door, &shared, stop).await;
+    serve_connection(stream, door, &shared, stop).await;
 }
 
-async fn converse(mut stream: Box<dyn Stream>, door: Door, shared: &Arc<Shared>, stop: Stop) {
-    let watch = Watch::default();
+async fn serve_connection(mut stream: Box<dyn Stream>, door: Service, shared: &Arc<Shared>, stop: Stop) {
+    let watch = IdleTimer::default();
     let conversation = async {
         match door {
-            Door::Http(router) => http::converse(&mut *stream, router, shared, &watch, &stop).await,
-            Door::Redis => Box::pin(redis::converse(&mut *stream, shared, &watch, stop.comes())).await,
+            Service::Http(router) => {
+                http::serve_connection(&mut *stream, router, shared, &watch, &stop).await
+            }
+            Service::Redis => {
+                Box::pin(redis::serve_connection(&mut *stream, shared, &watch, stop.comes())).await
+            }
         }
     };
     tokio::select! {
