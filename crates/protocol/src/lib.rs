@@ -26,6 +26,7 @@ mod settings;
 mod status;
 mod store;
 mod time;
+mod timing;
 
 pub use background::Scans;
 pub use counters::Counters;

@@ -20,11 +20,11 @@ use cartwheel_ring::{NodeId, Partition, Phase};
 use smallvec::SmallVec;
 
 use super::syncs::{Purpose, Synced, Syncs};
-use crate::coordinator::ACKNOWLEDGEMENT_LIFE;
 use crate::local::Local;
 use crate::replica::{Fitness, Tenure};
 use crate::store::Digest;
 use crate::time::millis;
+use crate::timing::ACKNOWLEDGEMENT_LIFE;
 use crate::{Map, Time};
 
 /// Allows for clocks that run at different rates.

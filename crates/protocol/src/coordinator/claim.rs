@@ -20,7 +20,7 @@ use std::time::Duration;
 use cartwheel_causal::Row;
 use cartwheel_ring::{Key, NodeId};
 
-use super::fanout::{Fanout, Tally};
+use super::write::fanout::{Fanout, Tally};
 use crate::Time;
 use crate::local::Local;
 use crate::message::{Id, ReplicaRequest};

@@ -2,22 +2,19 @@
 
 mod claim;
 mod convoy;
-mod fanout;
 mod hedging;
 mod inspect;
-mod lease;
 mod read;
 mod read_repair;
 mod readers;
-mod store;
 mod write;
 mod writers;
 
 pub(crate) use self::hedging::HedgeBudget;
 use self::readers::{ReadConvoys, Readers};
-pub(crate) use self::store::ACKNOWLEDGEMENT_LIFE;
+use self::write::allocate::{self, Leases};
 use self::writers::{WriteConvoys, Writer};
-use self::{inspect::Inspection, lease::Leases, read_repair::ReadRepairs, write::Writing};
+use self::{inspect::Inspection, read_repair::ReadRepairs, write::Writing};
 use crate::local::{Local, ReplyTo};
 use crate::message::{Id, ReplicaResponse};
 use crate::{Map, Request, Ticket};
@@ -94,7 +91,7 @@ impl Coordinator {
                 let Some(write) = self.leases.close(id) else { return };
                 let writing = self.writes.get_mut(&write);
                 let Some(claimants) = writing.and_then(|writing| writing.leased(local, dots, dead)) else {
-                    return lease::give_back(local, from, id);
+                    return allocate::give_back(local, from, id);
                 };
                 claimants.into_iter().for_each(|claimant| self.start_write(local, Box::new(claimant)));
                 self.advance_write(local, write);

@@ -3,12 +3,12 @@
 //! The two are kept apart. The first is a list that every node comes to agree on, and decides the ring.
 //! The second is each node's own experience, and only decides whom it asks first.
 
+mod failure_detector;
 mod gossip;
-mod liveness;
 mod roll;
 mod view;
 
+pub(crate) use failure_detector::{FailureDetector, Wait};
 pub(crate) use gossip::{Gossip, call_out, probe, reconcile};
-pub(crate) use liveness::{FailureDetector, Wait};
 pub use roll::RollCall;
 pub(crate) use view::View;

@@ -33,7 +33,7 @@ const MAX_OPEN: usize = 65_536;
 ///
 /// The first reply closes a request, so its dots are used or returned, and never both.
 #[derive(Default)]
-pub(super) struct Leases {
+pub(crate) struct Leases {
     open: BTreeMap<Id, (Id, Time)>,
 }
 
@@ -56,7 +56,7 @@ impl Leases {
     }
 }
 
-pub(super) fn give_back(local: &mut Local, issuer: NodeId, lease: Id) {
+pub(crate) fn give_back(local: &mut Local, issuer: NodeId, lease: Id) {
     local.send(issuer, Traffic::Request, ReplicaRequest::Return { lease });
 }
 
@@ -69,7 +69,7 @@ struct Attempt {
 }
 
 #[derive(Default)]
-pub(super) struct Leasing {
+pub(crate) struct Leasing {
     tried: SmallVec<[NodeId; 2]>,
     current: Option<Attempt>,
 }

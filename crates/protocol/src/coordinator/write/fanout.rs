@@ -10,7 +10,7 @@ use std::time::Duration;
 use cartwheel_ring::{NodeId, Owners, Partition, Phase};
 use smallvec::SmallVec;
 
-use super::hedging::POSTPONEMENT;
+use crate::coordinator::hedging::POSTPONEMENT;
 use crate::local::Local;
 use crate::membership::{Wait, call_out, probe};
 use crate::message::ReplicaRequest;
@@ -56,7 +56,7 @@ impl Target {
 
 /// Where things stand. Each node is counted once, however many times it replies.
 #[derive(Debug, Clone, Copy, Default)]
-pub(super) struct Tally {
+pub(crate) struct Tally {
     pub confirmed: usize,
     pub as_owner: usize,
     /// Nodes that may yet confirm, and have not been found unreachable.
@@ -68,7 +68,7 @@ pub(super) struct Tally {
     pub expected: usize,
 }
 
-pub(super) struct Fanout {
+pub(crate) struct Fanout {
     partition: Partition,
     pub owners: Owners,
     w: usize,

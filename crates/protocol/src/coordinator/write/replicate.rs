@@ -14,13 +14,7 @@ use crate::local::Local;
 use crate::message::{Id, ReplicaRequest};
 use crate::store::{Digest, Parcel};
 use crate::time::millis;
-
-/// Acknowledgements count together only if all come within this time of the first request.
-///
-/// Otherwise a node could confirm, lose its disk, catch up from peers that have not had the write yet, and
-/// vote without it, all before the write completes. A node waits this long before the syncs that let it
-/// vote, by when any write that its old disk confirmed is on the other nodes or has been started over.
-pub(crate) const ACKNOWLEDGEMENT_LIFE: Duration = millis(2000);
+use crate::timing::ACKNOWLEDGEMENT_LIFE;
 
 /// After this many, late acknowledgements no longer keep a write going, so no round's number is used twice.
 const MAX_ROUNDS: u8 = 200;

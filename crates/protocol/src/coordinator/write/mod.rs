@@ -6,17 +6,21 @@
 //! The writers of a convoy share the lease and the delta. One with an idempotency key gets off in between,
 //! claims its dots by itself, and is stored with a later convoy.
 
+pub(super) mod allocate;
+pub(super) mod fanout;
+mod replicate;
+
 use std::time::Duration;
 
 use cartwheel_causal::{Need, Row};
 use cartwheel_ring::NodeId;
 
+use self::allocate::{Leases, Leasing};
+use self::fanout::Tally;
+use self::replicate::Storing;
 use super::Progress;
 use super::claim::{Claiming, Outcome};
 use super::convoy::Convoy;
-use super::fanout::Tally;
-use super::lease::{Leases, Leasing};
-use super::store::Storing;
 use super::writers::{self, Destination, WriteConvoys, Writer};
 use crate::local::Local;
 use crate::message::{Id, ReplicaRequest, ReplicaResponse};

@@ -15,18 +15,14 @@ use std::time::Duration;
 use cartwheel_ring::NodeId;
 
 use crate::time::millis;
+use crate::timing::detector::{
+    CALL_OUT_INTERVAL, EARLY_PROBE_INTERVAL, LONG_SILENCE, SHORT_SILENCE, SUSPECT_PROBE_INTERVAL,
+    UNREACHABLE_PROBE_INTERVAL, UNREACHABLE_SILENCE,
+};
 use crate::{Map, Time};
 
 /// This many unanswered requests are evidence enough after a short silence; fewer need a long one.
 const MANY_ASKS: u32 = 16;
-const SHORT_SILENCE: Duration = millis(40);
-const LONG_SILENCE: Duration = millis(350);
-const UNREACHABLE_SILENCE: Duration = millis(2500);
-
-const EARLY_PROBE_INTERVAL: Duration = millis(20);
-const CALL_OUT_INTERVAL: Duration = millis(500);
-const SUSPECT_PROBE_INTERVAL: Duration = millis(90);
-const UNREACHABLE_PROBE_INTERVAL: Duration = millis(400);
 
 /// A reply is late after its usual time and at least this much more.
 const LEAST_MARGIN: Duration = millis(6);
