@@ -10,6 +10,7 @@ use crate::coordinator::Coordinator;
 use crate::local::{Local, ReplyTo};
 use crate::membership::{Gossip, RollCall};
 use crate::message::Body;
+use crate::pause::PauseDetector;
 use crate::replica::Replica;
 use crate::time::millis;
 use crate::{
@@ -23,11 +24,6 @@ const BUSY_TICK: Duration = millis(2);
 const WORKING_TICK: Duration = millis(20);
 const BEAT: Duration = millis(100);
 
-/// A node that is this late for a tick was paused, or starved of the processor.
-const PAUSE: Duration = millis(25);
-/// After one this long, any peer that was silent may have come back.
-const LONG_PAUSE: Duration = millis(300);
-
 pub struct Node {
     local: Local,
     coordinator: Coordinator,
@@ -37,6 +33,7 @@ pub struct Node {
     /// On the driver's clock.
     next_tick: Time,
     next_beat: Time,
+    pauses: PauseDetector,
 }
 
 impl Node {
@@ -52,6 +49,7 @@ impl Node {
             local,
             next_tick: now,
             next_beat: now,
+            pauses: PauseDetector::new(now),
         };
         node.finish();
         node
@@ -93,6 +91,11 @@ impl Node {
     /// Any event may bring this forward.
     pub fn next_tick(&self) -> Time {
         self.next_tick
+    }
+
+    /// Good until the node's next event.
+    pub fn pause_detector(&self) -> PauseDetector {
+        self.pauses
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -243,11 +246,10 @@ impl Node {
     /// Time that passed while the node was not running is no evidence against its peers, and is not
     /// held against the requests under way either.
     fn begin(&mut self, now: Time) {
-        let elapsed = now - self.local.real_now;
-        let allowed = (self.next_tick - self.local.real_now) + PAUSE;
-        self.local.now += elapsed.min(allowed);
-        self.local.real_now += elapsed;
-        if elapsed > allowed + LONG_PAUSE {
+        let epoch = self.pauses.epoch();
+        self.local.now += self.pauses.observe(self.local.real_now, now);
+        self.local.real_now = self.local.real_now.max(now);
+        if self.pauses.epoch() != epoch {
             self.local.liveness.forgive(self.local.now);
         }
     }
@@ -268,5 +270,6 @@ impl Node {
         } else if self.background.has_work_under_way() {
             self.next_tick = self.next_tick.min(self.local.real_now + WORKING_TICK);
         }
+        self.pauses.expect_event_by(self.next_tick.max(self.local.real_now));
     }
 }

@@ -5,11 +5,12 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use bytes::Bytes;
 use cartwheel_disk::DiskError;
-use cartwheel_protocol::{self as protocol, Message, Node, Output, Reply, Scans, Settings, Ticket, Time};
+use cartwheel_protocol::{
+    self as protocol, Message, Node, Output, PauseEpoch, Reply, Scans, Settings, Ticket, Time,
+};
 use cartwheel_ring::NodeId;
 use cartwheel_storage::Storage;
 use cartwheel_transport::{Card, Peers, Sockets, To, Traffic};
@@ -28,10 +29,6 @@ const _: () = assert!(cartwheel_transport::WIRE_VERSION as u64 == protocol::WIRE
 /// One poll takes so many batches from peers, and so many from clients, and then lets others run.
 const BATCHES_PER_POLL: usize = 4;
 const REQUESTS_PER_BATCH: usize = 64;
-const LONG_DELAY: Duration = Duration::from_millis(25);
-/// Whoever sent a datagram this long ago has gone elsewhere, or will send it again. After a pause,
-/// working through them all would only keep fresh requests waiting.
-const STALE_AFTER: Duration = Duration::from_secs(1);
 /// A buffer that one giant message has stretched beyond this is given back.
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
 
@@ -51,6 +48,7 @@ pub struct Parts {
 
 pub struct Driver {
     node: Node,
+    pause_epoch: PauseEpoch,
     peers: Peers,
     directory: Directory,
     founding_note: Option<FoundingNote>,
@@ -86,17 +84,21 @@ impl Driver {
             card: Card { name: me.name.clone(), dc: me.dc.clone(), addr },
         };
         let peers = Peers::start(sockets, transport)?;
-        let (handle, mailbox) = Handle::new(cluster, storage.clone(), peers.control().clone());
         settings.seeds = seeds.len();
         settings.expects_new_cluster = founding_note.is_some();
         let warmer = Warmer::new(storage.clone());
+        let admission = Admission::new(settings.max_in_flight);
+        let node = Node::new(settings, warmer.disk(), rand::random(), clock::now());
+        let pauses = node.pause_detector();
+        let (handle, mailbox) = Handle::new(cluster, storage.clone(), peers.control().clone(), pauses);
         Ok(Self {
             peers,
-            admission: Admission::new(settings.max_in_flight),
+            admission,
             directory: Directory::new(seeds, addr.is_ipv4()),
             founding_note,
             disk: DiskThreads::start(&storage, scrub)?,
-            node: Node::new(settings, warmer.disk(), rand::random(), clock::now()),
+            node,
+            pause_epoch: PauseEpoch::default(),
             warmer,
             rhythm,
             next_sync: Time::default(),
@@ -130,6 +132,7 @@ impl Driver {
     /// in between, so that their requests share this turn's packets.
     fn turn(&mut self, cx: &mut Context) {
         let has_more = self.take_events(cx);
+        self.handle.show_pauses(self.node.pause_detector());
         self.is_mid_turn = !self.is_mid_turn;
         if self.is_mid_turn || self.flush(cx).is_ready() || has_more {
             cx.waker().wake_by_ref();
@@ -138,7 +141,7 @@ impl Driver {
 
     /// Says whether it left some waiting.
     fn take_events(&mut self, cx: &mut Context) -> bool {
-        self.notice_delay();
+        self.notice_pause();
         self.take_disk_events(cx);
         let has_more_messages = self.take_messages(cx);
         self.take_warmed(cx);
@@ -153,12 +156,12 @@ impl Driver {
         (0..batches).all(|_| self.take_requests(cx)) || has_more_messages
     }
 
-    fn notice_delay(&mut self) {
-        let delay = clock::now() - self.node.next_tick();
-        if delay > LONG_DELAY {
-            tracing::debug!(millis = delay.as_millis(), "the node was held up");
-        }
-        if delay > STALE_AFTER {
+    /// Whoever sent a datagram during a pause has gone elsewhere, or will send it again. Working through them
+    /// all would only keep fresh requests waiting.
+    fn notice_pause(&mut self) {
+        let epoch = self.node.pause_detector().epoch_at(clock::now());
+        if std::mem::replace(&mut self.pause_epoch, epoch) != epoch {
+            tracing::info!("the process was paused");
             self.peers.discard_datagrams();
         }
     }

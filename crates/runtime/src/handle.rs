@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use cartwheel_protocol::{Node, Reply, Request, Time};
+use cartwheel_protocol::{Node, PauseDetector, PauseEpoch, Reply, Request, Time};
 use cartwheel_ring::NodeId;
 use cartwheel_storage::Storage;
 use cartwheel_transport::Control;
@@ -32,6 +32,8 @@ struct Shared {
     stopping: watch::Sender<bool>,
     meter: Mutex<Meter>,
     admission_limit: AtomicUsize,
+    /// As of the end of the driver's last poll.
+    pauses: Mutex<PauseDetector>,
     cluster: ClusterFile,
     storage: Storage,
     peers: Control,
@@ -95,7 +97,12 @@ impl Future for Pending {
 }
 
 impl Handle {
-    pub(crate) fn new(cluster: ClusterFile, storage: Storage, peers: Control) -> (Self, Mailbox) {
+    pub(crate) fn new(
+        cluster: ClusterFile,
+        storage: Storage,
+        peers: Control,
+        pauses: PauseDetector,
+    ) -> (Self, Mailbox) {
         let (to_requests, requests) = mpsc::channel(MAX_WAITING_REQUESTS);
         let (to_errands, errands) = mpsc::channel(MAX_WAITING_ERRANDS);
         let (asides, from_asides) = mpsc::channel(MAX_WAITING_ASIDES);
@@ -106,6 +113,7 @@ impl Handle {
             stopping: watch::Sender::new(false),
             meter: Mutex::default(),
             admission_limit: AtomicUsize::default(),
+            pauses: Mutex::new(pauses),
             cluster,
             storage,
             peers,
@@ -156,6 +164,16 @@ impl Handle {
 
     pub(crate) fn show_admission_limit(&self, limit: usize) {
         self.0.admission_limit.store(limit, Relaxed);
+    }
+
+    /// Two of these differ if the process was paused between the calls, for about a third of a second or more.
+    /// The pause shows at once, even if the caller has woken before the node.
+    pub fn pause_epoch(&self) -> PauseEpoch {
+        self.0.pauses.lock().unwrap().epoch_at(clock::now())
+    }
+
+    pub(crate) fn show_pauses(&self, pauses: PauseDetector) {
+        *self.0.pauses.lock().unwrap() = pauses;
     }
 
     /// Sends bytes to a member's [`Self::asides`], which may be this node's. They may be lost.

@@ -16,6 +16,7 @@ mod handle;
 pub mod meter;
 mod rhythm;
 
+pub use cartwheel_protocol::PauseEpoch;
 pub use cartwheel_transport::{Control, Dropped, Link, Sent, Sockets, Traffic, WrongLink};
 pub use cluster_file::{ClusterFile, ClusterFileError, Secret, check_name};
 pub use directory::Seed;
