@@ -50,3 +50,4 @@
 | Background traffic passed the cap on a link threefold: only rows were paid for, and an offer that was turned down came again. | A story with a cap low enough to bind | Whoever asks pays for the request and its reply ([pacing](pacing.md)) |
 | Reads that had to go around new homes counted as late, and so held the move that would end that at its slowest. | Logging each late read in a burst of churn | They are not counted |
 | A node paused while two homes were down, and woke after they were back, still taking them for dead. It gave up a retry's claim at once and stored it on stand-ins with new dots: units counted twice, through the pause of one node. | Simulator, 1 seed in 1,000,000 | After a long pause every peer's silence starts again |
+| A replica that was behind filled its page with versions that the others had deleted. The merged page ended where that one did, so a live object read as no versions, with a `next`. | Cutting off one owner of an object with large siblings | The coordinator asks again, and names the dead versions to pass over. The ledger rejects any such page |

@@ -140,8 +140,12 @@ impl Ledger {
         match (asked.request, reply) {
             _ if !self.audits => {}
             (Request::Write(write), Reply::Saved(saved)) => self.confirm(id, write, saved),
-            (Request::Read(read), Reply::Found(found)) if !found.degraded => {
-                self.check_fresh(id, &read, asked.confirmed, found);
+            (Request::Read(read), Reply::Found(found)) => {
+                let is_hollow = found.values.is_empty() && found.next.is_some();
+                assert!(!is_hollow, "read #{id} shows no version, though it knows of a live one");
+                if !found.degraded {
+                    self.check_fresh(id, &read, asked.confirmed, found);
+                }
             }
             _ => {}
         }

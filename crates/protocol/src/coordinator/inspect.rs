@@ -69,7 +69,14 @@ impl Inspection {
             local.ask(
                 *node,
                 traffic,
-                ReplicaRequest::Read { id: self.id, key, page, have: None, even_unfit: true },
+                ReplicaRequest::Read {
+                    id: self.id,
+                    key,
+                    page,
+                    known_dead: Row::default(),
+                    have: None,
+                    even_unfit: true,
+                },
             );
         }
     }

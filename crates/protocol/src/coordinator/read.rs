@@ -18,7 +18,7 @@ use crate::local::{Local, ReplyTo};
 use crate::membership::Wait;
 use crate::message::{Id, ReplicaRequest};
 use crate::replica::Fitness;
-use crate::store::{Digest, Page, Parcel};
+use crate::store::{Digest, Page, PageStart, Parcel};
 use crate::time::millis;
 use crate::{Found, Read, Refusal, Time, Traffic};
 
@@ -47,7 +47,9 @@ struct Asked {
 
 pub(super) struct Reading {
     id: Id,
-    read: Read,
+    pub read: Read,
+    /// The dead versions of an object that an earlier attempt learnt of.
+    known_dead: Row,
     owners: Owners,
     began: Time,
     pub wake: Time,
@@ -61,7 +63,7 @@ pub(super) struct Reading {
 }
 
 impl Reading {
-    pub fn new(local: &mut Local, id: Id, read: Read) -> Self {
+    pub fn new(local: &mut Local, id: Id, read: Read, known_dead: Row) -> Self {
         let now = local.now;
         let (owners, standing) =
             (local.owners_of(&read.key), local.standings.of(local.partition_of(&read.key)));
@@ -69,6 +71,7 @@ impl Reading {
         let mut reading = Self {
             id,
             read,
+            known_dead,
             owners,
             began: now,
             wake: now,
@@ -78,9 +81,10 @@ impl Reading {
             own: None,
             merged: None,
         };
+        let start = PageStart { from: reading.read.page, known_dead: &reading.known_dead };
         if standing.is_owner
             && standing.fitness > Fitness::Unfit
-            && let Ok(page) = local.store.page(&reading.read.key, reading.read.page)
+            && let Ok(page) = local.store.page(&reading.read.key, start)
             && let Ok(row) = local.store.decode(&reading.read.key, &page.row)
         {
             reading.merged = Some(row);
@@ -280,15 +284,19 @@ impl Reading {
             id: self.id,
             key: self.read.key.clone(),
             page: self.read.page,
+            known_dead: self.known_dead.clone(),
             have: self.own,
             even_unfit: false,
         }
     }
 
     fn finish(&mut self, local: &mut Local, repairs: &mut ReadRepairs, degraded: bool) -> Found {
-        let merged = self.merged.take().unwrap_or_default();
+        let mut merged = self.merged.take().unwrap_or_default();
+        if !self.known_dead.is_empty() {
+            merged = Arc::new(merged.merge(&self.known_dead));
+        }
         let whole = match &*self.copies {
-            [only] => only.row.clone(),
+            [only] if self.known_dead.is_empty() => only.row.clone(),
             _ => merged.encode().into(),
         };
         let (found, values) = answer(&self.read, merged, whole.clone(), &self.copies, degraded);
@@ -324,7 +332,8 @@ fn slowness(local: &Local, owner: NodeId) -> impl Ord + use<> {
 /// The answer, from the merged row in both its forms and the replicas' pages, with the dot of each value.
 ///
 /// An object's page ends where the shortest of theirs does. Up to there, a version that is live in the
-/// merge is live on some replica and within that replica's page, so its value is at hand.
+/// merge is live on some replica and within that replica's page, so its value is at hand. If all
+/// of one replica's page is dead in the merge, the answer may have a `next` and no version.
 pub(super) fn answer(
     read: &Read,
     whole: Arc<Row>,

@@ -22,6 +22,8 @@ pub(super) struct Question {
     r: Option<usize>,
     strict: bool,
     page: Dot,
+    /// Empty but in a second attempt: see [`Readers::ask_past_dead_versions`].
+    known_dead: Row,
 }
 
 pub(super) struct Reader {
@@ -37,7 +39,8 @@ pub(super) struct Readers {
 impl Readers {
     pub fn join(local: &Local, convoys: &mut ReadConvoys, ticket: Ticket, read: Read) {
         let Read { key, r, strict, after, page } = read;
-        convoys.join(local.now, Question { key, r, strict, page }, Reader { ticket, after }, 0);
+        let question = Question { key, r, strict, page, known_dead: Row::default() };
+        convoys.join(local.now, question, Reader { ticket, after }, 0);
     }
 
     /// A shared read waits for nobody's token, since one that cannot be met would degrade it for all.
@@ -46,8 +49,8 @@ impl Readers {
             [only] => take(&mut only.after),
             _ => Row::default(),
         };
-        let Question { key, r, strict, page } = convoy.route.clone();
-        Self { convoy, reading: Reading::new(local, id, Read { key, r, strict, after, page }) }
+        let Question { key, r, strict, page, known_dead } = convoy.route.clone();
+        Self { convoy, reading: Reading::new(local, id, Read { key, r, strict, after, page }, known_dead) }
     }
 
     pub fn advance(
@@ -58,6 +61,13 @@ impl Readers {
     ) -> Progress {
         let Some(outcome) = self.reading.advance(local, repairs) else { return Progress::UnderWay };
         convoys.arrived(local.now, &self.convoy);
+        if let Ok(found) = &outcome
+            && found.values.is_empty()
+            && found.next.is_some()
+        {
+            self.ask_past_dead_versions(local, convoys, found.decoded.dead());
+            return Progress::Done;
+        }
         let count = self.convoy.riders.len();
         local.counters.shared_reads += count as u64 - 1;
         for (reader, outcome) in self.convoy.riders.drain(..).zip(std::iter::repeat_n(outcome, count)) {
@@ -77,5 +87,18 @@ impl Readers {
             }
         }
         Progress::Done
+    }
+
+    /// A replica that is behind has filled its page with versions that another knows to be dead, and the first
+    /// live one lies beyond it. A client would take an empty page for a deleted object, so the replicas are asked
+    /// again, and told what to pass over. Each attempt knows of at least a page more than the one before.
+    fn ask_past_dead_versions(&mut self, local: &Local, convoys: &mut ReadConvoys, known_dead: Row) {
+        if let [only] = &mut *self.convoy.riders {
+            only.after = take(&mut self.reading.read.after);
+        }
+        let question = Question { known_dead, ..self.convoy.route.clone() };
+        for reader in self.convoy.riders.drain(..) {
+            convoys.join(local.now, question.clone(), reader, 0);
+        }
     }
 }

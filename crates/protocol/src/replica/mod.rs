@@ -15,7 +15,7 @@ pub(crate) use self::issuer::Issuer;
 pub(crate) use self::standing::{Fitness, Standing, Standings, Tenure};
 use crate::local::{Local, ReplyTo};
 use crate::message::{Id, ReplicaRequest, ReplicaResponse};
-use crate::store::{Digest, Parcel, StoreUnavailable};
+use crate::store::{Digest, PageStart, Parcel, StoreUnavailable};
 use crate::time::millis;
 use crate::{Map, Time, Traffic};
 
@@ -33,8 +33,16 @@ pub(crate) struct Replica {
 impl Replica {
     pub fn receive(&mut self, local: &mut Local, from: ReplyTo, ask: ReplicaRequest) {
         let (id, outcome) = match ask {
-            ReplicaRequest::Read { id, key, page, have, even_unfit } => {
-                return read(local, from, id, &key, page, have, even_unfit);
+            ReplicaRequest::Read { id, key, page, known_dead, have, even_unfit } => {
+                return read(
+                    local,
+                    from,
+                    id,
+                    &key,
+                    PageStart { from: page, known_dead: &known_dead },
+                    have,
+                    even_unfit,
+                );
             }
             ReplicaRequest::Lease { id, key, needs, receipt, with_dead } => {
                 (id, lease(local, from, id, &key, &needs, receipt, with_dead))
@@ -122,7 +130,7 @@ fn read(
     from: ReplyTo,
     id: Id,
     key: &Key,
-    page: Dot,
+    page: PageStart,
     have: Option<Digest>,
     even_unfit: bool,
 ) {

@@ -26,7 +26,7 @@ use cartwheel_ring::{Key, Layout, Member, Partition, Space};
 
 pub use self::bulk::StoredCarts;
 pub use self::copy::StoredCopy;
-pub(crate) use self::parcel::{Cursor, LOAD_BYTES, Page, Parcel};
+pub(crate) use self::parcel::{Cursor, LOAD_BYTES, Page, PageStart, Parcel};
 pub(crate) use self::staging::StoreUnavailable;
 pub(crate) use self::survey::{Description, Entry};
 pub(crate) use self::tree::{Digest, HashRange, Lens, Position, Print};

@@ -59,6 +59,14 @@ pub(crate) struct Page {
     pub until: Option<Dot>,
 }
 
+/// Which of an object's versions a page begins with.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct PageStart<'a> {
+    pub from: Dot,
+    /// Versions that another replica knows to be dead, whose values would only waste the page.
+    pub known_dead: &'a Row,
+}
+
 /// Where a transfer stopped: at this dot of this key.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Cursor {
@@ -72,17 +80,23 @@ fn is_paged(key: &Key, row: &[u8]) -> bool {
 
 impl Store {
     /// The page that a client's read gets.
-    pub fn page(&mut self, key: &Key, from: Dot) -> Result<Page, StoreUnavailable> {
-        self.page_of_size(key, from, PAGE_BYTES)
+    pub fn page(&mut self, key: &Key, start: PageStart) -> Result<Page, StoreUnavailable> {
+        self.page_of_size(key, start, PAGE_BYTES)
     }
 
-    fn page_of_size(&mut self, key: &Key, from: Dot, mut room: usize) -> Result<Page, StoreUnavailable> {
+    fn page_of_size(
+        &mut self,
+        key: &Key,
+        start: PageStart,
+        mut room: usize,
+    ) -> Result<Page, StoreUnavailable> {
         let mut page = Page { row: self.encoded_row(key)?, ..Page::default() };
         if key.space() == Space::Cart {
             return Ok(page);
         }
         let partition = self.layout.partition_of(key);
-        for dot in self.decode(key, &page.row)?.live_dots(from) {
+        let row = self.decode(key, &page.row)?;
+        for dot in row.without(start.known_dead).live_dots(start.from) {
             if room == 0 || page.values.len() == PAGE_VERSIONS {
                 page.until = Some(dot);
                 break;
@@ -97,7 +111,8 @@ impl Store {
 
     /// A key's row from one dot on, as much as fits in a load, and where the rest begins.
     pub fn parcel(&mut self, key: &Key, from: Dot) -> Result<(Parcel, Option<Dot>), StoreUnavailable> {
-        let Page { mut row, values, mut until } = self.page_of_size(key, from, LOAD_BYTES)?;
+        let start = PageStart { from, known_dead: &Row::default() };
+        let Page { mut row, values, mut until } = self.page_of_size(key, start, LOAD_BYTES)?;
         if is_paged(key, &row) {
             let whole = self.decode(key, &row)?;
             if key.space() == Space::Cart {

@@ -13,6 +13,7 @@ mod hot_carts;
 mod large_partitions;
 mod link_cap;
 mod membership;
+mod pages;
 mod quorums;
 mod retries;
 
