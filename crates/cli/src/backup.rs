@@ -91,6 +91,7 @@ impl Restore {
             is_whole && self.backup.join("identity").is_file(),
             "{backup} is not a finished backup of one node; give the directory that is named after the node"
         );
+        cartwheel_storage::check_format(&self.backup)?;
         create_whole(&std::path::absolute(&self.data_dir)?, |draft| Ok(copy_synced(&self.backup, draft)?))
             .with_context(|| format!("cannot restore to {data_dir}"))?;
         say!("Restored {data_dir}. Start the node on it, with the name and the cluster file that it had.");

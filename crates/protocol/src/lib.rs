@@ -29,6 +29,8 @@ mod store;
 mod time;
 mod timing;
 
+use cartwheel_ring::Map;
+
 pub use background::Scans;
 pub use counters::Counters;
 pub use membership::RollCall;
@@ -41,6 +43,3 @@ pub use settings::{Pacing, Settings};
 pub use status::{MemberStatus, Status, WrongMember};
 pub use store::{StoredCarts, StoredCopy};
 pub use time::Time;
-
-/// Hashed with a fixed seed, so that a run can be repeated, order of iteration and all.
-type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

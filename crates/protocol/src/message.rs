@@ -15,7 +15,7 @@ use crate::background::Steps;
 use crate::replica::{Claim, Fitness, ReceiptId, Standing};
 use crate::store::{Cursor, Description, Digest, HashRange, Lens, Page, Parcel, Position, Print};
 
-pub const WIRE_VERSION: u8 = 1;
+pub const WIRE_VERSION: u8 = 2;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Message(pub(crate) Body);

@@ -6,7 +6,8 @@ use std::hash::{Hash, Hasher};
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64;
+
+use crate::hashing::table_hash;
 
 /// Redis Cluster's number of slots. Placing keys by slot makes its stock clients ring-aware.
 pub const SLOTS: u16 = 16_384;
@@ -32,6 +33,7 @@ pub enum Space {
 #[error("a key must have 1 to {MAX_KEY_BYTES} bytes, and this one has {0}")]
 pub struct WrongKeyLength(pub usize);
 
+/// The name of a cart or an object. Keys sort in no useful order.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key {
     hash: u64,
@@ -48,7 +50,7 @@ impl Key {
         let mut bytes = SmallVec::with_capacity(1 + name.len());
         bytes.push(space as u8);
         bytes.extend_from_slice(name);
-        Ok(Self { hash: xxh3_64(&bytes), slot: slot_of(name), bytes })
+        Ok(Self { hash: table_hash(&bytes), slot: slot_of(name), bytes })
     }
 
     /// The reverse of [`Key::as_bytes`].
@@ -77,13 +79,9 @@ impl Key {
         self.slot
     }
 
-    pub fn digest(&self) -> u64 {
+    /// For picking a slot or a shard in memory. It differs from process to process.
+    pub fn table_hash(&self) -> u64 {
         self.hash
-    }
-
-    /// Where the key lies within its partition: its place on disk and in the Merkle tree.
-    pub fn position(&self) -> u32 {
-        (self.hash >> 32) as u32
     }
 }
 

@@ -4,11 +4,13 @@
 //! and the [`Ring`] is a pure function of that list, so nodes that have heard the same news agree on
 //! every partition's owners with no leader to tell them.
 
+mod hashing;
 mod key;
 mod members;
 mod placement;
 mod ring;
 
+pub use hashing::{ClusterHasher, Domain, Map, TableHasher, TablesInUse, set_table_key};
 pub use key::{Key, MAX_KEY_BYTES, Partition, SLOTS, Space, WrongKeyLength, slot_of};
 pub use members::{BUCKETS, Member, Members, NodeId, Phase};
 pub use ring::{Layout, Owners, Ring};

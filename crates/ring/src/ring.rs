@@ -5,7 +5,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use crate::placement::{Circle, Claimant, Plan};
-use crate::{Key, Members, NodeId, Partition, SLOTS};
+use crate::{ClusterHasher, Domain, Key, Members, NodeId, Partition, SLOTS};
 
 /// The shape of a cluster, fixed when it is founded.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -15,6 +15,7 @@ pub struct Layout {
     pub replicas_per_dc: usize,
     /// A power of two, at most [`SLOTS`].
     pub partitions: u16,
+    pub hasher: ClusterHasher,
 }
 
 impl Layout {
@@ -25,6 +26,11 @@ impl Layout {
 
     pub fn partition_of(&self, key: &Key) -> Partition {
         self.partition_of_slot(key.slot())
+    }
+
+    /// Where a key lies within its partition: its place on disk and in the Merkle tree.
+    pub fn position_of(&self, key: &Key) -> u32 {
+        (self.hasher.hash64(Domain::Position, [key.as_bytes()]) >> 32) as u32
     }
 
     pub fn partition_of_slot(&self, slot: u16) -> Partition {

@@ -7,6 +7,7 @@ use cartwheel_ring::{Layout, Member, Members, NodeId, Phase, Ring, SLOTS};
 
 fn layout(datacenters: &[&str], replicas_per_dc: usize) -> Layout {
     Layout {
+        hasher: cartwheel_ring::ClusterHasher::new([0; 16]),
         datacenters: datacenters.iter().map(|dc| dc.to_string()).collect(),
         replicas_per_dc,
         partitions: SLOTS,

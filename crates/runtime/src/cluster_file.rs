@@ -8,7 +8,7 @@ use std::time::UNIX_EPOCH;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
-use cartwheel_ring::{Layout, SLOTS};
+use cartwheel_ring::{ClusterHasher, Domain, Layout, SLOTS};
 use serde::Deserialize;
 
 const MAX_PARTITIONS: usize = SLOTS as usize;
@@ -16,6 +16,9 @@ const MAX_DATACENTERS: usize = 16;
 const MAX_REPLICAS: usize = 32;
 const MAX_NAME_BYTES: usize = 63;
 const NEW_FOR_SECONDS: u64 = 3600;
+const FROM_FORMAT_1: &str = "it has no hash_key, so it is from Cartwheel 0.1, whose data directories and backups \
+    (format version 1) this build cannot read. Run 0.1 on them, or found a new cluster with `cartwheel init` \
+    and an empty --data-dir for each node, and copy the data over through the API";
 
 #[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -31,6 +34,8 @@ pub struct ClusterFile {
     pub old_secret: Option<Secret>,
     /// Signs contexts and tokens. Apart from the secrets, so that rotating those voids none.
     pub context_key: Secret,
+    /// Keys the hashes that place and compare rows. Stored data depends on it, so it is never rotated.
+    pub hash_key: Secret,
     pub datacenters: Vec<String>,
     pub replicas_per_dc: usize,
     pub partitions: usize,
@@ -65,6 +70,7 @@ impl ClusterFile {
             next_secret: None,
             old_secret: None,
             context_key: Secret::generate(),
+            hash_key: Secret::generate(),
             datacenters,
             replicas_per_dc: 1,
             partitions: MAX_PARTITIONS,
@@ -110,15 +116,20 @@ impl ClusterFile {
 
     pub fn layout(&self) -> Layout {
         let (datacenters, replicas_per_dc) = (self.datacenters.clone(), self.replicas_per_dc);
-        Layout { datacenters, replicas_per_dc, partitions: self.partitions as u16 }
+        Layout { datacenters, replicas_per_dc, partitions: self.partitions as u16, hasher: self.hasher() }
+    }
+
+    fn hasher(&self) -> ClusterHasher {
+        ClusterHasher::new(*self.hash_key.0.first_chunk().expect("a secret is longer than SipHash's key"))
     }
 
     /// What peers and data directories must match. The layout is part of it, because a node with an
     /// edited one would look for rows in the wrong places and find carts empty.
     pub fn identity(&self) -> String {
         let Self { id, datacenters, replicas_per_dc, partitions, .. } = self;
+        let fingerprint = self.hasher().hash64(Domain::Fingerprint, [id.as_bytes()]);
         format!(
-            "{id} with {partitions} partitions and {replicas_per_dc} replica(s) in each of {}",
+            "{id} with hash key {fingerprint:016x}, {partitions} partitions and {replicas_per_dc} replica(s) in each of {}",
             datacenters.join("+")
         )
     }
@@ -155,6 +166,9 @@ impl ClusterFile {
     fn parse(text: &str) -> Result<Self, String> {
         // The parser's own message quotes the line, or a value of the wrong type: either may be a secret.
         let file: Self = toml::from_str(text).map_err(|error| {
+            if error.message() == "missing field `hash_key`" {
+                return FROM_FORMAT_1.to_owned();
+            }
             let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
             let message: Vec<_> = error.message().split('"').step_by(2).collect();
             format!("line {}: {}", before.matches('\n').count() + 1, message.join("\"…\""))
@@ -173,6 +187,7 @@ impl ClusterFile {
         ];
         let secrets: String = secrets.into_iter().flatten().collect();
         let context_key = self.context_key.reveal();
+        let hash_key = self.hash_key.reveal();
         format!(
             "# A Cartwheel cluster. Give every node a copy, and nobody else: it holds the keys.\n\
              id = {id:?}\n\
@@ -182,6 +197,7 @@ impl ClusterFile {
              # Signs contexts and tokens. Changing it voids those that clients hold.\n\
              context_key = {context_key:?}\n\n\
              # Fixed once the cluster is founded: with others, this is another cluster.\n\
+             hash_key = {hash_key:?}\n\
              datacenters = {datacenters:?}\n\
              replicas_per_dc = {replicas_per_dc}\n\
              partitions = {partitions}\n\n\
@@ -249,6 +265,16 @@ mod tests {
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
         assert!(matches!(example().create(&path), Err(ClusterFileError::Exists(_))));
         assert_eq!(ClusterFile::load(&path).unwrap(), file);
+    }
+
+    /// A node with another hash key would look for every row in the wrong place.
+    #[test]
+    fn the_hash_key_is_part_of_the_identity_and_the_other_keys_are_not() {
+        let file = example();
+        let rotated =
+            ClusterFile { secret: Secret::generate(), context_key: Secret::generate(), ..file.clone() };
+        assert_eq!((rotated.identity(), rotated.layout()), (file.identity(), file.layout()));
+        assert_ne!(ClusterFile { hash_key: Secret::generate(), ..file.clone() }.identity(), file.identity());
     }
 
     #[test]

@@ -71,9 +71,10 @@ pub struct Driver {
 }
 
 impl Driver {
-    /// Must be called within a tokio runtime. The node does nothing until it is run.
+    /// Must be called within a tokio runtime, and once in a process. The node does nothing until it is run.
     pub fn new(parts: Parts) -> io::Result<Self> {
         let Parts { cluster, mut settings, seeds, founding_note, sockets, storage, scrub, rhythm } = parts;
+        cartwheel_ring::set_table_key(rand::random()).map_err(io::Error::other)?;
         let me = &settings.me;
         let addr = me.peer_addr.parse().map_err(io::Error::other)?;
         let transport = cartwheel_transport::Settings {
@@ -220,7 +221,7 @@ impl Driver {
                     if let Some(entry) = self.warmer.entry_to_warm(&self.node, message.key()) {
                         self.warmer.warm(entry, Event::Message(from, traffic, message));
                     } else if self.warmer.wants_scans()
-                        && let Some(scans) = Scans::to_receive(&message)
+                        && let Some(scans) = Scans::to_receive(self.node.layout(), &message)
                     {
                         self.warmer.warm_scans(scans, Some(Event::Message(from, traffic, message)));
                     } else {

@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::files::{create_private, failed, list, sync};
 
 /// The version of everything in a data directory, the protocol's keys and rows included.
-const FORMAT: &str = "1";
+const FORMAT: &str = "2";
 const IDENTITY: &str = "identity";
 const ENGINE_PREFIX: &str = "db-";
 
@@ -53,8 +53,9 @@ pub enum OpenError {
     )]
     OtherNode { dir: PathBuf, found: String, expected: String },
     #[error(
-        "the data directory {dir} has format version {found}, and this build reads only version {FORMAT}: \
-         run the Cartwheel release that wrote it, or choose an empty --data-dir"
+        "{dir} has format version {found}, and this build reads only version {FORMAT}: run the Cartwheel \
+         release that wrote it, or start a new cluster with an empty --data-dir and copy the data over \
+         through the API"
     )]
     UnknownFormat { dir: PathBuf, found: String },
     #[error(
@@ -64,6 +65,18 @@ pub enum OpenError {
     OtherOwner { dir: PathBuf },
     #[error("cannot use the data directory {dir} ({source}): check its permissions and free space")]
     Disk { dir: PathBuf, source: DiskError },
+}
+
+/// Refuses a data directory or a backup that says it has another format. It changes nothing.
+pub fn check_format(root: &Path) -> Result<(), OpenError> {
+    let dir = root.to_owned();
+    match Label::read(root) {
+        Ok(Some(label)) if label.format != FORMAT => {
+            Err(OpenError::UnknownFormat { dir, found: label.format })
+        }
+        Ok(_) => Ok(()),
+        Err(error) => Err(OpenError::Disk { dir, source: failed(error) }),
+    }
 }
 
 /// A data directory that this process has locked and found to be its own.

@@ -19,7 +19,7 @@ mod storage;
 mod table_file;
 mod tables;
 
-pub use directory::{Identity, OpenError};
+pub use directory::{Identity, OpenError, check_format};
 pub use engine::{Options, Stats};
 pub use scrub::Scrubbed;
 pub use storage::{BackupError, Storage};

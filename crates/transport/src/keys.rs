@@ -3,7 +3,7 @@
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 
 /// The version of everything on the wire, the protocols' messages included.
-pub const WIRE_VERSION: u8 = 1;
+pub const WIRE_VERSION: u8 = 2;
 pub(crate) const TAG_BYTES: usize = 16;
 /// Stands for the receiver when a node writes to a seed, whose name it does not know.
 pub(crate) const ANYONE: u64 = 0;

@@ -25,7 +25,7 @@ pub enum Access {
 
 #[derive(Default)]
 pub struct KeyOrder {
-    /// The latest group of each key. Two keys with one digest only wait a little more.
+    /// The latest group of each key. Two keys with one hash only wait a little more.
     groups: HashMap<u64, Group>,
     sweep_at: usize,
 }
@@ -52,7 +52,7 @@ impl KeyOrder {
         let fresh = |before| Group { access, members: Arc::new(Semaphore::new(PERMITS as usize)), before };
         let group = self
             .groups
-            .entry(key.digest())
+            .entry(key.table_hash())
             .and_modify(|group| {
                 if group.access != access || access == Access::Alone {
                     *group = fresh(Some(group.members.clone()));

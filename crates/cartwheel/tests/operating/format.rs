@@ -5,7 +5,8 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::Result;
 use cartwheel_harness::{Client, Cluster, Spec};
@@ -13,11 +14,39 @@ use serde_json::{Value, json};
 
 use crate::{Run, cartwheel, spec};
 
+fn formats() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats")
+}
+
+/// Its rows lie where unkeyed hashes put them, so this build would find every cart empty.
 #[test]
-fn every_stored_format_is_still_understood() -> Result<()> {
-    let formats = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats");
-    let mut folders: Vec<_> = fs::read_dir(formats)?.flatten().map(|entry| entry.path()).collect();
-    folders.retain(|path| path.is_dir());
+fn format_1_is_refused_with_advice() -> Result<()> {
+    let cluster = Cluster::plan(Spec { datacenters: vec!["east".into()], ..spec(1) })?;
+    let (old, data_dir) = (formats().join("1"), &cluster.node("east-1").data_dir);
+    let assert_refused = |command: &mut Command| -> Result<()> {
+        let output = command.output()?;
+        let said = String::from_utf8(output.stderr)?;
+        assert!(!output.status.success());
+        assert!(said.contains("format version 1") && said.contains("empty --data-dir"), "{said}");
+        Ok(())
+    };
+    assert_refused(cartwheel(&cluster, "restore --data-dir").arg(data_dir).arg(old.join("east-1")))?;
+
+    fs::create_dir_all(data_dir)?;
+    fs::copy(old.join("east-1/identity"), data_dir.join("identity"))?;
+    let mut node =
+        cartwheel(&cluster, "node --name east-1 --dc east --peer-addr 127.0.0.1:0 --http-addr 127.0.0.1:0");
+    node.arg("--cluster").arg(cluster.cluster_file()).arg("--data-dir").arg(data_dir);
+    assert_refused(&mut node)?;
+    fs::write(cluster.cluster_file(), fs::read(old.join("cluster.toml"))?)?;
+    assert_refused(&mut node)
+}
+
+#[test]
+#[ignore = "format 2 is still changing; its folder is added when it is fixed"]
+fn every_later_format_is_still_understood() -> Result<()> {
+    let mut folders: Vec<_> = fs::read_dir(formats())?.flatten().map(|entry| entry.path()).collect();
+    folders.retain(|path| path.is_dir() && !path.ends_with("1"));
     assert!(!folders.is_empty());
     folders.iter().try_for_each(|folder| start_on(folder))
 }

@@ -193,7 +193,9 @@ impl Descent {
                     local.counters.rows_mended += u64::from(local.keep(parcel, &row)?.changed);
                 }
                 self.fetching.0.retain(|Wanted { stretch, .. }| {
-                    resume.as_ref().is_some_and(|mark| mark.key.position() <= stretch.last())
+                    resume
+                        .as_ref()
+                        .is_some_and(|mark| local.settings.layout.position_of(&mark.key) <= stretch.last())
                 });
                 self.fetching.1 = resume.filter(|_| !self.fetching.0.is_empty());
             }

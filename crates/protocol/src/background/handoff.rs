@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cartwheel_causal::Outlines;
-use cartwheel_ring::{Key, NodeId, Owners, Partition};
+use cartwheel_ring::{Key, Layout, NodeId, Owners, Partition};
 
 use super::pacer::cost;
 use super::retry::Retry;
@@ -46,6 +46,7 @@ pub(super) enum Step {
 
 struct Held {
     key: Key,
+    position: u32,
     digest: Digest,
     /// The digest of a row that covers this one: its own, until an owner shows another.
     cover: Digest,
@@ -141,7 +142,7 @@ impl Handoff {
         match (std::mem::replace(stage, Stage::Done), verdict) {
             (Stage::Surveying, Verdict::Differs(stretches, rows)) => self.differs(index, &stretches, rows),
             (Stage::Offering(rows), Verdict::Lacks { lacking, keys, covers }) => {
-                let stretches = self.lacks(rows, &lacking, keys, covers);
+                let stretches = self.lacks(&local.settings.layout, rows, &lacking, keys, covers);
                 self.give(local, index, stretches, None)?;
             }
             (Stage::Giving(stretches, Some(rest)), Verdict::Kept) => {
@@ -189,15 +190,21 @@ impl Handoff {
         };
         let (chunk, mut bytes, mut next) = (&mut self.chunk, 0, None);
         chunk.clear();
-        local.store.scan(self.partition, HashRange::between(from, u32::MAX), |key, row| {
+        local.store.scan(self.partition, HashRange::between(from, u32::MAX), |row| {
             let is_full = chunk.len() >= CHUNK_ROWS || bytes >= CHUNK_BYTES;
-            if is_full && chunk.last().is_some_and(|last| last.key.position() < key.position()) {
-                next = Some(key.position());
+            if is_full && chunk.last().is_some_and(|last| last.position < row.position) {
+                next = Some(row.position);
                 return ControlFlow::Break(());
             }
-            bytes += row.len();
-            let digest = Digest::of_row(&key, row);
-            chunk.push(Held { key, digest, cover: digest, row: Bytes::copy_from_slice(row) });
+            bytes += row.encoded.len();
+            let digest = row.digest();
+            chunk.push(Held {
+                key: row.key,
+                position: row.position,
+                digest,
+                cover: digest,
+                row: Bytes::copy_from_slice(row.encoded),
+            });
             ControlFlow::Continue(())
         })?;
         self.next = next;
@@ -210,7 +217,7 @@ impl Handoff {
 
     fn survey(&mut self, local: &mut Local, recipients: Range<usize>) {
         let summarise = |rows: &[Held]| {
-            let stretch = HashRange::between(rows[0].key.position(), rows[rows.len() - 1].key.position());
+            let stretch = HashRange::between(rows[0].position, rows[rows.len() - 1].position);
             (stretch, Digest::of_all(rows.iter().map(|held| held.cover)))
         };
         let (hashed, unhashed) =
@@ -241,7 +248,7 @@ impl Handoff {
         let outlines = held().map(|held| Ok(local.store.decode(&held.key, &held.row)?.nameless()));
         let offer = HandoffStep::Offer {
             outlines: Outlines(outlines.collect::<Result<_, _>>()?),
-            positions: held().map(|held| Position(held.key.position())).collect(),
+            positions: held().map(|held| Position(held.position)).collect(),
             wants_covers: self.is_surveyed_by_hash && index == 0,
         };
         self.send(local, index, Stage::Offering(rows.clone()), offer);
@@ -251,6 +258,7 @@ impl Handoff {
     /// Where the rows are that an owner must be given, of those that it was offered.
     fn lacks(
         &mut self,
+        layout: &Layout,
         offered: Vec<usize>,
         lacking: &[u16],
         keys: Digest,
@@ -260,14 +268,14 @@ impl Handoff {
         for (index, &row) in (0..).zip(&offered) {
             if lacking.contains(&index) { &mut wanted } else { &mut covered }.push(row);
         }
-        if keys == Digest::of_keys(covered.iter().map(|row| &self.chunk[*row].key)) {
+        if keys == Digest::of_keys(layout, covered.iter().map(|row| &self.chunk[*row].key)) {
             covered.into_iter().zip(covers).for_each(|(row, cover)| self.chunk[row].cover = cover);
         } else {
             // It took another key's row for one of these. Dots are counted for each key, so that proves nothing.
             wanted = offered;
         }
         let mut stretches: Vec<_> =
-            wanted.iter().map(|row| HashRange::at(self.chunk[*row].key.position())).collect();
+            wanted.iter().map(|row| HashRange::at(self.chunk[*row].position)).collect();
         stretches.dedup();
         stretches
     }

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use cartwheel_ring::Partition;
+use cartwheel_ring::{Layout, Partition};
 
 use super::serve::MAX_NAMED;
 use crate::message::{Body, HandoffStep, Message, RepairMessage};
@@ -24,10 +24,10 @@ pub struct Scans {
 
 impl Scans {
     /// What the node will scan when it receives this.
-    pub fn to_receive(message: &Message) -> Option<Self> {
+    pub fn to_receive(layout: &Layout, message: &Message) -> Option<Self> {
         match &message.0 {
             Body::Background(RepairMessage::Fetch { partition, stretches, resume, .. }) => {
-                let from = resume.as_ref().map_or(0, |bookmark| bookmark.key.position());
+                let from = resume.as_ref().map_or(0, |bookmark| layout.position_of(&bookmark.key));
                 let rest = stretches.iter().filter(|stretch| stretch.last() >= from);
                 let rest = rest.map(|stretch| HashRange::between(stretch.first().max(from), stretch.last()));
                 Self::of(*partition, rest, LOAD_BYTES)
@@ -75,7 +75,7 @@ mod tests {
         let (partition, leaf) = (Partition(3), HashRange::between(0, (1 << 24) - 1));
         let ranges = |branches| {
             let describe = RepairMessage::Describe { id: Id(1), partition, lens: Lens::Whole, branches };
-            Scans::to_receive(&Message(Body::Background(describe))).map(|scans| scans.ranges)
+            Scans::for_reply_to(&Message(Body::Background(describe))).map(|scans| scans.ranges)
         };
         assert_eq!(ranges(vec![HashRange::ALL]), None);
         assert_eq!(

@@ -130,7 +130,7 @@ pub(super) fn take_over(
                     .filter(|(_, cover)| cover.is_none())
                     .map(|(index, _)| index)
                     .collect(),
-                keys: Digest::of_keys(found().map(|(key, _)| key)),
+                keys: Digest::of_keys(&local.settings.layout, found().map(|(key, _)| key)),
                 covers: found().filter(|_| wants_covers).map(|(_, digest)| *digest).collect(),
             }
         }

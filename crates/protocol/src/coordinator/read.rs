@@ -98,7 +98,7 @@ impl Reading {
                 fitness,
                 copy: Some(0),
             });
-            reading.own = Some(Digest::of_row(&reading.read.key, &page.row));
+            reading.own = Some(local.store.digest_of(&reading.read.key, &page.row));
             reading.copies.push(page);
         }
         reading

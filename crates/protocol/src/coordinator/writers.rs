@@ -5,9 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cartwheel_causal::{Change, Dot, Item, Need, Row, apply, needs};
-use cartwheel_ring::Key;
+use cartwheel_ring::{Domain, Key};
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::convoy::{Convoys, FULL_WEIGHT};
 use crate::local::Local;
@@ -50,7 +49,8 @@ impl Writer {
         let receipt = idempotency_key.map(|name| {
             let request =
                 postcard::to_stdvec(&(&edit, &context)).expect("a request can be written to memory");
-            (ReceiptId::new(&key, &name), Digest(xxh3_64(&request)))
+            let hasher = &local.settings.layout.hasher;
+            (ReceiptId::new(hasher, &key, &name), Digest(hasher.hash64(Domain::Request, [&request[..]])))
         });
         let (changes, value) = match edit {
             Edit::Cart(changes) => (changes, None),

@@ -4,9 +4,8 @@
 use std::sync::Arc;
 
 use cartwheel_causal::Row;
-use cartwheel_ring::Key;
+use cartwheel_ring::{ClusterHasher, Domain, Key};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::local::{Local, ReplyTo};
 use crate::message::{Id, ReplicaResponse};
@@ -20,8 +19,8 @@ const MAX_CLAIMS: usize = 64;
 pub(crate) struct ReceiptId(pub [u8; 16]);
 
 impl ReceiptId {
-    pub fn new(key: &Key, idempotency_key: &[u8]) -> Self {
-        Self(xxh3_128_with_seed(idempotency_key, key.digest()).to_be_bytes())
+    pub fn new(hasher: &ClusterHasher, key: &Key, idempotency_key: &[u8]) -> Self {
+        Self(hasher.hash128(Domain::IdempotencyKey, [key.as_bytes(), idempotency_key]))
     }
 }
 

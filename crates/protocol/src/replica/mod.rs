@@ -100,7 +100,7 @@ impl Replica {
         // An owner that does not vote yet may be one that readers do not know to ask: it is new, or its
         // disk is old and so is its ring.
         let owners = (standing.fitness == Fitness::Votes).then(|| local.owners_of(key).digest());
-        let is_news = report.is_some_and(|known| known != Digest::of_row(key, &merged.encoded));
+        let is_news = report.is_some_and(|known| known != local.store.digest_of(key, &merged.encoded));
         local.reply_when_durable(
             from,
             ReplicaResponse::Stored { id, round, owners, row: is_news.then_some(merged.encoded) },
@@ -139,7 +139,7 @@ fn read(
     if page.is_none() {
         fitness = Fitness::Unfit;
     }
-    let page = page.filter(|page| have != Some(Digest::of_row(key, &page.row)));
+    let page = page.filter(|page| have != Some(local.store.digest_of(key, &page.row)));
     local.answer(from, ReplicaResponse::Found { id, owners: local.owners_of(key).digest(), fitness, page });
 }
 

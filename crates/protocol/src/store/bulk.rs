@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cartwheel_causal::Row;
-use cartwheel_ring::{Key, Partition};
+use cartwheel_ring::{Key, Layout, Partition};
 
 use super::tree::MerkleTrees;
 use super::{Digest, layout};
@@ -16,12 +16,12 @@ pub struct StoredCarts {
 
 impl StoredCarts {
     /// The carts must be distinct, not empty, and of this partition.
-    pub fn new(partition: Partition, carts: impl Iterator<Item = (Key, Row)>) -> Self {
+    pub fn new(cluster: &Layout, partition: Partition, carts: impl Iterator<Item = (Key, Row)>) -> Self {
         let (mut trees, mut rows) = (MerkleTrees::new(partition.0 + 1), Vec::new());
         for (key, row) in carts {
             let row = row.encode();
-            trees.update(partition, key.position(), Digest::of_row(&key, &row), 1);
-            rows.push((layout::row(partition, &key), Bytes::from(row)));
+            trees.update(partition, cluster.position_of(&key), Digest::of_row(cluster, &key, &row), 1);
+            rows.push((layout::row(cluster, &key), Bytes::from(row)));
         }
         rows.sort_unstable();
         let leaves = trees.take_changed_leaves();

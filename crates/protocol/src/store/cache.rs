@@ -1,4 +1,4 @@
-//! Recently used rows, encoded.
+//! Recently used rows, encoded, with their digests.
 //!
 //! Each shard keeps two maps. Rows are put in the young one, or moved there when used; when it is full
 //! the old one is dropped and the young one takes its place. That approximates least-recently-used
@@ -7,15 +7,23 @@
 use bytes::Bytes;
 use cartwheel_ring::Key;
 
+use super::Digest;
 use crate::Map;
 
 const SHARDS: usize = 256;
 /// What an entry costs beyond its bytes: its slot in a half-full map, and its allocation's header.
-const OVERHEAD: usize = 192;
+const OVERHEAD: usize = 208;
+
+/// A row as it is stored. The digest is kept so that each version of a row is hashed only once.
+#[derive(Clone)]
+pub(super) struct Cached {
+    pub encoded: Bytes,
+    pub digest: Digest,
+}
 
 #[derive(Default)]
 struct Half {
-    rows: Map<Key, Bytes>,
+    rows: Map<Key, Cached>,
     bytes: usize,
 }
 
@@ -32,8 +40,8 @@ pub(super) struct Cache {
     pub misses: u64,
 }
 
-fn cost(key: &Key, row: &Bytes) -> usize {
-    OVERHEAD + key.as_bytes().len() + row.len()
+fn cost(key: &Key, row: &Cached) -> usize {
+    OVERHEAD + key.as_bytes().len() + row.encoded.len()
 }
 
 impl Cache {
@@ -44,15 +52,16 @@ impl Cache {
     }
 
     fn shard_of(&self, key: &Key) -> usize {
-        (key.digest() as u32 % self.shards.len() as u32) as usize
+        (key.table_hash() as u32 % self.shards.len() as u32) as usize
     }
 
-    pub fn contains(&self, key: &Key) -> bool {
+    /// Looks without counting as a use.
+    pub fn peek(&self, key: &Key) -> Option<&Cached> {
         let shard = &self.shards[self.shard_of(key)];
-        shard.young.rows.contains_key(key) || shard.old.rows.contains_key(key)
+        shard.young.rows.get(key).or_else(|| shard.old.rows.get(key))
     }
 
-    pub fn get(&mut self, key: &Key) -> Option<Bytes> {
+    pub fn get(&mut self, key: &Key) -> Option<Cached> {
         let shard = &self.shards[self.shard_of(key)];
         if let Some(row) = shard.young.rows.get(key) {
             self.hits += 1;
@@ -67,7 +76,7 @@ impl Cache {
         Some(row)
     }
 
-    pub fn put(&mut self, key: &Key, row: Bytes) {
+    pub fn put(&mut self, key: &Key, row: Cached) {
         let index = self.shard_of(key);
         let Shard { young, old } = &mut self.shards[index];
         young.bytes += cost(key, &row);

@@ -20,7 +20,7 @@ pub struct StoredCopy {
 impl StoredCopy {
     pub fn read(disk: &dyn Disk, cluster: &Layout, key: &Key) -> Result<Self, DiskError> {
         let partition = cluster.partition_of(key);
-        let encoded = disk.get(&layout::row(partition, key))?.unwrap_or_default();
+        let encoded = disk.get(&layout::row(cluster, key))?.unwrap_or_default();
         let row = Row::decode(&encoded).map_err(|error| DiskError::Damaged(error.to_string()))?;
         if key.space() == Space::Cart {
             return Ok(Self { row, values: Vec::new() });

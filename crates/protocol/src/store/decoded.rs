@@ -25,7 +25,7 @@ impl Default for Decoded {
 
 impl Decoded {
     pub fn get(&mut self, key: &Key, encoded: &Bytes) -> Result<Arc<Row>, Malformed> {
-        if let Some((bytes, row)) = &self.slots[key.digest() as usize % SLOTS]
+        if let Some((bytes, row)) = &self.slots[key.table_hash() as usize % SLOTS]
             && std::ptr::eq(&**bytes, &**encoded)
         {
             return Ok(row.clone());
@@ -37,7 +37,7 @@ impl Decoded {
 
     pub fn put(&mut self, key: &Key, encoded: &Bytes, row: &Arc<Row>) {
         if encoded.len() <= MAX_ROW_BYTES {
-            self.slots[key.digest() as usize % SLOTS] = Some((encoded.clone(), row.clone()));
+            self.slots[key.table_hash() as usize % SLOTS] = Some((encoded.clone(), row.clone()));
         }
     }
 }

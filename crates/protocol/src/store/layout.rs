@@ -16,7 +16,7 @@
 
 use bytes::Bytes;
 use cartwheel_causal::Dot;
-use cartwheel_ring::{Key, NodeId, Partition};
+use cartwheel_ring::{Key, Layout, NodeId, Partition};
 
 use crate::replica::ReceiptId;
 
@@ -37,14 +37,23 @@ fn join(tag: u8, parts: &[&[u8]]) -> Bytes {
     key.into()
 }
 
-pub fn row(partition: Partition, key: &Key) -> Bytes {
-    join(ROWS, &[&partition.0.to_be_bytes(), &key.position().to_be_bytes(), key.as_bytes()])
+pub fn row(cluster: &Layout, key: &Key) -> Bytes {
+    row_at(cluster.partition_of(key), cluster.position_of(key), key)
+}
+
+/// For callers that have the key's position already.
+pub fn row_at(partition: Partition, position: u32, key: &Key) -> Bytes {
+    join(ROWS, &[&partition.0.to_be_bytes(), &position.to_be_bytes(), key.as_bytes()])
 }
 
 /// Sorts before every row at `position`, which may be one past the last.
 pub fn rows_from(partition: Partition, position: u64) -> Bytes {
     let place = (u64::from(partition.0) << 32) + position;
     join(ROWS, &[&place.to_be_bytes()[2..]])
+}
+
+pub fn position_of_row(entry: &[u8]) -> Option<u32> {
+    Some(u32::from_be_bytes(*entry.get(3..)?.first_chunk()?))
 }
 
 pub fn key_of_row(entry: &[u8]) -> Option<Key> {

@@ -30,7 +30,13 @@ pub(crate) use self::parcel::{Cursor, LOAD_BYTES, Page, PageStart, Parcel};
 pub(crate) use self::staging::StoreUnavailable;
 pub(crate) use self::survey::{Description, Entry};
 pub(crate) use self::tree::{Digest, HashRange, Lens, Position, Print};
-use self::{cache::Cache, decoded::Decoded, receipts::Generations, staging::WriteBuffer, tree::MerkleTrees};
+use self::{
+    cache::{Cache, Cached},
+    decoded::Decoded,
+    receipts::Generations,
+    staging::WriteBuffer,
+    tree::MerkleTrees,
+};
 use crate::replica::Tenure;
 
 /// With this much waiting to be synced, the node turns writes away until its disk catches up.
@@ -95,11 +101,20 @@ impl Store {
             return Err(StoreUnavailable);
         }
         if let Some(row) = self.cache.get(key) {
-            return Ok(row);
+            return Ok(row.encoded);
         }
-        let row = self.staging.get(&layout::row(self.layout.partition_of(key), key))?.unwrap_or_default();
-        self.cache.put(key, row.clone());
-        Ok(row)
+        let encoded = self.staging.get(&layout::row(&self.layout, key))?.unwrap_or_default();
+        let digest = Digest::of_row(&self.layout, key, &encoded);
+        self.cache.put(key, Cached { encoded: encoded.clone(), digest });
+        Ok(encoded)
+    }
+
+    /// [`Digest::of_row`], with no hashing if these are the very bytes that the store has just given out.
+    pub fn digest_of(&self, key: &Key, encoded: &[u8]) -> Digest {
+        match self.cache.peek(key) {
+            Some(cached) if std::ptr::eq(&*cached.encoded, encoded) => cached.digest,
+            _ => Digest::of_row(&self.layout, key, encoded),
+        }
     }
 
     pub fn row(&mut self, key: &Key) -> Result<Arc<Row>, StoreUnavailable> {
@@ -135,8 +150,8 @@ impl Store {
     /// synced, so that batch must hold it.
     pub fn release(&mut self, key: &Key, digest: Digest) -> Result<Option<Arc<Row>>, StoreUnavailable> {
         let before = self.encoded_row(key)?;
-        let entry = layout::row(self.layout.partition_of(key), key);
-        if self.staging.awaits_next_batch(&entry) || Digest::of_row(key, &before) != digest {
+        let entry = layout::row(&self.layout, key);
+        if self.staging.awaits_next_batch(&entry) || self.digest_of(key, &before) != digest {
             return Ok(None);
         }
         let row = self.decode(key, &before)?;
@@ -149,11 +164,14 @@ impl Store {
 
     fn replace(&mut self, key: &Key, before: &[u8], after: Bytes) {
         let partition = self.layout.partition_of(key);
-        let change = Digest::of_row(key, before) ^ Digest::of_row(key, &after);
+        let position = self.layout.position_of(key);
+        let digest = Digest::of_row(&self.layout, key, &after);
+        let change = self.digest_of(key, before) ^ digest;
         let rows = i64::from(!after.is_empty()) - i64::from(!before.is_empty());
-        self.trees.update(partition, key.position(), change, rows);
-        self.staging.set(layout::row(partition, key), Some(after.clone()).filter(|row| !row.is_empty()));
-        self.cache.put(key, after);
+        self.trees.update(partition, position, change, rows);
+        self.staging
+            .set(layout::row_at(partition, position, key), Some(after.clone()).filter(|row| !row.is_empty()));
+        self.cache.put(key, Cached { encoded: after, digest });
     }
 
     /// An object's values lie beside its row, one entry each, so a put costs the same however many
@@ -222,7 +240,7 @@ impl Store {
     }
 
     pub fn cold_entry(&self, key: &Key) -> Option<Vec<u8>> {
-        (!self.cache.contains(key)).then(|| layout::row(self.layout.partition_of(key), key).into())
+        self.cache.peek(key).is_none().then(|| layout::row(&self.layout, key).into())
     }
 
     pub fn unsynced_bytes(&self) -> usize {

@@ -134,18 +134,18 @@ impl Store {
         resume: Option<&Cursor>,
     ) -> Result<(Vec<Parcel>, Option<Cursor>), StoreUnavailable> {
         let (mut parcels, mut bytes) = (Vec::new(), 0);
-        let start = resume.map(|bookmark| layout::row(partition, &bookmark.key)).unwrap_or_default();
+        let start = resume.map(|bookmark| layout::row(&self.layout, &bookmark.key)).unwrap_or_default();
         for stretch in stretches {
             // One row more than fits, to serve as the bookmark.
             let (mut found, mut planned) = (Vec::new(), bytes);
             let from = layout::rows_from(partition, stretch.first().into()).max(start.clone());
-            self.scan_from(&from, partition, *stretch, |key, row| {
-                if !held.is_empty() && held.binary_search(&Digest::of_row(&key, row)).is_ok() {
+            self.scan_from(&from, partition, *stretch, |row| {
+                if !held.is_empty() && held.binary_search(&row.digest()).is_ok() {
                     return ControlFlow::Continue(());
                 }
                 let is_spare = planned >= LOAD_BYTES;
-                planned += key.as_bytes().len() + row.len();
-                found.push((Parcel::bare(key, Bytes::copy_from_slice(row)), is_spare));
+                planned += row.key.as_bytes().len() + row.encoded.len();
+                found.push((Parcel::bare(row.key, Bytes::copy_from_slice(row.encoded)), is_spare));
                 if is_spare { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
             })?;
 

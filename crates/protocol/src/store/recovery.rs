@@ -73,7 +73,8 @@ impl Store {
                 unreadable.push(Bytes::copy_from_slice(entry));
                 return Some(());
             };
-            self.trees.regrow(self.layout.partition_of(&key), key.position(), Digest::of_row(&key, row));
+            let digest = Digest::of_row(&self.layout, &key, row);
+            self.trees.regrow(self.layout.partition_of(&key), self.layout.position_of(&key), digest);
             if key.space() == Space::Object {
                 objects.push(key);
             }

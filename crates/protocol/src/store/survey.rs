@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use cartwheel_causal::Row;
-use cartwheel_ring::{Key, Partition};
+use cartwheel_ring::{Key, Layout, Partition};
 use serde::{Deserialize, Serialize};
 
 use super::tree::FANOUT;
@@ -30,13 +30,27 @@ pub(crate) struct Entry {
     pub weight: u64,
 }
 
+/// A row that a scan has come to.
+pub(crate) struct Scanned<'a> {
+    pub key: Key,
+    pub position: u32,
+    pub encoded: &'a [u8],
+    layout: &'a Layout,
+}
+
+impl Scanned<'_> {
+    pub fn digest(&self) -> Digest {
+        Digest::of_row(self.layout, &self.key, self.encoded)
+    }
+}
+
 impl Store {
     /// Visits the rows in a stretch, in order, except those that have yet to reach the disk at all.
     pub fn scan(
         &mut self,
         partition: Partition,
         stretch: HashRange,
-        visit: impl FnMut(Key, &[u8]) -> ControlFlow<()>,
+        visit: impl FnMut(Scanned) -> ControlFlow<()>,
     ) -> Result<(), StoreUnavailable> {
         self.scan_from(&stretch.on_disk(partition).start, partition, stretch, visit)
     }
@@ -46,16 +60,19 @@ impl Store {
         from: &[u8],
         partition: Partition,
         stretch: HashRange,
-        mut visit: impl FnMut(Key, &[u8]) -> ControlFlow<()>,
+        mut visit: impl FnMut(Scanned) -> ControlFlow<()>,
     ) -> Result<(), StoreUnavailable> {
         let until = stretch.on_disk(partition).end;
         let mut is_sound = true;
         if *from < *until {
             self.staging.scan(from, &until, &mut |entry, row| {
                 self.rows_scanned += 1;
-                let key = layout::key_of_row(entry);
-                is_sound = key.is_some();
-                key.map_or(ControlFlow::Break(()), |key| visit(key, row))
+                let Some((key, position)) = layout::key_of_row(entry).zip(layout::position_of_row(entry))
+                else {
+                    is_sound = false;
+                    return ControlFlow::Break(());
+                };
+                visit(Scanned { key, position, encoded: row, layout: &self.layout })
             })?;
         }
         if is_sound { Ok(()) } else { Err(self.staging.damaged("a stored key cannot be decoded")) }
@@ -72,10 +89,10 @@ impl Store {
         }
         let mut sums = vec![(Digest::EMPTY, 0); stretches.len()];
         let whole = HashRange::between(stretches[0].first(), stretches[stretches.len() - 1].last());
-        self.scan(partition, whole, |key, row| {
-            let at = stretches.partition_point(|stretch| stretch.last() < key.position());
-            if stretches.get(at).is_some_and(|stretch| stretch.contains(key.position())) {
-                sums[at] = (sums[at].0 ^ Digest::of_row(&key, row), sums[at].1 + 1);
+        self.scan(partition, whole, |row| {
+            let at = stretches.partition_point(|stretch| stretch.last() < row.position);
+            if stretches.get(at).is_some_and(|stretch| stretch.contains(row.position)) {
+                sums[at] = (sums[at].0 ^ row.digest(), sums[at].1 + 1);
             }
             ControlFlow::Continue(())
         })?;
@@ -91,13 +108,9 @@ impl Store {
         most: usize,
     ) -> Result<Vec<Entry>, StoreUnavailable> {
         let mut entries = Vec::new();
-        self.scan(partition, stretch, |key, row| {
-            let weight = Row::decode(row).map_or(0, |row| row.weight());
-            entries.push(Entry {
-                position: key.position(),
-                print: lens.print(Digest::of_row(&key, row)),
-                weight,
-            });
+        self.scan(partition, stretch, |row| {
+            let weight = Row::decode(row.encoded).map_or(0, |row| row.weight());
+            entries.push(Entry { position: row.position, print: lens.print(row.digest()), weight });
             if entries.len() < most { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         Ok(entries)
@@ -130,8 +143,8 @@ impl Store {
         most: usize,
     ) -> Result<Vec<Digest>, StoreUnavailable> {
         let mut digests = Vec::new();
-        self.scan(partition, stretch, |key, row| {
-            digests.push(Digest::of_row(&key, row));
+        self.scan(partition, stretch, |row| {
+            digests.push(row.digest());
             if digests.len() < most { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         Ok(digests)
@@ -148,14 +161,12 @@ impl Store {
         let (mut covers, mut is_sound, mut next) = (vec![None; positions.len()], true, 0);
         for group in positions.chunk_by(|a, b| b.0.checked_sub(a.0).is_some_and(|gap| u64::from(gap) <= near))
         {
-            self.scan(partition, HashRange::between(group[0].0, group[group.len() - 1].0), |key, row| {
-                let first = group.partition_point(|position| position.0 < key.position());
-                let count = group[first..].iter().take_while(|position| position.0 == key.position()).count();
+            self.scan(partition, HashRange::between(group[0].0, group[group.len() - 1].0), |row| {
+                let first = group.partition_point(|position| position.0 < row.position);
+                let count = group[first..].iter().take_while(|position| position.0 == row.position).count();
                 for (cover, outline) in covers.iter_mut().zip(outlines).skip(next + first).take(count) {
-                    match Row::decode(row) {
-                        Ok(own) if own.covers(outline) => {
-                            *cover = Some((key.clone(), Digest::of_row(&key, row)))
-                        }
+                    match Row::decode(row.encoded) {
+                        Ok(own) if own.covers(outline) => *cover = Some((row.key.clone(), row.digest())),
                         decoded => is_sound &= decoded.is_ok(),
                     }
                 }

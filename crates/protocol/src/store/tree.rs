@@ -7,7 +7,7 @@
 use std::ops::{BitXor, BitXorAssign, Range};
 
 use bytes::Bytes;
-use cartwheel_ring::{Key, Partition};
+use cartwheel_ring::{Domain, Key, Layout, Partition};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -20,20 +20,25 @@ pub(super) const FANOUT: usize = 16;
 /// The most that fits in three bytes on the wire.
 const SHORT_PRINT_BITS: u32 = 21;
 
-/// A hash of some rows. That of no rows is zero.
+/// A keyed hash of some rows. That of no rows is zero.
+///
+/// No client may ever see one: whoever knows the digests of 65 rows can pick some whose XOR is zero.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Digest(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl Digest {
     pub const EMPTY: Self = Self(0);
 
-    pub fn of_row(key: &Key, encoded: &[u8]) -> Self {
-        if encoded.is_empty() { Self::EMPTY } else { Self(xxh3_64_with_seed(encoded, key.digest())) }
+    pub fn of_row(layout: &Layout, key: &Key, encoded: &[u8]) -> Self {
+        if encoded.is_empty() {
+            return Self::EMPTY;
+        }
+        Self(layout.hasher.hash64(Domain::Row, [key.as_bytes(), encoded]))
     }
 
     /// Unlike the others, it depends on their order.
-    pub fn of_keys<'a>(keys: impl IntoIterator<Item = &'a Key>) -> Self {
-        Self(keys.into_iter().fold(0, |hash, key| xxh3_64_with_seed(key.as_bytes(), hash)))
+    pub fn of_keys<'a>(layout: &Layout, keys: impl IntoIterator<Item = &'a Key>) -> Self {
+        Self(layout.hasher.hash64(Domain::Keys, keys.into_iter().map(Key::as_bytes)))
     }
 
     pub fn of_all(digests: impl IntoIterator<Item = Self>) -> Self {
@@ -76,6 +81,7 @@ impl Lens {
     pub fn print(self, digest: Digest) -> Print {
         match self {
             Self::Short { salt } if digest != Digest::EMPTY => {
+                // The digest is keyed already, so mixing in the salt is enough.
                 let hash = xxh3_64_with_seed(&digest.0.to_le_bytes(), salt.into());
                 Print((hash >> (64 - SHORT_PRINT_BITS)).max(1))
             }
@@ -84,7 +90,7 @@ impl Lens {
     }
 }
 
-/// See [`Key::position`].
+/// See [`Layout::position_of`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Position(#[serde(with = "postcard::fixint::le")] pub u32);
 
@@ -249,5 +255,39 @@ impl MerkleTrees {
                 |Leaf { digest, rows }| [&digest.to_le_bytes()[..], &rows.to_le_bytes()].concat().into();
             (partition, index, leaf.filter(|leaf| leaf.rows > 0).map(encode))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cartwheel_ring::{ClusterHasher, Space};
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+
+    fn layout(key: u8) -> Layout {
+        let hasher = ClusterHasher::new([key; 16]);
+        Layout { datacenters: vec!["a".into()], replicas_per_dc: 1, partitions: 1, hasher }
+    }
+
+    /// Digests were once XXH3, seeded by the key's own. Eight chosen bytes zero one of its products, which
+    /// hides the next eight.
+    #[test]
+    fn rows_that_were_made_to_collide_have_different_digests() {
+        let key = Key::new(Space::Cart, b"ada").unwrap();
+        let seed = xxh3_64(key.as_bytes());
+        let blinder = 0x78e5_c0cc_4ee6_79cb_u64.wrapping_add(seed).to_le_bytes();
+        let rows = [b"one mug ", b"two mugs"].map(|item| [&[1; 16][..], &blinder, item, &[1; 96]].concat());
+        assert_eq!(xxh3_64_with_seed(&rows[0], seed), xxh3_64_with_seed(&rows[1], seed));
+        assert_ne!(Digest::of_row(&layout(1), &key, &rows[0]), Digest::of_row(&layout(1), &key, &rows[1]));
+    }
+
+    #[test]
+    fn nothing_that_one_cluster_computes_holds_in_another() {
+        let key = Key::new(Space::Cart, b"ada").unwrap();
+        let (ours, theirs) = (layout(1), layout(2));
+        assert_ne!(ours.position_of(&key), theirs.position_of(&key));
+        assert_ne!(Digest::of_row(&ours, &key, b"row"), Digest::of_row(&theirs, &key, b"row"));
+        assert_ne!(Digest::of_keys(&ours, [&key]), Digest::of_keys(&theirs, [&key]));
     }
 }

@@ -12,6 +12,7 @@ use cartwheel_bench::{CartId, starting_items};
 use cartwheel_causal::{Actor, Row, Span};
 use cartwheel_protocol::StoredCarts;
 use cartwheel_ring::{Key, Partition, SLOTS, Space};
+use cartwheel_runtime::{ClusterFile, Secret};
 use cartwheel_storage::{Identity, Options, Storage};
 use rayon::prelude::*;
 use rustix::fs::{Advice, fadvise};
@@ -64,12 +65,13 @@ impl Carts {
     fn import(&self, storage: &Storage, step: usize) -> Result<Vec<(Bytes, Bytes)>> {
         let tables = (self.bytes / step as u64).div_ceil(TABLE_BYTES) as usize;
         let partitions: Vec<u16> = (0..SLOTS).collect();
+        let layout = with_hash_key(ClusterFile::generate(Vec::new())).layout();
         let import = |partitions: &[u16]| {
             let (mut rows, mut leaves) = (Vec::new(), Vec::new());
             for &partition in partitions {
                 let ranks = self.by_partition[usize::from(partition)].iter().rev().step_by(step);
                 let carts = ranks.filter_map(|&rank| cart(self.seed, rank.into()));
-                let stored = StoredCarts::new(Partition(partition), carts);
+                let stored = StoredCarts::new(&layout, Partition(partition), carts);
                 rows.extend(stored.rows);
                 leaves.extend(stored.leaves);
             }
@@ -80,6 +82,11 @@ impl Carts {
             partitions.par_chunks(partitions.len().div_ceil(tables)).map(import).collect();
         Ok(leaves?.into_iter().flatten().collect())
     }
+}
+
+/// Rows lie where the cluster's hash key puts them, so every image and every cluster on one has the same.
+pub fn with_hash_key(cluster: ClusterFile) -> ClusterFile {
+    ClusterFile { hash_key: Secret([0; 32]), ..cluster }
 }
 
 /// As one write would leave it. An issuer has an actor for each partition.

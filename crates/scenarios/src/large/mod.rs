@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use cartwheel_bench::{Bench, Load, Percentiles, Report, Window, sleep_until};
 use cartwheel_harness::{Cluster, Spec};
+use cartwheel_runtime::ClusterFile;
 use clap::ValueEnum;
 
 use self::cgroup::Cgroup;
@@ -138,6 +139,8 @@ impl Trial {
         let paths = cgroups.iter().map(|cgroup| cgroup.0.clone()).collect();
         let mut cluster =
             Cluster::plan(Spec { nodes_per_dc: 1, cgroups: paths, patience: PATIENCE, ..spec })?;
+        let file = cluster.cluster_file();
+        image::with_hash_key(ClusterFile::load(&file)?).replace(&file)?;
 
         // The nodes make their own directories, which say whose they are.
         let names = cluster.names();

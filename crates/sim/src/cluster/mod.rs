@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use cartwheel_checker as history;
 use cartwheel_protocol::{Counters, Node, Pacing, Request, Settings, Ticket, Time};
-use cartwheel_ring::{Key, Layout, NodeId};
+use cartwheel_ring::{ClusterHasher, Key, Layout, NodeId};
 use fastrand::Rng;
 use foldhash::HashMap;
 
@@ -113,6 +113,8 @@ pub struct Cluster {
     fingerprint: u64,
 }
 
+const HASHER: ClusterHasher = ClusterHasher::new([7; 16]);
+
 impl Cluster {
     /// Starts the founders, which have yet to meet.
     pub fn new(shape: Shape, seed: u64) -> Self {
@@ -131,8 +133,12 @@ impl Cluster {
     /// Hosts are numbered across the data centers: a1, b1, c1, a2 and so on.
     pub fn unstarted(shape: Shape, seed: u64) -> Self {
         let datacenters = DATACENTERS[..shape.datacenters].iter().map(ToString::to_string).collect();
-        let layout =
-            Layout { datacenters, replicas_per_dc: shape.replicas_per_dc, partitions: shape.partitions };
+        let layout = Layout {
+            datacenters,
+            replicas_per_dc: shape.replicas_per_dc,
+            partitions: shape.partitions,
+            hasher: HASHER,
+        };
         let setup = history::Setup { n: layout.replicas() as u8, w: shape.w as u8, ..Default::default() };
         let mut cluster = Self {
             ledger: Ledger::new(layout.clone(), shape.w, shape.audit),

@@ -223,9 +223,10 @@ fn a_fallback_does_not_confirm_a_write_that_it_let_go_before_syncing() {
 fn a_hint_is_not_let_go_because_another_key_at_its_position_covers_it() {
     let mut seen = std::collections::HashMap::new();
     let mut keys = (0..).map(|number| beside(&cart("k"), number));
-    let (first, second) =
-        keys.find_map(|key| Some((seen.insert(key.position(), key.clone())?, key))).unwrap();
-    let (mut cluster, owners) = nine(&first);
+    let (mut cluster, owners) = nine(&cart("k"));
+    let (first, second) = keys
+        .find_map(|key| Some((seen.insert(cluster.layout().position_of(&key), key.clone())?, key)))
+        .unwrap();
     let fallback = neighbours(&cluster, owners[0])[0];
     cluster.save(fallback, &first, Write { w: 3, ..add("mug", 1) });
     cluster.hold(move |packet| packet.kind == "store" && owners.contains(&packet.to));

@@ -5,6 +5,7 @@
 //! To see all that happens in one, run it with `CARTWHEEL_TRACE=1` and `--nocapture`.
 
 mod catching_up;
+mod chosen_keys;
 mod contexts;
 mod convoys;
 mod dots;

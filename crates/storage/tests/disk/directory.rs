@@ -46,10 +46,10 @@ fn of_another_node() {
 
 #[test]
 fn of_a_later_format() {
-    let (node, lines) = (used_node(), "format 2\ncluster shop\nnode east-1\n");
+    let (node, lines) = (used_node(), "format 99\ncluster shop\nnode east-1\n");
     let file = format!("{lines}checksum {:016x}\nsomething new\n", xxh3_64(lines.as_bytes()));
     fs::write(node.dir.path().join("identity"), file).unwrap();
-    assert_refused(node.dir.path(), identity(), "format version 2");
+    assert_refused(node.dir.path(), identity(), "format version 99");
 }
 
 #[test]
@@ -79,8 +79,8 @@ fn only_its_owner_can_enter() {
 
 /// Its table holds rows 0 to 19. Its log rewrites 10 to 29, and deletes row 0 and the range 1..5.
 #[test]
-fn one_written_in_format_1_still_opens() {
-    let node = Node::copy_of(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-1"));
+fn one_written_by_an_earlier_build_still_opens() {
+    let node = Node::copy_of(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-2"));
     let (storage, found) = node.recover();
     assert!(!storage.is_salvaged());
     assert_eq!(found, (5..30).map(|n| (key(n), value(n, u32::from(n >= 10)))).collect());

@@ -42,7 +42,7 @@ impl Storing {
         let report = report.then(|| {
             let own = local.standings.of(partition).is_owner.then(|| local.store.row(key).ok()).flatten();
             let known = own.unwrap_or_default().merge(delta);
-            let digest = Digest::of_row(key, &known.encode());
+            let digest = local.store.digest_of(key, &known.encode());
             (known, digest)
         });
         let fanout = Fanout::new(local, partition, w, parcel.bytes());

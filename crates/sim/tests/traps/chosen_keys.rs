@@ -1,0 +1,44 @@
+//! Keys that a client picked to collide.
+
+use std::collections::HashSet;
+
+use cartwheel_ring::{Key, Space};
+use cartwheel_sim::{add, seconds};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::three;
+
+/// These have one XXH3 hash, as keys were once hashed: eight chosen bytes zero one of its products, which
+/// hides the next eight.
+fn colliding_key(number: u64) -> Key {
+    let blinder = 0x78e5_c0cc_4ee6_79cb_u64.to_le_bytes();
+    let name = [&b"{t}kkkkkkkkkkkk"[..], &blinder, &number.to_le_bytes(), &[b'k'; 96]].concat();
+    Key::new(Space::Cart, &name).unwrap()
+}
+
+#[test]
+fn keys_that_were_made_to_collide_spread_over_tables_and_trees() {
+    let (cluster, _) = three();
+    let keys: Vec<_> = (0..1000).map(colliding_key).collect();
+    let distinct = |hash: &dyn Fn(&Key) -> u64| keys.iter().map(hash).collect::<HashSet<_>>().len();
+    assert_eq!(distinct(&|key| xxh3_64(key.as_bytes())), 1);
+    assert_eq!(distinct(&Key::table_hash), keys.len());
+    assert_eq!(distinct(&|key| cluster.layout().position_of(key).into()), keys.len());
+}
+
+/// The first add to each of two carts of one partition makes the same bytes. If their digests were the same
+/// too they would cancel in the tree, and a replica with neither would pass for one with both.
+#[test]
+fn equal_rows_under_such_keys_are_repaired() {
+    let (mut cluster, [a, _, c]) = three();
+    let keys = [colliding_key(1), colliding_key(2)];
+    cluster.isolate(&[c]);
+    for key in &keys {
+        cluster.save(a, key, add("mug", 1));
+    }
+    cluster.run_for(seconds(60));
+    assert_eq!(cluster.stored(a, &keys[0]), cluster.stored(a, &keys[1]));
+    assert!(cluster.stored(c, &keys[0]).is_empty());
+    cluster.finish();
+    assert!(keys.iter().all(|key| !cluster.stored(c, key).is_empty()));
+}
