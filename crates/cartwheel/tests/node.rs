@@ -211,6 +211,6 @@ fn the_secret_rotates_with_no_write_refused_and_no_context_voided() -> Result<()
     let files = before + &fs::read_to_string(cluster.cluster_file())?;
     let keys: Vec<_> = files.split('"').filter(|word| word.len() == 44).collect();
     let logs: String = cluster.names().iter().map(|name| log_of(&cluster, name)).collect();
-    assert!(keys.len() == 4 && !keys.iter().any(|key| logs.contains(key)));
+    assert!(keys.len() == 6 && !keys.iter().any(|key| logs.contains(key)));
     Ok(())
 }

@@ -129,7 +129,8 @@ impl ClusterFile {
         let Self { id, datacenters, replicas_per_dc, partitions, .. } = self;
         let fingerprint = self.hasher().hash64(Domain::Fingerprint, [id.as_bytes()]);
         format!(
-            "{id} with hash key {fingerprint:016x}, {partitions} partitions and {replicas_per_dc} replica(s) in each of {}",
+            "{id} with {partitions} partitions and {replicas_per_dc} replica(s) in each of {}, \
+             and the hash key whose fingerprint is {fingerprint:016x}",
             datacenters.join("+")
         )
     }
