@@ -161,7 +161,7 @@ enum Shape {
         #[schema(minimum = 1, maximum = 1_000_000)]
         quantity: u32,
     },
-    /// KeyOrder the quantity that the context saw into this one.
+    /// Turns the quantity that the context saw into this one.
     Set {
         #[schema(max_length = 1024)]
         item: String,

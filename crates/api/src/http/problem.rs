@@ -96,7 +96,7 @@ impl IntoResponses for Problem {
     }
 }
 
-/// KeyOrder the plain-text errors of the framework's own extractors into problem documents.
+/// Turns the plain-text errors of the framework's own extractors into problem documents.
 pub async fn ensure(response: Response) -> Response {
     let is_error = response.status().is_client_error() || response.status().is_server_error();
     if !is_error || response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == MEDIA_TYPE) {
