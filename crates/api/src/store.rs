@@ -56,6 +56,7 @@ pub fn found(outcome: Result<Reply, Stopped>) -> Result<Found, Failure> {
     match outcome.or(Err(Failure::ReadStopped))? {
         Reply::Found(found) => Ok(found),
         Reply::Refused(refusal) => Err(refusal.into()),
+        Reply::TooLarge { .. } => unreachable!("such a read is made again"),
         Reply::Saved(_) | Reply::Inspected(_) => unreachable!("a read is found or refused"),
     }
 }
@@ -64,6 +65,8 @@ pub fn saved(outcome: Result<Reply, Stopped>) -> Result<Saved, Failure> {
     match outcome.or(Err(Failure::WriteStopped))? {
         Reply::Saved(saved) => Ok(saved),
         Reply::Refused(refusal) => Err(refusal.into()),
-        Reply::Found(_) | Reply::Inspected(_) => unreachable!("a write is saved or refused"),
+        Reply::Found(_) | Reply::TooLarge { .. } | Reply::Inspected(_) => {
+            unreachable!("a write is saved or refused")
+        }
     }
 }

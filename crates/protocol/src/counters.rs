@@ -32,6 +32,8 @@ counters! {
     refused_writes,
     /// Reads that sent nothing of their own, because they went with another of the same key
     shared_reads,
+    /// Reads that found more than their client had set memory aside for, and were made again
+    oversized_reads,
     /// Writes that were stored in one delta with another to the same key
     shared_writes,
     /// Messages sent again, or to another replica, because a reply was late

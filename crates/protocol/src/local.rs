@@ -11,7 +11,7 @@ use crate::background::{Links, Pacer};
 use crate::coordinator::HedgeBudget;
 use crate::membership::{FailureDetector, View};
 use crate::message::{Body, Id};
-use crate::replica::{Issuer, Standings};
+use crate::replica::{ChangeTimes, Issuer, Standings};
 use crate::store::{Merged, Parcel, Store, StoreUnavailable};
 use crate::{Counters, Destination, Message, Output, Reply, Settings, Ticket, Time, Traffic};
 
@@ -38,6 +38,8 @@ pub(crate) struct Local {
     pub view: View,
     pub liveness: FailureDetector,
     pub store: Store,
+    /// On the driver's clock.
+    pub change_times: ChangeTimes,
     pub standings: Standings,
     pub issuer: Issuer,
     pub pacer: Pacer,
@@ -70,6 +72,7 @@ impl Local {
             view: View::new(layout),
             liveness: FailureDetector::new(layout.datacenters.len()),
             store: Store::new(layout.clone(), settings.cache_bytes),
+            change_times: ChangeTimes::new(now),
             standings: Standings::new(layout),
             issuer: Issuer::default(),
             pacer: Pacer::new(settings.pacing, now),
@@ -151,6 +154,9 @@ impl Local {
     /// hands on later what is not its own.
     pub fn keep(&mut self, parcel: &Parcel, row: &Row) -> Result<Merged, StoreUnavailable> {
         let merged = self.store.merge(parcel, row)?;
+        if merged.changed {
+            self.change_times.record(&parcel.key, self.real_now);
+        }
         self.standings.holds(self.partition_of(&parcel.key));
         self.issuer.is_shown(&parcel.key, &merged.row);
         Ok(merged)

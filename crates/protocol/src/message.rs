@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Time;
 use crate::background::Steps;
-use crate::replica::{Claim, Fitness, ReceiptId, Standing};
+use crate::replica::{Age, Claim, Fitness, ReceiptId, Standing};
 use crate::store::{Cursor, Description, Digest, HashRange, Lens, Page, Parcel, Position, Print};
 
 pub const WIRE_VERSION: u8 = 2;
@@ -183,6 +183,7 @@ pub(crate) enum ReplicaResponse {
         id: Id,
         owners: u32,
         fitness: Fitness,
+        age: Age,
         page: Option<Page>,
     },
     Leased {

@@ -157,6 +157,7 @@ impl Node {
             values: Vec::new(),
             next: None,
             degraded: false,
+            changed_at: self.local.change_times.of(key),
         })
     }
 

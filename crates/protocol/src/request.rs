@@ -10,6 +10,8 @@ use cartwheel_causal::{Change, Dot, Row};
 use cartwheel_ring::{Key, NodeId};
 use serde::Serialize;
 
+use crate::Time;
+
 /// The driver's name for a request. Every request gets exactly one [`Reply`] with its ticket.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Ticket(pub u64);
@@ -44,11 +46,13 @@ pub struct Read {
     pub after: Row,
     /// Where an object's page starts: [`Dot::FIRST`], or an earlier page's `next`.
     pub page: Dot,
+    /// The largest copy that the client has memory for. A larger one ends the read with [`Reply::TooLarge`].
+    pub max_bytes: usize,
 }
 
 impl Read {
     pub fn of(key: Key) -> Self {
-        Self { key, r: None, strict: false, after: Row::default(), page: Dot::FIRST }
+        Self { key, r: None, strict: false, after: Row::default(), page: Dot::FIRST, max_bytes: usize::MAX }
     }
 }
 
@@ -83,6 +87,10 @@ pub enum Reply {
     Found(Found),
     Saved(Saved),
     Inspected(Vec<Inspected>),
+    /// No refusal: the read is to be made again, with a [`Read::max_bytes`] of at least this.
+    TooLarge {
+        bytes: usize,
+    },
     Refused(Refusal),
 }
 
@@ -97,6 +105,15 @@ pub struct Found {
     pub values: Vec<Bytes>,
     pub next: Option<Dot>,
     pub degraded: bool,
+    /// Every write in the row had been made by then, on the driver's clock.
+    pub changed_at: Time,
+}
+
+impl Found {
+    /// What [`Read::max_bytes`] limits.
+    pub fn bytes(&self) -> usize {
+        self.row.len() + self.values.iter().map(Bytes::len).sum::<usize>()
+    }
 }
 
 #[derive(Debug, Clone)]

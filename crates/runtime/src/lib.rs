@@ -5,7 +5,7 @@
 //! rows that are not in memory.
 
 mod admission;
-mod clock;
+pub mod clock;
 mod cluster_file;
 mod cold;
 mod directory;

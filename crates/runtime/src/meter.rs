@@ -83,7 +83,7 @@ impl Meter {
             Reply::Found(found) => (found.degraded, false),
             Reply::Saved(saved) => (saved.degraded, false),
             Reply::Refused(refusal) => (false, *refusal != cartwheel_protocol::Refusal::IdempotencyKeyReused),
-            Reply::Inspected(_) => return,
+            Reply::Inspected(_) | Reply::TooLarge { .. } => return,
         };
         let tallies = &mut self.second(now).tallies;
         let tally = if is_write { &mut tallies.writes } else { &mut tallies.reads };

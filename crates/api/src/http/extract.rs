@@ -92,7 +92,7 @@ impl Query {
             return Err(Wrong::Syntax("a cart has no pages; leave out page".into()));
         }
         let (after, page) = (checker.after(&key, &self.after)?, self.page.unwrap_or(Dot::FIRST));
-        Ok(Read { key, r: self.r, strict: self.strict == Some(true), after, page })
+        Ok(Read { r: self.r, strict: self.strict == Some(true), after, page, ..Read::of(key) })
     }
 }
 

@@ -40,12 +40,12 @@ impl Inspection {
         inspection
     }
 
-    pub fn found(&mut self, from: NodeId, fitness: Fitness, page: Option<Page>) {
+    pub fn found(&mut self, from: NodeId, fitness: Fitness, changed_at: Time, page: Option<Page>) {
         self.awaited.retain(|node| *node != from);
         let Some(owner) = self.owners.iter_mut().find(|owner| owner.node == from) else { return };
         owner.copy = page.and_then(|page| {
             let row = Arc::new(Row::decode(&page.row).ok()?);
-            Some(answer(&self.read, row, page.row.clone(), &[page], fitness < Fitness::Votes).0)
+            Some(answer(&self.read, row, page.row.clone(), &[page], fitness < Fitness::Votes, changed_at).0)
         });
     }
 

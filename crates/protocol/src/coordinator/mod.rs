@@ -77,14 +77,14 @@ impl Coordinator {
     pub fn receive(&mut self, local: &mut Local, replier: ReplyTo, answer: ReplicaResponse) {
         let from = replier.node;
         match answer {
-            ReplicaResponse::Found { id, owners, fitness, page } => {
+            ReplicaResponse::Found { id, owners, fitness, age, page } => {
                 if let Some(readers) = self.reads.get_mut(&id) {
-                    readers.reading.found(local, replier, owners, fitness, page);
+                    readers.reading.found(local, replier, owners, fitness, age, page);
                     if readers.advance(local, &mut self.read_convoys, &mut self.repairs) == Progress::Done {
                         self.reads.remove(&id);
                     }
                 } else if let Some(inspection) = self.inspections.get_mut(&id) {
-                    inspection.found(from, fitness, page);
+                    inspection.found(from, fitness, age.before(local.real_now), page);
                 }
             }
             ReplicaResponse::Leased { id, dots, dead } => {

@@ -17,7 +17,7 @@ use super::read_repair::ReadRepairs;
 use crate::local::{Local, ReplyTo};
 use crate::membership::Wait;
 use crate::message::{Id, ReplicaRequest};
-use crate::replica::Fitness;
+use crate::replica::{Age, Fitness};
 use crate::store::{Digest, Page, PageStart, Parcel};
 use crate::time::millis;
 use crate::{Found, Read, Refusal, Time, Traffic};
@@ -43,6 +43,8 @@ struct Asked {
     fitness: Fitness,
     /// Which of the read's copies it holds.
     copy: Option<usize>,
+    /// It has held that copy since then, on the driver's clock.
+    changed_at: Time,
 }
 
 pub(super) struct Reading {
@@ -60,6 +62,8 @@ pub(super) struct Reading {
     own: Option<Digest>,
     /// The merge of their rows.
     merged: Option<Arc<Row>>,
+    /// The size of a page that was beyond the read's `max_bytes`, and so was neither decoded nor kept.
+    pub too_large: Option<usize>,
 }
 
 impl Reading {
@@ -80,11 +84,13 @@ impl Reading {
             copies,
             own: None,
             merged: None,
+            too_large: None,
         };
         let start = PageStart { from: reading.read.page, known_dead: &reading.known_dead };
         if standing.is_owner
             && standing.fitness > Fitness::Unfit
             && let Ok(page) = local.store.page(&reading.read.key, start)
+            && reading.make_room_for(&page)
             && let Ok(row) = local.store.decode(&reading.read.key, &page.row)
         {
             reading.merged = Some(row);
@@ -97,11 +103,18 @@ impl Reading {
                 is_awaited: false,
                 fitness,
                 copy: Some(0),
+                changed_at: local.change_times.of(&reading.read.key),
             });
             reading.own = Some(local.store.digest_of(&reading.read.key, &page.row));
             reading.copies.push(page);
         }
         reading
+    }
+
+    /// Says whether the page may be kept.
+    fn make_room_for(&mut self, page: &Page) -> bool {
+        self.too_large = self.too_large.max(Some(page.bytes()).filter(|bytes| *bytes > self.read.max_bytes));
+        self.too_large.is_none()
     }
 
     pub fn found(
@@ -110,8 +123,10 @@ impl Reading {
         ReplyTo { node: from, traffic }: ReplyTo,
         owners: u32,
         fitness: Fitness,
+        age: Age,
         page: Option<Page>,
     ) {
+        let fits = page.as_ref().is_none_or(|page| self.make_room_for(page));
         let Some(asked) = self.asked.iter_mut().find(|asked| asked.node == from && asked.is_awaited) else {
             return;
         };
@@ -124,7 +139,7 @@ impl Reading {
             local.liveness.found_catching_up(from, local.now);
         }
         let copy = match page {
-            _ if fitness == Fitness::Unfit => return,
+            _ if fitness == Fitness::Unfit || !fits => return,
             None if self.own.is_some() => 0,
             None => return,
             Some(page) => match self.copies.iter().position(|copy| copy.row == page.row) {
@@ -143,6 +158,7 @@ impl Reading {
         let agrees = owners == self.owners.digest();
         asked.fitness = asked.fitness.max(if agrees { fitness } else { Fitness::Answers });
         asked.copy = Some(copy);
+        asked.changed_at = age.before(local.real_now);
     }
 
     /// Returns the outcome, once there is one.
@@ -249,6 +265,7 @@ impl Reading {
             is_awaited: true,
             fitness: Fitness::Unfit,
             copy: None,
+            changed_at: local.real_now,
         });
     }
 
@@ -290,6 +307,16 @@ impl Reading {
         }
     }
 
+    /// By when each of the copies existed on some replica.
+    fn changed_at(&self, now: Time) -> Time {
+        let first_held = |copy| {
+            let holders = self.asked.iter().filter(|asked| asked.copy == Some(copy));
+            // A replica that was asked twice may have left its first copy with no holder.
+            holders.map(|asked| asked.changed_at).min().unwrap_or(now)
+        };
+        (0..self.copies.len()).map(first_held).max().unwrap_or(now)
+    }
+
     fn finish(&mut self, local: &mut Local, repairs: &mut ReadRepairs, degraded: bool) -> Found {
         let mut merged = self.merged.take().unwrap_or_default();
         if !self.known_dead.is_empty() {
@@ -299,7 +326,14 @@ impl Reading {
             [only] if self.known_dead.is_empty() => only.row.clone(),
             _ => merged.encode().into(),
         };
-        let (found, values) = answer(&self.read, merged, whole.clone(), &self.copies, degraded);
+        let (found, values) = answer(
+            &self.read,
+            merged,
+            whole.clone(),
+            &self.copies,
+            degraded,
+            self.changed_at(local.real_now),
+        );
         if self.copies.len() > 1 {
             let is_behind = |asked: &&Asked| asked.copy.is_some_and(|copy| self.copies[copy].row != whole);
             let behind = self.asked.iter().filter(is_behind).map(|asked| asked.node);
@@ -340,10 +374,11 @@ pub(super) fn answer(
     encoded: Bytes,
     copies: &[Page],
     degraded: bool,
+    changed_at: Time,
 ) -> (Found, Vec<(Dot, Bytes)>) {
     if read.key.space() == Space::Cart {
         return (
-            Found { row: encoded, decoded: whole, values: Vec::new(), next: None, degraded },
+            Found { row: encoded, decoded: whole, values: Vec::new(), next: None, degraded, changed_at },
             Vec::new(),
         );
     }
@@ -364,5 +399,15 @@ pub(super) fn answer(
         }
     }
     let (page, bare) = (whole.page(read.page, next), values.iter().map(|(_, value)| value.clone()).collect());
-    (Found { row: page.encode().into(), decoded: Arc::new(page), values: bare, next, degraded }, values)
+    (
+        Found {
+            row: page.encode().into(),
+            decoded: Arc::new(page),
+            values: bare,
+            next,
+            degraded,
+            changed_at,
+        },
+        values,
+    )
 }

@@ -29,6 +29,7 @@ pub(super) struct Question {
 pub(super) struct Reader {
     ticket: Ticket,
     after: Row,
+    max_bytes: usize,
 }
 
 pub(super) struct Readers {
@@ -38,9 +39,9 @@ pub(super) struct Readers {
 
 impl Readers {
     pub fn join(local: &Local, convoys: &mut ReadConvoys, ticket: Ticket, read: Read) {
-        let Read { key, r, strict, after, page } = read;
+        let Read { key, r, strict, after, page, max_bytes } = read;
         let question = Question { key, r, strict, page, known_dead: Row::default() };
-        convoys.join(local.now, question, Reader { ticket, after }, 0);
+        convoys.join(local.now, question, Reader { ticket, after, max_bytes }, 0);
     }
 
     /// A shared read waits for nobody's token, since one that cannot be met would degrade it for all.
@@ -50,7 +51,10 @@ impl Readers {
             _ => Row::default(),
         };
         let Question { key, r, strict, page, known_dead } = convoy.route.clone();
-        Self { convoy, reading: Reading::new(local, id, Read { key, r, strict, after, page }, known_dead) }
+        // The readers share one copy of the row, so one that has memory for the row has it for all.
+        let max_bytes = convoy.riders.iter().map(|reader| reader.max_bytes).max().unwrap_or_default();
+        let read = Read { key, r, strict, after, page, max_bytes };
+        Self { convoy, reading: Reading::new(local, id, read, known_dead) }
     }
 
     pub fn advance(
@@ -59,6 +63,11 @@ impl Readers {
         convoys: &mut ReadConvoys,
         repairs: &mut ReadRepairs,
     ) -> Progress {
+        if let Some(bytes) = self.reading.too_large {
+            convoys.arrived(local.now, &self.convoy);
+            self.convoy.riders.iter().for_each(|reader| turn_back(local, reader, bytes));
+            return Progress::Done;
+        }
         let Some(outcome) = self.reading.advance(local, repairs) else { return Progress::UnderWay };
         convoys.arrived(local.now, &self.convoy);
         if let Ok(found) = &outcome
@@ -72,6 +81,7 @@ impl Readers {
         local.counters.shared_reads += count as u64 - 1;
         for (reader, outcome) in self.convoy.riders.drain(..).zip(std::iter::repeat_n(outcome, count)) {
             match outcome {
+                Ok(found) if found.bytes() > reader.max_bytes => turn_back(local, &reader, found.bytes()),
                 Ok(found) if !reader.after.is_empty() && !found.decoded.covers(&reader.after) => {
                     convoys.send_alone(local.now, self.convoy.route.clone(), reader)
                 }
@@ -101,4 +111,9 @@ impl Readers {
             convoys.join(local.now, question.clone(), reader, 0);
         }
     }
+}
+
+fn turn_back(local: &mut Local, reader: &Reader, bytes: usize) {
+    local.counters.oversized_reads += 1;
+    local.reply(reader.ticket, Reply::TooLarge { bytes });
 }

@@ -1,5 +1,6 @@
 //! What a node does for coordinators: it reads, leases, records claims and stores.
 
+mod change_times;
 mod claims;
 mod issuer;
 mod standing;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use cartwheel_causal::{Dot, Need, Row};
 use cartwheel_ring::Key;
 
+pub(crate) use self::change_times::{Age, ChangeTimes};
 pub(crate) use self::claims::{Claim, ReceiptId};
 pub(crate) use self::issuer::Issuer;
 pub(crate) use self::standing::{Fitness, Standing, Standings, Tenure};
@@ -140,7 +142,9 @@ fn read(
         fitness = Fitness::Unfit;
     }
     let page = page.filter(|page| have != Some(local.store.digest_of(key, &page.row)));
-    local.answer(from, ReplicaResponse::Found { id, owners: local.owners_of(key).digest(), fitness, page });
+    let age = Age::of(local.real_now - local.change_times.of(key));
+    let owners = local.owners_of(key).digest();
+    local.answer(from, ReplicaResponse::Found { id, owners, fitness, age, page });
 }
 
 fn lease(

@@ -59,6 +59,13 @@ pub(crate) struct Page {
     pub until: Option<Dot>,
 }
 
+impl Page {
+    /// What [`crate::Read::max_bytes`] limits.
+    pub fn bytes(&self) -> usize {
+        self.row.len() + self.values.iter().map(|(_, value)| value.len()).sum::<usize>()
+    }
+}
+
 /// Which of an object's versions a page begins with.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct PageStart<'a> {

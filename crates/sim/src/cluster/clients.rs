@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use cartwheel_causal::{self as causal, Dot, Item, Purpose, Row, Sealer};
 use cartwheel_checker::{self as history, Change, Contents, Operation, OperationId, Outcome};
-use cartwheel_protocol::{Edit, Found, Read, Refusal, Reply, Request, Ticket, Write};
+use cartwheel_protocol::{Edit, Found, Read, Refusal, Reply, Request, Ticket, Time, Write};
 use cartwheel_ring::{Key, Space};
 
 use super::{Cluster, Event, Host};
@@ -20,6 +20,7 @@ pub(super) struct Clients {
     calls: Vec<Call>,
     /// Operations that have ended since this was last emptied.
     ended: Vec<OperationId>,
+    max_read_bytes: Option<usize>,
 }
 
 #[derive(Default)]
@@ -29,6 +30,8 @@ struct Call {
     context: Option<String>,
     token: Option<String>,
     next_page: Option<Dot>,
+    /// What a read said of its row, in true time.
+    changed_at: Time,
 }
 
 impl Cluster {
@@ -73,6 +76,16 @@ impl Cluster {
         Some(self.operation(id)).filter(|operation| operation.end != history::Time::MAX).map(|it| &it.outcome)
     }
 
+    /// By when, according to a read, every write that it shows had been made.
+    pub fn changed_at(&self, read: OperationId) -> Time {
+        self.clients.calls[read as usize].changed_at
+    }
+
+    /// From now on, a read that finds more than this ends as if it had not been sent.
+    pub fn limit_reads(&mut self, max_bytes: Option<usize>) {
+        self.clients.max_read_bytes = max_bytes;
+    }
+
     /// The client stops waiting. The node does not know.
     pub fn give_up(&mut self, id: OperationId) {
         self.conclude(id, Outcome::Unanswered);
@@ -114,6 +127,7 @@ impl Cluster {
                     strict: read.strict,
                     after,
                     page,
+                    max_bytes: self.clients.max_read_bytes.unwrap_or(usize::MAX),
                 })
             }
             history::Request::Write(write) => Request::Write(Write {
@@ -139,6 +153,7 @@ impl Cluster {
         let outcome = match &reply {
             Reply::Found(found) => {
                 (call.context, call.next_page) = (Some(seal(Purpose::Context, &found.row)), found.next);
+                call.changed_at = self.machines[host].clock.reaches(found.changed_at);
                 let contents = contents(asked.key(), found);
                 Outcome::Shown { contents, degraded: found.degraded, more: found.next.is_some() }
             }
@@ -150,6 +165,7 @@ impl Cluster {
             }
             Reply::Refused(Refusal::IdempotencyKeyReused) => Outcome::Rejected,
             Reply::Refused(_) => Outcome::Refused,
+            Reply::TooLarge { .. } => Outcome::NotSent,
             Reply::Inspected(_) => panic!("nobody asked for an inspection"),
         };
         self.ledger.answered(id, asked, &reply);

@@ -16,6 +16,7 @@ mod link_cap;
 mod membership;
 mod pages;
 mod quorums;
+mod reads;
 mod retries;
 
 use cartwheel_protocol::Traffic;
