@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
+use cartwheel_disk::{Batch, Edit};
 use cartwheel_protocol::{Destination, Message, Node, Output, Time, Traffic};
 use cartwheel_ring::Partition;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Cluster, Event, Host, Packet, REOPEN_DELAY};
-use crate::any_duration;
 
 impl Cluster {
     pub fn run_for(&mut self, duration: Duration) {
@@ -38,13 +38,29 @@ impl Cluster {
     }
 
     pub(super) fn handle(&mut self, host: Host, event: Event) {
-        let machine = &mut self.machines[host];
-        let Some(process) = &mut machine.process else { return };
+        // The kernel sends on, even for a process that is paused or busy.
+        if let Event::WindowSent { to, traffic } = event {
+            return self.window_sent(host, to, traffic);
+        }
+        let Some(process) = &mut self.machines[host].process else { return };
         if let Some(pause) = &mut process.pause {
             return pause.waiting.push(event);
         }
+        if let Some(event) = self.wait_if_busy(host, event) {
+            self.work_on(host, event);
+        }
+        self.plan_next_event(host);
+    }
+
+    fn work_on(&mut self, host: Host, event: Event) {
+        let machine = &mut self.machines[host];
+        let process = machine.process.as_mut().expect("it is running");
         match event {
-            Event::Packet(packet) => self.receive(packet),
+            Event::Arrival(arrival) => {
+                if let Some(packet) = self.unwrap_arrival(host, arrival) {
+                    self.receive(packet);
+                }
+            }
             Event::Request(ticket, request) => {
                 self.drive(host, |node, now| node.request(now, ticket, *request))
             }
@@ -55,6 +71,7 @@ impl Cluster {
             Event::Synced { mount } if mount == machine.mount => self.finish_batch(host),
             Event::Reopen { mount } if mount == machine.mount => self.reopen_disk(host),
             Event::Tick | Event::Synced { .. } | Event::Reopen { .. } => {}
+            Event::Free | Event::WindowSent { .. } => unreachable!("these are not for the node"),
         }
     }
 
@@ -70,6 +87,7 @@ impl Cluster {
             let fewest = &mut self.machines[host].handed_to.next_batch;
             *fewest = Some(fewest.map_or(owners, |fewest| fewest.min(owners)));
         }
+        self.charge(host, 1, 0);
         let mut has_left = false;
         while let Some(output) = self.node_mut(host).poll_output() {
             match output {
@@ -85,14 +103,10 @@ impl Cluster {
             return result;
         }
 
-        let machine = &mut self.machines[host];
-        let process = machine.process.as_mut().expect("it is running");
-        if let Some(batch) = process.node.take_batch() {
-            machine.handed_to.this_batch = machine.handed_to.next_batch.take();
-            machine.disk.begin(batch, self.rng.bool());
-            let takes = any_duration(&mut self.rng, machine.sync_time / 8, machine.sync_time);
-            self.agenda.schedule(self.now + takes, (host, Event::Synced { mount: machine.mount }));
+        if let Some(batch) = self.node_mut(host).take_batch() {
+            self.begin_batch(host, batch);
         }
+        let process = self.machines[host].process.as_mut().expect("it is running");
         let wanted = clock.reaches(process.node.next_tick()).max(self.now);
         if process.tick_at.is_none_or(|at| wanted < at) {
             process.tick_at = Some(wanted);
@@ -121,6 +135,7 @@ impl Cluster {
         message.encode(&mut bytes);
         self.fingerprint = xxh3_64_with_seed(&bytes, self.fingerprint ^ self.now.as_micros());
         self.gossip_bytes += if traffic == Traffic::Gossip { bytes.len() as u64 } else { 0 };
+        self.charge(from, 0, bytes.len());
         let mut packet = Packet { from, to, traffic, kind: message.kind(), bytes };
         if let Some(tamper) = &mut self.network.tamper {
             tamper(&mut packet);
@@ -130,24 +145,7 @@ impl Cluster {
             trace!(self, "{} -> {} held: {}", self.name(from), self.name(to), packet.kind);
             return self.network.held.push(packet);
         }
-        let [first, second] = match self.network.is_cut(from, to) {
-            true => [None, None],
-            false => self.network.delays(self.one_way(from, to), &mut self.rng, &mut self.faults),
-        };
-        if let Some(delay) = second {
-            self.agenda.schedule(self.now + delay, (to, Event::Packet(packet.clone())));
-        }
-        match first {
-            Some(delay) => self.agenda.schedule(self.now + delay, (to, Event::Packet(packet))),
-            None => trace!(self, "{} -> {} lost: {}", self.name(from), self.name(to), packet.kind),
-        }
-    }
-
-    fn one_way(&self, from: Host, to: Host) -> Duration {
-        match (self.dc(from), self.dc(to)) {
-            (a, b) if a == b => Duration::from_micros(150),
-            (a, b) => self.shape.round_trips[a + b - 1] / 2,
-        }
+        self.transmit(packet);
     }
 
     fn receive(&mut self, Packet { from, to, traffic, bytes, .. }: Packet) {
@@ -155,11 +153,28 @@ impl Cluster {
             return assert!(self.network.tamper.is_some(), "a node sent what no node can decode");
         };
         trace!(self, "{} -> {} {:.600}", self.name(from), self.name(to), format!("{message:?}"));
+        self.charge(to, 0, bytes.len());
         let from = self.machines[from].member.id();
         self.drive(to, |node, now| node.receive(now, from, traffic, message));
     }
 
+    fn begin_batch(&mut self, host: Host, batch: Batch) {
+        let bytes =
+            |edit: &Edit| if let Edit::Put { key, value } = edit { key.len() + value.len() } else { 0 };
+        let ends = self.now + self.fsync_time(host, batch.edits.iter().map(bytes).sum());
+        let machine = &mut self.machines[host];
+        machine.handed_to.this_batch = machine.handed_to.next_batch.take();
+        machine.disk.begin(batch, self.rng.bool());
+        machine.fsync_ends = ends;
+        self.agenda.schedule(ends, (host, Event::Synced { mount: machine.mount }));
+    }
+
     fn finish_batch(&mut self, host: Host) {
+        // Mending a disk that hung ends its fsync, which may also have been waiting in the inbox.
+        let machine = &self.machines[host];
+        if machine.is_hung || !machine.disk.is_writing() || self.now < machine.fsync_ends {
+            return;
+        }
         if self.machines[host].is_full {
             self.faults.count("fsync failed");
             self.unmount(host);

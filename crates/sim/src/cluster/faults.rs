@@ -7,12 +7,11 @@ use cartwheel_checker::{self as history, Fault, FaultKind};
 use cartwheel_protocol::Node;
 
 use super::disk::{Entries, VirtualDisk};
+use super::inbox::Inbox;
 use super::machine::{Pause, Process};
 use super::network::Cut;
-use super::{Cluster, Event, Host, Packet, Standing, Weather, add};
-use crate::millis;
+use super::{Arrival, Cluster, DiskSpeed, Event, Host, Packet, Standing, Weather, add};
 
-pub(super) const SYNC_TIME: Duration = millis(4);
 const SEEDS: usize = 5;
 
 /// A copy of one disk.
@@ -41,7 +40,7 @@ impl Cluster {
         let machine = &mut self.machines[host];
         let disk = Box::new(machine.disk.clone());
         let node = Node::new(settings, disk, self.rng.u64(..), machine.clock.read(self.now));
-        machine.process = Some(Process { node, seeds, tick_at: None, pause: None });
+        machine.process = Some(Process { node, seeds, tick_at: None, pause: None, inbox: Inbox::default() });
         self.drive(host, |_, _| ());
     }
 
@@ -66,6 +65,7 @@ impl Cluster {
         self.end_fault(process.pause.map(|pause| pause.fault));
         self.machines[host].down = Some(self.begin_fault(FaultKind::Down(self.name(host).into())));
         self.hang_up(host);
+        self.break_streams(host);
     }
 
     /// SIGSTOP. Messages, requests and the end of a sync all wait for it.
@@ -166,7 +166,7 @@ impl Cluster {
 
     /// At once, through any cut.
     pub fn deliver(&mut self, packet: Packet) {
-        self.handle(packet.to, Event::Packet(packet));
+        self.handle(packet.to, Event::Arrival(Arrival::by_hand(packet)));
     }
 
     /// Shows `tamper` every message as it is sent, to count or to change.
@@ -185,16 +185,16 @@ impl Cluster {
         self.machines[host].disk.set_unreadable(true);
     }
 
-    pub fn slow_disk(&mut self, host: Host, sync_time: Duration) {
-        self.begin_disk_trouble(host, "disk slow");
-        self.machines[host].sync_time = sync_time;
-    }
-
     pub fn mend_disk(&mut self, host: Host) {
         let machine = &mut self.machines[host];
         let Some(fault) = machine.disk_failing.take() else { return };
-        // A slow sync may have just begun, and a disk that was let go has yet to be opened.
-        let lingers = std::mem::replace(&mut machine.sync_time, SYNC_TIME) + super::REOPEN_DELAY;
+        if std::mem::take(&mut machine.is_hung) && machine.disk.is_writing() && machine.fsync_ends <= self.now
+        {
+            self.agenda.schedule(self.now, (host, Event::Synced { mount: machine.mount }));
+        }
+        // A slow fsync may have just begun, and a disk that was let go has yet to be opened.
+        let lingers = (machine.fsync_ends - self.now).max(super::REOPEN_DELAY);
+        machine.disk_speed = DiskSpeed::default();
         machine.is_full = false;
         machine.disk.set_unreadable(false);
         trace!(self, "{}'s DISK IS WELL", self.name(host));
@@ -257,12 +257,13 @@ impl Cluster {
         self.faults.count(what);
     }
 
-    fn begin_disk_trouble(&mut self, host: Host, what: &'static str) {
+    pub(super) fn begin_disk_trouble(&mut self, host: Host, what: &'static str) -> usize {
         self.mend_disk(host);
         trace!(self, "{}: {}", self.name(host), what.to_uppercase());
         self.faults.count(what);
-        self.machines[host].disk_failing =
-            Some(self.begin_fault(FaultKind::DiskFailing(self.name(host).into())));
+        let fault = self.begin_fault(FaultKind::DiskFailing(self.name(host).into()));
+        self.machines[host].disk_failing = Some(fault);
+        fault
     }
 
     fn begin_trouble_everywhere(&mut self) -> usize {

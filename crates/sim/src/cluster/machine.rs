@@ -5,8 +5,10 @@ use std::time::Duration;
 use cartwheel_protocol::{Node, Time};
 use cartwheel_ring::Member;
 
-use super::Event;
 use super::disk::VirtualDisk;
+use super::inbox::Inbox;
+use super::transport::Route;
+use super::{Cpu, DiskSpeed, Event};
 
 /// A machine's place in its cluster, for good.
 pub type Host = usize;
@@ -18,8 +20,15 @@ pub struct Machine {
     pub disk: VirtualDisk,
     /// It lies beside the cluster file, so it outlasts the disk.
     pub has_founding_note: bool,
-    /// The longest that a sync takes.
-    pub sync_time: Duration,
+    pub disk_speed: DiskSpeed,
+    pub disk_slow_since: Time,
+    /// When the latest fsync ends, or ended, unless the disk hangs.
+    pub fsync_ends: Time,
+    /// While set, no fsync ends.
+    pub is_hung: bool,
+    pub cpu: Cpu,
+    /// By the other end's host.
+    pub routes: Vec<Route>,
     /// While set, no batch can be synced.
     pub is_full: bool,
     /// Rises whenever the node lets go of the disk, which voids what was pending on it.
@@ -33,6 +42,7 @@ pub struct Machine {
     /// The entries in the history for what is wrong with it now.
     pub down: Option<usize>,
     pub disk_failing: Option<usize>,
+    pub starving: Option<usize>,
 }
 
 #[derive(Default)]
@@ -68,6 +78,7 @@ pub struct Process {
     /// The tick that is on the agenda, if any. Others that turn up are stale.
     pub tick_at: Option<Time>,
     pub pause: Option<Pause>,
+    pub inbox: Inbox,
 }
 
 pub struct Pause {

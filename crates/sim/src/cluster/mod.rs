@@ -14,15 +14,19 @@ mod clients;
 mod disk;
 mod driver;
 mod faults;
+mod inbox;
+mod links;
 mod machine;
 mod network;
 mod operator;
+mod slowness;
+mod transport;
 mod verdict;
 
 use std::time::Duration;
 
 use cartwheel_checker as history;
-use cartwheel_protocol::{Counters, Node, Pacing, Request, Settings, Ticket, Time};
+use cartwheel_protocol::{Counters, Node, Pacing, Request, Settings, Ticket, Time, Traffic};
 use cartwheel_ring::{ClusterHasher, Key, Layout, NodeId};
 use fastrand::Rng;
 use foldhash::HashMap;
@@ -30,11 +34,14 @@ use foldhash::HashMap;
 pub(crate) use agenda::Agenda;
 use clients::Clients;
 pub use faults::Snapshot;
+use links::Links;
 pub use machine::Host;
 use machine::Machine;
 pub(crate) use machine::Standing;
 use network::Network;
 pub use network::{Packet, Weather};
+pub use slowness::{Bottleneck, Cpu, DiskSpeed, SlowLink};
+use transport::Arrival;
 
 use crate::ledger::Ledger;
 use crate::{Tally, millis, seconds};
@@ -58,6 +65,8 @@ pub struct Shape {
     pub cache_bytes: usize,
     pub repair_interval: Duration,
     pub pacing: Pacing,
+    /// Of a healthy machine.
+    pub cpu: Cpu,
     /// Whether the ledger holds the nodes to its invariants, which takes time, and honest messages.
     pub audit: bool,
     /// Whether to print every event.
@@ -78,6 +87,7 @@ impl Default for Shape {
             cache_bytes: 1 << 20,
             repair_interval: seconds(10),
             pacing: Pacing::default(),
+            cpu: Cpu::default(),
             audit: true,
             trace: std::env::var_os("CARTWHEEL_TRACE").is_some(),
         }
@@ -85,11 +95,22 @@ impl Default for Shape {
 }
 
 enum Event {
-    Packet(Packet),
+    Arrival(Arrival),
     Request(Ticket, Box<Request>),
     Tick,
-    Synced { mount: u32 },
-    Reopen { mount: u32 },
+    Synced {
+        mount: u32,
+    },
+    Reopen {
+        mount: u32,
+    },
+    /// The node has finished with one event, and others are waiting.
+    Free,
+    /// A stream on a slow link is ready for more.
+    WindowSent {
+        to: Host,
+        traffic: Traffic,
+    },
 }
 
 pub struct Cluster {
@@ -101,6 +122,9 @@ pub struct Cluster {
     machines: Vec<Machine>,
     hosts: HashMap<NodeId, Host>,
     network: Network,
+    links: Links,
+    /// The entries in the history for what was only slow.
+    slow_faults: Vec<usize>,
     clients: Clients,
     ledger: Ledger,
     history: history::History,
@@ -150,6 +174,8 @@ impl Cluster {
             machines: Vec::new(),
             hosts: HashMap::default(),
             network: Network::default(),
+            links: Links::default(),
+            slow_faults: Vec::new(),
             clients: Clients::default(),
             history: history::History { setup, ..Default::default() },
             stamp: 0,

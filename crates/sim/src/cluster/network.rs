@@ -1,4 +1,4 @@
-//! What becomes of a message. Each travels alone, so jitter is enough to reorder them.
+//! What can befall a message: cuts, the weather, and a script that holds it back.
 
 use std::time::Duration;
 
@@ -25,6 +25,14 @@ pub struct Weather {
     pub duplication: f64,
     /// Arriving up to ten seconds late: after a restart, a wipe or a change of ring.
     pub straggling: f64,
+}
+
+/// What the weather does to one message.
+pub struct Fate {
+    pub is_lost: bool,
+    /// How much later than usual it arrives, and its second copy.
+    pub detour: Option<Duration>,
+    pub second_copy: Option<Duration>,
 }
 
 /// Drops what one group sends to another.
@@ -55,8 +63,8 @@ impl Network {
         self.cuts.iter().any(|cut| cut.from.contains(&from) && cut.to.contains(&to))
     }
 
-    /// How long each copy of a message takes, if it arrives at all.
-    pub fn delays(&self, one_way: Duration, rng: &mut Rng, faults: &mut Tally) -> [Option<Duration>; 2] {
+    /// What the weather does to one message.
+    pub fn fate(&self, rng: &mut Rng, faults: &mut Tally) -> Fate {
         let weather = self.storm.map_or(self.weather, |(storm, _)| storm);
         let mut happens = |chance: f64, what| {
             let happens = chance > 0.0 && rng.f64() < chance;
@@ -66,12 +74,11 @@ impl Network {
             happens
         };
         if happens(weather.loss, "message lost") {
-            return [None, None];
+            return Fate { is_lost: true, detour: None, second_copy: None };
         }
         let is_late = happens(weather.straggling, "message delayed by up to 10 s");
         let is_doubled = happens(weather.duplication, "message duplicated");
-        let jitter = Duration::from_micros(rng.u64(..=one_way.as_micros().min(1000) as u64));
         let mut detour = || any_duration(rng, millis(1), seconds(10));
-        [Some(one_way + if is_late { detour() } else { jitter }), is_doubled.then(|| one_way + detour())]
+        Fate { is_lost: false, detour: is_late.then(&mut detour), second_copy: is_doubled.then(detour) }
     }
 }

@@ -4,9 +4,9 @@ use cartwheel_checker::{self as history, FaultKind};
 use cartwheel_ring::{Member, Phase};
 
 use super::disk::VirtualDisk;
-use super::faults::SYNC_TIME;
+
 use super::machine::{Clock, Machine};
-use super::{Cluster, DATACENTERS, Host, Standing};
+use super::{Cluster, DATACENTERS, DiskSpeed, Host, Standing};
 use crate::{any_duration, millis, seconds};
 
 impl Cluster {
@@ -31,7 +31,12 @@ impl Cluster {
             disk: VirtualDisk::default(),
             // Copied from a member, with the cluster file.
             has_founding_note: self.machines.iter().any(|machine| machine.has_founding_note),
-            sync_time: SYNC_TIME,
+            disk_speed: DiskSpeed::default(),
+            disk_slow_since: self.now,
+            fsync_ends: self.now,
+            is_hung: false,
+            cpu: self.shape.cpu,
+            routes: Vec::new(),
             is_full: false,
             mount: 0,
             handed_to: Default::default(),
@@ -40,6 +45,7 @@ impl Cluster {
             witnesses: Vec::new(),
             down,
             disk_failing: None,
+            starving: None,
         });
         host
     }

@@ -43,13 +43,21 @@ impl Cluster {
     }
 
     pub fn heal(&mut self) {
+        self.mend_slowness();
+        self.heal_breaks();
+    }
+
+    /// Ends every fault but slowness.
+    pub fn heal_breaks(&mut self) {
         trace!(self, "HEALING");
         self.mend_all();
         self.release();
         self.set_storm(None);
         self.set_weather(Weather::default());
         for host in self.hosts() {
-            self.mend_disk(host);
+            if self.machines[host].disk_failing.is_some_and(|fault| !self.is_slowness(fault)) {
+                self.mend_disk(host);
+            }
             self.resume(host);
             if !matches!(self.standing(host), Standing::Removed | Standing::Left) {
                 self.start(host);
