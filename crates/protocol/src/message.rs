@@ -257,6 +257,8 @@ pub(crate) enum RepairMessage {
         stretches: Vec<HashRange>,
         held: Vec<Digest>,
         resume: Option<Cursor>,
+        /// The reply ends with the row that takes it past this size.
+        most_bytes: usize,
     },
     /// `strained`: the sender's own requests are running late, so the receiver should ease off.
     Fetched {

@@ -136,7 +136,15 @@ impl Descent {
             local.pacer.spend(self.scan_cost);
             Retry::send(local, peer, |id| RepairMessage::Describe { id, partition, lens, branches })
         } else {
-            Retry::send(local, peer, |id| RepairMessage::Fetch { id, partition, stretches, held, resume })
+            let most_bytes = local.links.largest_load(local.view.dc_of(peer));
+            Retry::send(local, peer, |id| RepairMessage::Fetch {
+                id,
+                partition,
+                stretches,
+                held,
+                resume,
+                most_bytes,
+            })
         };
         let set_aside = likely_reply_bytes(retry.request());
         local.pacer.spend(set_aside);

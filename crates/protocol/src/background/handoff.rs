@@ -289,7 +289,9 @@ impl Handoff {
         from: Option<Cursor>,
     ) -> Result<(), StoreUnavailable> {
         if !stretches.is_empty() {
-            let (parcels, rest) = local.store.load(self.partition, &stretches, &[], from.as_ref())?;
+            let most_bytes = local.links.largest_load(local.view.dc_of(self.recipients[index].node));
+            let (parcels, rest) =
+                local.store.load(self.partition, &stretches, &[], from.as_ref(), most_bytes)?;
             local.counters.handoff_sent_bytes += parcels.iter().map(Parcel::bytes).sum::<usize>() as u64;
             self.send(local, index, Stage::Giving(stretches, rest), HandoffStep::Give(parcels));
         }

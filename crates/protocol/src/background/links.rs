@@ -10,12 +10,16 @@ use postcard::ser_flavors::Size;
 
 use crate::Time;
 use crate::message::RepairMessage;
+use crate::store::LOAD_BYTES;
 use crate::time::millis;
 
 /// Each data center's part of the cap. The tenth that is left is for bursts: a load is sent whole.
 const PART: f64 = 0.45;
 /// An allowance accrues for at most this many seconds, unless a waiting request needs more.
 const BURST: f64 = 0.05;
+/// A load is saved up for and then sent whole. At this many seconds' worth, all the nodes' loads together
+/// stay within that tenth over five seconds.
+const LARGEST_LOAD: f64 = 0.5;
 /// A request may go before one that has waited longer, but not one that has waited this much longer.
 const OVERTAKING: Duration = millis(100);
 /// The transport's framing and one packet's headers, and the share that the headers of further packets add.
@@ -49,6 +53,14 @@ impl Links {
             // What accrued under a higher cap would be a long burst under this one.
             self.links.iter_mut().for_each(|link| link.allowance = link.allowance.min(0.0));
         }
+    }
+
+    /// The most that one request to a data center should carry, or ask for.
+    pub(super) fn largest_load(&self, dc: usize) -> usize {
+        self.share
+            .filter(|_| dc != self.own_dc)
+            .map_or(LOAD_BYTES, |share| (share * LARGEST_LOAD) as usize)
+            .min(LOAD_BYTES)
     }
 
     /// Once a tick, after which every request that is waiting must ask again.

@@ -89,8 +89,8 @@ impl Background {
             RepairMessage::Describe { id, partition, lens, branches } => {
                 serve::describe(local, from, id, partition, lens, &branches)?
             }
-            RepairMessage::Fetch { id, partition, stretches, held, resume } => {
-                serve::fetch(local, from, id, partition, &stretches, held, resume)?
+            RepairMessage::Fetch { id, partition, stretches, held, resume, most_bytes } => {
+                serve::fetch(local, from, id, partition, &stretches, held, resume, most_bytes)?
             }
             RepairMessage::Hand { id, partition, owners, step } => {
                 serve::take_over(local, from, id, partition, owners, step)?

@@ -8,7 +8,7 @@ use super::links;
 use crate::local::Local;
 use crate::membership::Wait;
 use crate::message::{HandoffStep, Id, RepairMessage};
-use crate::store::{HashRange, LOAD_BYTES};
+use crate::store::HashRange;
 use crate::time::millis;
 use crate::{Time, Traffic};
 
@@ -99,8 +99,8 @@ pub(super) fn likely_reply_bytes(request: &RepairMessage) -> i64 {
         false => BRANCH_BYTES,
     };
     let bytes = match request {
-        RepairMessage::Fetch { stretches, .. } => {
-            stretches.iter().map(rows_in).sum::<usize>().min(LOAD_BYTES)
+        RepairMessage::Fetch { stretches, most_bytes, .. } => {
+            stretches.iter().map(rows_in).sum::<usize>().min(*most_bytes)
         }
         RepairMessage::Compare { groups, .. } => DESCRIPTION_BYTES / 2 * groups.len(),
         RepairMessage::Describe { branches, .. } => DESCRIPTION_BYTES * branches.len(),

@@ -65,6 +65,7 @@ pub(super) fn describe(
     Ok(())
 }
 
+#[expect(clippy::too_many_arguments, reason = "they are the fields of the request")]
 pub(super) fn fetch(
     local: &mut Local,
     from: ReplyTo,
@@ -73,10 +74,11 @@ pub(super) fn fetch(
     stretches: &[HashRange],
     mut held: Vec<Digest>,
     resume: Option<Cursor>,
+    most_bytes: usize,
 ) -> Result<(), StoreUnavailable> {
     if local.standings.has(partition) && stretches.len().max(held.len()) <= MAX_NAMED {
         held.sort_unstable();
-        let (parcels, resume) = local.store.load(partition, stretches, &held, resume.as_ref())?;
+        let (parcels, resume) = local.store.load(partition, stretches, &held, resume.as_ref(), most_bytes)?;
         let strained = local.pacer.is_strained();
         local.answer(
             from,

@@ -139,7 +139,9 @@ impl Store {
         stretches: &[HashRange],
         held: &[Digest],
         resume: Option<&Cursor>,
+        most_bytes: usize,
     ) -> Result<(Vec<Parcel>, Option<Cursor>), StoreUnavailable> {
+        let most_bytes = most_bytes.clamp(1, LOAD_BYTES);
         let (mut parcels, mut bytes) = (Vec::new(), 0);
         let start = resume.map(|bookmark| layout::row(&self.layout, &bookmark.key)).unwrap_or_default();
         for stretch in stretches {
@@ -150,7 +152,7 @@ impl Store {
                 if !held.is_empty() && held.binary_search(&row.digest()).is_ok() {
                     return ControlFlow::Continue(());
                 }
-                let is_spare = planned >= LOAD_BYTES;
+                let is_spare = planned >= most_bytes;
                 planned += row.key.as_bytes().len() + row.encoded.len();
                 found.push((Parcel::bare(row.key, Bytes::copy_from_slice(row.encoded)), is_spare));
                 if is_spare { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
@@ -158,7 +160,7 @@ impl Store {
 
             for (mut parcel, is_spare) in found {
                 let dot = resume.filter(|mark| mark.key == parcel.key).map_or(Dot::FIRST, |mark| mark.dot);
-                if is_spare || bytes >= LOAD_BYTES {
+                if is_spare || bytes >= most_bytes {
                     return Ok((parcels, Some(Cursor { key: parcel.key, dot })));
                 }
                 let mut rest = None;
