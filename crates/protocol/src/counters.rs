@@ -40,10 +40,14 @@ counters! {
     hedges,
     /// Hedges put off because too many replies were late for hedging to help
     hedges_postponed,
-    /// Times that every member was pinged, because a write could not find W nodes
+    /// Times that every member was probed, because a write could not find W nodes
     call_outs,
-    /// Writes begun again because their acknowledgements had grown too old to count
-    write_rounds_expired,
+    /// Acknowledgements that came so far apart that their nodes were asked to confirm them
+    confirmations,
+    /// Large deltas that had to wait for room on a stream
+    stores_held_back,
+    /// Large deltas sent again, once the first copy was known to be lost or declined
+    stores_resent,
     /// Rows sent to a replica that a read found behind
     read_repairs,
     /// Read repairs left to Merkle repair because too many were waiting
@@ -60,8 +64,12 @@ counters! {
     claim_conflicts,
     /// Deltas kept for partitions that this node does not own
     hints_stored,
-    /// Deltas turned away because the disk had failed or fallen far behind
-    stores_declined,
+    /// Requests turned away because too much was waiting for the disk
+    declined_buffer_full,
+    /// Requests turned away because the disk had failed or the node had left
+    declined_no_disk,
+    /// Deltas turned away because they made no sense
+    declined_malformed,
     /// Rows asked for because a copy had too many gaps
     backfills,
     /// Rows let go after every owner had them on disk

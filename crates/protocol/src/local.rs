@@ -22,6 +22,16 @@ pub(crate) struct ReplyTo {
     pub traffic: Traffic,
 }
 
+impl ReplyTo {
+    /// For a short reply, which is not worth a stream of its own, nor a wait behind large messages.
+    pub fn by_datagram(self) -> Self {
+        match self.traffic {
+            Traffic::Ordered | Traffic::Bulk => Self { traffic: Traffic::Request, ..self },
+            _ => self,
+        }
+    }
+}
+
 pub(crate) struct Local {
     pub me: NodeId,
     /// An index into the layout's data centers.
@@ -187,6 +197,11 @@ impl Local {
         self.liveness.is_suspect(node, self.now)
     }
 
+    /// Whether a node may be only slow. No request is refused for want of one that may.
+    pub fn may_yet_answer(&self, node: NodeId) -> bool {
+        node == self.me || (self.liveness.may_yet_answer(node, self.now) && self.view.is_present(node))
+    }
+
     /// For sorting nodes, best first: this one, then the others by distance, and suspects last.
     pub fn remoteness(&self, node: NodeId) -> (bool, u64) {
         if node == self.me {
@@ -235,8 +250,12 @@ impl Local {
 
     /// Whether the node can take on more that must be synced before it is confirmed.
     pub fn can_write(&self) -> bool {
+        self.store.has_room() && self.can_defer_replies() && !self.phase().is_gone()
+    }
+
+    pub fn can_defer_replies(&self) -> bool {
         const MAX_UNSYNCED_REPLIES: usize = 1 << 17;
-        self.store.has_room() && self.unsynced.len() < MAX_UNSYNCED_REPLIES && !self.phase().is_gone()
+        self.unsynced.len() < MAX_UNSYNCED_REPLIES
     }
 
     pub fn batch_synced(&mut self) {

@@ -10,10 +10,10 @@ use cartwheel_causal::{Dot, Need, Outlines, Row};
 use cartwheel_ring::{Key, Member, NodeId, Partition};
 use serde::{Deserialize, Serialize};
 
-use crate::Time;
 use crate::background::Steps;
 use crate::replica::{Age, Claim, Fitness, ReceiptId, Standing};
 use crate::store::{Cursor, Description, Digest, HashRange, Lens, Page, Parcel, Position, Print};
+use crate::{Time, Traffic};
 
 pub const WIRE_VERSION: u8 = 2;
 
@@ -59,12 +59,16 @@ impl Message {
             Body::Request(ReplicaRequest::Return { .. }) => "return",
             Body::Request(ReplicaRequest::Claim { .. }) => "claim",
             Body::Request(ReplicaRequest::Store { .. }) => "store",
+            Body::Request(ReplicaRequest::Confirm { .. }) => "confirm",
+            Body::Request(ReplicaRequest::Probe(_)) => "probe",
             Body::Request(ReplicaRequest::Mend(_)) => "mend",
             Body::Request(ReplicaRequest::Backfill(_)) => "backfill",
             Body::Response(ReplicaResponse::Found { .. }) => "found",
             Body::Response(ReplicaResponse::Leased { .. }) => "leased",
             Body::Response(ReplicaResponse::Claimed { .. }) => "claimed",
             Body::Response(ReplicaResponse::Stored { .. }) => "stored",
+            Body::Response(ReplicaResponse::Confirmed { .. }) => "confirmed",
+            Body::Response(ReplicaResponse::Probed { .. }) => "probed",
             Body::Response(ReplicaResponse::Declined { .. }) => "declined",
             Body::Background(RepairMessage::Glance { .. }) => "glance",
             Body::Background(RepairMessage::Compare { .. }) => "compare",
@@ -165,10 +169,18 @@ pub(crate) enum ReplicaRequest {
     /// With `report`, the reply brings the replica's row unless it has this hash.
     Store {
         id: Id,
-        round: u8,
+        stamp: Stamp,
         delta: Parcel,
         report: Option<Digest>,
     },
+    /// "Which disk have you now?", to a node that acknowledged a delta some time ago.
+    Confirm {
+        id: Id,
+        stamp: Stamp,
+        partition: Partition,
+    },
+    /// "Reply when you have written something to your disk, after all that came before this."
+    Probe(Stamp),
     /// A row to merge, with no reply.
     Mend(Parcel),
     /// "Mend me: my copy of this key is full of gaps."
@@ -198,19 +210,82 @@ pub(crate) enum ReplicaResponse {
         rivals: Vec<Claim>,
         applied: Option<Row>,
     },
-    /// The delta is on disk. No `owners` from a node that keeps it as a fallback.
+    /// The delta is on disk.
     Stored {
         id: Id,
-        round: u8,
-        owners: Option<u32>,
+        acknowledgement: Acknowledgement,
         row: Option<Bytes>,
     },
-    /// The node cannot write, so the coordinator should look elsewhere at once. With `is_behind` its disk
-    /// works and only has to catch up, so the write is not to be refused on its account.
+    Confirmed {
+        id: Id,
+        acknowledgement: Acknowledgement,
+    },
+    Probed {
+        stamp: Stamp,
+        can_write: bool,
+    },
+    /// The coordinator should look elsewhere at once.
     Declined {
         id: Id,
-        is_behind: bool,
+        reason: Decline,
     },
+}
+
+/// When a request was made, on its sender's clock, and how it travels. The reply repeats it, so the sender can tell
+/// which try was answered and how long that took, even after the write has ended.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub sent: Time,
+    pub size: Size,
+}
+
+/// Messages of different sizes travel apart, so that large ones do not delay small ones.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Size {
+    /// It fits in a datagram, and costs little to send again.
+    Small,
+    Medium,
+    /// Beyond the ordinary size, for which an answer is promised in time.
+    Large,
+}
+
+impl Size {
+    pub fn of(payload_bytes: usize) -> Self {
+        match payload_bytes {
+            ..=1200 => Self::Small,
+            1201..=65_536 => Self::Medium,
+            _ => Self::Large,
+        }
+    }
+
+    pub fn traffic(self) -> Traffic {
+        match self {
+            Self::Small => Traffic::Request,
+            Self::Medium => Traffic::Ordered,
+            Self::Large => Traffic::Bulk,
+        }
+    }
+}
+
+/// Who it is that acknowledges.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Acknowledgement {
+    pub stamp: Stamp,
+    /// Tells one life of the node's disk from the next.
+    pub run: Id,
+    /// The digest of the owners that the node believes in. None from one that keeps the delta as a fallback.
+    pub owners: Option<u32>,
+}
+
+/// Why a node did not do as it was asked.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Decline {
+    /// Its disk works, and has to catch up. It is only slow, so no write is refused on its account.
+    BufferFull,
+    /// Its disk has failed, or it has left the cluster. It counts as unreachable until that changes.
+    NoDisk,
+    /// The delta makes no sense, and would make none a second time.
+    Malformed,
 }
 
 /// Background work. `run` tells one life of the replier's disk from the next.

@@ -36,12 +36,16 @@ pub enum Destination {
 }
 
 /// What a message is for, so that the transport can keep one kind from delaying another.
-/// A reply travels as its request did.
+/// A reply travels as its request did, except that a short one needs no stream.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Traffic {
     Gossip,
     Request,
     /// A second try at a request that is late. It should not queue behind the first.
     Hedge,
+    /// Too large for a datagram, or following something that is. It travels in order, on a stream.
+    Ordered,
+    /// The same for what is large enough to delay others, on a stream of its own.
+    Bulk,
     Background,
 }

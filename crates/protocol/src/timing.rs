@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use crate::time::millis;
 
-/// Acknowledgements count together only if all come within this time of the first request.
+/// Acknowledgements that all come within this time of the first request count together with no more ado.
 ///
-/// Otherwise a node could confirm, lose its disk, catch up from peers that have not had the write yet, and
-/// vote without it, all before the write completes. A node waits this long before the syncs that let it
-/// vote, by when any write that its old disk confirmed is on the other nodes or has been started over.
+/// A node could acknowledge, lose its disk, catch up from peers that have not had the write yet, and vote without
+/// it. So it waits this long before the syncs that let it vote. By then any write that counted on its old disk is on
+/// the other nodes, or will have to ask for its acknowledgements to be confirmed.
 pub(crate) const ACKNOWLEDGEMENT_LIFE: Duration = millis(2000);
 
 /// Whether the durations are in strictly rising order.
@@ -20,6 +20,117 @@ const fn is_rising(durations: &[Duration]) -> bool {
         [first, second, ..] => first.as_micros() < second.as_micros() && is_rising(durations.split_at(1).1),
         _ => true,
     }
+}
+
+const fn sum(durations: &[Duration]) -> Duration {
+    match durations {
+        [first, rest @ ..] => first.saturating_add(sum(rest)),
+        [] => Duration::ZERO,
+    }
+}
+
+/// A write's. Its *age* counts from when its client asked.
+pub(crate) mod write {
+    use super::{ACKNOWLEDGEMENT_LIFE, Duration, is_rising, millis, sum};
+
+    /// With W healthy nodes in reach, a write of ordinary size is answered within this. Stock Redis clients resend then.
+    pub const ANSWER_WITHIN: Duration = millis(2000);
+    /// With fewer than W in reach, it is refused at this age.
+    pub const REFUSE_AFTER: Duration = millis(1800);
+    /// The longest that a request waits for others to travel with.
+    pub const LONGEST_GATHERING: Duration = millis(300);
+
+    /// When a node is late, in one stage of a write.
+    pub struct Limits {
+        /// It is silent if it has answered nothing for so many of its usual times, within the next two.
+        pub usual_times: u32,
+        pub least_silence: Duration,
+        pub most_silence: Duration,
+        /// It is late after this, whatever else it answers and however long it usually takes.
+        pub deadline: Duration,
+        /// Or after this, if it was late before, or stands in for one that is, or the write has reached the next age.
+        pub short_deadline: Duration,
+        pub hurry_at_age: Duration,
+    }
+
+    pub const ALLOCATING: Limits = Limits {
+        usual_times: 2,
+        least_silence: millis(25),
+        most_silence: millis(150),
+        deadline: millis(400),
+        short_deadline: millis(120),
+        hurry_at_age: millis(500),
+    };
+    pub const STORING: Limits = Limits {
+        usual_times: 3,
+        least_silence: millis(60),
+        most_silence: millis(180),
+        deadline: millis(400),
+        short_deadline: millis(150),
+        hurry_at_age: millis(1000),
+    };
+
+    /// A write that is saved on fallbacks is not answered while owners may yet spare it from being degraded, until
+    /// either it has been storing for the first of these, or its age is the second.
+    pub const HOLD_FOR_OWNERS: Duration = millis(800);
+    pub const HOLD_UNTIL_AGE: Duration = millis(1200);
+    /// After the client has its answer, the remaining copies are pursued for this long at most.
+    pub const LINGER: Duration = millis(1500);
+
+    /// How often a write with a node in doubt is looked at, before [`ANSWER_WITHIN`] and after.
+    pub const RECHECK: Duration = millis(8);
+    pub const STALLED_RECHECK: Duration = millis(100);
+    /// The longest pause before a datagram is sent again: to a node that may be healthy, and to any.
+    pub const RESEND_PAUSE: Duration = millis(300);
+    pub const LONGEST_RESEND_PAUSE: Duration = millis(4000);
+    /// How soon to ask whether a stream has lost something.
+    pub const STREAM_PROBE_INTERVAL: Duration = millis(100);
+    /// How far one datagram may overtake another without causing a delta to be sent twice.
+    pub const REORDERING: Duration = millis(30);
+
+    /// How often, at most, every member is asked to show that it can write.
+    pub const PROBE_ALL_INTERVAL: Duration = millis(400);
+    /// How long their answers are ranked for, and how long any node's delay is remembered.
+    pub const RANKING_LIFE: Duration = millis(20);
+    pub const DELAY_MEMORY: Duration = millis(5000);
+
+    /// What a healthy node needs for a write, from across a continent.
+    const HEALTHY: Duration = millis(100);
+    /// The oldest that a write is when it has its dots: after two owners and a fallback, from the coordinator itself.
+    const ALLOCATED: Duration =
+        sum(&[ALLOCATING.hurry_at_age, ALLOCATING.short_deadline, ALLOCATING.short_deadline]);
+    const _: () =
+        assert!(is_rising(&[sum(&[LONGEST_GATHERING, ALLOCATING.short_deadline]), ALLOCATING.hurry_at_age]));
+    const _: () = assert!(is_rising(&[sum(&[ALLOCATED, STORING.short_deadline]), STORING.hurry_at_age]));
+    /// The oldest that it is when it is saved: its owners and two waves of fallbacks were late, and a proven node was not.
+    const SAVED: Duration =
+        sum(&[STORING.hurry_at_age, STORING.short_deadline, STORING.short_deadline, HEALTHY]);
+    // That leaves time for one lost packet, and for a retry to store its alias.
+    const _: () = assert!(is_rising(&[
+        HOLD_UNTIL_AGE,
+        SAVED,
+        sum(&[SAVED, RESEND_PAUSE, STORING.short_deadline, HEALTHY]),
+        ANSWER_WITHIN
+    ]));
+    // Nobody is refused before the members have been probed, and no write that is answered in time needs confirming.
+    const _: () = assert!(is_rising(&[
+        sum(&[STORING.hurry_at_age, STORING.short_deadline, PROBE_ALL_INTERVAL, HEALTHY]),
+        REFUSE_AFTER,
+        ANSWER_WITHIN
+    ]));
+    const _: () = assert!(!is_rising(&[ACKNOWLEDGEMENT_LIFE, ANSWER_WITHIN]));
+    const _: () =
+        assert!(is_rising(&[HEALTHY, ALLOCATING.short_deadline, STORING.short_deadline, STORING.deadline]));
+    // Over the Redis protocol most writes begin with a read.
+    const _: () = assert!(is_rising(&[sum(&[super::read::DEGRADE_AFTER, HOLD_FOR_OWNERS]), ANSWER_WITHIN]));
+}
+
+/// A read's.
+pub(crate) mod read {
+    use super::{Duration, millis};
+
+    /// While owners that are alive have yet to reply: when to settle for a degraded answer.
+    pub const DEGRADE_AFTER: Duration = millis(1000);
 }
 
 /// The failure detector's.
@@ -32,6 +143,13 @@ pub(crate) mod detector {
     pub const LONG_SILENCE: Duration = millis(350);
     /// A peer that has ignored its probes for this long is unreachable.
     pub const UNREACHABLE_SILENCE: Duration = millis(2500);
+    /// Requests are refused for want of a peer only when it has answered nothing for this long, beyond twice its last
+    /// round trip. A link that becomes slower by more than this at a stroke cannot be told from one that is cut.
+    pub const GIVE_UP_SILENCE: Duration = millis(4000);
+    /// Or for this long, if its own pings still arrive. Then the link is cut one way, or is slow one way.
+    pub const GIVE_UP_UNANSWERED: Duration = millis(8000);
+    /// A longer round trip is taken for this.
+    pub const LONGEST_ROUND_TRIP: Duration = millis(60_000);
 
     /// How often to ping a peer that is late with a write, a suspect, and an unreachable peer.
     pub const EARLY_PROBE_INTERVAL: Duration = millis(20);
@@ -44,4 +162,5 @@ pub(crate) mod detector {
     const _: () =
         assert!(is_rising(&[EARLY_PROBE_INTERVAL, SHORT_SILENCE, SUSPECT_PROBE_INTERVAL, LONG_SILENCE]));
     const _: () = assert!(is_rising(&[LONG_SILENCE, UNREACHABLE_PROBE_INTERVAL, UNREACHABLE_SILENCE]));
+    const _: () = assert!(is_rising(&[UNREACHABLE_SILENCE, GIVE_UP_SILENCE, GIVE_UP_UNANSWERED]));
 }

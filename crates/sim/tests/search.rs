@@ -17,7 +17,7 @@ fn two_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
         "rows_salvaged",
         "shared_reads",
         "shared_writes",
-        "write_rounds_expired",
+        "confirmations",
         "cold start of everything",
         "disk rolled back",
         "fsync failed",

@@ -23,17 +23,33 @@ pub enum Traffic {
     Background,
     /// Operators' questions about the whole cluster, which no protocol sees.
     Admin,
+    /// Requests and replies that are too large for a datagram, and whatever must not overtake them.
+    Ordered,
+    /// The same for those that are large enough to delay others.
+    Bulk,
 }
 
 impl Traffic {
     pub fn name(self) -> &'static str {
-        ["gossip", "request", "hedge", "background", "admin"][self as usize]
+        ["gossip", "request", "hedge", "background", "admin", "ordered", "bulk"][self as usize]
+    }
+
+    /// Whether even its small messages go by stream, for the order or for the congestion control.
+    pub fn needs_stream(self) -> bool {
+        matches!(self, Self::Background | Self::Ordered | Self::Bulk)
     }
 }
 
 /// The classes of traffic, in the order of their numbers on the wire.
-pub(crate) const CLASSES: [Traffic; 5] =
-    [Traffic::Gossip, Traffic::Request, Traffic::Hedge, Traffic::Background, Traffic::Admin];
+pub(crate) const CLASSES: [Traffic; 7] = [
+    Traffic::Gossip,
+    Traffic::Request,
+    Traffic::Hedge,
+    Traffic::Background,
+    Traffic::Admin,
+    Traffic::Ordered,
+    Traffic::Bulk,
+];
 
 /// Who a node is, and where.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

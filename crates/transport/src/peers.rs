@@ -128,10 +128,7 @@ impl Peers {
         }
 
         let (lane, bytes) = (traffic as usize, MAX_LENGTH_BYTES + message.len());
-        // Background work comes in bulk, and needs the congestion control of a stream.
-        if traffic != Traffic::Background
-            && parcel::opening_bytes(traffic, &self.card) + bytes <= MAX_PARCEL_BYTES
-        {
+        if !traffic.needs_stream() && parcel::opening_bytes(traffic, &self.card) + bytes <= MAX_PARCEL_BYTES {
             if route.lanes[lane].datagram.len() + bytes > MAX_PARCEL_BYTES {
                 self.outlet.dispatch_datagram(Instant::now(), to, route, traffic);
             }

@@ -20,7 +20,7 @@ use std::time::Duration;
 use cartwheel_causal::Row;
 use cartwheel_ring::{Key, NodeId};
 
-use super::write::fanout::{Fanout, Tally};
+use super::claim_fanout::Fanout;
 use crate::Time;
 use crate::local::Local;
 use crate::message::{Id, ReplicaRequest};
@@ -34,7 +34,7 @@ const MAJORITY_PATIENCE: Duration = millis(1500);
 const MAX_ROUNDS: u8 = 10;
 
 pub(super) enum Outcome {
-    Pending(Tally, Time),
+    Pending(Time),
     Agreed { dots: Row, is_sure: bool },
     KeyReused,
 }
@@ -97,7 +97,7 @@ impl Claiming {
             return Outcome::KeyReused;
         }
         if local.now < self.began {
-            return Outcome::Pending(self.fanout.tally(local), self.began);
+            return Outcome::Pending(self.began);
         }
         // A node with an empty disk learns who the owners are only after it has begun to take writes.
         if self.fanout.owners != local.owners_of(&self.key) {
@@ -116,7 +116,7 @@ impl Claiming {
         let is_hopeless = local.view.founded && tally.as_owner + tally.owners_alive < majority
             || local.now - self.began >= MAJORITY_PATIENCE;
         if tally.expected > 0 || !(tally.as_owner >= majority || is_hopeless && tally.confirmed >= self.w) {
-            return Outcome::Pending(tally, wake);
+            return Outcome::Pending(wake);
         }
 
         if self.rivals.iter().all(|(rival, _)| rival.dots == self.claim.dots) {
@@ -139,8 +139,11 @@ impl Claiming {
         self.advance(local)
     }
 
-    pub fn fanout(&self) -> &Fanout {
-        &self.fanout
+    pub fn is_in_reach(&self, local: &Local) -> bool {
+        let tally = self.fanout.tally(local);
+        let is_stalled = local.now - self.began >= millis(15_000);
+        !is_stalled
+            && self.fanout.untried(local).take(self.w).count() + tally.confirmed + tally.reachable >= self.w
     }
 
     fn favourite(&self) -> Row {

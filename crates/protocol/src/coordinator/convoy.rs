@@ -15,6 +15,7 @@ use std::time::Duration;
 use smallvec::{SmallVec, smallvec};
 
 use crate::time::millis;
+use crate::timing::write::LONGEST_GATHERING;
 use crate::{Map, Time};
 
 /// With fewer than this under way a request leaves at once, as nearly all do.
@@ -24,7 +25,6 @@ const LEAST_GAP: Duration = Duration::from_micros(250);
 /// Hundreds of coordinators can swamp an owner with a few convoys each. So whatever a convoy took beyond
 /// this, the next waits too, unless it would be the only one.
 const SLOW_TRIP: Duration = millis(200);
-const LONGEST_GAP: Duration = millis(500);
 /// A convoy whose riders weigh this much leaves without waiting for more.
 pub(super) const FULL_WEIGHT: usize = 1 << 20;
 
@@ -32,6 +32,8 @@ pub(super) const FULL_WEIGHT: usize = 1 << 20;
 pub(super) struct Convoy<Route, Rider> {
     pub route: Route,
     pub riders: SmallVec<[Rider; 1]>,
+    /// When its first rider asked.
+    pub since: Time,
     pub left: Time,
     /// How many riders it left with, beside the first.
     passengers: usize,
@@ -39,7 +41,7 @@ pub(super) struct Convoy<Route, Rider> {
 
 impl<Route, Rider> Convoy<Route, Rider> {
     pub fn of_one(route: Route, rider: Rider, left: Time) -> Self {
-        Self { route, riders: smallvec![rider], left, passengers: 0 }
+        Self { route, riders: smallvec![rider], since: left, left, passengers: 0 }
     }
 }
 
@@ -61,6 +63,7 @@ struct Traffic {
 struct Gathering<Rider> {
     riders: SmallVec<[Rider; 1]>,
     weight: usize,
+    since: Time,
 }
 
 impl Traffic {
@@ -69,7 +72,7 @@ impl Traffic {
             Some(beyond) => LEAST_GAP * 2u32.saturating_pow(beyond),
             None => Duration::ZERO,
         };
-        let gap = crowding.max(self.last_took.saturating_sub(SLOW_TRIP)).min(LONGEST_GAP);
+        let gap = crowding.max(self.last_took.saturating_sub(SLOW_TRIP)).min(LONGEST_GATHERING);
         self.under_way == 0 || now - self.last_left >= gap
     }
 }
@@ -89,7 +92,7 @@ impl<Route: Clone + Eq + Hash, Rider> Convoys<Route, Rider> {
         if is_clear && !self.gathering.contains_key(&route) {
             return self.send_alone(now, route, rider);
         }
-        let blank = || Gathering { riders: SmallVec::new(), weight: 0 };
+        let blank = || Gathering { riders: SmallVec::new(), weight: 0, since: now };
         let gathering = self.gathering.entry(route.clone()).or_insert_with(blank);
         gathering.riders.push(rider);
         gathering.weight += weight;
@@ -134,9 +137,9 @@ impl<Route: Clone + Eq + Hash, Rider> Convoys<Route, Rider> {
     }
 
     fn release(&mut self, now: Time, route: &Route) {
-        if let Some((route, Gathering { riders, .. })) = self.gathering.remove_entry(route) {
+        if let Some((route, Gathering { riders, since, .. })) = self.gathering.remove_entry(route) {
             self.passengers -= 1;
-            self.send(Convoy { route, passengers: riders.len() - 1, riders, left: now });
+            self.send(Convoy { route, passengers: riders.len() - 1, riders, since, left: now });
         }
     }
 

@@ -1,6 +1,7 @@
 //! The node that a client reached takes its request to the replicas and answers it.
 
 mod claim;
+mod claim_fanout;
 mod convoy;
 mod hedging;
 mod inspect;
@@ -14,7 +15,7 @@ pub(crate) use self::hedging::HedgeBudget;
 use self::readers::{ReadConvoys, Readers};
 use self::write::allocate::{self, Leases};
 use self::writers::{WriteConvoys, Writer};
-use self::{inspect::Inspection, read_repair::ReadRepairs, write::Writing};
+use self::{inspect::Inspection, read_repair::ReadRepairs, write::Replicas, write::Writing};
 use crate::local::{Local, ReplyTo};
 use crate::message::{Id, ReplicaResponse};
 use crate::{Map, Request, Ticket};
@@ -35,6 +36,7 @@ pub(crate) struct Coordinator {
     read_convoys: ReadConvoys,
     write_convoys: WriteConvoys,
     leases: Leases,
+    replicas: Replicas,
     repairs: ReadRepairs,
 }
 
@@ -69,14 +71,18 @@ impl Coordinator {
     }
 
     fn start_write(&mut self, local: &mut Local, mut writing: Box<Writing>) {
-        if writing.advance(local, &mut self.write_convoys, &mut self.leases) == Progress::UnderWay {
+        if writing.advance(local, &mut self.write_convoys, &mut self.leases, &mut self.replicas)
+            == Progress::UnderWay
+        {
             self.writes.insert(writing.id(), writing);
         }
     }
 
     pub fn receive(&mut self, local: &mut Local, replier: ReplyTo, answer: ReplicaResponse) {
         let from = replier.node;
+        self.replicas.observe(local, from, &answer);
         match answer {
+            ReplicaResponse::Probed { .. } => {}
             ReplicaResponse::Found { id, owners, fitness, age, page } => {
                 if let Some(readers) = self.reads.get_mut(&id) {
                     readers.reading.found(local, replier, owners, fitness, age, page);
@@ -98,6 +104,7 @@ impl Coordinator {
             }
             ReplicaResponse::Claimed { id, .. }
             | ReplicaResponse::Stored { id, .. }
+            | ReplicaResponse::Confirmed { id, .. }
             | ReplicaResponse::Declined { id, .. } => {
                 let id = self.leases.write_of(id).unwrap_or(id);
                 if let Some(writing) = self.writes.get_mut(&id) {
@@ -111,19 +118,23 @@ impl Coordinator {
 
     fn advance_write(&mut self, local: &mut Local, id: Id) {
         if self.writes.get_mut(&id).is_some_and(|writing| {
-            writing.advance(local, &mut self.write_convoys, &mut self.leases) == Progress::Done
+            writing.advance(local, &mut self.write_convoys, &mut self.leases, &mut self.replicas)
+                == Progress::Done
         }) {
             self.writes.remove(&id);
         }
     }
 
     pub fn tick(&mut self, local: &mut Local) {
-        let Self { reads, writes, inspections, read_convoys, write_convoys, leases, repairs } = self;
+        let Self { reads, writes, inspections, read_convoys, write_convoys, leases, replicas, repairs } =
+            self;
+        replicas.tick(local);
         reads.retain(|_, read| {
             local.now < read.reading.wake || read.advance(local, read_convoys, repairs) == Progress::UnderWay
         });
         writes.retain(|_, write| {
-            local.now < write.wake || write.advance(local, write_convoys, leases) == Progress::UnderWay
+            local.now < write.wake
+                || write.advance(local, write_convoys, leases, replicas) == Progress::UnderWay
         });
         inspections.retain(|_, inspection| inspection.advance(local) == Progress::UnderWay);
         leases.expire(local.now);

@@ -20,11 +20,9 @@ use crate::message::{Id, ReplicaRequest};
 use crate::replica::{Age, Fitness};
 use crate::store::{Digest, Page, PageStart, Parcel};
 use crate::time::millis;
+use crate::timing::read::DEGRADE_AFTER;
 use crate::{Found, Read, Refusal, Time, Traffic};
 
-/// While owners that are alive have yet to reply: when to settle for a degraded answer, or for none.
-const DEGRADE_AFTER: Duration = millis(1000);
-const REFUSE_AFTER: Duration = millis(15_000);
 /// Once all have replied: how long to keep asking for a token's write, or for one to become fit.
 const TOKEN_PATIENCE: Duration = millis(120);
 const FITNESS_PATIENCE: Duration = millis(400);
@@ -40,6 +38,7 @@ struct Asked {
     /// When to ask it again.
     due: Time,
     is_awaited: bool,
+    has_replied: bool,
     fitness: Fitness,
     /// Which of the read's copies it holds.
     copy: Option<usize>,
@@ -101,6 +100,7 @@ impl Reading {
                 sent: now,
                 due,
                 is_awaited: false,
+                has_replied: true,
                 fitness,
                 copy: Some(0),
                 changed_at: local.change_times.of(&reading.read.key),
@@ -131,6 +131,7 @@ impl Reading {
             return;
         };
         (asked.is_awaited, asked.due) = (false, local.now + ASK_AGAIN_AFTER);
+        asked.has_replied = true;
         // Only the first try is sent as a request, so such a reply's round trip is known.
         if traffic == Traffic::Request || asked.tries == 1 {
             local.liveness.timed(from, Wait::Network, local.now - asked.sent);
@@ -179,18 +180,18 @@ impl Reading {
         let may_degrade = !self.copies.is_empty() && !self.read.strict;
         self.ask_owners(local, if votes >= r { self.owners.len() } else { r }, may_degrade);
         let elapsed = local.now - self.began;
-        let is_hopeful = self.asked.iter().any(|asked| asked.is_awaited && !local.is_suspect(asked.node));
+        let is_expected = |node| !local.is_suspect(node) && local.may_yet_answer(node);
+        let is_hopeful = self.asked.iter().any(|asked| asked.is_awaited && is_expected(asked.node));
         if may_degrade
             && (elapsed >= DEGRADE_AFTER || !is_hopeful && (has_tokens || elapsed >= TOKEN_PATIENCE))
         {
             return Some(Ok(self.finish(local, repairs, true)));
         }
         let has_asked_more = !is_hopeful && self.copies.is_empty() && self.ask_previous_owners(local);
-        // With nothing at all to answer from, a suspect is worth waiting for: it may only be overloaded.
-        let may_reply =
-            |asked: &Asked| asked.is_awaited && local.liveness.is_reachable(asked.node, local.now);
-        let is_patient = is_hopeful || self.copies.is_empty() && self.asked.iter().any(may_reply);
-        if !has_asked_more && elapsed >= if is_patient { REFUSE_AFTER } else { FITNESS_PATIENCE } {
+        // A suspect is worth waiting for, when the alternative is a refusal: it may only be slow.
+        let may_reply = |asked: &Asked| !asked.has_replied && local.may_yet_answer(asked.node);
+        let is_patient = is_hopeful || has_asked_more || self.asked.iter().any(may_reply);
+        if !is_patient && elapsed >= FITNESS_PATIENCE {
             let refusal = if self.copies.is_empty() { Refusal::Unavailable } else { Refusal::OnlyDegraded };
             return Some(Err(refusal));
         }
@@ -263,6 +264,7 @@ impl Reading {
             sent,
             due,
             is_awaited: true,
+            has_replied: false,
             fitness: Fitness::Unfit,
             copy: None,
             changed_at: local.real_now,

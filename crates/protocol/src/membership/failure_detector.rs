@@ -3,9 +3,10 @@
 //! Everything here is first-hand. A node never takes another's word that a member is down, so one
 //! overloaded or half-connected node cannot talk the cluster out of a healthy one.
 //!
-//! Silence has two degrees. A **suspect** has left requests unanswered for longer than its link
+//! Silence has three degrees. A **suspect** has left requests unanswered for longer than its link
 //! explains, and is asked last; that costs nothing if it is wrong, so it can be said within tens of
 //! milliseconds. One that has also ignored seconds of probes is **unreachable**, and operators are told.
+//! Only one that is **given up on** can cause a refusal, so that takes longest, and any sign of life puts it off.
 //!
 //! One that replies, but long after it was asked, is **lagging**: it is working through a queue, and
 //! reads go elsewhere until it has answered something promptly.
@@ -16,8 +17,9 @@ use cartwheel_ring::NodeId;
 
 use crate::time::millis;
 use crate::timing::detector::{
-    CALL_OUT_INTERVAL, EARLY_PROBE_INTERVAL, LONG_SILENCE, SHORT_SILENCE, SUSPECT_PROBE_INTERVAL,
-    UNREACHABLE_PROBE_INTERVAL, UNREACHABLE_SILENCE,
+    CALL_OUT_INTERVAL, EARLY_PROBE_INTERVAL, GIVE_UP_SILENCE, GIVE_UP_UNANSWERED, LONG_SILENCE,
+    LONGEST_ROUND_TRIP, SHORT_SILENCE, SUSPECT_PROBE_INTERVAL, UNREACHABLE_PROBE_INTERVAL,
+    UNREACHABLE_SILENCE,
 };
 use crate::{Map, Time};
 
@@ -87,6 +89,10 @@ struct Peer {
     /// When the oldest request that it has not replied to, nor to any since, was sent.
     silent_since: Option<Time>,
     unanswered: u32,
+    /// When its own last ping came.
+    pinged_us: Time,
+    /// Of the last ping that it answered, however long that took.
+    last_round_trip: Duration,
     probed: Time,
     is_counted_unreachable: bool,
     is_lagging: bool,
@@ -114,6 +120,8 @@ impl FailureDetector {
             estimates: self.links[dc].estimates,
             silent_since: None,
             unanswered: 0,
+            pinged_us: Time::default(),
+            last_round_trip: Duration::ZERO,
             probed: Time::default(),
             is_counted_unreachable: false,
             is_lagging: false,
@@ -127,6 +135,19 @@ impl FailureDetector {
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.is_lagging |= peer.silent_since.is_some_and(|since| now - since > LONG_SILENCE);
             (peer.silent_since, peer.unanswered, peer.is_counted_unreachable) = (None, 0, false);
+        }
+    }
+
+    pub fn pinged_by(&mut self, node: NodeId, now: Time) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.pinged_us = now;
+        }
+    }
+
+    pub fn ping_answered(&mut self, node: NodeId, took: Duration) {
+        self.timed(node, Wait::Network, took);
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.last_round_trip = took.min(LONGEST_ROUND_TRIP);
         }
     }
 
@@ -200,6 +221,16 @@ impl FailureDetector {
 
     pub fn is_reachable(&self, node: NodeId, now: Time) -> bool {
         self.peers.get(&node).is_none_or(|peer| peer.is_reachable(now))
+    }
+
+    /// Whether it has not been given up on.
+    pub fn may_yet_answer(&self, node: NodeId, now: Time) -> bool {
+        self.peers.get(&node).is_none_or(|peer| {
+            let Some(since) = peer.silent_since.filter(|_| !peer.is_reachable(now)) else { return true };
+            let explained = 2 * peer.last_round_trip;
+            now - since.max(peer.pinged_us) < GIVE_UP_SILENCE + explained
+                && now - since < GIVE_UP_UNANSWERED + explained
+        })
     }
 
     /// How long it has left a request unanswered without replying to anything else either.

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use cartwheel_ring::{BUCKETS, Member, NodeId, Phase};
 
-use super::Wait;
 use crate::local::{Local, ReplyTo};
 use crate::message::{Body, GossipMessage, Greeting};
 use crate::store::Digest;
@@ -104,6 +103,7 @@ impl Gossip {
     pub fn receive(&mut self, local: &mut Local, from: NodeId, message: GossipMessage) {
         match message {
             GossipMessage::Ping(theirs) => {
+                local.liveness.pinged_by(from, local.now);
                 self.greeted(local, from, &theirs);
                 let pong = GossipMessage::Pong(greeting(local, theirs.sent, theirs.seed));
                 if theirs.sender.phase.is_gone() {
@@ -117,7 +117,7 @@ impl Gossip {
                 }
             }
             GossipMessage::Pong(theirs) => {
-                local.liveness.timed(from, Wait::Network, local.now - theirs.sent);
+                local.liveness.ping_answered(from, local.now - theirs.sent);
                 let agrees = self.greeted(local, from, &theirs);
                 // Only a reply to a ping that was sent with the present list, and so with its own record.
                 let is_current = agrees && theirs.sent >= self.changed;

@@ -9,14 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cartwheel_causal::{Dot, Need, Row};
-use cartwheel_ring::Key;
+use cartwheel_ring::{Key, Partition};
 
 pub(crate) use self::change_times::{Age, ChangeTimes};
 pub(crate) use self::claims::{Claim, ReceiptId};
 pub(crate) use self::issuer::Issuer;
 pub(crate) use self::standing::{Fitness, Standing, Standings, Tenure};
 use crate::local::{Local, ReplyTo};
-use crate::message::{Id, ReplicaRequest, ReplicaResponse};
+use crate::message::{Acknowledgement, Decline, Id, ReplicaRequest, ReplicaResponse, Size, Stamp};
 use crate::store::{Digest, PageStart, Parcel, StoreUnavailable};
 use crate::time::millis;
 use crate::{Map, Time, Traffic};
@@ -47,14 +47,18 @@ impl Replica {
                 );
             }
             ReplicaRequest::Lease { id, key, needs, receipt, with_dead } => {
-                (id, lease(local, from, id, &key, &needs, receipt, with_dead))
+                (id, lease(local, from, id, &key, &needs, receipt, with_dead).map_err(|_| obstacle(local)))
             }
             ReplicaRequest::Claim { id, key, receipt, claim } => {
-                (id, claims::record(local, from, id, &key, receipt, claim))
+                (id, claims::record(local, from, id, &key, receipt, claim).map_err(|_| obstacle(local)))
             }
-            ReplicaRequest::Store { id, round, delta, report } => {
-                (id, self.store(local, from, id, round, &delta, report))
+            ReplicaRequest::Store { id, stamp, delta, report } => {
+                (id, self.store(local, from.by_datagram(), id, stamp, &delta, report))
             }
+            ReplicaRequest::Confirm { id, stamp, partition } => {
+                return confirm(local, from, id, stamp, partition);
+            }
+            ReplicaRequest::Probe(stamp) => return answer_probe(local, from.by_datagram(), stamp),
             ReplicaRequest::Return { lease } => {
                 local.counters.leases_returned += u64::from(local.issuer.take_back(from.node, lease));
                 return;
@@ -73,10 +77,13 @@ impl Replica {
                 return;
             }
         };
-        if outcome.is_err() {
-            local.counters.stores_declined += 1;
-            let is_behind = local.store.is_open() && !local.phase().is_gone();
-            local.answer(from, ReplicaResponse::Declined { id, is_behind });
+        if let Err(reason) = outcome {
+            *match reason {
+                Decline::BufferFull => &mut local.counters.declined_buffer_full,
+                Decline::NoDisk => &mut local.counters.declined_no_disk,
+                Decline::Malformed => &mut local.counters.declined_malformed,
+            } += 1;
+            local.answer(from.by_datagram(), ReplicaResponse::Declined { id, reason });
         }
     }
 
@@ -90,22 +97,23 @@ impl Replica {
         local: &mut Local,
         from: ReplyTo,
         id: Id,
-        round: u8,
+        stamp: Stamp,
         delta: &Parcel,
         report: Option<Digest>,
-    ) -> Result<(), StoreUnavailable> {
-        let row = delta.open().filter(|_| local.can_write()).ok_or(StoreUnavailable)?;
-        let (key, merged) = (&delta.key, local.keep(delta, &row)?);
-        let standing = local.standings.of(local.partition_of(key));
-        local.counters.hints_stored += u64::from(!standing.is_owner);
+    ) -> Result<(), Decline> {
+        let row = delta.open().ok_or(Decline::Malformed)?;
+        if !local.can_write() || (stamp.size == Size::Large && !local.store.has_room_for_bulk()) {
+            return Err(obstacle(local));
+        }
+        let merged = local.keep(delta, &row).map_err(|_| obstacle(local))?;
+        let (key, partition) = (&delta.key, local.partition_of(&delta.key));
+        local.counters.hints_stored += u64::from(!local.standings.of(partition).is_owner);
 
-        // An owner that does not vote yet may be one that readers do not know to ask: it is new, or its
-        // disk is old and so is its ring.
-        let owners = (standing.fitness == Fitness::Votes).then(|| local.owners_of(key).digest());
+        let acknowledgement = acknowledge(local, stamp, partition);
         let is_news = report.is_some_and(|known| known != local.store.digest_of(key, &merged.encoded));
         local.reply_when_durable(
             from,
-            ReplicaResponse::Stored { id, round, owners, row: is_news.then_some(merged.encoded) },
+            ReplicaResponse::Stored { id, acknowledgement, row: is_news.then_some(merged.encoded) },
         );
         if merged.row.run_count() > MAX_GAPS && merged.row.gaps() > MAX_GAPS {
             self.backfill(local, key);
@@ -124,6 +132,40 @@ impl Replica {
                 }
             }
         }
+    }
+}
+
+/// Why the node cannot write just now.
+fn obstacle(local: &Local) -> Decline {
+    if has_disk(local) { Decline::BufferFull } else { Decline::NoDisk }
+}
+
+fn has_disk(local: &Local) -> bool {
+    local.store.is_open() && !local.phase().is_gone()
+}
+
+fn acknowledge(local: &Local, stamp: Stamp, partition: Partition) -> Acknowledgement {
+    // An owner that does not vote yet may be one that readers do not know to ask: it is new, or its
+    // disk is old and so is its ring.
+    let votes = local.standings.of(partition).fitness == Fitness::Votes;
+    let owners = votes.then(|| local.view.ring().owners(partition).digest());
+    Acknowledgement { stamp, run: local.run, owners }
+}
+
+fn confirm(local: &mut Local, from: ReplyTo, id: Id, stamp: Stamp, partition: Partition) {
+    if partition.0 < local.settings.layout.partitions {
+        let acknowledgement = acknowledge(local, stamp, partition);
+        local.answer(from, ReplicaResponse::Confirmed { id, acknowledgement });
+    }
+}
+
+/// A disk that has hung while idle shows it only when it is given something to write.
+fn answer_probe(local: &mut Local, from: ReplyTo, stamp: Stamp) {
+    if !has_disk(local) {
+        local.answer(from, ReplicaResponse::Probed { stamp, can_write: false });
+    } else if local.can_defer_replies() {
+        local.store.force_batch();
+        local.reply_when_durable(from, ReplicaResponse::Probed { stamp, can_write: true });
     }
 }
 

@@ -23,6 +23,8 @@ use crate::replica::ReceiptId;
 pub const AUDITING: &[u8] = b"a";
 pub const FOUNDED: &[u8] = b"f";
 pub const GENERATION: &[u8] = b"g";
+/// No entry has this key. Deleting it exercises the disk.
+pub const NOTHING: &[u8] = b"-";
 pub const RECEIPTS: u8 = b'i';
 pub const LEAVES: u8 = b'l';
 pub const MEMBERS: u8 = b'm';

@@ -95,6 +95,16 @@ impl Store {
         self.is_open() && self.unsynced_bytes() < MAX_UNSYNCED_BYTES
     }
 
+    /// The last quarter of the room is kept for writes of ordinary size.
+    pub fn has_room_for_bulk(&self) -> bool {
+        self.unsynced_bytes() < MAX_UNSYNCED_BYTES / 4 * 3
+    }
+
+    /// Makes sure that there is a batch to write, without changing anything.
+    pub fn force_batch(&mut self) {
+        self.staging.set(Bytes::from_static(layout::NOTHING), None);
+    }
+
     /// The encoded row; empty if the key is unknown.
     pub fn encoded_row(&mut self, key: &Key) -> Result<Bytes, StoreUnavailable> {
         if !self.is_open() {

@@ -180,7 +180,7 @@ fn neighbours_too_slow_to_be_chosen_as_fallbacks_cause_no_refusal() {
 }
 
 #[test]
-fn confirmations_that_come_too_late_to_count_cause_no_refusal() {
+fn acknowledgements_that_each_take_three_seconds_save_a_write() {
     let (key, (mut cluster, [a, ..])) = (cart("k"), three());
     cluster.hold(|packet| packet.kind == "stored");
     let (write, mut on_their_way) = (cluster.begin(a, &key, add("mug", 1)), VecDeque::new());
@@ -191,9 +191,6 @@ fn confirmations_that_come_too_late_to_count_cause_no_refusal() {
             on_their_way.pop_front().into_iter().flatten().for_each(|packet| cluster.deliver(packet));
         }
     }
-    assert_eq!(cluster.says(write), "waiting");
-    cluster.release();
-    cluster.wait(write);
     assert_eq!(cluster.says(write), "saved");
     cluster.finish();
 }

@@ -11,19 +11,15 @@ use std::time::Duration;
 use cartwheel_ring::{Key, NodeId};
 use smallvec::SmallVec;
 
+use super::sloppy_quorum::{Awaited, Pace, pace};
 use crate::local::Local;
 use crate::membership::Wait;
 use crate::message::{Id, ReplicaRequest};
 use crate::time::millis;
+use crate::timing::write::{ALLOCATING, RECHECK};
 use crate::{Time, Traffic};
 
 const OWNERS_TRIED: usize = 2;
-/// An issuer is passed over when it has said nothing for two round trips, within these limits, or when
-/// it has been replying to others for this long.
-const LEAST_SILENCE: Duration = millis(25);
-const MOST_SILENCE: Duration = millis(150);
-const SLOW_PATIENCE: Duration = millis(500);
-const RECHECK: Duration = millis(6);
 
 /// A lease that comes later than this, or behind this many others, is not returned and leaves a gap.
 const RETURN_WITHIN: Duration = millis(60_000);
@@ -68,13 +64,18 @@ struct Attempt {
     is_declined: bool,
 }
 
-#[derive(Default)]
 pub(crate) struct Leasing {
+    /// When the first of the write's clients asked.
+    arrived: Time,
     tried: SmallVec<[NodeId; 2]>,
     current: Option<Attempt>,
 }
 
 impl Leasing {
+    pub fn new(arrived: Time) -> Self {
+        Self { arrived, tried: SmallVec::new(), current: None }
+    }
+
     pub fn declined(&mut self, from: NodeId) {
         if let Some(attempt) = self.current.as_mut().filter(|attempt| attempt.issuer == from) {
             attempt.is_declined = true;
@@ -91,7 +92,7 @@ impl Leasing {
         message: impl Fn(Id) -> ReplicaRequest,
     ) -> Time {
         match &mut self.current {
-            Some(attempt) if !attempt.has_failed(local) => {
+            Some(attempt) if !attempt.has_failed(local, self.arrived) => {
                 if local.now >= attempt.due {
                     attempt.due = local.now + 2 * local.liveness.patience(attempt.issuer, Wait::Network);
                     local.ask(attempt.issuer, Traffic::Hedge, message(attempt.request));
@@ -127,10 +128,15 @@ impl Leasing {
 }
 
 impl Attempt {
-    fn has_failed(&self, local: &Local) -> bool {
-        let patience = 2 * local.liveness.patience(self.issuer, Wait::Network);
-        let waited = local.now - self.began;
-        let silence = local.liveness.silence(self.issuer, local.now).min(waited);
-        self.is_declined || silence >= patience.clamp(LEAST_SILENCE, MOST_SILENCE) || waited >= SLOW_PATIENCE
+    fn has_failed(&self, local: &Local, arrived: Time) -> bool {
+        let issuer = Awaited {
+            age: local.now - arrived,
+            waited: local.now - self.began,
+            silence: local.liveness.silence(self.issuer, local.now),
+            usual: local.liveness.patience(self.issuer, Wait::Network),
+            is_suspect: local.is_suspect(self.issuer),
+            has_short_deadline: false,
+        };
+        self.is_declined || pace(issuer, &ALLOCATING) != Pace::OnTime
     }
 }

@@ -1,257 +1,451 @@
-//! Getting one message onto N disks: the owners' if they reply, and otherwise anybody's.
+//! Getting one delta onto N disks: the owners' if they reply in time, and otherwise anybody's.
 //!
-//! Each owner that is silent is replaced by the next fallback on the preference list. When two waves of
-//! those leave fewer than W in prospect, the node calls out to every member and goes on with those that
-//! reply. So even the last two nodes of six hundred find each other within a second, without waiting for
-//! any failure detector, and all the writes under way share the one search.
+//! This keeps track of the nodes that have been asked, describes them to `sloppy_quorum`, and sends what that calls for.
 
 use std::time::Duration;
 
 use cartwheel_ring::{NodeId, Owners, Partition, Phase};
 use smallvec::SmallVec;
 
+use super::Replicas;
+use super::delays::Delay;
+use super::send_window::Stream;
+use super::sloppy_quorum::{self, Awaited, BLIND_WAVES, Holding, Pace, SPARE_WAVES, Search, Tally, Verdict};
 use crate::coordinator::hedging::POSTPONEMENT;
 use crate::local::Local;
-use crate::membership::{Wait, call_out, probe};
-use crate::message::ReplicaRequest;
-use crate::time::millis;
+use crate::membership::{Wait, probe};
+use crate::message::{Acknowledgement, Decline, Id, ReplicaRequest, Size, Stamp};
+use crate::timing::ACKNOWLEDGEMENT_LIFE;
+use crate::timing::write::{
+    ANSWER_WITHIN, HOLD_FOR_OWNERS, LONGEST_RESEND_PAUSE, RECHECK, RESEND_PAUSE, STALLED_RECHECK, STORING,
+};
 use crate::{Time, Traffic};
 
-/// A node that says nothing at all is replaced after a few round trips, within these limits.
-const LEAST_SILENCE: Duration = millis(60);
-const MOST_SILENCE: Duration = millis(180);
-/// One that replies to other things is only slow, and adding work would make that worse.
-const SLOW_PATIENCE: Duration = millis(500);
-const LONGEST_PAUSE: Duration = millis(400);
-/// With W in hand, the search for the remaining copies stops after this many waves.
-const SPARE_WAVES: u32 = 3;
-/// Without W in prospect each wave is twice the last, up to this one, after which the node calls out.
-const BLIND_WAVES: u32 = 2;
-const RECHECK: Duration = millis(8);
+/// A large delta is given the time to cross a link of this speed, before its deadline begins to run.
+const SLOW_LINK_BYTES_PER_MICRO: usize = 2;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy)]
 enum State {
     Awaited,
-    /// It declined, but only until its disk catches up.
-    Behind,
-    Declined,
-    AsFallback,
-    /// As an owner, by the same ring.
-    AsOwner,
+    Declined(Decline),
+    /// The disk that is known as `run` has the delta. `as_owner` is by this coordinator's ring.
+    Acknowledged {
+        run: Id,
+        as_owner: bool,
+        holding: Holding,
+    },
 }
 
+/// A node that has been asked to store the delta.
 struct Target {
     node: NodeId,
     state: State,
+    /// When the wait for it began: for its acknowledgement, or later for its word that this still holds.
+    asked: Time,
+    /// Extra time, for a large delta or for a fallback that was chosen in spite of being slow.
+    allowance: Duration,
     tries: u32,
-    chosen: Time,
-    due: Time,
+    last_tried: Time,
+    /// No try before this.
+    postponed: Time,
 }
 
 impl Target {
-    fn is_confirmed(&self) -> bool {
-        matches!(self.state, State::AsFallback | State::AsOwner)
+    fn new(node: NodeId, now: Time, allowance: Duration) -> Self {
+        Self { node, state: State::Awaited, asked: now, allowance, tries: 0, last_tried: now, postponed: now }
+    }
+
+    fn holding(&self) -> Option<Holding> {
+        match self.state {
+            State::Acknowledged { holding, .. } => Some(holding),
+            State::Awaited | State::Declined(_) => None,
+        }
+    }
+
+    fn is_acknowledged_as_owner(&self) -> bool {
+        matches!(self.state, State::Acknowledged { as_owner: true, .. })
     }
 }
 
-/// Where things stand. Each node is counted once, however many times it replies.
-#[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct Tally {
-    pub confirmed: usize,
-    pub as_owner: usize,
-    /// Nodes that may yet confirm, and have not been found unreachable.
-    pub reachable: usize,
-    /// Owners, and nodes of any kind, that have yet to reply and are not even suspects.
-    pub owners_alive: usize,
-    pub alive: usize,
-    /// Those of them that are not overdue either.
-    pub expected: usize,
+/// What a fanout is for.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Order {
+    pub write: Id,
+    pub partition: Partition,
+    pub w: usize,
+    /// The size of the delta.
+    pub bytes: usize,
+    /// When the first of its clients asked.
+    pub arrived: Time,
 }
 
-pub(crate) struct Fanout {
-    partition: Partition,
-    pub owners: Owners,
-    w: usize,
-    /// Extra time for a large message to arrive.
-    allowance: Duration,
+pub(super) struct Fanout {
+    order: Order,
+    size: Size,
+    owners: Owners,
+    began: Time,
+    /// The same, on the clock that counts pauses.
+    really_began: Time,
     /// The owners come first.
-    targets: SmallVec<[Target; 4]>,
-    waves: u32,
-    /// After a search that found nobody, when to look again.
-    next_search: Time,
+    targets: SmallVec<[Target; 3]>,
+    /// The moment at which the disks that have acknowledged must be shown to have held the delta, if they must.
+    confirming: Option<Time>,
+    spare_waves: u32,
+    needed_waves: u32,
+    /// When to [`advance`](Self::advance) again.
+    pub wake: Time,
 }
 
 impl Fanout {
-    pub fn new(local: &Local, partition: Partition, w: usize, bytes: usize) -> Self {
-        let owners = local.view.ring().owners(partition);
-        let target = |&node: &NodeId| {
-            // Nothing is sent to a node long dead unless the write turns out to need it.
-            let due = if local.liveness.is_reachable(node, local.now) {
-                local.now
-            } else {
-                local.now + MOST_SILENCE
-            };
-            Target { node, state: State::Awaited, tries: 0, chosen: local.now, due }
+    pub fn new(local: &Local, order: Order) -> Self {
+        let mut fanout = Self {
+            order,
+            size: Size::of(order.bytes),
+            owners: local.view.ring().owners(order.partition),
+            began: local.now,
+            really_began: local.real_now,
+            targets: SmallVec::new(),
+            confirming: None,
+            spare_waves: 0,
+            needed_waves: 0,
+            wake: local.now,
         };
-        let (targets, allowance) =
-            (owners.iter().map(target).collect(), Duration::from_micros(bytes as u64 / 8));
-        Self { partition, owners, w, allowance, targets, waves: 0, next_search: local.now }
+        let allowance = fanout.time_to_send();
+        fanout.targets.extend(fanout.owners.iter().map(|owner| Target::new(*owner, local.now, allowance)));
+        fanout
     }
 
-    /// `owners` is the ring that the node confirmed under, if it did so as an owner.
-    pub fn confirmed(&mut self, local: &mut Local, from: NodeId, owners: Option<u32>) {
+    /// The delta is on a disk of `from`.
+    pub fn stored(&mut self, local: &mut Local, from: NodeId, acknowledgement: Acknowledgement) {
+        let Acknowledgement { stamp, run, owners } = acknowledgement;
         let as_owner = owners == Some(self.owners.digest()) && self.owners.contains(&from);
-        if let Some(target) =
-            self.targets.iter_mut().find(|target| target.node == from && !target.is_confirmed())
-        {
-            target.state = if as_owner { State::AsOwner } else { State::AsFallback };
-            // Timed from the first try. That overstates a loss, but leaving out every reply that was
-            // asked for twice would keep a disk that has slowed down looking fast for ever.
-            if target.tries > 0 {
-                local.liveness.timed(
-                    from,
-                    Wait::NetworkAndDisk,
-                    (local.now - target.chosen).saturating_sub(self.allowance),
-                );
+        let Some(target) = self.targets.iter_mut().find(|target| target.node == from) else { return };
+        if target.holding().is_some() {
+            return self.confirmed(local, from, acknowledgement);
+        }
+        let is_early = local.real_now - self.really_began < ACKNOWLEDGEMENT_LIFE;
+        let holding = Holding { since: local.now, until: stamp.sent, is_early };
+        target.state = State::Acknowledged { run, as_owner, holding };
+        if self.size == Size::Small {
+            local.liveness.timed(from, Wait::NetworkAndDisk, local.now - stamp.sent);
+        }
+        if !is_early {
+            self.begin_confirming(local.now);
+        }
+    }
+
+    /// Once W nodes have acknowledged, some of them late, each is asked whether it still has the same disk.
+    fn begin_confirming(&mut self, now: Time) {
+        if self.targets.iter().filter_map(Target::holding).count() >= self.order.w {
+            self.confirming = Some(now);
+            for target in self.targets.iter_mut().filter(|target| target.holding().is_some()) {
+                *target = Target { state: target.state, ..Target::new(target.node, now, Duration::ZERO) };
             }
         }
     }
 
-    pub fn declined(&mut self, from: NodeId, is_behind: bool) {
-        if let Some(target) =
-            self.targets.iter_mut().find(|target| target.node == from && !target.is_confirmed())
-        {
-            target.state = if is_behind { State::Behind } else { State::Declined };
+    /// `from` has said which disk it has now. If that is not the one that acknowledged, it is sent the delta again.
+    pub fn confirmed(&mut self, local: &Local, from: NodeId, acknowledgement: Acknowledgement) {
+        let (digest, allowance) = (self.owners.digest(), self.time_to_send());
+        let Some(target) = self.targets.iter_mut().find(|target| target.node == from) else { return };
+        let State::Acknowledged { run, as_owner, holding } = &mut target.state else { return };
+        if acknowledgement.run == *run {
+            holding.until = holding.until.max(acknowledgement.stamp.sent);
+            *as_owner &= acknowledgement.owners == Some(digest);
+        } else if acknowledgement.stamp.sent >= holding.until {
+            *target = Target::new(from, local.now, allowance);
         }
     }
 
-    pub fn tally(&self, local: &Local) -> Tally {
-        let mut tally = Tally::default();
-        for (index, target) in self.targets.iter().enumerate() {
-            tally.confirmed += usize::from(target.is_confirmed());
-            tally.as_owner += usize::from(target.state == State::AsOwner);
-            let may_confirm = matches!(target.state, State::Awaited | State::Behind);
-            if !may_confirm || !local.liveness.is_reachable(target.node, local.now) {
-                continue;
-            }
-            tally.reachable += 1;
-            if target.state == State::Awaited && !local.is_suspect(target.node) {
-                tally.alive += 1;
-                tally.owners_alive += usize::from(index < self.owners.len());
-                tally.expected += usize::from(!self.is_overdue(local, target));
+    pub fn declined(&mut self, from: NodeId, reason: Decline) {
+        let is_awaited = |target: &&mut Target| target.node == from && target.holding().is_none();
+        if let Some(target) = self.targets.iter_mut().find(is_awaited) {
+            target.state = State::Declined(reason);
+        }
+    }
+
+    /// Brings in fallbacks and sends whatever is due. `store` makes the message that carries the delta.
+    pub fn advance(
+        &mut self,
+        local: &mut Local,
+        replicas: &mut Replicas,
+        store: impl Fn(Stamp) -> ReplicaRequest,
+    ) -> Tally {
+        let mut tally = self.tally(local, replicas);
+        if self.add_fallbacks(local, replicas, &tally) {
+            tally = self.tally(local, replicas);
+        }
+        let is_troubled = tally.acknowledged + tally.on_time < self.targets.len();
+        let recheck = match is_troubled {
+            true if tally.age >= ANSWER_WITHIN => STALLED_RECHECK,
+            true => RECHECK,
+            false if tally.storing_for < STORING.least_silence => STORING.least_silence - tally.storing_for,
+            false => RECHECK,
+        };
+        self.wake = local.now + recheck;
+        for index in 0..self.targets.len() {
+            if self.is_worth_a_try(local, &self.targets[index], &tally) {
+                self.try_if_due(local, replicas, index, &store);
             }
         }
         tally
     }
 
-    /// The members that have not been asked, perhaps for being slow, and have not been found unreachable.
-    pub fn untried(&self, local: &Local) -> impl Iterator<Item = NodeId> {
-        let is_untried = |node: &NodeId| self.targets.iter().all(|target| target.node != *node);
-        let is_reachable = |node: &NodeId| local.liveness.is_reachable(*node, local.now);
-        local.view.present().iter().copied().filter(is_reachable).filter(is_untried)
-    }
-
-    fn is_overdue(&self, local: &Local, target: &Target) -> bool {
-        let waited = (local.now - target.chosen).saturating_sub(self.allowance);
-        if waited < LEAST_SILENCE {
-            return false;
-        }
-        let patience = 3 * local.liveness.patience(target.node, Wait::NetworkAndDisk);
-        let silence = local.liveness.silence(target.node, local.now).min(waited);
-        silence >= patience.clamp(LEAST_SILENCE, MOST_SILENCE) || waited >= patience.max(SLOW_PATIENCE)
-    }
-
-    /// How many copies there should be.
-    pub fn copies(&self) -> usize {
-        self.owners.len().max(self.w)
-    }
-
-    /// Brings in fallbacks and sends whatever is due. Returns the new tally and when to call again.
-    pub fn advance(&mut self, local: &mut Local, message: impl Fn() -> ReplicaRequest) -> (Tally, Time) {
-        let mut tally = self.tally(local);
-        let prospects = tally.confirmed + tally.expected;
-        let is_desperate = prospects < self.w;
-        if prospects < self.copies()
-            && (is_desperate || self.waves < SPARE_WAVES)
-            && local.now >= self.next_search
-        {
-            let missing = self.copies() - prospects;
-            self.add_fallbacks(
-                local,
-                if is_desperate { missing << self.waves.min(BLIND_WAVES) } else { missing },
-                is_desperate,
-            );
-            tally = self.tally(local);
-        }
-
-        let mut wake = local.now + LONGEST_PAUSE;
-        for target in self.targets.iter_mut().filter(|target| !target.is_confirmed()) {
-            let is_worth_it = || {
-                tally.confirmed < self.w || target.state == State::Awaited && !local.is_suspect(target.node)
+    pub fn verdict(&self, local: &Local, replicas: &Replicas, tally: &Tally) -> Verdict {
+        let may_store = |node: &&NodeId| {
+            let is_ruled_out = match self.target(**node).map(|target| target.state) {
+                Some(State::Declined(reason)) => reason != Decline::BufferFull,
+                _ => replicas.delays.of(**node) == Some(Delay::Unable),
             };
-            let is_due = local.now >= target.due && is_worth_it();
-            if is_due && target.tries == 1 && !local.hedges.spend(local.now - target.chosen) {
-                local.counters.hedges_postponed += 1;
-                target.due = local.now + POSTPONEMENT;
-                probe(local, target.node);
-            } else if is_due {
-                local.ask(
-                    target.node,
-                    if target.tries == 0 { Traffic::Request } else { Traffic::Hedge },
-                    message(),
-                );
-                let patience = local.liveness.patience(target.node, Wait::NetworkAndDisk) + self.allowance;
-                target.due =
-                    local.now + (patience * (1 << target.tries.min(4))).min(LONGEST_PAUSE.max(patience));
-                if target.tries > 0 {
-                    probe(local, target.node);
-                }
-                target.tries += 1;
+            !is_ruled_out && local.may_yet_answer(**node)
+        };
+        sloppy_quorum::verdict(tally, || local.view.present().iter().filter(may_store).take(tally.w).count())
+    }
+
+    /// To be called when the write ends.
+    pub fn call_off(&self, replicas: &mut Replicas) {
+        if self.size != Size::Small {
+            for target in &self.targets {
+                replicas.windows.call_off(self.stream_to(target.node), self.order.write);
             }
-            let is_on_first_try = target.tries <= 1 && local.now < target.due;
-            wake = wake.min(if is_on_first_try { target.due } else { local.now + RECHECK });
         }
-        (tally, wake.min(local.now + LEAST_SILENCE))
+    }
+
+    fn target(&self, node: NodeId) -> Option<&Target> {
+        self.targets.iter().find(|target| target.node == node)
+    }
+
+    fn stream_to(&self, to: NodeId) -> Stream {
+        Stream { to, size: self.size }
+    }
+
+    fn time_to_send(&self) -> Duration {
+        let bytes = if self.size == Size::Large { self.order.bytes } else { 0 };
+        Duration::from_micros((bytes / SLOW_LINK_BYTES_PER_MICRO) as u64)
+    }
+
+    fn is_awaited(&self, target: &Target) -> bool {
+        match target.state {
+            State::Awaited => true,
+            State::Declined(_) => false,
+            State::Acknowledged { holding, .. } => {
+                self.confirming.is_some_and(|moment| holding.until < moment)
+            }
+        }
+    }
+
+    /// Also tells `replicas` of the nodes that are overdue.
+    fn tally(&self, local: &Local, replicas: &mut Replicas) -> Tally {
+        let holdings = self.targets.iter().filter_map(Target::holding);
+        let as_owners = self.targets.iter().filter(|target| target.is_acknowledged_as_owner());
+        let mut tally = Tally {
+            w: self.order.w,
+            copies: self.owners.len().max(self.order.w),
+            age: local.now - self.order.arrived,
+            storing_for: local.now - self.began,
+            saved_on: sloppy_quorum::held_together(holdings),
+            saved_on_owners: sloppy_quorum::held_together(as_owners.filter_map(Target::holding)),
+            spare_waves: self.spare_waves,
+            needed_waves: self.needed_waves,
+            ..Tally::default()
+        };
+        for (index, target) in self.targets.iter().enumerate() {
+            if !self.is_awaited(target) {
+                tally.acknowledged += usize::from(target.holding().is_some());
+                tally.owners_in_prospect += usize::from(target.is_acknowledged_as_owner());
+                tally.malformed += usize::from(matches!(target.state, State::Declined(Decline::Malformed)));
+                continue;
+            }
+            let is_owner = index < self.owners.len();
+            let awaited = self.describe(local, replicas, target, is_owner);
+            let pace = sloppy_quorum::pace(awaited, &STORING);
+            tally.on_time += usize::from(pace == Pace::OnTime);
+            tally.late += usize::from(pace == Pace::Late);
+            tally.unsuspected += usize::from(!awaited.is_suspect);
+            let is_too_slow =
+                || replicas.delays.of(target.node).is_some_and(|it| it.duration() >= HOLD_FOR_OWNERS);
+            let is_in_prospect = pace == Pace::OnTime || !(awaited.is_suspect || is_too_slow());
+            tally.owners_in_prospect += usize::from(is_owner && is_in_prospect);
+            if awaited.waited >= STORING.short_deadline && self.size != Size::Large {
+                replicas.delays.found_overdue(target.node, target.asked, local.now);
+            }
+        }
+        tally
+    }
+
+    fn describe(&self, local: &Local, replicas: &Replicas, target: &Target, is_owner: bool) -> Awaited {
+        // No time is promised for a large write, so one that is in a queue that moves is not late.
+        let since = match self.size {
+            Size::Large => target.asked.max(replicas.windows.progressed(self.stream_to(target.node))),
+            Size::Small | Size::Medium => target.asked,
+        };
+        let waited = (local.now - since).saturating_sub(target.allowance);
+        let is_suspect = local.is_suspect(target.node);
+        if waited < STORING.least_silence {
+            // Nothing else can matter yet, and nearly every write ends here.
+            return Awaited { waited, is_suspect, ..Awaited::default() };
+        }
+        let was_late =
+            replicas.delays.of(target.node).is_some_and(|delay| delay.duration() >= STORING.deadline);
+        Awaited {
+            age: local.now - self.order.arrived,
+            waited,
+            silence: local.liveness.silence(target.node, local.now),
+            usual: local.liveness.patience(target.node, Wait::NetworkAndDisk),
+            is_suspect,
+            has_short_deadline: self.size != Size::Large && (was_late || !is_owner),
+        }
+    }
+
+    /// Says whether it added any.
+    fn add_fallbacks(&mut self, local: &mut Local, replicas: &mut Replicas, tally: &Tally) -> bool {
+        let before = self.targets.len();
+        match sloppy_quorum::search(tally) {
+            Search::None => {}
+            Search::Spare { count } => {
+                self.spare_waves += 1;
+                self.add_preferred(local, replicas, count, false);
+                if self.targets.len() == before {
+                    self.spare_waves = SPARE_WAVES;
+                }
+            }
+            Search::Blind { count, probe_all } => {
+                self.needed_waves += 1;
+                self.add_preferred(local, replicas, count, true);
+                if probe_all {
+                    replicas.delays.probe_all(local);
+                }
+                if self.targets.len() == before {
+                    self.needed_waves = BLIND_WAVES;
+                }
+            }
+            Search::Proven { count } => {
+                replicas.delays.probe_all(local);
+                self.add_proven(local, replicas, count, tally.age);
+            }
+        }
+        self.targets.len() > before
     }
 
     /// Fallbacks come from this data center first, and in ring order, so that all its coordinators
     /// choose the same one and a key's hints merge there.
-    fn add_fallbacks(&mut self, local: &mut Local, count: usize, is_desperate: bool) {
+    fn add_preferred(&mut self, local: &Local, replicas: &Replicas, count: usize, is_needed: bool) {
         let mut dcs: SmallVec<[usize; 4]> = (0..local.settings.layout.datacenters.len()).collect();
         dcs.sort_by_key(|dc| (*dc != local.dc, local.liveness.distance(*dc)));
-        let everyone = || dcs.iter().flat_map(|dc| local.view.ring().preference_list(*dc, self.partition));
-        let is_staying =
-            |node| local.view.members().get(node).is_some_and(|member| member.phase == Phase::Active);
-        let is_replying =
-            |node| local.liveness.silence(node, local.now) < MOST_SILENCE && !local.is_suspect(node);
-        let likely = everyone().filter(|node| is_replying(*node) && is_staying(*node));
-        let leaving =
-            is_desperate.then(|| everyone().filter(|node| is_replying(*node))).into_iter().flatten();
-        // Only after a wave has failed: in a data center that is cut off, every write starts desperate.
-        let myself = (is_desperate && self.waves > 0).then_some(local.me);
+        let partition = self.order.partition;
+        let everyone = || dcs.iter().flat_map(|dc| local.view.ring().preference_list(*dc, partition));
+        let is_staying = |node: &NodeId| {
+            local.view.members().get(*node).is_some_and(|member| member.phase == Phase::Active)
+        };
+        let leaving = everyone().take_while(|_| is_needed).filter(|node| !is_staying(node));
+        // Only after a wave has failed: in a data center that is cut off, every write needs a first one.
+        let myself = (is_needed && self.needed_waves > 1).then_some(local.me);
+        let is_likely = |node: &NodeId| {
+            local.liveness.silence(*node, local.now) < STORING.most_silence
+                && !local.is_suspect(*node)
+                && replicas.delays.of(*node).is_none_or(Delay::is_prompt)
+        };
+        let candidates = myself.into_iter().chain(everyone().filter(is_staying)).chain(leaving);
+        self.add(local.now, count, candidates.filter(is_likely).map(|node| (node, Duration::ZERO)));
+    }
 
-        let before = self.targets.len();
-        for node in myself.into_iter().chain(likely).chain(leaving) {
-            if self.targets.iter().all(|target| target.node != node) {
-                self.targets.push(Target {
-                    node,
-                    state: State::Awaited,
-                    tries: 0,
-                    chosen: local.now,
-                    due: local.now,
-                });
+    /// A write that is too late for its promise will take a slow node too, if that is much faster than those it has.
+    fn add_proven(&mut self, local: &Local, replicas: &mut Replicas, count: usize, age: Duration) {
+        let candidates = replicas.delays.proven(local).iter().filter_map(|&(node, delay)| {
+            if Delay::Took(delay).is_prompt() {
+                Some((node, Duration::ZERO))
+            } else {
+                (age >= ANSWER_WITHIN && 2 * delay < age).then_some((node, 2 * delay))
             }
-            if self.targets.len() == before + count {
+        });
+        self.add(local.now, count, candidates);
+    }
+
+    /// Each candidate comes with the extra time that it is to be given.
+    fn add(&mut self, now: Time, count: usize, candidates: impl Iterator<Item = (NodeId, Duration)>) {
+        let wanted = self.targets.len() + count;
+        for (node, extra) in candidates {
+            if self.target(node).is_none() {
+                self.targets.push(Target::new(node, now, self.time_to_send() + extra));
+            }
+            if self.targets.len() == wanted {
                 break;
             }
         }
-        if is_desperate && (self.waves >= BLIND_WAVES || self.targets.len() == before) {
-            call_out(local);
+    }
+
+    /// Once the write is saved, the remaining copies are pursued only where that is likely to work. And nothing is
+    /// sent to a node long dead unless the write turns out to need it.
+    fn is_worth_a_try(&self, local: &Local, target: &Target, tally: &Tally) -> bool {
+        let is_needed = tally.saved_on < tally.w;
+        match target.state {
+            State::Acknowledged { .. } => is_needed && self.is_awaited(target),
+            State::Declined(reason) => is_needed && reason != Decline::Malformed,
+            State::Awaited if !local.is_suspect(target.node) => true,
+            State::Awaited => {
+                let is_long_dead = || !local.liveness.is_reachable(target.node, local.now);
+                is_needed && (local.now - target.asked >= STORING.most_silence || !is_long_dead())
+            }
         }
-        if self.targets.len() > before {
-            self.waves += 1;
+    }
+
+    fn try_if_due(
+        &mut self,
+        local: &mut Local,
+        replicas: &mut Replicas,
+        index: usize,
+        store: impl Fn(Stamp) -> ReplicaRequest,
+    ) {
+        let (Order { write, partition, bytes, .. }, stream) =
+            (self.order, self.stream_to(self.targets[index].node));
+        let due = self.next_try(local, replicas, &self.targets[index]);
+        let target = &mut self.targets[index];
+        if local.now < due {
+            self.wake = self.wake.min(due);
+            return;
+        }
+        let is_first = target.tries == 0;
+        if !is_first {
+            probe(local, target.node);
+        }
+        let traffic = if is_first { Traffic::Request } else { Traffic::Hedge };
+        if target.holding().is_some() {
+            local.counters.confirmations += u64::from(is_first);
+            let stamp = Stamp { sent: local.now, size: Size::Small };
+            local.ask(target.node, traffic, ReplicaRequest::Confirm { id: write, stamp, partition });
+        } else if self.size == Size::Small {
+            if target.tries == 1 && !local.hedges.spend(local.now - target.asked) {
+                local.counters.hedges_postponed += 1;
+                target.postponed = local.now + POSTPONEMENT;
+                self.wake = self.wake.min(target.postponed);
+                return;
+            }
+            local.ask(target.node, traffic, store(Stamp { sent: local.now, size: Size::Small }));
+        } else if replicas.windows.holds(stream, write) || !local.may_yet_answer(target.node) {
+            target.postponed = local.now + POSTPONEMENT;
+            return;
         } else {
-            self.next_search = local.now + LEAST_SILENCE;
+            local.counters.stores_resent += u64::from(!is_first);
+            let request = store(Stamp { sent: local.now, size: self.size });
+            replicas.windows.send(local, stream, write, request, bytes);
         }
+        target.tries += 1;
+        target.last_tried = local.now;
+        self.wake = self.wake.min(self.next_try(local, replicas, &self.targets[index]));
+    }
+
+    /// The pause doubles from the node's usual time, up to a fixed one. It is longer only for a node that has just been
+    /// found to take longer, or in a write that has stalled, so that waiting writes cost ever less.
+    fn next_try(&self, local: &Local, replicas: &Replicas, target: &Target) -> Time {
+        let Some(retries) = target.tries.checked_sub(1) else { return target.postponed };
+        let usual = local.liveness.patience(target.node, Wait::NetworkAndDisk);
+        let mut pause = (usual * (1 << retries.min(6))).min(RESEND_PAUSE);
+        if pause == RESEND_PAUSE {
+            if let Some(Delay::Took(delay)) = replicas.delays.of(target.node) {
+                pause = pause.max(delay + delay / 4);
+            }
+            pause = pause.max((target.last_tried - self.began) / 4).min(LONGEST_RESEND_PAUSE);
+        }
+        target.postponed.max(target.last_tried + pause)
     }
 }

@@ -7,33 +7,67 @@
 //! claims its dots by itself, and is stored with a later convoy.
 
 pub(super) mod allocate;
-pub(super) mod fanout;
+mod delays;
+mod fanout;
 mod replicate;
-
-use std::time::Duration;
+mod send_window;
+mod sloppy_quorum;
 
 use cartwheel_causal::{Need, Row};
 use cartwheel_ring::NodeId;
 
 use self::allocate::{Leases, Leasing};
-use self::fanout::Tally;
+use self::delays::Delays;
 use self::replicate::Storing;
+use self::send_window::{SendWindows, Stream};
+use self::sloppy_quorum::Verdict;
 use super::Progress;
 use super::claim::{Claiming, Outcome};
 use super::convoy::Convoy;
 use super::writers::{self, Destination, WriteConvoys, Writer};
 use crate::local::Local;
-use crate::message::{Id, ReplicaRequest, ReplicaResponse};
-use crate::time::millis;
+use crate::message::{Decline, Id, ReplicaRequest, ReplicaResponse, Size};
+use crate::timing::write::{LINGER, REFUSE_AFTER};
 use crate::{Refusal, Reply, Time};
 
-/// With fewer than W nodes reachable, a write is refused before stock clients time out and resend it.
-/// Suspicion is not enough for that: an overloaded node is often a suspect.
-const REFUSE_AFTER: Duration = millis(1800);
-/// With W reachable, it is refused only when their disks have not confirmed it in this long, even late.
-const STALLED_AFTER: Duration = millis(15_000);
-/// After the client has its answer, the remaining copies are pursued for this long.
-const LINGER: Duration = millis(1500);
+/// What all of a coordinator's writes know of the replicas together.
+#[derive(Default)]
+pub(super) struct Replicas {
+    delays: Delays,
+    windows: SendWindows,
+}
+
+impl Replicas {
+    /// Learns what it can from any response, whether or not its write is still under way.
+    pub fn observe(&mut self, local: &mut Local, from: NodeId, response: &ReplicaResponse) {
+        match *response {
+            ReplicaResponse::Stored { id, acknowledgement, .. } => {
+                let stamp = acknowledgement.stamp;
+                self.delays.answered(from, stamp, local.now);
+                if stamp.size != Size::Small {
+                    self.windows.acknowledged(local, Stream { to: from, size: stamp.size }, id);
+                }
+            }
+            ReplicaResponse::Probed { stamp, can_write } => {
+                self.windows.probe_answered(local.now, from, stamp);
+                if can_write {
+                    self.delays.answered(from, stamp, local.now);
+                } else {
+                    self.delays.found_unable(from, local.now);
+                }
+            }
+            ReplicaResponse::Declined { reason: Decline::NoDisk, .. } => {
+                self.delays.found_unable(from, local.now)
+            }
+            _ => {}
+        }
+    }
+
+    pub fn tick(&mut self, local: &mut Local) {
+        self.delays.forget_old(local.now);
+        self.windows.tick(local);
+    }
+}
 
 #[expect(clippy::large_enum_variant, reason = "every write ends in the largest, and is boxed whole")]
 enum Stage {
@@ -53,12 +87,13 @@ pub(super) struct Writing {
 
 impl Writing {
     pub fn new(local: &mut Local, mut convoy: Convoy<Destination, Writer>) -> Self {
+        let id = local.new_id();
         let needs = writers::needs_of(&convoy.riders);
         let stage = match needs.is_empty() {
-            true => store(local, &mut convoy),
-            false => Stage::Leasing(Leasing::default(), needs),
+            true => store(local, id, &mut convoy),
+            false => Stage::Leasing(Leasing::new(convoy.since), needs),
         };
-        Self { id: local.new_id(), convoy, stage, answered: None, wake: local.now }
+        Self { id, convoy, stage, answered: None, wake: local.now }
     }
 
     pub fn id(&self) -> Id {
@@ -82,7 +117,7 @@ impl Writing {
             claimants.push(Self { id, convoy, stage, answered: None, wake: local.now });
         }
         if !self.convoy.riders.is_empty() {
-            self.stage = store(local, &mut self.convoy);
+            self.stage = store(local, self.id, &mut self.convoy);
         }
         Some(claimants)
     }
@@ -93,14 +128,18 @@ impl Writing {
             (Stage::Claiming(claiming), ReplicaResponse::Claimed { round, rivals, applied, .. }) => {
                 claiming.claimed(local, from, round, rivals, applied)
             }
-            (Stage::Claiming(claiming), ReplicaResponse::Declined { is_behind, .. }) => {
-                claiming.declined(from, is_behind)
+            (Stage::Claiming(claiming), ReplicaResponse::Declined { reason, .. }) => {
+                claiming.declined(from, reason == Decline::BufferFull)
             }
-            (Stage::Storing(storing), ReplicaResponse::Stored { round, owners, row, .. }) => {
-                storing.stored(local, from, round, owners, row)
+            (Stage::Storing(storing), ReplicaResponse::Stored { acknowledgement, row, .. }) => {
+                storing.fanout.stored(local, from, acknowledgement);
+                storing.reported(row);
             }
-            (Stage::Storing(storing), ReplicaResponse::Declined { is_behind, .. }) => {
-                storing.declined(from, is_behind)
+            (Stage::Storing(storing), ReplicaResponse::Confirmed { acknowledgement, .. }) => {
+                storing.fanout.confirmed(local, from, acknowledgement)
+            }
+            (Stage::Storing(storing), ReplicaResponse::Declined { reason, .. }) => {
+                storing.fanout.declined(from, reason)
             }
             _ => {}
         }
@@ -111,12 +150,12 @@ impl Writing {
         local: &mut Local,
         convoys: &mut WriteConvoys,
         leases: &mut Leases,
+        replicas: &mut Replicas,
     ) -> Progress {
-        let tally;
         match &mut self.stage {
             Stage::Leasing(..) if self.convoy.riders.is_empty() => {
                 convoys.arrived(local.now, &self.convoy);
-                return Progress::Done;
+                Progress::Done
             }
             Stage::Leasing(leasing, needs) => {
                 // The issuer may know a lone retry's first dots. One in a crowd learns them when it claims.
@@ -132,26 +171,39 @@ impl Writing {
                     with_dead,
                 };
                 self.wake = leasing.advance(local, leases, self.id, key, message);
-                return Progress::UnderWay;
+                Progress::UnderWay
             }
             Stage::Claiming(claiming) => match claiming.advance(local) {
-                Outcome::Pending(pending, wake) => (tally, self.wake) = (pending, wake),
-                Outcome::KeyReused => return self.refuse(local, convoys, Refusal::IdempotencyKeyReused),
+                Outcome::Pending(wake) => {
+                    self.wake = wake;
+                    let w = self.convoy.route.w;
+                    if local.now - self.convoy.left < REFUSE_AFTER || claiming.is_in_reach(local) {
+                        return Progress::UnderWay;
+                    }
+                    self.refuse(local, convoys, Refusal::Unconfirmed { confirmed: 0, w })
+                }
+                Outcome::KeyReused => self.refuse(local, convoys, Refusal::IdempotencyKeyReused),
                 Outcome::Agreed { dots, is_sure } => {
                     let mut writer = self.convoy.riders.remove(0);
                     writer.agreed(dots, is_sure);
                     writer.join(local, convoys, self.convoy.route.clone());
-                    return Progress::Done;
+                    Progress::Done
                 }
             },
             Stage::Storing(storing) => {
+                let tally = storing.advance(local, replicas);
+                self.wake = storing.fanout.wake;
                 if self.answered.is_none() {
-                    storing.discard_old_acknowledgements(local);
-                }
-                (tally, self.wake) = storing.advance(local, self.id);
-                if self.answered.is_none()
-                    && let Some(degraded) = storing.verdict(local, tally)
-                {
+                    let degraded = match storing.fanout.verdict(local, replicas, &tally) {
+                        Verdict::Wait => return Progress::UnderWay,
+                        Verdict::Saved => false,
+                        Verdict::Degraded => true,
+                        Verdict::Refused => {
+                            storing.fanout.call_off(replicas);
+                            let refusal = Refusal::Unconfirmed { confirmed: tally.saved_on, w: tally.w };
+                            return self.refuse(local, convoys, refusal);
+                        }
+                    };
                     convoys.arrived(local.now, &self.convoy);
                     local.counters.shared_writes += self.convoy.riders.len() as u64 - 1;
                     let known = storing.take_known();
@@ -163,33 +215,14 @@ impl Writing {
                     }
                     self.answered = Some(local.now);
                 }
-                if let Some(answered) = self.answered {
-                    let is_done = storing.is_finished(tally) || local.now - answered >= LINGER;
-                    return if is_done { Progress::Done } else { Progress::UnderWay };
+                let has_lingered = self.answered.is_some_and(|answered| local.now - answered >= LINGER);
+                if has_lingered || sloppy_quorum::is_finished(&tally) {
+                    storing.fanout.call_off(replicas);
+                    return Progress::Done;
                 }
+                Progress::UnderWay
             }
         }
-        self.refuse_if_hopeless(local, convoys, tally)
-    }
-
-    fn refuse_if_hopeless(
-        &mut self,
-        local: &mut Local,
-        convoys: &mut WriteConvoys,
-        tally: Tally,
-    ) -> Progress {
-        let (w, left) = (self.convoy.route.w, self.convoy.left);
-        let (fanout, confirmed, last_progress) = match &self.stage {
-            _ if local.now - left < REFUSE_AFTER => return Progress::UnderWay,
-            Stage::Leasing(..) => return Progress::UnderWay,
-            Stage::Claiming(claiming) => (claiming.fanout(), 0, left),
-            Stage::Storing(storing) => (storing.fanout(), tally.confirmed, storing.last_progress()),
-        };
-        let is_in_reach = fanout.untried(local).take(w).count() + tally.confirmed + tally.reachable >= w;
-        if is_in_reach && local.now - last_progress < STALLED_AFTER {
-            return Progress::UnderWay;
-        }
-        self.refuse(local, convoys, Refusal::Unconfirmed { confirmed, w })
     }
 
     fn refuse(&mut self, local: &mut Local, convoys: &mut WriteConvoys, refusal: Refusal) -> Progress {
@@ -204,8 +237,12 @@ impl Writing {
     }
 }
 
-fn store(local: &mut Local, Convoy { route, riders, .. }: &mut Convoy<Destination, Writer>) -> Stage {
+fn store(
+    local: &mut Local,
+    id: Id,
+    Convoy { route, riders, since, .. }: &mut Convoy<Destination, Writer>,
+) -> Stage {
     let (parcel, delta) = writers::pack(&route.key, riders);
     let report = riders.iter().any(|writer| writer.report);
-    Stage::Storing(Storing::new(local, parcel, &delta, route.w, report))
+    Stage::Storing(Storing::new(local, id, *since, parcel, &delta, route.w, report))
 }
