@@ -40,8 +40,12 @@ pub fn cores() -> usize {
 }
 
 /// Evenly spread over the orders of magnitude from `least` to `most`: races hide at all of them.
-fn any_duration(rng: &mut fastrand::Rng, least: Duration, most: Duration) -> Duration {
-    let (least, most) = (least.as_micros() as u64, most.as_micros() as u64);
+fn any_number(rng: &mut fastrand::Rng, least: u64, most: u64) -> u64 {
     let floor = least << rng.u32(..=(most / least).ilog2());
-    Duration::from_micros(rng.u64(floor..=most.min(2 * floor)))
+    rng.u64(floor..=most.min(2 * floor))
+}
+
+/// As [`any_number`].
+fn any_duration(rng: &mut fastrand::Rng, least: Duration, most: Duration) -> Duration {
+    Duration::from_micros(any_number(rng, least.as_micros() as u64, most.as_micros() as u64))
 }

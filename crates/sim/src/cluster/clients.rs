@@ -8,6 +8,7 @@ use cartwheel_checker::{self as history, Change, Contents, Operation, OperationI
 use cartwheel_protocol::{Edit, Found, Read, Refusal, Reply, Request, Ticket, Time, Write};
 use cartwheel_ring::{Key, Space};
 
+use super::availability::Obligation;
 use super::{Cluster, Event, Host};
 use crate::ledger::Asked;
 use crate::seconds;
@@ -27,6 +28,7 @@ pub(super) struct Clients {
 struct Call {
     /// Until the node replies or stops, even if the client has given up.
     under_way: Option<(Host, Asked)>,
+    obligation: Option<Obligation>,
     context: Option<String>,
     token: Option<String>,
     next_page: Option<Dot>,
@@ -56,6 +58,7 @@ impl Cluster {
             None => self.conclude(id, Outcome::NotSent),
             Some(request) => {
                 self.clients.calls[id as usize].under_way = Some((host, self.ledger.asked(&request)));
+                self.clients.calls[id as usize].obligation = self.obligation(id, host, &request);
                 self.handle(host, Event::Request(Ticket(id), Box::new(request)));
             }
         }
@@ -102,6 +105,7 @@ impl Cluster {
     pub(super) fn hang_up(&mut self, host: Host) {
         for id in 0..self.clients.calls.len() {
             if self.clients.calls[id].under_way.take_if(|(asked, _)| *asked == host).is_some() {
+                self.discharge(id as OperationId, None);
                 self.give_up(id as OperationId);
             }
         }
@@ -146,6 +150,7 @@ impl Cluster {
 
     pub(super) fn answer(&mut self, host: Host, Ticket(id): Ticket, reply: Reply) {
         trace!(self, "{} answers #{id}: {:.600}", self.name(host), format!("{reply:?}"));
+        self.discharge(id, Some(&reply));
         let call = &mut self.clients.calls[id as usize];
         let (_, asked) = call.under_way.take().expect("a request was answered twice");
         let seal =
@@ -170,6 +175,12 @@ impl Cluster {
         };
         self.ledger.answered(id, asked, &reply);
         self.conclude(id, outcome);
+    }
+
+    fn discharge(&mut self, id: OperationId, reply: Option<&Reply>) {
+        if let Some(obligation) = self.clients.calls[id as usize].obligation.take() {
+            self.judge(&obligation, reply);
+        }
     }
 
     fn conclude(&mut self, id: OperationId, outcome: Outcome) {
@@ -200,10 +211,13 @@ fn edit(changes: &[Change]) -> Edit {
 }
 
 /// A name that begins with "large" stands for a value of the greatest size, so that a few fill a page.
+/// A "medium" value only just fits a datagram.
 fn value_of(name: &str) -> Bytes {
     let mut value = name.as_bytes().to_vec();
     if name.starts_with("large") {
         value.resize(1 << 20, 0);
+    } else if name.starts_with("medium") {
+        value.resize(1000, 0);
     }
     value.into()
 }

@@ -10,6 +10,7 @@ macro_rules! trace {
 }
 
 mod agenda;
+mod availability;
 mod clients;
 mod disk;
 mod driver;

@@ -62,9 +62,12 @@ pub struct Cpu {
 impl Cluster {
     /// Slows what `from` sends to `to`, one way, until [`Cluster::mend_link`] is given the result.
     pub fn slow_link(&mut self, from: &[Host], to: &[Host], link: SlowLink) -> usize {
-        let names = |hosts: &[Host]| hosts.iter().map(|host| self.name(*host).to_owned()).collect();
-        let kind = FaultKind::Cut { from: names(from), to: names(to) };
-        trace!(self, "SLOW {kind:?}: {link:?}");
+        let names = |hosts: &[Host]| hosts.iter().map(|host| self.name(*host).to_owned()).collect::<Vec<_>>();
+        trace!(self, "SLOW {:?} -> {:?}: {link:?}", names(from), names(to));
+        // A small MTU excuses nothing, so the history has it as a cut of no links.
+        let is_slow =
+            !link.delay.is_zero() || link.bottleneck.is_some() || link.stream_bytes_per_second.is_some();
+        let kind = FaultKind::Cut { from: names(from), to: names(if is_slow { to } else { &[] }) };
         let fault = self.begin_slowness(kind);
         self.links.impair(Impairment::new(from, to, link, self.now, fault));
         fault
@@ -139,6 +142,10 @@ impl Cluster {
     /// Whether an entry in the history is for something that was only slow.
     pub(super) fn is_slowness(&self, fault: usize) -> bool {
         self.slow_faults.contains(&fault)
+    }
+
+    pub(super) fn is_anything_slow(&self) -> bool {
+        self.slow_faults.iter().any(|fault| self.history.faults[*fault].end == cartwheel_checker::Time::MAX)
     }
 
     /// How long a machine's disk would take over a batch now.

@@ -13,12 +13,23 @@ use crate::{millis, seconds};
 
 /// P5 allows two hours. With so little data, needing more than this is a bug.
 const PATIENCE: Duration = seconds(120);
+/// At a hundred bytes a second, or eight seconds a step, even so little takes a while.
+const SLOW_PATIENCE: Duration = seconds(3600);
 const LOOK_EVERY: Duration = millis(200);
 
 impl Cluster {
     /// Heals, settles, and panics if any promise was broken.
     pub fn finish(&mut self) -> Coverage {
-        self.heal();
+        self.mend_slowness();
+        self.finish_slowly()
+    }
+
+    /// The same, but whatever is slow stays slow: background work must end on any link or disk that works at all.
+    pub fn finish_slowly(&mut self) -> Coverage {
+        self.heal_breaks();
+        if self.is_anything_slow() {
+            self.faults.count("settled with slowness unhealed");
+        }
         self.settle();
         self.history.copies.clear();
         for key in self.ledger.keys() {
@@ -67,11 +78,12 @@ impl Cluster {
 
     /// Runs until every key is on exactly its owners, which agree, and no node has anything left to do.
     pub fn settle(&mut self) {
-        let deadline = self.now + PATIENCE;
+        let began = self.now;
+        let deadline = began + if self.is_anything_slow() { SLOW_PATIENCE } else { PATIENCE };
         while let Err(why) = self.check_settled() {
             assert!(self.now < deadline, "the cluster never settles: {why}");
             self.repeat_orders();
-            self.run_for(LOOK_EVERY);
+            self.run_for(LOOK_EVERY.max((self.now - began) / 16));
         }
         self.note_joins();
         let now = self.stamp();

@@ -6,6 +6,7 @@
 mod nemesis;
 mod report;
 mod shoppers;
+mod slowness;
 
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ pub use report::{Failure, Report, search};
 use shoppers::Shoppers;
 
 use crate::cluster::Agenda;
-use crate::{Cluster, Shape, Tally, Weather, any_duration, millis, seconds};
+use crate::{Cluster, Cpu, Shape, Tally, Weather, any_duration, millis, seconds};
 
 /// What one seed reached.
 pub struct Run {
@@ -69,7 +70,7 @@ pub fn run(seed: u64, trace: bool) -> Run {
     world.run_until(world.cluster.now() + length);
 
     let mut cluster = world.cluster;
-    let coverage = cluster.finish();
+    let coverage = if std::env::var_os("P5").is_some() { cluster.finish_slowly() } else { cluster.finish() };
     let (faults, counters) = (cluster.faults().clone(), cluster.counters());
     Run {
         faults,
@@ -99,6 +100,10 @@ fn any_shape(rng: &mut Rng) -> Shape {
         round_trips: pick(rng, &[[12, 20, 28], [12, 20, 28], [40, 60, 80], [1, 1, 2]]).map(millis),
         cache_bytes: pick(rng, &[0, 1 << 10, 1 << 20]),
         repair_interval: seconds(pick(rng, &[2, 10])),
+        cpu: Cpu {
+            per_event: Duration::from_micros(pick(rng, &[0, 5, 50])),
+            per_kib: Duration::from_micros(2),
+        },
         ..Shape::default()
     }
 }

@@ -14,7 +14,7 @@ const MOST_JOINERS: u64 = 6;
 
 type Fault = fn(&mut World, Host);
 
-const FAULTS: [Fault; 20] = [
+const FAULTS: &[Fault] = &[
     World::crash,
     World::pause,
     World::jump_clock,
@@ -27,7 +27,13 @@ const FAULTS: [Fault; 20] = [
     World::storm,
     World::fill_disk,
     World::fail_reads,
-    World::slow_disk,
+    World::slow_disks,
+    World::hang_disks,
+    World::starve,
+    World::delay_links,
+    World::throttle_links,
+    World::throttle_streams,
+    World::narrow_paths,
     World::wipe,
     World::roll_back,
     World::damage,
@@ -161,7 +167,7 @@ impl World {
     }
 
     /// `host` alone, with its data center, or with any others; and the rest.
-    fn any_sides(&mut self, host: Host) -> (Vec<Host>, Vec<Host>) {
+    pub(super) fn any_sides(&mut self, host: Host) -> (Vec<Host>, Vec<Host>) {
         let side = match self.rng.u8(..3) {
             0 => vec![host],
             1 => self.neighbours(host),
@@ -222,12 +228,6 @@ impl World {
 
     fn fail_reads(&mut self, host: Host) {
         self.cluster.fail_reads(host);
-        self.later(move |cluster| cluster.mend_disk(host));
-    }
-
-    fn slow_disk(&mut self, host: Host) {
-        let sync_time = any_duration(&mut self.rng, millis(50), seconds(6));
-        self.cluster.slow_disk(host, sync_time);
         self.later(move |cluster| cluster.mend_disk(host));
     }
 

@@ -50,6 +50,10 @@ impl Shoppers {
         Self { shelves, operations: Vec::new(), names: 0, has_large_values: rng.u8(..64) == 0, rushed: None }
     }
 
+    pub fn has_large_values(&self) -> bool {
+        self.has_large_values
+    }
+
     fn new_name(&mut self) -> u64 {
         self.names += 1;
         self.names
@@ -142,8 +146,11 @@ impl World {
             }
             Space::Object if context.is_some() && self.rng.u8(..3) == 0 => vec![Change::Delete],
             Space::Object => {
-                let size =
-                    if self.shoppers.has_large_values && self.rng.u8(..3) == 0 { "large" } else { "v" };
+                let size = match self.rng.u8(..12) {
+                    0..4 if self.shoppers.has_large_values => "large",
+                    4 => "medium",
+                    _ => "v",
+                };
                 vec![Change::Put(format!("{size}{}", self.shoppers.new_name()))]
             }
         };

@@ -1,0 +1,135 @@
+//! P2, judged from what the simulator knows and no node can: which nodes were really in reach of a write.
+//!
+//! - A write of ordinary size is **saved within two seconds** if W nodes were *healthy* throughout them.
+//! - No write is **ever refused** if W nodes were *reachable* throughout it, however slow.
+//!
+//! A node is reachable if it is running with a disk that works, and nothing is cut between it and the
+//! coordinator. It is healthy if, besides, neither it nor the link is slow. Everyday weather and a small MTU
+//! are healthy. No time is allowed for getting over an earlier fault, and the coordinator's disk need not work.
+//! The one allowance is for gossip: a node counts only if the coordinator listed it when the write came.
+
+use std::time::Duration;
+
+use cartwheel_checker::{self as history, Fault, FaultKind, OperationId};
+use cartwheel_protocol::{Edit, Refusal, Reply, Request, Time};
+use cartwheel_ring::Phase;
+
+use super::{Cluster, Host, Standing};
+use crate::seconds;
+
+const DEADLINE: Duration = seconds(2);
+const LARGEST_ORDINARY_VALUE: usize = 16 << 10;
+
+/// Until the write path keeps these promises.
+static IS_ENFORCED: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("P2").is_some());
+
+/// A write that its coordinator has yet to answer.
+pub(super) struct Obligation {
+    id: OperationId,
+    coordinator: Host,
+    w: usize,
+    is_ordinary: bool,
+    began: Time,
+    /// The members that were staying, and that the coordinator listed as such.
+    listed: Vec<Host>,
+}
+
+/// Which nodes count.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Condition {
+    Healthy,
+    Reachable,
+}
+
+impl Cluster {
+    /// What a running coordinator owes for a request that it is given now.
+    pub(super) fn obligation(
+        &self,
+        id: OperationId,
+        coordinator: Host,
+        request: &Request,
+    ) -> Option<Obligation> {
+        let Request::Write(write) = request else { return None };
+        let members = self.node(coordinator).filter(|_| self.shape.audit && *IS_ENFORCED)?.members();
+        let is_listed = |host: &Host| {
+            let record = members.get(self.machines[*host].member.id());
+            self.standing(*host) == Standing::Member
+                && record.is_some_and(|record| record.phase == Phase::Active)
+        };
+        Some(Obligation {
+            id,
+            coordinator,
+            w: write.w.unwrap_or(self.shape.w),
+            is_ordinary: !matches!(&write.edit, Edit::Put(value) if value.len() > LARGEST_ORDINARY_VALUE),
+            began: self.now,
+            listed: self.hosts().filter(is_listed).collect(),
+        })
+    }
+
+    /// Panics if the write was late or refused without cause. There is no reply if the coordinator has stopped.
+    pub(super) fn judge(&mut self, write: &Obligation, reply: Option<&Reply>) {
+        let (id, w) = (write.id, write.w);
+        let began = self.operation(id).start;
+        let names = |hosts: Vec<Host>| Vec::from_iter(hosts.into_iter().map(|host| self.name(host)));
+        if let Some(Reply::Refused(refusal)) = reply
+            && !matches!(refusal, Refusal::IdempotencyKeyReused)
+        {
+            let reachable = self.in_reach(write, began, self.stamp, Condition::Reachable);
+            assert!(
+                reachable.len() < w,
+                "write #{id}, w={w}, was refused though {:?} were reachable",
+                names(reachable)
+            );
+        }
+        let took = self.now - write.began;
+        if took > DEADLINE && write.is_ordinary {
+            let healthy = self.in_reach(write, began, began + DEADLINE.as_nanos() as u64, Condition::Healthy);
+            assert!(
+                healthy.len() < w,
+                "write #{id}, w={w}, took {took:?} though {:?} were healthy",
+                names(healthy)
+            );
+        }
+        if took > DEADLINE && matches!(reply, Some(Reply::Saved(_))) {
+            self.faults.count("write saved after over 2 s, for want of healthy nodes");
+        }
+    }
+
+    /// The nodes that were in that condition all the time from `start` to `end`.
+    fn in_reach(
+        &self,
+        write: &Obligation,
+        start: history::Time,
+        end: history::Time,
+        condition: Condition,
+    ) -> Vec<Host> {
+        let coordinator = self.name(write.coordinator).to_owned();
+        let counts = |(index, fault): &(usize, &Fault)| {
+            fault.start <= end
+                && fault.end >= start
+                && (condition == Condition::Healthy || !self.is_slowness(*index))
+        };
+        let mut hosts = write.listed.clone();
+        for (_, fault) in self.history.faults.iter().enumerate().filter(counts) {
+            match &fault.kind {
+                FaultKind::Down(node) | FaultKind::Paused(node) if *node == coordinator => hosts.clear(),
+                FaultKind::Down(node)
+                | FaultKind::Paused(node)
+                | FaultKind::DiskFailing(node)
+                | FaultKind::DiskLost { node, .. }
+                | FaultKind::Leaving(node) => hosts.retain(|host| self.name(*host) != node),
+                FaultKind::Cut { from, to } => {
+                    for (_, far) in
+                        [(from, to), (to, from)].into_iter().filter(|(near, _)| near.contains(&coordinator))
+                    {
+                        hosts.retain(|host| {
+                            *host == write.coordinator || !far.iter().any(|node| node == self.name(*host))
+                        });
+                    }
+                }
+                FaultKind::Joining(_) => {}
+            }
+        }
+        hosts
+    }
+}
