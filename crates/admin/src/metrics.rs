@@ -91,6 +91,8 @@ impl Page {
             ("pacing_enabled", "0 if background work goes as fast as it can", pacing.enabled.into()),
             ("pace_bytes_per_second", "The rate of background work allowed just now", status.pace_bytes_per_second),
             ("requests_in_flight", "Requests being coordinated", status.requests_in_flight as u64),
+            ("parked_requests", "Requests waiting for the disk to be read", status.parked_requests as u64),
+            ("held_reads", "Reads of the disk that have yet to be made or to be used", status.held_reads as u64),
             ("unsynced_bytes", "Bytes waiting for the disk", status.unsynced_bytes as u64),
             ("cached_bytes", "Bytes of rows kept in memory", status.cached_bytes as u64),
             ("leased_keys", "Keys with leased dots that this node's own row does not show", status.leased_keys as u64),

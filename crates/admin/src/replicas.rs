@@ -127,7 +127,8 @@ impl Admin {
     }
 
     async fn own_copy(&self, key: Key) -> Result<(Owner, Option<Copy>), Problem> {
-        let copy = self.handle.with_node(move |node, _| node.own_copy(&key)).await?.map(Copy::new);
+        let copy = self.call(Request::Inspect { key, page: Dot::FIRST, is_local: true }).await?.pop();
+        let copy = copy.and_then(|own| own.copy).map(Copy::new);
         Ok((
             Owner { node: self.name.clone(), votes: None, bytes: copy.as_ref().map(|copy| copy.bytes) },
             copy,
@@ -135,7 +136,11 @@ impl Admin {
     }
 
     async fn inspect(&self, key: &Key, page: Dot) -> Result<Vec<Inspected>, Problem> {
-        match self.handle.call(Request::Inspect { key: key.clone(), page }).await? {
+        self.call(Request::Inspect { key: key.clone(), page, is_local: false }).await
+    }
+
+    async fn call(&self, inspection: Request) -> Result<Vec<Inspected>, Problem> {
+        match self.handle.call(inspection).await? {
             Reply::Inspected(owners) => Ok(owners),
             _ => Err(Problem::new(
                 StatusCode::SERVICE_UNAVAILABLE,

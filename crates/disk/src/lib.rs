@@ -1,16 +1,28 @@
 //! The seam between the protocols and whatever stores their bytes.
 //!
-//! A disk is an ordered map of bytes. The protocols read it directly, through [`Disk`], but never
-//! write to it: they yield a [`Batch`], and are told later that it has been synced. Durability is
-//! therefore an event, which the simulator can delay, lose or fail as it pleases.
+//! A disk is an ordered map of bytes, and a node never waits for one. It reads only what is in memory
+//! already. For anything else it yields a [`Read`], and is given the result later. To write it yields a
+//! [`Batch`], and is told later that the batch is durable. Everything slow is therefore an event, which
+//! the simulator can delay, lose or fail as it pleases.
+
+mod read;
 
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
 
+pub use self::read::{Entries, FinishedRead, Read, Target, Urgency};
+
 /// The read side of a disk. It shows every batch that was reported synced, and may or may not show
 /// the one being written, but never a part of it.
-pub trait Disk {
+pub trait Disk: Send {
+    /// [`Disk::get`], if that needs no device.
+    fn try_get(&self, key: &[u8]) -> Result<Option<Bytes>, TryError>;
+
+    /// [`Disk::scan`], for as long as that needs no device. It may give up after any entry.
+    fn try_scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), TryError>;
+
+    /// This and [`Disk::scan`] may wait, so a running node's thread calls neither.
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError>;
 
     /// Visits the entries in `from..until` in key order, until `visit` breaks.
@@ -54,4 +66,13 @@ pub enum DiskError {
     /// The disk is full, or a read, write or sync failed.
     #[error("the disk failed: {0}")]
     Failed(String),
+}
+
+/// Why a read that may not wait has no answer.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum TryError {
+    #[error("the answer is not in memory")]
+    WouldWait,
+    #[error(transparent)]
+    Disk(#[from] DiskError),
 }

@@ -110,6 +110,12 @@ counters! {
     cache_hits,
     /// Rows looked for on disk
     cache_misses,
+    /// Reads made on another thread, because memory could not answer them
+    cold_reads,
+    /// Requests that waited for such reads
+    requests_parked,
+    /// Requests dropped because too much was waiting for the disk already
+    requests_not_parked,
     /// Batches synced to disk
     batches,
 }

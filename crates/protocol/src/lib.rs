@@ -1,7 +1,8 @@
 //! A Cartwheel node, as a state machine.
 //!
-//! A [`Node`] is given events (a client's request, a peer's message, a synced batch, the time) and
-//! yields [`Output`]s and disk batches. It has no I/O, clock or randomness of its own, so the server and
+//! A [`Node`] is given events (a client's request, a peer's message, a durable batch, a finished
+//! read, the time) and
+//! yields [`Output`]s, disk batches and disk reads. It has no I/O, clock or randomness of its own, so the server and
 //! the simulator drive the very same code. Messages may be lost, repeated or reordered.
 //!
 //! Every node plays every role, and each role is a folder:
@@ -20,6 +21,7 @@ mod membership;
 mod message;
 mod node;
 mod output;
+mod parked;
 mod pause;
 mod replica;
 mod request;
@@ -31,7 +33,6 @@ mod timing;
 
 use cartwheel_ring::Map;
 
-pub use background::Scans;
 pub use counters::Counters;
 pub use membership::RollCall;
 pub use message::{Message, NotAMessage, WIRE_VERSION};
@@ -41,5 +42,5 @@ pub use pause::{PauseDetector, PauseEpoch};
 pub use request::{Edit, Found, Inspected, Read, Refusal, Reply, Request, Saved, Ticket, Write};
 pub use settings::{Pacing, Settings};
 pub use status::{MemberStatus, Status, WrongMember};
-pub use store::{StoredCarts, StoredCopy};
+pub use store::{Recovered, Recovery, StoredCarts, StoredCopy};
 pub use time::Time;

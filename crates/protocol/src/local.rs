@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use cartwheel_causal::Row;
-use cartwheel_disk::Disk;
 use cartwheel_ring::{Key, Member, NodeId, Owners, Partition, Phase};
 
 use crate::background::{Links, Pacer};
@@ -12,7 +11,7 @@ use crate::coordinator::HedgeBudget;
 use crate::membership::{FailureDetector, View};
 use crate::message::{Body, Id};
 use crate::replica::{ChangeTimes, Issuer, Standings};
-use crate::store::{Merged, Parcel, Store, StoreUnavailable};
+use crate::store::{Hold, Merged, Parcel, Recovered, Store, StoreUnavailable};
 use crate::{Counters, Destination, Message, Output, Reply, Settings, Ticket, Time, Traffic};
 
 /// Where a reply goes.
@@ -99,10 +98,10 @@ impl Local {
     }
 
     /// Says whether the disk shows no sign of this node being a member.
-    pub fn open_disk(&mut self, disk: Box<dyn Disk>) -> bool {
+    pub fn open_disk(&mut self, disk: Recovered) -> bool {
         (self.run, self.run_began) = (self.new_id(), self.now);
         let is_starting = self.view.len() == 0;
-        let stored = self.store.open(disk).unwrap_or_default();
+        let stored = self.store.adopt(disk);
         self.counters.rows_salvaged += stored.rows_salvaged;
         self.view.founded |= stored.founded;
         self.view.merge(&self.settings.layout, stored.members);
@@ -158,6 +157,32 @@ impl Local {
         }
         self.counters.member_changes += news.len() as u64;
         news
+    }
+
+    /// Runs a step that reads the store. If it fails because reads were cold, `hold` waits for them, and the
+    /// caller must attempt it again with the same hold. `store/cold.rs` has the rule that a step must keep.
+    pub fn attempt<T>(
+        &mut self,
+        hold: &mut Hold,
+        step: impl FnOnce(&mut Self) -> Result<T, StoreUnavailable>,
+    ) -> Result<T, StoreUnavailable> {
+        if hold.is_waiting() {
+            return Err(StoreUnavailable);
+        }
+        self.store.forget_misses();
+        let outcome = step(self);
+        if outcome.is_err() {
+            self.store.hold_misses(hold, self.now);
+        }
+        if !hold.is_waiting() {
+            hold.release();
+        }
+        outcome
+    }
+
+    /// Whether this node should treat itself as it would a slow peer.
+    pub fn has_slow_disk(&self) -> bool {
+        self.store.is_slow(self.now)
     }
 
     /// Merges a parcel into this node's copy. A node keeps whatever it is sent, owner or not, and

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cartwheel_causal::{Dot, Need, Outlines, Row};
+use cartwheel_disk::Urgency;
 use cartwheel_ring::{Key, Member, NodeId, Partition};
 use serde::{Deserialize, Serialize};
 
@@ -34,17 +35,6 @@ impl Message {
         match postcard::take_from_bytes(bytes) {
             Ok((message, [])) => Ok(message),
             _ => Err(NotAMessage),
-        }
-    }
-
-    /// The key whose row a client's request needs here, if any.
-    pub fn key(&self) -> Option<&Key> {
-        match &self.0 {
-            Body::Request(ReplicaRequest::Read { key, .. } | ReplicaRequest::Lease { key, .. }) => Some(key),
-            Body::Request(ReplicaRequest::Store { delta: parcel, .. } | ReplicaRequest::Mend(parcel)) => {
-                Some(&parcel.key)
-            }
-            _ => None,
         }
     }
 
@@ -100,6 +90,15 @@ pub(crate) enum Body {
 }
 
 impl Body {
+    /// `None` for a message that is never parked, because its handler reads nothing or waits by itself.
+    pub fn urgency(&self) -> Option<Urgency> {
+        match self {
+            Self::Request(_) => Some(Urgency::Client),
+            Self::Background(message) if !message.is_reply() => Some(Urgency::Background),
+            _ => None,
+        }
+    }
+
     /// Only a reply shows that a link works both ways.
     pub fn is_reply(&self) -> bool {
         match self {
@@ -185,6 +184,19 @@ pub(crate) enum ReplicaRequest {
     Mend(Parcel),
     /// "Mend me: my copy of this key is full of gaps."
     Backfill(Key),
+}
+
+impl ReplicaRequest {
+    /// `None` if it cannot be declined.
+    pub fn id(&self) -> Option<Id> {
+        match self {
+            Self::Read { id, .. }
+            | Self::Lease { id, .. }
+            | Self::Claim { id, .. }
+            | Self::Store { id, .. } => Some(*id),
+            _ => None,
+        }
+    }
 }
 
 /// From a replica to a coordinator. `owners` is the digest of the owners that the replica believes in.

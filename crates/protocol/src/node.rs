@@ -2,20 +2,22 @@
 
 use std::time::Duration;
 
-use cartwheel_disk::{Batch, Disk};
-use cartwheel_ring::{Key, Layout, Members, NodeId, Phase, Ring};
+use cartwheel_disk::{Batch, Disk, FinishedRead, Read};
+use cartwheel_ring::{Layout, Members, NodeId, Phase, Ring};
 
 use crate::background::Background;
 use crate::coordinator::Coordinator;
 use crate::local::{Local, ReplyTo};
 use crate::membership::{Gossip, RollCall};
 use crate::message::Body;
+use crate::parked::{Parked, Waiting};
 use crate::pause::PauseDetector;
-use crate::replica::Replica;
+use crate::replica::{self, Replica};
+use crate::store::{Hold, StoreUnavailable};
 use crate::time::millis;
 use crate::{
-    Counters, Found, Message, Output, Pacing, Request, Settings, Status, Ticket, Time, Traffic, WrongMember,
-    status,
+    Counters, Message, Output, Pacing, Recovered, Recovery, Request, Settings, Status, Ticket, Time, Traffic,
+    WrongMember, status,
 };
 
 /// How often timers are looked at while requests are under way, while only background work is, and
@@ -30,6 +32,7 @@ pub struct Node {
     replica: Replica,
     gossip: Gossip,
     background: Background,
+    parked: Parked,
     /// On the driver's clock.
     next_tick: Time,
     next_beat: Time,
@@ -38,14 +41,17 @@ pub struct Node {
 
 impl Node {
     /// `seed` must be fresh randomness at every start: the node's actors are drawn from it.
+    /// This is the only call that waits for the device.
     pub fn new(settings: Settings, disk: Box<dyn Disk>, seed: u64, now: Time) -> Self {
         let mut local = Local::new(settings, seed, now);
+        let disk = local.store.recovery(local.settings.cache_bytes).run(disk);
         let is_newcomer = local.open_disk(disk);
         let mut node = Self {
             coordinator: Coordinator::default(),
             replica: Replica::default(),
             gossip: Gossip::new(&local, is_newcomer),
             background: Background::default(),
+            parked: Parked::default(),
             local,
             next_tick: now,
             next_beat: now,
@@ -82,7 +88,10 @@ impl Node {
             self.gossip.beat(local);
             self.replica.beat(local);
             self.background.beat(local);
+            // A read can end without being made, as when the disk fails.
+            self.resume();
         }
+        let local = &mut self.local;
         self.background.tick(local);
         self.next_tick = now + (self.next_beat - local.now);
         self.finish();
@@ -123,8 +132,26 @@ impl Node {
         self.finish();
     }
 
+    /// The next read to make somewhere else. Each must come back through [`Node::reads_finished`].
+    pub fn take_read(&mut self) -> Option<Read> {
+        self.local.store.take_read()
+    }
+
+    /// Takes up whatever was waiting for these.
+    pub fn reads_finished(&mut self, now: Time, reads: impl IntoIterator<Item = FinishedRead>) {
+        self.begin(now);
+        reads.into_iter().for_each(|read| self.local.store.read_finished(read));
+        self.resume();
+        self.finish();
+    }
+
+    /// What must be done with a disk that has been opened again, before [`Node::replace_disk`].
+    pub fn recovery(&self) -> Recovery {
+        self.local.store.recovery(self.local.settings.cache_bytes)
+    }
+
     /// Takes up a disk after a failure, and trusts it no more than after a restart.
-    pub fn replace_disk(&mut self, now: Time, disk: Box<dyn Disk>) {
+    pub fn replace_disk(&mut self, now: Time, disk: Recovered) {
         self.begin(now);
         self.local.drop_disk();
         self.local.open_disk(disk);
@@ -139,26 +166,6 @@ impl Node {
     /// The round trip to the farthest data center that has replied, when nothing is queued.
     pub fn longest_round_trip(&self) -> Duration {
         self.local.liveness.longest_distance()
-    }
-
-    /// What [`Disk::get`] would be asked for if this key were used now. A driver can read that on
-    /// another thread first, so that the node does not wait for the disk.
-    pub fn cold_entry(&self, key: &Key) -> Option<Vec<u8>> {
-        self.local.store.cold_entry(key)
-    }
-
-    /// This node's own copy of a key, whether it is an owner or not, with no values. For looking at only.
-    pub fn own_copy(&mut self, key: &Key) -> Option<Found> {
-        let decoded = self.local.store.row(key).ok();
-        self.finish();
-        decoded.map(|decoded| Found {
-            row: decoded.encode().into(),
-            decoded,
-            values: Vec::new(),
-            next: None,
-            degraded: false,
-            changed_at: self.local.change_times.of(key),
-        })
     }
 
     /// Tells a member to hand everything over and exit.
@@ -215,13 +222,14 @@ impl Node {
 
     /// Takes time in proportion to the number of partitions and members.
     pub fn status(&self) -> Status {
-        status::of(&self.local, self.coordinator.in_flight(), self.background.syncing())
+        status::of(&self.local, self.coordinator.in_flight(), self.parked.len(), self.background.syncing())
     }
 
     pub fn counters(&self) -> Counters {
         let (cache_hits, cache_misses) = self.local.store.cache_hits_and_misses();
         let rows_scanned = self.local.store.rows_scanned();
-        Counters { cache_hits, cache_misses, rows_scanned, ..self.local.counters.clone() }
+        let cold_reads = self.local.store.cold_reads();
+        Counters { cache_hits, cache_misses, cold_reads, rows_scanned, ..self.local.counters.clone() }
     }
 
     fn move_member(&mut self, now: Time, name: &str, phase: Phase) -> Result<(), WrongMember> {
@@ -236,12 +244,65 @@ impl Node {
         if body.is_reply() {
             local.liveness.replied(from.node, local.now);
         }
+        if let Some(urgency) = body.urgency() {
+            return self.admit(Waiting { from, body, hold: Hold::new(urgency) });
+        }
         match body {
             Body::Gossip(message) => self.gossip.receive(local, from.node, message),
-            Body::Request(message) => self.replica.receive(local, from, message),
             Body::Response(message) => self.coordinator.receive(local, from, message),
-            Body::Background(message) => self.background.receive(local, from, message),
+            Body::Background(message) => self.background.replied(local, from.node, message),
+            Body::Request(_) => unreachable!("a request has an urgency"),
         }
+    }
+
+    /// Serves a request that has just come, or parks it if it has to wait for the device and there is room.
+    fn admit(&mut self, mut request: Waiting) {
+        if self.serve(&mut request).is_ok() {
+            return;
+        }
+        let local = &mut self.local;
+        let urgency = request.hold.urgency();
+        let has_room = self.parked.has_room(urgency) && local.store.has_room_to_wait(urgency, local.now);
+        if let Body::Request(asked) = &request.body
+            && (!has_room || local.has_slow_disk())
+        {
+            replica::tell_to_go_on(local, request.from, asked);
+        }
+        if has_room {
+            local.counters.requests_parked += 1;
+            self.parked.park(request);
+        } else {
+            local.counters.requests_not_parked += 1;
+        }
+    }
+
+    /// Fails if the request has to wait for the device.
+    fn serve(&mut self, Waiting { from, body, hold }: &mut Waiting) -> Result<(), StoreUnavailable> {
+        let outcome = self.local.attempt(hold, |local| match &*body {
+            Body::Request(request) => self.replica.receive(local, *from, request),
+            Body::Background(request) => self.background.serve(local, *from, request),
+            _ => unreachable!("only requests have an urgency"),
+        });
+        if hold.is_waiting() {
+            return outcome;
+        }
+        // A peer's background request simply times out.
+        if let (Err(StoreUnavailable), Body::Request(request)) = (outcome, body) {
+            replica::decline(&mut self.local, *from, request);
+        }
+        Ok(())
+    }
+
+    /// Runs again whatever no longer has to wait for the device.
+    fn resume(&mut self) {
+        for mut request in self.parked.take_ready() {
+            self.let_go_of_failed_disk();
+            if self.serve(&mut request).is_err() {
+                self.parked.park(request);
+            }
+        }
+        self.background.resume(&mut self.local);
+        self.local.store.drop_unheld_reads();
     }
 
     /// Time that passed while the node was not running is no evidence against its peers, and is not
@@ -255,14 +316,18 @@ impl Node {
         }
     }
 
+    /// Before anything else is handled: an issuer that kept its actors but lost sight of its rows would issue
+    /// their dots again.
+    fn let_go_of_failed_disk(&mut self) {
+        if let Some(error) = self.local.store.take_failure() {
+            self.local.drop_disk();
+            self.local.outputs.push_back(Output::DiskFailed(error));
+        }
+    }
+
     fn finish(&mut self) {
         loop {
-            // Before anything else is handled: an issuer that kept its actors but lost sight of its
-            // rows would issue their dots again.
-            if let Some(error) = self.local.store.take_failure() {
-                self.local.drop_disk();
-                self.local.outputs.push_back(Output::DiskFailed(error));
-            }
+            self.let_go_of_failed_disk();
             let Some(body) = self.local.loopback.pop_front() else { break };
             self.route(ReplyTo { node: self.local.me, traffic: Traffic::Request }, body);
         }

@@ -24,6 +24,8 @@ pub enum Request {
     Inspect {
         key: Key,
         page: Dot,
+        /// Only this node's copy, whether it is an owner or not.
+        is_local: bool,
     },
 }
 

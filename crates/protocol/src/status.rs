@@ -42,6 +42,10 @@ pub struct Status {
     pub pace_bytes_per_second: u64,
 
     pub requests_in_flight: usize,
+    /// Requests that are waiting for the disk to be read.
+    pub parked_requests: usize,
+    /// Reads of the disk that have yet to be made or to be used.
+    pub held_reads: usize,
     pub unsynced_bytes: usize,
     pub cached_bytes: usize,
     /// Keys with leased dots that this node's own row does not show.
@@ -64,7 +68,7 @@ pub enum WrongMember {
     Last(String),
 }
 
-pub(crate) fn of(local: &Local, requests_in_flight: usize, syncing: usize) -> Status {
+pub(crate) fn of(local: &Local, requests_in_flight: usize, parked_requests: usize, syncing: usize) -> Status {
     let member = |(id, member): (_, &Arc<Member>)| MemberStatus {
         member: member.clone(),
         reachable: local.liveness.is_reachable(id, local.now),
@@ -87,6 +91,8 @@ pub(crate) fn of(local: &Local, requests_in_flight: usize, syncing: usize) -> St
         pacing: local.pacer.pacing(),
         pace_bytes_per_second: local.pacer.rate(),
         requests_in_flight,
+        parked_requests,
+        held_reads: local.store.held_reads(),
         unsynced_bytes: local.store.unsynced_bytes(),
         cached_bytes: local.store.cached_bytes(),
         leased_keys: local.issuer.leased_keys(),

@@ -164,3 +164,15 @@ pub(crate) mod detector {
     const _: () = assert!(is_rising(&[LONG_SILENCE, UNREACHABLE_PROBE_INTERVAL, UNREACHABLE_SILENCE]));
     const _: () = assert!(is_rising(&[UNREACHABLE_SILENCE, GIVE_UP_SILENCE, GIVE_UP_UNANSWERED]));
 }
+
+/// For reads that wait for the device.
+pub(crate) mod cold_reads {
+    use super::{Duration, is_rising, millis};
+
+    /// A disk that has kept a client's read for this long is slow, and coordinators are told to go on without it.
+    pub const SLOW: Duration = millis(200);
+    /// While a read has been queued for this long, no new request may wait behind it.
+    pub const LONGEST_QUEUE: Duration = millis(1000);
+
+    const _: () = assert!(is_rising(&[SLOW, LONGEST_QUEUE]));
+}

@@ -6,9 +6,12 @@ use std::task::{Context, Poll, ready};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use cartwheel_disk::{Batch, Disk, DiskError};
+use cartwheel_disk::{Batch, Disk, DiskError, TryError};
+use cartwheel_protocol::{Recovered, Recovery};
 use cartwheel_storage::Storage;
 use tokio::sync::mpsc;
+
+use crate::FoundingNote;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const LAST_BACKOFF: Duration = Duration::from_secs(2);
@@ -30,24 +33,25 @@ pub struct Scrub {
 pub(crate) enum DiskEvent {
     Synced,
     Failed(DiskError),
-    Reopened,
+    Reopened(Recovered),
 }
 
 enum Job {
     Commit(Batch),
-    Reopen,
+    Reopen(Recovery),
+    WriteNote(FoundingNote),
 }
 
 enum Report {
     Committed(Result<(), DiskError>),
-    Reopened,
+    Reopened(Recovered),
     ScrubFailed,
 }
 
 /// Dropping it waits for the batch in flight.
 pub(crate) struct DiskThreads {
     storage: Storage,
-    /// One batch and one reopening at the most.
+    /// One of each at the most.
     jobs: blocking::Sender<Job>,
     reports: mpsc::UnboundedReceiver<Report>,
     is_reopening: bool,
@@ -74,27 +78,32 @@ impl DiskThreads {
         self.jobs.send(Job::Commit(batch)).expect("the writer outlives its queue");
     }
 
+    /// The note is written before any later batch, and so before the node confirms anything.
+    pub fn write_note(&self, note: FoundingNote) {
+        self.jobs.send(Job::WriteNote(note)).expect("the writer outlives its queue");
+    }
+
     /// Nothing more is reported, not even of the batch in flight, until [`DiskEvent::Reopened`].
-    pub fn reopen(&mut self) {
+    pub fn reopen(&mut self, recovery: Recovery) {
         if !std::mem::replace(&mut self.is_reopening, true) {
-            self.jobs.send(Job::Reopen).expect("the writer outlives its queue");
+            self.jobs.send(Job::Reopen(recovery)).expect("the writer outlives its queue");
         }
     }
 
     pub fn poll_event(&mut self, cx: &mut Context) -> Poll<DiskEvent> {
         loop {
             let event = match ready!(self.reports.poll_recv(cx)).expect("the writer outlives its queue") {
-                Report::Reopened => {
+                Report::Reopened(disk) => {
                     self.is_reopening = false;
-                    DiskEvent::Reopened
+                    DiskEvent::Reopened(disk)
                 }
                 _ if self.is_reopening => continue,
                 Report::Committed(Ok(())) => DiskEvent::Synced,
                 Report::Committed(Err(error)) => DiskEvent::Failed(error),
                 // It may have met a disk that has been opened again since. Errors stick, so ask.
-                Report::ScrubFailed => match self.storage.get(&[]) {
-                    Ok(_) => continue,
-                    Err(error) => DiskEvent::Failed(error),
+                Report::ScrubFailed => match self.storage.try_get(&[]) {
+                    Ok(_) | Err(TryError::WouldWait) => continue,
+                    Err(TryError::Disk(error)) => DiskEvent::Failed(error),
                 },
             };
             return Poll::Ready(event);
@@ -119,13 +128,14 @@ impl Worker {
                         tracing::debug!(millis = began.elapsed().as_millis(), "a commit was slow");
                     }
                 }
-                Job::Reopen => {
+                Job::WriteNote(note) => write_note(note),
+                Job::Reopen(recovery) => {
                     // A full disk may open and then fail again at once, so the backoff outlasts a success.
                     if opened_at.elapsed() > FORGIVEN_AFTER {
                         backoff = FIRST_BACKOFF;
                     }
                     loop {
-                        if !rest(jobs, backoff) {
+                        if !rest_between_attempts(jobs, backoff) {
                             return;
                         }
                         backoff = LAST_BACKOFF.min(2 * backoff);
@@ -134,8 +144,9 @@ impl Worker {
                             Err(error) => tracing::warn!(%error, "cannot open the disk yet"),
                         }
                     }
+                    let recovered = recovery.run(Box::new(self.storage.clone()));
                     opened_at = Instant::now();
-                    _ = self.reports.send(Report::Reopened);
+                    _ = self.reports.send(Report::Reopened(recovered));
                 }
             }
         }
@@ -156,9 +167,24 @@ impl Worker {
     }
 }
 
-/// Sleeps on a channel that is silent for now. False if it is closed, which means stop.
-fn rest<T>(channel: &blocking::Receiver<T>, time: Duration) -> bool {
-    match channel.recv_timeout(time) {
+fn write_note(note: FoundingNote) {
+    if let Err(error) = note.write() {
+        tracing::warn!(%error, "cannot note beside the cluster file that it is founded");
+    }
+}
+
+/// Sleeps on a channel that is silent. False if it is closed, which means stop.
+fn rest(stop: &blocking::Receiver<()>, time: Duration) -> bool {
+    stop.recv_timeout(time) != Err(blocking::RecvTimeoutError::Disconnected)
+}
+
+/// As [`rest`], for the writer while the node has no disk.
+fn rest_between_attempts(jobs: &blocking::Receiver<Job>, time: Duration) -> bool {
+    match jobs.recv_timeout(time) {
+        Ok(Job::WriteNote(note)) => {
+            write_note(note);
+            true
+        }
         Ok(_) => unreachable!("a node without a disk yields no batch"),
         Err(error) => error == blocking::RecvTimeoutError::Timeout,
     }
@@ -179,15 +205,18 @@ impl Drop for Joined {
 }
 
 #[cfg(test)]
-pub(crate) mod tests {
+mod tests {
     use std::future::poll_fn;
 
     use cartwheel_disk::Edit;
+    use cartwheel_protocol::{Node, Settings, Time};
+    use cartwheel_ring::Member;
     use cartwheel_storage::{Identity, Options};
 
     use super::*;
+    use crate::ClusterFile;
 
-    pub fn storage_in(dir: &tempfile::TempDir) -> Storage {
+    fn storage_in(dir: &tempfile::TempDir) -> Storage {
         let identity = Identity { cluster_id: "shop".into(), node_name: "east-1".into() };
         Storage::open(dir.path(), identity, Options::default()).unwrap()
     }
@@ -197,13 +226,17 @@ pub(crate) mod tests {
     async fn a_batch_that_was_in_flight_when_the_disk_failed_is_never_reported() {
         let dir = tempfile::tempdir().unwrap();
         let no_scrub = Scrub { bytes_per_second: 0, rest_between_passes: Duration::ZERO };
-        let mut disk = DiskThreads::start(&storage_in(&dir), no_scrub).unwrap();
+        let storage = storage_in(&dir);
+        let settings =
+            Settings::new(Member::new("east-1", "east"), ClusterFile::generate(vec!["east".into()]).layout());
+        let node = Node::new(settings, Box::new(storage.clone()), 0, Time::default());
+        let mut disk = DiskThreads::start(&storage, no_scrub).unwrap();
         let batch = || Batch { edits: vec![Edit::Put { key: "cart".into(), value: "mug".into() }] };
 
         disk.commit(batch());
-        disk.reopen();
-        disk.reopen();
-        assert!(matches!(poll_fn(|cx| disk.poll_event(cx)).await, DiskEvent::Reopened));
+        disk.reopen(node.recovery());
+        disk.reopen(node.recovery());
+        assert!(matches!(poll_fn(|cx| disk.poll_event(cx)).await, DiskEvent::Reopened(_)));
         disk.commit(batch());
         assert!(matches!(poll_fn(|cx| disk.poll_event(cx)).await, DiskEvent::Synced));
     }

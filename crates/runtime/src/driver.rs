@@ -7,9 +7,9 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use cartwheel_disk::DiskError;
+use cartwheel_disk::{DiskError, FinishedRead};
 use cartwheel_protocol::{
-    self as protocol, Message, Node, Output, PauseEpoch, Reply, Scans, Settings, Ticket, Time,
+    self as protocol, Message, Node, Output, PauseEpoch, Reply, Settings, Ticket, Time,
 };
 use cartwheel_ring::NodeId;
 use cartwheel_storage::Storage;
@@ -18,10 +18,10 @@ use foldhash::HashMap;
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::admission::Admission;
-use crate::cold::{Event, Warmer};
 use crate::directory::{Directory, Seed};
 use crate::disk::{DiskEvent, DiskThreads, Scrub};
 use crate::handle::{Client, Errand, Handle, Mailbox, Submitted};
+use crate::readers::Readers;
 use crate::{ClusterFile, FoundingNote, Rhythm, clock};
 
 const _: () = assert!(cartwheel_transport::WIRE_VERSION as u64 == protocol::WIRE_VERSION as u64);
@@ -53,7 +53,8 @@ pub struct Driver {
     directory: Directory,
     founding_note: Option<FoundingNote>,
     disk: DiskThreads,
-    warmer: Warmer,
+    readers: Readers,
+    finished_reads: Vec<FinishedRead>,
     rhythm: Rhythm,
     next_sync: Time,
     is_mid_turn: bool,
@@ -87,9 +88,8 @@ impl Driver {
         let peers = Peers::start(sockets, transport)?;
         settings.seeds = seeds.len();
         settings.expects_new_cluster = founding_note.is_some();
-        let warmer = Warmer::new(storage.clone());
         let admission = Admission::new(settings.max_in_flight);
-        let node = Node::new(settings, warmer.disk(), rand::random(), clock::now());
+        let node = Node::new(settings, Box::new(storage.clone()), rand::random(), clock::now());
         let pauses = node.pause_detector();
         let (handle, mailbox) = Handle::new(cluster, storage.clone(), peers.control().clone(), pauses);
         Ok(Self {
@@ -100,7 +100,8 @@ impl Driver {
             disk: DiskThreads::start(&storage, scrub)?,
             node,
             pause_epoch: PauseEpoch::default(),
-            warmer,
+            readers: Readers::start(&storage)?,
+            finished_reads: Vec::new(),
             rhythm,
             next_sync: Time::default(),
             is_mid_turn: false,
@@ -145,7 +146,7 @@ impl Driver {
         self.notice_pause();
         self.take_disk_events(cx);
         let has_more_messages = self.take_messages(cx);
-        self.take_warmed(cx);
+        self.take_finished_reads(cx);
         self.take_errands(cx);
         let now = clock::now();
         self.node.tick(now);
@@ -171,9 +172,9 @@ impl Driver {
     fn flush(&mut self, cx: &mut Context) -> Poll<()> {
         let now = clock::now();
         self.rhythm.review(now, || self.node.longest_round_trip());
-        self.warmer.review(now);
         self.handle.show_admission_limit(self.admission.limit());
         self.peers.flush();
+        self.readers.submit(std::iter::from_fn(|| self.node.take_read()));
         let mut next_turn = self.node.next_tick();
         if now < self.next_sync {
             next_turn = next_turn.min(self.next_sync);
@@ -198,9 +199,9 @@ impl Driver {
                     self.node.disk_failed(clock::now());
                     self.reopen_disk(&error);
                 }
-                DiskEvent::Reopened => {
+                DiskEvent::Reopened(disk) => {
                     tracing::info!("the disk is open again, and the node is catching up");
-                    self.node.replace_disk(clock::now(), self.warmer.disk());
+                    self.node.replace_disk(clock::now(), disk);
                 }
             }
             // The node may have found the disk failing. What the writer says next is then void.
@@ -210,38 +211,23 @@ impl Driver {
 
     fn reopen_disk(&mut self, error: &DiskError) {
         tracing::error!(%error, "the node confirms no write until it has opened its disk again");
-        self.disk.reopen();
+        self.disk.reopen(self.node.recovery());
     }
 
     fn take_messages(&mut self, cx: &mut Context) -> bool {
         let mut deliver = |from, traffic, bytes: &[u8]| match (from_wire(traffic), NodeId(from)) {
             (None, from) => _ = self.mailbox.asides.try_send((from, Bytes::copy_from_slice(bytes))),
             (Some(traffic), from) => match Message::decode(bytes) {
-                Ok(message) => {
-                    if let Some(entry) = self.warmer.entry_to_warm(&self.node, message.key()) {
-                        self.warmer.warm(entry, Event::Message(from, traffic, message));
-                    } else if self.warmer.wants_scans()
-                        && let Some(scans) = Scans::to_receive(self.node.layout(), &message)
-                    {
-                        self.warmer.warm_scans(scans, Some(Event::Message(from, traffic, message)));
-                    } else {
-                        self.node.receive(clock::now(), from, traffic, message);
-                    }
-                }
+                Ok(message) => self.node.receive(clock::now(), from, traffic, message),
                 Err(_) => tracing::debug!(?from, "a peer sent a message that this version cannot read"),
             },
         };
         (0..BATCHES_PER_POLL).all(|_| self.peers.poll_receive(cx, &mut deliver).is_ready())
     }
 
-    fn take_warmed(&mut self, cx: &mut Context) {
-        while let Poll::Ready(event) = self.warmer.poll_warmed(cx) {
-            match event {
-                Event::Request(ticket, request) => self.node.request(clock::now(), ticket, request),
-                Event::Message(from, traffic, message) => {
-                    self.node.receive(clock::now(), from, traffic, message)
-                }
-            }
+    fn take_finished_reads(&mut self, cx: &mut Context) {
+        while self.readers.poll_finished(cx, &mut self.finished_reads).is_ready() {
+            self.node.reads_finished(clock::now(), self.finished_reads.drain(..));
         }
     }
 
@@ -259,7 +245,6 @@ impl Driver {
         let room = self.admission.room().min(REQUESTS_PER_BATCH);
         if room == 0
             || self.node.is_backlogged()
-            || self.warmer.is_full()
             || self.mailbox.requests.poll_recv_many(cx, &mut self.submitted, room).is_pending()
         {
             return false;
@@ -271,10 +256,7 @@ impl Driver {
             self.waiting.insert(ticket, (client, now));
             self.admission.admitted();
             self.handle.meter().started(now, request.key());
-            match self.warmer.entry_to_warm(&self.node, Some(request.key())) {
-                Some(entry) => self.warmer.warm(entry, Event::Request(ticket, request)),
-                None => self.node.request(now, ticket, request),
-            }
+            self.node.request(now, ticket, request);
         }
         self.carry_out();
         true
@@ -286,11 +268,6 @@ impl Driver {
             match output {
                 Output::Send { to, traffic, message } => {
                     let Some(to) = self.directory.find(to) else { continue };
-                    if self.warmer.wants_scans()
-                        && let Some(scans) = Scans::for_reply_to(&message)
-                    {
-                        self.warmer.warm_scans(scans, None);
-                    }
                     message.encode(&mut self.encoded);
                     self.peers.send(to, to_wire(traffic), &self.encoded);
                     self.encoded.clear();
@@ -298,8 +275,8 @@ impl Driver {
                 Output::Reply { ticket, reply } => self.reply(ticket, reply),
                 Output::DiskFailed(error) => self.reopen_disk(&error),
                 Output::Founded => {
-                    if let Some(Err(error)) = self.founding_note.take().map(FoundingNote::write) {
-                        tracing::warn!(%error, "cannot note beside the cluster file that it is founded");
+                    if let Some(note) = self.founding_note.take() {
+                        self.disk.write_note(note);
                     }
                 }
                 Output::Left => {

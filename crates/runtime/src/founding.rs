@@ -31,7 +31,7 @@ impl FoundingNote {
         (!text.contains(&cluster.id)).then(|| Self { file, cluster_id: cluster.id.clone() })
     }
 
-    /// It blocks, but only once in a cluster's life.
+    /// This waits for the device.
     pub(crate) fn write(mut self) -> io::Result<()> {
         self.file.write_all(format!("{}\n", self.cluster_id).as_bytes())?;
         self.file.sync_all()

@@ -1,19 +1,19 @@
 //! Drives a node with a real clock, disk and sockets.
 //!
 //! One thread runs the node, its peers' sockets and its clients' connections, so a request crosses no
-//! thread on its way. Only what blocks is done elsewhere: syncing the disk, scrubbing it, and reading
-//! rows that are not in memory.
+//! thread on its way. That thread never waits for a device. Others make batches durable, read what is not
+//! in memory, and scrub the disk or open it again.
 
 mod admission;
 pub mod clock;
 mod cluster_file;
-mod cold;
 mod directory;
 mod disk;
 mod driver;
 mod founding;
 mod handle;
 pub mod meter;
+mod readers;
 mod rhythm;
 
 pub use cartwheel_protocol::PauseEpoch;

@@ -24,7 +24,7 @@ const BUSY_GAP: Duration = Duration::from_millis(1);
 const LONGEST_SAMPLE: Duration = Duration::from_millis(30);
 /// A shorter sleep costs as much as it saves.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(100);
-/// They read cold rows, mostly, and end when idle.
+/// For files other than the store's, names to resolve and large answers to render. They end when idle.
 const BLOCKING_THREADS: usize = 16;
 
 /// A request meets about three turns, and waits half a period for each.

@@ -50,7 +50,7 @@ impl From<&[u8]> for Key {
 }
 
 /// Whether a scan's visitor broke off, or why the scan did.
-pub type Scanned = Result<ControlFlow<()>, DiskError>;
+pub type Scanned<E = DiskError> = Result<ControlFlow<()>, E>;
 
 #[derive(Default)]
 pub struct Buffer {
@@ -122,13 +122,13 @@ impl Buffer {
     }
 
     /// Scans `from..until`, which is not empty, with these changes laid over what `older` scans.
-    pub fn scan_over(
+    pub fn scan_over<E>(
         &self,
-        older: impl Fn(&[u8], &[u8], &mut Visitor<'_>) -> Scanned,
+        older: impl Fn(&[u8], &[u8], &mut Visitor<'_>) -> Scanned<E>,
         from: &[u8],
         until: &[u8],
         visit: &mut Visitor<'_>,
-    ) -> Scanned {
+    ) -> Scanned<E> {
         let range = Key::from(from)..Key::from(until);
         let mut ours =
             self.entries.range(range.clone()).map(|(key, slot)| (&*key.bytes, self.value(slot))).peekable();

@@ -11,10 +11,10 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cartwheel_disk::{Batch, Disk, DiskError, Visitor};
+use cartwheel_disk::{Batch, Disk, DiskError, TryError, Visitor};
 use parking_lot::{Mutex, RwLock};
 
-use crate::buffer::{Buffer, Change, Key};
+use crate::buffer::{Buffer, Change, Key, Scanned};
 use crate::files::{build_folder, failed};
 use crate::log::{Contents, Log};
 use crate::tables::{MARK_KEY, Mark, Tables, give_way};
@@ -26,7 +26,7 @@ const QUIET_FLUSH_LOG_BYTES: usize = 1 << 20;
 /// Memory is taken as it is needed, up to these bounds.
 #[derive(Debug, Clone)]
 pub struct Options {
-    /// Blocks that scans have read. Indexes and filters take another 2% of the tables' size.
+    /// Blocks that have been read. Indexes and filters take another 2% of the tables' size.
     pub cache_bytes: usize,
     /// Recent writes, before they become a table. While one buffer is flushed, writes take up to
     /// three and a half times this. The log takes up to four times this on disk.
@@ -65,7 +65,8 @@ pub struct Engine {
 }
 
 struct Layers {
-    /// Readers lock it recursively, because a scan's visitor may read.
+    /// No writer holds it while waiting for the device. Readers lock it recursively, so that they never queue
+    /// behind a writer that is itself waiting for a cold scan.
     buffers: RwLock<Buffers>,
     tables: Tables,
 }
@@ -263,28 +264,53 @@ impl Engine {
     }
 }
 
-impl Disk for Engine {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        let (sought, buffers) = (Key::from(key), self.layers.buffers.read_recursive());
-        if let Some(value) = buffers.filling.get(&sought).or_else(|| buffers.flushing.get(&sought)) {
-            return Ok(value.map(Bytes::copy_from_slice));
-        }
-        drop(buffers);
-        self.tables().get(key)
+impl Layers {
+    /// `None` if the buffers know nothing of the key.
+    fn buffered(&self, key: &[u8]) -> Option<Option<Bytes>> {
+        let (sought, buffers) = (Key::from(key), self.buffers.read_recursive());
+        let value = buffers.filling.get(&sought).or_else(|| buffers.flushing.get(&sought))?;
+        Some(value.map(Bytes::copy_from_slice))
     }
 
     /// Holds commits back until it ends, which is what makes it a snapshot.
-    fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), DiskError> {
+    fn scan_over<E>(
+        &self,
+        tables: impl Fn(&[u8], &[u8], &mut Visitor<'_>) -> Scanned<E>,
+        from: &[u8],
+        until: &[u8],
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), E> {
         if from >= until {
             return Ok(());
         }
-        let buffers = self.layers.buffers.read_recursive();
-        let tables =
-            |from: &[u8], until: &[u8], visit: &mut Visitor<'_>| self.tables().scan(from, until, visit);
+        let buffers = self.buffers.read_recursive();
         let older = |from: &[u8], until: &[u8], visit: &mut Visitor<'_>| {
-            buffers.flushing.scan_over(tables, from, until, visit)
+            buffers.flushing.scan_over(&tables, from, until, visit)
         };
         buffers.filling.scan_over(older, from, until, visit).map(drop)
+    }
+}
+
+impl Disk for Engine {
+    fn try_get(&self, key: &[u8]) -> Result<Option<Bytes>, TryError> {
+        self.layers.buffered(key).map_or_else(|| self.tables().try_get(key), Ok)
+    }
+
+    fn try_scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), TryError> {
+        self.layers.scan_over(
+            |from, until, visit| self.tables().try_scan(from, until, visit),
+            from,
+            until,
+            visit,
+        )
+    }
+
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        self.layers.buffered(key).map_or_else(|| self.tables().get(key), Ok)
+    }
+
+    fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), DiskError> {
+        self.layers.scan_over(|from, until, visit| self.tables().scan(from, until, visit), from, until, visit)
     }
 
     fn is_salvaged(&self) -> bool {

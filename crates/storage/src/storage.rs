@@ -1,11 +1,11 @@
 //! The handle that a node's threads share.
 
-use std::ops::{ControlFlow, Range};
+use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use cartwheel_disk::{Batch, Disk, DiskError, Visitor};
+use cartwheel_disk::{Batch, Disk, DiskError, FinishedRead, Read, Target, TryError, Visitor};
 use parking_lot::{Mutex, RwLock};
 
 use crate::directory::{Directory, Identity, OpenError};
@@ -66,20 +66,22 @@ impl Storage {
         self.guarded(|open| open.engine.commit(batch))
     }
 
-    /// Reads up to `bytes` of these ranges into the cache. Unlike a scan, it holds no commit back.
-    pub fn read_ahead(&self, ranges: &[Range<Bytes>], mut bytes: usize) -> Result<(), DiskError> {
+    /// Makes a read that the node could not. This may wait for the device.
+    pub fn read(&self, read: &Read) -> FinishedRead {
+        if let Target::Range { from, until } = &read.target {
+            // An error sticks, so the read itself meets it too.
+            _ = self.read_ahead(from, until, read.enough_bytes);
+        }
+        read.perform(self)
+    }
+
+    /// Brings the start of a range into the cache. Unlike a scan, it holds no commit back while it waits.
+    fn read_ahead(&self, from: &[u8], until: &[u8], mut bytes: usize) -> Result<(), DiskError> {
         let mut count = |key: &[u8], value: &[u8]| {
             bytes = bytes.saturating_sub(key.len() + value.len());
             if bytes == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         };
-        self.guarded(|open| {
-            for range in ranges.iter().filter(|range| !range.is_empty()) {
-                if open.engine.tables().scan(&range.start, &range.end, &mut count)?.is_break() {
-                    break;
-                }
-            }
-            Ok(())
-        })
+        self.guarded(|open| open.engine.tables().scan(from, until, &mut count).map(drop))
     }
 
     /// Makes sorted entries a table, past the log and the buffer, so that a benchmark can fill a large
@@ -148,9 +150,24 @@ impl Storage {
         }
         work(open).inspect_err(|error| _ = open.error.set(error.clone()))
     }
+
+    fn try_guarded<T>(&self, work: impl FnOnce(&Engine) -> Result<T, TryError>) -> Result<T, TryError> {
+        self.guarded(|open| match work(&open.engine) {
+            Err(TryError::Disk(error)) => Err(error),
+            outcome => Ok(outcome),
+        })?
+    }
 }
 
 impl Disk for Storage {
+    fn try_get(&self, key: &[u8]) -> Result<Option<Bytes>, TryError> {
+        self.try_guarded(|engine| engine.try_get(key))
+    }
+
+    fn try_scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), TryError> {
+        self.try_guarded(|engine| engine.try_scan(from, until, visit))
+    }
+
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         self.guarded(|open| open.engine.get(key))
     }

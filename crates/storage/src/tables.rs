@@ -7,11 +7,11 @@ use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cartwheel_disk::{DiskError, Visitor};
+use cartwheel_disk::{DiskError, TryError, Visitor};
 use rocksdb::checkpoint::Checkpoint;
 use rocksdb::{
     BlockBasedOptions, Cache, ChecksumType, DB, DBCompressionType, DataBlockIndexType, Env, ErrorKind,
-    IngestExternalFileOptions, LogLevel, ReadOptions, SstFileWriter, WriteBatch,
+    IngestExternalFileOptions, LogLevel, ReadOptions, ReadTier, SstFileWriter, WriteBatch,
 };
 
 use crate::buffer::{Buffer, Change, Scanned};
@@ -48,7 +48,8 @@ impl Mark {
 
 pub struct Tables {
     db: DB,
-    point_read: ReadOptions,
+    waiting: ReadOptions,
+    never_waiting: ReadOptions,
 }
 
 impl Tables {
@@ -72,19 +73,42 @@ impl Tables {
     }
 
     fn around(db: Result<DB, rocksdb::Error>) -> Result<Self, DiskError> {
-        // Rows that are read twice are in the protocol's own cache, so this one is left to scans.
-        let mut point_read = ReadOptions::default();
-        point_read.fill_cache(false);
-        Ok(Self { db: db.map_err(classify)?, point_read })
+        Ok(Self {
+            db: db.map_err(classify)?,
+            waiting: ReadOptions::default(),
+            never_waiting: never_waiting(),
+        })
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        let value = self.db.get_pinned_opt(key, &self.point_read).map_err(classify)?;
-        Ok(value.filter(|_| key != MARK_KEY).map(|value| Bytes::copy_from_slice(&value)))
+        self.get_with(&self.waiting, key).map_err(classify)
+    }
+
+    /// Filters are in memory, so this answers for nearly every absent key.
+    pub fn try_get(&self, key: &[u8]) -> Result<Option<Bytes>, TryError> {
+        self.get_with(&self.never_waiting, key).map_err(classify_try)
     }
 
     pub fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Scanned {
-        let mut bounds = ReadOptions::default();
+        self.scan_with(ReadOptions::default(), from, until, visit).map_err(classify)
+    }
+
+    pub fn try_scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Scanned<TryError> {
+        self.scan_with(never_waiting(), from, until, visit).map_err(classify_try)
+    }
+
+    fn get_with(&self, options: &ReadOptions, key: &[u8]) -> Result<Option<Bytes>, rocksdb::Error> {
+        let value = self.db.get_pinned_opt(key, options)?;
+        Ok(value.filter(|_| key != MARK_KEY).map(|value| Bytes::copy_from_slice(&value)))
+    }
+
+    fn scan_with(
+        &self,
+        mut bounds: ReadOptions,
+        from: &[u8],
+        until: &[u8],
+        visit: &mut Visitor<'_>,
+    ) -> Scanned<rocksdb::Error> {
         bounds.set_iterate_upper_bound(until);
         let mut entries = self.db.raw_iterator_opt(bounds);
         entries.seek(if from == MARK_KEY { &[0] } else { from });
@@ -94,7 +118,7 @@ impl Tables {
             }
             entries.next();
         }
-        entries.status().map(ControlFlow::Continue).map_err(classify)
+        entries.status().map(ControlFlow::Continue)
     }
 
     /// Loads each table's index and filter, a megabyte, which the first read of it would have to wait for.
@@ -215,7 +239,12 @@ fn tuning(options: &Options) -> Result<rocksdb::Options, DiskError> {
     tuning.set_max_log_file_size(1 << 20);
     tuning.set_stats_dump_period_sec(0);
     tuning.set_stats_persist_period_sec(0);
-    tuning.get_options_from_string("allow_fallocate=false;avoid_flush_during_shutdown=true").map_err(classify)
+    // Without the last, whichever reader lets go of an old table deletes its file.
+    tuning
+        .get_options_from_string(
+            "allow_fallocate=false;avoid_flush_during_shutdown=true;avoid_unnecessary_blocking_io=true",
+        )
+        .map_err(classify)
 }
 
 fn table_format(options: &Options) -> BlockBasedOptions {
@@ -243,6 +272,17 @@ fn background_threads() -> Result<Env, DiskError> {
         });
     });
     Ok(env)
+}
+
+/// Neither opens a table nor reads a block, not even from the page cache, which cannot be asked without risk.
+fn never_waiting() -> ReadOptions {
+    let mut options = ReadOptions::default();
+    options.set_read_tier(ReadTier::BlockCache);
+    options
+}
+
+fn classify_try(error: rocksdb::Error) -> TryError {
+    if error.kind() == ErrorKind::Incomplete { TryError::WouldWait } else { classify(error).into() }
 }
 
 fn classify(error: rocksdb::Error) -> DiskError {

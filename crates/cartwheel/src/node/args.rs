@@ -75,7 +75,7 @@ pub struct Memory {
     /// For recently used rows
     #[arg(long, value_name = "MIB", default_value_t = 128, value_parser = mebibytes())]
     row_cache_mib: u64,
-    /// For blocks of the storage engine's files that scans have read
+    /// For blocks of the storage engine's files that have been read
     #[arg(long, value_name = "MIB", default_value_t = 16, value_parser = mebibytes())]
     block_cache_mib: u64,
     /// For recent writes; a second buffer fills while one is written out

@@ -4,6 +4,8 @@
 //! grow, so writes that arrive meanwhile do no harm, and one pass is always enough. Every row fetched is
 //! progress that stays, so a move that is interrupted resumes just by starting again.
 
+use cartwheel_causal::Row;
+use cartwheel_disk::Urgency;
 use cartwheel_ring::{NodeId, Partition};
 
 use super::links;
@@ -13,7 +15,9 @@ use super::serve::{MAX_NAMED, MAX_SCANNED};
 use crate::Traffic;
 use crate::local::Local;
 use crate::message::{Id, RepairMessage};
-use crate::store::{Cursor, Description, Digest, Entry, HashRange, Lens, Parcel, Print, StoreUnavailable};
+use crate::store::{
+    Cursor, Description, Digest, Entry, HashRange, Hold, Lens, Parcel, Print, StoreUnavailable, read_all,
+};
 
 const BRANCHES_PER_REQUEST: usize = 64;
 const STRETCHES_PER_REQUEST: usize = 256;
@@ -41,6 +45,12 @@ pub(super) struct Descent {
     waiting: Option<(Retry, i64)>,
     /// The credit for the last scans, which is set aside for the next.
     scan_cost: i64,
+    /// What is left of the last reply, because this node's own rows were cold.
+    uncompared: Vec<(HashRange, Description)>,
+    unmerged: Vec<(Parcel, Row)>,
+    /// How many rows the peer scanned for the last reply, until that is paid for.
+    peer_scanned: Option<u64>,
+    hold: Hold,
 }
 
 /// The rows in a stretch, except those with these digests.
@@ -96,10 +106,25 @@ impl Descent {
             fetching,
             waiting: None,
             scan_cost: 0,
+            uncompared: Vec::new(),
+            unmerged: Vec::new(),
+            peer_scanned: None,
+            hold: Hold::new(Urgency::Background),
         }
     }
 
+    pub fn can_resume(&self) -> bool {
+        self.hold.is_ready()
+    }
+
     pub fn advance(&mut self, local: &mut Local) -> Step {
+        let mut hold = std::mem::replace(&mut self.hold, Hold::new(Urgency::Background));
+        let taken_in =
+            local.attempt(&mut hold, |local| self.compare_described(local).and(self.merge_fetched(local)));
+        self.hold = hold;
+        if taken_in.is_err() {
+            return Step::UnderWay;
+        }
         if let Some((retry, _)) = &mut self.waiting {
             return if retry.keep_trying(local) { Step::UnderWay } else { Step::Abandoned };
         }
@@ -152,41 +177,27 @@ impl Descent {
         Step::UnderWay
     }
 
-    pub fn replied(
-        &mut self,
-        local: &mut Local,
-        from: NodeId,
-        reply: RepairMessage,
-    ) -> Result<Step, StoreUnavailable> {
+    pub fn replied(&mut self, local: &mut Local, from: NodeId, reply: RepairMessage) -> Step {
         let (RepairMessage::Described { id, run, .. } | RepairMessage::Fetched { id, run, .. }) = reply
         else {
-            return Ok(Step::UnderWay);
+            return Step::UnderWay;
         };
         let Some((mut retry, set_aside)) = self.waiting.take_if(|(retry, _)| retry.is_answered_by(from, id))
         else {
-            return Ok(Step::UnderWay);
+            return Step::UnderWay;
         };
         retry.answered(local);
         if self.run.is_some_and(|began| began != run) {
-            return Ok(Step::Abandoned);
+            return Step::Abandoned;
         }
         match (retry.request(), reply) {
             (
                 RepairMessage::Describe { branches, .. },
                 RepairMessage::Described { descriptions, scanned, .. },
             ) if (1..=branches.len()).contains(&descriptions.len()) => {
-                let (before, mut branches) = (local.store.rows_scanned(), branches.iter());
-                for (description, branch) in descriptions.into_iter().zip(&mut branches) {
-                    self.described(local, *branch, description)?;
-                    if local.store.rows_scanned() - before >= MAX_SCANNED {
-                        break;
-                    }
-                }
-                self.to_describe.extend(branches);
-                // Below the leaves a branch is described by scanning it, at both ends.
-                let scanned = (local.store.rows_scanned() - before).max(scanned.into());
-                let cost = cost::SCANNED * scanned as i64;
-                local.pacer.spend(cost - std::mem::replace(&mut self.scan_cost, cost));
+                self.to_describe.extend(&branches[descriptions.len()..]);
+                self.uncompared = branches.iter().copied().zip(descriptions).collect();
+                self.peer_scanned = Some(scanned.into());
             }
             (RepairMessage::Fetch { .. }, RepairMessage::Fetched { parcels, resume, strained, .. }) => {
                 let bytes: usize = parcels.iter().map(Parcel::bytes).sum();
@@ -195,10 +206,9 @@ impl Descent {
                     local.pacer.peer_is_strained();
                 }
                 local.counters.fetched_bytes += bytes as u64;
-                for parcel in &parcels {
-                    let Some(row) = parcel.open() else { return Ok(Step::Abandoned) };
-                    local.counters.rows_fetched += 1;
-                    local.counters.rows_mended += u64::from(local.keep(parcel, &row)?.changed);
+                for parcel in parcels {
+                    let Some(row) = parcel.open() else { return Step::Abandoned };
+                    self.unmerged.push((parcel, row));
                 }
                 self.fetching.0.retain(|Wanted { stretch, .. }| {
                     resume
@@ -207,9 +217,44 @@ impl Descent {
                 });
                 self.fetching.1 = resume.filter(|_| !self.fetching.0.is_empty());
             }
-            _ => return Ok(Step::Abandoned),
+            _ => return Step::Abandoned,
         }
-        Ok(self.advance(local))
+        self.advance(local)
+    }
+
+    fn compare_described(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
+        let Some(peer_scanned) = self.peer_scanned else { return Ok(()) };
+        let before = local.store.rows_scanned();
+        for (branch, description) in std::mem::take(&mut self.uncompared) {
+            let lengths = [self.to_describe.len(), self.to_fetch.len(), self.to_nudge.len()];
+            if local.store.rows_scanned() - before >= MAX_SCANNED {
+                self.to_describe.push(branch);
+            } else if self.described(local, branch, description.clone()).is_err() {
+                let [to_describe, to_fetch, to_nudge] = lengths;
+                self.to_describe.truncate(to_describe);
+                self.to_fetch.truncate(to_fetch);
+                self.to_nudge.truncate(to_nudge);
+                self.uncompared.push((branch, description));
+            }
+        }
+        if !self.uncompared.is_empty() {
+            return Err(StoreUnavailable);
+        }
+        // Below the leaves a branch is described by scanning it, at both ends.
+        let cost = cost::SCANNED * (local.store.rows_scanned() - before).max(peer_scanned) as i64;
+        local.pacer.spend(cost - std::mem::replace(&mut self.scan_cost, cost));
+        self.peer_scanned = None;
+        Ok(())
+    }
+
+    fn merge_fetched(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
+        self.unmerged.retain(|(parcel, row)| {
+            let Ok(merged) = local.keep(parcel, row) else { return true };
+            local.counters.rows_fetched += 1;
+            local.counters.rows_mended += u64::from(merged.changed);
+            false
+        });
+        if self.unmerged.is_empty() { Ok(()) } else { Err(StoreUnavailable) }
     }
 
     fn described(
@@ -221,6 +266,7 @@ impl Descent {
         match (description, branch.children()) {
             (Description::Children(theirs, rows), Some(children)) => {
                 let mine = local.store.sums(self.partition, &children)?;
+                let mut sparse = Vec::new();
                 for ((child, (digest, own_rows)), theirs) in children.into_iter().zip(mine).zip(theirs) {
                     if !self.compare(child, digest, theirs) {
                         continue;
@@ -229,12 +275,16 @@ impl Descent {
                     if own_rows * FAR_BEHIND <= rows / children.len() as u64 {
                         self.to_fetch.push(child.into());
                     } else if own_rows <= MAX_HELD as u64 && !self.is_mutual {
-                        let held = local.store.digests(self.partition, child, MAX_HELD)?;
-                        self.to_fetch.push(Wanted { stretch: child, held });
+                        sparse.push(child);
                     } else {
                         self.to_describe.push(child);
                     }
                 }
+                let held = read_all(
+                    sparse.iter().map(|child| local.store.digests(self.partition, *child, MAX_HELD)),
+                )?;
+                self.to_fetch
+                    .extend(sparse.into_iter().zip(held).map(|(stretch, held)| Wanted { stretch, held }));
             }
             (Description::Rows(theirs), _) if theirs.is_empty() => {}
             (Description::Rows(theirs), _) => {

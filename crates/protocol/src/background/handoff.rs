@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cartwheel_causal::Outlines;
+use cartwheel_disk::Urgency;
 use cartwheel_ring::{Key, Layout, NodeId, Owners, Partition};
 
 use super::pacer::cost;
@@ -26,7 +27,7 @@ use super::retry::Retry;
 use crate::local::Local;
 use crate::message::{HandoffStep, Id, RepairMessage, Verdict};
 use crate::replica::Tenure;
-use crate::store::{Cursor, Digest, HashRange, Parcel, Position, StoreUnavailable};
+use crate::store::{Cursor, Digest, HashRange, Hold, Parcel, Position, StoreUnavailable, read_all};
 use crate::time::millis;
 
 const CHUNK_ROWS: usize = 256;
@@ -60,6 +61,8 @@ enum Stage {
     /// With the rows in doubt, by their place in the chunk.
     Surveyed(Vec<usize>),
     Offering(Vec<usize>),
+    /// Reading the next load of the rows that the owner lacks.
+    Loading(Vec<HashRange>, Option<Cursor>),
     /// With the rows that the owner lacks, and where the load after this one begins.
     Giving(Vec<HashRange>, Option<Cursor>),
     /// Asking for credit before that load.
@@ -83,6 +86,7 @@ pub(super) struct Handoff {
     is_surveyed_by_hash: bool,
     /// Where the next chunk begins.
     next: Option<u32>,
+    hold: Hold,
 }
 
 impl Handoff {
@@ -96,6 +100,7 @@ impl Handoff {
             chunk: Vec::new(),
             is_surveyed_by_hash: local.standings.of(partition).tenure == Tenure::Former,
             next: Some(0),
+            hold: Hold::new(Urgency::Background),
         };
         handoff.recipients.sort_by_key(|recipient| local.remoteness(recipient.node));
         if handoff.is_surveyed_by_hash {
@@ -115,8 +120,11 @@ impl Handoff {
                 return Ok(Step::Blocked(*node));
             }
         }
-        self.take_next_chunk(local)?;
-        Ok(Step::UnderWay)
+        self.advance(local)
+    }
+
+    pub fn can_resume(&self) -> bool {
+        self.hold.is_ready()
     }
 
     pub fn handed(
@@ -143,14 +151,16 @@ impl Handoff {
             (Stage::Surveying, Verdict::Differs(stretches, rows)) => self.differs(index, &stretches, rows),
             (Stage::Offering(rows), Verdict::Lacks { lacking, keys, covers }) => {
                 let stretches = self.lacks(&local.settings.layout, rows, &lacking, keys, covers);
-                self.give(local, index, stretches, None)?;
+                if !stretches.is_empty() {
+                    self.recipients[index].stage = Stage::Loading(stretches, None);
+                }
             }
             (Stage::Giving(stretches, Some(rest)), Verdict::Kept) => {
                 let ask = HandoffStep::Survey { stretches: Vec::new(), unhashed: 0 };
                 self.send(local, index, Stage::Pausing(stretches, rest), ask);
             }
             (Stage::Pausing(stretches, rest), Verdict::Differs(..)) => {
-                self.give(local, index, stretches, Some(rest))?
+                self.recipients[index].stage = Stage::Loading(stretches, Some(rest));
             }
             (Stage::Giving(_, None), Verdict::Kept) => {}
             // It is not ready, or that was no answer to the question.
@@ -160,6 +170,15 @@ impl Handoff {
     }
 
     fn advance(&mut self, local: &mut Local) -> Result<Step, StoreUnavailable> {
+        let mut hold = std::mem::replace(&mut self.hold, Hold::new(Urgency::Background));
+        let step = local.attempt(&mut hold, |local| self.take_steps(local));
+        self.hold = hold;
+        step
+    }
+
+    /// Does all that the recipients' stages call for, so it can be run again at any time.
+    fn take_steps(&mut self, local: &mut Local) -> Result<Step, StoreUnavailable> {
+        read_all((0..self.recipients.len()).map(|index| self.give(local, index)))?;
         // No rows go to anyone until all that were asked are ready, or they would go again at the next attempt.
         if !self.recipients.iter().any(|recipient| matches!(recipient.stage, Stage::Surveying)) {
             (0..self.recipients.len()).try_for_each(|index| self.offer(local, index))?;
@@ -188,8 +207,7 @@ impl Handoff {
         let Some(from) = self.next.filter(|_| self.is_chunk_done() && local.pacer.has_credit()) else {
             return Ok(());
         };
-        let (chunk, mut bytes, mut next) = (&mut self.chunk, 0, None);
-        chunk.clear();
+        let (mut chunk, mut bytes, mut next) = (Vec::<Held>::new(), 0, None);
         local.store.scan(self.partition, HashRange::between(from, u32::MAX), |row| {
             let is_full = chunk.len() >= CHUNK_ROWS || bytes >= CHUNK_BYTES;
             if is_full && chunk.last().is_some_and(|last| last.position < row.position) {
@@ -207,6 +225,7 @@ impl Handoff {
             });
             ControlFlow::Continue(())
         })?;
+        self.chunk = chunk;
         self.next = next;
         local.pacer.spend((cost::SCANNED + cost::RELEASED) * self.chunk.len() as i64);
 
@@ -281,20 +300,12 @@ impl Handoff {
     }
 
     /// Sends the rows as they are now, which covers what they were when the chunk was read.
-    fn give(
-        &mut self,
-        local: &mut Local,
-        index: usize,
-        stretches: Vec<HashRange>,
-        from: Option<Cursor>,
-    ) -> Result<(), StoreUnavailable> {
-        if !stretches.is_empty() {
-            let most_bytes = local.links.largest_load(local.view.dc_of(self.recipients[index].node));
-            let (parcels, rest) =
-                local.store.load(self.partition, &stretches, &[], from.as_ref(), most_bytes)?;
-            local.counters.handoff_sent_bytes += parcels.iter().map(Parcel::bytes).sum::<usize>() as u64;
-            self.send(local, index, Stage::Giving(stretches, rest), HandoffStep::Give(parcels));
-        }
+    fn give(&mut self, local: &mut Local, index: usize) -> Result<(), StoreUnavailable> {
+        let Stage::Loading(stretches, from) = &self.recipients[index].stage else { return Ok(()) };
+        let most_bytes = local.links.largest_load(local.view.dc_of(self.recipients[index].node));
+        let (parcels, rest) = local.store.load(self.partition, stretches, &[], from.as_ref(), most_bytes)?;
+        local.counters.handoff_sent_bytes += parcels.iter().map(Parcel::bytes).sum::<usize>() as u64;
+        self.send(local, index, Stage::Giving(stretches.clone(), rest), HandoffStep::Give(parcels));
         Ok(())
     }
 
@@ -312,11 +323,17 @@ impl Handoff {
 
     fn release(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
         local.standings.is_releasing(self.partition);
-        for Held { key, digest, .. } in &self.chunk {
-            if let Some(row) = local.store.release(key, *digest)? {
+        // A row that is cold stays in the chunk, for the next attempt.
+        self.chunk.retain(|Held { key, digest, .. }| {
+            let Ok(released) = local.store.release(key, *digest) else { return true };
+            if let Some(row) = released {
                 local.counters.rows_released += 1;
                 local.counters.actors_retired += u64::from(local.issuer.released(self.partition, &row));
             }
+            false
+        });
+        if !self.chunk.is_empty() {
+            return Err(StoreUnavailable);
         }
         if local.store.row_count(self.partition) == 0 {
             local.standings.is_vacated(self.partition, &mut local.store);

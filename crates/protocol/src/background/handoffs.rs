@@ -97,6 +97,12 @@ impl Handoffs {
         }
     }
 
+    pub fn resume(&mut self, local: &mut Local) {
+        if self.under_way.values().any(Handoff::can_resume) {
+            self.tick(local);
+        }
+    }
+
     pub fn handed(
         &mut self,
         local: &mut Local,

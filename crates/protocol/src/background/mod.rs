@@ -14,14 +14,14 @@ mod links;
 mod pacer;
 mod repair;
 mod retry;
-mod scans;
 mod serve;
 mod steps;
 mod syncs;
 
-pub use self::scans::Scans;
 use self::{catch_up::CatchUp, handoffs::Handoffs, repair::Repair, syncs::Syncs};
 pub(crate) use self::{links::Links, pacer::Pacer, steps::Steps};
+use cartwheel_ring::NodeId;
+
 use crate::local::{Local, ReplyTo};
 use crate::message::{Id, RepairMessage};
 use crate::store::StoreUnavailable;
@@ -65,50 +65,62 @@ impl Background {
         }
     }
 
-    pub fn receive(&mut self, local: &mut Local, from: ReplyTo, chore: RepairMessage) {
-        if chore.is_reply() {
-            local.links.pay(local.view.dc_of(from.node), links::bytes_of(&chore));
-        }
-        self.repair.overhear(local, &chore);
-        // A failed disk is reported when the event ends, and the peer's request simply times out.
-        if self.is_ready(local) && self.route(local, from, chore).is_ok() {
-            self.catch_up.credit(local, self.syncs.take_finished());
-        }
-    }
-
-    fn route(
+    /// Answers a peer's request. It may be run again for the same one, as `store/cold.rs` explains.
+    pub fn serve(
         &mut self,
         local: &mut Local,
         from: ReplyTo,
-        chore: RepairMessage,
+        request: &RepairMessage,
     ) -> Result<(), StoreUnavailable> {
-        match chore {
-            RepairMessage::Compare { id, steps, lens, groups } => {
-                serve::compare(local, from, id, &steps, lens, &groups)
+        self.repair.overhear(local, request);
+        if !self.is_ready(local) {
+            return Ok(());
+        }
+        match *request {
+            RepairMessage::Compare { id, ref steps, lens, ref groups } => {
+                serve::compare(local, from, id, steps, lens, groups)
             }
-            RepairMessage::Describe { id, partition, lens, branches } => {
-                serve::describe(local, from, id, partition, lens, &branches)?
+            RepairMessage::Describe { id, partition, lens, ref branches } => {
+                serve::describe(local, from, id, partition, lens, branches)?
             }
-            RepairMessage::Fetch { id, partition, stretches, held, resume, most_bytes } => {
-                serve::fetch(local, from, id, partition, &stretches, held, resume, most_bytes)?
+            RepairMessage::Fetch { id, partition, ref stretches, ref held, ref resume, most_bytes } => {
+                serve::fetch(local, from, id, partition, stretches, held.clone(), resume.clone(), most_bytes)?
             }
-            RepairMessage::Hand { id, partition, owners, step } => {
-                serve::take_over(local, from, id, partition, owners, step)?
+            RepairMessage::Hand { id, partition, owners, ref step } => {
+                serve::take_over(local, from, id, partition, owners, step.clone())?
             }
             RepairMessage::Glance { members, shared } => {
                 self.repair.glanced(local, from.node, members, shared)
             }
-            RepairMessage::Nudge { partition, stretches } => {
-                self.syncs.nudged(local, from.node, partition, stretches)
+            RepairMessage::Nudge { partition, ref stretches } => {
+                self.syncs.nudged(local, from.node, partition, stretches.clone())
             }
-            RepairMessage::Handed { id, partition, verdict } => {
-                self.handoffs.handed(local, from.node, id, partition, verdict)
-            }
-            RepairMessage::Compared { .. }
-            | RepairMessage::Described { .. }
-            | RepairMessage::Fetched { .. } => self.syncs.replied(local, from.node, chore),
+            _ => debug_assert!(request.is_reply()),
         }
         Ok(())
+    }
+
+    pub fn replied(&mut self, local: &mut Local, from: NodeId, reply: RepairMessage) {
+        local.links.pay(local.view.dc_of(from), links::bytes_of(&reply));
+        self.repair.overhear(local, &reply);
+        if self.is_ready(local) {
+            match reply {
+                RepairMessage::Handed { id, partition, verdict } => {
+                    self.handoffs.handed(local, from, id, partition, verdict)
+                }
+                _ => self.syncs.replied(local, from, reply),
+            }
+            self.catch_up.credit(local, self.syncs.take_finished());
+        }
+    }
+
+    /// Goes on with the work that no longer has to wait for the device.
+    pub fn resume(&mut self, local: &mut Local) {
+        if self.is_ready(local) {
+            self.syncs.resume(local);
+            self.handoffs.resume(local);
+            self.catch_up.credit(local, self.syncs.take_finished());
+        }
     }
 
     pub fn start_repair(&mut self) {

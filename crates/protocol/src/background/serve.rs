@@ -10,7 +10,7 @@ use super::syncs::GROUP;
 use crate::local::{Local, ReplyTo};
 use crate::message::{HandoffStep, Id, RepairMessage, Verdict};
 use crate::replica::Fitness;
-use crate::store::{Cursor, Digest, HashRange, Lens, Print, StoreUnavailable};
+use crate::store::{Cursor, Digest, HashRange, Lens, Parcel, Print, StoreUnavailable, read_all};
 
 /// A request that names more things than this did not come from a sound peer.
 pub(super) const MAX_NAMED: usize = 1024;
@@ -54,11 +54,12 @@ pub(super) fn describe(
     if local.standings.has(partition) && branches.len() <= MAX_NAMED {
         let (before, mut descriptions) = (local.store.rows_scanned(), Vec::new());
         for branch in branches {
-            descriptions.push(local.store.describe(partition, *branch, lens)?);
+            descriptions.push(local.store.describe(partition, *branch, lens));
             if local.store.rows_scanned() - before >= MAX_SCANNED {
                 break;
             }
         }
+        let descriptions = descriptions.into_iter().collect::<Result<_, _>>()?;
         let scanned = (local.store.rows_scanned() - before) as u32;
         local.answer(from, RepairMessage::Described { id, run: local.run, partition, descriptions, scanned });
     }
@@ -109,9 +110,12 @@ pub(super) fn take_over(
         HandoffStep::Survey { .. } if !has_credit_for_peer(local) => Verdict::Busy,
         HandoffStep::Survey { stretches, unhashed } if stretches.len() <= MAX_NAMED => {
             let (before, mut differing, mut rows) = (local.store.rows_scanned(), Vec::new(), Vec::new());
-            for (index, (stretch, digest)) in stretches.into_iter().enumerate() {
-                // A few of the sender's rows may span the whole partition, so only so many are looked at.
-                let mine = local.store.digests(partition, stretch, 2 * ROWS_PER_SURVEYED_STRETCH)?;
+            // A few of the sender's rows may span the whole partition, so only so many are looked at.
+            let most = 2 * ROWS_PER_SURVEYED_STRETCH;
+            let all_mine = read_all(
+                stretches.iter().map(|(stretch, _)| local.store.digests(partition, *stretch, most)),
+            )?;
+            for (index, ((_, digest), mine)) in stretches.into_iter().zip(all_mine).enumerate() {
                 if Digest::of_all(mine.iter().copied()) != digest {
                     differing.push(index as u16);
                     rows.extend(mine);
@@ -137,11 +141,11 @@ pub(super) fn take_over(
             }
         }
         HandoffStep::Give(parcels) => {
+            let Some(rows) = parcels.iter().map(Parcel::open).collect::<Option<Vec<_>>>() else {
+                return Ok(());
+            };
+            read_all(parcels.iter().zip(&rows).map(|(parcel, row)| local.keep(parcel, row)))?;
             local.pacer.spend(cost::of_keeping(&parcels));
-            for parcel in &parcels {
-                let Some(row) = parcel.open() else { return Ok(()) };
-                local.keep(parcel, &row)?;
-            }
             Verdict::Kept
         }
         HandoffStep::Survey { .. } | HandoffStep::Offer { .. } => return Ok(()),

@@ -146,7 +146,7 @@ impl Syncs {
             }
             RepairMessage::Described { partition, .. } | RepairMessage::Fetched { partition, .. } => {
                 if let Some((_, descent)) = self.descents.get_mut(&partition) {
-                    let step = descent.replied(local, from, reply).unwrap_or(Step::Abandoned);
+                    let step = descent.replied(local, from, reply);
                     self.stepped(local, partition, step);
                 }
             }
@@ -205,6 +205,14 @@ impl Syncs {
         let mut partitions: Vec<_> = self.descents.keys().copied().collect();
         local.rng.shuffle(&mut partitions);
         for partition in partitions {
+            self.advance(local, partition);
+        }
+        self.start_descents(local);
+    }
+
+    pub fn resume(&mut self, local: &mut Local) {
+        let ready = self.descents.iter().filter(|(_, (_, descent))| descent.can_resume());
+        for partition in ready.map(|(partition, _)| *partition).collect::<Vec<_>>() {
             self.advance(local, partition);
         }
         self.start_descents(local);

@@ -30,8 +30,8 @@ pub(super) struct Inspection {
 }
 
 impl Inspection {
-    pub fn start(local: &mut Local, id: Id, ticket: Ticket, key: Key, page: Dot) -> Self {
-        let awaited = local.owners_of(&key).to_vec();
+    pub fn start(local: &mut Local, id: Id, ticket: Ticket, key: Key, page: Dot, is_local: bool) -> Self {
+        let awaited = if is_local { vec![local.me] } else { local.owners_of(&key).to_vec() };
         let owners = awaited.iter().map(|&node| Inspected { node, copy: None }).collect();
         let read = Read { page, ..Read::of(key) };
         let mut inspection =

@@ -45,9 +45,9 @@ impl Coordinator {
         match request {
             Request::Read(read) => Readers::join(local, &mut self.read_convoys, ticket, read),
             Request::Write(write) => Writer::start(local, &mut self.write_convoys, ticket, write),
-            Request::Inspect { key, page } => {
+            Request::Inspect { key, page, is_local } => {
                 let id = local.new_id();
-                self.inspections.insert(id, Inspection::start(local, id, ticket, key, page));
+                self.inspections.insert(id, Inspection::start(local, id, ticket, key, page, is_local));
             }
         }
         self.start_convoys(local);
@@ -91,6 +91,12 @@ impl Coordinator {
                     }
                 } else if let Some(inspection) = self.inspections.get_mut(&id) {
                     inspection.found(from, fitness, age.before(local.real_now), page);
+                }
+            }
+            ReplicaResponse::Declined { id, .. } if let Some(readers) = self.reads.get_mut(&id) => {
+                readers.reading.declined(from);
+                if readers.advance(local, &mut self.read_convoys, &mut self.repairs) == Progress::Done {
+                    self.reads.remove(&id);
                 }
             }
             ReplicaResponse::Leased { id, dots, dead } => {

@@ -38,6 +38,8 @@ struct Asked {
     /// When to ask it again.
     due: Time,
     is_awaited: bool,
+    /// It has said that it is waiting for a slow disk.
+    has_declined: bool,
     has_replied: bool,
     fitness: Fitness,
     /// Which of the read's copies it holds.
@@ -86,6 +88,7 @@ impl Reading {
             too_large: None,
         };
         let start = PageStart { from: reading.read.page, known_dead: &reading.known_dead };
+        // A copy that is cold is asked for later, like any other owner's.
         if standing.is_owner
             && standing.fitness > Fitness::Unfit
             && let Ok(page) = local.store.page(&reading.read.key, start)
@@ -100,6 +103,7 @@ impl Reading {
                 sent: now,
                 due,
                 is_awaited: false,
+                has_declined: false,
                 has_replied: true,
                 fitness,
                 copy: Some(0),
@@ -160,6 +164,11 @@ impl Reading {
         asked.fitness = asked.fitness.max(if agrees { fitness } else { Fitness::Answers });
         asked.copy = Some(copy);
         asked.changed_at = age.before(local.real_now);
+    }
+
+    /// The replica may yet answer, so it is still awaited; but another is asked at once.
+    pub fn declined(&mut self, from: NodeId) {
+        self.asked.iter_mut().filter(|asked| asked.node == from).for_each(|asked| asked.has_declined = true);
     }
 
     /// Returns the outcome, once there is one.
@@ -223,7 +232,9 @@ impl Reading {
     fn ask_owners(&mut self, local: &mut Local, wanted: usize, skip_suspects: bool) {
         let is_promising =
             |local: &Local, node| !local.is_suspect(node) && !local.liveness.is_catching_up(node, local.now);
-        let is_on_time = |asked: &Asked| asked.is_awaited && asked.tries == 1 && local.now < asked.due;
+        let is_on_time = |asked: &Asked| {
+            asked.is_awaited && !asked.has_declined && asked.tries == 1 && local.now < asked.due
+        };
         let will_vote = |asked: &&Asked| {
             asked.fitness == Fitness::Votes || is_on_time(asked) && is_promising(local, asked.node)
         };
@@ -264,6 +275,7 @@ impl Reading {
             sent,
             due,
             is_awaited: true,
+            has_declined: false,
             has_replied: false,
             fitness: Fitness::Unfit,
             copy: None,

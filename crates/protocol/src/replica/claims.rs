@@ -65,7 +65,11 @@ pub(super) fn record(
 }
 
 /// The dots of an earlier attempt at this same request. Starting from them saves a retry a round.
-pub(super) fn earlier_dots(local: &mut Local, (receipt, request): (ReceiptId, Digest)) -> Option<Row> {
-    let claims = local.store.claims(receipt).ok()?;
-    claims.into_iter().rfind(|claim| claim.request == request).map(|claim| claim.dots)
+pub(super) fn earlier_dots(
+    local: &mut Local,
+    receipt: Option<(ReceiptId, Digest)>,
+) -> Result<Option<Row>, StoreUnavailable> {
+    let Some((receipt, request)) = receipt.filter(|_| local.store.is_open()) else { return Ok(None) };
+    let claims = local.store.claims(receipt)?;
+    Ok(claims.into_iter().rfind(|claim| claim.request == request).map(|claim| claim.dots))
 }

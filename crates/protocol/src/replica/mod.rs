@@ -33,57 +33,49 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub fn receive(&mut self, local: &mut Local, from: ReplyTo, ask: ReplicaRequest) {
-        let (id, outcome) = match ask {
-            ReplicaRequest::Read { id, key, page, known_dead, have, even_unfit } => {
-                return read(
-                    local,
-                    from,
-                    id,
-                    &key,
-                    PageStart { from: page, known_dead: &known_dead },
-                    have,
-                    even_unfit,
-                );
+    /// It may be run again for the same request, as `store/cold.rs` explains.
+    pub fn receive(
+        &mut self,
+        local: &mut Local,
+        from: ReplyTo,
+        request: &ReplicaRequest,
+    ) -> Result<(), StoreUnavailable> {
+        match *request {
+            ReplicaRequest::Read { id, ref key, page, ref known_dead, have, even_unfit } => {
+                read(local, from, id, key, PageStart { from: page, known_dead }, have, even_unfit)
             }
-            ReplicaRequest::Lease { id, key, needs, receipt, with_dead } => {
-                (id, lease(local, from, id, &key, &needs, receipt, with_dead).map_err(|_| obstacle(local)))
+            ReplicaRequest::Lease { id, ref key, ref needs, receipt, with_dead } => {
+                lease(local, from, id, key, needs, receipt, with_dead)
             }
-            ReplicaRequest::Claim { id, key, receipt, claim } => {
-                (id, claims::record(local, from, id, &key, receipt, claim).map_err(|_| obstacle(local)))
+            ReplicaRequest::Claim { id, ref key, receipt, ref claim } => {
+                claims::record(local, from, id, key, receipt, claim.clone())
             }
-            ReplicaRequest::Store { id, stamp, delta, report } => {
-                (id, self.store(local, from.by_datagram(), id, stamp, &delta, report))
+            ReplicaRequest::Store { id, stamp, ref delta, report } => {
+                self.store(local, from.by_datagram(), id, stamp, delta, report)
             }
             ReplicaRequest::Confirm { id, stamp, partition } => {
-                return confirm(local, from, id, stamp, partition);
+                confirm(local, from, id, stamp, partition);
+                Ok(())
             }
-            ReplicaRequest::Probe(stamp) => return answer_probe(local, from.by_datagram(), stamp),
+            ReplicaRequest::Probe(stamp) => {
+                answer_probe(local, from.by_datagram(), stamp);
+                Ok(())
+            }
             ReplicaRequest::Return { lease } => {
                 local.counters.leases_returned += u64::from(local.issuer.take_back(from.node, lease));
-                return;
+                Ok(())
             }
-            ReplicaRequest::Mend(parcel) => {
+            ReplicaRequest::Mend(ref parcel) => {
                 if let Some(row) = parcel.open().filter(|_| local.can_write()) {
-                    // A failed disk is reported when the event ends, and nobody waits for a mend.
-                    let _ = local.keep(&parcel, &row);
+                    local.keep(parcel, &row)?;
                 }
-                return;
+                Ok(())
             }
-            ReplicaRequest::Backfill(key) => {
-                if let Ok((parcel, _)) = local.store.parcel(&key, Dot::FIRST) {
-                    local.answer(from, ReplicaRequest::Mend(parcel));
-                }
-                return;
+            ReplicaRequest::Backfill(ref key) => {
+                let (parcel, _) = local.store.parcel(key, Dot::FIRST)?;
+                local.answer(from, ReplicaRequest::Mend(parcel));
+                Ok(())
             }
-        };
-        if let Err(reason) = outcome {
-            *match reason {
-                Decline::BufferFull => &mut local.counters.declined_buffer_full,
-                Decline::NoDisk => &mut local.counters.declined_no_disk,
-                Decline::Malformed => &mut local.counters.declined_malformed,
-            } += 1;
-            local.answer(from.by_datagram(), ReplicaResponse::Declined { id, reason });
         }
     }
 
@@ -100,12 +92,15 @@ impl Replica {
         stamp: Stamp,
         delta: &Parcel,
         report: Option<Digest>,
-    ) -> Result<(), Decline> {
-        let row = delta.open().ok_or(Decline::Malformed)?;
+    ) -> Result<(), StoreUnavailable> {
+        let Some(row) = delta.open() else {
+            send_decline(local, from, id, Decline::Malformed);
+            return Ok(());
+        };
         if !local.can_write() || (stamp.size == Size::Large && !local.store.has_room_for_bulk()) {
-            return Err(obstacle(local));
+            return Err(StoreUnavailable);
         }
-        let merged = local.keep(delta, &row).map_err(|_| obstacle(local))?;
+        let merged = local.keep(delta, &row)?;
         let (key, partition) = (&delta.key, local.partition_of(&delta.key));
         local.counters.hints_stored += u64::from(!local.standings.of(partition).is_owner);
 
@@ -169,6 +164,31 @@ fn answer_probe(local: &mut Local, from: ReplyTo, stamp: Stamp) {
     }
 }
 
+/// Answers a request that has failed, and that waiting for the device would not help.
+pub(crate) fn decline(local: &mut Local, from: ReplyTo, request: &ReplicaRequest) {
+    if let Some(id) = request.id() {
+        send_decline(local, from, id, obstacle(local));
+    }
+}
+
+/// Tells a coordinator not to count on a prompt answer. The answer may still follow.
+pub(crate) fn tell_to_go_on(local: &mut Local, from: ReplyTo, request: &ReplicaRequest) {
+    // A node asks itself for dots as the last resort, and would ask again at once.
+    let is_own_allocation = from.node == local.me && matches!(request, ReplicaRequest::Lease { .. });
+    if let Some(id) = request.id().filter(|_| !is_own_allocation) {
+        local.answer(from.by_datagram(), ReplicaResponse::Declined { id, reason: Decline::BufferFull });
+    }
+}
+
+fn send_decline(local: &mut Local, from: ReplyTo, id: Id, reason: Decline) {
+    *match reason {
+        Decline::BufferFull => &mut local.counters.declined_buffer_full,
+        Decline::NoDisk => &mut local.counters.declined_no_disk,
+        Decline::Malformed => &mut local.counters.declined_malformed,
+    } += 1;
+    local.answer(from.by_datagram(), ReplicaResponse::Declined { id, reason });
+}
+
 fn read(
     local: &mut Local,
     from: ReplyTo,
@@ -177,9 +197,10 @@ fn read(
     page: PageStart,
     have: Option<Digest>,
     even_unfit: bool,
-) {
+) -> Result<(), StoreUnavailable> {
     let mut fitness = local.standings.of(local.partition_of(key)).fitness;
-    let page = (fitness > Fitness::Unfit || even_unfit).then(|| local.store.page(key, page).ok()).flatten();
+    let is_wanted = local.store.is_open() && (fitness > Fitness::Unfit || even_unfit);
+    let page = is_wanted.then(|| local.store.page(key, page)).transpose()?;
     if page.is_none() {
         fitness = Fitness::Unfit;
     }
@@ -187,6 +208,7 @@ fn read(
     let age = Age::of(local.real_now - local.change_times.of(key));
     let owners = local.owners_of(key).digest();
     local.answer(from, ReplicaResponse::Found { id, owners, fitness, age, page });
+    Ok(())
 }
 
 fn lease(
@@ -202,7 +224,7 @@ fn lease(
     // so it remembers every dot of the present ones.
     let is_own = from.node == local.me;
     let row = if is_own && !local.store.is_open() { Arc::default() } else { local.store.row(key)? };
-    let dots = match receipt.and_then(|receipt| claims::earlier_dots(local, receipt)) {
+    let dots = match claims::earlier_dots(local, receipt)? {
         Some(dots) => {
             local.counters.retries_recognised += 1;
             dots

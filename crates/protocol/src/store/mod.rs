@@ -4,9 +4,11 @@
 //! travel in the same one. The store makes no difference between an owner's row and a hint.
 //!
 //! When the disk fails, the store closes: every call then gives [`StoreUnavailable`], until it is opened again.
+//! A read that would have to wait for the device gives the same, and `cold.rs` says what must follow.
 
 mod bulk;
 mod cache;
+mod cold;
 mod copy;
 mod decoded;
 mod layout;
@@ -21,12 +23,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cartwheel_causal::Row;
-use cartwheel_disk::{Batch, DiskError};
+use cartwheel_disk::{Batch, DiskError, FinishedRead, Read, Urgency};
 use cartwheel_ring::{Key, Layout, Member, Partition, Space};
 
 pub use self::bulk::StoredCarts;
+pub(crate) use self::cold::{Hold, read_all};
 pub use self::copy::StoredCopy;
 pub(crate) use self::parcel::{Cursor, LOAD_BYTES, Page, PageStart, Parcel};
+pub use self::recovery::{Recovered, Recovery};
 pub(crate) use self::staging::StoreUnavailable;
 pub(crate) use self::survey::{Description, Entry};
 pub(crate) use self::tree::{Digest, HashRange, Lens, Position, Print};
@@ -37,6 +41,7 @@ use self::{
     staging::WriteBuffer,
     tree::MerkleTrees,
 };
+use crate::Time;
 use crate::replica::Tenure;
 
 /// With this much waiting to be synced, the node turns writes away until its disk catches up.
@@ -52,6 +57,8 @@ pub(crate) struct Store {
     /// Damage was met, and may be of a kind that the disk's own checksums do not see.
     needs_audit: bool,
     rows_scanned: u64,
+    /// Through every life of the disk, so that no read is taken for a later one.
+    cold_reads: u64,
     /// The partitions below this have trees that an audit grew, and that are not on the disk yet.
     unstored_trees: u16,
 }
@@ -74,6 +81,7 @@ impl Store {
             generations: Generations::default(),
             needs_audit: false,
             rows_scanned: 0,
+            cold_reads: 0,
             unstored_trees: 0,
             layout,
         }
@@ -249,8 +257,42 @@ impl Store {
             .inspect(|error| self.needs_audit |= matches!(error, DiskError::Damaged(_)))
     }
 
-    pub fn cold_entry(&self, key: &Key) -> Option<Vec<u8>> {
-        self.cache.peek(key).is_none().then(|| layout::row(&self.layout, key).into())
+    pub fn forget_misses(&mut self) {
+        self.staging.cold.forget_misses();
+    }
+
+    pub fn hold_misses(&mut self, hold: &mut Hold, now: Time) {
+        self.staging.cold.hold_misses(hold, now);
+    }
+
+    pub fn take_read(&mut self) -> Option<Read> {
+        self.staging.cold.take_read(self.cold_reads).inspect(|_| self.cold_reads += 1)
+    }
+
+    pub fn read_finished(&mut self, read: FinishedRead) {
+        self.staging.read_finished(read);
+    }
+
+    pub fn drop_unheld_reads(&mut self) {
+        self.staging.cold.sweep();
+    }
+
+    /// Whether whoever misses now would be better served by another node.
+    pub fn is_slow(&self, now: Time) -> bool {
+        self.staging.cold.is_slow(now)
+    }
+
+    /// Whether one more step may wait for the device.
+    pub fn has_room_to_wait(&self, urgency: Urgency, now: Time) -> bool {
+        self.staging.cold.has_room(urgency, now)
+    }
+
+    pub fn cold_reads(&self) -> u64 {
+        self.cold_reads
+    }
+
+    pub fn held_reads(&self) -> usize {
+        self.staging.cold.len()
     }
 
     pub fn unsynced_bytes(&self) -> usize {

@@ -15,6 +15,11 @@ use super::{Digest, HashRange, Store, StoreUnavailable, layout};
 /// A page ends with the version that takes it to either of these.
 const PAGE_VERSIONS: usize = 1000;
 const PAGE_BYTES: usize = 2 << 20;
+/// After a cold value, so many more are asked for with it. Each may be a megabyte that the page has no room for.
+const VALUES_READ_AHEAD: usize = 7;
+/// What the rows in a cold range are taken to come to, in deciding how many more ranges to ask for with it.
+const LIKELY_ROW_BYTES: usize = 256;
+const LIKELY_RANGE_BYTES: usize = 2 << 10;
 
 /// Background transfers go in loads of about this size, each a millisecond or two of work.
 pub(crate) const LOAD_BYTES: usize = 48 << 10;
@@ -102,13 +107,17 @@ impl Store {
             return Ok(page);
         }
         let partition = self.layout.partition_of(key);
-        let row = self.decode(key, &page.row)?;
-        for dot in row.without(start.known_dead).live_dots(start.from) {
+        let row = self.decode(key, &page.row)?.without(start.known_dead);
+        for dot in row.live_dots(start.from) {
             if room == 0 || page.values.len() == PAGE_VERSIONS {
                 page.until = Some(dot);
                 break;
             }
-            let value = self.staging.get(&layout::value(partition, key, dot))?;
+            let value = self.staging.get(&layout::value(partition, key, dot)).inspect_err(|_| {
+                for later in row.live_dots(dot).skip(1).take(VALUES_READ_AHEAD) {
+                    _ = self.staging.get(&layout::value(partition, key, later));
+                }
+            })?;
             let value = value.ok_or_else(|| self.staging.damaged("a live version has no value"))?;
             room = room.saturating_sub(value.len());
             page.values.push((dot, value));
@@ -142,13 +151,14 @@ impl Store {
         most_bytes: usize,
     ) -> Result<(Vec<Parcel>, Option<Cursor>), StoreUnavailable> {
         let most_bytes = most_bytes.clamp(1, LOAD_BYTES);
-        let (mut parcels, mut bytes) = (Vec::new(), 0);
+        let most_bytes = most_bytes.clamp(1, LOAD_BYTES);
+        let mut load = Load::default();
         let start = resume.map(|bookmark| layout::row(&self.layout, &bookmark.key)).unwrap_or_default();
         for stretch in stretches {
             // One row more than fits, to serve as the bookmark.
-            let (mut found, mut planned) = (Vec::new(), bytes);
+            let (mut found, mut planned) = (Vec::new(), load.bytes);
             let from = layout::rows_from(partition, stretch.first().into()).max(start.clone());
-            self.scan_from(&from, partition, *stretch, |row| {
+            let scanned = self.scan_from(&from, partition, *stretch, |row| {
                 if !held.is_empty() && held.binary_search(&row.digest()).is_ok() {
                     return ControlFlow::Continue(());
                 }
@@ -156,25 +166,59 @@ impl Store {
                 planned += row.key.as_bytes().len() + row.encoded.len();
                 found.push((Parcel::bare(row.key, Bytes::copy_from_slice(row.encoded)), is_spare));
                 if is_spare { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-            })?;
+            });
+            if scanned.is_err() {
+                load.miss(if stretch.first() == stretch.last() {
+                    LIKELY_ROW_BYTES
+                } else {
+                    LIKELY_RANGE_BYTES
+                });
+                if load.bytes >= most_bytes {
+                    break;
+                }
+                continue;
+            }
 
             for (mut parcel, is_spare) in found {
                 let dot = resume.filter(|mark| mark.key == parcel.key).map_or(Dot::FIRST, |mark| mark.dot);
-                if is_spare || bytes >= most_bytes {
-                    return Ok((parcels, Some(Cursor { key: parcel.key, dot })));
+                if is_spare || load.bytes >= most_bytes {
+                    return load.finish(Some(Cursor { key: parcel.key, dot }));
                 }
                 let mut rest = None;
                 if is_paged(&parcel.key, &parcel.row) {
-                    (parcel, rest) = self.parcel(&parcel.key, dot)?;
+                    let Ok(paged) = self.parcel(&parcel.key, dot) else {
+                        load.miss(LIKELY_RANGE_BYTES);
+                        continue;
+                    };
+                    (parcel, rest) = paged;
                 }
                 let bookmark = rest.map(|dot| Cursor { key: parcel.key.clone(), dot });
-                bytes += parcel.bytes();
-                parcels.push(parcel);
+                load.bytes += parcel.bytes();
+                load.parcels.push(parcel);
                 if bookmark.is_some() {
-                    return Ok((parcels, bookmark));
+                    return load.finish(bookmark);
                 }
             }
         }
-        Ok((parcels, None))
+        load.finish(None)
+    }
+}
+
+/// A load being gathered. It goes on past what is cold, so that all of that is waited for together.
+#[derive(Default)]
+struct Load {
+    parcels: Vec<Parcel>,
+    bytes: usize,
+    has_missed: bool,
+}
+
+impl Load {
+    fn miss(&mut self, likely_bytes: usize) {
+        self.bytes += likely_bytes;
+        self.has_missed = true;
+    }
+
+    fn finish(self, rest: Option<Cursor>) -> Result<(Vec<Parcel>, Option<Cursor>), StoreUnavailable> {
+        if self.has_missed { Err(StoreUnavailable) } else { Ok((self.parcels, rest)) }
     }
 }

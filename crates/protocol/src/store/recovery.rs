@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cartwheel_causal::Row;
 use cartwheel_disk::Disk;
-use cartwheel_ring::{Key, Member, Members, Partition, Space};
+use cartwheel_ring::{Key, Layout, Member, Members, Partition, Space};
 
 use super::copy::with_values;
 use super::{Digest, Store, StoreUnavailable, layout};
@@ -23,10 +23,47 @@ pub(crate) struct Stored {
     pub rows_salvaged: u64,
 }
 
+/// The work of opening a disk. It reads every leaf, and after damage every row, so it is done away from the node.
+#[derive(Clone)]
+pub struct Recovery {
+    layout: Layout,
+    cache_bytes: usize,
+    needs_audit: bool,
+}
+
+/// A disk that is ready for its node. If it failed meanwhile, the node says so when it is given this.
+pub struct Recovered {
+    store: Box<Store>,
+    stored: Stored,
+}
+
+impl Recovery {
+    /// This waits for the device.
+    pub fn run(self, disk: Box<dyn Disk>) -> Recovered {
+        let mut store = Box::new(Store::new(self.layout, self.cache_bytes));
+        let is_salvaged = self.needs_audit || disk.is_salvaged();
+        let stored = store.open(disk, is_salvaged).unwrap_or_default();
+        store.staging.may_wait = false;
+        Recovered { store, stored }
+    }
+}
+
 impl Store {
-    pub fn open(&mut self, disk: Box<dyn Disk>) -> Result<Stored, StoreUnavailable> {
-        let is_salvaged = std::mem::take(&mut self.needs_audit) || disk.is_salvaged();
-        self.close();
+    pub fn recovery(&self, cache_bytes: usize) -> Recovery {
+        Recovery { layout: self.layout.clone(), cache_bytes, needs_audit: self.needs_audit }
+    }
+
+    /// Becomes the recovered store, and keeps only its counts.
+    pub fn adopt(&mut self, Recovered { store, stored }: Recovered) -> Stored {
+        let old = std::mem::replace(self, *store);
+        self.rows_scanned += old.rows_scanned;
+        self.cold_reads = old.cold_reads;
+        self.cache.hits += old.cache.hits;
+        self.cache.misses += old.cache.misses;
+        stored
+    }
+
+    fn open(&mut self, disk: Box<dyn Disk>, is_salvaged: bool) -> Result<Stored, StoreUnavailable> {
         self.staging.open(disk);
         let is_salvaged = is_salvaged || self.staging.get(layout::AUDITING)?.is_some();
         self.restore_generations()?;

@@ -3,13 +3,17 @@
 //! One batch is in flight while the next one fills, so a slow sync makes the batches larger and not
 //! the queue longer. Rewrites of one entry within a batch cost the disk a single write.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::{Bound, ControlFlow};
 
 use bytes::Bytes;
-use cartwheel_disk::{Batch, Disk, DiskError, Edit, Visitor};
+use cartwheel_disk::{Batch, Disk, DiskError, Edit, FinishedRead, TryError, Visitor};
 
-/// The disk has failed, and the node will be told why when the present event ends.
+use super::cold::ColdReads;
+
+/// A read was [cold](super::cold), or the disk has failed. In that case the node will be told why when the
+/// present event ends.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct StoreUnavailable;
 
@@ -31,6 +35,9 @@ impl Changes {
 pub(super) struct WriteBuffer {
     disk: Option<Box<dyn Disk>>,
     failure: Option<DiskError>,
+    /// Only while the store is being opened, which is not done on a running node's thread.
+    pub may_wait: bool,
+    pub cold: ColdReads,
     filling: Changes,
     in_flight: Option<Changes>,
     /// The number that the filling batch will have.
@@ -39,7 +46,7 @@ pub(super) struct WriteBuffer {
 
 impl WriteBuffer {
     pub fn open(&mut self, disk: Box<dyn Disk>) {
-        *self = Self { disk: Some(disk), ..Self::default() };
+        *self = Self { disk: Some(disk), may_wait: true, ..Self::default() };
     }
 
     pub fn close(&mut self) -> bool {
@@ -72,10 +79,17 @@ impl WriteBuffer {
     pub fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, StoreUnavailable> {
         let disk = self.disk()?;
         let staged = self.filling.entries.get(key).or_else(|| self.in_flight.as_ref()?.entries.get(key));
-        match staged {
-            Some(value) => Ok(value.clone()),
-            None => disk.get(key).map_err(|error| self.failed(error)),
+        if let Some(value) = staged.cloned().or_else(|| self.cold.entry(key)) {
+            return Ok(value);
         }
+        let stored = if self.may_wait { disk.get(key).map_err(TryError::Disk) } else { disk.try_get(key) };
+        stored.map_err(|error| match error {
+            TryError::Disk(error) => self.failed(error),
+            TryError::WouldWait => {
+                self.cold.miss_entry(key);
+                StoreUnavailable
+            }
+        })
     }
 
     /// Shows only the entries that are on the disk. That is enough for background work: whatever has been
@@ -87,18 +101,46 @@ impl WriteBuffer {
         until: &[u8],
         visit: &mut Visitor<'_>,
     ) -> Result<(), StoreUnavailable> {
+        let disk = self.disk.as_deref().filter(|_| self.failure.is_none()).ok_or(StoreUnavailable)?;
         let range = (Bound::Included(from), Bound::Excluded(until));
         let mut staged = [Some(&self.filling), self.in_flight.as_ref()]
             .map(|changes| changes.map(|changes| changes.entries.range::<[u8], _>(range).peekable()));
-        let scanned = self.disk()?.scan(from, until, &mut |key, stored| {
+        let mut visit_latest = |key: &[u8], stored: &[u8]| {
             let change = staged.iter_mut().flatten().find_map(|changes| {
                 while changes.next_if(|(changed, _)| changed[..] < *key).is_some() {}
                 changes.next_if(|(changed, _)| changed[..] == *key)
             });
             let latest = change.map_or(Some(stored), |(_, value)| value.as_deref());
             latest.map_or(ControlFlow::Continue(()), |value| visit(key, value))
-        });
-        scanned.map_err(|error| self.failed(error))
+        };
+        if self.may_wait {
+            return disk.scan(from, until, &mut visit_latest).map_err(|error| self.failed(error));
+        }
+
+        let mut rest = Cow::Borrowed(from);
+        let mut parts = 0;
+        while let Some(part) = self.cold.part(&rest, until) {
+            match part.scan(&mut visit_latest) {
+                ControlFlow::Continue(next) if **next < *until => rest = Cow::Owned(next.to_vec()),
+                _ => return Ok(()),
+            }
+            parts += 1;
+        }
+        disk.try_scan(&rest, until, &mut visit_latest).map_err(|error| match error {
+            TryError::Disk(error) => self.failed(error),
+            TryError::WouldWait => {
+                self.cold.miss_part(&rest, until, parts);
+                StoreUnavailable
+            }
+        })
+    }
+
+    pub fn read_finished(&mut self, FinishedRead { id, outcome }: FinishedRead) {
+        let Some(target) = self.cold.take_back(id) else { return };
+        match outcome {
+            Ok(entries) => self.cold.load(id, &target, entries),
+            Err(error) => _ = self.failed(error),
+        }
     }
 
     /// Visits every entry with one tag. `visit` gives `None` for an entry that makes no sense.
@@ -143,7 +185,8 @@ impl WriteBuffer {
     pub fn flush(&mut self) -> Batch {
         let changes = self.in_flight.insert(std::mem::take(&mut self.filling));
         self.number += 1;
-        let ranges = changes.dropped_ranges.drain(..).map(|(from, until)| Edit::DeleteRange { from, until });
+        let ranges =
+            changes.dropped_ranges.iter().cloned().map(|(from, until)| Edit::DeleteRange { from, until });
         let entries = changes.entries.iter().map(|(key, value)| match value {
             Some(value) => Edit::Put { key: key.clone(), value: value.clone() },
             None => Edit::Delete { key: key.clone() },
@@ -152,7 +195,9 @@ impl WriteBuffer {
     }
 
     pub fn synced(&mut self) -> Option<u64> {
-        self.in_flight.take().map(|_| self.number - 1)
+        let durable = self.in_flight.take()?;
+        self.cold.overlay(&durable.entries, &durable.dropped_ranges);
+        Some(self.number - 1)
     }
 
     pub fn awaited_batch(&self) -> Option<u64> {

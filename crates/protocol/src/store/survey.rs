@@ -159,21 +159,26 @@ impl Store {
     ) -> Result<Vec<Option<(Key, Digest)>>, StoreUnavailable> {
         let near = (ROWS_PER_SEEK << 32) / self.row_count(partition).max(1);
         let (mut covers, mut is_sound, mut next) = (vec![None; positions.len()], true, 0);
+        let mut all_scanned = Ok(());
         for group in positions.chunk_by(|a, b| b.0.checked_sub(a.0).is_some_and(|gap| u64::from(gap) <= near))
         {
-            self.scan(partition, HashRange::between(group[0].0, group[group.len() - 1].0), |row| {
-                let first = group.partition_point(|position| position.0 < row.position);
-                let count = group[first..].iter().take_while(|position| position.0 == row.position).count();
-                for (cover, outline) in covers.iter_mut().zip(outlines).skip(next + first).take(count) {
-                    match Row::decode(row.encoded) {
-                        Ok(own) if own.covers(outline) => *cover = Some((row.key.clone(), row.digest())),
-                        decoded => is_sound &= decoded.is_ok(),
+            let scanned =
+                self.scan(partition, HashRange::between(group[0].0, group[group.len() - 1].0), |row| {
+                    let first = group.partition_point(|position| position.0 < row.position);
+                    let count =
+                        group[first..].iter().take_while(|position| position.0 == row.position).count();
+                    for (cover, outline) in covers.iter_mut().zip(outlines).skip(next + first).take(count) {
+                        match Row::decode(row.encoded) {
+                            Ok(own) if own.covers(outline) => *cover = Some((row.key.clone(), row.digest())),
+                            decoded => is_sound &= decoded.is_ok(),
+                        }
                     }
-                }
-                ControlFlow::Continue(())
-            })?;
+                    ControlFlow::Continue(())
+                });
+            all_scanned = all_scanned.and(scanned);
             next += group.len();
         }
+        all_scanned?;
         if is_sound { Ok(covers) } else { Err(self.staging.damaged("a stored row cannot be decoded")) }
     }
 }

@@ -1,19 +1,18 @@
 //! A disk in memory, which takes every liberty that the [`Disk`] seam allows.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Bound;
-use std::rc::Rc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use cartwheel_disk::{Batch, Disk, DiskError, Edit, Visitor};
+use cartwheel_disk::{Batch, Disk, DiskError, Edit, TryError, Visitor};
 use fastrand::Rng;
 
 pub type Entries = BTreeMap<Bytes, Bytes>;
 
 /// Clones are handles to the same disk.
 #[derive(Clone, Default)]
-pub struct VirtualDisk(Rc<RefCell<State>>);
+pub struct VirtualDisk(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
@@ -32,11 +31,11 @@ enum InFlight {
 
 impl VirtualDisk {
     pub fn holding(entries: Entries, is_salvaged: bool) -> Self {
-        Self(Rc::new(RefCell::new(State { entries, is_salvaged, ..State::default() })))
+        Self(Arc::new(Mutex::new(State { entries, is_salvaged, ..State::default() })))
     }
 
     pub fn begin(&self, batch: Batch, shows_early: bool) {
-        let state = &mut *self.0.borrow_mut();
+        let state = &mut *self.state();
         assert!(state.in_flight.is_none(), "two batches are in flight");
         state.in_flight = Some(match shows_early {
             true => InFlight::Showing(apply(&mut state.entries, batch)),
@@ -45,12 +44,12 @@ impl VirtualDisk {
     }
 
     pub fn is_writing(&self) -> bool {
-        self.0.borrow().in_flight.is_some()
+        self.state().in_flight.is_some()
     }
 
     /// Ends the batch in flight: all of it is on disk, or none.
     pub fn end(&self, lands: bool) {
-        let state = &mut *self.0.borrow_mut();
+        let state = &mut *self.state();
         // The first batch after a salvage holds the node's repairs.
         state.is_salvaged &= !lands;
         match state.in_flight.take() {
@@ -62,7 +61,7 @@ impl VirtualDisk {
 
     /// What would survive a power cut now.
     pub fn synced(&self) -> Entries {
-        let state = self.0.borrow();
+        let state = self.state();
         let mut entries = state.entries.clone();
         if let Some(InFlight::Showing(replaced)) = &state.in_flight {
             undo(&mut entries, replaced);
@@ -80,19 +79,23 @@ impl VirtualDisk {
     }
 
     pub fn set_unreadable(&self, is_unreadable: bool) {
-        self.0.borrow_mut().is_unreadable = is_unreadable;
+        self.state().is_unreadable = is_unreadable;
     }
 
     /// Reads as the ledger does, whatever trouble the node is having.
     pub fn look<T>(&self, read: impl FnOnce(&dyn Disk) -> T) -> T {
-        let was_unreadable = std::mem::take(&mut self.0.borrow_mut().is_unreadable);
+        let was_unreadable = std::mem::take(&mut self.state().is_unreadable);
         let result = read(self);
         self.set_unreadable(was_unreadable);
         result
     }
 
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("a run ends at its first panic")
+    }
+
     fn check(&self) -> Result<(), DiskError> {
-        match self.0.borrow().is_unreadable {
+        match self.state().is_unreadable {
             true => Err(DiskError::Failed("simulated".into())),
             false => Ok(()),
         }
@@ -100,21 +103,29 @@ impl VirtualDisk {
 }
 
 impl Disk for VirtualDisk {
+    fn try_get(&self, key: &[u8]) -> Result<Option<Bytes>, TryError> {
+        Ok(self.get(key)?)
+    }
+
+    fn try_scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), TryError> {
+        Ok(self.scan(from, until, visit)?)
+    }
+
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         self.check()?;
-        Ok(self.0.borrow().entries.get(key).cloned())
+        Ok(self.state().entries.get(key).cloned())
     }
 
     fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), DiskError> {
         self.check()?;
-        let state = self.0.borrow();
+        let state = self.state();
         let entries = state.entries.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
         let _ = entries.take_while(|(key, _)| *key < until).try_for_each(|(key, value)| visit(key, value));
         Ok(())
     }
 
     fn is_salvaged(&self) -> bool {
-        self.0.borrow().is_salvaged
+        self.state().is_salvaged
     }
 }
 

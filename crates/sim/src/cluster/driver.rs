@@ -70,7 +70,8 @@ impl Cluster {
             }
             Event::Synced { mount } if mount == machine.mount => self.finish_batch(host),
             Event::Reopen { mount } if mount == machine.mount => self.reopen_disk(host),
-            Event::Tick | Event::Synced { .. } | Event::Reopen { .. } => {}
+            Event::Read { mount, read } if mount == machine.mount => self.finish_read(host, read),
+            Event::Tick | Event::Synced { .. } | Event::Read { .. } | Event::Reopen { .. } => {}
             Event::Free | Event::WindowSent { .. } => unreachable!("these are not for the node"),
         }
     }
@@ -103,6 +104,9 @@ impl Cluster {
             return result;
         }
 
+        while let Some(read) = self.node_mut(host).take_read() {
+            self.begin_read(host, read);
+        }
         if let Some(batch) = self.node_mut(host).take_batch() {
             self.begin_batch(host, batch);
         }
@@ -208,7 +212,8 @@ impl Cluster {
 
     fn reopen_disk(&mut self, host: Host) {
         trace!(self, "{} opens its disk again", self.name(host));
-        let disk = Box::new(self.machines[host].disk.clone());
+        let recovery = self.node_mut(host).recovery();
+        let disk = self.open_disk(host, |disk| recovery.run(disk));
         self.drive(host, |node, now| node.replace_disk(now, disk));
     }
 

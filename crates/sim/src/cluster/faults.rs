@@ -37,9 +37,9 @@ impl Cluster {
         let seeds: Vec<Host> =
             self.hosts().filter(|seed| self.standing(*seed).is_staying()).take(SEEDS).collect();
         let settings = self.settings(host, seeds.len());
+        let (seed, now) = (self.rng.u64(..), self.machines[host].clock.read(self.now));
+        let node = self.open_disk(host, |disk| Node::new(settings, disk, seed, now));
         let machine = &mut self.machines[host];
-        let disk = Box::new(machine.disk.clone());
-        let node = Node::new(settings, disk, self.rng.u64(..), machine.clock.read(self.now));
         machine.process = Some(Process { node, seeds, tick_at: None, pause: None, inbox: Inbox::default() });
         self.drive(host, |_, _| ());
     }
@@ -197,6 +197,7 @@ impl Cluster {
         machine.disk_speed = DiskSpeed::default();
         machine.is_full = false;
         machine.disk.set_unreadable(false);
+        let lingers = lingers.max(self.mend_reads(host));
         trace!(self, "{}'s DISK IS WELL", self.name(host));
         self.history.faults[fault].end = self.stamp() + lingers.as_nanos() as u64;
     }

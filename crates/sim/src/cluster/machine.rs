@@ -5,6 +5,7 @@ use std::time::Duration;
 use cartwheel_protocol::{Node, Time};
 use cartwheel_ring::Member;
 
+use super::cold_reads::Device;
 use super::disk::VirtualDisk;
 use super::inbox::Inbox;
 use super::transport::Route;
@@ -18,6 +19,7 @@ pub struct Machine {
     pub dc: usize,
     pub clock: Clock,
     pub disk: VirtualDisk,
+    pub device: Device,
     /// It lies beside the cluster file, so it outlasts the disk.
     pub has_founding_note: bool,
     pub disk_speed: DiskSpeed,

@@ -12,6 +12,7 @@ macro_rules! trace {
 mod agenda;
 mod availability;
 mod clients;
+mod cold_reads;
 mod disk;
 mod driver;
 mod faults;
@@ -64,6 +65,8 @@ pub struct Shape {
     /// Between data centers a and b, a and c, b and c.
     pub round_trips: [Duration; 3],
     pub cache_bytes: usize,
+    /// How many of a hundred reads that miss the cache have to go to the device.
+    pub percent_cold: u8,
     pub repair_interval: Duration,
     pub pacing: Pacing,
     /// Of a healthy machine.
@@ -86,6 +89,7 @@ impl Default for Shape {
             w: 2,
             round_trips: [12, 20, 28].map(millis),
             cache_bytes: 1 << 20,
+            percent_cold: 0,
             repair_interval: seconds(10),
             pacing: Pacing::default(),
             cpu: Cpu::default(),
@@ -101,6 +105,10 @@ enum Event {
     Tick,
     Synced {
         mount: u32,
+    },
+    Read {
+        mount: u32,
+        read: cold_reads::PendingRead,
     },
     Reopen {
         mount: u32,

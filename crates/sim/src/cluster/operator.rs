@@ -29,6 +29,7 @@ impl Cluster {
             dc,
             clock: Clock { ahead, rate: self.rng.u64(990..=1010) },
             disk: VirtualDisk::default(),
+            device: Default::default(),
             // Copied from a member, with the cluster file.
             has_founding_note: self.machines.iter().any(|machine| machine.has_founding_note),
             disk_speed: DiskSpeed::default(),

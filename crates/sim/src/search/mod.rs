@@ -99,6 +99,7 @@ fn any_shape(rng: &mut Rng) -> Shape {
         w,
         round_trips: pick(rng, &[[12, 20, 28], [12, 20, 28], [40, 60, 80], [1, 1, 2]]).map(millis),
         cache_bytes: pick(rng, &[0, 1 << 10, 1 << 20]),
+        percent_cold: pick(rng, &[0, 20, 50, 100]),
         repair_interval: seconds(pick(rng, &[2, 10])),
         cpu: Cpu {
             per_event: Duration::from_micros(pick(rng, &[0, 5, 50])),

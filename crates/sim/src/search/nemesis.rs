@@ -29,6 +29,8 @@ const FAULTS: &[Fault] = &[
     World::fail_reads,
     World::slow_disks,
     World::hang_disks,
+    World::slow_reads,
+    World::hang_reads,
     World::starve,
     World::delay_links,
     World::throttle_links,

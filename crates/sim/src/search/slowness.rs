@@ -69,6 +69,21 @@ impl World {
         }
     }
 
+    pub(super) fn slow_reads(&mut self, host: Host) {
+        let per_read = any_duration(&mut self.rng, millis(2), millis(500));
+        for host in self.with_company(host) {
+            self.cluster.slow_reads(host, per_read);
+            self.perhaps_later(move |cluster| cluster.mend_disk(host));
+        }
+    }
+
+    pub(super) fn hang_reads(&mut self, host: Host) {
+        for host in self.with_company(host) {
+            self.cluster.hang_reads(host);
+            self.perhaps_later(move |cluster| cluster.mend_disk(host));
+        }
+    }
+
     pub(super) fn starve(&mut self, host: Host) {
         let per_event = any_duration(&mut self.rng, Duration::from_micros(500), millis(16));
         self.cluster.starve(host, Cpu { per_event, per_kib: per_event / 8 });

@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
 use bytes::Bytes;
-use cartwheel_disk::{Batch, Disk, Edit};
+use cartwheel_disk::{Batch, Disk, Edit, TryError};
+use cartwheel_storage::Storage;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -15,6 +16,8 @@ use crate::fixture::*;
 enum Step {
     Commit(Vec<Edit>),
     Get(Bytes),
+    TryGet(Bytes),
+    TryScan { from: Bytes, until: Bytes },
     Scan { from: Bytes, until: Bytes, limit: usize },
     Restart,
 }
@@ -39,8 +42,60 @@ fn any_step() -> impl Strategy<Value = Step> {
         10 => vec(edit, 0..8).prop_map(Step::Commit),
         10 => any_bound().prop_map(Step::Get),
         10 => (any_bound(), any_bound(), 1..40_usize).prop_map(|(from, until, limit)| Step::Scan { from, until, limit }),
+        10 => any_bound().prop_map(Step::TryGet),
+        10 => (any_bound(), any_bound()).prop_map(|(from, until)| Step::TryScan { from, until }),
         1 => Just(Step::Restart),
     ]
+}
+
+/// Panics at a wrong answer.
+fn is_in_memory(storage: &Storage, expected: &Entries, key: &Bytes) -> bool {
+    match storage.try_get(key) {
+        Err(TryError::WouldWait) => return false,
+        value => assert_eq!(value.unwrap().as_ref(), expected.get(key)),
+    }
+    true
+}
+
+/// Panics if the scan shows anything but the start of the range, or ends early without saying so.
+fn is_range_in_memory(storage: &Storage, expected: &Entries, from: &Bytes, until: &Bytes) -> bool {
+    let mut rest = expected.range(from.clone()..).take_while(|(key, _)| *key < until);
+    let scanned = storage.try_scan(from, until, &mut |key, value| {
+        assert_eq!(Some((key, value)), rest.next().map(|(key, value)| (&key[..], &value[..])));
+        ControlFlow::Continue(())
+    });
+    match scanned {
+        Err(TryError::WouldWait) => return false,
+        scanned => scanned.unwrap(),
+    }
+    assert_eq!(rest.next(), None);
+    true
+}
+
+/// The danger is a newer table that is cold over an older one that is not.
+#[test]
+fn a_read_that_may_not_wait_is_right_or_says_that_it_would() {
+    let mut node = Node::new();
+    let even = |numbers: std::ops::Range<u32>| numbers.map(|number| 2 * number);
+    node.table_of(rows(even(0..2000), 0));
+    node.table_of(rows(even(500..1000), 1));
+    node.table_of(Batch { edits: even(900..1100).map(|number| Edit::Delete { key: key(number) }).collect() });
+    node.table_of(Batch { edits: vec![Edit::DeleteRange { from: key(3000), until: key(3200) }] });
+    let storage = node.open();
+    let in_memory = |numbers: &mut dyn Iterator<Item = u32>| {
+        numbers.filter(|number| is_in_memory(&storage, &node.expected, &key(*number))).count()
+    };
+    assert!(in_memory(&mut even(0..2000)) < 1000);
+    assert!(!is_range_in_memory(&storage, &node.expected, &key(0), &key(4000)));
+
+    for number in (0..4000).step_by(151) {
+        storage.get(&key(number)).unwrap();
+        in_memory(&mut (0..4000));
+        is_range_in_memory(&storage, &node.expected, &key(number), &key(number + 300));
+    }
+    assert!(in_memory(&mut even(0..2000).map(|number| number + 1)) > 1900, "filters answer for absent keys");
+    everything(&storage).unwrap();
+    assert!(is_range_in_memory(&storage, &node.expected, &key(0), &key(4000)));
 }
 
 proptest! {
@@ -64,6 +119,8 @@ proptest! {
                     let expected = node.expected.range(from..).take_while(|(key, _)| **key < until).take(limit);
                     assert_eq!(found, Vec::from_iter(expected.map(|(key, value)| (key.to_vec(), value.to_vec()))));
                 }
+                Step::TryGet(key) => _ = is_in_memory(&storage, &node.expected, &key),
+                Step::TryScan { from, until } => _ = is_range_in_memory(&storage, &node.expected, &from, &until),
                 Step::Restart => storage.reopen().unwrap(),
             }
         }
@@ -125,7 +182,6 @@ fn imported_tables_lie_under_later_commits_and_survive_a_salvage() {
         node.expected.extend(entries);
     }
     node.commit(&storage, rows(400..600, 1));
-    storage.read_ahead(&[key(0)..key(100), key(9)..key(0)], 1 << 20).unwrap();
     assert_eq!(everything(&storage).unwrap(), node.expected);
     drop(storage);
     node.open();

@@ -111,7 +111,8 @@ impl Leasing {
     }
 
     fn next_issuer(&self, local: &Local, key: &Key) -> NodeId {
-        let is_open = |node: &NodeId| !self.tried.contains(node) && !local.is_suspect(*node);
+        let is_slow = |node: NodeId| local.is_suspect(node) || (node == local.me && local.has_slow_disk());
+        let is_open = |node: &NodeId| !self.tried.contains(node) && !is_slow(*node);
         let owners = local.owners_of(key);
         let owner = || owners.iter().copied().filter(is_open).min_by_key(|owner| local.remoteness(*owner));
         let fallback = || {
