@@ -90,6 +90,10 @@ counters! {
     repairs,
     /// Syncs given up because the peer fell silent or restarted
     syncs_abandoned,
+    /// Markers sent to learn whether a late background request was lost
+    markers_sent,
+    /// Background requests sent again because a marker proved them lost
+    background_requests_lost,
     /// Partitions that began to vote after syncing with enough other owners
     caught_up_from_owners,
     /// Partitions that began to vote after syncing with every member

@@ -14,6 +14,7 @@
 //! - `store`: rows and their Merkle trees, laid out on a disk.
 
 mod background;
+mod backoff;
 mod coordinator;
 mod counters;
 mod local;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cartwheel_causal::Row;
 use cartwheel_ring::{Key, Member, NodeId, Owners, Partition, Phase};
 
-use crate::background::{Links, Pacer};
+use crate::background::{Links, Markers, Pacer};
 use crate::coordinator::HedgeBudget;
 use crate::membership::{FailureDetector, View};
 use crate::message::{Body, Id};
@@ -53,6 +53,7 @@ pub(crate) struct Local {
     pub issuer: Issuer,
     pub pacer: Pacer,
     pub links: Links,
+    pub markers: Markers,
     pub hedges: HedgeBudget,
     pub counters: Counters,
     pub rng: fastrand::Rng,
@@ -86,6 +87,7 @@ impl Local {
             issuer: Issuer::default(),
             pacer: Pacer::new(settings.pacing, now),
             links: Links::new(dc, layout.datacenters.len()),
+            markers: Markers::default(),
             hedges: HedgeBudget::default(),
             counters: Counters::default(),
             outputs: VecDeque::new(),
@@ -147,6 +149,7 @@ impl Local {
             self.store.put_member(record);
             if record.phase.is_gone() {
                 self.liveness.forget(record.id());
+                self.markers.forget(record.id());
             }
         }
         if !news.is_empty() && self.store.is_open() {

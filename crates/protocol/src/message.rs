@@ -72,6 +72,8 @@ impl Message {
             Body::Background(RepairMessage::Hand { step: HandoffStep::Offer { .. }, .. }) => "offer",
             Body::Background(RepairMessage::Hand { step: HandoffStep::Give(_), .. }) => "give",
             Body::Background(RepairMessage::Handed { .. }) => "handed",
+            Body::Background(RepairMessage::Marker { .. }) => "marker",
+            Body::Background(RepairMessage::Echo { .. }) => "echo",
         }
     }
 }
@@ -372,13 +374,27 @@ pub(crate) enum RepairMessage {
         partition: Partition,
         verdict: Verdict,
     },
+    /// "Echo this behind every reply that you owe me." `run` and `sent` are the sender's own.
+    Marker {
+        run: Id,
+        sent: Time,
+    },
+    Echo {
+        run: Id,
+        sent: Time,
+        has_disk: bool,
+    },
 }
 
 impl RepairMessage {
     pub fn is_reply(&self) -> bool {
         matches!(
             self,
-            Self::Compared { .. } | Self::Described { .. } | Self::Fetched { .. } | Self::Handed { .. }
+            Self::Compared { .. }
+                | Self::Described { .. }
+                | Self::Fetched { .. }
+                | Self::Handed { .. }
+                | Self::Echo { .. }
         )
     }
 }

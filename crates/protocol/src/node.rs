@@ -9,7 +9,7 @@ use crate::background::Background;
 use crate::coordinator::Coordinator;
 use crate::local::{Local, ReplyTo};
 use crate::membership::{Gossip, RollCall};
-use crate::message::Body;
+use crate::message::{Body, RepairMessage};
 use crate::parked::{Parked, Waiting};
 use crate::pause::PauseDetector;
 use crate::replica::{self, Replica};
@@ -257,6 +257,12 @@ impl Node {
 
     /// Serves a request that has just come, or parks it if it has to wait for the device and there is room.
     fn admit(&mut self, mut request: Waiting) {
+        // An echo would say that the requests before the marker were lost. The peer will send another.
+        if let Body::Background(RepairMessage::Marker { .. }) = request.body
+            && self.parked.has_background_from(request.from.node)
+        {
+            return;
+        }
         if self.serve(&mut request).is_ok() {
             return;
         }
@@ -286,7 +292,7 @@ impl Node {
         if hold.is_waiting() {
             return outcome;
         }
-        // A peer's background request simply times out.
+        // The peer learns what became of a background request from its next marker.
         if let (Err(StoreUnavailable), Body::Request(request)) = (outcome, body) {
             replica::decline(&mut self.local, *from, request);
         }

@@ -1,6 +1,7 @@
 //! Requests that are waiting for the device. To their senders they have only been delayed.
 
 use cartwheel_disk::Urgency;
+use cartwheel_ring::NodeId;
 
 use crate::local::ReplyTo;
 use crate::message::Body;
@@ -62,6 +63,10 @@ impl Parked {
             }
         }
         ready
+    }
+
+    pub fn has_background_from(&self, peer: NodeId) -> bool {
+        self.lines[Urgency::Background as usize].requests.iter().any(|place| place.request.from.node == peer)
     }
 
     pub fn len(&self) -> usize {

@@ -133,6 +133,30 @@ pub(crate) mod read {
     pub const DEGRADE_AFTER: Duration = millis(1000);
 }
 
+/// Background work's. None of them makes anything start over.
+pub(crate) mod background {
+    use super::{Duration, detector, is_rising, millis};
+    use crate::backoff::Backoff;
+
+    /// When a request is overdue, at the soonest, by how often it has been lost.
+    pub const OVERDUE: Backoff = Backoff { first: millis(600), doublings: 3 };
+    /// Between the markers to one peer.
+    pub const MARKERS: Backoff = Backoff { first: millis(300), doublings: 4 };
+    /// Other work no longer waits for a request whose peer has answered none for this long.
+    pub const STALLED_AFTER: Duration = millis(8000);
+    /// Work with a peer that has not even answered a ping for this long is dropped, to free its memory.
+    pub const GIVE_UP_SILENCE: Duration = millis(30_000);
+
+    /// Before an owner that had no credit for a handoff is asked again: every request repeats its hashes.
+    pub const BUSY: Backoff = Backoff { first: millis(100), doublings: 4 };
+    /// A partition is left alone for the first of these after a handoff, and an owner after it was not ready for one.
+    /// An owner that is moving in may not be for hours.
+    pub const REST: Backoff = Backoff { first: millis(300), doublings: 3 };
+
+    const _: () =
+        assert!(is_rising(&[detector::LONG_SILENCE, OVERDUE.first, STALLED_AFTER, GIVE_UP_SILENCE]));
+}
+
 /// The failure detector's.
 pub(crate) mod detector {
     use super::{Duration, is_rising, millis};

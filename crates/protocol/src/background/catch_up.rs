@@ -103,7 +103,7 @@ impl CatchUp {
         let (mut wanted, none) = (BTreeMap::<NodeId, Vec<Partition>>::new(), Progress::default());
         for &partition in local.standings.catching_up() {
             let progress = self.progress.get(&partition).unwrap_or(&none);
-            let (mut peers, needs_census) = self.sources(local, partition, progress);
+            let (mut peers, needs_census) = self.sources(local, syncs, partition, progress);
             peers.retain(|peer| is_free(*peer));
             if needs_census && may_take_census {
                 peers.extend(
@@ -134,7 +134,7 @@ impl CatchUp {
             .view
             .present()
             .iter()
-            .map(|node| *node == local.me || self.is_absent(local, *node))
+            .map(|node| *node == local.me || self.is_absent(local, syncs, *node))
             .collect();
         for (&partition, progress) in &self.progress {
             let has_all_others =
@@ -145,18 +145,26 @@ impl CatchUp {
         }
     }
 
-    /// A node whose disk has failed replies to pings, so it is no suspect, but no sync with it ends.
-    fn is_absent(&self, local: &Local, node: NodeId) -> bool {
-        local.is_suspect(node) || self.asked.get(&node).is_some_and(|(_, times)| *times > 1)
+    /// A node whose disk has failed or hangs replies to pings, so it is no suspect, but no sync with it ends.
+    fn is_absent(&self, local: &Local, syncs: &Syncs, node: NodeId) -> bool {
+        local.is_suspect(node)
+            || syncs.is_stalled(node)
+            || self.asked.get(&node).is_some_and(|(_, times)| *times > 1)
     }
 
     /// The peers that a partition should sync with next, and whether they have been found not to suffice.
-    fn sources(&self, local: &Local, partition: Partition, progress: &Progress) -> (Vec<NodeId>, bool) {
+    fn sources(
+        &self,
+        local: &Local,
+        syncs: &Syncs,
+        partition: Partition,
+        progress: &Progress,
+    ) -> (Vec<NodeId>, bool) {
         let mut peers = Vec::new();
         if local.standings.of(partition).tenure != Tenure::MovedIn {
             peers.extend(local.neighbours().filter(|node| !progress.has_node(local, *node)));
         }
-        if peers.iter().any(|node| !self.is_absent(local, *node))
+        if peers.iter().any(|node| !self.is_absent(local, syncs, *node))
             || has_enough_owners(local, partition, progress)
         {
             return (peers, false);
@@ -166,7 +174,7 @@ impl CatchUp {
         // With an owner absent no census can end in a vote, but a partial one can still end in answers.
         let is_partial_enough = progress.has_only_empty_owners(local, partition);
         let needs_census = owners.iter().all(|owner| {
-            progress.has_node(local, *owner) || is_partial_enough && self.is_absent(local, *owner)
+            progress.has_node(local, *owner) || is_partial_enough && self.is_absent(local, syncs, *owner)
         });
         peers.extend(owners);
         (peers, needs_census)

@@ -10,7 +10,7 @@ use cartwheel_ring::{NodeId, Partition};
 
 use super::links;
 use super::pacer::cost;
-use super::retry::{Retry, likely_reply_bytes};
+use super::pending_request::{PendingRequest, likely_reply_bytes};
 use super::serve::{MAX_NAMED, MAX_SCANNED};
 use crate::Traffic;
 use crate::local::Local;
@@ -42,7 +42,7 @@ pub(super) struct Descent {
     /// What is being fetched, sorted, and how far that has got.
     fetching: (Vec<Wanted>, Option<Cursor>),
     /// With the credit set aside for it.
-    waiting: Option<(Retry, i64)>,
+    waiting: Option<(PendingRequest, i64)>,
     /// The credit for the last scans, which is set aside for the next.
     scan_cost: i64,
     /// What is left of the last reply, because this node's own rows were cold.
@@ -113,6 +113,10 @@ impl Descent {
         }
     }
 
+    pub fn is_stalled(&self, local: &Local) -> bool {
+        self.waiting.as_ref().is_some_and(|(pending, _)| pending.is_stalled(local))
+    }
+
     pub fn can_resume(&self) -> bool {
         self.hold.is_ready()
     }
@@ -125,8 +129,8 @@ impl Descent {
         if taken_in.is_err() {
             return Step::UnderWay;
         }
-        if let Some((retry, _)) = &mut self.waiting {
-            return if retry.keep_trying(local) { Step::UnderWay } else { Step::Abandoned };
+        if let Some((pending, _)) = &mut self.waiting {
+            return if pending.advance(local).is_ok() { Step::UnderWay } else { Step::Abandoned };
         }
         let (peer, partition, lens) = (self.peer, self.partition, self.lens);
         for stretches in std::mem::take(&mut self.to_nudge).chunks(STRETCHES_PER_REQUEST) {
@@ -156,13 +160,13 @@ impl Descent {
         let held = wanted.iter().flat_map(|wanted| &wanted.held).copied().collect();
         let mut stretches: Vec<_> = wanted.iter().map(|wanted| wanted.stretch).collect();
         stretches.dedup_by(|next, last| last.absorb(*next));
-        let retry = if stretches.is_empty() {
+        let pending = if stretches.is_empty() {
             let branches = take_last(&mut self.to_describe, BRANCHES_PER_REQUEST);
             local.pacer.spend(self.scan_cost);
-            Retry::send(local, peer, |id| RepairMessage::Describe { id, partition, lens, branches })
+            PendingRequest::send(local, peer, |id| RepairMessage::Describe { id, partition, lens, branches })
         } else {
             let most_bytes = local.links.largest_load(local.view.dc_of(peer));
-            Retry::send(local, peer, |id| RepairMessage::Fetch {
+            PendingRequest::send(local, peer, |id| RepairMessage::Fetch {
                 id,
                 partition,
                 stretches,
@@ -171,9 +175,9 @@ impl Descent {
                 most_bytes,
             })
         };
-        let set_aside = likely_reply_bytes(retry.request());
+        let set_aside = likely_reply_bytes(pending.request());
         local.pacer.spend(set_aside);
-        self.waiting = Some((retry, set_aside));
+        self.waiting = Some((pending, set_aside));
         Step::UnderWay
     }
 
@@ -182,15 +186,16 @@ impl Descent {
         else {
             return Step::UnderWay;
         };
-        let Some((mut retry, set_aside)) = self.waiting.take_if(|(retry, _)| retry.is_answered_by(from, id))
+        let Some((mut pending, set_aside)) =
+            self.waiting.take_if(|(pending, _)| pending.is_answered_by(from, id))
         else {
             return Step::UnderWay;
         };
-        retry.answered(local);
+        pending.answered(local);
         if self.run.is_some_and(|began| began != run) {
             return Step::Abandoned;
         }
-        match (retry.request(), reply) {
+        match (pending.request(), reply) {
             (
                 RepairMessage::Describe { branches, .. },
                 RepairMessage::Described { descriptions, scanned, .. },

@@ -15,7 +15,6 @@
 //! When every owner has the chunk on disk, its rows are released, except any that has changed meanwhile.
 
 use std::ops::{ControlFlow, Range};
-use std::time::Duration;
 
 use bytes::Bytes;
 use cartwheel_causal::Outlines;
@@ -23,25 +22,22 @@ use cartwheel_disk::Urgency;
 use cartwheel_ring::{Key, Layout, NodeId, Owners, Partition};
 
 use super::pacer::cost;
-use super::retry::Retry;
+use super::pending_request::PendingRequest;
 use crate::local::Local;
 use crate::message::{HandoffStep, Id, RepairMessage, Verdict};
 use crate::replica::Tenure;
 use crate::store::{Cursor, Digest, HashRange, Hold, Parcel, Position, StoreUnavailable, read_all};
-use crate::time::millis;
+use crate::timing::background::BUSY;
 
 const CHUNK_ROWS: usize = 256;
 const CHUNK_BYTES: usize = 48 << 10;
 pub(super) const ROWS_PER_SURVEYED_STRETCH: usize = 16;
-/// An owner without credit is asked again after this, doubled each time: every request repeats its hashes.
-const BUSY_PAUSE: Duration = millis(100);
-const MAX_DOUBLINGS: u32 = 4;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Step {
     UnderWay,
     Finished,
-    /// This owner is silent or not ready.
+    /// This owner is gone or not ready.
     Blocked(NodeId),
 }
 
@@ -73,7 +69,7 @@ enum Stage {
 struct Recipient {
     node: NodeId,
     stage: Stage,
-    retry: Option<Retry>,
+    pending: Option<PendingRequest>,
     /// How often it has been busy lately.
     doublings: u32,
 }
@@ -92,7 +88,7 @@ pub(super) struct Handoff {
 impl Handoff {
     /// Nothing is released unless `recipients` are all the owners.
     pub fn new(local: &mut Local, partition: Partition, recipients: &[NodeId]) -> Self {
-        let recipient = |&node: &NodeId| Recipient { node, stage: Stage::Done, retry: None, doublings: 0 };
+        let recipient = |&node: &NodeId| Recipient { node, stage: Stage::Done, pending: None, doublings: 0 };
         let mut handoff = Self {
             partition,
             owners: local.view.ring().owners(partition),
@@ -110,13 +106,28 @@ impl Handoff {
         handoff
     }
 
+    pub fn partition(&self) -> Partition {
+        self.partition
+    }
+
+    /// The recipients whose requests are stalled.
+    pub fn stalled_on(&self, local: &Local) -> impl Iterator<Item = NodeId> {
+        let is_stalled =
+            |recipient: &&Recipient| recipient.pending.as_ref().is_some_and(|it| it.is_stalled(local));
+        self.recipients.iter().filter(is_stalled).map(|recipient| recipient.node)
+    }
+
+    pub fn awaits(&self, from: NodeId, id: Id) -> bool {
+        self.recipients.iter().flat_map(|recipient| &recipient.pending).any(|it| it.is_answered_by(from, id))
+    }
+
     pub fn recipients(&self) -> impl Iterator<Item = NodeId> {
         self.recipients.iter().map(|recipient| recipient.node)
     }
 
     pub fn tick(&mut self, local: &mut Local) -> Result<Step, StoreUnavailable> {
-        for Recipient { node, retry, .. } in &mut self.recipients {
-            if retry.as_mut().is_some_and(|retry| !retry.keep_trying(local)) {
+        for Recipient { node, pending, .. } in &mut self.recipients {
+            if pending.as_mut().is_some_and(|pending| pending.advance(local).is_err()) {
                 return Ok(Step::Blocked(*node));
             }
         }
@@ -135,18 +146,18 @@ impl Handoff {
         verdict: Verdict,
     ) -> Result<Step, StoreUnavailable> {
         let is_awaited = |recipient: &Recipient| {
-            recipient.retry.as_ref().is_some_and(|retry| retry.is_answered_by(from, id))
+            recipient.pending.as_ref().is_some_and(|pending| pending.is_answered_by(from, id))
         };
         let Some(index) = self.recipients.iter().position(is_awaited) else { return Ok(Step::UnderWay) };
-        let Recipient { stage, retry, doublings, .. } = &mut self.recipients[index];
-        retry.iter_mut().for_each(|retry| retry.answered(local));
+        let Recipient { stage, pending, doublings, .. } = &mut self.recipients[index];
+        pending.iter_mut().for_each(|pending| pending.answered(local));
         if let Verdict::Busy = verdict {
-            let pause = (BUSY_PAUSE * (1 << *doublings)).mul_f64(0.5 + local.rng.f64());
-            *doublings = MAX_DOUBLINGS.min(*doublings + 1);
-            retry.iter_mut().for_each(|retry| retry.postpone(local.now + pause));
+            let pause = BUSY.pause(*doublings).mul_f64(0.5 + local.rng.f64());
+            *doublings = BUSY.doublings.min(*doublings + 1);
+            pending.iter_mut().for_each(|pending| pending.postpone(local.now + pause));
             return Ok(Step::UnderWay);
         }
-        *retry = None;
+        *pending = None;
         match (std::mem::replace(stage, Stage::Done), verdict) {
             (Stage::Surveying, Verdict::Differs(stretches, rows)) => self.differs(index, &stretches, rows),
             (Stage::Offering(rows), Verdict::Lacks { lacking, keys, covers }) => {
@@ -312,7 +323,7 @@ impl Handoff {
     fn send(&mut self, local: &mut Local, index: usize, stage: Stage, step: HandoffStep) {
         let (partition, owners, recipient) =
             (self.partition, self.owners.digest(), &mut self.recipients[index]);
-        recipient.retry = Some(Retry::send(local, recipient.node, |id| RepairMessage::Hand {
+        recipient.pending = Some(PendingRequest::send(local, recipient.node, |id| RepairMessage::Hand {
             id,
             partition,
             owners,

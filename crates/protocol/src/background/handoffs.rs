@@ -5,7 +5,10 @@
 //! those partitions and hands off each one whose owners are all back. If some owner that was away returns
 //! while another stays away, it gets the rows without waiting, and nothing is released. So, now and then,
 //! do the owners that never seemed to be away, since the coordinator may have been the only one to miss them.
+//!
+//! A handoff that is stalled on one owner goes on waiting for it. Meanwhile that owner counts as away.
 
+use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::time::Duration;
 
@@ -17,15 +20,14 @@ use crate::local::Local;
 use crate::message::{Id, Verdict};
 use crate::store::Digest;
 use crate::time::millis;
+use crate::timing::background::REST;
 use crate::{Map, Time};
 
+/// Not counting those that are stalled, and counting them.
 const MAX_HANDOFFS: usize = 32;
+const MAX_HANDOFFS_IN_ALL: usize = 8 * MAX_HANDOFFS;
 /// How many partitions are looked at in one beat, so that a long outage costs little.
 const CONSIDERED_PER_BEAT: usize = 1024;
-/// A partition is left alone for this long after a pass, and an owner after it blocked one. An owner that is moving
-/// in may block them for hours, so its rest doubles a few times.
-const REST: Duration = millis(300);
-const MAX_DOUBLINGS: u32 = 3;
 /// Rows that cannot be released are offered again after this long for each of them, within these limits.
 const REOFFER_PER_ROW: Duration = millis(20);
 const SOONEST_REOFFER: Duration = Duration::from_secs(10);
@@ -42,10 +44,11 @@ struct Stray {
 pub(super) struct Handoffs {
     /// The member list that the handoffs under way began with.
     members: Digest,
-    under_way: Map<Partition, Handoff>,
+    under_way: Vec<Handoff>,
     strays: Map<Partition, Stray>,
     /// Until when each is left alone, and how often that has been doubled.
     blocked: Map<NodeId, (Time, u32)>,
+    stalled_owners: BTreeSet<NodeId>,
     last_considered: Option<Partition>,
     considerations_left: usize,
     offered_to_all: Time,
@@ -72,7 +75,7 @@ impl Handoffs {
     }
 
     pub fn beat(&mut self, local: &mut Local) {
-        self.blocked.retain(|_, (until, _)| local.now < *until + 2 * REST);
+        self.blocked.retain(|_, (until, _)| local.now < *until + 2 * REST.first);
         self.considerations_left = CONSIDERED_PER_BEAT.min(local.standings.strays().len());
         if local.standings.strays().is_empty() {
             (self.strays, self.offered_to_all) = (Map::default(), local.now);
@@ -89,16 +92,16 @@ impl Handoffs {
     pub fn tick(&mut self, local: &mut Local) {
         self.follow_ring(local);
         self.start_more(local);
-        let tick =
-            |(partition, handoff): (&Partition, &mut Handoff)| Some((*partition, handoff.tick(local).ok()?));
-        let steps: Vec<_> = self.under_way.iter_mut().filter_map(tick).collect();
-        for (partition, step) in steps {
-            self.stepped(local, partition, step);
+        // From the end, because a handoff that is over is removed.
+        for index in (0..self.under_way.len()).rev() {
+            if let Ok(step) = self.under_way[index].tick(local) {
+                self.stepped(local, index, step);
+            }
         }
     }
 
     pub fn resume(&mut self, local: &mut Local) {
-        if self.under_way.values().any(Handoff::can_resume) {
+        if self.under_way.iter().any(Handoff::can_resume) {
             self.tick(local);
         }
     }
@@ -112,10 +115,11 @@ impl Handoffs {
         verdict: Verdict,
     ) {
         self.follow_ring(local);
-        if let Some(Ok(step)) =
-            self.under_way.get_mut(&partition).map(|handoff| handoff.handed(local, from, id, verdict))
+        let is_for = |handoff: &Handoff| handoff.partition() == partition && handoff.awaits(from, id);
+        if let Some(index) = self.under_way.iter().position(is_for)
+            && let Ok(step) = self.under_way[index].handed(local, from, id, verdict)
         {
-            self.stepped(local, partition, step);
+            self.stepped(local, index, step);
         }
     }
 
@@ -127,19 +131,19 @@ impl Handoffs {
         }
     }
 
-    fn stepped(&mut self, local: &Local, partition: Partition, step: Step) {
+    fn stepped(&mut self, local: &Local, index: usize, step: Step) {
         if step == Step::UnderWay {
             return;
         }
-        let Some(handoff) = self.under_way.remove(&partition) else { return };
-        let stray = self.strays.entry(partition).or_default();
-        stray.rests_until = local.now + REST;
+        let handoff = self.under_way.swap_remove(index);
+        let stray = self.strays.entry(handoff.partition()).or_default();
+        stray.rests_until = local.now + REST.first;
         match step {
             Step::Blocked(owner) => {
                 let (until, doublings) = self.blocked.entry(owner).or_default();
                 if *until <= local.now {
-                    (*until, *doublings) =
-                        (local.now + REST * (1 << *doublings), MAX_DOUBLINGS.min(*doublings + 1));
+                    *until = local.now + REST.pause(*doublings);
+                    *doublings = doublings.saturating_add(1);
                 }
             }
             _ => stray.missed.retain(|owner| handoff.recipients().all(|recipient| recipient != *owner)),
@@ -147,15 +151,24 @@ impl Handoffs {
     }
 
     fn start_more(&mut self, local: &mut Local) {
-        while self.under_way.len() < MAX_HANDOFFS && self.considerations_left > 0 {
+        if self.considerations_left == 0 {
+            return;
+        }
+        self.stalled_owners = self.under_way.iter().flat_map(|handoff| handoff.stalled_on(local)).collect();
+        let is_moving = |handoff: &&Handoff| handoff.stalled_on(local).next().is_none();
+        let mut moving: Vec<_> = self.under_way.iter().filter(is_moving).map(Handoff::partition).collect();
+        while moving.len() < MAX_HANDOFFS
+            && self.under_way.len() < MAX_HANDOFFS_IN_ALL
+            && self.considerations_left > 0
+        {
             self.considerations_left -= 1;
             let (strays, after) =
                 (local.standings.strays(), self.last_considered.map_or(Bound::Unbounded, Bound::Excluded));
             self.last_considered = strays.range((after, Bound::Unbounded)).next().or(strays.first()).copied();
-            if let Some(partition) =
-                self.last_considered.filter(|partition| !self.under_way.contains_key(partition))
-            {
+            if let Some(partition) = self.last_considered.filter(|partition| !moving.contains(partition)) {
+                let before = self.under_way.len();
                 self.consider(local, partition);
+                moving.extend((self.under_way.len() > before).then_some(partition));
             }
         }
     }
@@ -165,7 +178,9 @@ impl Handoffs {
             (local.view.ring().owners(partition), self.strays.entry(partition).or_default());
         let is_blocked =
             |owner: &NodeId| self.blocked.get(owner).is_some_and(|(until, _)| local.now < *until);
-        let is_away = |owner: &NodeId| local.is_suspect(*owner) || is_blocked(owner);
+        let is_away = |owner: &NodeId| {
+            local.is_suspect(*owner) || is_blocked(owner) || self.stalled_owners.contains(owner)
+        };
         stray.missed.retain(|owner| owners.contains(owner));
         let returned: SmallVec<[NodeId; 2]> =
             stray.missed.iter().copied().filter(|owner| !is_away(owner)).collect();
@@ -180,7 +195,7 @@ impl Handoffs {
         let recipients = if are_all_here { &owners[..] } else { &returned[..] };
         if local.now >= stray.rests_until && !recipients.is_empty() {
             local.counters.partial_handoffs += u64::from(!are_all_here);
-            self.under_way.insert(partition, Handoff::new(local, partition, recipients));
+            self.under_way.push(Handoff::new(local, partition, recipients));
         }
     }
 }

@@ -11,15 +11,16 @@ mod descent;
 mod handoff;
 mod handoffs;
 mod links;
+mod markers;
 mod pacer;
+mod pending_request;
 mod repair;
-mod retry;
 mod serve;
 mod steps;
 mod syncs;
 
 use self::{catch_up::CatchUp, handoffs::Handoffs, repair::Repair, syncs::Syncs};
-pub(crate) use self::{links::Links, pacer::Pacer, steps::Steps};
+pub(crate) use self::{links::Links, markers::Markers, pacer::Pacer, steps::Steps};
 use cartwheel_ring::NodeId;
 
 use crate::local::{Local, ReplyTo};
@@ -73,6 +74,10 @@ impl Background {
         request: &RepairMessage,
     ) -> Result<(), StoreUnavailable> {
         self.repair.overhear(local, request);
+        if let RepairMessage::Marker { run, sent } = *request {
+            markers::echo(local, from, run, sent);
+            return Ok(());
+        }
         if !self.is_ready(local) {
             return Ok(());
         }
@@ -107,6 +112,9 @@ impl Background {
             match reply {
                 RepairMessage::Handed { id, partition, verdict } => {
                     self.handoffs.handed(local, from, id, partition, verdict)
+                }
+                RepairMessage::Echo { run, sent, has_disk } => {
+                    markers::echoed(local, from, run, sent, has_disk)
                 }
                 _ => self.syncs.replied(local, from, reply),
             }

@@ -2,14 +2,15 @@
 //! then queue for a descent.
 //!
 //! A partition has one descent at a time. If it differs from two peers, the second descent finds that the
-//! first has fetched nearly everything, so no row crosses the wire twice.
+//! first has fetched nearly everything, so no row crosses the wire twice. The exception is a descent whose peer is
+//! stalled: it is kept, since its reply may yet come, but takes no turn from the others, and no more are begun there.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use cartwheel_ring::{NodeId, Partition};
 
 use super::descent::{Descent, Step};
-use super::retry::Retry;
+use super::pending_request::{PendingRequest, is_gone};
 use super::serve::MAX_NAMED;
 use super::steps::Steps;
 use crate::Map;
@@ -21,7 +22,10 @@ use crate::store::{Digest, HashRange, Lens, Print};
 
 /// Roots are first compared this many at a time.
 pub(super) const GROUP: usize = 8;
+/// Not counting those with stalled peers, and counting them.
 const MAX_DESCENTS: usize = 64;
+const MAX_DESCENTS_IN_ALL: usize = 8 * MAX_DESCENTS;
+/// Not counting those with stalled peers, of which there are at most two each.
 const MAX_COMPARISONS: usize = 256;
 /// With this many partitions queued, nudges and new repairs are dropped; the next round finds them again.
 const MAX_QUEUED: usize = 32_768;
@@ -53,7 +57,14 @@ struct Comparison {
     lens: Lens,
     /// With the roots that were sent.
     partitions: Vec<(Partition, Digest)>,
-    retry: Retry,
+    pending: PendingRequest,
+}
+
+/// What a descent syncs, and from whom.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Source {
+    partition: Partition,
+    peer: NodeId,
 }
 
 enum Start {
@@ -73,7 +84,10 @@ pub(super) struct Syncs {
     comparisons: Map<Id, Comparison>,
     /// Catching up goes to the front.
     queues: [VecDeque<(Job, Start)>; 2],
-    descents: Map<Partition, (Job, Descent)>,
+    descents: BTreeMap<Source, (Job, Descent)>,
+    /// As of the last tick: the peers with a request that is stalled, and the comparisons with them.
+    stalled: BTreeSet<NodeId>,
+    stalled_comparisons: usize,
     /// How many comparisons and partitions are unfinished with each peer.
     open: Map<(NodeId, Purpose), usize>,
     finished: Vec<Synced>,
@@ -81,9 +95,13 @@ pub(super) struct Syncs {
 
 impl Syncs {
     pub fn can_start(&self, peer: NodeId, purpose: Purpose) -> bool {
-        let has_room = self.comparisons.len() < MAX_COMPARISONS
+        let has_room = self.comparisons.len() < MAX_COMPARISONS + self.stalled_comparisons
             && (purpose == Purpose::CatchUp || self.len() < MAX_QUEUED);
         has_room && !self.open.contains_key(&(peer, purpose))
+    }
+
+    pub fn is_stalled(&self, peer: NodeId) -> bool {
+        self.stalled.contains(&peer)
     }
 
     /// `partitions` must be sorted.
@@ -106,15 +124,12 @@ impl Syncs {
             .chunks(GROUP)
             .map(|group| lens.print(Digest::of_all(group.iter().map(|(_, root)| *root))))
             .collect();
-        let mut request = Id(0);
-        let retry = Retry::send(local, peer, |id| {
-            request = id;
-            RepairMessage::Compare { id, steps, lens, groups }
-        });
+        let pending =
+            PendingRequest::send(local, peer, |id| RepairMessage::Compare { id, steps, lens, groups });
         self.open.insert((peer, purpose), 1);
         self.comparisons.insert(
-            request,
-            Comparison { peer, purpose, epoch, members: local.view.digest(), lens, partitions, retry },
+            pending.id(),
+            Comparison { peer, purpose, epoch, members: local.view.digest(), lens, partitions, pending },
         );
     }
 
@@ -139,15 +154,16 @@ impl Syncs {
                 if self.comparisons.get(&id).is_some_and(|comparison| comparison.peer == from)
                     && let Some(mut comparison) = self.comparisons.remove(&id)
                 {
-                    comparison.retry.answered(local);
+                    comparison.pending.answered(local);
                     self.compared(local, &comparison, run, members, &standings, &roots);
                     self.close(local, from, comparison.purpose);
                 }
             }
             RepairMessage::Described { partition, .. } | RepairMessage::Fetched { partition, .. } => {
-                if let Some((_, descent)) = self.descents.get_mut(&partition) {
+                let source = Source { partition, peer: from };
+                if let Some((_, descent)) = self.descents.get_mut(&source) {
                     let step = descent.replied(local, from, reply);
-                    self.stepped(local, partition, step);
+                    self.stepped(local, source, step);
                 }
             }
             _ => {}
@@ -195,49 +211,69 @@ impl Syncs {
     }
 
     pub fn tick(&mut self, local: &mut Local) {
-        let silent: Vec<_> =
-            self.comparisons.extract_if(|_, comparison| !comparison.retry.keep_trying(local)).collect();
-        for (_, comparison) in silent {
+        let gone: Vec<_> =
+            self.comparisons.extract_if(|_, comparison| comparison.pending.advance(local).is_err()).collect();
+        for (_, comparison) in gone {
             local.counters.syncs_abandoned += 1;
             self.close(local, comparison.peer, comparison.purpose);
         }
         // From a different place each time, so that scarce credit does not always go to the same few.
-        let mut partitions: Vec<_> = self.descents.keys().copied().collect();
-        local.rng.shuffle(&mut partitions);
-        for partition in partitions {
-            self.advance(local, partition);
+        let mut sources: Vec<_> = self.descents.keys().copied().collect();
+        local.rng.shuffle(&mut sources);
+        for source in sources {
+            self.advance(local, source);
         }
+        self.note_stalls(local);
         self.start_descents(local);
     }
 
     pub fn resume(&mut self, local: &mut Local) {
         let ready = self.descents.iter().filter(|(_, (_, descent))| descent.can_resume());
-        for partition in ready.map(|(partition, _)| *partition).collect::<Vec<_>>() {
-            self.advance(local, partition);
+        for source in ready.map(|(source, _)| *source).collect::<Vec<_>>() {
+            self.advance(local, source);
         }
         self.start_descents(local);
     }
 
+    fn note_stalls(&mut self, local: &Local) {
+        let comparing = self.comparisons.values().filter(|it| it.pending.is_stalled(local)).map(|it| it.peer);
+        let descending = self.descents.values().filter(|(_, it)| it.is_stalled(local)).map(|(_, it)| it.peer);
+        self.stalled = comparing.chain(descending).collect();
+        self.stalled_comparisons = self.comparisons.values().filter(|it| self.is_stalled(it.peer)).count();
+    }
+
     fn start_descents(&mut self, local: &mut Local) {
+        let stalled = match self.stalled.is_empty() {
+            true => 0,
+            false => self.descents.keys().filter(|source| self.is_stalled(source.peer)).count(),
+        };
+        let most = (MAX_DESCENTS + stalled).min(MAX_DESCENTS_IN_ALL);
         for queue in 0..self.queues.len() {
             let mut passes_left = MAX_PASSED_OVER.min(self.queues[queue].len());
-            while self.descents.len() < MAX_DESCENTS && passes_left > 0 {
+            while self.descents.len() < most && passes_left > 0 {
                 let Some((job, start)) = self.queues[queue].pop_front() else { break };
-                if self.descents.contains_key(&job.synced.partition) {
+                let source = Source { partition: job.synced.partition, peer: job.synced.peer };
+                if is_gone(local, source.peer) {
+                    self.end(local, job, Step::Abandoned);
+                } else if self.must_wait(source) {
                     passes_left -= 1;
                     self.queues[queue].push_back((job, start));
                 } else {
-                    self.start_descent(local, job, start);
+                    self.start_descent(local, source, job, start);
                 }
             }
         }
     }
 
-    fn start_descent(&mut self, local: &mut Local, job: Job, start: Start) {
-        let Synced { peer, partition, .. } = job.synced;
-        if !local.liveness.is_reachable(peer, local.now) {
-            return self.end(local, job, Step::Abandoned);
-        }
+    fn must_wait(&self, Source { partition, peer }: Source) -> bool {
+        let from_here =
+            self.descents.range(Source { partition, peer: NodeId(0) }..).map(|(source, _)| source);
+        let mut others = from_here.take_while(|other| other.partition == partition);
+        self.is_stalled(peer) || others.any(|other| !self.is_stalled(other.peer))
+    }
+
+    fn start_descent(&mut self, local: &mut Local, source: Source, job: Job, start: Start) {
+        let Source { partition, peer } = source;
         let is_mutual = job.purpose == Some(Purpose::Repair);
         let descent = match start {
             Start::Root { run, lens, root } => {
@@ -245,22 +281,26 @@ impl Syncs {
             }
             Start::Nudged(stretches) => Descent::fetching(peer, partition, stretches),
         };
-        self.descents.insert(partition, (job, descent));
-        self.advance(local, partition);
+        let replaced = self.descents.insert(source, (job, descent));
+        debug_assert!(replaced.is_none(), "a descent was begun twice");
+        self.advance(local, source);
     }
 
-    fn advance(&mut self, local: &mut Local, partition: Partition) {
-        if let Some((_, descent)) = self.descents.get_mut(&partition) {
+    fn advance(&mut self, local: &mut Local, source: Source) {
+        if let Some((_, descent)) = self.descents.get_mut(&source) {
             // It would only fetch rows that this node must then hand back.
-            let step =
-                if local.standings.of(partition).is_owner { descent.advance(local) } else { Step::Abandoned };
-            self.stepped(local, partition, step);
+            let step = if local.standings.of(source.partition).is_owner {
+                descent.advance(local)
+            } else {
+                Step::Abandoned
+            };
+            self.stepped(local, source, step);
         }
     }
 
-    fn stepped(&mut self, local: &mut Local, partition: Partition, step: Step) {
+    fn stepped(&mut self, local: &mut Local, source: Source, step: Step) {
         if step != Step::UnderWay
-            && let Some((job, _)) = self.descents.remove(&partition)
+            && let Some((job, _)) = self.descents.remove(&source)
         {
             self.end(local, job, step);
         }

@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 
 use super::hedging::POSTPONEMENT;
 use super::read_repair::ReadRepairs;
+use crate::backoff::Backoff;
 use crate::local::{Local, ReplyTo};
 use crate::membership::Wait;
 use crate::message::{Id, ReplicaRequest};
@@ -289,7 +290,8 @@ impl Reading {
             let asked = &mut self.asked[index];
             let node = asked.node;
             if local.now >= asked.due && (asked.is_awaited || even_answered && self.owners.contains(&node)) {
-                let pause = local.liveness.patience(node, Wait::Network) * (1 << asked.tries.min(4));
+                let pause = Backoff { first: local.liveness.patience(node, Wait::Network), doublings: 4 }
+                    .pause(asked.tries);
                 (asked.tries, asked.due, asked.is_awaited) = (asked.tries + 1, local.now + pause, true);
                 local.ask(node, Traffic::Hedge, self.question());
             }
