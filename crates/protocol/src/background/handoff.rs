@@ -110,6 +110,10 @@ impl Handoff {
         self.partition
     }
 
+    pub fn is_to_all_owners(&self) -> bool {
+        self.recipients.len() == self.owners.len()
+    }
+
     /// The recipients whose requests are stalled.
     pub fn stalled_on(&self, local: &Local) -> impl Iterator<Item = NodeId> {
         let is_stalled =
@@ -202,7 +206,7 @@ impl Handoff {
         if !self.is_chunk_done() {
             return Ok(Step::UnderWay);
         }
-        if self.recipients.len() == self.owners.len() && (!self.chunk.is_empty() || self.next.is_none()) {
+        if self.is_to_all_owners() && (!self.chunk.is_empty() || self.next.is_none()) {
             self.release(local)?;
         }
         self.take_next_chunk(local)?;

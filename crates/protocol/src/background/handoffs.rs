@@ -8,7 +8,6 @@
 //!
 //! A handoff that is stalled on one owner goes on waiting for it. Meanwhile that owner counts as away.
 
-use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::time::Duration;
 
@@ -20,7 +19,7 @@ use crate::local::Local;
 use crate::message::{Id, Verdict};
 use crate::store::Digest;
 use crate::time::millis;
-use crate::timing::background::REST;
+use crate::timing::background::{REST, STALLED_AFTER};
 use crate::{Map, Time};
 
 /// Not counting those that are stalled, and counting them.
@@ -38,6 +37,8 @@ struct Stray {
     /// The owners that were away at some time when it held these rows, and have not been given them.
     missed: SmallVec<[NodeId; 2]>,
     rests_until: Time,
+    /// For a chance to hand the rows to all the owners.
+    waiting_since: Option<Time>,
 }
 
 #[derive(Default)]
@@ -48,7 +49,8 @@ pub(super) struct Handoffs {
     strays: Map<Partition, Stray>,
     /// Until when each is left alone, and how often that has been doubled.
     blocked: Map<NodeId, (Time, u32)>,
-    stalled_owners: BTreeSet<NodeId>,
+    /// How many handoffs are stalled on each owner.
+    stalls: Map<NodeId, usize>,
     last_considered: Option<Partition>,
     considerations_left: usize,
     offered_to_all: Time,
@@ -154,7 +156,10 @@ impl Handoffs {
         if self.considerations_left == 0 {
             return;
         }
-        self.stalled_owners = self.under_way.iter().flat_map(|handoff| handoff.stalled_on(local)).collect();
+        self.stalls.clear();
+        for owner in self.under_way.iter().flat_map(|handoff| handoff.stalled_on(local)) {
+            *self.stalls.entry(owner).or_default() += 1;
+        }
         let is_moving = |handoff: &&Handoff| handoff.stalled_on(local).next().is_none();
         let mut moving: Vec<_> = self.under_way.iter().filter(is_moving).map(Handoff::partition).collect();
         while moving.len() < MAX_HANDOFFS
@@ -174,13 +179,12 @@ impl Handoffs {
     }
 
     fn consider(&mut self, local: &mut Local, partition: Partition) {
-        let (owners, stray) =
-            (local.view.ring().owners(partition), self.strays.entry(partition).or_default());
+        let owners = local.view.ring().owners(partition);
+        let stray = self.strays.entry(partition).or_default();
         let is_blocked =
             |owner: &NodeId| self.blocked.get(owner).is_some_and(|(until, _)| local.now < *until);
-        let is_away = |owner: &NodeId| {
-            local.is_suspect(*owner) || is_blocked(owner) || self.stalled_owners.contains(owner)
-        };
+        let stalls_on = |owner: &NodeId| self.stalls.get(owner).copied().unwrap_or(0);
+        let is_away = |owner: &NodeId| local.is_suspect(*owner) || is_blocked(owner) || stalls_on(owner) > 0;
         stray.missed.retain(|owner| owners.contains(owner));
         let returned: SmallVec<[NodeId; 2]> =
             stray.missed.iter().copied().filter(|owner| !is_away(owner)).collect();
@@ -191,10 +195,23 @@ impl Handoffs {
             }
         }
 
-        let are_all_here = !owners.iter().any(is_away);
+        // Behind slow links, the owners may never all look well at the same moment.
+        let has_waited_long = local.now - *stray.waiting_since.get_or_insert(local.now) >= STALLED_AFTER;
+        let is_only_slow = |owner: &NodeId| {
+            local.liveness.may_yet_answer(*owner, local.now)
+                && !is_blocked(owner)
+                && stalls_on(owner) < MAX_HANDOFFS
+        };
+        let is_to_all = |handoff: &Handoff| handoff.partition() == partition && handoff.is_to_all_owners();
+        let are_all_here = (!owners.iter().any(is_away)
+            || (has_waited_long && owners.iter().all(is_only_slow)))
+            && !self.under_way.iter().any(is_to_all);
         let recipients = if are_all_here { &owners[..] } else { &returned[..] };
         if local.now >= stray.rests_until && !recipients.is_empty() {
             local.counters.partial_handoffs += u64::from(!are_all_here);
+            if are_all_here {
+                stray.waiting_since = None;
+            }
             self.under_way.push(Handoff::new(local, partition, recipients));
         }
     }

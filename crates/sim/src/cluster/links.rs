@@ -48,7 +48,7 @@ pub struct Window {
     pub sent_at: Time,
 }
 
-/// All the impairments in force. Those on one path add up.
+/// All the impairments in force. Of several on one path, the worst of each kind prevails.
 #[derive(Default)]
 pub struct Links(Vec<Impairment>);
 
@@ -64,7 +64,7 @@ impl Links {
 
     pub fn delay(&self, from: Host, to: Host, now: Time) -> Duration {
         let on_path = self.0.iter().filter(|impairment| impairment.lies_on(from, to));
-        on_path.map(|it| crept(it.link.delay, it.link.creep, it.since, now)).sum()
+        on_path.map(|it| crept(it.link.delay, it.link.creep, it.since, now)).max().unwrap_or_default()
     }
 
     /// Queues a datagram, and says how long it waits.
