@@ -48,6 +48,10 @@ counters! {
     stores_held_back,
     /// Large deltas sent again, once the first copy was known to be lost or declined
     stores_resent,
+    /// Repeated reads answered with a note, because their large page had been sent already
+    pages_not_resent,
+    /// Stalled requests dropped from a backlogged node, because their clients had gone
+    requests_abandoned,
     /// Rows sent to a replica that a read found behind
     read_repairs,
     /// Read repairs left to Merkle repair because too many were waiting

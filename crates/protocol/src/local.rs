@@ -294,6 +294,11 @@ impl Local {
         }
     }
 
+    pub fn abandon(&mut self, ticket: Ticket) {
+        self.counters.requests_abandoned += 1;
+        self.outputs.push_back(Output::Abandoned(ticket));
+    }
+
     pub fn reply(&mut self, ticket: Ticket, reply: Reply) {
         self.outputs.push_back(Output::Reply { ticket, reply });
     }

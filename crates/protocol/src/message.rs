@@ -51,6 +51,7 @@ impl Message {
             Body::Request(ReplicaRequest::Store { .. }) => "store",
             Body::Request(ReplicaRequest::Confirm { .. }) => "confirm",
             Body::Request(ReplicaRequest::Probe(_)) => "probe",
+            Body::Request(ReplicaRequest::Missed { .. }) => "missed",
             Body::Request(ReplicaRequest::Mend(_)) => "mend",
             Body::Request(ReplicaRequest::Backfill(_)) => "backfill",
             Body::Response(ReplicaResponse::Found { .. }) => "found",
@@ -59,6 +60,7 @@ impl Message {
             Body::Response(ReplicaResponse::Stored { .. }) => "stored",
             Body::Response(ReplicaResponse::Confirmed { .. }) => "confirmed",
             Body::Response(ReplicaResponse::Probed { .. }) => "probed",
+            Body::Response(ReplicaResponse::AlreadySent { .. }) => "already sent",
             Body::Response(ReplicaResponse::Declined { .. }) => "declined",
             Body::Background(RepairMessage::Glance { .. }) => "glance",
             Body::Background(RepairMessage::Compare { .. }) => "compare",
@@ -149,6 +151,11 @@ pub(crate) enum ReplicaRequest {
         have: Option<Digest>,
         even_unfit: bool,
     },
+    /// "Your [`ReplicaResponse::AlreadySent`] has come, and the page has not."
+    Missed {
+        id: Id,
+        copy: Id,
+    },
     /// Asking again with the same id gets the same dots.
     Lease {
         id: Id,
@@ -224,6 +231,11 @@ pub(crate) enum ReplicaResponse {
         rivals: Vec<Claim>,
         applied: Option<Row>,
     },
+    /// In place of a second copy of a large page, and behind the first.
+    AlreadySent {
+        id: Id,
+        copy: Id,
+    },
     /// The delta is on disk.
     Stored {
         id: Id,
@@ -264,11 +276,16 @@ pub(crate) enum Size {
 }
 
 impl Size {
+    const LARGEST_SMALL: usize = 1200;
+    const LARGEST_MEDIUM: usize = 64 << 10;
+
     pub fn of(payload_bytes: usize) -> Self {
-        match payload_bytes {
-            ..=1200 => Self::Small,
-            1201..=65_536 => Self::Medium,
-            _ => Self::Large,
+        if payload_bytes <= Self::LARGEST_SMALL {
+            Self::Small
+        } else if payload_bytes <= Self::LARGEST_MEDIUM {
+            Self::Medium
+        } else {
+            Self::Large
         }
     }
 

@@ -26,6 +26,10 @@ const BUSY_TICK: Duration = millis(2);
 const WORKING_TICK: Duration = millis(20);
 const BEAT: Duration = millis(100);
 
+/// The driver keeps recent requests to `max_in_flight`. The node holds this many times that, so that those which wait for
+/// something slow leave room for the others.
+const STALLED_ALLOWANCE: usize = 4;
+
 pub struct Node {
     local: Local,
     coordinator: Coordinator,
@@ -160,7 +164,22 @@ impl Node {
 
     /// Whether the driver should hold new requests back for now. It must keep delivering messages.
     pub fn is_backlogged(&self) -> bool {
-        self.coordinator.in_flight() >= self.local.settings.max_in_flight
+        self.coordinator.in_flight() >= STALLED_ALLOWANCE * self.local.settings.max_in_flight
+    }
+
+    /// Nothing is refused for being slow, so requests that wait for a hung disk could fill the node for good. This drops
+    /// those that have stalled and whose clients have gone. It takes time in proportion to the requests under way.
+    pub fn abandon(&mut self, now: Time, has_gone: &dyn Fn(Ticket) -> bool) {
+        self.begin(now);
+        self.coordinator.abandon(&mut self.local, has_gone);
+        self.finish();
+    }
+
+    /// Whether enough peers reply promptly to save a write without the others. Slow requests are then a sign of
+    /// something that limps, and not of overload, which slows every reply.
+    pub fn has_prompt_quorum(&self) -> bool {
+        let others = self.local.settings.w.max(2) - 1;
+        self.local.liveness.prompt_peers(self.local.now).take(others).count() == others
     }
 
     /// The round trip to the farthest data center that has replied, when nothing is queued.

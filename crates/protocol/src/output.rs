@@ -17,6 +17,8 @@ pub enum Output {
         ticket: Ticket,
         reply: Reply,
     },
+    /// The request gets no reply, as [`Node::abandon`](crate::Node::abandon) allowed.
+    Abandoned(Ticket),
     /// A read failed, and the node has let go of its disk; it goes on coordinating. Forget the batch in
     /// flight, open the disk again, and call [`Node::replace_disk`](crate::Node::replace_disk).
     DiskFailed(DiskError),

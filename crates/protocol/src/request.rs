@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use crate::Time;
 
-/// The driver's name for a request. Every request gets exactly one [`Reply`] with its ticket.
+/// The driver's name for a request. Every request gets exactly one [`Reply`] with its ticket, unless it is abandoned.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Ticket(pub u64);
 
@@ -82,6 +82,21 @@ pub enum Edit {
     Cart(Vec<Change>),
     Put(Bytes),
     Delete,
+}
+
+impl Edit {
+    /// The size of the names and values that it brings.
+    pub fn bytes(&self) -> usize {
+        let bytes_of = |change: &Change| match change {
+            Change::Add { item, .. } | Change::Set { item, .. } => item.len(),
+            Change::Remove { .. } | Change::Clear => 0,
+        };
+        match self {
+            Self::Cart(changes) => changes.iter().map(bytes_of).sum(),
+            Self::Put(value) => value.len(),
+            Self::Delete => 0,
+        }
+    }
 }
 
 #[derive(Debug, Clone)]

@@ -19,7 +19,7 @@ pub struct Settings {
     pub expects_new_cluster: bool,
     /// Memory for recently used rows.
     pub cache_bytes: usize,
-    /// With this many requests under way the node says that it is backlogged.
+    /// The most recent requests to have under way. With four times this of any age, the node says that it is backlogged.
     pub max_in_flight: usize,
     /// How often each pair of replicas compares its Merkle trees.
     pub repair_interval: Duration,

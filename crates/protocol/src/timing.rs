@@ -127,10 +127,15 @@ pub(crate) mod write {
 
 /// A read's.
 pub(crate) mod read {
-    use super::{Duration, millis};
+    use super::{Duration, is_rising, millis};
 
     /// While owners that are alive have yet to reply: when to settle for a degraded answer.
     pub const DEGRADE_AFTER: Duration = millis(1000);
+    /// The longest pause before a replica is asked again.
+    pub const LONGEST_RESEND_PAUSE: Duration = millis(4000);
+    /// How long after it was last asked a replica remembers that it has sent a large page.
+    pub const SENT_PAGE_MEMORY: Duration = millis(10_000);
+    const _: () = assert!(is_rising(&[LONGEST_RESEND_PAUSE.saturating_mul(2), SENT_PAGE_MEMORY]));
 }
 
 /// Background work's. None of them makes anything start over.
@@ -172,6 +177,8 @@ pub(crate) mod detector {
     pub const GIVE_UP_SILENCE: Duration = millis(4000);
     /// Or for this long, if its own pings still arrive. Then the link is cut one way, or is slow one way.
     pub const GIVE_UP_UNANSWERED: Duration = millis(8000);
+    /// A peer that has not replied for this long is not known to be prompt.
+    pub const PROMPTNESS_LIFE: Duration = millis(10_000);
     /// A longer round trip is taken for this.
     pub const LONGEST_ROUND_TRIP: Duration = millis(60_000);
 

@@ -1,22 +1,49 @@
 //! How many requests a node takes on at once.
 //!
-//! A request that waits inside the cluster is asked for again, sent to fallbacks, and in the end has its
-//! acknowledgements thrown away as stale, all of which adds to the load that made it wait. One that
-//! waits at the door costs nothing. So when requests keep taking longer than the links explain, the node
-//! admits only as many as it has been finishing in that time (Little's law), and feels its way back up.
+//! A request that waits inside the cluster is asked for again and sent to fallbacks, which adds to the load that made
+//! it wait. One that waits at the door costs nothing. So when requests keep taking longer than the links explain, the
+//! node admits only as many as it has been finishing in that time (Little's law), and feels its way back up.
 //!
-//! A failure must not look like load. So the slowness has to last, refusals are no evidence of it, and a
-//! request that has waited for long, presumably on a dead node, stops counting against the limit.
+//! Nothing else must look like load, or healthy writes would queue at the door behind it. So the slowness has to last
+//! and to show in every peer's replies, refusals are no evidence of it, and a request that has waited for long,
+//! presumably on a dead or limping node, stops counting against the limit.
+//!
+//! Large values are no evidence either. They are admitted to each link by bytes, in the protocol's send windows, and
+//! wait for those in nobody's way.
 
 use std::time::Duration;
 
-use cartwheel_protocol::Time;
+use cartwheel_protocol::{Reply, Request, Time};
 
 const WINDOW: Duration = Duration::from_millis(250);
 /// The mean queueing that is put up with, beyond two round trips: one for a lease, one for the write.
 const QUEUEING: Duration = Duration::from_millis(200);
 const SLOW_WINDOWS_TOLERATED: u32 = 2;
 const LOWEST_LIMIT: usize = 64;
+
+/// A request or a reply with more than this in it takes a time that depends on its size.
+const BULKY_BYTES: usize = 16 << 10;
+
+/// What the node knows of its peers.
+pub(crate) struct Network {
+    /// The longest between data centers, when nothing is queued.
+    pub round_trip: Duration,
+    /// As [`Node::has_prompt_quorum`](cartwheel_protocol::Node::has_prompt_quorum).
+    pub has_prompt_quorum: bool,
+}
+
+pub(crate) fn is_bulky_request(request: &Request) -> bool {
+    matches!(request, Request::Write(write) if write.edit.bytes() > BULKY_BYTES)
+}
+
+/// Whether the time that this reply took says anything about load.
+pub(crate) fn tells_of_load(reply: &Reply) -> bool {
+    match reply {
+        Reply::Found(found) => found.bytes() - found.row.len() <= BULKY_BYTES,
+        Reply::Saved(_) => true,
+        Reply::Refused(_) | Reply::Inspected(_) | Reply::TooLarge { .. } => false,
+    }
+}
 
 pub(crate) struct Admission {
     /// At `highest` it is off, and the node's own bound is the only one.
@@ -53,24 +80,25 @@ impl Admission {
         self.windows[0].under_way += 1;
     }
 
-    pub fn answered(&mut self, now: Time, admitted: Time, is_refusal: bool) {
+    pub fn answered(&mut self, now: Time, admitted: Time, tells_of_load: bool) {
         if let Some(window) = self.windows.iter_mut().find(|window| admitted >= window.began) {
             window.under_way = window.under_way.saturating_sub(1);
         }
-        if !is_refusal {
+        if tells_of_load {
             self.windows[0].served += 1;
             self.windows[0].took += now - admitted;
         }
     }
 
-    /// `round_trip` gives the longest between data centers, when nothing is queued.
-    pub fn review(&mut self, now: Time, round_trip: impl FnOnce() -> Duration) {
+    pub fn review(&mut self, now: Time, network: impl FnOnce() -> Network) {
         let last = self.windows[0];
         if now - last.began < WINDOW {
             return;
         }
         self.windows = [Window { began: now, ..Window::default() }, last];
-        let (mean, allowed) = (last.took / last.served.max(1), 2 * round_trip() + QUEUEING);
+        let Network { round_trip, has_prompt_quorum } = network();
+        let allowed = 2 * round_trip + QUEUEING;
+        let mean = if has_prompt_quorum { Duration::ZERO } else { last.took / last.served.max(1) };
         self.slow_windows = if mean > allowed { self.slow_windows + 1 } else { 0 };
 
         let limit = if mean <= allowed / 2 {
@@ -99,11 +127,17 @@ mod tests {
         admission: Admission,
         now: Time,
         inside: VecDeque<Time>,
+        has_prompt_quorum: bool,
     }
 
     impl Trial {
         fn new() -> Self {
-            Self { admission: Admission::new(4096), now: Time::default(), inside: VecDeque::new() }
+            Self {
+                admission: Admission::new(4096),
+                now: Time::default(),
+                inside: VecDeque::new(),
+                has_prompt_quorum: false,
+            }
         }
 
         /// Serves so many each millisecond, none sooner than `least`. Gives the last one's latency.
@@ -111,10 +145,13 @@ mod tests {
             let mut latency = Duration::ZERO;
             for _ in 0..millis {
                 self.now += MS;
-                self.admission.review(self.now, || 20 * MS);
+                self.admission.review(self.now, || Network {
+                    round_trip: 20 * MS,
+                    has_prompt_quorum: self.has_prompt_quorum,
+                });
                 for _ in 0..per_milli {
                     if let Some(admitted) = self.inside.pop_front_if(|since| self.now - *since >= least) {
-                        self.admission.answered(self.now, admitted, is_refusal);
+                        self.admission.answered(self.now, admitted, !is_refusal);
                         latency = self.now - admitted;
                     }
                 }
@@ -136,6 +173,13 @@ mod tests {
             assert!((150 * MS..350 * MS).contains(&latency), "{latency:?}, where 4,096 would take 2 s");
         }
         trial.run(1500, 1000, 20 * MS, false);
+        assert_eq!(trial.admission.limit, 4096);
+    }
+
+    #[test]
+    fn owners_that_limp_while_other_peers_are_prompt_put_no_queue_at_the_door() {
+        let mut trial = Trial { has_prompt_quorum: true, ..Trial::new() };
+        trial.run(10_000, 2, 700 * MS, false);
         assert_eq!(trial.admission.limit, 4096);
     }
 

@@ -5,6 +5,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
 use cartwheel_disk::{DiskError, FinishedRead};
@@ -17,7 +18,7 @@ use cartwheel_transport::{Card, Peers, Sockets, To, Traffic};
 use foldhash::HashMap;
 use tokio::time::{Instant, Sleep, sleep_until};
 
-use crate::admission::Admission;
+use crate::admission::{self, Admission, Network};
 use crate::directory::{Directory, Seed};
 use crate::disk::{DiskEvent, DiskThreads, Scrub};
 use crate::handle::{Client, Errand, Handle, Mailbox, Submitted};
@@ -29,6 +30,8 @@ const _: () = assert!(cartwheel_transport::WIRE_VERSION as u64 == protocol::WIRE
 /// One poll takes so many batches from peers, and so many from clients, and then lets others run.
 const BATCHES_PER_POLL: usize = 4;
 const REQUESTS_PER_BATCH: usize = 64;
+/// How often a backlogged node looks for requests whose clients have gone.
+const ABANDONING_INTERVAL: Duration = Duration::from_millis(100);
 /// A buffer that one giant message has stretched beyond this is given back.
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
 
@@ -46,6 +49,13 @@ pub struct Parts {
     pub rhythm: Rhythm,
 }
 
+/// A request that the node has taken on.
+struct Admitted {
+    client: Client,
+    at: Time,
+    is_bulky: bool,
+}
+
 pub struct Driver {
     node: Node,
     pause_epoch: PauseEpoch,
@@ -61,8 +71,8 @@ pub struct Driver {
     handle: Handle,
     mailbox: Mailbox,
     admission: Admission,
-    /// With the time of their admission.
-    waiting: HashMap<Ticket, (Client, Time)>,
+    waiting: HashMap<Ticket, Admitted>,
+    next_abandoning: Time,
     tickets_issued: u64,
     timer: Pin<Box<Sleep>>,
     /// The turn and the flush that the timer was set for.
@@ -108,6 +118,7 @@ impl Driver {
             handle,
             mailbox,
             waiting: HashMap::default(),
+            next_abandoning: Time::default(),
             tickets_issued: 0,
             timer: Box::pin(sleep_until(Instant::now())),
             timer_for: (Time::default(), Instant::now()),
@@ -150,7 +161,11 @@ impl Driver {
         self.take_errands(cx);
         let now = clock::now();
         self.node.tick(now);
-        self.admission.review(now, || self.node.longest_round_trip());
+        self.admission.review(now, || Network {
+            round_trip: self.node.longest_round_trip(),
+            has_prompt_quorum: self.node.has_prompt_quorum(),
+        });
+        self.abandon_if_backlogged(now);
         self.carry_out();
         // Last, because everything before may end a backlog, and nothing else would wake us for that.
         // A node that is behind with work that has begun takes on little that is new.
@@ -240,6 +255,14 @@ impl Driver {
         }
     }
 
+    fn abandon_if_backlogged(&mut self, now: Time) {
+        if self.node.is_backlogged() && now >= self.next_abandoning {
+            self.next_abandoning = now + ABANDONING_INTERVAL;
+            let has_gone = |ticket| self.waiting.get(&ticket).is_none_or(|it| it.client.reply.is_closed());
+            self.node.abandon(now, &has_gone);
+        }
+    }
+
     /// Takes one batch, if there is one and there is room for it.
     fn take_requests(&mut self, cx: &mut Context) -> bool {
         let room = self.admission.room().min(REQUESTS_PER_BATCH);
@@ -253,7 +276,10 @@ impl Driver {
         for (request, client) in self.submitted.drain(..) {
             self.tickets_issued += 1;
             let ticket = Ticket(self.tickets_issued);
-            self.waiting.insert(ticket, (client, now));
+            self.waiting.insert(
+                ticket,
+                Admitted { client, at: now, is_bulky: admission::is_bulky_request(&request) },
+            );
             self.admission.admitted();
             self.handle.meter().started(now, request.key());
             self.node.request(now, ticket, request);
@@ -273,6 +299,9 @@ impl Driver {
                     self.encoded.clear();
                 }
                 Output::Reply { ticket, reply } => self.reply(ticket, reply),
+                Output::Abandoned(ticket) => {
+                    self.waiting.remove(&ticket);
+                }
                 Output::DiskFailed(error) => self.reopen_disk(&error),
                 Output::Founded => {
                     if let Some(note) = self.founding_note.take() {
@@ -289,9 +318,9 @@ impl Driver {
     }
 
     fn reply(&mut self, ticket: Ticket, reply: Reply) {
-        let Some((client, admitted)) = self.waiting.remove(&ticket) else { return };
+        let Some(Admitted { client, at, is_bulky }) = self.waiting.remove(&ticket) else { return };
         let now = clock::now();
-        self.admission.answered(now, admitted, matches!(reply, Reply::Refused(_) | Reply::Inspected(_)));
+        self.admission.answered(now, at, !is_bulky && admission::tells_of_load(&reply));
         self.rhythm.finished(now - client.since);
         self.handle.meter().finished(now, client.is_write, &reply, now - client.since);
         _ = client.reply.send(reply);

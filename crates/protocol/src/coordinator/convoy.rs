@@ -15,7 +15,7 @@ use std::time::Duration;
 use smallvec::{SmallVec, smallvec};
 
 use crate::time::millis;
-use crate::timing::write::LONGEST_GATHERING;
+use crate::timing::write::{ANSWER_WITHIN, LONGEST_GATHERING};
 use crate::{Map, Time};
 
 /// With fewer than this under way a request leaves at once, as nearly all do.
@@ -42,6 +42,10 @@ pub(super) struct Convoy<Route, Rider> {
 impl<Route, Rider> Convoy<Route, Rider> {
     pub fn of_one(route: Route, rider: Rider, left: Time) -> Self {
         Self { route, riders: smallvec![rider], since: left, left, passengers: 0 }
+    }
+
+    pub fn is_stalled(&self, now: Time) -> bool {
+        now - self.since >= ANSWER_WITHIN
     }
 }
 

@@ -49,6 +49,13 @@ impl Inspection {
         });
     }
 
+    /// As [`Reading::already_sent`](super::read::Reading::already_sent).
+    pub fn already_sent(&self, local: &mut Local, from: NodeId, copy: Id) {
+        if self.awaited.contains(&from) {
+            local.send(from, Traffic::Hedge, ReplicaRequest::Missed { id: self.id, copy });
+        }
+    }
+
     pub fn advance(&mut self, local: &mut Local) -> Progress {
         let elapsed = local.now - self.began;
         let patience = |node| if local.is_suspect(node) { SUSPECT_PATIENCE } else { PATIENCE };

@@ -83,6 +83,13 @@ impl Coordinator {
         self.replicas.observe(local, from, &answer);
         match answer {
             ReplicaResponse::Probed { .. } => {}
+            ReplicaResponse::AlreadySent { id, copy } => {
+                if let Some(readers) = self.reads.get_mut(&id) {
+                    readers.reading.already_sent(local, from, copy);
+                } else if let Some(inspection) = self.inspections.get(&id) {
+                    inspection.already_sent(local, from, copy);
+                }
+            }
             ReplicaResponse::Found { id, owners, fitness, age, page } => {
                 if let Some(readers) = self.reads.get_mut(&id) {
                     readers.reading.found(local, replier, owners, fitness, age, page);
@@ -147,6 +154,16 @@ impl Coordinator {
         repairs.send_due(local);
         read_convoys.tick(local.now);
         write_convoys.tick(local.now);
+        self.start_convoys(local);
+    }
+
+    /// Ends the stalled requests that nobody waits for any more.
+    pub fn abandon(&mut self, local: &mut Local, has_gone: &dyn Fn(Ticket) -> bool) {
+        self.reads
+            .retain(|_, read| read.abandon(local, &mut self.read_convoys, has_gone) == Progress::UnderWay);
+        self.writes.retain(|_, write| {
+            write.abandon(local, &mut self.write_convoys, &mut self.replicas, has_gone) == Progress::UnderWay
+        });
         self.start_convoys(local);
     }
 

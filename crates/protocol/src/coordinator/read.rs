@@ -21,7 +21,7 @@ use crate::message::{Id, ReplicaRequest};
 use crate::replica::{Age, Fitness};
 use crate::store::{Digest, Page, PageStart, Parcel};
 use crate::time::millis;
-use crate::timing::read::DEGRADE_AFTER;
+use crate::timing::read::{DEGRADE_AFTER, LONGEST_RESEND_PAUSE};
 use crate::{Found, Read, Refusal, Time, Traffic};
 
 /// Once all have replied: how long to keep asking for a token's write, or for one to become fit.
@@ -172,6 +172,15 @@ impl Reading {
         self.asked.iter_mut().filter(|asked| asked.node == from).for_each(|asked| asked.has_declined = true);
     }
 
+    /// The replica says that it has sent its page. The page would have come first, so if it is awaited it was lost.
+    pub fn already_sent(&mut self, local: &mut Local, from: NodeId, copy: Id) {
+        if let Some(asked) = self.asked.iter_mut().find(|asked| asked.node == from && asked.is_awaited) {
+            local.send(from, Traffic::Hedge, ReplicaRequest::Missed { id: self.id, copy });
+            asked.due = asked.due.min(local.now + RECHECK);
+            self.wake = self.wake.min(asked.due);
+        }
+    }
+
     /// Returns the outcome, once there is one.
     pub fn advance(
         &mut self,
@@ -291,7 +300,7 @@ impl Reading {
             let node = asked.node;
             if local.now >= asked.due && (asked.is_awaited || even_answered && self.owners.contains(&node)) {
                 let pause = Backoff { first: local.liveness.patience(node, Wait::Network), doublings: 4 }
-                    .pause(asked.tries);
+                    .pause(asked.tries).min(LONGEST_RESEND_PAUSE);
                 (asked.tries, asked.due, asked.is_awaited) = (asked.tries + 1, local.now + pause, true);
                 local.ask(node, Traffic::Hedge, self.question());
             }

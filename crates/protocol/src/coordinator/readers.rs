@@ -99,6 +99,23 @@ impl Readers {
         Progress::Done
     }
 
+    /// Ends the read if it has stalled and all of its clients have gone.
+    pub fn abandon(
+        &mut self,
+        local: &mut Local,
+        convoys: &mut ReadConvoys,
+        has_gone: &dyn Fn(Ticket) -> bool,
+    ) -> Progress {
+        if !self.convoy.is_stalled(local.now)
+            || !self.convoy.riders.iter().all(|reader| has_gone(reader.ticket))
+        {
+            return Progress::UnderWay;
+        }
+        convoys.arrived(local.now, &self.convoy);
+        self.convoy.riders.iter().for_each(|reader| local.abandon(reader.ticket));
+        Progress::Done
+    }
+
     /// A replica that is behind has filled its page with versions that another knows to be dead, and the first
     /// live one lies beyond it. A client would take an empty page for a deleted object, so the replicas are asked
     /// again, and told what to pass over. Each attempt knows of at least a page more than the one before.

@@ -18,7 +18,7 @@ use cartwheel_ring::NodeId;
 use crate::time::millis;
 use crate::timing::detector::{
     CALL_OUT_INTERVAL, EARLY_PROBE_INTERVAL, GIVE_UP_SILENCE, GIVE_UP_UNANSWERED, LONG_SILENCE,
-    LONGEST_ROUND_TRIP, SHORT_SILENCE, SUSPECT_PROBE_INTERVAL, UNREACHABLE_PROBE_INTERVAL,
+    LONGEST_ROUND_TRIP, PROMPTNESS_LIFE, SHORT_SILENCE, SUSPECT_PROBE_INTERVAL, UNREACHABLE_PROBE_INTERVAL,
     UNREACHABLE_SILENCE,
 };
 use crate::{Map, Time};
@@ -89,6 +89,7 @@ struct Peer {
     /// When the oldest request that it has not replied to, nor to any since, was sent.
     silent_since: Option<Time>,
     unanswered: u32,
+    last_replied: Time,
     /// When its own last ping came.
     pinged_us: Time,
     /// Of the last ping that it answered, however long that took.
@@ -120,6 +121,7 @@ impl FailureDetector {
             estimates: self.links[dc].estimates,
             silent_since: None,
             unanswered: 0,
+            last_replied: Time::default(),
             pinged_us: Time::default(),
             last_round_trip: Duration::ZERO,
             probed: Time::default(),
@@ -135,6 +137,7 @@ impl FailureDetector {
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.is_lagging |= peer.silent_since.is_some_and(|since| now - since > LONG_SILENCE);
             (peer.silent_since, peer.unanswered, peer.is_counted_unreachable) = (None, 0, false);
+            peer.last_replied = now;
         }
     }
 
@@ -170,6 +173,16 @@ impl FailureDetector {
 
     pub fn is_lagging(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.is_lagging)
+    }
+
+    /// The peers whose replies have lately taken little more than a healthy link would explain.
+    pub fn prompt_peers(&self, now: Time) -> impl Iterator<Item = NodeId> {
+        let is_prompt = move |peer: &Peer| {
+            let usual = Duration::from_micros(peer.estimates[Wait::Network as usize].mean.into());
+            let is_current = now - peer.last_replied < PROMPTNESS_LIFE && peer.is_reachable(now);
+            is_current && !peer.is_lagging && usual <= self.distance(peer.dc) + LAG
+        };
+        self.peers.iter().filter(move |(_, peer)| is_prompt(peer)).map(|(id, _)| *id)
     }
 
     pub fn found_catching_up(&mut self, node: NodeId, now: Time) {

@@ -3,6 +3,7 @@
 mod change_times;
 mod claims;
 mod issuer;
+mod large_pages;
 mod standing;
 
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use cartwheel_ring::{Key, Partition};
 pub(crate) use self::change_times::{Age, ChangeTimes};
 pub(crate) use self::claims::{Claim, ReceiptId};
 pub(crate) use self::issuer::Issuer;
+use self::large_pages::LargePages;
 pub(crate) use self::standing::{Fitness, Standing, Standings, Tenure};
 use crate::local::{Local, ReplyTo};
 use crate::message::{Acknowledgement, Decline, Id, ReplicaRequest, ReplicaResponse, Size, Stamp};
@@ -30,6 +32,7 @@ const MAX_BACKFILLS: usize = 256;
 #[derive(Default)]
 pub(crate) struct Replica {
     backfilled: Map<Key, Time>,
+    large_pages: LargePages,
 }
 
 impl Replica {
@@ -41,8 +44,18 @@ impl Replica {
         request: &ReplicaRequest,
     ) -> Result<(), StoreUnavailable> {
         match *request {
+            ReplicaRequest::Read { id, .. } if self.large_pages.was_sent(from, id) => {
+                self.large_pages.answer_repeat(local, from, id);
+                Ok(())
+            }
             ReplicaRequest::Read { id, ref key, page, ref known_dead, have, even_unfit } => {
-                read(local, from, id, key, PageStart { from: page, known_dead }, have, even_unfit)
+                let found = read(local, id, key, PageStart { from: page, known_dead }, have, even_unfit)?;
+                self.large_pages.reply(local, from, found);
+                Ok(())
+            }
+            ReplicaRequest::Missed { id, copy } => {
+                self.large_pages.missed(from.node, id, copy);
+                Ok(())
             }
             ReplicaRequest::Lease { id, ref key, ref needs, receipt, with_dead } => {
                 lease(local, from, id, key, needs, receipt, with_dead)
@@ -80,6 +93,7 @@ impl Replica {
     }
 
     pub fn beat(&mut self, local: &mut Local) {
+        self.large_pages.forget_old(local.now);
         self.backfilled.retain(|_, asked| local.now - *asked < BACKFILL_INTERVAL);
         local.store.expire_receipts(local.now);
     }
@@ -191,13 +205,12 @@ fn send_decline(local: &mut Local, from: ReplyTo, id: Id, reason: Decline) {
 
 fn read(
     local: &mut Local,
-    from: ReplyTo,
     id: Id,
     key: &Key,
     page: PageStart,
     have: Option<Digest>,
     even_unfit: bool,
-) -> Result<(), StoreUnavailable> {
+) -> Result<ReplicaResponse, StoreUnavailable> {
     let mut fitness = local.standings.of(local.partition_of(key)).fitness;
     let is_wanted = local.store.is_open() && (fitness > Fitness::Unfit || even_unfit);
     let page = is_wanted.then(|| local.store.page(key, page)).transpose()?;
@@ -207,8 +220,7 @@ fn read(
     let page = page.filter(|page| have != Some(local.store.digest_of(key, &page.row)));
     let age = Age::of(local.real_now - local.change_times.of(key));
     let owners = local.owners_of(key).digest();
-    local.answer(from, ReplicaResponse::Found { id, owners, fitness, age, page });
-    Ok(())
+    Ok(ReplicaResponse::Found { id, owners, fitness, age, page })
 }
 
 fn lease(

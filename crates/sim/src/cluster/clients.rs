@@ -94,6 +94,18 @@ impl Cluster {
         self.conclude(id, Outcome::Unanswered);
     }
 
+    /// Tells a node which of its clients have given up, as the runtime does when the node is backlogged.
+    pub fn abandon_requests(&mut self, host: Host) {
+        let gone: Vec<_> =
+            (0..self.clients.calls.len() as u64).filter(|id| self.outcome(*id).is_some()).collect();
+        self.drive(host, |node, now| node.abandon(now, &|Ticket(id)| gone.contains(&id)));
+    }
+
+    pub(super) fn abandoned(&mut self, Ticket(id): Ticket) {
+        assert!(self.outcome(id).is_some(), "#{id} was abandoned while its client waited");
+        self.clients.calls[id as usize].under_way.take().expect("a request ended twice");
+    }
+
     pub(crate) fn take_ended(&mut self) -> Vec<OperationId> {
         std::mem::take(&mut self.clients.ended)
     }

@@ -94,6 +94,7 @@ impl Cluster {
             match output {
                 Output::Send { to, traffic, message } => self.send(host, to, traffic, &message),
                 Output::Reply { ticket, reply } => self.answer(host, ticket, reply),
+                Output::Abandoned(ticket) => self.abandoned(ticket),
                 Output::DiskFailed(_) => self.unmount(host),
                 Output::Founded => self.machines[host].has_founding_note = true,
                 Output::Left => has_left = true,

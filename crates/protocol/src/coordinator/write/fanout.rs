@@ -183,10 +183,17 @@ impl Fanout {
             false => RECHECK,
         };
         self.wake = local.now + recheck;
+        let mut own_copy = None;
         for index in 0..self.targets.len() {
-            if self.is_worth_a_try(local, &self.targets[index], &tally) {
+            let target = &self.targets[index];
+            if self.size == Size::Large && target.node == local.me && target.tries == 0 {
+                own_copy = Some(index);
+            } else if self.is_worth_a_try(local, target, &tally) {
                 self.try_if_due(local, replicas, index, &store);
             }
+        }
+        if let Some(index) = own_copy {
+            self.keep_in_step(local, replicas, index, &store);
         }
         tally
     }
@@ -371,6 +378,27 @@ impl Fanout {
             if self.targets.len() == wanted {
                 break;
             }
+        }
+    }
+
+    /// The coordinator's own copy of a large delta waits until another is on its way. If it ran ahead of a slow link,
+    /// repair would fetch it over that link a second time.
+    fn keep_in_step(
+        &mut self,
+        local: &mut Local,
+        replicas: &mut Replicas,
+        own: usize,
+        store: impl Fn(Stamp) -> ReplicaRequest,
+    ) {
+        let is_waiting =
+            |target: &Target| replicas.windows.is_waiting(self.stream_to(target.node), self.order.write);
+        let waiting = self.targets.iter().filter(|target| is_waiting(target)).count();
+        let tried = self.targets.iter().filter(|target| target.tries > 0).count();
+        if self.order.w > 1 && waiting > 0 && waiting == tried {
+            self.targets[own].asked = local.now;
+            self.wake = self.wake.min(local.now + RECHECK);
+        } else {
+            self.try_if_due(local, replicas, own, store);
         }
     }
 

@@ -28,7 +28,7 @@ use super::writers::{self, Destination, WriteConvoys, Writer};
 use crate::local::Local;
 use crate::message::{Decline, Id, ReplicaRequest, ReplicaResponse, Size};
 use crate::timing::write::{LINGER, REFUSE_AFTER};
-use crate::{Refusal, Reply, Time};
+use crate::{Refusal, Reply, Ticket, Time};
 
 /// What all of a coordinator's writes know of the replicas together.
 #[derive(Default)]
@@ -223,6 +223,26 @@ impl Writing {
                 Progress::UnderWay
             }
         }
+    }
+
+    /// Ends the write if it has stalled and all of its clients have gone. It may still appear, like a refused one.
+    pub fn abandon(
+        &mut self,
+        local: &mut Local,
+        convoys: &mut WriteConvoys,
+        replicas: &mut Replicas,
+        has_gone: &dyn Fn(Ticket) -> bool,
+    ) -> Progress {
+        let Stage::Storing(storing) = &self.stage else { return Progress::UnderWay };
+        let is_wanted =
+            self.answered.is_some() || !self.convoy.riders.iter().all(|writer| has_gone(writer.ticket));
+        if is_wanted || !self.convoy.is_stalled(local.now) {
+            return Progress::UnderWay;
+        }
+        storing.fanout.call_off(replicas);
+        convoys.arrived(local.now, &self.convoy);
+        self.convoy.riders.iter().for_each(|writer| local.abandon(writer.ticket));
+        Progress::Done
     }
 
     fn refuse(&mut self, local: &mut Local, convoys: &mut WriteConvoys, refusal: Refusal) -> Progress {

@@ -89,6 +89,10 @@ impl SendWindows {
         })
     }
 
+    pub fn is_waiting(&self, stream: Stream, write: Id) -> bool {
+        self.windows.get(&stream).is_some_and(|window| window.waiting.contains_key(&write))
+    }
+
     /// When the stream last delivered a delta, if it has been busy ever since.
     pub fn progressed(&self, stream: Stream) -> Time {
         self.windows.get(&stream).map_or_else(Time::default, |window| window.progressed)
