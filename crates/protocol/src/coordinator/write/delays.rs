@@ -71,8 +71,19 @@ impl Delays {
         }
     }
 
-    pub fn found_unable(&mut self, node: NodeId, now: Time) {
-        self.records.insert(node, Record { delay: Delay::Unable, learnt: now, answered_to: now });
+    /// The node has said that it cannot write, in answer to a request that was sent at `sent`, or later.
+    pub fn found_unable(&mut self, node: NodeId, sent: Time, now: Time) {
+        let answered_to = self.records.get(&node).map_or(sent, |record| record.answered_to);
+        if answered_to <= sent {
+            self.records.insert(node, Record { delay: Delay::Unable, learnt: now, answered_to: sent });
+        }
+    }
+
+    /// Over a slow link, older news than that may be of a disk that has been mended since.
+    pub fn is_unable_since(&self, node: NodeId, since: Time) -> bool {
+        self.records
+            .get(&node)
+            .is_some_and(|record| record.delay == Delay::Unable && record.answered_to >= since)
     }
 
     /// A request sent at `sent` is still unanswered. That is no news if the node has answered a later one, since

@@ -202,7 +202,7 @@ impl Fanout {
         let may_store = |node: &&NodeId| {
             let is_ruled_out = match self.target(**node).map(|target| target.state) {
                 Some(State::Declined(reason)) => reason != Decline::BufferFull,
-                _ => replicas.delays.of(**node) == Some(Delay::Unable),
+                _ => replicas.delays.is_unable_since(**node, self.order.arrived),
             };
             !is_ruled_out && local.may_yet_answer(**node)
         };

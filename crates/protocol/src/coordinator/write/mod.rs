@@ -53,11 +53,8 @@ impl Replicas {
                 if can_write {
                     self.delays.answered(from, stamp, local.now);
                 } else {
-                    self.delays.found_unable(from, local.now);
+                    self.delays.found_unable(from, stamp.sent, local.now);
                 }
-            }
-            ReplicaResponse::Declined { reason: Decline::NoDisk, .. } => {
-                self.delays.found_unable(from, local.now)
             }
             _ => {}
         }

@@ -1,0 +1,217 @@
+//! With W healthy nodes in reach a write is answered in two seconds. With W slow ones it is answered in the end.
+
+use cartwheel_checker::{OperationId, Read, Write};
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, DiskSpeed, Host, Shape, SlowLink, add, cart, millis, seconds};
+
+use crate::{neighbours, nine, three};
+
+fn steady(fsync_millis: u64) -> DiskSpeed {
+    DiskSpeed { fsync: millis(fsync_millis), is_steady: true, ..DiskSpeed::default() }
+}
+
+fn delayed(delay_millis: u64) -> SlowLink {
+    SlowLink { delay: millis(delay_millis), ..SlowLink::default() }
+}
+
+#[track_caller]
+fn save_in_time(cluster: &mut Cluster, host: Host, key: &Key) -> OperationId {
+    let began = cluster.now();
+    let write = cluster.save(host, key, add("mug", 1));
+    assert!(cluster.now() - began < seconds(2), "#{write} took {:?}", cluster.now() - began);
+    write
+}
+
+#[test]
+fn an_uplink_that_slows_by_degrees_holds_no_write_up() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    let (inside, outside): (Vec<_>, Vec<_>) =
+        cluster.hosts().partition(|host| cluster.dc(*host) == cluster.dc(a));
+    cluster.slow_link(&inside, &outside, SlowLink { creep: seconds(30), ..delayed(3000) });
+    for _ in 0..200 {
+        cluster.begin(a, &key, add("mug", 1));
+        cluster.run_for(millis(100));
+        save_in_time(&mut cluster, a, &key);
+    }
+    cluster.finish();
+}
+
+#[test]
+fn nor_do_two_disks_that_turn_slow_and_then_hang() {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = nine(&key);
+    [b, c].into_iter().for_each(|owner| cluster.limp_disk(owner, steady(700)));
+    (0..30).for_each(|_| _ = save_in_time(&mut cluster, a, &key));
+    [b, c].into_iter().for_each(|owner| cluster.hang_disk(owner));
+    (0..3).for_each(|_| _ = save_in_time(&mut cluster, a, &key));
+    cluster.finish();
+}
+
+#[test]
+fn the_last_two_working_disks_of_a_hundred_and_fifty_are_found_in_time() {
+    let (key, mut cluster) = (cart("k"), Cluster::settled(Shape { nodes_per_dc: 50, ..Shape::default() }, 0));
+    let strangers = cluster.strangers(&key);
+    // Every node answers pings, and the coordinator's own disk is among those that hang.
+    let healthy = &strangers[strangers.len() - 2..];
+    cluster.hosts().filter(|host| !healthy.contains(host)).for_each(|host| cluster.hang_disk(host));
+    save_in_time(&mut cluster, strangers[0], &key);
+}
+
+#[test]
+fn issuers_that_answer_only_pings_are_passed_over_in_time() {
+    let key = cart("k");
+    let (mut cluster, _) = nine(&key);
+    cluster.hold(|packet| matches!(packet.kind, "leased" | "allocated"));
+    let (coordinator, began) = (cluster.strangers(&key)[0], cluster.now());
+    let writes = Vec::from_iter((0..40).map(|_| cluster.begin(coordinator, &key, add("mug", 1))));
+    writes.into_iter().for_each(|write| _ = cluster.wait(write));
+    assert!(cluster.now() - began < seconds(1), "half of the time must be left for storing");
+    cluster.finish();
+}
+
+#[test]
+fn owners_that_stall_for_a_moment_cause_no_degraded_answer() {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = nine(&key);
+    [b, c].into_iter().for_each(|owner| cluster.limp_disk(owner, steady(600)));
+    let write = cluster.save(a, &key, add("mug", 1));
+    assert_eq!(cluster.says(write), "saved");
+    cluster.finish();
+}
+
+#[test]
+fn when_every_disk_is_slow_few_fallbacks_are_called_in() {
+    let mut cluster = Cluster::settled(Shape::default(), 0);
+    cluster.hosts().for_each(|host| cluster.limp_disk(host, steady(600)));
+    for number in 0..500 {
+        cluster.begin(0, &cart(&format!("{}", number % 50)), add("mug", 1));
+        cluster.run_for(millis(40));
+    }
+    let hints = cluster.counters().get("hints_stored");
+    assert!(hints < 100, "500 writes made {hints} hints");
+    cluster.finish();
+}
+
+#[test]
+fn a_fallback_that_is_only_slow_is_better_than_owners_that_hang() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    let [slow, _] = neighbours(&cluster, a);
+    cluster.hosts().filter(|host| ![a, slow].contains(host)).for_each(|host| cluster.hang_disk(host));
+    cluster.limp_disk(slow, steady(1500));
+    (0..3).for_each(|_| _ = cluster.save(a, &key, add("mug", 1)));
+    cluster.finish();
+}
+
+#[test]
+fn disks_that_take_ten_minutes_cause_no_refusal() {
+    let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
+    [b, c].into_iter().for_each(|owner| cluster.hang_disk(owner));
+    let write = cluster.begin(a, &key, add("mug", 1));
+    cluster.run_for(seconds(600));
+    assert_eq!(cluster.says(write), "waiting");
+    cluster.mend_disk(b);
+    cluster.wait(write);
+    assert_eq!(cluster.says(write), "saved");
+    cluster.finish();
+}
+
+#[test]
+fn nor_do_links_that_become_very_slow() {
+    let (key, (mut cluster, [a, ..])) = (cart("k"), three());
+    let strict = Read { r: 2, strict: true, ..Read::default() };
+    cluster.slow_links_of(&[a], delayed(1500));
+    let read = cluster.read_with(a, &key, strict.clone());
+    assert_eq!(cluster.says(read), "nothing");
+    cluster.save(a, &key, add("mug", 1));
+
+    cluster.slow_links_of(&[a], SlowLink { creep: seconds(30), ..delayed(8000) });
+    cluster.run_for(seconds(60));
+    let (write, read) = (cluster.begin(a, &key, add("pen", 1)), cluster.read_with(a, &key, strict));
+    cluster.wait(write);
+    assert_eq!([cluster.says(write), cluster.says(read)], ["saved", "1 mug"]);
+    cluster.finish();
+}
+
+#[test]
+fn nor_does_an_uplink_that_is_suddenly_seven_seconds_long() {
+    let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
+    cluster.slow_link(&[a], &[b, c], delayed(7000));
+    cluster.save(a, &key, add("mug", 1));
+    cluster.finish();
+}
+
+#[test]
+fn a_node_that_is_cut_off_comes_to_refuse_writes_before_its_clients_resend_them() {
+    for is_one_way in [false, true] {
+        let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
+        cluster.cut(&[a], &[b, c]);
+        if !is_one_way {
+            cluster.cut(&[b, c], &[a]);
+        }
+        for limit in [if is_one_way { 9 } else { 5 }, 2] {
+            let write = cluster.begin(a, &key, add("mug", 1));
+            cluster.run_for(seconds(limit));
+            assert_eq!(cluster.says(write), "refused");
+        }
+        cluster.finish();
+    }
+}
+
+#[test]
+fn an_acknowledgement_from_a_disk_since_wiped_is_no_copy() {
+    let (key, (mut cluster, [coordinator, early, late])) = (cart("k"), three());
+    cluster.hang_disk(coordinator);
+    cluster.hang_disk(late);
+    let write = cluster.begin(coordinator, &key, add("mug", 1));
+    cluster.run_for(seconds(3));
+    assert_eq!(cluster.holders(&key), [early]);
+    cluster.wipe(early);
+    cluster.start(early);
+    cluster.hold(move |packet| packet.to == early && crate::may_bring_rows(packet));
+    cluster.run_for(seconds(3));
+
+    cluster.mend_disk(late);
+    cluster.run_for(seconds(3));
+    assert_eq!((cluster.holders(&key), cluster.says(write)), (vec![late], "waiting".into()));
+    cluster.release();
+    cluster.wait(write);
+    assert_eq!(cluster.holders(&key), [early, late]);
+    cluster.finish();
+}
+
+#[test]
+fn stalled_writes_are_dropped_once_their_clients_have_gone() {
+    let (mut cluster, [a, _, c]) = three();
+    cluster.hang_disk(c);
+    let [gone, waiting] =
+        ["gone", "waiting"].map(|key| cluster.begin(a, &cart(key), Write { w: 3, ..add("mug", 1) }));
+    cluster.run_for(seconds(3));
+    cluster.give_up(gone);
+    cluster.abandon_requests(a);
+    assert_eq!(cluster.counters().get("requests_abandoned"), 1);
+    cluster.mend_disk(c);
+    cluster.wait(waiting);
+    assert_eq!(cluster.says(waiting), "saved");
+    cluster.finish();
+}
+
+#[test]
+fn a_malformed_delta_is_not_sent_again_and_is_not_taken_for_a_slow_disk() {
+    let shape = Shape { nodes_per_dc: 1, audit: false, ..Shape::default() };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    cluster.tamper(|packet| {
+        if packet.kind == "store" {
+            let name = packet.bytes.windows(3).position(|bytes| bytes == b"mug").unwrap();
+            // The length of the item's name.
+            packet.bytes[name - 1] = 100;
+        }
+    });
+    let write = cluster.begin(0, &key, add("mug", 1));
+    cluster.run_for(seconds(1));
+    assert_eq!(cluster.says(write), "refused");
+    let declined =
+        ["malformed", "buffer_full", "no_disk"].map(|why| cluster.counters().get(&format!("declined_{why}")));
+    assert_eq!(declined, [2, 0, 0]);
+}

@@ -1,0 +1,122 @@
+//! Large values cross a slow link once each, and wait for it in nobody's way.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use cartwheel_checker::{OperationId, Read, Request};
+use cartwheel_sim::{Bottleneck, Cluster, Host, Shape, SlowLink, add, cart, millis, object, put, seconds};
+
+use crate::three;
+
+/// 20 Mbit/s, for all that `from` sends to each other data center.
+fn throttle(cluster: &mut Cluster, from: Host) {
+    let bottleneck = Some(Bottleneck { bytes_per_second: 2_500_000, queue: millis(50) });
+    for dc in (0..3).filter(|dc| *dc != cluster.dc(from)).collect::<Vec<_>>() {
+        let far = Vec::from_iter(cluster.hosts().filter(|host| cluster.dc(*host) == dc));
+        cluster.slow_link(&[from], &far, SlowLink { bottleneck, ..SlowLink::default() });
+    }
+}
+
+/// Counts the messages of one kind that carry a large value.
+fn count_large(cluster: &mut Cluster, kind: &'static str) -> Rc<Cell<usize>> {
+    let count = Rc::new(Cell::new(0));
+    let counting = count.clone();
+    cluster.tamper(move |packet| {
+        counting.set(counting.get() + usize::from(packet.kind == kind && packet.bytes.len() > 1 << 20));
+    });
+    count
+}
+
+fn begin_puts(cluster: &mut Cluster, host: Host, count: usize) -> Vec<OperationId> {
+    (0..count)
+        .map(|number| cluster.begin(host, &object(&format!("{host}-{number}")), put(None, "large")))
+        .collect()
+}
+
+#[test]
+fn a_burst_of_large_puts_is_sent_once_and_degrades_nothing() {
+    let mut cluster = Cluster::settled(Shape { nodes_per_dc: 2, ..Shape::default() }, 0);
+    throttle(&mut cluster, 0);
+    let sent = count_large(&mut cluster, "store");
+    for write in begin_puts(&mut cluster, 0, 90) {
+        cluster.wait(write);
+        assert_eq!(cluster.says(write), "saved");
+    }
+    assert!(sent.get() <= 3 * 90, "{} were sent", sent.get());
+    assert_eq!(cluster.faults().get("message dropped from a full stream"), 0);
+}
+
+#[test]
+fn small_writes_pass_large_ones() {
+    let (mut cluster, [a, ..]) = three();
+    throttle(&mut cluster, a);
+    let large = begin_puts(&mut cluster, a, 40);
+    cluster.run_for(seconds(1));
+    let began = cluster.now();
+    cluster.save(a, &cart("small"), add("mug", 1));
+    cluster.save(a, &object("medium"), put(None, &"x".repeat(8000)));
+    assert!(cluster.now() - began < seconds(1));
+    assert_eq!(cluster.says(large[39]), "waiting");
+}
+
+#[test]
+fn a_large_delta_that_is_lost_is_sent_again() {
+    let (mut cluster, [a, ..]) = three();
+    cluster.hold(|packet| packet.kind == "store");
+    let write = begin_puts(&mut cluster, a, 1)[0];
+    cluster.run_for(millis(50));
+    assert_eq!(cluster.take_held().len(), 2);
+    cluster.release();
+    cluster.wait(write);
+    assert_eq!(cluster.says(write), "saved");
+    cluster.finish();
+}
+
+#[test]
+fn large_writes_leave_room_in_a_slow_disks_buffer_and_are_not_refused_when_it_is_full() {
+    let shape = Shape { datacenters: 1, nodes_per_dc: 9, replicas_per_dc: 9, ..Shape::default() };
+    let mut cluster = Cluster::settled(Shape { audit: false, ..shape }, 0);
+    cluster.hosts().for_each(|host| cluster.hang_disk(host));
+    let writes = Vec::from_iter(cluster.hosts().flat_map(|host| begin_puts(&mut cluster, host, 8)));
+    cluster.run_for(seconds(3));
+    let declined = cluster.counters().get("declined_buffer_full");
+    assert!(declined > 0);
+    cluster.begin(0, &cart("small"), add("mug", 1));
+    cluster.run_for(seconds(3));
+    assert_eq!(
+        cluster.counters().get("declined_buffer_full"),
+        declined,
+        "no large one again, nor the small one"
+    );
+
+    cluster.hosts().for_each(|host| cluster.mend_disk(host));
+    for write in writes {
+        cluster.wait(write);
+        assert_eq!(cluster.says(write), "saved");
+    }
+}
+
+#[test]
+fn a_large_page_is_sent_once_however_late_and_again_if_it_is_lost() {
+    let mut cluster = Cluster::settled(Shape { nodes_per_dc: 2, ..Shape::default() }, 0);
+    let key = object("k");
+    cluster.save(0, &key, put(None, "large"));
+    cluster.settle();
+    let (owners, reader) = (cluster.owners(&key), cluster.strangers(&key)[0]);
+    let slow = SlowLink { stream_bytes_per_second: Some(50_000), ..SlowLink::default() };
+    let fault = cluster.slow_link(&owners, &[reader], slow);
+    let sent = count_large(&mut cluster, "found");
+    assert_eq!(cluster.shows(reader, &key), "1 large");
+    assert_eq!(sent.get(), 3);
+
+    cluster.mend_link(fault);
+    cluster.run_for(seconds(5));
+    cluster.hold(|packet| packet.kind == "found");
+    let read = cluster.submit(reader, &key, Request::Read(Read { r: 3, strict: true, ..Read::default() }));
+    cluster.run_for(millis(20));
+    assert!(!cluster.take_held().is_empty());
+    cluster.release();
+    cluster.wait(read);
+    assert_eq!(cluster.says(read), "1 large");
+    cluster.finish();
+}
