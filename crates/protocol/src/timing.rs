@@ -32,6 +32,7 @@ const fn sum(durations: &[Duration]) -> Duration {
 /// A write's. Its *age* counts from when its client asked.
 pub(crate) mod write {
     use super::{ACKNOWLEDGEMENT_LIFE, Duration, is_rising, millis, sum};
+    use crate::backoff::Backoff;
 
     /// With W healthy nodes in reach, a write of ordinary size is answered within this. Stock Redis clients resend then.
     pub const ANSWER_WITHIN: Duration = millis(2000);
@@ -83,8 +84,8 @@ pub(crate) mod write {
     /// The longest pause before a datagram is sent again: to a node that may be healthy, and to any.
     pub const RESEND_PAUSE: Duration = millis(300);
     pub const LONGEST_RESEND_PAUSE: Duration = millis(4000);
-    /// How soon to ask whether a stream has lost something.
-    pub const STREAM_PROBE_INTERVAL: Duration = millis(100);
+    /// How soon to ask whether a stream has lost something, and how soon again while there is no answer.
+    pub const STREAM_PROBES: Backoff = Backoff { first: millis(100), doublings: 2 };
     /// How far one datagram may overtake another without causing a delta to be sent twice.
     pub const REORDERING: Duration = millis(30);
 

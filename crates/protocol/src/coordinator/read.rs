@@ -300,7 +300,8 @@ impl Reading {
             let node = asked.node;
             if local.now >= asked.due && (asked.is_awaited || even_answered && self.owners.contains(&node)) {
                 let pause = Backoff { first: local.liveness.patience(node, Wait::Network), doublings: 4 }
-                    .pause(asked.tries).min(LONGEST_RESEND_PAUSE);
+                    .pause(asked.tries)
+                    .min(LONGEST_RESEND_PAUSE);
                 (asked.tries, asked.due, asked.is_awaited) = (asked.tries + 1, local.now + pause, true);
                 local.ask(node, Traffic::Hedge, self.question());
             }

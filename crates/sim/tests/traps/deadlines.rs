@@ -128,7 +128,7 @@ fn nor_do_links_that_become_very_slow() {
 
     cluster.slow_links_of(&[a], SlowLink { creep: seconds(30), ..delayed(8000) });
     cluster.run_for(seconds(60));
-    let (write, read) = (cluster.begin(a, &key, add("pen", 1)), cluster.read_with(a, &key, strict));
+    let (write, read) = (cluster.begin(a, &cart("other"), add("pen", 1)), cluster.read_with(a, &key, strict));
     cluster.wait(write);
     assert_eq!([cluster.says(write), cluster.says(read)], ["saved", "1 mug"]);
     cluster.finish();

@@ -35,11 +35,15 @@ fn begin_puts(cluster: &mut Cluster, host: Host, count: usize) -> Vec<OperationI
 
 #[test]
 fn a_burst_of_large_puts_is_sent_once_and_degrades_nothing() {
-    let mut cluster = Cluster::settled(Shape { nodes_per_dc: 2, ..Shape::default() }, 0);
+    // Repair would take its share of the links.
+    let shape = Shape { nodes_per_dc: 2, repair_interval: seconds(3600), ..Shape::default() };
+    let mut cluster = Cluster::settled(shape, 0);
     throttle(&mut cluster, 0);
     let sent = count_large(&mut cluster, "store");
-    for write in begin_puts(&mut cluster, 0, 90) {
-        cluster.wait(write);
+    let writes = begin_puts(&mut cluster, 0, 90);
+    // The links need 38 s.
+    cluster.run_for(seconds(45));
+    for write in writes {
         assert_eq!(cluster.says(write), "saved");
     }
     assert!(sent.get() <= 3 * 90, "{} were sent", sent.get());
@@ -106,13 +110,15 @@ fn a_large_page_is_sent_once_however_late_and_again_if_it_is_lost() {
     let slow = SlowLink { stream_bytes_per_second: Some(50_000), ..SlowLink::default() };
     let fault = cluster.slow_link(&owners, &[reader], slow);
     let sent = count_large(&mut cluster, "found");
-    assert_eq!(cluster.shows(reader, &key), "1 large");
+    let from_all = Read { r: 3, strict: true, ..Read::default() };
+    let read = cluster.read_with(reader, &key, from_all.clone());
+    assert_eq!(cluster.says(read), "1 large");
     assert_eq!(sent.get(), 3);
 
     cluster.mend_link(fault);
     cluster.run_for(seconds(5));
     cluster.hold(|packet| packet.kind == "found");
-    let read = cluster.submit(reader, &key, Request::Read(Read { r: 3, strict: true, ..Read::default() }));
+    let read = cluster.submit(reader, &key, Request::Read(from_all));
     cluster.run_for(millis(20));
     assert!(!cluster.take_held().is_empty());
     cluster.release();

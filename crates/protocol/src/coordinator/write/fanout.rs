@@ -11,6 +11,7 @@ use super::Replicas;
 use super::delays::Delay;
 use super::send_window::Stream;
 use super::sloppy_quorum::{self, Awaited, BLIND_WAVES, Holding, Pace, SPARE_WAVES, Search, Tally, Verdict};
+use crate::backoff::Backoff;
 use crate::coordinator::hedging::POSTPONEMENT;
 use crate::local::Local;
 use crate::membership::{Wait, probe};
@@ -21,8 +22,8 @@ use crate::timing::write::{
 };
 use crate::{Time, Traffic};
 
-/// A large delta is given the time to cross a link of this speed, before its deadline begins to run.
-const SLOW_LINK_BYTES_PER_MICRO: usize = 2;
+/// A large delta is given the time to cross a link of 4 Mbit/s, before its deadline begins to run.
+const MICROS_PER_BYTE: usize = 2;
 
 #[derive(Debug, Clone, Copy)]
 enum State {
@@ -228,7 +229,7 @@ impl Fanout {
 
     fn time_to_send(&self) -> Duration {
         let bytes = if self.size == Size::Large { self.order.bytes } else { 0 };
-        Duration::from_micros((bytes / SLOW_LINK_BYTES_PER_MICRO) as u64)
+        Duration::from_micros((bytes * MICROS_PER_BYTE) as u64)
     }
 
     fn is_awaited(&self, target: &Target) -> bool {
@@ -250,6 +251,7 @@ impl Fanout {
             copies: self.owners.len().max(self.order.w),
             age: local.now - self.order.arrived,
             storing_for: local.now - self.began,
+            is_large: self.size == Size::Large,
             saved_on: sloppy_quorum::held_together(holdings),
             saved_on_owners: sloppy_quorum::held_together(as_owners.filter_map(Target::holding)),
             spare_waves: self.spare_waves,
@@ -271,7 +273,8 @@ impl Fanout {
             tally.unsuspected += usize::from(!awaited.is_suspect);
             let is_too_slow =
                 || replicas.delays.of(target.node).is_some_and(|it| it.duration() >= HOLD_FOR_OWNERS);
-            let is_in_prospect = pace == Pace::OnTime || !(awaited.is_suspect || is_too_slow());
+            let is_in_prospect =
+                pace == Pace::OnTime || !(tally.is_large || awaited.is_suspect || is_too_slow());
             tally.owners_in_prospect += usize::from(is_owner && is_in_prospect);
             if awaited.waited >= STORING.short_deadline && self.size != Size::Large {
                 replicas.delays.found_overdue(target.node, target.asked, local.now);
@@ -292,15 +295,16 @@ impl Fanout {
             // Nothing else can matter yet, and nearly every write ends here.
             return Awaited { waited, is_suspect, ..Awaited::default() };
         }
+        let is_large = self.size == Size::Large;
         let was_late =
             replicas.delays.of(target.node).is_some_and(|delay| delay.duration() >= STORING.deadline);
         Awaited {
-            age: local.now - self.order.arrived,
+            age: if is_large { Duration::ZERO } else { local.now - self.order.arrived },
             waited,
             silence: local.liveness.silence(target.node, local.now),
             usual: local.liveness.patience(target.node, Wait::NetworkAndDisk),
             is_suspect,
-            has_short_deadline: self.size != Size::Large && (was_late || !is_owner),
+            has_short_deadline: !is_large && (was_late || !is_owner),
         }
     }
 
@@ -467,7 +471,7 @@ impl Fanout {
     fn next_try(&self, local: &Local, replicas: &Replicas, target: &Target) -> Time {
         let Some(retries) = target.tries.checked_sub(1) else { return target.postponed };
         let usual = local.liveness.patience(target.node, Wait::NetworkAndDisk);
-        let mut pause = (usual * (1 << retries.min(6))).min(RESEND_PAUSE);
+        let mut pause = Backoff { first: usual, doublings: 6 }.pause(retries).min(RESEND_PAUSE);
         if pause == RESEND_PAUSE {
             if let Some(Delay::Took(delay)) = replicas.delays.of(target.node) {
                 pause = pause.max(delay + delay / 4);

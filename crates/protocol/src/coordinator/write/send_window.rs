@@ -14,15 +14,13 @@ use cartwheel_ring::NodeId;
 
 use crate::local::Local;
 use crate::message::{Id, ReplicaRequest, Size, Stamp};
-use crate::timing::write::{REORDERING, STREAM_PROBE_INTERVAL};
+use crate::timing::write::{REORDERING, STREAM_PROBES};
 use crate::{Map, Time};
 
 /// The large window fills a gigabit link with a round trip of 60 ms. The medium one is kept short, because the
 /// writes in it are to be answered in time.
 const MEDIUM_WINDOW_BYTES: usize = 2 << 20;
 const LARGE_WINDOW_BYTES: usize = 8 << 20;
-/// The pause between probes doubles so many times while none is answered.
-const PROBE_BACKOFFS: u32 = 3;
 
 /// One stream: deltas of one size to one node. Large ones have their own, so that they delay no others.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -153,7 +151,7 @@ impl Window {
 
     fn probe(&mut self, local: &mut Local, stream: Stream) {
         let Some(oldest) = self.in_flight.front() else { return };
-        let pause = STREAM_PROBE_INTERVAL * (1 << self.unanswered_probes.min(PROBE_BACKOFFS));
+        let pause = STREAM_PROBES.pause(self.unanswered_probes);
         if local.now - oldest.sent.max(self.probed) >= pause {
             self.probed = local.now;
             self.unanswered_probes += 1;

@@ -71,6 +71,8 @@ pub(super) struct Tally {
     /// Since the client asked, and since the delta was first sent.
     pub age: Duration,
     pub storing_for: Duration,
+    /// Beyond the ordinary size, so that no time is promised for it.
+    pub is_large: bool,
 
     /// The nodes of any kind, and the owners, whose acknowledgements are [`held_together`].
     pub saved_on: usize,
@@ -143,7 +145,7 @@ pub(super) fn verdict(tally: &Tally, count_in_reach: impl FnOnce() -> usize) -> 
         return Verdict::Saved;
     }
     if tally.saved_on >= tally.w {
-        let has_time = tally.storing_for < HOLD_FOR_OWNERS && tally.age < HOLD_UNTIL_AGE;
+        let has_time = tally.is_large || (tally.storing_for < HOLD_FOR_OWNERS && tally.age < HOLD_UNTIL_AGE);
         return if has_time && tally.owners_in_prospect >= tally.w {
             Verdict::Wait
         } else {
@@ -197,6 +199,7 @@ mod tests {
         copies: 3,
         age: Duration::ZERO,
         storing_for: Duration::ZERO,
+        is_large: false,
         saved_on: 0,
         saved_on_owners: 0,
         acknowledged: 0,
@@ -287,6 +290,12 @@ mod tests {
                 Verdict::Degraded,
             ),
             ("the client has waited", Tally { age: HOLD_UNTIL_AGE, ..on_a_fallback }, 2, Verdict::Degraded),
+            (
+                "but for a large write",
+                Tally { age: HOLD_UNTIL_AGE, is_large: true, ..on_a_fallback },
+                2,
+                Verdict::Wait,
+            ),
             ("two in reach, however slow", for_an_hour, 2, Verdict::Wait),
             ("one in reach", for_an_hour, 1, Verdict::Refused),
             ("one in reach, but others may be back", Tally { age: millis(1799), ..FRESH }, 1, Verdict::Wait),
