@@ -23,6 +23,7 @@ use std::time::{Instant, SystemTime};
 use cartwheel_api::Meters;
 use cartwheel_api::http::Problem;
 use cartwheel_runtime::Handle;
+use tracing_appender::non_blocking::ErrorCounter;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -44,6 +45,7 @@ struct Admin {
     name: String,
     handle: Handle,
     clients: Arc<Meters>,
+    dropped_log_lines: ErrorCounter,
     data_dir: PathBuf,
     backup_dir: PathBuf,
     allow_faults: bool,
@@ -62,11 +64,13 @@ pub fn start(
     options: Options,
     handle: Handle,
     clients: Arc<Meters>,
+    dropped_log_lines: ErrorCounter,
 ) -> OpenApiRouter {
     let admin = Arc::new(Admin {
         name: name.into(),
         handle,
         clients,
+        dropped_log_lines,
         data_dir: data_dir.into(),
         backup_dir: options.backup_dir.unwrap_or_else(|| data_dir.join("backups")),
         allow_faults: options.allow_faults,

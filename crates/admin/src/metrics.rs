@@ -187,6 +187,11 @@ impl Page {
     }
 
     fn process(&mut self, admin: &Admin) {
+        self.counter(
+            "cartwheel_log_lines_dropped_total",
+            "Lines left out of the log because writing it was too slow",
+        )
+        .is(admin.dropped_log_lines.dropped_lines());
         let cpu = clock_gettime(ClockId::ProcessCPUTime);
         self.counter("process_cpu_seconds_total", "User and system CPU time")
             .is(cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9);

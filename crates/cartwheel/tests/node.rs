@@ -3,11 +3,14 @@
 use std::fs;
 use std::io::Write;
 use std::net::{TcpStream, UdpSocket};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use cartwheel_harness::{Cluster, Spec};
+use cartwheel_harness::{Cluster, Spec, wait_for};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::json;
@@ -161,6 +164,25 @@ fn a_data_directory_serves_one_node_of_one_cluster() -> Result<()> {
     cluster.settle()?;
     assert_eq!(cluster.client("east-1").cart("ada")?.json()?["items"], json!({"mug": 2}));
     Ok(())
+}
+
+#[test]
+fn a_log_that_nobody_reads_holds_nothing_up() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    cluster.kill("east-1")?;
+    let (mut log, _unread) = UnixStream::pair()?;
+    log.set_nonblocking(true)?;
+    while log.write(&[0; 64]).is_ok() {}
+    log.set_nonblocking(false)?;
+
+    let words = cluster.command("east-1");
+    let mut node = Command::new(&words[0]).args(&words[1..]).stderr(OwnedFd::from(log)).spawn()?;
+    let saved = wait_for("a write", Duration::from_secs(30), || {
+        cluster.client("east-1").add("ada?w=3", "mug", 1)?.json()
+    });
+    node.kill()?;
+    node.wait()?;
+    saved.map(drop)
 }
 
 #[test]

@@ -65,6 +65,8 @@ pub struct Node {
     pub(crate) process: Option<Process>,
     pub(crate) paused: bool,
     pub(crate) small_disk: bool,
+    /// Variables for its next start, each as `NAME=value`.
+    pub(crate) environment: Vec<String>,
     pub(crate) member: bool,
 }
 
@@ -145,6 +147,7 @@ impl Cluster {
             process: None,
             paused: false,
             small_disk: false,
+            environment: Vec::new(),
             member: true,
         });
         self.begin(FaultKind::Down(name.clone()));
@@ -304,6 +307,7 @@ impl Cluster {
         }
         // As a variable, which an older build that is being compared ignores.
         words.extend(["env".into(), format!("CARTWHEEL_LINKS={}", serde_json::json!(self.delays(name)))]);
+        words.extend(node.environment.clone());
         words.extend([spec.binary.display().to_string(), "node".into(), "--allow-faults".into()]);
         words.extend([
             format!("--cluster={}", self.cluster_file().display()),

@@ -130,11 +130,36 @@ impl Cluster {
         self.process(name)?.limit_file_size(Some(0))
     }
 
-    /// Undoes both `fill_disk` and `fail_disk`.
+    /// Allows [`Self::hang_reads`] from a node's next start.
+    pub fn rig_reads(&mut self, name: &str) -> Result<()> {
+        let (source, library) = (self.dir().join("hanging_reads.c"), self.dir().join("hanging_reads.so"));
+        fs::write(&source, include_str!("hanging_reads.c"))?;
+        let built = Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status()?;
+        ensure!(built.success(), "cc failed");
+        let switch = self.hang_switch(name);
+        self.node_mut(name).environment.extend([
+            format!("LD_PRELOAD={}", library.display()),
+            format!("HANG_READS={}", switch.display()),
+        ]);
+        Ok(())
+    }
+
+    /// No read of a rigged node's tables ends, until its disk is mended.
+    pub fn hang_reads(&mut self, name: &str) -> Result<()> {
+        self.begin(FaultKind::DiskFailing(name.into()));
+        Ok(fs::write(self.hang_switch(name), "")?)
+    }
+
+    fn hang_switch(&self, name: &str) -> PathBuf {
+        self.dir().join(format!("{name}.hang"))
+    }
+
+    /// Undoes `fill_disk`, `fail_disk` and `hang_reads`.
     pub fn mend_disk(&mut self, name: &str) -> Result<()> {
-        let filler = self.node(name).data_dir.join(FILLER);
-        if filler.exists() {
-            fs::remove_file(filler)?;
+        for file in [self.node(name).data_dir.join(FILLER), self.hang_switch(name)] {
+            if file.exists() {
+                fs::remove_file(file)?;
+            }
         }
         if let Some(process) = &self.node(name).process {
             process.limit_file_size(None)?;

@@ -190,10 +190,11 @@ fn rest_between_attempts(jobs: &blocking::Receiver<Job>, time: Duration) -> bool
     }
 }
 
-struct Joined(Option<JoinHandle<()>>);
+/// A thread that is waited for when this is dropped.
+pub(crate) struct Joined(Option<JoinHandle<()>>);
 
 impl Joined {
-    fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<Self> {
+    pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<Self> {
         Ok(Self(Some(thread::Builder::new().name(name.to_owned()).spawn(work)?)))
     }
 }

@@ -8,12 +8,13 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::thread;
 
 use cartwheel_disk::{FinishedRead, Read, Urgency};
 use cartwheel_storage::Storage;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::mpsc;
+
+use crate::disk::Joined;
 
 /// How many reads of each urgency the device may be given at once.
 const THREADS: [(Urgency, usize); 2] = [(Urgency::Client, 16), (Urgency::Background, 4)];
@@ -23,6 +24,8 @@ pub(crate) struct Readers {
     /// Indexed by [`Urgency`].
     pools: [Arc<Pool>; 2],
     finished: mpsc::UnboundedReceiver<FinishedRead>,
+    /// They hold the storage, which must be closed before the process exits.
+    threads: Vec<Joined>,
 }
 
 #[derive(Default)]
@@ -42,18 +45,17 @@ struct Queue {
 impl Readers {
     pub fn start(storage: &Storage) -> io::Result<Self> {
         let (sender, finished) = mpsc::unbounded_channel();
-        let readers = Self { pools: Default::default(), finished };
+        let mut readers = Self { pools: Default::default(), finished, threads: Vec::new() };
         for (urgency, threads) in THREADS {
             for _ in 0..threads {
                 let pool = readers.pools[urgency as usize].clone();
                 let storage = storage.clone();
                 let sender = sender.clone();
-                // They are never joined, because a device that hangs must not keep the node from stopping.
-                thread::Builder::new().name("disk-reader".into()).spawn(move || {
+                readers.threads.push(Joined::spawn("disk-reader", move || {
                     while let Some(read) = pool.next() {
                         _ = sender.send(storage.read(&read));
                     }
-                })?;
+                })?);
             }
         }
         Ok(readers)

@@ -1,9 +1,10 @@
 //! `cartwheel node`: puts a node's parts together, and runs it until it is told to stop or has left.
 
 mod args;
+mod logging;
 pub mod settings;
 
-use std::io::{self, IsTerminal};
+use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -13,17 +14,18 @@ use cartwheel_ring::Member;
 use cartwheel_runtime::{ClusterFile, Driver, FoundingNote, Handle, Parts, Rhythm, Sockets};
 use cartwheel_storage::{Identity, Storage};
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 pub use self::args::Args;
-use self::args::LogFormat;
+use self::logging::Log;
 
 /// How long a stopping node stays, after its last client, to get its last writes to their other owners.
 const LINGER: Duration = Duration::from_millis(200);
 const FOUNDING_REMINDER: Duration = Duration::from_secs(15);
 
 pub fn run(args: Args) -> Result<()> {
-    start_logging(&args);
+    let log = logging::start(&args);
     let cluster = ClusterFile::load(&args.cluster)?;
     let (name, dc, known) = (&args.name, &args.dc, cluster.datacenters.join(", "));
     ensure!(
@@ -51,12 +53,12 @@ pub fn run(args: Args) -> Result<()> {
     let (scrub, rhythm) = (args.scrub(), Rhythm::default());
     let founding_note = FoundingNote::if_unwritten(&args.cluster, &cluster);
     let parts = Parts { cluster, settings, seeds, founding_note, sockets, storage, scrub, rhythm };
-    parts.rhythm.runtime()?.block_on(serve(args, parts, listeners))?;
+    parts.rhythm.runtime()?.block_on(serve(args, parts, listeners, &log))?;
     tracing::info!("stopped");
     Ok(())
 }
 
-async fn serve(args: Args, parts: Parts, listeners: Listeners) -> Result<()> {
+async fn serve(args: Args, parts: Parts, listeners: Listeners, log: &Log) -> Result<()> {
     let mut driver = Driver::new(parts)?;
     let handle = driver.handle();
     if let Some(links) = &args.links {
@@ -75,21 +77,17 @@ async fn serve(args: Args, parts: Parts, listeners: Listeners) -> Result<()> {
         });
     }
 
-    let admin =
-        cartwheel_admin::start(&args.name, &args.data_dir, args.admin, handle.clone(), listeners.meters());
+    let admin = cartwheel_admin::start(
+        &args.name,
+        &args.data_dir,
+        args.admin,
+        handle.clone(),
+        listeners.meters(),
+        log.dropped_lines.clone(),
+    );
     driver.run_until(tokio::spawn(listeners.serve(handle, admin))).await??;
     driver.run_until(sleep(LINGER)).await;
     Ok(())
-}
-
-fn start_logging(args: &Args) {
-    // Logs go wherever they go, a full disk or a closed pipe too. That must not stop the node.
-    let log = tracing_subscriber::fmt().with_writer(io::stderr).log_internal_errors(false);
-    let log = log.with_max_level(args.log_level).with_target(false);
-    match args.log_format {
-        LogFormat::Text => log.with_ansi(io::stderr().is_terminal()).init(),
-        LogFormat::Json => log.json().flatten_event(true).init(),
-    }
 }
 
 async fn stop_on(mut signal: Signal, handle: Handle) {
@@ -100,7 +98,9 @@ async fn stop_on(mut signal: Signal, handle: Handle) {
 
 async fn reload_secrets_on(mut signal: Signal, path: PathBuf, handle: Handle) {
     while signal.recv().await.is_some() {
-        match ClusterFile::load(&path) {
+        let path = path.clone();
+        let Ok(loaded) = spawn_blocking(move || ClusterFile::load(&path)).await else { return };
+        match loaded {
             Ok(file) if file.identity() == handle.cluster().identity() => {
                 handle.peers().set_secrets(&file.secrets());
                 tracing::info!(secrets = file.secrets().len(), "read the cluster's secrets again");

@@ -27,6 +27,40 @@ fn a_node_that_cannot_write_to_its_disk_confirms_nothing_and_recovers() -> Resul
 }
 
 #[test]
+fn a_node_whose_reads_hang_goes_on_serving_its_clients() -> Result<()> {
+    let mut cluster = Cluster::start(spec(1))?;
+    let mut east = cluster.client("east-1");
+    for (key, value) in keys(100).zip((0..).map(|seed| noise(seed, 5000))) {
+        east.add(&format!("{key}?w=3"), "mug", 1)?.json()?;
+        east.put(&format!("{key}?w=3"), NO_CONTEXT, &value)?.json()?;
+    }
+    // A restart moves the rows from the log to a table, and leaves none in memory.
+    cluster.rig_reads("east-1")?;
+    cluster.kill("east-1")?;
+    cluster.restart("east-1")?;
+    cluster.settle()?;
+    cluster.hang_reads("east-1")?;
+
+    for (name, added) in [("east-1", "pen"), ("west-1", "cup")] {
+        let mut client = cluster.client(name);
+        for (key, value) in keys(100).zip((0..).map(|seed| noise(seed, 5000))) {
+            client.add(&key, added, 1)?.json()?;
+            let cart = client.cart(&format!("{key}?strict=true"))?.json()?;
+            assert!(cart["items"]["mug"] == 1 && cart["items"][added] == 1, "{cart}");
+            assert_eq!(Client::values(&client.object(&key)?.json()?["versions"])?, [value]);
+        }
+    }
+    let mut east = cluster.client("east-1");
+    assert_eq!(east.get("/health/ready")?.status, 200);
+    east.status()?;
+    assert!(east.metric("cartwheel_parked_requests", &[])? >= 100.0, "the rows were not cold");
+
+    cluster.mend_disk("east-1")?;
+    expect_on_all_owners(&mut cluster, each_cart(keys(100), json!({"mug": 1, "pen": 1, "cup": 1})))?;
+    cluster.settle()
+}
+
+#[test]
 fn a_full_disk_loses_nothing_that_it_confirmed() -> Result<()> {
     let mut cluster = Cluster::plan(spec(1))?;
     let mounted = cluster.mount_small_disk("east-1")?;
