@@ -6,6 +6,7 @@
 
 mod catching_up;
 mod chosen_keys;
+mod cold_reads;
 mod contexts;
 mod convoys;
 mod deadlines;
