@@ -56,14 +56,14 @@ fn a_coordinator_whose_reads_hang_goes_on_with_the_other_owners() {
 #[test]
 fn an_owner_whose_reads_hang_tells_coordinators_not_to_wait_for_it() {
     let mut cluster = uncached(3, 0);
-    let key = filled_carts(&mut cluster, 1).remove(0);
+    let key = filled_carts(&mut cluster, 100).remove(0);
     let sick = cluster.owners(&key)[0];
     let [via, _] = crate::neighbours(&cluster, sick);
     cluster.hang_reads(sick);
     cluster.shows(via, &key);
     cluster.run_for(seconds(1));
     let write = time_to(&mut cluster, |cluster| cluster.save(via, &key, add("pen", 1)));
-    assert!(write < millis(45), "{write:?}");
+    assert!(write < millis(40), "{write:?}");
     cluster.finish();
 }
 
