@@ -95,7 +95,9 @@ impl Page {
             ("held_reads", "Reads of the disk that have yet to be made or to be used", status.held_reads as u64),
             ("unsynced_bytes", "Bytes waiting for the disk", status.unsynced_bytes as u64),
             ("cached_bytes", "Bytes of rows kept in memory", status.cached_bytes as u64),
-            ("leased_keys", "Keys with leased dots that this node's own row does not show", status.leased_keys as u64),
+            ("outstanding_keys", "Keys with dots that this node has issued and its own row does not show", status.outstanding_keys as u64),
+            ("unconfirmed_records", "Writes whose idempotency records are not yet known to be safe on the owners", status.unconfirmed_records as u64),
+            ("undelivered_partitions", "Partitions with idempotency records that this node must deliver", status.undelivered_partitions as u64),
         ] {
             self.gauge(&format!("cartwheel_{name}"), help).is(value);
         }

@@ -10,7 +10,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use bytes::Bytes;
 use cartwheel_api::http::{CartKey, ObjectKey, Problem, items};
-use cartwheel_causal::{Dot, Purpose, Sealer};
+use cartwheel_causal::{Context, Dot, Signer};
 use cartwheel_protocol::{Found, Inspected, Reply, Request};
 use cartwheel_ring::{Key, NodeId};
 use serde::Deserialize;
@@ -43,11 +43,12 @@ pub(crate) async fn cart_replicas(
 ) -> Result<Json<CartReplicas>, Problem> {
     let copies =
         if local { vec![admin.own_copy(key.clone()).await?] } else { admin.copies(key.clone()).await? };
-    let sealer = Sealer::new(admin.handle.cluster().context_key.0);
+    let signer = Signer::new(admin.handle.cluster().context_key.0);
     let replica = |(owner, copy): (Owner, Option<Copy>)| CartReplica {
         owner,
         items: copy.as_ref().map(|copy| items(&copy.first)),
-        context_bytes: copy.map(|copy| sealer.seal(Purpose::Context, key.as_bytes(), &copy.first.row).len()),
+        context_bytes: copy
+            .map(|copy| signer.sign_context(key.as_bytes(), &Context::of(&copy.first.decoded)).len()),
     };
     Ok(Json(CartReplicas { replicas: copies.into_iter().map(replica).collect() }))
 }

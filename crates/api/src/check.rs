@@ -1,7 +1,8 @@
 //! What makes a request right, whichever door it came in by.
 
 use bytes::Bytes;
-use cartwheel_causal::{BrokenSeal, Change, Dot, Item, Purpose, Row, Sealer};
+pub use cartwheel_causal::whole_number as integer;
+use cartwheel_causal::{BadSignature, Change, Dot, Field, Row, Signer};
 use cartwheel_protocol::{Edit, Write};
 use cartwheel_ring::{Key, WrongKeyLength};
 
@@ -34,9 +35,9 @@ pub enum Wrong {
     #[error("only an add or a put can do without a context; read the key first, and send its context")]
     NoContext,
     #[error("the context is not valid: {0}; read the key again, and send its context unchanged")]
-    Context(BrokenSeal),
+    Context(BadSignature),
     #[error("an `after` token is not valid: {0}; send a token from a write to this key, unchanged")]
-    Token(BrokenSeal),
+    Token(BadSignature),
     #[error("a read may have at most {MAX_TOKENS} `after` tokens; send only the latest")]
     TokenCount,
     #[error("the page is not valid; send the `next` of the page before, unchanged")]
@@ -51,7 +52,7 @@ pub enum Wrong {
 /// The checks that depend on the cluster.
 #[derive(Debug, Clone)]
 pub struct Checker {
-    pub sealer: Sealer,
+    pub signer: Signer,
     /// N.
     pub replicas: usize,
 }
@@ -69,7 +70,7 @@ impl Checker {
             return Err(Wrong::TokenCount);
         }
         tokens.iter().try_fold(Row::default(), |all, token| {
-            let row = self.sealer.open(Purpose::Token, key.as_bytes(), token.as_ref());
+            let row = self.signer.verify_token(key.as_bytes(), token.as_ref());
             Ok(all.merge(&row.map_err(Wrong::Token)?))
         })
     }
@@ -92,15 +93,15 @@ impl Checker {
             Edit::Delete => true,
         };
         // Many languages send an empty string for one that was never set.
-        let context = context.filter(|sealed| !sealed.is_empty());
+        let context = context.filter(|signed| !signed.is_empty());
         if needs_context && context.is_none() {
             return Err(Wrong::NoContext);
         }
         if idempotency_key.is_some_and(|id| !(1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&id.len())) {
             return Err(Wrong::IdempotencyKey);
         }
-        let open = |sealed| self.sealer.open(Purpose::Context, key.as_bytes(), sealed);
-        let context = context.map(open).transpose().map_err(Wrong::Context)?;
+        let verify = |signed| self.signer.verify_context(key.as_bytes(), signed);
+        let context = context.map(verify).transpose().map_err(Wrong::Context)?;
         let idempotency_key = idempotency_key.map(Bytes::copy_from_slice);
         Ok(Write { context, w, idempotency_key, ..Write::of(key, edit) })
     }
@@ -110,20 +111,32 @@ pub fn change_count(count: usize) -> Result<(), Wrong> {
     if (1..=MAX_CHANGES).contains(&count) { Ok(()) } else { Err(Wrong::ChangeCount(count)) }
 }
 
-pub fn item(name: &[u8]) -> Result<Item, Wrong> {
+pub fn item(name: &[u8]) -> Result<Field, Wrong> {
     if name.len() > MAX_ITEM_BYTES {
         return Err(Wrong::LongItem(name.len()));
     }
-    str::from_utf8(name).map(|_| Item::from_slice(name)).or(Err(Wrong::BinaryItem))
+    str::from_utf8(name).map(|_| Field::from_slice(name)).or(Err(Wrong::BinaryItem))
 }
 
 /// `quantity` is `None` if the client sent something other than an integer.
 pub fn add(name: &[u8], quantity: Option<i64>) -> Result<Change, Wrong> {
-    Ok(Change::Add { item: item(name)?, quantity: at_least(1, quantity)? })
+    Ok(Change::Add { field: item(name)?, quantity: at_least(1, quantity)? })
 }
 
+/// A `set` of the native interfaces, where a quantity of 0 removes the line.
 pub fn set(name: &[u8], quantity: Option<i64>) -> Result<Change, Wrong> {
-    Ok(Change::Set { item: item(name)?, quantity: at_least(0, quantity)? })
+    Ok(match at_least(0, quantity)? {
+        0 => Change::Remove { field: item(name)? },
+        quantity => Change::assigning_number(item(name)?, quantity.into()),
+    })
+}
+
+/// A `set` to any bytes.
+pub fn assign(name: &[u8], value: &[u8]) -> Result<Change, Wrong> {
+    if value.len() > MAX_VALUE_BYTES {
+        return Err(Wrong::LargeValue);
+    }
+    Ok(Change::Set { field: item(name)?, value: Bytes::copy_from_slice(value) })
 }
 
 fn at_least(least: u32, quantity: Option<i64>) -> Result<u32, Wrong> {
@@ -131,15 +144,7 @@ fn at_least(least: u32, quantity: Option<i64>) -> Result<u32, Wrong> {
     quantity.filter(|quantity| (least..=MAX_QUANTITY).contains(quantity)).ok_or(Wrong::Quantity { least })
 }
 
-/// An integer in its one decimal form, as Redis demands: no `+`, no padding and no `-0`.
-pub fn integer(text: &[u8]) -> Option<i64> {
-    match text {
-        [b'0'] | [b'1'..=b'9', ..] | [b'-', b'1'..=b'9', ..] => str::from_utf8(text).ok()?.parse().ok(),
-        _ => None,
-    }
-}
-
-/// Where a page starts. Any dot will do, so it needs no seal.
+/// Where a page starts. Any dot will do, so it needs no signature.
 pub fn encode_page(start: Dot) -> String {
     format!("{:032x}", u128::from_be_bytes(start.to_bytes()))
 }

@@ -1,13 +1,13 @@
 //! The decoders with no node behind them, for fuzzers. None may panic, whatever it is given.
 
-use cartwheel_causal::Sealer;
+use cartwheel_causal::Signer;
 use cartwheel_ring::{Key, Space};
 
 use crate::check::Checker;
 use crate::{http, redis};
 
 pub(crate) fn checker() -> Checker {
-    Checker { sealer: Sealer::new([7; 32]), replicas: 3 }
+    Checker { signer: Signer::new([7; 32]), replicas: 3 }
 }
 
 /// Takes `bytes` for a whole request, for a query, for a path and for the body of a cart write. Says whether

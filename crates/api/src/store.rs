@@ -1,6 +1,6 @@
-//! The node, as the doors see it: checked requests in, sealed answers out.
+//! The node, as the doors see it: checked requests in, signed answers out.
 
-use cartwheel_causal::{Purpose, Row, Sealer};
+use cartwheel_causal::{Context, Signer};
 use cartwheel_protocol::{Found, Read, Refusal, Reply, Request, Saved, Write};
 use cartwheel_ring::Key;
 use cartwheel_runtime::{Handle, Stopped};
@@ -29,7 +29,7 @@ pub struct Store {
 impl Store {
     pub fn new(handle: Handle) -> Self {
         let cluster = handle.cluster();
-        let checker = Checker { sealer: Sealer::new(cluster.context_key.0), replicas: cluster.replicas() };
+        let checker = Checker { signer: Signer::new(cluster.context_key.0), replicas: cluster.replicas() };
         Self { handle, checker }
     }
 
@@ -42,13 +42,16 @@ impl Store {
     }
 
     pub fn context(&self, key: &Key, found: &Found) -> String {
-        self.checker.sealer.seal(Purpose::Context, key.as_bytes(), &found.row)
+        self.checker.signer.sign_context(key.as_bytes(), &Context::of(&found.decoded))
     }
 
     /// A write's token, and its updated context if it had one.
     pub fn receipt(&self, key: &Key, saved: &Saved) -> (String, Option<String>) {
-        let seal = |purpose, row: &Row| self.checker.sealer.seal(purpose, key.as_bytes(), &row.encode());
-        (seal(Purpose::Token, &saved.token), saved.context.as_ref().map(|row| seal(Purpose::Context, row)))
+        let (signer, key) = (&self.checker.signer, key.as_bytes());
+        (
+            signer.sign_token(key, &saved.token),
+            saved.context.as_ref().map(|context| signer.sign_context(key, context)),
+        )
     }
 }
 

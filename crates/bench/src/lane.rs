@@ -57,6 +57,10 @@ pub struct Lane {
     pool: Pool,
     latest_ring: Arc<Mutex<Arc<Ring>>>,
     in_flight: usize,
+    /// What the due times of the requests in flight are counted from.
+    clock: Clock,
+    /// Whether the attempts at some keyed write may have yet to meet.
+    has_retried: bool,
     /// Requests with no node to go to.
     unrouted: Vec<Flight>,
     rng: SmallRng,
@@ -81,6 +85,8 @@ impl Lane {
             pool: Pool::new(load, ring)?,
             latest_ring: latest_ring.clone(),
             in_flight: 0,
+            clock: Clock(Instant::now()),
+            has_retried: false,
             unrouted: Vec::new(),
             rng: SmallRng::seed_from_u64(load.seed ^ ranks.first.rotate_left(32)),
         })
@@ -110,6 +116,7 @@ impl Lane {
     }
 
     pub fn run(&mut self, clock: Clock) {
+        self.clock = clock;
         let (start, end) = (self.load.warm_up as i64 * -1_000_000, self.load.seconds as i64 * 1_000_000);
         let share = self.shoppers.share();
         let mean_gap = self.load.rate.map(|rate| 1e6 / (rate * share));
@@ -157,7 +164,9 @@ impl Lane {
         while !carts.is_empty() {
             let is_last = Instant::now() >= deadline;
             // Where every write was firm and every read complete, waiting could only hide a wrong answer.
-            let may_lag = !self.shoppers.quorums_overlap() || lock(&self.tally).counts.degraded_writes > 0;
+            let may_lag = self.has_retried
+                || !self.shoppers.quorums_overlap()
+                || lock(&self.tally).counts.degraded_writes > 0;
             let read = |shoppers: &mut Shoppers, index| Some(shoppers.audit(index));
             self.sweep(std::mem::take(&mut carts).into_iter(), read, |tally, index, outcome, answer| {
                 match outcome {
@@ -224,10 +233,13 @@ impl Lane {
         } else {
             ring.route(flight.operation.cart.partition(), dcs, is_up)
         };
-        match node {
-            Some(node) => self.pool.send(node, flight),
-            None => self.unrouted.push(flight),
+        let Some(node) = node else { return self.unrouted.push(flight) };
+        if flight.failed_over {
+            let age = Duration::from_micros(self.clock.now().abs_diff(flight.due));
+            self.shoppers.resend(&flight.operation, age);
+            self.has_retried |= self.load.idempotency_keys;
         }
+        self.pool.send(node, flight);
     }
 
     /// Sends what is queued, and judges the answers that arrive within a tick.
@@ -237,7 +249,6 @@ impl Lane {
             self.route(flight);
         }
         for flight in std::mem::take(&mut self.pool.stranded) {
-            self.shoppers.resend(&flight.operation);
             self.route(Flight { failed_over: true, ..flight });
         }
         let mut tally = None;

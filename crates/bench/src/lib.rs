@@ -21,7 +21,7 @@ mod wire;
 mod workload;
 
 use std::net::SocketAddr;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -141,9 +141,9 @@ impl Bench {
         self.lanes.iter().flat_map(|lane| &lane.written).copied().collect()
     }
 
-    /// The fewest and the most units that the audit will accept in each slot of this shard's hottest cart.
-    pub fn hottest_bounds(&self) -> Vec<(u32, u32)> {
-        self.lanes[0].shoppers.ledger(0).final_bounds()
+    /// The added units that the audit will accept in each slot of this shard's hottest cart.
+    pub fn hottest_bounds(&self) -> Vec<RangeInclusive<u32>> {
+        self.lanes[0].shoppers.ledger(0).final_units()
     }
 
     /// Sends the load. The warm-up ends, and measuring starts, at `start`.

@@ -1,142 +1,154 @@
 //! From a shopper's changes to a delta.
 //!
-//! Changes are worked out against the shopper's context, never against a replica's row: a write
-//! touches exactly the units that its author saw, wherever and however late it arrives. That takes two
-//! steps, because new units need dots from an issuer: [`needs`] says how many, and [`apply`] uses them.
+//! Changes are worked out against the shopper's context, never against a replica's row: a write touches
+//! exactly what its author saw, wherever and however late it arrives. That takes two steps, because what
+//! is new needs dots from an issuer: a [`Plan`] says what it [needs](Plan::needs), and makes its
+//! [delta](Plan::delta) from the [`Allocation`] that it gets.
 //!
-//! An object put is the cart write "clear, then add one unit of the empty item".
+//! An object put is the cart write "clear, then add one unit of the empty field".
 
-use std::collections::BTreeMap;
-
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
-use crate::row::{DEAD, Run};
-use crate::{Item, Row, Span};
+use crate::context::Fate;
+use crate::{Assignment, Context, Field, Row, Span, Timestamp};
 
+/// One thing that a client does to a cart.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize)]
 pub enum Change {
-    Add { item: Item, quantity: u32 },
-    Set { item: Item, quantity: u32 },
-    Remove { item: Item },
+    /// Needs no context. Concurrent adds sum.
+    Add { field: Field, quantity: u32 },
+    /// Replaces what the context saw in the field with one value.
+    Set { field: Field, value: Bytes },
+    /// Takes out what the context saw in the field.
+    Remove { field: Field },
+    /// Takes out all that the context saw.
     Clear,
 }
 
-/// New units that a write asks an issuer for.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+impl Change {
+    /// A `set` to a whole number.
+    pub fn assigning_number(field: Field, number: i64) -> Self {
+        Self::Set { field, value: number.to_string().into() }
+    }
+}
+
+/// One span of new dots that a write asks an issuer for.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Need {
-    pub item: Item,
-    pub units: u32,
+    pub field: Field,
+    /// One for an assignment, or else the units added.
+    pub dots: u32,
 }
 
-/// What the changes come to for one line.
-#[derive(Default)]
-struct Outcome {
-    /// How many of the units that the context saw are left.
-    kept: u64,
-    added: u64,
-    /// Whether the shopper named a quantity, and so vouches for the units kept.
-    is_set: bool,
+/// All that can differ between two attempts at one write. Given the same, they make the same delta.
+#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Allocation {
+    /// One for each of the write's needs, in their order.
+    pub spans: SmallVec<[Span; 1]>,
+    pub timestamp: Timestamp,
 }
 
-/// Works the changes out in order. Also says whether the lines they do not name are cleared.
-fn outcomes<'a>(context: &Row, changes: &'a [Change]) -> (BTreeMap<&'a [u8], Outcome>, bool) {
-    let (mut lines, mut cleared) = (BTreeMap::new(), false);
-    for change in changes {
-        let (Change::Add { item, .. } | Change::Set { item, .. } | Change::Remove { item }) = change else {
-            lines.clear();
-            cleared = true;
-            continue;
-        };
-        let seen =
-            || Outcome { kept: if cleared { 0 } else { context.quantity(item) }, ..Outcome::default() };
-        let line = lines.entry(item.as_slice()).or_insert_with(seen);
-        match *change {
-            Change::Add { quantity, .. } => line.added += u64::from(quantity),
-            Change::Set { quantity, .. } => {
-                // Units added by this same request go first: nobody else can have seen them.
-                line.kept = line.kept.min(quantity.into());
-                line.added = u64::from(quantity) - line.kept;
-                line.is_set = true;
-            }
-            Change::Remove { .. } | Change::Clear => *line = Outcome::default(),
-        }
+impl Allocation {
+    /// Whether an allocation that came from outside can be used for these needs.
+    pub fn meets(&self, needs: &[Need]) -> bool {
+        let fits = |(span, need): (&Span, &Need)| span.is_valid() && span.units() == need.dots.into();
+        self.spans.len() == needs.len() && self.spans.iter().zip(needs).all(fits)
     }
-    (lines, cleared)
 }
 
-/// The new units that `changes` call for. Callers bound quantities so that a line's sum fits.
-pub fn needs(context: &Row, changes: &[Change]) -> Vec<Need> {
-    let (lines, _) = outcomes(context, changes);
-    let need = |(item, line): (&[u8], Outcome)| Need {
-        item: Item::from_slice(item),
-        units: line.added.try_into().unwrap_or(u32::MAX),
-    };
-    lines.into_iter().filter(|(_, line)| line.added > 0).map(need).collect()
+/// What a request's changes come to, once they have been worked out in order.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Plan {
+    clears: bool,
+    /// In the order of their fields.
+    effects: SmallVec<[Effect; 1]>,
 }
 
-impl Row {
-    /// Shares out the dots that were leased for several writes at once: a row for each one's needs.
-    pub fn deal<'a>(self, writes: impl Iterator<Item = &'a [Need]>) -> SmallVec<[Self; 1]> {
-        let writes: SmallVec<[_; 1]> = writes.collect();
-        if writes.len() == 1 {
-            return smallvec![self];
-        }
-        // Each item's spans, with the lowest on top.
-        let mut piles = vec![SmallVec::<[Span; 1]>::new(); self.items.len()];
-        for run in self.runs.iter().rev().filter(|run| run.state != DEAD) {
-            piles[run.state as usize].push(run.span);
-        }
-        let mut deal = |needs: &[Need]| {
-            let mut hand = SmallVec::<[Self; 1]>::new();
-            for Need { item, units } in needs {
-                let Some(state) = self.items.state_of(item) else { continue };
-                let (pile, mut wanted) = (&mut piles[state as usize], u64::from(*units));
-                while wanted > 0
-                    && let Some(span) = pile.pop()
-                {
-                    let cut = span.end.min(span.start + wanted);
-                    hand.push(Self::live(item, Span { end: cut, ..span }));
-                    pile.extend((cut < span.end).then_some(Span { start: cut, ..span }));
-                    wanted -= cut - span.start;
+/// What they come to in one field.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+struct Effect {
+    field: Field,
+    /// Whether what the context saw there goes.
+    replaces: bool,
+    assigned: Option<Bytes>,
+    added: u32,
+}
+
+impl Plan {
+    /// Callers bound quantities so that a field's sum fits.
+    pub fn of(changes: impl IntoIterator<Item = Change>) -> Self {
+        let mut plan = Self::default();
+        for change in changes {
+            match change {
+                Change::Add { field, quantity } => {
+                    let effect = plan.effect_on(field);
+                    effect.added = effect.added.saturating_add(quantity);
                 }
+                Change::Set { field, value } => plan.effect_on(field).replace_with(Some(value)),
+                Change::Remove { field } => plan.effect_on(field).replace_with(None),
+                Change::Clear => plan = Self { clears: true, ..Self::default() },
             }
-            Self::merge_all(&mut hand)
-        };
-        writes.iter().map(|needs| deal(needs)).collect()
+        }
+        plan
+    }
+
+    fn effect_on(&mut self, field: Field) -> &mut Effect {
+        let place = self.effects.partition_point(|effect| effect.field < field);
+        if self.effects.get(place).is_none_or(|effect| effect.field != field) {
+            self.effects.insert(place, Effect { field, ..Effect::default() });
+        }
+        &mut self.effects[place]
+    }
+
+    pub fn needs(&self) -> impl Iterator<Item = Need> {
+        self.effects.iter().flat_map(|Effect { field, assigned, added, .. }| {
+            let counts = [u32::from(assigned.is_some()), *added].into_iter().filter(|dots| *dots > 0);
+            counts.map(|dots| Need { field: field.clone(), dots })
+        })
+    }
+
+    /// About how many bytes of fields and values its delta will have.
+    pub fn bytes(&self) -> usize {
+        self.effects
+            .iter()
+            .map(|effect| effect.field.len() + effect.assigned.as_ref().map_or(0, Bytes::len))
+            .sum()
+    }
+
+    /// `allocation` must [meet](Allocation::meets) the plan's needs.
+    pub fn delta(&self, context: Option<&Context>, allocation: &Allocation) -> Row {
+        let mut spans = allocation.spans.iter().copied();
+        let mut next_span = || spans.next().expect("there is a span for each need");
+        let mut parts = SmallVec::<[Row; 2]>::new();
+        for Effect { field, assigned, added, .. } in &self.effects {
+            if let Some(value) = assigned {
+                parts.push(Row::assigning(
+                    field,
+                    Assignment { timestamp: allocation.timestamp, value },
+                    next_span(),
+                ));
+            }
+            if *added > 0 {
+                parts.push(Row::live(field, next_span()));
+            }
+        }
+        let fates = self.effects.iter().filter_map(|effect| Some((&effect.field[..], effect.fate()?)));
+        parts.extend(context.map(|seen| seen.ending(fates, self.clears)));
+        Row::merge_all(&mut parts)
     }
 }
 
-/// The delta for `changes`, given a row of fresh dots that meets their [`needs`].
-///
-/// It carries the context's dead dots, which buries the ancestors of what it replaces, and the units
-/// that a `set` keeps, so that it stands alone on a replica that missed their add.
-pub fn apply(context: &Row, changes: &[Change], fresh: &Row) -> Row {
-    if context.is_empty() {
-        return fresh.clone();
+impl Effect {
+    fn fate(&self) -> Option<Fate> {
+        self.replaces.then_some(if self.assigned.is_some() { Fate::Assigned } else { Fate::Removed })
     }
-    let (mut lines, cleared) = outcomes(context, changes);
-    let mut runs = Vec::with_capacity(context.runs.len() + 1);
-    // Backwards, so that a line keeps its highest dots: two devices that lower it alike then kill the
-    // same units, and a busy line stays one live run behind one dead one.
-    for &Run { span, state } in context.runs.iter().rev() {
-        let line = context.items.get(state).and_then(|item| lines.get_mut(item));
-        let Some(line) = line else {
-            if state == DEAD || cleared {
-                runs.push(Run { span, state: DEAD });
-            }
-            continue;
-        };
-        let kept = line.kept.min(span.units());
-        line.kept -= kept;
-        let cut = span.end - kept;
-        if kept > 0 && line.is_set {
-            runs.push(Run { span: Span { start: cut, ..span }, state });
-        }
-        if cut > span.start {
-            runs.push(Run { span: Span { end: cut, ..span }, state: DEAD });
-        }
+
+    /// What this same request did before goes too, and needs no dots: nobody can have seen it.
+    fn replace_with(&mut self, value: Option<Bytes>) {
+        self.replaces = true;
+        self.assigned = value;
+        self.added = 0;
     }
-    runs.reverse();
-    Row::tidy(context.items.clone(), runs).merge(fresh)
 }

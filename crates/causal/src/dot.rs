@@ -1,4 +1,4 @@
-//! The names of units and versions.
+//! The names of units, assignments and versions.
 
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +37,7 @@ impl Lane {
     }
 }
 
-/// One object version, or one unit of quantity in a cart. Unique within its key.
+/// One object version, one assignment to a field, or one unit of quantity. Unique within its key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Dot {
     pub lane: Lane,

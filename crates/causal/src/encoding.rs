@@ -1,10 +1,9 @@
 //! A row as bytes: the same on disk, between nodes, and inside contexts and tokens.
 //!
 //! ```text
-//! row   = item-count item* run*             (the empty row is no bytes at all)
-//! item  = length bytes                      in order
+//! row   = (label-count << 1 | has-aliases) label* [aliases] run*        the empty row is no bytes at all
 //! run   = head [lane-step] [gap] units
-//! head  = state << 2 | has-lane-step << 1 | has-gap        state: 0 is dead, else 1 + item
+//! head  = state << 2 | has-lane-step << 1 | has-gap                     state: 0 is dead, else 1 + label
 //! ```
 //!
 //! Numbers are LEB128. A run starts where the last one in its lane ended unless it has a gap, so the
@@ -13,7 +12,8 @@
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::items::Items;
+use crate::aliases::Aliases;
+use crate::labels::Labels;
 use crate::row::{DEAD, Run, State};
 use crate::{Lane, Row, Span};
 
@@ -30,9 +30,12 @@ impl Row {
         if self.is_empty() {
             return Vec::new();
         }
-        let mut out = Vec::with_capacity(self.items.encoded().len() + 4 * self.runs.len() + 32);
-        put(&mut out, self.items.len() as u64);
-        out.extend_from_slice(self.items.encoded());
+        let mut out = Vec::with_capacity(self.labels.encoded().len() + 4 * self.runs.len() + 32);
+        put(&mut out, (self.labels.len() as u64) << 1 | u64::from(!self.aliases.is_empty()));
+        out.extend_from_slice(self.labels.encoded());
+        if !self.aliases.is_empty() {
+            self.aliases.encode(&mut out);
+        }
         let mut last = NOWHERE;
         for &Run { span, state } in &self.runs {
             let lane_step = span.lane.0 - last.lane.0;
@@ -55,8 +58,10 @@ impl Row {
         if bytes.is_empty() {
             return Ok(Self::default());
         }
-        let items = Items::decode(take(&mut bytes)?, &mut bytes)?;
-        let mut in_use = smallvec::SmallVec::<[bool; 64]>::from_elem(false, items.len());
+        let head = take(&mut bytes)?;
+        let labels = Labels::decode(head >> 1, &mut bytes)?;
+        let aliases = if head & 1 == 1 { Aliases::decode(&mut bytes)? } else { Aliases::default() };
+        let mut in_use = smallvec::SmallVec::<[bool; 64]>::from_elem(false, labels.len());
         let mut runs: Vec<Run> = Vec::with_capacity(bytes.len() / 2);
         while !bytes.is_empty() {
             let run = take_run(&mut bytes, runs.last().map_or(NOWHERE, |run| run.span))?;
@@ -71,10 +76,11 @@ impl Row {
             }
             runs.push(run);
         }
-        if runs.is_empty() || in_use.contains(&false) {
+        let row = Self { labels, runs, aliases };
+        if row.is_empty() || in_use.contains(&false) || row.has_unburied_aliases() {
             return Err(Malformed);
         }
-        Ok(Self { items, runs })
+        Ok(row)
     }
 }
 

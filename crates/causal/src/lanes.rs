@@ -3,15 +3,16 @@
 //! On one counter, adds to twenty items would interleave, and a hot cart would gain a run with every
 //! write. With a counter for each item, every item ever removed would leave a run behind. So an actor
 //! has *lanes*. Quiet lines share lane 0. A line that keeps coming back gets a lane to itself, where
-//! its adds extend one run, and the lane is free for another line once its last dot is dead.
+//! its adds extend one run, all that its sets supersede is another, and the lane is free for another line once its last dot is dead.
 //!
 //! An actor therefore costs a row a few runs for each line that is busy at one time, whatever the
 //! number of writes or of items. The choice depends on the row alone, so nothing else is remembered.
 
 use smallvec::SmallVec;
 
+use crate::labels::Labels;
 use crate::row::{DEAD, Run, State};
-use crate::{Actor, Row, Span};
+use crate::{Actor, Need, Row, Span};
 
 /// A line with this many runs from one actor is busy.
 const BUSY_RUNS: u8 = 2;
@@ -23,7 +24,7 @@ const STAYING_RUNS: u8 = 10;
 const NEW: State = DEAD - 1;
 
 /// The span for `units` more of a line that has `runs` from this actor.
-/// `tips` has the last run in each of the actor's lanes.
+/// `tips` has the last run in each of the actor's lanes. A line is known by the first state of its field.
 fn next_span(tips: &[Run], actor: Actor, state: State, runs: u8, units: u32) -> Option<Span> {
     let after = |last: Span| Span { lane: last.lane, start: last.end, end: last.end + u64::from(units) };
     let first_of = |number| Span { lane: actor.lane(number), start: 0, end: units.into() };
@@ -52,35 +53,37 @@ fn next_span(tips: &[Run], actor: Actor, state: State, runs: u8, units: u32) -> 
 }
 
 impl Row {
-    /// The dots for so many more units, at least one, of each of some items. This row must show the last
-    /// dot that `actor` has issued in each lane of this key. `None` if the actor has no room left.
+    /// A span for each need. This row must show the last dot that `actor` has issued in each lane of this
+    /// key. `None` if the actor has no room left.
     ///
     /// The row is walked once, since a write may name a thousand lines of a cart that has far more.
-    pub fn next_dots(&self, actor: Actor, wanted: &[(&[u8], u32)]) -> Option<Self> {
+    pub fn next_dots(&self, actor: Actor, needs: &[&Need]) -> Option<SmallVec<[Span; 1]>> {
         let mut tips = SmallVec::<[Run; 32]>::new();
-        let mut run_counts = SmallVec::<[u8; 256]>::from_elem(0, self.items.len());
+        let mut run_counts = SmallVec::<[u8; 256]>::from_elem(0, self.labels.len());
+        let first_states = self.labels.first_states();
         for run in self.runs_of(actor) {
+            let run = Run { state: first_states.get(run.state as usize).copied().unwrap_or(DEAD), ..*run };
             match tips.last_mut() {
-                Some(tip) if tip.span.lane == run.span.lane => *tip = *run,
-                _ => tips.push(*run),
+                Some(tip) if tip.span.lane == run.span.lane => *tip = run,
+                _ => tips.push(run),
             }
             if let Some(count) = run_counts.get_mut(run.state as usize) {
                 *count = count.saturating_add(1);
             }
         }
 
-        let mut dots = SmallVec::<[Self; 1]>::new();
-        for &(item, units) in wanted {
-            let state = self.items.state_of(item).unwrap_or(NEW);
+        let mut spans = SmallVec::new();
+        for need in needs {
+            let state = self.labels.states_of(&need.field).next().unwrap_or(NEW);
             let runs = run_counts.get(state as usize).copied().unwrap_or(0);
-            let span = next_span(&tips, actor, state, runs, units)?;
+            let span = next_span(&tips, actor, state, runs, need.dots)?;
             match tips.binary_search_by_key(&span.lane, |tip| tip.span.lane) {
                 Ok(lane) => tips[lane] = Run { span, state },
                 Err(lane) => tips.insert(lane, Run { span, state }),
             }
-            dots.push(Self::live(item, span));
+            spans.push(span);
         }
-        Some(Self::merge_all(&mut dots))
+        Some(spans)
     }
 
     /// The part of this row of issued dots that lies past the last dot `shown` has in each lane: what
@@ -94,14 +97,17 @@ impl Row {
         })
     }
 
-    /// The lowest `units` live dots of `item`, or as many as there are.
+    /// Only the last run in each lane, which is enough never to issue a dot twice.
     #[must_use]
-    pub fn lowest(&self, item: &[u8], mut units: u64) -> Self {
-        let state = self.items.state_of(item);
-        self.rewrite(|run| {
-            let taken = if Some(run.state) == state { units.min(run.span.units()) } else { 0 };
-            units -= taken;
-            (taken > 0).then_some(Run { span: Span { end: run.span.start + taken, ..run.span }, ..run })
-        })
+    pub fn tips(&self) -> Self {
+        let lanes = self.runs.chunk_by(|a, b| a.span.lane == b.span.lane);
+        Self::tidy(self.labels.clone(), lanes.filter_map(|runs| runs.last().copied()).collect())
+    }
+
+    /// Only the dots that `actor` issued, as if they were dead.
+    #[must_use]
+    pub fn issued_by(&self, actor: Actor) -> Self {
+        let runs = self.runs_of(actor).iter().map(|run| Run { state: DEAD, ..*run });
+        Self::tidy(Labels::default(), runs.collect())
     }
 }

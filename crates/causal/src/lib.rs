@@ -1,28 +1,44 @@
-//! What Cartwheel stores, and how two copies of it become one.
+//! What Cartwheel stores, and how two copies of it become one: a delta CRDT.
 //!
-//! Every object version, and every unit of quantity in a cart, is a [`Dot`]. A copy of a key knows
-//! one of three things about each dot, and only ever moves to the right:
+//! Every object version, every value assigned to a cart's field, and every unit of quantity added to
+//! one is a [`Dot`]. A copy of a key knows one of four things about each dot, and only ever moves to
+//! the right:
 //!
 //! ```text
-//! unseen  ──▶  live  ──▶  dead
+//! unseen  ──▶  live  ──▶  superseded  ──▶  dead
 //! ```
+//!
+//! A *superseded* dot was replaced by a `set`. It counts no more than a dead one, but remembers its field,
+//! so that news of its end travels only with writes to that field (`context.rs`). Most dots skip that state.
 //!
 //! A [`Row`] is that knowledge for all of a key's dots, and merging two rows takes the further state
 //! of each dot. So merges commute and repeat harmlessly, and one type serves as stored copy, write,
-//! hint, context and token. Nothing here knows about nodes, clocks or disks.
+//! hint and token. Nothing here knows about nodes, clocks or disks.
+//!
+//! - `row`, `labels`: the merge, and what live dots stand for.
+//! - `aliases`: the dots of two attempts at one write, which count once.
+//! - `line`: what a reader is shown. `context`: what a writer has seen.
+//! - `change`: from a client's changes to a delta. `lanes`: which dots a delta should get.
+//! - `encoding`, `outlines`, `signing`: rows as bytes.
 
+mod aliases;
 mod change;
+mod context;
 mod dot;
 mod encoding;
-mod items;
+mod labels;
 mod lanes;
+mod line;
 mod outlines;
 mod row;
-mod seal;
+mod signing;
 
-pub use change::{Change, Need, apply, needs};
+pub use change::{Allocation, Change, Need, Plan};
+pub use context::Context;
 pub use dot::{Actor, Dot, Lane, Span};
 pub use encoding::Malformed;
+pub use labels::{Assignment, Field, Timestamp};
+pub use line::{Line, Value, whole_number};
 pub use outlines::Outlines;
-pub use row::{Item, Row};
-pub use seal::{BrokenSeal, Purpose, Sealer};
+pub use row::Row;
+pub use signing::{BadSignature, Signer};

@@ -1,10 +1,10 @@
-//! The dots of many rows with no item names, which is all that [`Row::covers`] looks at.
+//! The dots of many rows with no labels, which is all that [`Row::covers`] looks at.
 //!
 //! ```text
 //! outlines = lane-count lane-step* outline*
-//! outline  = run-count run*
+//! outline  = (run-count << 1 | has-aliases) [aliases] run*
 //! run      = head [gap] units
-//! head     = step << 2 | is-dead << 1 | has-gap        step: how far down the list its lane is from the last run's
+//! head     = step << 3 | stage << 1 | has-gap          step: how far down the list its lane is from the last run's
 //! ```
 //!
 //! Most of a small row is the name of its lane, and the rows of one partition share a few lanes. So those
@@ -13,13 +13,12 @@
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::aliases::Aliases;
 use crate::encoding::{put, take};
-use crate::items::Items;
-use crate::row::{DEAD, Run};
+use crate::row::{Run, Stage};
 use crate::{Lane, Malformed, Row, Span};
 
 const HAS_GAP: u64 = 1;
-const IS_DEAD: u64 = 2;
 /// Otherwise each byte of a hostile message could ask for a row's worth of memory.
 const MAX_OUTLINES: usize = 1024;
 
@@ -38,13 +37,16 @@ impl Outlines {
             put(&mut out, lane - last);
         }
         for row in &self.0 {
-            put(&mut out, row.runs.len() as u64);
+            put(&mut out, (row.runs.len() as u64) << 1 | u64::from(!row.aliases.is_empty()));
+            if !row.aliases.is_empty() {
+                row.aliases.encode(&mut out);
+            }
             let (mut place, mut end) = (0, 0);
             for &Run { span, state } in &row.runs {
                 let step = lanes[place..].partition_point(|lane| *lane < span.lane.0);
                 let gap = if step == 0 { span.start - end } else { span.start };
-                let flags = if state == DEAD { IS_DEAD } else { 0 } | if gap > 0 { HAS_GAP } else { 0 };
-                put(&mut out, (step as u64) << 2 | flags);
+                let flags = (row.stage(state) as u64) << 1 | if gap > 0 { HAS_GAP } else { 0 };
+                put(&mut out, (step as u64) << 3 | flags);
                 if gap > 0 {
                     put(&mut out, gap);
                 }
@@ -74,9 +76,11 @@ impl Outlines {
 
 fn take_outline(bytes: &mut &[u8], mut lanes: &[Lane]) -> Result<Row, Malformed> {
     let (mut runs, mut end) = (Vec::new(), 0);
-    for _ in 0..take(bytes)? {
+    let counts = take(bytes)?;
+    let aliases = if counts & 1 == 1 { Aliases::decode(bytes)? } else { Aliases::default() };
+    for _ in 0..counts >> 1 {
         let head = take(bytes)?;
-        let step = usize::try_from(head >> 2).map_err(|_| Malformed)?;
+        let step = usize::try_from(head >> 3).map_err(|_| Malformed)?;
         lanes = lanes.get(step..).ok_or(Malformed)?;
         let start = if step == 0 { end } else { 0 };
         let start = if head & HAS_GAP == 0 { start } else { after(bytes, start)? };
@@ -85,9 +89,13 @@ fn take_outline(bytes: &mut &[u8], mut lanes: &[Lane]) -> Result<Row, Malformed>
         if !span.is_valid() {
             return Err(Malformed);
         }
-        runs.push(Run { span, state: if head & IS_DEAD == 0 { 0 } else { DEAD } });
+        let stage = [Stage::Live, Stage::Superseded, Stage::Dead]
+            .into_iter()
+            .find(|stage| *stage as u64 == head >> 1 & 3);
+        runs.push((span, stage.ok_or(Malformed)?));
     }
-    Ok(Row::tidy(Items::one(b""), runs))
+    let row = Row { aliases, ..Row::of_stages(runs.into_iter()) };
+    if row.has_unburied_aliases() { Err(Malformed) } else { Ok(row) }
 }
 
 fn after(bytes: &mut &[u8], from: u64) -> Result<u64, Malformed> {

@@ -1,27 +1,23 @@
 //! A row, and the one merge.
 //!
-//! A row is a sorted list of runs: spans of dots that are all dead, or all live for the same item.
-//! Dots in no run are unseen. This cart was given three mugs and a pen, then lost two of the mugs:
+//! A row is a sorted list of runs: spans of dots that are all dead, or all under the same label.
+//! Dots in no run are unseen. This cart was given three mugs and a pen, and then its mugs were set to 2:
 //!
 //! ```text
-//! lane 7f3a:   0..2 dead   2..3 live "mug"   3..4 live "pen"
+//! lane 7f3a:   0..3 superseded in "mug"   3..4 "pen"   4..5 "mug" = "2"
 //! ```
 //!
-//! Each state has exactly one form (touching runs are joined, items are sorted and all in use), so
+//! Each state has exactly one form (touching runs are joined, labels are sorted and all in use), so
 //! replicas that agree hold the same bytes and can be compared by hash.
 
 use std::cmp::Ordering;
 use std::fmt;
 
-use smallvec::SmallVec;
+use crate::aliases::Aliases;
+use crate::labels::{Kind, Label, Labels, Renumbering};
+use crate::{Actor, Assignment, Dot, Span};
 
-use crate::items::{Items, Renumbering};
-use crate::{Actor, Dot, Span};
-
-/// The name of a line in a cart. An object's versions all belong to the empty item.
-pub type Item = SmallVec<[u8; 24]>;
-
-/// The state of a run: an index into the row's items, or [`DEAD`]. Dead is the greatest, so the
+/// The state of a run: an index into the row's labels, or [`DEAD`]. Dead is the greatest, so the
 /// further of two states is their maximum.
 pub(crate) type State = u32;
 pub(crate) const DEAD: State = State::MAX;
@@ -32,22 +28,47 @@ pub(crate) struct Run {
     pub state: State,
 }
 
+/// How far along its life a dot that has been seen is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Stage {
+    Live = 1,
+    Superseded = 2,
+    Dead = 3,
+}
+
+/// What one copy knows about a key's dots.
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub struct Row {
-    pub(crate) items: Items,
+    pub(crate) labels: Labels,
     pub(crate) runs: Vec<Run>,
+    pub(crate) aliases: Aliases,
 }
 
 impl Row {
-    /// A row in which `span` is live for `item`, and nothing else is known.
-    pub fn live(item: &[u8], span: Span) -> Self {
-        debug_assert!(span.is_valid());
-        Self { items: Items::one(item), runs: vec![Run { span, state: 0 }] }
+    /// A row in which `span` is live as units of `field`, and nothing else is known.
+    pub fn live(field: &[u8], span: Span) -> Self {
+        Self::of_run(Labels::one(Label::units(field)), Run { span, state: 0 })
+    }
+
+    /// A row in which `span` is live as an assignment to `field`, and nothing else is known.
+    pub fn assigning(field: &[u8], assignment: Assignment, span: Span) -> Self {
+        Self::of_run(Labels::of_assignment(field, assignment), Run { span, state: 0 })
+    }
+
+    /// A row in which these spans are dead, and nothing else is known.
+    pub fn killing(spans: impl IntoIterator<Item = Span>) -> Self {
+        let dead = |span| Self::of_run(Labels::default(), Run { span, state: DEAD });
+        Self::merge_all(&mut Vec::from_iter(spans.into_iter().map(dead)))
+    }
+
+    pub(crate) fn of_run(labels: Labels, run: Run) -> Self {
+        debug_assert!(run.span.is_valid());
+        Self { labels, runs: vec![run], aliases: Aliases::default() }
     }
 
     /// A row that knows nothing. A deleted key's row is not empty: it remembers its dead.
     pub fn is_empty(&self) -> bool {
-        self.runs.is_empty()
+        self.runs.is_empty() && self.aliases.is_empty()
     }
 
     #[must_use]
@@ -55,14 +76,18 @@ impl Row {
         if self.is_empty() || other.is_empty() {
             return if self.is_empty() { other } else { self }.clone();
         }
-        let (items, mine, theirs) = self.items.unite(&other.items);
+        let (labels, mine, theirs) = self.labels.unite(&other.labels);
         let renumber = |table: &[State], state| if state == DEAD { DEAD } else { table[state as usize] };
         let mut runs = Vec::with_capacity(self.runs.len() + other.runs.len());
         overlay(&self.runs, &other.runs, |span, a, b| {
             let state = a.map(|a| renumber(&mine, a)).max(b.map(|b| renumber(&theirs, b)));
             runs.extend(state.map(|state| Run { span, state }));
         });
-        Self::tidy(items, runs)
+        let merged = Self::tidy(labels, runs);
+        if self.aliases.is_empty() && other.aliases.is_empty() {
+            return merged;
+        }
+        Self { aliases: self.aliases.merge(&other.aliases), ..merged }.bury_aliases()
     }
 
     /// Empties `rows`. It merges by halves: one at a time, the first would be copied once for each.
@@ -81,41 +106,26 @@ impl Row {
     pub fn covers(&self, other: &Self) -> bool {
         let mut covered = true;
         overlay(&self.runs, &other.runs, |_, mine, theirs| {
-            covered &= mine.map(|state| state == DEAD) >= theirs.map(|state| state == DEAD);
+            covered &= mine.map(|state| self.stage(state)) >= theirs.map(|state| other.stage(state));
         });
-        covered
+        covered && self.covers_aliases_of(other)
     }
 
     /// The spans that are live here and not in `other`.
     pub fn live_beyond(&self, other: &Self) -> Vec<Span> {
-        let is_live = |state: Option<State>| state.is_some_and(|state| state != DEAD);
+        let is_live =
+            |row: &Self, state: Option<State>| state.is_some_and(|state| row.stage(state) == Stage::Live);
         let mut spans = Vec::new();
         overlay(&self.runs, &other.runs, |span, mine, theirs| {
-            if is_live(mine) && !is_live(theirs) {
+            if is_live(self, mine) && !is_live(other, theirs) {
                 spans.push(span);
             }
         });
         spans
     }
 
-    /// The cart: each item with its quantity, in item order.
-    pub fn lines(&self) -> impl ExactSizeIterator<Item = (&[u8], u64)> {
-        let mut quantities = SmallVec::<[u64; 32]>::from_elem(0, self.items.len());
-        for run in self.runs.iter().filter(|run| run.state != DEAD) {
-            let quantity = &mut quantities[run.state as usize];
-            *quantity = quantity.saturating_add(run.span.units());
-        }
-        self.items.iter().zip(quantities)
-    }
-
-    pub fn quantity(&self, item: &[u8]) -> u64 {
-        let Some(state) = self.items.state_of(item) else { return 0 };
-        let runs = self.runs.iter().filter(|run| run.state == state);
-        runs.fold(0, |sum, run| sum.saturating_add(run.span.units()))
-    }
-
     pub fn live_spans(&self) -> impl Iterator<Item = Span> {
-        self.runs.iter().filter(|run| run.state != DEAD).map(|run| run.span)
+        self.runs.iter().filter(|run| self.stage(run.state) == Stage::Live).map(|run| run.span)
     }
 
     /// The live dots from `from` on, in order.
@@ -126,44 +136,67 @@ impl Row {
     /// Only the dead dots.
     #[must_use]
     pub fn dead(&self) -> Self {
-        Self {
-            items: Items::default(),
-            runs: self.runs.iter().filter(|run| run.state == DEAD).copied().collect(),
-        }
+        Self { runs: self.runs.iter().filter(|run| run.state == DEAD).copied().collect(), ..Self::default() }
     }
 
-    /// All the dead dots, and the live ones in `from..until`. A page must keep every dead dot,
+    /// The dots that are no longer live, all as dead.
+    #[must_use]
+    pub fn ended(&self) -> Self {
+        self.rewrite(|run| (self.stage(run.state) > Stage::Live).then_some(Run { state: DEAD, ..run }))
+    }
+
+    /// All the dead dots, and the others in `from..until`. A page must keep every dead dot,
     /// because any of them may be an ancestor of a version on it.
     #[must_use]
     pub fn page(&self, from: Dot, until: Option<Dot>) -> Self {
-        self.rewrite(|run| match run.state {
+        let page = self.rewrite(|run| match run.state {
             DEAD => Some(run),
             state => run.span.within(from, until).map(|span| Run { span, state }),
-        })
+        });
+        Self { aliases: self.aliases.clone(), ..page }
     }
 
-    /// This row as if it had never seen the dots that `other` has.
+    /// This row's dots, less those that `other` has seen.
     #[must_use]
     pub fn without(&self, other: &Self) -> Self {
         let mut runs = Vec::new();
         overlay(&self.runs, &other.runs, |span, mine, theirs| {
             runs.extend(mine.filter(|_| theirs.is_none()).map(|state| Run { span, state }));
         });
-        Self::tidy(self.items.clone(), runs)
+        Self::tidy(self.labels.clone(), runs)
     }
 
-    /// The same dots with no item names, which is all that [`Row::covers`] looks at.
+    /// The same dots and aliases with no labels, which is all that [`Row::covers`] looks at.
     #[must_use]
     pub fn nameless(&self) -> Self {
-        let unnamed = |run: &Run| Run { span: run.span, state: if run.state == DEAD { DEAD } else { 0 } };
-        Self::tidy(Items::one(b""), self.runs.iter().map(unnamed).collect())
+        let dots = Self::of_stages(self.runs.iter().map(|run| (run.span, self.stage(run.state))));
+        Self { aliases: self.aliases.clone(), ..dots }
+    }
+
+    /// A nameless row, from sorted and disjoint spans.
+    pub(crate) fn of_stages(spans: impl Iterator<Item = (Span, Stage)>) -> Self {
+        let labels = Labels::of_sorted([Label::units(b""), Label::superseded(b"")].into_iter());
+        let state = |stage| match stage {
+            Stage::Live => 0,
+            Stage::Superseded => 1,
+            Stage::Dead => DEAD,
+        };
+        Self::tidy(labels, spans.map(|(span, stage)| Run { span, state: state(stage) }).collect())
+    }
+
+    pub(crate) fn stage(&self, state: State) -> Stage {
+        match self.labels.kind(state) {
+            Some(Kind::Units | Kind::Assignment) => Stage::Live,
+            Some(Kind::Superseded) => Stage::Superseded,
+            None => Stage::Dead,
+        }
     }
 
     /// How far this row has come: it rises with every merge that changes the row. Of two copies
     /// that differ, the lighter certainly lacks something.
     pub fn weight(&self) -> u64 {
-        let weigh = |run: &Run| run.span.units() << u32::from(run.state == DEAD);
-        self.runs.iter().map(weigh).fold(0, u64::saturating_add)
+        let weigh = |run: &Run| run.span.units() * self.stage(run.state) as u64;
+        self.runs.iter().map(weigh).fold(self.aliases.duplicates() as u64, u64::saturating_add)
     }
 
     /// How many times a lane skips dots, each a write that this copy has not received.
@@ -176,23 +209,20 @@ impl Row {
         self.runs.len()
     }
 
-    pub fn mentions(&self, actor: Actor) -> bool {
-        !self.runs_of(actor).is_empty()
-    }
-
     pub(crate) fn runs_of(&self, actor: Actor) -> &[Run] {
         let start = self.runs.partition_point(|run| run.span.lane.actor() < actor);
         let end = self.runs.partition_point(|run| run.span.lane.actor() <= actor);
         &self.runs[start..end]
     }
 
+    /// A row with some of these runs, or parts of them, and no aliases.
     pub(crate) fn rewrite(&self, edit: impl FnMut(Run) -> Option<Run>) -> Self {
         let runs: Vec<_> = self.runs.iter().copied().filter_map(edit).collect();
-        if runs.is_empty() { Self::default() } else { Self::tidy(self.items.clone(), runs) }
+        if runs.is_empty() { Self::default() } else { Self::tidy(self.labels.clone(), runs) }
     }
 
     /// Brings sorted, disjoint runs into the one form that their state has.
-    pub(crate) fn tidy(mut items: Items, mut runs: Vec<Run>) -> Self {
+    pub(crate) fn tidy(mut labels: Labels, mut runs: Vec<Run>) -> Self {
         runs.dedup_by(|next, last| {
             let joins = last.state == next.state && last.span.bound() == next.span.first();
             if joins {
@@ -201,7 +231,7 @@ impl Row {
             joins
         });
 
-        let mut renumbered = Renumbering::from_elem(DEAD, items.len());
+        let mut renumbered = Renumbering::from_elem(DEAD, labels.len());
         for run in runs.iter().filter(|run| run.state != DEAD) {
             renumbered[run.state as usize] = 0;
         }
@@ -209,16 +239,16 @@ impl Row {
             for (new, state) in renumbered.iter_mut().filter(|state| **state != DEAD).enumerate() {
                 *state = new as State;
             }
-            items = items.only(|index| renumbered[index] != DEAD);
+            labels = labels.only(|index| renumbered[index] != DEAD);
             for run in runs.iter_mut().filter(|run| run.state != DEAD) {
                 run.state = renumbered[run.state as usize];
             }
         }
-        Self { items, runs }
+        Self { labels, runs, aliases: Aliases::default() }
     }
 }
 
-/// As in the example above, with each actor cut to four digits: `[7f3a/0: 0..2 dead 2..3 "mug"]`.
+/// As in the example above, with each actor cut to four digits: `[7f3a/0: 0..3 was "mug" 3..4 "pen"]`.
 impl fmt::Debug for Row {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut lanes = f.debug_list();
@@ -226,11 +256,24 @@ impl fmt::Debug for Row {
             lanes.entry(&fmt::from_fn(|f| {
                 let lane = runs[0].span.lane;
                 write!(f, "{:04x}/{}:", lane.0 >> 48, lane.number())?;
-                runs.iter().try_for_each(|Run { span, state }| match self.items.get(*state) {
-                    Some(item) => write!(f, " {}..{} \"{}\"", span.start, span.end, item.escape_ascii()),
-                    None => write!(f, " {}..{} dead", span.start, span.end),
-                })
+                for Run { span, state } in runs {
+                    write!(f, " {}..{} ", span.start, span.end)?;
+                    match self.labels.get(*state) {
+                        None => write!(f, "dead")?,
+                        Some(Label { field, kind: Kind::Superseded, .. }) => {
+                            write!(f, "was \"{}\"", field.escape_ascii())?
+                        }
+                        Some(Label { field, .. }) => write!(f, "\"{}\"", field.escape_ascii())?,
+                    }
+                    if let Some(assignment) = self.labels.get(*state).and_then(|label| label.assignment()) {
+                        write!(f, "=\"{}\"@{}", assignment.value.escape_ascii(), assignment.timestamp.0)?;
+                    }
+                }
+                Ok(())
             }));
+        }
+        if !self.aliases.is_empty() {
+            lanes.entry(&self.aliases);
         }
         lanes.finish()
     }

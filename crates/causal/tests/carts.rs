@@ -1,36 +1,36 @@
 //! What shoppers see when their edits meet, and how large a busy cart's row grows.
 
-use cartwheel_causal::{Actor, Change, Item, Row, apply, needs};
+use cartwheel_causal::{Actor, Allocation, Change, Context, Plan, Row, Span, Timestamp, Value};
 
-fn add(item: &str, quantity: u32) -> Change {
-    Change::Add { item: Item::from_slice(item.as_bytes()), quantity }
+fn add(field: &str, quantity: u32) -> Change {
+    Change::Add { field: field.as_bytes().into(), quantity }
 }
 
-fn set(item: &str, quantity: u32) -> Change {
-    Change::Set { item: Item::from_slice(item.as_bytes()), quantity }
+fn set(field: &str, value: impl ToString) -> Change {
+    Change::Set { field: field.as_bytes().into(), value: value.to_string().into() }
 }
 
-fn remove(item: &str) -> Change {
-    Change::Remove { item: Item::from_slice(item.as_bytes()) }
+fn remove(field: &str) -> Change {
+    Change::Remove { field: field.as_bytes().into() }
 }
 
 /// One replica, which hears of every write and issues under whichever actor it is told to.
 #[derive(Default)]
 struct Cart {
     row: Row,
+    clock: u64,
 }
 
 impl Cart {
-    fn write(&mut self, actor: u64, context: &Row, changes: &[Change]) -> Row {
-        let (actor, mut fresh) =
-            (Actor::from_random(actor.wrapping_mul(0x9e37_79b9_7f4a_7c15)), Row::default());
-        let needs = needs(context, changes);
-        let wanted = Vec::from_iter(needs.iter().map(|need| (&need.item[..], need.units)));
-        for one in wanted.chunks(1) {
-            fresh = fresh.merge(&self.row.merge(&fresh).next_dots(actor, one).unwrap());
-        }
-        assert_eq!(self.row.next_dots(actor, &wanted).unwrap(), fresh);
-        let delta = apply(context, changes, &fresh);
+    /// `seen` is the row that the write's author read. Returns the delta.
+    fn write(&mut self, actor: u64, seen: &Row, changes: &[Change]) -> Row {
+        let actor = Actor::from_random(actor.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        let plan = Plan::of(changes.iter().cloned());
+        let needs = Vec::from_iter(plan.needs());
+        let spans = self.row.next_dots(actor, &Vec::from_iter(&needs)).unwrap();
+        self.clock += 1;
+        let delta =
+            plan.delta(Some(&Context::of(seen)), &Allocation { spans, timestamp: Timestamp(self.clock) });
         self.row = self.row.merge(&delta);
         delta
     }
@@ -40,24 +40,61 @@ impl Cart {
         let seen = cart.write(1, &Row::default(), &[add("mug", 3)]);
         (cart, seen)
     }
+
+    fn mugs(&self) -> Option<Value<'_>> {
+        self.row.line(b"mug").map(|line| line.value())
+    }
 }
 
-/// Two devices see three mugs, and each makes its change without seeing the other's.
-fn mugs_after(phone: Change, laptop: Change) -> u64 {
+/// Devices see three mugs, and each makes its change without seeing the others'.
+fn after(changes: impl IntoIterator<Item = Change>) -> Cart {
     let (mut cart, seen) = Cart::with_three_mugs();
-    cart.write(2, &seen, &[phone]);
-    cart.write(3, &seen, &[laptop]);
-    cart.row.quantity(b"mug")
+    for (device, change) in (2..).zip(changes) {
+        cart.write(device, &seen, &[change]);
+    }
+    cart
 }
 
 #[test]
-fn concurrent_edits_each_take_effect_once() {
-    assert_eq!(mugs_after(add("mug", 1), add("mug", 2)), 6);
-    assert_eq!(mugs_after(remove("mug"), add("mug", 1)), 1);
-    assert_eq!(mugs_after(Change::Clear, add("mug", 1)), 1);
-    assert_eq!(mugs_after(set("mug", 2), set("mug", 2)), 2);
-    assert_eq!(mugs_after(set("mug", 4), set("mug", 4)), 5);
-    assert_eq!(mugs_after(set("mug", 2), remove("mug")), 0);
+fn concurrent_adds_sum_and_concurrent_sets_do_not() {
+    for (phone, laptop, mugs) in [
+        (add("mug", 1), add("mug", 2), 6),
+        (remove("mug"), add("mug", 1), 1),
+        (Change::Clear, add("mug", 1), 1),
+        (set("mug", 5), set("mug", 5), 5),
+        (set("mug", 5), set("mug", 2), 5),
+        (set("mug", 2), set("mug", 2), 2),
+        (set("mug", 5), add("mug", 1), 6),
+        (set("mug", 2), remove("mug"), 2),
+        (set("mug", -4), set("mug", -7), -4),
+        (set("mug", 0), remove("mug"), 0),
+        (set("mug", i64::MAX), add("mug", 1), i64::MAX),
+    ] {
+        for order in [[phone.clone(), laptop.clone()], [laptop, phone]] {
+            assert_eq!(after(order.clone()).mugs(), Some(Value::Number(mugs)), "{order:?}");
+        }
+    }
+}
+
+#[test]
+fn beside_a_value_that_is_no_number_the_latest_is_shown_and_the_rest_are_kept() {
+    let cart = after([set("mug", 9), set("mug", "blue"), add("mug", 1)]);
+    let line = cart.row.line(b"mug").unwrap();
+    assert_eq!((line.value(), line.assignments.len(), line.added), (Value::Bytes(b"blue"), 2, 1));
+    assert!(line.has_hidden_writes() && line.quantity().is_none());
+    assert_eq!(after([set("mug", "blue"), set("mug", 2)]).mugs(), Some(Value::Number(2)));
+    for not_a_number in ["", "007", "+1", "-0", "1.0", "9223372036854775808"] {
+        assert_eq!(after([set("mug", not_a_number)]).mugs(), Some(Value::Bytes(not_a_number.as_bytes())));
+    }
+}
+
+#[test]
+fn a_set_that_is_not_shown_is_kept_until_a_write_that_saw_it() {
+    let (mut cart, seen) = Cart::with_three_mugs();
+    let five = cart.write(2, &seen, &[set("mug", 5)]);
+    cart.write(3, &seen, &[set("mug", 2)]);
+    cart.write(2, &five, &[remove("mug")]);
+    assert_eq!(cart.mugs(), Some(Value::Number(2)));
 }
 
 #[test]
@@ -65,6 +102,7 @@ fn the_changes_of_one_request_are_worked_out_in_order() {
     for (changes, mugs) in [
         (vec![add("mug", 2), set("mug", 4)], 4),
         (vec![set("mug", 1), add("mug", 5)], 6),
+        (vec![set("mug", 7), set("mug", 1)], 1),
         (vec![add("mug", 2), Change::Clear], 0),
         (vec![Change::Clear, add("mug", 2)], 2),
         (vec![remove("mug"), set("mug", 3)], 3),
@@ -83,10 +121,70 @@ fn a_set_stands_alone_on_a_replica_that_missed_the_add() {
 
 #[test]
 fn a_delete_buries_the_ancestors_of_what_it_removes() {
-    let (mut cart, first) = Cart::with_three_mugs();
-    cart.write(1, &first, &[Change::Clear, add("pen", 1)]);
-    let delete = cart.write(1, &cart.row.clone(), &[Change::Clear]);
-    assert_eq!(first.merge(&delete).lines().len(), 0);
+    for (between, last) in [
+        (vec![Change::Clear, add("pen", 1)], Change::Clear),
+        (vec![set("mug", 2)], Change::Clear),
+        (vec![set("mug", 2)], remove("mug")),
+    ] {
+        let (mut cart, first) = Cart::with_three_mugs();
+        cart.write(1, &first, &between);
+        let delete = cart.write(1, &cart.row.clone(), &[last]);
+        assert_eq!(first.merge(&delete).lines().count(), 0);
+    }
+}
+
+#[test]
+fn a_write_to_another_line_does_not_spread_half_of_a_set() {
+    for other in [add("pen", 1), set("pen", 1), remove("pen")] {
+        let (mut cart, first) = Cart::with_three_mugs();
+        cart.write(1, &first, &[set("mug", 2)]);
+        let delta = cart.write(1, &cart.row.clone(), &[other]);
+        assert_eq!(first.merge(&delta).quantity(b"mug"), 3, "this replica has not had the set");
+    }
+}
+
+#[test]
+fn a_context_holds_no_values_and_no_long_names_yet_tells_them_apart() {
+    let (mut cart, names) = (Cart::default(), ["a", "b"].map(|last| "x".repeat(1000) + last));
+    cart.write(1, &Row::default(), &[set(&names[0], "v".repeat(5000)), add(&names[1], 2)]);
+    assert!(Context::of(&cart.row).encode().len() < 80);
+    cart.write(1, &cart.row.clone(), &[remove(&names[0])]);
+    assert_eq!(Vec::from_iter(cart.row.lines().map(|line| line.field)), [names[1].as_bytes()]);
+}
+
+/// Two attempts at one write, each with its own dots, and the alias that a replica makes of them.
+fn twins(change: Change) -> [Row; 3] {
+    let attempts =
+        [2, 3].map(|actor| Cart::default().write(actor, &Row::default(), std::slice::from_ref(&change)));
+    let spans = attempts.each_ref().map(|attempt| Vec::<Span>::from_iter(attempt.live_spans()));
+    let [first, second] = attempts;
+    [first, second, Row::aliasing(&[&spans[0], &spans[1]])]
+}
+
+#[test]
+fn twins_count_once_and_end_together_in_whatever_order_the_news_comes() {
+    for change in [add("mug", 2), set("mug", 2)] {
+        let [first, second, alias] = twins(change);
+        let both = first.merge(&alias).merge(&second);
+        assert!(both.quantity(b"mug") == 2 && !both.line(b"mug").unwrap().has_hidden_writes());
+        assert_eq!(second.merge(&alias).quantity(b"mug"), 2, "the twin that it has seen counts");
+
+        for (ending, mugs) in [(remove("mug"), 0), (set("mug", 1), 1)] {
+            for seen in [&first, &second] {
+                let ending = Cart::default().write(4, seen, std::slice::from_ref(&ending));
+                let mut news = [&first, &second, &alias, &ending];
+                let outcomes = [(); 4].map(|()| {
+                    news.rotate_left(1);
+                    news.iter().fold(Row::default(), |row, news| row.merge(news))
+                });
+                assert!(
+                    outcomes.iter().all(|row| *row == outcomes[0] && row.quantity(b"mug") == mugs),
+                    "{outcomes:?}"
+                );
+                assert_eq!(outcomes[0].aliased_spans().count(), 0, "the alias has done its work");
+            }
+        }
+    }
 }
 
 /// The most bytes and runs that the row had in each quarter of 200,000 writes through three actors.
@@ -108,11 +206,12 @@ fn a_hot_cart_stays_small() {
     let peaks = hot_cart(|random, seen| {
         let item = format!("item-{:011}", random % 20);
         match random / 20 % 10 {
-            0 => set(&item, seen.quantity(item.as_bytes()).saturating_sub(1) as u32),
+            0 => set(&item, seen.quantity(item.as_bytes()).saturating_sub(1)),
             n => add(&item, 1 + n as u32 % 3),
         }
     });
-    assert!(peaks.iter().all(|&(bytes, runs)| bytes < 1500 && runs < 3 * 20 * 4), "{peaks:?}");
+    // For each actor and line: two runs from before it was busy, and then superseded, assigned and added.
+    assert!(peaks.iter().all(|&(bytes, runs)| bytes < 1500 && runs <= 3 * 20 * 5), "{peaks:?}");
 }
 
 #[test]
@@ -129,13 +228,24 @@ fn so_does_one_whose_items_are_always_new() {
 }
 
 #[test]
+fn and_one_whose_lines_are_only_ever_set() {
+    let peaks = hot_cart(|random, _| set(&format!("item-{:011}", random % 20), random % 7));
+    assert!(peaks.iter().all(|&(bytes, runs)| bytes < 1500 && runs < 3 * 20 * 4), "{peaks:?}");
+}
+
+#[test]
 fn lines_added_together_get_the_dots_that_they_would_one_by_one() {
-    let (mut cart, items) = (Cart::default(), ["cap", "hat", "mug", "pen", "tea", "urn"]);
+    let (mut together, mut singly) = (Cart::default(), Cart::default());
+    let items = ["cap", "hat", "mug", "pen", "tea", "urn"];
     for round in 1..200_usize {
         let chosen = items.iter().enumerate().filter(|(bit, _)| (round * 37) >> bit & 1 == 1);
-        cart.write(1, &Row::default(), &Vec::from_iter(chosen.map(|(_, item)| add(item, 2))));
-        let removal = Change::Remove { item: items[round % 5].as_bytes().into() };
-        cart.write(1, &cart.row.clone(), &[removal][..usize::from(round % 3 == 0)]);
+        let adds = Vec::from_iter(chosen.map(|(_, item)| add(item, 2)));
+        together.write(1, &Row::default(), &adds);
+        adds.chunks(1).for_each(|one| _ = singly.write(1, &Row::default(), one));
+        assert_eq!(together.row, singly.row);
+        for cart in [&mut together, &mut singly] {
+            cart.write(1, &cart.row.clone(), &[remove(items[round % 5])][..usize::from(round % 3 == 0)]);
+        }
     }
 }
 

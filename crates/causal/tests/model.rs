@@ -2,30 +2,80 @@
 
 use std::collections::BTreeMap;
 
-use cartwheel_causal::{Change, Dot, Lane, Outlines, Purpose, Row, Sealer, Span, apply};
+use cartwheel_causal::{
+    Allocation, Assignment, Change, Context, Dot, Lane, Outlines, Plan, Row, Signer, Span, Timestamp,
+};
 use proptest::prelude::*;
 
 const ITEMS: [&[u8]; 3] = [b"hat", b"mug", b"pen"];
 
-/// Each seen dot, and whether it is dead.
-type Naive = BTreeMap<Dot, bool>;
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    Live = 1,
+    Superseded = 2,
+    Dead = 3,
+}
 
-/// A dot belongs to one item for good, so here the dot decides it.
+/// Each seen dot, and how far it has come.
+type Naive = BTreeMap<Dot, Stage>;
+
+/// A dot stands for one thing for good, so here the dot decides it.
 fn item_of(dot: Dot) -> &'static [u8] {
     ITEMS[(dot.lane.0 + dot.counter / 3) as usize % ITEMS.len()]
 }
 
+/// The number that it assigns, unless it is a unit.
+fn number_of(dot: Dot) -> Option<u64> {
+    (dot.counter % 5 == 4).then_some(dot.counter + dot.lane.0 % 7)
+}
+
+fn span_of(dot: Dot) -> Span {
+    Span { lane: dot.lane, start: dot.counter, end: dot.counter + 1 }
+}
+
 fn row_of(naive: &Naive) -> Row {
-    naive.iter().fold(Row::default(), |row, (&dot, &is_dead)| {
-        let live = Row::live(item_of(dot), Span { lane: dot.lane, start: dot.counter, end: dot.counter + 1 });
-        row.merge(&if is_dead { apply(&live, &[Change::Clear], &Row::default()) } else { live })
+    naive.iter().fold(Row::default(), |row, (&dot, stage)| {
+        let live = match number_of(dot).map(|number| number.to_string()) {
+            Some(value) => Row::assigning(
+                item_of(dot),
+                Assignment { timestamp: Timestamp(1), value: value.as_bytes() },
+                span_of(dot),
+            ),
+            None => Row::live(item_of(dot), span_of(dot)),
+        };
+        row.merge(&match stage {
+            Stage::Live => live,
+            Stage::Superseded => {
+                let spare = span_of(Dot { lane: Lane(9), counter: 0 });
+                let allocation = Allocation { spans: [spare].into(), timestamp: Timestamp(1) };
+                let set = Plan::of([Change::assigning_number(item_of(dot).into(), 1)]);
+                set.delta(Some(&Context::of(&live)), &allocation).without(&Row::killing([spare]))
+            }
+            Stage::Dead => Row::killing([span_of(dot)]),
+        })
     })
 }
 
 fn merge(a: &Naive, b: &Naive) -> Naive {
     let mut merged = a.clone();
-    b.iter().for_each(|(dot, is_dead)| *merged.entry(*dot).or_default() |= is_dead);
+    for (dot, stage) in b {
+        merged.entry(*dot).and_modify(|known| *known = *stage.max(known)).or_insert(*stage);
+    }
     merged
+}
+
+/// A row with some aliases among the units of one item.
+fn row_with_aliases() -> impl Strategy<Value = Row> {
+    let unit = || dot().prop_filter("a mug", |dot| item_of(*dot) == b"mug" && number_of(*dot).is_none());
+    let mostly_live = prop::collection::btree_map(dot(), stage(8), 0..20);
+    (mostly_live, prop::collection::vec((unit(), unit()), 0..3)).prop_map(|(naive, pairs)| {
+        let alias = |(a, b): &(Dot, Dot)| Row::aliasing(&[&[span_of(*a)], &[span_of(*b)]]);
+        pairs.iter().map(alias).fold(row_of(&naive), |row, alias| row.merge(&alias))
+    })
+}
+
+fn stage(live_odds: u32) -> impl Strategy<Value = Stage> {
+    prop_oneof![live_odds => Just(Stage::Live), 1 => Just(Stage::Superseded), 1 => Just(Stage::Dead)]
 }
 
 fn dot() -> impl Strategy<Value = Dot> {
@@ -34,18 +84,20 @@ fn dot() -> impl Strategy<Value = Dot> {
 }
 
 fn naive() -> impl Strategy<Value = Naive> {
-    prop::collection::btree_map(dot(), any::<bool>(), 0..30)
+    prop::collection::btree_map(dot(), stage(1), 0..30)
 }
 
 proptest! {
     #[test]
     fn a_merge_takes_the_further_state_of_each_dot(a in naive(), b in naive()) {
         let (merged, expected) = (row_of(&a).merge(&row_of(&b)), merge(&a, &b));
-        let live = || expected.iter().filter(|(_, is_dead)| !**is_dead).map(|(dot, _)| *dot);
+        let live = || expected.iter().filter(|(_, stage)| **stage == Stage::Live).map(|(dot, _)| *dot);
         prop_assert!(merged.live_dots(Dot::FIRST).eq(live()));
-        prop_assert_eq!(merged.weight() as usize, 2 * expected.len() - live().count());
+        prop_assert_eq!(merged.weight(), expected.values().map(|stage| *stage as u64).sum::<u64>());
         for item in ITEMS {
-            prop_assert_eq!(merged.quantity(item) as usize, live().filter(|dot| item_of(*dot) == item).count());
+            let line = || live().filter(|dot| item_of(*dot) == item).map(number_of);
+            let units = line().filter(Option::is_none).count() as u64;
+            prop_assert_eq!(merged.quantity(item), line().flatten().max().unwrap_or(0) + units);
         }
         // The same state by three routes is the same bytes.
         prop_assert_eq!(merged.encode(), row_of(&expected).encode());
@@ -58,9 +110,21 @@ proptest! {
         prop_assert!(row_of(&merge(&a, &b)).covers(&row_of(&b).nameless()));
     }
 
+    /// Whether a twin that has ended is superseded or dead may depend on the order, until the two rows meet.
     #[test]
-    fn outlines_keep_every_dot_and_no_name(a in naive(), b in naive()) {
-        let rows = vec![row_of(&a), Row::default(), row_of(&b)];
+    fn rows_with_aliases_come_to_the_same_in_any_order(a in row_with_aliases(), b in row_with_aliases(), c in row_with_aliases()) {
+        let (left, right) = (a.merge(&b).merge(&c), a.merge(&b.merge(&c)));
+        prop_assert_eq!(a.merge(&b), b.merge(&a));
+        prop_assert_eq!(left.ended(), right.ended());
+        prop_assert!(left.lines().eq(right.lines()) && left.aliased_spans().eq(right.aliased_spans()));
+        prop_assert!([&a, &b, &c].iter().all(|row| left.covers(&row.nameless()) && left.merge(row) == left));
+        prop_assert_eq!(a.covers(&b.nameless()), a.merge(&b) == a);
+        prop_assert_eq!(a.merge(&b).weight() > a.weight(), a.merge(&b) != a);
+    }
+
+    #[test]
+    fn outlines_keep_every_dot_and_no_name(a in naive(), b in row_with_aliases()) {
+        let rows = vec![row_of(&a), Row::default(), b];
         let nameless = Outlines(rows.iter().map(Row::nameless).collect());
         prop_assert_eq!(Outlines::decode(&Outlines(rows).encode()), Ok(nameless));
     }
@@ -68,36 +132,36 @@ proptest! {
     #[test]
     fn a_page_keeps_every_dead_dot_and_its_own_live_ones(a in naive(), from in dot(), until in dot()) {
         let mut expected = a.clone();
-        expected.retain(|dot, is_dead| *is_dead || (from..until).contains(dot));
+        expected.retain(|dot, stage| *stage == Stage::Dead || (from..until).contains(dot));
         prop_assert_eq!(row_of(&a).page(from, Some(until)), row_of(&expected));
     }
 
     #[test]
-    fn a_row_survives_encoding(a in naive()) {
-        prop_assert_eq!(Row::decode(&row_of(&a).encode()), Ok(row_of(&a)));
+    fn a_row_survives_encoding(row in row_with_aliases()) {
+        prop_assert_eq!(Row::decode(&row.encode()), Ok(row));
     }
 
     #[test]
-    fn only_the_one_form_of_a_row_decodes(a in naive(), at in any::<prop::sample::Index>(), byte in any::<u8>()) {
-        let mut bytes = row_of(&a).encode();
+    fn only_the_one_form_of_a_row_decodes(row in row_with_aliases(), at in any::<prop::sample::Index>(), byte in any::<u8>()) {
+        let mut bytes = row.encode();
         bytes.push(byte);
         let at = at.index(bytes.len());
         bytes.swap_remove(at);
         if let Ok(row) = Row::decode(&bytes) {
-            prop_assert_eq!(row.merge(&Row::default()).encode(), bytes);
+            prop_assert_eq!(row.merge(&row).encode(), bytes);
         }
     }
 
     #[test]
-    fn a_seal_opens_only_as_it_was_made(a in naive(), at in any::<prop::sample::Index>()) {
-        let (sealer, row) = (Sealer::new([1; 32]), row_of(&a));
-        let mut sealed = sealer.seal(Purpose::Context, b"ann", &row.encode()).into_bytes();
-        prop_assert_eq!(sealer.open(Purpose::Context, b"ann", &sealed), Ok(row));
-        prop_assert!(sealer.open(Purpose::Context, b"bob", &sealed).is_err());
-        prop_assert!(sealer.open(Purpose::Token, b"ann", &sealed).is_err());
-        prop_assert!(Sealer::new([2; 32]).open(Purpose::Context, b"ann", &sealed).is_err());
-        let changed = at.get_mut(&mut sealed);
+    fn a_signature_verifies_only_as_it_was_made(a in naive(), at in any::<prop::sample::Index>()) {
+        let (signer, context) = (Signer::new([1; 32]), Context::of(&row_of(&a)));
+        let mut signed = signer.sign_context(b"ann", &context).into_bytes();
+        prop_assert_eq!(signer.verify_context(b"ann", &signed), Ok(context));
+        prop_assert!(signer.verify_context(b"bob", &signed).is_err());
+        prop_assert!(signer.verify_token(b"ann", &signed).is_err());
+        prop_assert!(Signer::new([2; 32]).verify_context(b"ann", &signed).is_err());
+        let changed = at.get_mut(&mut signed);
         *changed = if *changed == b'A' { b'B' } else { b'A' };
-        prop_assert!(sealer.open(Purpose::Context, b"ann", &sealed).is_err());
+        prop_assert!(signer.verify_context(b"ann", &signed).is_err());
     }
 }

@@ -3,74 +3,86 @@
 use std::collections::BTreeMap;
 
 use crate::Time;
-use crate::line::Effect;
+use crate::line::AssignmentId;
 use crate::story::{LineId, Step};
 
+/// What a client holds after a read, or after a write with a context.
 #[derive(Clone, Default)]
 pub(crate) struct Context {
-    /// When the client got it. It covers no unit added later.
+    /// When the client got it. It has heard of no removal that started later.
     pub at: Time,
     pub lines: BTreeMap<LineId, Sight>,
 }
 
 /// One line, as a context saw it.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Sight {
-    /// Its live units. An updated context may have heard of removals that its client has not, so
-    /// up to `doubt` of them may be dead in it.
+    /// At most this many units are live in it.
     pub live: u64,
-    pub doubt: u64,
-    /// At least this many units, live or dead.
+    /// It has seen at least this many units, live or dead.
     pub seen: u64,
-    /// The part of the line's `removed` that cannot have touched the live units.
-    pub allowed_for: u64,
+    /// No live unit was added later than this.
+    pub reaches: Time,
     /// The count of writes to the line, if the context reflects exactly those.
     pub version: Option<u32>,
+    /// The assignments that may be live in it, beside all those before `may_hold_before`.
+    pub may_hold: Vec<AssignmentId>,
+    pub may_hold_before: AssignmentId,
+    /// Assignments that it has surely seen, live or dead.
+    pub has_seen: Vec<AssignmentId>,
+}
+
+/// What one write does to one line.
+#[derive(Clone, Default)]
+pub(crate) struct Effect {
+    pub adds: u64,
+    /// At most this many units die that were live in its context.
+    pub removes: u64,
+    /// None of those was added later than this.
+    pub reaches: Time,
+    /// Wherever it has arrived, at least this many units are dead.
+    pub buries: u64,
+    /// Wherever it has arrived, the live units are at least this, less all removals.
+    pub floor: u64,
+    /// The version of the line that it replaces, if that is known.
+    pub version: Option<u32>,
+    /// The value that it leaves on the line.
+    pub assigns: Option<u64>,
+    /// Wherever it has arrived, these assignments are dead.
+    pub replaces: Vec<AssignmentId>,
+}
+
+/// A write's changes to one line, worked out in order. A set or a removal undoes those before it.
+#[derive(Default)]
+pub(crate) struct NetChange {
+    /// Whether it takes out what its context saw.
+    pub replaces: bool,
+    pub assigns: Option<u64>,
+    pub adds: u64,
 }
 
 impl Context {
-    /// Works a write's steps out in order, leaving the updated context.
-    pub fn apply(&mut self, steps: &[Step]) -> BTreeMap<LineId, Effect> {
-        let mut effects: BTreeMap<LineId, Effect> = BTreeMap::new();
+    pub fn net_changes(&self, steps: &[Step]) -> BTreeMap<LineId, NetChange> {
+        let mut changes: BTreeMap<LineId, NetChange> = BTreeMap::new();
+        let replacing = |assigns| NetChange { replaces: true, assigns, adds: 0 };
         for &step in steps {
             match step {
-                Step::Add(line, units) => {
-                    self.lines.entry(line).or_default().add(units, effects.entry(line).or_default())
-                }
-                Step::Set(line, units) => {
-                    self.lines.entry(line).or_default().set(units, effects.entry(line).or_default())
-                }
+                Step::Add(line, units) => changes.entry(line).or_default().adds += units,
+                Step::Set(line, value) => _ = changes.insert(line, replacing(Some(value))),
+                Step::Remove(line) => _ = changes.insert(line, replacing(None)),
                 Step::Clear => {
-                    for (&line, sight) in self.lines.iter_mut().filter(|(_, sight)| sight.live > 0) {
-                        sight.set(0, effects.entry(line).or_default());
-                    }
+                    changes.values_mut().for_each(|change| *change = replacing(None));
+                    let held = self.lines.iter().filter(|(_, sight)| sight.may_hold_anything());
+                    changes.extend(held.map(|(&line, _)| (line, replacing(None))));
                 }
             }
         }
-        effects
+        changes
     }
 }
 
 impl Sight {
-    fn add(&mut self, units: u64, effect: &mut Effect) {
-        effect.adds_least += units;
-        effect.adds_most += units;
-        self.live += units;
-        self.seen += units;
-        self.version = None;
-    }
-
-    fn set(&mut self, units: u64, effect: &mut Effect) {
-        let raise = units.saturating_sub(self.live);
-        let lower = self.live.saturating_sub(units);
-        effect.removes_own |= lower > 0 && effect.adds_most > 0;
-        effect.adds_least += raise;
-        effect.adds_most += units.saturating_sub(self.live - self.doubt);
-        effect.removes += lower;
-        effect.carries |= units > 0 && self.live > 0;
-        effect.version = self.version;
-        effect.sets = true;
-        *self = Self { live: units, doubt: 0, seen: self.seen + raise, version: None, ..*self };
-        effect.buries = self.seen.saturating_sub(units);
+    pub fn may_hold_anything(&self) -> bool {
+        self.live > 0 || !self.may_hold.is_empty() || self.may_hold_before > 0
     }
 }

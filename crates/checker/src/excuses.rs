@@ -1,9 +1,6 @@
-//! The small print: when the faults let the store refuse a write, lose it or apply it twice.
+//! The small print: when the faults let the store refuse a write, be late with it or lose it.
 
-use crate::{Fault, FaultKind, History, Operation, Outcome, Request, SECOND, Setup, Time};
-
-/// How long an idempotency key is promised to be remembered.
-const RETRY_WINDOW: Time = 120 * SECOND;
+use crate::{Fault, FaultKind, History, Setup, Time};
 
 pub(crate) struct Excuses<'h> {
     setup: &'h Setup,
@@ -11,6 +8,8 @@ pub(crate) struct Excuses<'h> {
     /// In order of time.
     losses: Vec<Loss<'h>>,
     repaired: Vec<Time>,
+    /// When the last operation started.
+    last_start: Time,
 }
 
 struct Loss<'h> {
@@ -30,19 +29,28 @@ impl<'h> Excuses<'h> {
         losses.sort_by_key(|loss| loss.at);
         let mut repaired = history.repaired.clone();
         repaired.sort_unstable();
-        Self { setup: &history.setup, faults: &history.faults, losses, repaired }
+        let last_start = history.operations.iter().map(|operation| operation.start).max().unwrap_or(0);
+        Self { setup: &history.setup, faults: &history.faults, losses, repaired, last_start }
     }
 
-    pub fn loss_times(&self) -> impl Iterator<Item = Time> {
-        self.losses.iter().map(|loss| loss.at)
+    pub fn first_loss_from(&self, start: Time) -> Option<Time> {
+        self.losses.iter().map(|loss| loss.at).find(|&at| at >= start)
     }
 
     /// P1: when a write, first sent at `start` and saved on `w` nodes at `end`, may have lost its
     /// last copy. We cannot know which nodes held it, so we assume the worst.
     pub fn may_be_lost_at(&self, start: Time, end: Time, w: u8) -> Option<Time> {
         // Catching up only looks far enough to find writes saved at the configured W.
-        let copies = if w < self.setup.w { 1 } else { usize::from(w) };
-        let mut marks = self.repaired.iter().filter(|&&mark| mark > end).peekable();
+        self.disks_lost_at(start, end, if w < self.setup.w { 1 } else { w }, &self.repaired)
+    }
+
+    /// The same for what repair does not spread, and catching up does not look for.
+    pub fn all_disks_lost_at(&self, start: Time, end: Time, w: u8) -> Option<Time> {
+        self.disks_lost_at(start, end, w, &[])
+    }
+
+    fn disks_lost_at(&self, start: Time, end: Time, copies: u8, repaired: &[Time]) -> Option<Time> {
+        let mut marks = repaired.iter().filter(|&&mark| mark >= end).peekable();
         let mut on_all_owners = false;
         let (mut holders, mut owners) = (Vec::new(), Vec::new());
         for loss in self.losses.iter().filter(|loss| loss.at >= start) {
@@ -55,30 +63,46 @@ impl<'h> Excuses<'h> {
             }
             // However recent its old disk, an owner may lose what a fallback has since let go of.
             insert(&mut owners, loss.node);
-            if holders.len() >= copies || owners.len() >= usize::from(self.setup.n) {
+            if holders.len() >= copies.into() || owners.len() >= usize::from(self.setup.n) {
                 return Some(loss.at);
             }
         }
         None
     }
 
-    /// P2: the nodes that could be reached and could write, all through this operation.
-    pub fn reachable(&self, operation: &Operation) -> Vec<&'h str> {
-        let coordinator = &operation.coordinator;
+    /// P2: the nodes that a coordinator could reach and that could write, however slowly, all the while.
+    pub fn reachable(&self, coordinator: &String, start: Time, end: Time) -> Vec<&'h str> {
+        self.unhindered(coordinator, start, end, |kind| !kind.is_slowness())
+    }
+
+    /// Those of them that had no reason to be late.
+    pub fn prompt(&self, coordinator: &String, start: Time, end: Time) -> Vec<&'h str> {
+        self.unhindered(coordinator, start, end, |_| true)
+    }
+
+    fn unhindered(
+        &self,
+        coordinator: &String,
+        start: Time,
+        end: Time,
+        hinders: impl Fn(&FaultKind) -> bool,
+    ) -> Vec<&'h str> {
         let mut nodes: Vec<&str> = self.setup.nodes.iter().map(String::as_str).collect();
-        for fault in self.faults {
-            let begun = fault.start <= operation.end;
-            let over = fault.end.saturating_add(self.setup.recovery) < operation.start;
+        for fault in self.faults.iter().filter(|fault| hinders(&fault.kind)) {
+            let begun = fault.start <= end;
+            let over = fault.end.saturating_add(self.setup.recovery) < start;
             let absent = match &fault.kind {
                 FaultKind::Joining(node) if !over => node,
                 FaultKind::Leaving(node) if begun => node,
                 _ if !begun || over => continue,
-                FaultKind::Down(node) | FaultKind::Paused(node) => node,
-                FaultKind::DiskFailing(node) | FaultKind::DiskLost { node, .. } => {
+                FaultKind::Down(node) | FaultKind::Paused(node) | FaultKind::Slow(node) => node,
+                FaultKind::DiskFailing(node)
+                | FaultKind::SlowDisk(node)
+                | FaultKind::DiskLost { node, .. } => {
                     nodes.retain(|other| other != node);
                     continue;
                 }
-                FaultKind::Cut { from, to } => {
+                FaultKind::Cut { from, to } | FaultKind::SlowLink { from, to } => {
                     for (near, far) in [(from, to), (to, from)] {
                         if near.contains(coordinator) {
                             nodes.retain(|n| n == coordinator || !far.iter().any(|f| f == n));
@@ -96,47 +120,21 @@ impl<'h> Excuses<'h> {
         nodes
     }
 
-    /// Whether these attempts at one write, in order of time, met anything worse than the crash or
-    /// pause of one node, so that a retry may have reached nobody who had heard of the first.
-    pub fn may_double(&self, attempts: &[&Operation]) -> bool {
-        let start = attempts[0].start;
-        let end = attempts.iter().map(|attempt| self.at_rest(attempt)).max().unwrap_or(start);
-        let (mut troubled, mut cut, mut forgetful) = (Vec::new(), false, false);
-        for fault in self.faults {
-            if fault.start > end || fault.end.saturating_add(self.setup.recovery) < start {
-                continue;
-            }
-            match &fault.kind {
-                FaultKind::Down(node) | FaultKind::Paused(node) => insert(&mut troubled, node),
-                FaultKind::Cut { .. } => cut = true,
-                _ => return true,
-            }
-            forgetful |= matches!(fault.kind, FaultKind::Down(_));
-        }
-        let surely_heard = !forgetful && self.quorums_met(attempts);
-        end.saturating_sub(start) > RETRY_WINDOW || ((cut || troubled.len() > 1) && !surely_heard)
+    /// Whether two quorums of a key's owners, so far apart, may have no disk in common whatever their size.
+    pub fn may_owners_change(&self, start: Time, end: Time) -> bool {
+        self.faults.iter().any(|fault| {
+            matches!(fault.kind, FaultKind::DiskLost { .. } | FaultKind::Joining(_) | FaultKind::Leaving(_))
+                && fault.start <= end
+                && fault.end.saturating_add(self.setup.recovery) >= start
+        })
     }
 
-    /// Whether some owner must have saved both a first attempt and, after it, the only retry.
-    fn quorums_met(&self, attempts: &[&Operation]) -> bool {
-        let owners = |attempt: &Operation| match (&attempt.request, &attempt.outcome) {
-            (Request::Write(write), Outcome::Saved { degraded: false }) => write.w,
-            _ => 0,
-        };
-        matches!(attempts, [first, retry] if first.end <= retry.start && owners(first) + owners(retry) > self.setup.n)
-    }
-
-    /// An attempt that the client gave up on goes ahead when its paused coordinator wakes.
-    fn at_rest(&self, attempt: &Operation) -> Time {
-        if attempt.outcome != Outcome::Unanswered {
-            return attempt.end;
-        }
-        let pauses = self.faults.iter().filter(|fault| {
-            matches!(&fault.kind, FaultKind::Paused(node) if *node == attempt.coordinator)
-                && fault.start <= attempt.end
-        });
-        let awake = pauses.map(|pause| pause.end).fold(attempt.end, Time::max);
-        awake.saturating_add(self.setup.recovery)
+    /// Whether anything was slow, down or cut off. A fault with no end lasts as long as the history.
+    pub fn is_troubled_at(&self, at: Time) -> bool {
+        self.faults.iter().any(|fault| {
+            let end = if fault.end == Time::MAX { self.last_start } else { fault.end };
+            (fault.start..=end).contains(&at)
+        })
     }
 }
 

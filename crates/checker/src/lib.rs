@@ -5,7 +5,7 @@
 //! adds one unit to after clearing what its context saw. For each read it works out the writes
 //! that the read *may* reflect (all that had started, confirmed or not) and those that are *due*
 //! (saved earlier on a quorum that meets the read's, named by a token, or given away by something
-//! else the read shows). Those give each line a least and a greatest quantity.
+//! else the read shows). Those give each line the quantities that it may have.
 //!
 //! It is sound: an anomaly is a broken promise, whatever became of the unconfirmed writes. On a
 //! line that one write creates the bounds leave only the doubt that concurrency really does. On a
@@ -13,16 +13,19 @@
 //! again at each quiet read. Time is linear in the size of the history, after sorting.
 //!
 //! - `record`: the input. `verdict`: the output.
-//! - `excuses`: what the faults allow.
+//! - `excuses`: what the faults allow. `retries`: when a retried write must count once.
 //! - `story`: one key's operations, with retries and pages joined up.
-//! - `replay`: walks a story in order of time. `line`: the arithmetic. `context`: what a client saw.
+//! - `replay`: walks a story in order of time. `context`: what a client saw.
+//! - `line`: what one line may show, given its sets. `units`: the arithmetic of adds and removals.
 
 mod context;
 mod excuses;
 mod line;
 mod record;
 mod replay;
+mod retries;
 mod story;
+mod units;
 mod verdict;
 
 use foldhash::HashMap;
@@ -48,8 +51,8 @@ pub fn check(history: &History) -> Verdict {
     verdict.coverage.keys = keys.len() as u64;
     verdict.coverage.final_copies = history.copies.len() as u64;
     for (key, (operations, copies)) in keys {
-        let story = Story::new(key, operations, &copies, history.setup.n, &excuses, &mut verdict);
-        check_story(&story, &excuses, &mut verdict);
+        let story = Story::new(key, operations, &copies, history, &excuses, &mut verdict);
+        check_story(&story, &mut verdict);
     }
     verdict.anomalies.sort_by(|a, b| {
         (a.kind, &a.key, a.operation, &a.detail).cmp(&(b.kind, &b.key, b.operation, &b.detail))
@@ -82,7 +85,11 @@ fn check_outcome(operation: &Operation, setup: &Setup, excuses: &Excuses, verdic
             if *outcome == Outcome::Unanswered && waited < setup.patience {
                 return;
             }
-            let reachable = excuses.reachable(operation);
+            let Operation { coordinator, start, end, .. } = operation;
+            let reachable = match outcome {
+                Outcome::Refused => excuses.reachable(coordinator, *start, *end),
+                _ => excuses.prompt(coordinator, *start, *end),
+            };
             if reachable.len() < usize::from(write.w) {
                 return;
             }
@@ -102,15 +109,16 @@ fn check_outcome(operation: &Operation, setup: &Setup, excuses: &Excuses, verdic
 
 /// A saved write stays due until enough disks are lost, which differs from read to read. Most
 /// keys pass with no such allowance. The others are replayed once for each stretch between losses.
-fn check_story(story: &Story, excuses: &Excuses, verdict: &mut Verdict) {
+fn check_story(story: &Story, verdict: &mut Verdict) {
     let strict = Replay::run(story, 0..=Time::MAX);
     verdict.coverage.quantities += strict.quantities;
     verdict.coverage.exact_quantities += strict.exact_quantities;
-    if strict.anomalies.is_empty() || !story.has_excused_writes() {
+    let excuse_times = story.excuse_times();
+    if strict.anomalies.is_empty() || excuse_times.is_empty() {
         return verdict.anomalies.extend(strict.anomalies);
     }
     let mut from = 0;
-    for until in excuses.loss_times().map(|at| at.saturating_sub(1)).chain([Time::MAX]) {
+    for until in excuse_times.into_iter().map(|at| at.saturating_sub(1)).chain([Time::MAX]) {
         if from <= until {
             verdict.anomalies.extend(Replay::run(story, from..=until).anomalies);
             from = until.saturating_add(1);

@@ -23,8 +23,20 @@ pub struct History {
     /// Moments when each write saved so far was known to be on all of its owners. Disks lost
     /// before such a moment are not counted together with disks lost after it.
     pub repaired: Vec<Time>,
+    /// Times when every member called itself settled, though writes may have been going on.
+    #[serde(default)]
+    pub settled: Vec<Settled>,
     /// Each owner's own copy, taken after healing, once writes had stopped.
     pub copies: Vec<FinalCopy>,
+}
+
+/// One round of asking the members, all of which were running and had nothing left to hand on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Settled {
+    /// Before the first was asked.
+    pub from: Time,
+    /// After the last had answered.
+    pub by: Time,
 }
 
 /// The cluster that a history was recorded on.
@@ -37,7 +49,7 @@ pub struct Setup {
     pub w: u8,
     /// How long after a fault ends its nodes may still count as unreachable.
     pub recovery: Time,
-    /// A write left unanswered for this long counts as refused.
+    /// A write left unanswered for this long counts as refused, unless something was slow.
     pub patience: Time,
 }
 
@@ -111,6 +123,7 @@ pub struct Write {
 #[serde(rename_all = "snake_case")]
 pub enum Change {
     Add(String, u64),
+    /// Setting 0 removes the item.
     Set(String, u64),
     Remove(String),
     Clear,
@@ -155,15 +168,23 @@ pub enum FaultKind {
     /// Killed, powered off or not yet listening. What it had synced is still on its disk.
     Down(String),
     Paused(String),
-    /// Its disk was full, failing or stalled.
+    /// Its disk was full, failing or hung.
     DiskFailing(String),
-    /// At `start`, the node lost what it had stored after `since`: zero for a wipe, for damage and
-    /// for a dead node's removal; the time of the copy for an old disk.
+    /// Its processor was slow. Like the next two, that excuses lateness and never a refusal.
+    Slow(String),
+    SlowDisk(String),
+    SlowLink {
+        from: Vec<String>,
+        to: Vec<String>,
+    },
+    /// At `start`, the node lost what it had stored after `since`: zero for a wipe, for damage, for a
+    /// dead node's removal and for its replacement by a new machine; the time of the copy for an old
+    /// disk, and for a machine reverted to a snapshot.
     DiskLost {
         node: String,
         since: Time,
     },
-    /// What `from` sent to `to` was dropped, or lost or delayed enough to miss a deadline.
+    /// What `from` sent to `to` was dropped, all of it or enough to miss a deadline.
     Cut {
         from: Vec<String>,
         to: Vec<String>,
@@ -172,6 +193,12 @@ pub enum FaultKind {
     Joining(String),
     /// Asked to leave, or removed, at `start`; forgotten by all at `end`.
     Leaving(String),
+}
+
+impl FaultKind {
+    pub(crate) fn is_slowness(&self) -> bool {
+        matches!(self, Self::Slow(_) | Self::SlowDisk(_) | Self::SlowLink { .. })
+    }
 }
 
 /// What one owner held at the end.

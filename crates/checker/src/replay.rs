@@ -7,9 +7,12 @@ use std::ops::RangeInclusive;
 
 use foldhash::{HashMap, HashSet};
 
-use crate::context::{Context, Sight};
-use crate::line::{Due, Effect, Line, Origin, Start};
-use crate::story::{Extent, LineId, Source, Step, Story, Strength, View, ViewId, Viewer, WriteId};
+use crate::context::{Context, Effect, Sight};
+use crate::line::{AssignmentId, Evidence, Level, Line, Origin, Owed, Reading};
+use crate::story::{
+    EVERYWHERE, Extent, LineId, Save, Source, Step, Story, Strength, View, ViewId, Viewer, WriteId,
+};
+use crate::units::Due;
 use crate::{Anomaly, AnomalyKind, Key, Time};
 
 /// How many of a line's latest burials, and of their descendants, to search. Any number is sound.
@@ -20,9 +23,11 @@ const DESCENDANTS: usize = 256;
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Event {
     Saved(WriteId, Strength),
+    Merged(WriteId, usize, Strength),
     ViewEnds(ViewId),
     ViewStarts(ViewId),
     WriteStarts(WriteId),
+    RetryStarts(WriteId, usize),
 }
 
 #[derive(Default)]
@@ -34,11 +39,27 @@ pub(crate) struct Findings {
 
 #[derive(Default)]
 struct Progress {
+    /// In order of line.
     effects: Vec<(LineId, Effect)>,
+    assignments: Vec<(LineId, AssignmentId)>,
+    retries: Vec<RetryProgress>,
     /// Each time it was confirmed more strongly than before.
     saves: Vec<(Time, Strength)>,
     /// Writes to an object whose context covered this one.
     children: Vec<WriteId>,
+}
+
+impl Progress {
+    fn is_due(&self, view: &View) -> bool {
+        view.needs.is_some_and(|need| self.saves.iter().any(|&(at, s)| at <= view.start && s >= need))
+    }
+}
+
+/// The copy that one retry may have made.
+#[derive(Default)]
+struct RetryProgress {
+    assignments: Vec<(LineId, AssignmentId)>,
+    merged: Option<Strength>,
 }
 
 /// A context that some write will use.
@@ -58,14 +79,16 @@ pub(crate) struct Replay<'s> {
     stretch: RangeInclusive<Time>,
     /// The strengths that views need, and for each of them what is due on each line.
     needs: Vec<Strength>,
-    due: Vec<Vec<Due>>,
+    levels: Vec<Vec<Level>>,
     /// What will be due in the end, from the writes that have started.
     eventual: Vec<Due>,
     lines: Vec<Line>,
     /// Lines that a view might be wrong to leave out.
     open: BTreeSet<LineId>,
     writes: Vec<Progress>,
-    started_views: HashMap<ViewId, BTreeMap<LineId, Due>>,
+    started_views: HashMap<ViewId, BTreeMap<LineId, Owed>>,
+    /// When the latest context was taken, of those that started writes carry.
+    latest_context: Time,
     wanted: HashMap<Source, Wanted>,
     /// When each line was last shown in full, and whether it has been reported.
     last_shown: Vec<Time>,
@@ -75,20 +98,21 @@ pub(crate) struct Replay<'s> {
 
 impl<'s> Replay<'s> {
     pub fn run(story: &'s Story, stretch: RangeInclusive<Time>) -> Findings {
-        let mut needs: Vec<_> = story.views.iter().filter_map(|view| view.needs).collect();
+        let mut needs: Vec<_> = story.views.iter().map(|view| view.needs.unwrap_or(EVERYWHERE)).collect();
         needs.sort_unstable();
         needs.dedup();
         let lines = story.names.len();
         let mut replay = Self {
             story,
             stretch,
-            due: vec![vec![Due::default(); lines]; needs.len()],
+            levels: vec![vec![Level::default(); lines]; needs.len()],
             needs,
             eventual: vec![Due::default(); lines],
             lines: (0..lines).map(|_| Line::default()).collect(),
             open: BTreeSet::new(),
             writes: story.writes.iter().map(|_| Progress::default()).collect(),
             started_views: HashMap::default(),
+            latest_context: 0,
             wanted: wanted_contexts(story),
             last_shown: vec![0; lines],
             reported: HashSet::default(),
@@ -98,6 +122,8 @@ impl<'s> Replay<'s> {
             match event {
                 Event::WriteStarts(write) => replay.start_write(write),
                 Event::Saved(write, strength) => replay.save(write, strength, at),
+                Event::RetryStarts(write, _) => replay.start_retry(write),
+                Event::Merged(write, retry, strength) => replay.merge(write, retry, strength),
                 Event::ViewStarts(view) => replay.start_view(view),
                 Event::ViewEnds(view) => replay.end_view(view),
             }
@@ -109,7 +135,12 @@ impl<'s> Replay<'s> {
         let mut events = Vec::new();
         for (id, write) in self.story.writes.iter().enumerate() {
             events.push((write.start, Event::WriteStarts(id)));
-            events.extend(self.saves(id).map(|(at, strength)| (at, Event::Saved(id, strength))));
+            events.extend(self.binding(&write.saves).map(|it| (it.at, Event::Saved(id, it.strength))));
+            for (number, retry) in write.retries.iter().enumerate() {
+                events.push((retry.start, Event::RetryStarts(id, number)));
+                let merges = self.binding(&retry.merges);
+                events.extend(merges.map(|it| (it.at, Event::Merged(id, number, it.strength))));
+            }
         }
         for (id, view) in self.story.views.iter().enumerate() {
             events.extend([(view.start, Event::ViewStarts(id)), (view.end, Event::ViewEnds(id))]);
@@ -118,25 +149,33 @@ impl<'s> Replay<'s> {
         events
     }
 
-    /// The confirmations of a write that still bind the store.
-    fn saves(&self, write: WriteId) -> impl Iterator<Item = (Time, Strength)> {
-        (self.story.writes[write].saves.iter())
-            .filter(|save| save.excused.is_none_or(|at| at > *self.stretch.start()))
-            .map(|save| (save.at, save.strength))
+    /// The confirmations that still bind the store.
+    fn binding<'a>(&self, saves: &'a [Save]) -> impl Iterator<Item = &'a Save> + use<'a> {
+        let from = *self.stretch.start();
+        saves.iter().filter(move |save| save.excused.is_none_or(|at| at > from))
+    }
+
+    fn is_ever_saved(&self, write: WriteId) -> bool {
+        self.binding(&self.story.writes[write].saves).next().is_some()
     }
 
     fn start_write(&mut self, write: WriteId) {
         let edit = &self.story.writes[write];
         let mut context = edit.context.map_or_else(Context::default, |s| self.take(s, write));
-        let start = Start { write, at: edit.start, context_at: context.at, times: edit.times };
-        let ever_saved = self.saves(write).next().is_some();
-        for (line, mut effect) in context.apply(&edit.steps) {
-            self.lines[line].start(&start, &mut effect, context.lines.entry(line).or_default());
-            self.writes[write].effects.push((line, effect));
-            if ever_saved {
+        self.latest_context = self.latest_context.max(context.at);
+        for (line, change) in context.net_changes(&edit.steps) {
+            let effect =
+                self.lines[line].start(write, edit.start, &change, context.lines.entry(line).or_default());
+            if effect.assigns.is_some() {
+                let assignment = self.lines[line].latest_assignment();
+                self.levels.iter_mut().for_each(|level| _ = level[line].standing.insert(assignment));
+                self.writes[write].assignments.push((line, assignment));
+            }
+            if self.is_ever_saved(write) {
                 self.eventual[line].include(&effect);
                 self.open.insert(line);
             }
+            self.writes[write].effects.push((line, effect));
         }
         for save in &edit.saves {
             if let Some(wanted) = self.wanted.get_mut(&Source::Updated(write, save.at)) {
@@ -144,6 +183,32 @@ impl<'s> Replay<'s> {
                 wanted.parents = vec![write];
             }
         }
+    }
+
+    fn start_retry(&mut self, write: WriteId) {
+        let progress = &mut self.writes[write];
+        for (line, effect) in &progress.effects {
+            self.lines[*line].units.spare += effect.adds;
+        }
+        let mut retry = RetryProgress::default();
+        for &(line, original) in &progress.assignments {
+            let copy = self.lines[line].copy(original);
+            self.levels.iter_mut().for_each(|level| _ = level[line].standing.insert(copy));
+            retry.assignments.push((line, copy));
+        }
+        progress.retries.push(retry);
+    }
+
+    fn merge(&mut self, write: WriteId, retry: usize, strength: Strength) {
+        let Progress { effects, retries, .. } = &mut self.writes[write];
+        let RetryProgress { assignments, merged } = &mut retries[retry];
+        for (&need, level) in self.needs.iter().zip(&mut self.levels) {
+            if need <= strength && *merged < Some(need) {
+                effects.iter().for_each(|(line, effect)| level[*line].due.merged += effect.adds);
+                assignments.iter().for_each(|(line, copy)| _ = level[*line].standing.remove(copy));
+            }
+        }
+        *merged = (*merged).max(Some(strength));
     }
 
     /// The context that `write` carries.
@@ -157,14 +222,8 @@ impl<'s> Replay<'s> {
             0 => std::mem::take(&mut wanted.context),
             _ => wanted.context.clone(),
         };
-        if matches!(source, Source::Updated(..)) {
-            if matches!(self.story.key, Key::Object(_)) {
-                context.lines.retain(|_, sight| sight.live > 0);
-            }
-            for (&line, sight) in &mut context.lines {
-                sight.doubt = sight.live.min(self.lines[line].removed - sight.allowed_for);
-                sight.version = sight.version.filter(|_| sight.doubt == 0);
-            }
+        if matches!((source, self.story.key), (Source::Updated(..), Key::Object(_))) {
+            context.lines.retain(|_, sight| sight.live > 0);
         }
         context
     }
@@ -176,55 +235,82 @@ impl<'s> Replay<'s> {
             return;
         }
         progress.saves.push((at, strength));
-        for (&need, due) in self.needs.iter().zip(&mut self.due) {
+        for (&need, level) in self.needs.iter().zip(&mut self.levels) {
             if need <= strength && before < Some(need) {
-                progress.effects.iter().for_each(|(line, effect)| due[*line].include(effect));
+                for (line, effect) in &progress.effects {
+                    let Level { due, standing } = &mut level[*line];
+                    due.include(effect);
+                    effect.replaces.iter().for_each(|assignment| _ = standing.remove(assignment));
+                }
             }
         }
     }
 
     fn is_due(&self, write: WriteId, view: &View) -> bool {
-        let saves = &self.writes[write].saves;
-        view.needs.is_some_and(|need| saves.iter().any(|&(at, s)| at <= view.start && s >= need))
+        self.writes[write].is_due(view)
     }
 
     fn start_view(&mut self, id: ViewId) {
         let view = &self.story.views[id];
-        let level = view.needs.and_then(|need| self.needs.binary_search(&need).ok());
-        let named = self.wanted.get(&Source::View(id)).map_or(&[][..], |wanted| &wanted.named);
+        let level = &self.levels[self.needs.partition_point(|&need| need < view.needs.unwrap_or(EVERYWHERE))];
+        let wanted = self.wanted.get(&Source::View(id));
         let mut lines: Vec<LineId> = view.shown.iter().map(|&(line, _)| line).collect();
-        if view.extent != Extent::Page && level.is_some() {
-            lines.extend(self.open.iter().chain(named));
+        if view.extent != Extent::Page && view.needs.is_some() {
+            lines.extend(self.open.iter().chain(wanted.iter().flat_map(|wanted| &wanted.named)));
         }
-        let due = |line: LineId| level.map_or_else(Due::default, |level| self.due[level][line]);
-        let lines = lines.into_iter().map(|line| (line, due(line))).collect();
+        let owed = |line: LineId| {
+            let mut owed = self.lines[line].owed(&level[line]);
+            let others = self.needs.iter().zip(&self.levels).filter(|(need, _)| **need != EVERYWHERE);
+            for (_, other) in others.filter(|_| wanted.is_some()) {
+                owed.note_replaced(&level[line], &other[line]);
+            }
+            (line, owed)
+        };
+        let lines = lines.into_iter().map(owed).collect();
         self.started_views.insert(id, lines);
     }
 
     fn end_view(&mut self, id: ViewId) {
         let view = &self.story.views[id];
-        let timely = self.started_views.remove(&id).unwrap_or_default();
+        let mut lines = self.started_views.remove(&id).unwrap_or_default();
+        let timely: HashMap<LineId, Due> = lines.iter().map(|(&line, owed)| (line, owed.due)).collect();
         let witnessed = self.witnessed(view);
-        if self.stretch.contains(&view.end) {
-            self.judge(view, timely.clone(), &witnessed);
+        for &write in witnessed.iter().filter(|&&write| !self.is_due(write, view)) {
+            for (line, effect) in &self.writes[write].effects {
+                lines.entry(*line).or_insert_with(|| self.lines[*line].nothing_owed()).include(effect);
+            }
         }
-        if let Some(wanted) = self.wanted.get_mut(&Source::View(id)) {
-            let sight = |(&line, due): (&LineId, &Due)| {
-                let live = view.quantity(line);
-                match view.extent {
-                    Extent::Whole => (line, self.lines[line].sight(due, live)),
-                    _ => (line, Sight { live, seen: live, ..Sight::default() }),
+
+        let mut sights = BTreeMap::new();
+        for (line, owed) in lines {
+            let shown = view.quantity(line);
+            let evidence = ViewEvidence { replay: self, view, witnessed: &witnessed, line };
+            let mut reading = self.lines[line].read(&owed, shown, &evidence);
+            if view.extent == Extent::Page {
+                reading.allowed = vec![0..=reading.greatest()];
+            }
+            if self.stretch.contains(&view.end) {
+                self.judge(view, line, &reading);
+            }
+            let Some(due) = timely.get(&line) else { continue };
+            if let (Extent::Whole, Some(need), Viewer::Read(_)) = (view.extent, view.needs, view.by) {
+                self.learn(view, line, need, due, &owed, &reading);
+            }
+            let sight = match view.extent {
+                Extent::Whole => reading.sight,
+                _ => {
+                    let spare = self.lines[line].units.spare - due.merged;
+                    Sight { live: shown, seen: shown.saturating_sub(spare), ..Sight::default() }
                 }
             };
-            wanted.context = Context { at: view.end, lines: timely.iter().map(sight).collect() };
+            sights.insert(line, Sight { reaches: view.end, ..sight });
+        }
+
+        if let Some(wanted) = self.wanted.get_mut(&Source::View(id)) {
+            wanted.context = Context { at: view.end, lines: sights };
             wanted.parents = witnessed;
             // A page need not cover what its tokens named.
             wanted.parents.retain(|write| !view.after.contains(write));
-        }
-        if let (Extent::Whole, Some(need), Viewer::Read(_)) = (view.extent, view.needs, view.by) {
-            for (&line, due) in &timely {
-                self.learn(line, due, view.quantity(line), need);
-            }
         }
     }
 
@@ -242,48 +328,41 @@ impl<'s> Replay<'s> {
         writes
     }
 
-    fn learn(&mut self, line: LineId, due: &Due, shown: u64, need: Strength) {
+    fn learn(
+        &mut self,
+        view: &View,
+        line: LineId,
+        need: Strength,
+        due: &Due,
+        owed: &Owed,
+        reading: &Reading,
+    ) {
         if self.reported.contains(&(line, true)) || self.reported.contains(&(line, false)) {
             return; // Believing a wrong answer would make the right ones look wrong.
         }
-        let dead = self.lines[line].learn(due, shown);
-        for (_, due) in self.needs.iter().zip(&mut self.due).filter(|(other, _)| **other <= need) {
-            due[line].dead = due[line].dead.max(dead);
+        let dead = self.lines[line].units.learn(due, reading.fewest_live, reading.sight.live);
+        let is_due = |write: WriteId| self.writes[write].is_due(view);
+        let replaced = self.lines[line].learn(owed, reading, is_due);
+        for (_, level) in self.needs.iter().zip(&mut self.levels).filter(|(other, _)| **other <= need) {
+            let Level { due, standing } = &mut level[line];
+            due.dead = due.dead.max(dead);
+            replaced.iter().for_each(|assignment| _ = standing.remove(assignment));
         }
-        let ever_saved = |write| self.saves(write).next().is_some();
-        if shown > 0 {
+        if view.quantity(line) > 0 {
             self.open.insert(line);
-        } else if self.lines[line].least(&self.eventual[line], ever_saved) == 0 {
+        } else if self.lines[line].may_end_empty(&self.eventual[line], |write| self.is_ever_saved(write)) {
             self.open.remove(&line);
         }
     }
 
-    fn judge(&mut self, view: &View, mut lines: BTreeMap<LineId, Due>, witnessed: &[WriteId]) {
-        for &write in witnessed.iter().filter(|&&write| !self.is_due(write, view)) {
-            for (line, effect) in &self.writes[write].effects {
-                lines.entry(*line).or_default().include(effect);
-            }
-        }
-        for (id, due) in lines {
-            let reflected = |write| self.is_due(write, view) || witnessed.binary_search(&write).is_ok();
-            let (line, shown) = (&self.lines[id], view.quantity(id));
-            let least = if view.extent == Extent::Page { 0 } else { line.least(&due, reflected) };
-            let mut greatest = line.greatest(&due);
-            for &(write, buried) in line.burials.iter().rev().take(BURIALS) {
-                let left = line.added.saturating_sub(buried);
-                if left < shown.min(greatest) && self.has_descendant(write, reflected) {
-                    greatest = left;
-                }
-            }
-            self.findings.quantities += 1;
-            self.findings.exact_quantities += u64::from(least == greatest);
-            if (least..=greatest).contains(&shown) {
-                if shown > 0 {
-                    self.last_shown[id] = view.start;
-                }
-            } else {
-                self.report(view, id, least..=greatest);
-            }
+    fn judge(&mut self, view: &View, line: LineId, reading: &Reading) {
+        let shown = view.quantity(line);
+        self.findings.quantities += 1;
+        self.findings.exact_quantities += u64::from(reading.least() == reading.greatest());
+        if !reading.allows(shown) {
+            self.report(view, line, reading);
+        } else if shown > 0 {
+            self.last_shown[line] = view.start;
         }
     }
 
@@ -305,9 +384,9 @@ impl<'s> Replay<'s> {
     }
 
     /// Reports each line once for showing too little, and once for showing too much.
-    fn report(&mut self, view: &View, id: LineId, bounds: RangeInclusive<u64>) {
+    fn report(&mut self, view: &View, id: LineId, reading: &Reading) {
         let (line, shown) = (&self.lines[id], view.quantity(id));
-        let short = shown < *bounds.start();
+        let short = shown < reading.least();
         let (operation, who) = match view.by {
             Viewer::Read(id) => (Some(id), "the read"),
             Viewer::FinalCopy(node) => (None, node),
@@ -316,18 +395,20 @@ impl<'s> Replay<'s> {
             return;
         }
         let name = self.story.names[id];
-        let mut detail = format!("{who} shows {shown} of {name:?}, outside {bounds:?}");
+        let mut detail = format!("{who} shows {shown} of {name:?}, outside {:?}", reading.allowed);
         if let Origin::Only(write) = line.origin {
             detail += &format!("; operation {} added it", self.story.writes[write].id);
         }
         let kind = if short {
             self.name_the_shortfall(view, id, &mut detail)
-        } else if line.added == 0 {
+        } else if matches!(line.origin, Origin::Nobody) {
             AnomalyKind::NeverWritten
-        } else if shown > line.added {
+        } else if shown > line.units.added + line.largest_value {
             AnomalyKind::CountedTwice
+        } else if shown < reading.greatest() {
+            AnomalyKind::Miscounted
         } else {
-            if let Some(&(write, _)) = line.burials.last() {
+            if let Some(&(write, _)) = line.units.burials.last() {
                 detail += &format!("; operation {} removed it", self.story.writes[write].id);
             }
             AnomalyKind::Revived
@@ -350,7 +431,7 @@ impl<'s> Replay<'s> {
         let suspect = self.story.writes.iter().find(|write| {
             let reaches = |step: &Step| match *step {
                 Step::Clear => write.context.is_some(),
-                Step::Set(other, _) => other == line,
+                Step::Set(other, _) | Step::Remove(other) => other == line,
                 Step::Add(..) => false,
             };
             since < write.start && write.start < view.end && write.steps.iter().any(reaches)
@@ -358,6 +439,40 @@ impl<'s> Replay<'s> {
         let Some(suspect) = suspect else { return AnomalyKind::LostWrite };
         *detail += &format!("; operation {} may have taken it", suspect.id);
         AnomalyKind::ReplacedUnseen
+    }
+}
+
+/// What the replay knows, as it bears on one line of one view.
+struct ViewEvidence<'a> {
+    replay: &'a Replay<'a>,
+    view: &'a View<'a>,
+    witnessed: &'a [WriteId],
+    line: LineId,
+}
+
+impl Evidence for ViewEvidence<'_> {
+    fn is_reflected(&self, write: WriteId) -> bool {
+        self.replay.is_due(write, self.view) || self.witnessed.binary_search(&write).is_ok()
+    }
+
+    fn is_whole(&self, write: WriteId) -> bool {
+        self.replay.story.writes[write].start >= self.replay.latest_context
+    }
+
+    fn effect(&self, write: WriteId) -> &Effect {
+        let effects = &self.replay.writes[write].effects;
+        &effects[effects.partition_point(|(line, _)| *line < self.line)].1
+    }
+
+    fn buried(&self, mut beyond: u64) -> u64 {
+        let (units, shown) = (&self.replay.lines[self.line].units, self.view.quantity(self.line));
+        for &(write, buried) in units.burials.iter().rev().take(BURIALS) {
+            let matters = buried > beyond && units.added.saturating_sub(buried) < shown;
+            if matters && self.replay.has_descendant(write, |write| self.is_reflected(write)) {
+                beyond = buried;
+            }
+        }
+        beyond
     }
 }
 
@@ -376,7 +491,7 @@ fn wanted_contexts(story: &Story) -> HashMap<Source, Wanted> {
         }
         if let (Some(root), Key::Cart(_)) = (root, story.key) {
             let named = write.steps.iter().filter_map(|step| match *step {
-                Step::Add(line, _) | Step::Set(line, _) => Some(line),
+                Step::Add(line, _) | Step::Set(line, _) | Step::Remove(line) => Some(line),
                 Step::Clear => None,
             });
             wanted.entry(root).or_default().named.extend(named);

@@ -1,12 +1,15 @@
 //! One key's operations, made ready to replay: retries joined into writes, pages into reads,
 //! names turned into numbers.
 
+use std::collections::BTreeSet;
+
 use foldhash::HashMap;
 
 use crate::excuses::Excuses;
+use crate::retries::retries;
 use crate::{
-    Anomaly, AnomalyKind, Change, Contents, FinalCopy, Key, Operation, OperationId, Outcome, Request, Time,
-    Verdict,
+    Anomaly, AnomalyKind, Change, Contents, FinalCopy, History, Key, Operation, OperationId, Outcome,
+    Request, Time, Verdict,
 };
 
 pub(crate) type LineId = usize;
@@ -16,6 +19,12 @@ pub(crate) type ViewId = usize;
 /// How many owners confirmed a write, or zero if it was degraded. A read *needs* some strength:
 /// N - R + 1 if it is not degraded, and zero if it is a final copy.
 pub(crate) type Strength = u8;
+
+/// What a degraded read needs. No confirmation is that strong.
+pub(crate) const EVERYWHERE: Strength = Strength::MAX;
+
+/// When the final copies are taken.
+pub(crate) const FINAL_COPIES: Time = Time::MAX - 1;
 
 pub(crate) struct Story<'h> {
     pub key: &'h Key,
@@ -31,9 +40,15 @@ pub(crate) struct Edit {
     pub start: Time,
     pub context: Option<Source>,
     pub steps: Vec<Step>,
-    /// How many times it may have applied.
-    pub times: u64,
     pub saves: Vec<Save>,
+    pub retries: Vec<Retry>,
+}
+
+/// An attempt after the first, which may make a copy of what the write adds and sets.
+pub(crate) struct Retry {
+    pub start: Time,
+    /// When, and for which reads, that copy is known to be merged with an earlier attempt's.
+    pub merges: Vec<Save>,
 }
 
 /// Where a context came from, and when.
@@ -47,6 +62,7 @@ pub(crate) enum Source {
 pub(crate) enum Step {
     Add(LineId, u64),
     Set(LineId, u64),
+    Remove(LineId),
     Clear,
 }
 
@@ -98,7 +114,7 @@ impl<'h> Story<'h> {
         key: &'h Key,
         mut operations: Vec<&'h Operation>,
         copies: &[&'h FinalCopy],
-        n: u8,
+        history: &History,
         excuses: &Excuses,
         verdict: &mut Verdict,
     ) -> Self {
@@ -107,20 +123,28 @@ impl<'h> Story<'h> {
         operations.sort_by_key(|operation| (operation.start, operation.id));
         let mut links = Links::default();
         for operation in operations {
-            if story.add(operation, n, &mut links).is_none() {
+            if story.add(operation, history.setup.n, &mut links).is_none() {
                 let detail = "it ends too soon, or uses what no earlier answer on this key gave";
                 story.report(verdict, AnomalyKind::BadRecord, Some(operation.id), detail.into());
             }
         }
         for (write, attempts) in story.writes.iter_mut().zip(&links.attempts) {
+            write.retries = retries(attempts, history, excuses);
             write.allow_for_faults(attempts, excuses, verdict);
         }
         story.add_copies(copies, verdict);
         story
     }
 
-    pub fn has_excused_writes(&self) -> bool {
-        self.writes.iter().flat_map(|write| &write.saves).any(|save| save.excused.is_some())
+    /// The moments from which one promise or another no longer binds.
+    pub fn excuse_times(&self) -> BTreeSet<Time> {
+        let merges = self.writes.iter().flat_map(|write| &write.retries).flat_map(|retry| &retry.merges);
+        self.writes
+            .iter()
+            .flat_map(|write| &write.saves)
+            .chain(merges)
+            .filter_map(|save| save.excused)
+            .collect()
     }
 
     fn add(&mut self, operation: &'h Operation, n: u8, links: &mut Links<'h>) -> Option<()> {
@@ -169,7 +193,7 @@ impl<'h> Story<'h> {
                         None => None,
                     };
                     let steps = self.steps(&request.changes);
-                    self.writes.push(Edit { id, start, context, steps, times: 1, saves: vec![] });
+                    self.writes.push(Edit { id, start, context, steps, saves: vec![], retries: vec![] });
                     links.attempts.push(Vec::new());
                     links.retried.extend(request.idempotency_key.map(|key| (key, write)));
                 }
@@ -214,7 +238,7 @@ impl<'h> Story<'h> {
             }
             self.views.push(View {
                 by: Viewer::FinalCopy(&copy.node),
-                start: Time::MAX - 1,
+                start: FINAL_COPIES,
                 end: Time::MAX,
                 needs: Some(0),
                 extent: Extent::Whole,
@@ -229,8 +253,8 @@ impl<'h> Story<'h> {
         for change in changes {
             match change {
                 Change::Add(item, units) => steps.push(Step::Add(self.number(item), *units)),
+                Change::Set(item, 0) | Change::Remove(item) => steps.push(Step::Remove(self.number(item))),
                 Change::Set(item, units) => steps.push(Step::Set(self.number(item), *units)),
-                Change::Remove(item) => steps.push(Step::Set(self.number(item), 0)),
                 Change::Clear | Change::Delete => steps.push(Step::Clear),
                 Change::Put(value) => steps.extend([Step::Clear, Step::Add(self.number(value), 1)]),
             }
@@ -265,10 +289,10 @@ impl<'h> Story<'h> {
 
 impl Edit {
     fn allow_for_faults(&mut self, attempts: &[&Operation], excuses: &Excuses, to: &mut Verdict) {
-        if attempts.len() > 1 && excuses.may_double(attempts) {
-            self.times = attempts.len() as u64;
+        let must_merge = |retry: &Retry| retry.merges.iter().any(|merge| merge.excused.is_none());
+        if !self.retries.iter().all(must_merge) {
             to.coverage.retries_excused += 1;
-        } else if attempts.len() > 1 {
+        } else if !self.retries.is_empty() {
             to.coverage.retries_held_to_once += 1;
         }
         for attempt in attempts {

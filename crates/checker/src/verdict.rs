@@ -42,6 +42,8 @@ pub enum AnomalyKind {
     Revived,
     /// More was shown than was ever added.
     CountedTwice,
+    /// A quantity between two that were possible, as when half of a set has applied.
+    Miscounted,
     /// Something was shown that no write could have put there.
     NeverWritten,
     /// P2: a write was refused although W nodes were reachable, or a sound request was rejected.
@@ -63,7 +65,7 @@ pub struct Coverage {
     pub unconfirmed_writes: u64,
     /// Saved writes that P1 stopped covering, because too many disks were lost.
     pub excused_writes: u64,
-    /// Writes sent more than once that had to apply once, and those that were allowed to double.
+    /// Writes sent more than once that had to count once, and those that were allowed to stay doubled.
     pub retries_held_to_once: u64,
     pub retries_excused: u64,
     pub fresh_reads: u64,
@@ -100,7 +102,7 @@ impl fmt::Display for Verdict {
         )?;
         writeln!(
             f,
-            "retried writes: {} held to applying once, {} allowed to double",
+            "retried writes: {} held to counting once, {} allowed to stay doubled",
             c.retries_held_to_once, c.retries_excused
         )?;
         writeln!(

@@ -8,6 +8,8 @@ use cartwheel_checker::*;
 struct Script {
     history: History,
     key: Key,
+    /// Seconds in which nothing was sent.
+    waited: u64,
 }
 
 const SAVED: Outcome = Outcome::Saved { degraded: false };
@@ -15,7 +17,7 @@ const DEGRADED: Outcome = Outcome::Saved { degraded: true };
 
 fn cart() -> Script {
     let setup = Setup { nodes: names("a b c d"), recovery: 0, ..Setup::default() };
-    Script { history: History { setup, ..History::default() }, key: Key::Cart("k".into()) }
+    Script { history: History { setup, ..History::default() }, key: Key::Cart("k".into()), waited: 0 }
 }
 
 fn object() -> Script {
@@ -53,7 +55,15 @@ fn put(value: &str) -> Change {
 
 impl Script {
     fn now(&self) -> Time {
-        (self.history.operations.len() as u64 + 1) * SECOND
+        (self.history.operations.len() as u64 + 1 + self.waited) * SECOND
+    }
+
+    fn wait(&mut self, seconds: u64) {
+        self.waited += seconds;
+    }
+
+    fn settle(&mut self) {
+        self.history.settled.push(Settled { from: self.now() - 3, by: self.now() - 2 });
     }
 
     fn push(&mut self, request: Request, outcome: Outcome) -> OperationId {
@@ -103,7 +113,7 @@ impl Script {
     }
 
     fn with(&self, more: impl FnOnce(&mut Script)) -> Vec<AnomalyKind> {
-        let mut script = Script { history: self.history.clone(), key: self.key.clone() };
+        let mut script = Script { history: self.history.clone(), key: self.key.clone(), ..*self };
         more(&mut script);
         script.found()
     }
@@ -112,16 +122,14 @@ impl Script {
         self.with(|script| _ = script.read(shown))
     }
 
+    fn leave(&mut self, copies: &[&str]) {
+        for (node, copy) in names("a b c").into_iter().zip(copies) {
+            self.history.copies.push(FinalCopy { key: self.key.clone(), node, contents: contents(copy) });
+        }
+    }
+
     fn if_left(&self, copies: &[&str]) -> Vec<AnomalyKind> {
-        self.with(|script| {
-            for (node, copy) in names("a b c").into_iter().zip(copies) {
-                script.history.copies.push(FinalCopy {
-                    key: self.key.clone(),
-                    node,
-                    contents: contents(copy),
-                });
-            }
-        })
+        self.with(|script| script.leave(copies))
     }
 
     /// The quantities of mugs that a read could show now without an alarm.
@@ -271,39 +279,97 @@ fn a_remove_beside_an_add_leaves_the_add() {
 }
 
 #[test]
-fn two_devices_that_lower_agree_and_two_that_raise_sum() {
-    for (to, leaves) in [(2, 2), (4, 5)] {
+fn concurrent_sets_never_add_up() {
+    let table = [
+        (set("mug", 5), set("mug", 5), 5),
+        (set("mug", 5), set("mug", 2), 5),
+        (set("mug", 2), set("mug", 2), 2),
+        (set("mug", 5), add("mug", 1), 6),
+        (set("mug", 2), remove("mug"), 2),
+        (set("mug", 0), add("mug", 1), 1),
+    ];
+    for (one, other, leaves) in table {
+        for changes in [[&one, &other], [&other, &one]] {
+            let mut s = cart();
+            s.blind(add("mug", 3));
+            let context = s.read("mug=3");
+            changes.into_iter().for_each(|change| _ = s.edit(context, change.clone()));
+            assert_eq!(s.mugs_allowed(), [leaves], "{changes:?}");
+        }
+    }
+}
+
+#[test]
+fn a_set_that_lost_shows_when_the_winner_alone_is_removed() {
+    let mut s = cart();
+    let empty = s.read("");
+    let winner = s.edit(empty, set("mug", 5));
+    s.edit(empty, set("mug", 2));
+    s.read("mug=5");
+    s.edit(winner, remove("mug"));
+    assert_eq!(s.mugs_allowed(), [2]);
+}
+
+#[test]
+fn a_set_under_way_applies_whole_or_not_at_all() {
+    let mut s = cart();
+    s.blind(add("mug", 3));
+    let context = s.read("mug=3");
+    let first = s.send(Some(context), &[set("mug", 5)], Outcome::Unanswered);
+    assert_eq!(s.mugs_allowed(), [3, 5]);
+    assert_eq!(s.if_read("mug=4"), [Miscounted]);
+    s.history.operations[first as usize].outcome = SAVED;
+    s.send(Some(first), &[set("mug", 2)], Outcome::Unanswered);
+    assert_eq!(s.mugs_allowed(), [2, 5]);
+}
+
+#[test]
+fn an_updated_context_edits_as_the_reads_own_would() {
+    for is_updated in [false, true] {
         let mut s = cart();
         s.blind(add("mug", 3));
-        for context in [s.read("mug=3"), s.read("mug=3")] {
-            s.edit(context, set("mug", to));
-        }
-        assert_eq!(s.mugs_allowed(), [leaves]);
+        let read = s.read("mug=3");
+        s.edit(read, Clear);
+        let updated = s.edit(read, add("pen", 1));
+        s.edit(if is_updated { updated } else { read }, set("mug", 2));
+        let allowed = (0..9).filter(|units| s.if_read(&format!("pen mug={units}")).is_empty());
+        assert_eq!(Vec::from_iter(allowed), [2]);
     }
 }
 
 #[test]
 fn a_quiet_read_makes_a_shared_line_exact_again() {
     let mut s = cart();
-    s.blind(add("mug", 5));
-    let phone = s.read("mug=5");
     s.blind(add("mug", 2));
-    let laptop = s.read("mug=7");
-    s.edit(phone, set("mug", 3));
+    s.blind(add("mug", 2));
+    let [phone, laptop] = [(); 2].map(|()| s.ask(quorum(), "mug=2", true, false));
+    s.edit(phone, remove("mug"));
     s.edit(laptop, set("mug", 6));
-    assert_eq!(s.mugs_allowed(), [4, 5]);
-    s.read("mug=5");
+    assert_eq!(s.mugs_allowed(), [6, 7, 8]);
+    s.read("mug=8");
     s.blind(add("mug", 1));
-    assert_eq!(s.mugs_allowed(), [6]);
+    assert_eq!(s.mugs_allowed(), [9]);
 }
 
 #[test]
-fn a_saved_set_keeps_units_whose_add_was_never_confirmed() {
+fn a_saved_set_stands_though_the_add_that_it_saw_was_never_confirmed() {
     let mut s = cart();
     s.send(None, &[add("mug", 3)], Outcome::Unanswered);
     let context = s.read("mug=3");
     s.edit(context, set("mug", 2));
     assert_eq!(s.mugs_allowed(), [2]);
+}
+
+#[test]
+fn a_removal_buries_the_values_that_unconfirmed_sets_replaced() {
+    let mut s = cart();
+    let mut context = s.read("");
+    for value in [7, 5, 2] {
+        s.send(Some(context), &[set("mug", value)], Outcome::Unanswered);
+        context = s.read(&format!("mug={value}"));
+    }
+    s.edit(context, Clear);
+    assert_eq!(s.mugs_allowed(), [0]);
 }
 
 #[test]
@@ -319,25 +385,134 @@ fn the_changes_of_one_request_apply_together() {
 }
 
 #[test]
-fn a_retry_applies_once_through_one_crash_but_not_two() {
-    let mut s = cart();
-    s.fault(FaultKind::Down("a".into()));
-    s.attempt(add("mug", 1), Outcome::Unanswered);
-    s.attempt(add("mug", 1), SAVED);
-    assert_eq!(s.mugs_allowed(), [1]);
-    assert_eq!(s.if_read("mug=2"), [CountedTwice]);
-    s.history.faults.push(Fault { start: 0, end: Time::MAX, kind: FaultKind::Paused("b".into()) });
-    assert_eq!(s.mugs_allowed(), [1, 2]);
+fn a_retry_counts_once_in_the_end_whatever_was_down_or_cut_off() {
+    for first in [Outcome::Unanswered, Outcome::Refused, DEGRADED, SAVED] {
+        let mut s = cart();
+        s.fault(FaultKind::Down("a".into()));
+        s.fault(FaultKind::Paused("b".into()));
+        s.fault(FaultKind::DiskFailing("c".into()));
+        s.fault(FaultKind::Joining("d".into()));
+        s.fault(FaultKind::Cut { from: names("a b"), to: names("c d") });
+        s.attempt(add("mug", 1), first);
+        s.attempt(add("mug", 1), DEGRADED);
+        assert_eq!(s.if_read("mug=2"), []);
+        assert_eq!(s.if_left(&["mug"]), []);
+        assert_eq!(s.if_left(&["mug=2"]), [CountedTwice]);
+    }
 }
 
 #[test]
-fn a_split_excuses_a_double_only_if_the_attempts_need_not_have_met() {
-    for (first, allowed) in [(DEGRADED, &[1, 2][..]), (SAVED, &[1])] {
+fn a_read_may_show_a_second_copy_only_if_the_attempts_need_not_have_met() {
+    for (first, allowed) in [(Outcome::Unanswered, &[1, 2][..]), (DEGRADED, &[1, 2]), (SAVED, &[1])] {
         let mut s = cart();
-        s.fault(FaultKind::Cut { from: names("a"), to: names("b") });
         s.attempt(add("mug", 1), first);
         s.attempt(add("mug", 1), SAVED);
         assert_eq!(s.mugs_allowed(), allowed);
+        s.attempt(add("mug", 1), SAVED);
+        assert_eq!(s.mugs_allowed(), allowed);
+        s.attempt(add("mug", 1), Outcome::Unanswered);
+        assert_eq!(s.mugs_allowed().len(), allowed.len() + 1);
+    }
+}
+
+#[test]
+fn attempts_have_met_once_the_cluster_has_settled() {
+    let mut s = cart();
+    s.attempt(add("mug", 1), Outcome::Unanswered);
+    s.attempt(add("mug", 1), SAVED);
+    s.settle();
+    assert_eq!(s.mugs_allowed(), [1, 2], "the first attempt may still be under way");
+    s.wait(5);
+    s.settle();
+    assert_eq!(s.mugs_allowed(), [1]);
+    assert_eq!(s.with(|s| _ = s.ask(quorum(), "mug=2", true, false)), []);
+    s.history.repaired.push(s.now() - 1);
+    assert_eq!(s.with(|s| _ = s.ask(quorum(), "mug=2", true, false)), [CountedTwice]);
+}
+
+#[test]
+fn removing_one_copy_removes_both() {
+    for change in [add("mug", 2), set("mug", 2)] {
+        let mut s = cart();
+        s.attempt(change.clone(), SAVED);
+        let context = s.read("mug=2");
+        s.edit(context, remove("mug"));
+        s.attempt(change, DEGRADED);
+        assert_eq!(s.if_read("mug=2"), []);
+        assert_eq!(s.if_left(&[""]), []);
+        assert_eq!(s.if_left(&["mug=2"]), [Revived]);
+        s.settle();
+        assert_eq!(s.mugs_allowed(), [0]);
+    }
+}
+
+#[test]
+fn removing_two_copies_takes_no_other_units() {
+    let mut s = cart();
+    s.attempt(add("mug", 1), DEGRADED);
+    s.attempt(add("mug", 1), SAVED);
+    let context = s.read("mug=2");
+    s.blind(add("mug", 3));
+    s.edit(context, set("mug", 1));
+    s.settle();
+    assert_eq!(s.mugs_allowed(), [4]);
+}
+
+#[test]
+fn a_double_may_last_only_if_every_disk_that_recorded_an_attempt_is_lost() {
+    for (first, disks) in [(Outcome::Unanswered, 1), (DEGRADED, 2), (SAVED, 2)] {
+        let mut s = cart();
+        s.lose_disk("d", 0);
+        s.attempt(add("mug", 1), first);
+        for (lost, node) in names("a b c").iter().enumerate() {
+            let found = s.with(|s| (s.attempt(add("mug", 1), SAVED), s.leave(&["mug=2"])).0);
+            assert_eq!(found.is_empty(), lost >= disks, "{lost} of {disks}");
+            s.lose_disk(node, 0);
+        }
+    }
+}
+
+#[test]
+fn a_disk_lost_after_the_attempts_have_met_excuses_nothing() {
+    let mut s = cart();
+    s.attempt(add("mug", 1), Outcome::Unanswered);
+    s.attempt(add("mug", 1), SAVED);
+    s.wait(5);
+    s.settle();
+    s.wait(1);
+    s.lose_disk("a", 0);
+    assert_eq!(s.if_left(&["mug=2"]), [CountedTwice]);
+}
+
+#[test]
+fn a_double_may_last_after_two_minutes_or_an_hour_of_trouble() {
+    for (gap, outage, may_last) in [(119, 3500, false), (120, 0, true), (0, 3600, true)] {
+        let mut s = cart();
+        s.attempt(add("mug", 1), DEGRADED);
+        s.wait(gap);
+        s.attempt(add("mug", 1), DEGRADED);
+        let kind = FaultKind::Down("b".into());
+        s.history.faults.push(Fault { start: 0, end: (outage + 1) * SECOND, kind });
+        assert_eq!(s.if_left(&["mug=2"]).is_empty(), may_last, "{gap}, {outage}");
+    }
+}
+
+#[test]
+fn slowness_excuses_lateness_and_never_a_refusal() {
+    let slow_disks = names("b c d").into_iter().map(FaultKind::SlowDisk).collect();
+    let slow_links = vec![FaultKind::SlowLink { from: names("b c d"), to: names("a") }];
+    for faults in [slow_disks, slow_links, vec![FaultKind::Slow("a".into())]] {
+        let mut s = cart();
+        let hang = |s: &mut Script| {
+            s.send(None, &[add("mug", 1)], Outcome::Unanswered);
+            s.history.operations[0].end += s.history.setup.patience;
+        };
+        for fault in faults {
+            assert_eq!(s.with(hang), [WronglyRefused], "two nodes are prompt");
+            s.fault(fault);
+        }
+        assert_eq!(s.with(hang), []);
+        assert_eq!(s.with(|s| _ = s.send(None, &[add("mug", 1)], Outcome::Refused)), [WronglyRefused]);
     }
 }
 

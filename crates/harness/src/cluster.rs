@@ -7,7 +7,7 @@ use std::process::{Command, ExitStatus};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use cartwheel_checker::{Fault, FaultKind, History, Operation, Setup, Time};
+use cartwheel_checker::{Fault, FaultKind, History, Operation, Settled, Setup, Time};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
@@ -87,6 +87,7 @@ pub struct Cluster {
     /// Pairs of a sender and a receiver.
     pub(crate) cuts: BTreeSet<(String, String)>,
     pub(crate) faults: Vec<Fault>,
+    settled: Vec<Settled>,
     /// Holding the first address of a loopback subnet keeps other clusters out of it.
     subnet: TcpListener,
     pub(crate) reaper: Reaper,
@@ -110,8 +111,8 @@ impl Cluster {
             Ok(TcpListener::bind((ip, 21_000 + 10 * u16::from(ip.octets()[2])))?)
         })?;
         let dir = tempfile::Builder::new().prefix("cartwheel-").tempdir()?;
-        let (nodes, cuts, faults) = Default::default();
-        let mut cluster = Self { spec, nodes, cuts, faults, subnet, reaper: Reaper::start()?, dir };
+        let (nodes, cuts, faults, settled) = Default::default();
+        let mut cluster = Self { spec, nodes, cuts, faults, settled, subnet, reaper: Reaper::start()?, dir };
         let spec = cluster.spec.clone();
         let init = Command::new(&spec.binary)
             .args(["init", "--datacenters", &spec.datacenters.join(",")])
@@ -389,6 +390,16 @@ impl Cluster {
         Ok(())
     }
 
+    /// Asks once, and notes it for the checker if every member is running and settled.
+    pub fn note_if_settled(&mut self) {
+        let from = now();
+        let is_healed = self.cuts.is_empty() && self.nodes().all(Node::is_running);
+        let has_leavers = self.nodes.iter().any(|node| !node.member && node.process.is_some());
+        if is_healed && !has_leavers && self.is_settled().is_ok() {
+            self.settled.push(Settled { from, by: now() });
+        }
+    }
+
     /// An error says why it is not.
     pub fn is_settled(&self) -> Result<()> {
         let members: BTreeSet<_> = self.nodes().map(|node| node.name.as_str()).collect();
@@ -433,7 +444,8 @@ impl Cluster {
     pub fn history(&self, operations: Vec<Operation>) -> History {
         let nodes = self.nodes.iter().map(|node| node.name.clone()).collect();
         let setup = Setup { nodes, n: self.n() as u8, ..Setup::default() };
-        History { setup, operations, faults: self.faults.clone(), ..History::default() }
+        let (faults, settled) = (self.faults.clone(), self.settled.clone());
+        History { setup, operations, faults, settled, ..History::default() }
     }
 
     pub(crate) fn begin(&mut self, kind: FaultKind) {

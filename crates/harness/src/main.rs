@@ -76,7 +76,8 @@ struct CheckArgs {
     /// What was done to the cluster, a line each: START END KIND NODE,... [NODE,...]
     ///
     /// Times are as from `date +%s.%N`, and should err on the wide side. KIND is down, paused,
-    /// disk-failing, disk-lost, joining, leaving, or cut with two lists of nodes.
+    /// slow, slow-disk, disk-failing, disk-lost, joining or leaving; or cut or slow-link, with two lists of
+    /// nodes. A machine that was replaced, or reverted to a snapshot, has lost its disk.
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
     /// Seconds to wait for the cluster to settle, and again for its owners to agree
@@ -203,6 +204,9 @@ fn parse_fault(line: &str, known: &[String]) -> Result<(Stretch, Vec<FaultKind>)
         "down" => each(FaultKind::Down),
         "paused" => each(FaultKind::Paused),
         "disk-failing" => each(FaultKind::DiskFailing),
+        "slow" => each(FaultKind::Slow),
+        "slow-disk" => each(FaultKind::SlowDisk),
+        "slow-link" => vec![FaultKind::SlowLink { from: nodes.clone(), to: list(word()?)? }],
         "disk-lost" => each(|node| FaultKind::DiskLost { node, since: 0 }),
         "joining" => each(FaultKind::Joining),
         "leaving" => each(FaultKind::Leaving),

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use cartwheel_checker::{Verdict, check};
@@ -88,14 +88,14 @@ impl Run {
         }
         schedule.extend(self.troubles.iter().find(|&&trouble| trouble == Trouble::Replace));
         for trouble in schedule {
-            sleep(self.rest);
+            nemesis.rest(self.rest);
             let start = now();
             let caused = nemesis.cause(trouble, recorder);
             let detail = caused.as_deref().unwrap_or("broke down").into();
             log.push(Stretch { start, end: now(), name: format!("{trouble:?}"), detail });
             caused.with_context(|| format!("during {trouble:?}"))?;
         }
-        sleep(self.rest);
+        nemesis.rest(self.rest);
         Ok(())
     }
 }
@@ -120,6 +120,15 @@ impl Nemesis {
         cluster.restart_all(&names)?;
         cluster.settle()?;
         Ok(Self { cluster, rng, hold: run.hold, unlucky: names[0].clone(), old_disk: None, small_disk })
+    }
+
+    /// Does no harm for a while, and notes when the cluster has settled: by then retries must count once.
+    fn rest(&mut self, length: Duration) {
+        let end = Instant::now() + length;
+        while Instant::now() < end {
+            self.cluster.note_if_settled();
+            sleep(Duration::from_millis(500).min(end.saturating_duration_since(Instant::now())));
+        }
     }
 
     /// Causes a trouble and undoes it. Returns whom it struck.

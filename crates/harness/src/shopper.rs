@@ -2,9 +2,10 @@
 //!
 //! Shoppers crowd onto a few keys, which change every few seconds so that doubt left by one fault
 //! does not blunt the checks after the next. Now and then they go back to an old key, or write
-//! with a context of long ago.
+//! with a context of long ago. Keyed writes are sent again through other nodes, at once and also much
+//! later, when the network may have split or healed and others may have removed what they made.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -28,6 +29,8 @@ const KEY_LIFE: Time = 6 * SECOND;
 /// In a rush, how many waves go to one key before the next.
 const WAVES_PER_KEY: u64 = 4;
 const ATTEMPTS: usize = 4;
+/// How long a keyed write may be sent again. It must count once for two minutes.
+const RETRY_FOR: Time = 100 * SECOND;
 const SHARED_ITEMS: [&str; 3] = ["mug", "cup", "pot"];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -56,6 +59,15 @@ struct Memory {
     tokens: Vec<Receipt>,
 }
 
+/// A write, with the context that it names.
+#[derive(Clone)]
+struct Order {
+    key: Key,
+    write: Write,
+    context: Option<String>,
+    first_sent: Time,
+}
+
 pub(crate) struct Shopper {
     shop: Arc<Shop>,
     number: usize,
@@ -65,15 +77,17 @@ pub(crate) struct Shopper {
     refuge: Option<(Target, Time)>,
     clients: HashMap<SocketAddr, Client>,
     memory: HashMap<Key, Memory>,
+    /// Its keyed writes that may still be sent again, oldest first.
+    orders: VecDeque<Order>,
     record: Vec<Operation>,
 }
 
 impl Shopper {
     pub fn new(shop: Arc<Shop>, number: usize) -> Self {
         let rng = StdRng::seed_from_u64(shop.workload.seed << 16 | number as u64);
-        let (refuge, clients, memory, record) = Default::default();
+        let (refuge, clients, memory, orders, record) = Default::default();
         let uses_redis = (number as f64) < shop.workload.redis * shop.workload.shoppers as f64;
-        Self { shop, number, rng, uses_redis, refuge, clients, memory, record }
+        Self { shop, number, rng, uses_redis, refuge, clients, memory, orders, record }
     }
 
     pub fn run(mut self) -> Vec<Operation> {
@@ -91,6 +105,9 @@ impl Shopper {
             }
             if writes {
                 self.write(&key, habit);
+            }
+            if self.rng.random_bool(0.05) {
+                self.retry_an_old_write();
             }
             if self.shop.workload.rush {
                 continue;
@@ -150,7 +167,8 @@ impl Shopper {
                 Some(page) => client.get(&format!("{path}&page={page}")),
                 None => client.get(&path),
             };
-            let (id, answer) = self.send(key, Request::Read(read.clone()), false, send);
+            let target = self.pick_target();
+            let (id, answer) = self.send(target, key, Request::Read(read.clone()), send);
             let Some(answer) = answer else { return };
             let memory = self.memory.entry(key.clone()).or_default();
             if memory.context.is_none() || self.rng.random_bool(0.8) {
@@ -182,24 +200,44 @@ impl Shopper {
             idempotency_key: retries.then(|| self.shop.next_id()),
             changes,
         };
-        let context = context.as_ref().map(|(_, context)| context.as_str());
-        let name = write.idempotency_key.map(|number| format!("{:x}-{number}", self.shop.opened));
-        let send_write = if self.uses_redis { redis::write } else { send_write };
-        for _ in 0..if retries { ATTEMPTS } else { 1 } {
-            let send = |client: &mut Client| send_write(client, key, &write, context, name.as_deref());
-            let (id, answer) = self.send(key, Request::Write(write.clone()), retries, send);
-            let Some(answer) = answer else { continue };
-            let memory = self.memory.entry(key.clone()).or_default();
-            if let Some(updated) = answer["context"].as_str().filter(|_| context.is_some()) {
-                memory.context = Some((id, updated.into()));
-            }
-            memory.tokens.extend(answer["token"].as_str().map(|token| (id, token.into())));
-            memory.tokens.drain(..memory.tokens.len().saturating_sub(2));
+        let context = context.map(|(_, context)| context);
+        let order = Order { key: key.clone(), write, context, first_sent: now() };
+        for attempt in 0..if retries { ATTEMPTS } else { 1 } {
             // An answer can be lost on its way back, so even a saved write is sometimes sent again.
-            if self.rng.random_bool(0.9) {
-                return;
+            if self.attempt(&order, attempt > 0) && self.rng.random_bool(0.9) {
+                break;
             }
         }
+        self.orders.extend(retries.then_some(order));
+    }
+
+    /// Usually one of the last few.
+    fn retry_an_old_write(&mut self) {
+        while self.orders.pop_front_if(|order| order.first_sent + RETRY_FOR < now()).is_some() {}
+        let reach = self.orders.len().min(if self.rng.random_bool(0.2) { usize::MAX } else { 10 });
+        if reach > 0 {
+            let order = self.orders[self.orders.len() - self.rng.random_range(1..=reach)].clone();
+            self.attempt(&order, true);
+            self.read(&order.key);
+        }
+    }
+
+    /// Returns whether the write was saved.
+    fn attempt(&mut self, Order { key, write, context, .. }: &Order, is_retry: bool) -> bool {
+        let name = write.idempotency_key.map(|number| format!("{:x}-{number}", self.shop.opened));
+        let send_write = if self.uses_redis { redis::write } else { send_write };
+        let send = |client: &mut Client| send_write(client, key, write, context.as_deref(), name.as_deref());
+        let target =
+            if is_retry && self.rng.random_bool(0.7) { self.any_target() } else { self.pick_target() };
+        let (id, answer) = self.send(target, key, Request::Write(write.clone()), send);
+        let Some(answer) = answer else { return false };
+        let memory = self.memory.entry(key.clone()).or_default();
+        if let Some(updated) = answer["context"].as_str().filter(|_| context.is_some()) {
+            memory.context = Some((id, updated.into()));
+        }
+        memory.tokens.extend(answer["token"].as_str().map(|token| (id, token.into())));
+        memory.tokens.drain(..memory.tokens.len().saturating_sub(2));
+        true
     }
 
     /// `seen` is the items in the context, if there is one.
@@ -226,12 +264,12 @@ impl Shopper {
     /// Sends one request, records it, and returns its answer if it was a success.
     fn send(
         &mut self,
+        target: Target,
         key: &Key,
         request: Request,
-        will_retry: bool,
         send: impl FnOnce(&mut Client) -> Result<Answer, Failure>,
     ) -> (OperationId, Option<Value>) {
-        let target = self.pick_target();
+        let will_retry = matches!(request, Request::Write(Write { idempotency_key: Some(_), .. }));
         let addr = if self.uses_redis { target.redis_addr.expect("a Redis address") } else { target.addr };
         let client = self.clients.entry(addr).or_insert_with(|| Client::new(addr));
         // Only a write that is waited for can prove a refusal. Only one that is not, a race with its retry.

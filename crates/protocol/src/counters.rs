@@ -56,16 +56,22 @@ counters! {
     read_repairs,
     /// Read repairs left to Merkle repair because too many were waiting
     read_repairs_skipped,
-    /// Leases granted to other coordinators
-    leases,
-    /// Unused leases taken back
-    leases_returned,
+    /// Allocations of dots made for other coordinators
+    allocations,
+    /// Unused allocations taken back
+    allocations_returned,
+    /// Times that returned dots found no other write, and were declared dead
+    allocations_voided,
     /// Actors given up in order to forget their counters
     actors_retired,
     /// Retries that took over the dots of an earlier attempt
     retries_recognised,
-    /// Rounds in which two attempts at one write had claimed different dots
-    claim_conflicts,
+    /// Times that this node found two attempts at one write with different dots, and made them count once
+    twins_aliased,
+    /// Writes stored a second time, with the aliases of their twins
+    twins_stored_again,
+    /// Idempotency records sent to an owner in the background
+    records_delivered,
     /// Deltas kept for partitions that this node does not own
     hints_stored,
     /// Requests turned away because too much was waiting for the disk

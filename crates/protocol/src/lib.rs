@@ -17,6 +17,7 @@ mod background;
 mod backoff;
 mod coordinator;
 mod counters;
+mod idempotency;
 mod local;
 mod membership;
 mod message;
@@ -34,6 +35,7 @@ mod timing;
 
 use cartwheel_ring::Map;
 
+pub use cartwheel_causal::Timestamp;
 pub use counters::Counters;
 pub use membership::RollCall;
 pub use message::{Message, NotAMessage, WIRE_VERSION};

@@ -8,10 +8,11 @@ use cartwheel_ring::{Key, Member, NodeId, Owners, Partition, Phase};
 
 use crate::background::{Links, Markers, Pacer};
 use crate::coordinator::HedgeBudget;
+use crate::idempotency::{IdempotencyRecord, Twins};
 use crate::membership::{FailureDetector, View};
 use crate::message::{Body, Id};
 use crate::replica::{ChangeTimes, Issuer, Standings};
-use crate::store::{Hold, Merged, Parcel, Recovered, Store, StoreUnavailable};
+use crate::store::{Hold, Merged, Parcel, Recovered, Store, StoreUnavailable, read_all};
 use crate::{Counters, Destination, Message, Output, Reply, Settings, Ticket, Time, Traffic};
 
 /// Where a reply goes.
@@ -31,6 +32,14 @@ impl ReplyTo {
     }
 }
 
+/// A request that is half done, and waits for the disk.
+struct Resuming {
+    batch: u64,
+    from: ReplyTo,
+    rest: Body,
+    bytes: usize,
+}
+
 pub(crate) struct Local {
     pub me: NodeId,
     /// An index into the layout's data centers.
@@ -43,6 +52,8 @@ pub(crate) struct Local {
     /// Changes whenever the disk is opened or dropped. Nothing learnt about it outlives that.
     pub run: Id,
     pub run_began: Time,
+    /// When some partition last finished catching up.
+    pub last_caught_up: Time,
 
     pub view: View,
     pub liveness: FailureDetector,
@@ -59,10 +70,13 @@ pub(crate) struct Local {
     pub rng: fastrand::Rng,
 
     pub outputs: VecDeque<Output>,
-    /// Messages to itself, delivered before the present event ends.
-    pub loopback: VecDeque<Body>,
+    /// Messages to handle before the present event ends: its own to itself, and those that have waited.
+    pub loopback: VecDeque<(ReplyTo, Body)>,
     /// Replies that may leave once the batch with that number is synced.
     unsynced: VecDeque<(u64, ReplyTo, Body)>,
+    /// Requests that go on once a batch is durable, and the bytes of their deltas.
+    resuming: VecDeque<Resuming>,
+    resuming_bytes: usize,
     next_id: u64,
 }
 
@@ -79,6 +93,7 @@ impl Local {
             real_now: now,
             run: Id(0),
             run_began: now,
+            last_caught_up: now,
             view: View::new(layout),
             liveness: FailureDetector::new(layout.datacenters.len()),
             store: Store::new(layout.clone(), settings.cache_bytes),
@@ -93,6 +108,8 @@ impl Local {
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
             unsynced: VecDeque::new(),
+            resuming: VecDeque::new(),
+            resuming_bytes: 0,
             next_id: rng.u64(..),
             rng,
             settings,
@@ -132,6 +149,8 @@ impl Local {
         }
         self.run = self.new_id();
         self.unsynced.clear();
+        self.resuming.clear();
+        self.resuming_bytes = 0;
         self.standings = Standings::new(&self.settings.layout);
         // Its rows were the record of which dots had been issued.
         self.issuer = Issuer::default();
@@ -195,9 +214,42 @@ impl Local {
         if merged.changed {
             self.change_times.record(&parcel.key, self.real_now);
         }
-        self.standings.holds(self.partition_of(&parcel.key));
-        self.issuer.is_shown(&parcel.key, &merged.row);
+        let partition = self.partition_of(&parcel.key);
+        self.standings.holds(partition);
+        if self.standings.of(partition).is_owner {
+            self.issuer.forget_shown(&parcel.key, &merged.row);
+        }
         Ok(merged)
+    }
+
+    /// Merges a row in which nothing is live, and which therefore needs no values.
+    pub fn keep_bare(&mut self, key: &Key, row: &Row) -> Result<Merged, StoreUnavailable> {
+        self.keep(&Parcel::bare(key.clone(), row.encode().into()), row)
+    }
+
+    /// Keeps some of a partition's idempotency records, makes aliases of any twins, and says which those are.
+    /// Doing it again changes nothing.
+    pub fn keep_records(
+        &mut self,
+        partition: Partition,
+        records: &[IdempotencyRecord],
+    ) -> Result<Vec<Twins>, StoreUnavailable> {
+        if records.len() > 1 {
+            // So that any that are cold are waited for together.
+            read_all(records.iter().map(|record| self.store.records(partition, record.request.id)))?;
+        }
+        let mut twins = Vec::new();
+        for record in records {
+            let known = self.store.records(partition, record.request.id)?;
+            let aliases = record.aliases_with(&known);
+            if !aliases.is_empty() {
+                let merged = self.keep_bare(&record.key, &aliases)?;
+                self.counters.twins_aliased += u64::from(merged.changed);
+                twins.push(Twins { request: record.request, aliases });
+            }
+            self.store.put_record(partition, record, known, self.standings.of(partition).is_owner);
+        }
+        Ok(twins)
     }
 
     pub fn partition_of(&self, key: &Key) -> Partition {
@@ -247,7 +299,7 @@ impl Local {
 
     pub fn send(&mut self, to: NodeId, traffic: Traffic, body: impl Into<Body>) {
         if to == self.me {
-            return self.loopback.push_back(body.into());
+            return self.loopback.push_back((ReplyTo { node: to, traffic: Traffic::Request }, body.into()));
         }
         let message = Message(body.into());
         self.outputs.push_back(Output::Send { to: Destination::Member(to), traffic, message });
@@ -276,14 +328,27 @@ impl Local {
         }
     }
 
+    /// Handles `rest` as if `from` had sent it, once everything changed so far is on disk, and never if that fails.
+    pub fn resume_when_durable(&mut self, from: ReplyTo, rest: impl Into<Body>, bytes: usize) {
+        match self.store.awaited_batch() {
+            Some(batch) => {
+                self.resuming_bytes += bytes;
+                self.resuming.push_back(Resuming { batch, from, rest: rest.into(), bytes });
+            }
+            None => self.loopback.push_back((from, rest.into())),
+        }
+    }
+
     /// Whether the node can take on more that must be synced before it is confirmed.
     pub fn can_write(&self) -> bool {
-        self.store.has_room() && self.can_defer_replies() && !self.phase().is_gone()
+        const MAX_RESUMING_BYTES: usize = 32 << 20;
+        let has_room = self.store.has_room() && self.resuming_bytes < MAX_RESUMING_BYTES;
+        has_room && self.can_defer_replies() && !self.phase().is_gone()
     }
 
     pub fn can_defer_replies(&self) -> bool {
         const MAX_UNSYNCED_REPLIES: usize = 1 << 17;
-        self.unsynced.len() < MAX_UNSYNCED_REPLIES
+        self.unsynced.len() + self.resuming.len() < MAX_UNSYNCED_REPLIES
     }
 
     pub fn batch_synced(&mut self) {
@@ -291,6 +356,12 @@ impl Local {
         self.counters.batches += 1;
         while let Some((_, reply_to, body)) = self.unsynced.pop_front_if(|(batch, ..)| *batch <= synced) {
             self.answer(reply_to, body);
+        }
+        while let Some(Resuming { from, rest, bytes, .. }) =
+            self.resuming.pop_front_if(|next| next.batch <= synced)
+        {
+            self.resuming_bytes -= bytes;
+            self.loopback.push_back((from, rest));
         }
     }
 

@@ -6,13 +6,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cartwheel_causal::{Dot, Need, Outlines, Row};
+use cartwheel_causal::{Allocation, Dot, Need, Outlines, Row, Timestamp};
 use cartwheel_disk::Urgency;
 use cartwheel_ring::{Key, Member, NodeId, Partition};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::background::Steps;
-use crate::replica::{Age, Claim, Fitness, ReceiptId, Standing};
+use crate::idempotency::{IdempotencyRecord, KeyedRequest, RecordReport, Twins};
+use crate::replica::{Age, Fitness, Standing};
 use crate::store::{Cursor, Description, Digest, HashRange, Lens, Page, Parcel, Position, Print};
 use crate::{Time, Traffic};
 
@@ -45,18 +47,17 @@ impl Message {
             Body::Gossip(GossipMessage::Buckets(_)) => "buckets",
             Body::Gossip(GossipMessage::Records { .. }) => "records",
             Body::Request(ReplicaRequest::Read { .. }) => "read",
-            Body::Request(ReplicaRequest::Lease { .. }) => "lease",
+            Body::Request(ReplicaRequest::Allocate { .. }) => "allocate",
             Body::Request(ReplicaRequest::Return { .. }) => "return",
-            Body::Request(ReplicaRequest::Claim { .. }) => "claim",
-            Body::Request(ReplicaRequest::Store { .. }) => "store",
+            Body::Request(ReplicaRequest::RecordsSafe { .. }) => "records-safe",
+            Body::Request(ReplicaRequest::Store(_)) => "store",
             Body::Request(ReplicaRequest::Confirm { .. }) => "confirm",
             Body::Request(ReplicaRequest::Probe(_)) => "probe",
             Body::Request(ReplicaRequest::Missed { .. }) => "missed",
             Body::Request(ReplicaRequest::Mend(_)) => "mend",
             Body::Request(ReplicaRequest::Backfill(_)) => "backfill",
             Body::Response(ReplicaResponse::Found { .. }) => "found",
-            Body::Response(ReplicaResponse::Leased { .. }) => "leased",
-            Body::Response(ReplicaResponse::Claimed { .. }) => "claimed",
+            Body::Response(ReplicaResponse::Allocated { .. }) => "allocated",
             Body::Response(ReplicaResponse::Stored { .. }) => "stored",
             Body::Response(ReplicaResponse::Confirmed { .. }) => "confirmed",
             Body::Response(ReplicaResponse::Probed { .. }) => "probed",
@@ -76,6 +77,8 @@ impl Message {
             Body::Background(RepairMessage::Handed { .. }) => "handed",
             Body::Background(RepairMessage::Marker { .. }) => "marker",
             Body::Background(RepairMessage::Echo { .. }) => "echo",
+            Body::Background(RepairMessage::Deliver { .. }) => "deliver",
+            Body::Background(RepairMessage::Delivered { .. }) => "delivered",
         }
     }
 }
@@ -157,30 +160,21 @@ pub(crate) enum ReplicaRequest {
         copy: Id,
     },
     /// Asking again with the same id gets the same dots.
-    Lease {
+    Allocate {
         id: Id,
         key: Key,
-        needs: Vec<Need>,
-        receipt: Option<(ReceiptId, Digest)>,
+        writes: Vec<Wanted>,
         with_dead: bool,
     },
-    /// "This lease's dots were never used, and never will be."
+    /// "This allocation's dots were never used, and never will be."
     Return {
-        lease: Id,
+        allocation: Id,
     },
-    Claim {
-        id: Id,
-        key: Key,
-        receipt: ReceiptId,
-        claim: Claim,
+    /// "You need not deliver the idempotency records of this write."
+    RecordsSafe {
+        write: Id,
     },
-    /// With `report`, the reply brings the replica's row unless it has this hash.
-    Store {
-        id: Id,
-        stamp: Stamp,
-        delta: Parcel,
-        report: Option<Digest>,
-    },
+    Store(StoreRequest),
     /// "Which disk have you now?", to a node that acknowledged a delta some time ago.
     Confirm {
         id: Id,
@@ -199,13 +193,44 @@ impl ReplicaRequest {
     /// `None` if it cannot be declined.
     pub fn id(&self) -> Option<Id> {
         match self {
-            Self::Read { id, .. }
-            | Self::Lease { id, .. }
-            | Self::Claim { id, .. }
-            | Self::Store { id, .. } => Some(*id),
+            Self::Read { id, .. } | Self::Allocate { id, .. } | Self::Store(StoreRequest { id, .. }) => {
+                Some(*id)
+            }
             _ => None,
         }
     }
+}
+
+/// A delta to merge, and to acknowledge once it is on disk.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct StoreRequest {
+    pub id: Id,
+    pub stamp: Stamp,
+    pub delta: Parcel,
+    /// If given, the reply brings the replica's row unless it has this hash.
+    pub report: Option<Digest>,
+    /// One for each write in the delta that may be retried.
+    pub records: Vec<IdempotencyRecord>,
+    /// The replica's note to itself of what it found among the records, while they go to its disk.
+    #[serde(skip)]
+    pub twins: Option<Vec<Twins>>,
+}
+
+/// The dots that one write asks an issuer for.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Wanted {
+    pub needs: SmallVec<[Need; 1]>,
+    pub timestamp: Timestamp,
+    pub request: Option<KeyedRequest>,
+}
+
+/// An issuer's answer to one write.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Grant {
+    /// New ones, or those of an earlier attempt.
+    Dots(Allocation),
+    /// Its idempotency key has been used for a different request.
+    KeyReused,
 }
 
 /// From a replica to a coordinator. `owners` is the digest of the owners that the replica believes in.
@@ -219,17 +244,11 @@ pub(crate) enum ReplicaResponse {
         age: Age,
         page: Option<Page>,
     },
-    Leased {
+    /// A grant for each write, and the issuer's dead dots if they were asked for.
+    Allocated {
         id: Id,
-        dots: Row,
+        grants: Vec<Grant>,
         dead: Row,
-    },
-    /// `applied` is the dots of a rival whose delta this replica has.
-    Claimed {
-        id: Id,
-        round: u8,
-        rivals: Vec<Claim>,
-        applied: Option<Row>,
     },
     /// In place of a second copy of a large page, and behind the first.
     AlreadySent {
@@ -241,6 +260,7 @@ pub(crate) enum ReplicaResponse {
         id: Id,
         acknowledgement: Acknowledgement,
         row: Option<Bytes>,
+        records: Option<RecordReport>,
     },
     Confirmed {
         id: Id,
@@ -401,6 +421,18 @@ pub(crate) enum RepairMessage {
         sent: Time,
         has_disk: bool,
     },
+    /// Idempotency records that may not have reached this owner.
+    Deliver {
+        id: Id,
+        partition: Partition,
+        owners: u32,
+        records: Vec<IdempotencyRecord>,
+    },
+    Delivered {
+        id: Id,
+        partition: Partition,
+        verdict: Verdict,
+    },
 }
 
 impl RepairMessage {
@@ -412,6 +444,7 @@ impl RepairMessage {
                 | Self::Fetched { .. }
                 | Self::Handed { .. }
                 | Self::Echo { .. }
+                | Self::Delivered { .. }
         )
     }
 }

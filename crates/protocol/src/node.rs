@@ -241,7 +241,7 @@ impl Node {
 
     /// Takes time in proportion to the number of partitions and members.
     pub fn status(&self) -> Status {
-        status::of(&self.local, self.coordinator.in_flight(), self.parked.len(), self.background.syncing())
+        status::of(&self.local, self.coordinator.in_flight(), self.parked.len(), &self.background)
     }
 
     pub fn counters(&self) -> Counters {
@@ -353,8 +353,8 @@ impl Node {
     fn finish(&mut self) {
         loop {
             self.let_go_of_failed_disk();
-            let Some(body) = self.local.loopback.pop_front() else { break };
-            self.route(ReplyTo { node: self.local.me, traffic: Traffic::Request }, body);
+            let Some((from, body)) = self.local.loopback.pop_front() else { break };
+            self.route(from, body);
         }
         if self.coordinator.in_flight() > 0 {
             self.next_tick = self.next_tick.min(self.local.real_now + BUSY_TICK);

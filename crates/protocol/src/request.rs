@@ -1,12 +1,12 @@
 //! What clients ask of a node, and what it answers.
 //!
 //! By the time a request gets here it has been checked: sizes and quantities are in range, quorums lie
-//! in `1..=N`, the edit suits the key's space, and contexts and tokens have been unsealed.
+//! in `1..=N`, the edit suits the key's space, and contexts and tokens have been verified.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cartwheel_causal::{Change, Dot, Row};
+use cartwheel_causal::{Change, Context, Dot, Row, Timestamp};
 use cartwheel_ring::{Key, NodeId};
 use serde::Serialize;
 
@@ -62,17 +62,31 @@ impl Read {
 pub struct Write {
     pub key: Key,
     pub edit: Edit,
-    pub context: Option<Row>,
+    pub context: Option<Context>,
     /// The cluster's W if absent.
     pub w: Option<usize>,
     pub idempotency_key: Option<Bytes>,
     /// Whether to fill in [`Saved::known`].
     pub report: bool,
+    /// The driver fills it in, if the write [assigns](Self::assigns) anything.
+    pub timestamp: Timestamp,
 }
 
 impl Write {
     pub fn of(key: Key, edit: Edit) -> Self {
-        Self { key, edit, context: None, w: None, idempotency_key: None, report: false }
+        Self {
+            key,
+            edit,
+            context: None,
+            w: None,
+            idempotency_key: None,
+            report: false,
+            timestamp: Timestamp::default(),
+        }
+    }
+
+    pub fn assigns(&self) -> bool {
+        matches!(&self.edit, Edit::Cart(changes) if changes.iter().any(|change| matches!(change, Change::Set { .. })))
     }
 }
 
@@ -88,7 +102,8 @@ impl Edit {
     /// The size of the names and values that it brings.
     pub fn bytes(&self) -> usize {
         let bytes_of = |change: &Change| match change {
-            Change::Add { item, .. } | Change::Set { item, .. } => item.len(),
+            Change::Add { field, .. } => field.len(),
+            Change::Set { field, value } => field.len() + value.len(),
             Change::Remove { .. } | Change::Clear => 0,
         };
         match self {
@@ -113,10 +128,9 @@ pub enum Reply {
 
 #[derive(Debug, Clone)]
 pub struct Found {
-    /// The encoded row, ready to be sealed as the context. For an object it covers this page's versions
-    /// and no other live one.
+    /// The encoded row. For an object it covers this page's versions and no other live one.
     pub row: Bytes,
-    /// The same row, which has a cart's lines.
+    /// The same row, which has a cart's lines, and gives the context.
     pub decoded: Arc<Row>,
     /// An object's versions on this page.
     pub values: Vec<Bytes>,
@@ -135,10 +149,10 @@ impl Found {
 
 #[derive(Debug, Clone)]
 pub struct Saved {
-    /// The write's dots, to be sealed as its token.
+    /// The write's dots, to be signed as its token.
     pub token: Row,
     /// The updated context, if the write had one.
-    pub context: Option<Row>,
+    pub context: Option<Context>,
     /// The row as the replicas that confirmed the write know it, if asked for.
     pub known: Option<Arc<Row>>,
     pub degraded: bool,

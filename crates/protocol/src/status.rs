@@ -6,6 +6,7 @@ use std::time::Duration;
 use cartwheel_ring::Member;
 
 use crate::Pacing;
+use crate::background::Background;
 use crate::local::Local;
 use crate::replica::Tenure;
 
@@ -48,8 +49,12 @@ pub struct Status {
     pub held_reads: usize,
     pub unsynced_bytes: usize,
     pub cached_bytes: usize,
-    /// Keys with leased dots that this node's own row does not show.
-    pub leased_keys: usize,
+    /// Keys with dots that this node has issued, and that its own row does not show.
+    pub outstanding_keys: usize,
+    /// Writes whose idempotency records are not yet known to be safe on the owners.
+    pub unconfirmed_records: usize,
+    /// Partitions with idempotency records that this node must deliver, whether their owners are in reach or not.
+    pub undelivered_partitions: usize,
 }
 
 #[derive(Debug, Clone)]
@@ -68,7 +73,12 @@ pub enum WrongMember {
     Last(String),
 }
 
-pub(crate) fn of(local: &Local, requests_in_flight: usize, parked_requests: usize, syncing: usize) -> Status {
+pub(crate) fn of(
+    local: &Local,
+    requests_in_flight: usize,
+    parked_requests: usize,
+    background: &Background,
+) -> Status {
     let member = |(id, member): (_, &Arc<Member>)| MemberStatus {
         member: member.clone(),
         reachable: local.liveness.is_reachable(id, local.now),
@@ -84,7 +94,7 @@ pub(crate) fn of(local: &Local, requests_in_flight: usize, parked_requests: usiz
         moving_in: 0,
         moving_out: 0,
         hinted_partitions: 0,
-        syncing,
+        syncing: background.syncing(),
         owned_rows: 0,
         moving_out_rows: 0,
         hints: 0,
@@ -95,7 +105,9 @@ pub(crate) fn of(local: &Local, requests_in_flight: usize, parked_requests: usiz
         held_reads: local.store.held_reads(),
         unsynced_bytes: local.store.unsynced_bytes(),
         cached_bytes: local.store.cached_bytes(),
-        leased_keys: local.issuer.leased_keys(),
+        outstanding_keys: local.issuer.outstanding_keys(),
+        unconfirmed_records: local.store.awaiting().len(),
+        undelivered_partitions: local.store.overdue().len(),
     };
     for partition in local.settings.layout.all_partitions() {
         let (standing, rows) = (local.standings.of(partition), local.store.row_count(partition));
@@ -112,6 +124,7 @@ pub(crate) fn of(local: &Local, requests_in_flight: usize, parked_requests: usiz
         }
     }
     let unfinished = status.catching_up + status.moving_out + status.hinted_partitions;
-    status.settled = status.founded && status.disk_works && unfinished == 0;
+    status.settled =
+        status.founded && status.disk_works && unfinished == 0 && !background.owes_records(local);
     status
 }

@@ -187,8 +187,6 @@ pub(crate) mod detector {
     pub const EARLY_PROBE_INTERVAL: Duration = millis(20);
     pub const SUSPECT_PROBE_INTERVAL: Duration = millis(90);
     pub const UNREACHABLE_PROBE_INTERVAL: Duration = millis(400);
-    /// How often, at most, to ping every member.
-    pub const CALL_OUT_INTERVAL: Duration = millis(500);
 
     // Each verdict is reached only after a probe has had the chance to prevent it.
     const _: () =
@@ -207,4 +205,36 @@ pub(crate) mod cold_reads {
     pub const LONGEST_QUEUE: Duration = millis(1000);
 
     const _: () = assert!(is_rising(&[SLOW, LONGEST_QUEUE]));
+}
+
+/// Those that make a retried write count once.
+pub(crate) mod retries {
+    use super::{Duration, is_rising, millis};
+
+    /// The promise: attempts that begin this close together count once, through an outage this long.
+    const RETRY_WINDOW: Duration = Duration::from_mins(2);
+    const LONGEST_OUTAGE: Duration = Duration::from_hours(1);
+    /// P5: how long replicas may take to agree after that.
+    const TIME_TO_AGREE: Duration = Duration::from_hours(2);
+
+    /// A replica keeps an idempotency record for at least this much running time, and at most twice that.
+    pub const RECORD_LIFE: Duration = Duration::from_mins(190);
+    /// The running time is stored in steps of this.
+    pub const AGEING_STEP: Duration = Duration::from_mins(1);
+    /// An attempt that took longer than this leaves its records to be delivered, wherever they are.
+    pub const LONGEST_SAFE_ATTEMPT: Duration = Duration::from_secs(30);
+    /// An owner that has been ready for this long was so when any twin of a prompt attempt began.
+    pub const LONG_MEMORY: Duration = Duration::from_mins(3);
+    /// How long a replica waits to hear that a write's records are safe, before it delivers them itself.
+    pub const CONFIRMATION_WAIT: Duration = millis(3000);
+    /// An owner that turned records down is left alone for this long.
+    pub const DELIVERY_BACKOFF: Duration = millis(200);
+    /// How long returned dots wait for a write that needs the very same.
+    pub const SPARE_LIFE: Duration = millis(1000);
+
+    const _: () = assert!(is_rising(&[RETRY_WINDOW.saturating_add(LONGEST_SAFE_ATTEMPT), LONG_MEMORY]));
+    const _: () = assert!(is_rising(&[
+        RETRY_WINDOW.saturating_add(LONGEST_OUTAGE).saturating_add(TIME_TO_AGREE),
+        RECORD_LIFE
+    ]));
 }

@@ -77,7 +77,12 @@ impl Room<'_> {
         self.submit_as_of(clock::now(), request)
     }
 
-    fn submit_as_of(self, since: Time, request: Request) -> Pending {
+    fn submit_as_of(self, since: Time, mut request: Request) -> Pending {
+        if let Request::Write(write) = &mut request
+            && write.assigns()
+        {
+            write.timestamp = clock::timestamp();
+        }
         let (reply, pending) = oneshot::channel();
         let client = Client { reply, since, is_write: matches!(request, Request::Write(_)) };
         self.0.send((request, client));

@@ -18,6 +18,9 @@ pub struct Args {
     /// Add ever-new items and remove the old ones, instead of keeping to twenty
     #[arg(long)]
     new_items: bool,
+    /// Give its writes idempotency keys, so that those sent again must count once
+    #[arg(long)]
+    idempotency_keys: bool,
     /// Writes a second to the hot cart
     #[arg(long, default_value_t = 5_000)]
     writes: u64,
@@ -45,10 +48,11 @@ pub fn run(args: &Args) -> Result<Findings> {
     let &Args { writes, reads, others, seconds, .. } = args;
     let timing = format!("--warm-up {WARM_UP} --seconds {seconds} --window {}", (seconds / 10).clamp(1, 10));
     let hot = Load::from_flags(&format!(
-        "{timing} --workload {} --rate {} --reads-per-write {} --threads 1",
+        "{timing} --workload {} --rate {} --reads-per-write {} --threads 1 {}",
         if args.new_items { "hot-cart-new-items" } else { "hot-cart" },
         writes + reads,
-        reads as f64 / writes as f64
+        reads as f64 / writes as f64,
+        if args.idempotency_keys { "--idempotency-keys" } else { "" }
     ))?;
     let beside = Load::from_flags(&format!("{timing} --rate {others} --carts {} --threads 1", 5 * others))?;
     let cluster = args.stage.start(10, 0)?;
@@ -101,10 +105,14 @@ pub fn run(args: &Args) -> Result<Findings> {
     );
     if !args.new_items {
         let only_added_to = bounds[bounds.len() / 2..].iter();
-        let (least, most) = only_added_to.fold((0, 0), |sum, line| (sum.0 + line.0, sum.1 + line.1));
-        let what =
-            "Units the audit accepted in the ten lines that are only added to (a resent add may double)";
-        findings.note(what, format!("{least} to {most}"));
+        let (least, most) =
+            only_added_to.fold((0, 0), |sum, line| (sum.0 + line.start(), sum.1 + line.end()));
+        let what = "Units the audit accepted in the ten lines that are only added to";
+        let accepted = format!("{least} to {most}");
+        match args.idempotency_keys {
+            true => findings.count(what, accepted, "one number", least == most),
+            false => findings.note(&format!("{what} (a resent add with no key may double)"), accepted),
+        }
     }
     findings.count("Its owners hold the same at the end", agree.to_string(), "true", agree);
     findings.latency("of the hot cart", &hot, 0..seconds);

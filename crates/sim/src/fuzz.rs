@@ -4,7 +4,7 @@
 //! Bytes made up from nothing rarely get past a reply's id or a row's checks, so the last two take
 //! their input as *edits* to the messages and disks of a real cluster.
 
-use cartwheel_causal::{Actor, Change, Dot, Item, Outlines, Purpose, Row, Sealer, apply};
+use cartwheel_causal::{Actor, Allocation, Change, Context, Dot, Field, Need, Outlines, Plan, Row, Signer};
 use cartwheel_checker::{Read, Request, Write};
 use cartwheel_protocol::{Message, Traffic};
 
@@ -23,26 +23,37 @@ pub fn rows(input: &[u8]) {
     let merged = a.merge(&b);
     assert_eq!(merged, b.merge(&a));
     assert!(merged.covers(&a) && merged.covers(&b));
-    let item = a.lines().next().map_or(Item::new(), |(item, _)| item.into());
+    let field = a.lines().next().map_or(Field::new(), |line| line.field.into());
+    a.lines().for_each(|line| _ = line.value());
     let actor = a.live_spans().next().map_or(Actor::from_random(0), |span| span.lane.actor());
-    assert!(
-        a.next_dots(actor, &[(&item, 3)]).is_none_or(|dots| dots.live_spans().all(|span| span.is_valid()))
-    );
-    let lowered = apply(&a, &[Change::Set { item, quantity: 1 }], &Row::default());
+    let needs = [Need { field: field.clone(), dots: 1 }];
+    let Some(spans) = a.next_dots(actor, &[&needs[0]]) else { return };
+    let allocation = Allocation { spans, ..Allocation::default() };
+    assert!(allocation.meets(&needs));
+    let set = Plan::of([Change::assigning_number(field, 1)]).delta(Some(&Context::of(&a)), &allocation);
     let until = b.live_dots(Dot::FIRST).next();
-    for row in [merged, lowered, a.without(&b), a.past_tips_of(&b), a.page(Dot::FIRST, until), a.nameless()] {
+    for row in [
+        merged,
+        set,
+        a.without_duplicates(),
+        a.without(&b),
+        a.past_tips_of(&b),
+        a.page(Dot::FIRST, until),
+        a.nameless(),
+    ] {
         assert_eq!(Row::decode(&row.encode()).as_ref(), Ok(&row));
     }
 }
 
-/// As a context from a client, and as a row that is sealed and must open only as it was sealed.
+/// As a context from a client, and as a row whose context must verify only as it was signed.
 pub fn context(input: &[u8]) {
-    let sealer = Sealer::new([1; 32]);
-    assert!(sealer.open(Purpose::Context, b"key", input).is_err(), "a context was forged");
-    let sealed = sealer.seal(Purpose::Context, b"key", input);
-    assert_eq!(sealer.open(Purpose::Context, b"key", sealed.as_bytes()).ok(), Row::decode(input).ok());
-    assert!(sealer.open(Purpose::Token, b"key", sealed.as_bytes()).is_err());
-    assert!(sealer.open(Purpose::Context, b"other", sealed.as_bytes()).is_err());
+    let signer = Signer::new([1; 32]);
+    assert!(signer.verify_context(b"key", input).is_err(), "a context was forged");
+    let context = Context::of(&Row::decode(input).unwrap_or_default());
+    let signed = signer.sign_context(b"key", &context).into_bytes();
+    assert_eq!(signer.verify_context(b"key", &signed), Ok(context));
+    assert!(signer.verify_token(b"key", &signed).is_err());
+    assert!(signer.verify_context(b"other", &signed).is_err());
 }
 
 /// One message, which a voting node is then sent.

@@ -4,16 +4,18 @@
 //!
 //! - a write is confirmed only once W distinct disks have synced it;
 //! - it stays on W disks, less those that were destroyed, whatever is handed off;
-//! - no dot is issued twice, and none dies unless some write's context held it;
+//! - no dot is issued twice, and none that was ever live ends unless some write's context held it, or
+//!   it may be a twin;
 //! - a read that is not degraded covers every write that it must, and its tokens.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use cartwheel_causal::{Dot, Row};
+use bytes::Bytes;
+use cartwheel_causal::{Dot, Field, Plan, Row};
 use cartwheel_checker::OperationId;
 use cartwheel_disk::Disk;
-use cartwheel_protocol::{Found, Read, Reply, Request, Saved, StoredCopy, Write};
-use cartwheel_ring::{Key, Layout};
+use cartwheel_protocol::{Edit, Found, Read, Reply, Request, Saved, StoredCopy, Write};
+use cartwheel_ring::{Key, Layout, Space};
 
 use crate::Host;
 
@@ -36,6 +38,11 @@ struct Account {
     anywhere: Row,
     /// The merge of the contexts that writes have carried.
     contexts: Row,
+    /// Every dot that some disk has held live, as if it still were.
+    ever_live: Row,
+    idempotency_keys: BTreeSet<Bytes>,
+    /// The fields in which a write that was sent more than once made something.
+    retried_fields: BTreeSet<Field>,
     confirmed: Vec<Confirmed>,
     /// A disk's row before and after each fault that took something from it.
     losses: Vec<(Row, Row)>,
@@ -48,7 +55,7 @@ struct Confirmed {
     token: Row,
     /// The dots that were issued for it.
     fresh: Row,
-    idempotency_key: Option<bytes::Bytes>,
+    idempotency_key: Option<Bytes>,
     w: usize,
     degraded: bool,
 }
@@ -100,10 +107,7 @@ impl Ledger {
         if !self.audits {
             return drop(account.rows.insert(host, row));
         }
-        if !account.anywhere.covers(&row) {
-            let killed = row.dead().without(&account.contexts);
-            assert!(killed.is_empty(), "dots of {key:?} are dead that no context held: {killed:?}");
-        }
+        account.check_endings(key, &row);
         let (theirs, ours) = (live_in_both(&row, &account.anywhere), live_in_both(&account.anywhere, &row));
         assert!(theirs == ours, "a dot of {key:?} was issued twice: {theirs:?} and {ours:?}");
         account.anywhere = account.anywhere.merge(&row);
@@ -130,8 +134,8 @@ impl Ledger {
 
     pub fn asked(&mut self, request: &Request) -> Asked {
         let account = self.accounts.entry(request.key().clone()).or_default();
-        if let Request::Write(Write { context: Some(context), .. }) = request {
-            account.contexts = account.contexts.merge(context);
+        if let Request::Write(write) = request {
+            account.note_write(write);
         }
         Asked { request: request.clone(), confirmed: account.confirmed.len() }
     }
@@ -178,7 +182,7 @@ impl Ledger {
             "write #{id} does not report itself"
         );
 
-        let fresh = token.without(&context.unwrap_or_default());
+        let fresh = token.without(&context.unwrap_or_default().dots());
         for other in &account.confirmed {
             let is_retry = idempotency_key.is_some() && idempotency_key == other.idempotency_key;
             let is_apart = || fresh.without(&other.fresh) == fresh;
@@ -194,9 +198,14 @@ impl Ledger {
         let row = Row::decode(&found.row).expect("a read returned what is not a row");
         assert_eq!(row, *found.decoded);
         let is_whole = read.page == Dot::FIRST && found.next.is_none();
-        let shows = |token: &Row| match is_whole {
-            true => row.covers(token),
-            false => row.covers(&token.page(read.page, found.next)),
+        let shows = |token: &Row| match read.key.space() {
+            Space::Cart => row.covers(token),
+            Space::Object => {
+                // A page leaves out the duplicates among twins.
+                let left_out = Row::killing(row.aliased_spans()).without(&row);
+                let token = if is_whole { token.clone() } else { token.page(read.page, found.next) };
+                row.merge(&token.without(&token.without(&left_out))).covers(&token)
+            }
         };
         assert!(shows(&read.after), "read #{id} is not degraded, yet lacks a write whose token it sent");
 
@@ -217,6 +226,35 @@ impl Ledger {
 }
 
 impl Account {
+    fn note_write(&mut self, write: &Write) {
+        if let Some(context) = &write.context {
+            self.contexts = self.contexts.merge(&context.dots());
+        }
+        if write.idempotency_key.clone().is_some_and(|key| !self.idempotency_keys.insert(key)) {
+            match &write.edit {
+                Edit::Cart(changes) => {
+                    self.retried_fields.extend(Plan::of(changes.clone()).needs().map(|need| need.field))
+                }
+                Edit::Put(_) => _ = self.retried_fields.insert(Field::new()),
+                Edit::Delete => {}
+            }
+        }
+    }
+
+    /// A dot that no write ever used may be declared dead, and a twin ends when its alias does.
+    fn check_endings(&mut self, key: &Key, row: &Row) {
+        if self.anywhere.covers(row) {
+            return;
+        }
+        self.ever_live = self.ever_live.merge(&row.without(&row.ended()));
+        let unexplained = self.anywhere.merge(row).ended().without(&self.contexts);
+        let killed = self.ever_live.without(&self.ever_live.without(&unexplained));
+        assert!(
+            killed.lines().all(|line| self.retried_fields.contains(line.field)),
+            "dots of {key:?} have ended that no context held: {killed:?}"
+        );
+    }
+
     fn copies_due(&self, write: &Confirmed) -> usize {
         self.fewest_owners.map_or(write.w, |owners| owners.min(write.w))
     }
@@ -244,6 +282,6 @@ impl Account {
 
 /// The dots that are live in both rows, with the items that the first has them for.
 fn live_in_both(row: &Row, other: &Row) -> Row {
-    let live = row.without(&row.dead()).without(&other.dead());
+    let live = row.without(&row.ended()).without(&other.ended());
     live.without(&live.without(other))
 }

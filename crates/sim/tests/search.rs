@@ -11,8 +11,10 @@ fn two_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
     for rare in [
         "actors_retired",
         "caught_up_from_owners",
-        "claim_conflicts",
-        "leases_returned",
+        "twins_aliased",
+        "twins_stored_again",
+        "records_delivered",
+        "allocations_returned",
         "partial_handoffs",
         "rows_salvaged",
         "shared_reads",

@@ -1,12 +1,15 @@
 //! `/v1/carts/KEY`.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Request, State};
 use axum::response::Response;
-use cartwheel_causal::Change;
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD as BASE64;
+use cartwheel_causal::{Change, Line, Value};
 use cartwheel_protocol::{Edit, Found, Write};
 use cartwheel_ring::Key;
 use serde::{Deserialize, Serialize, Serializer};
@@ -23,37 +26,94 @@ use crate::store::Store;
 
 pub const PREFIX: &str = "/v1/carts/";
 
+/// A cart, as a read shows it.
 #[derive(Serialize, ToSchema)]
 pub struct Cart<'a> {
-    /// Each item with its quantity.
+    /// Each field that holds a whole number above 0, with that number.
     #[schema(value_type = BTreeMap<String, u64>, example = json!({"mug": 2}))]
     #[serde(serialize_with = "serialize_items")]
-    items: &'a Found,
+    items: SmallVec<[(Cow<'a, str>, u64); 8]>,
+    /// The other fields. Absent if there are none.
+    #[schema(value_type = BTreeMap<String, FieldValue>, required = false)]
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    values: BTreeMap<Cow<'a, str>, FieldValue>,
+    /// The fields that hold more than they show. Absent if there are none.
+    #[schema(value_type = BTreeMap<String, Concurrent>, required = false)]
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    concurrent: BTreeMap<Cow<'a, str>, Concurrent>,
     /// What this read saw. Send it with a write that sets, removes or clears.
     context: String,
     /// Fewer than R caught-up owners answered, so recent writes may be missing.
     degraded: bool,
 }
 
+/// A field's bytes: as text if they are UTF-8, and otherwise in base64.
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+enum FieldValue {
+    Text(String),
+    Base64(String),
+}
+
+/// Writes to one field of which none saw the others. The next `set` or `remove` with this context replaces all.
+#[derive(Serialize, ToSchema)]
+struct Concurrent {
+    /// What each `set` assigned, the earliest first.
+    values: Vec<FieldValue>,
+    /// The units of the adds that none of them saw.
+    added: u64,
+}
+
 impl<'a> Cart<'a> {
     pub fn new(store: &Store, key: &Key, found: &'a Found) -> Self {
-        Self { items: found, context: store.context(key, found), degraded: found.degraded }
+        let mut cart = Self {
+            items: SmallVec::new(),
+            values: BTreeMap::new(),
+            concurrent: BTreeMap::new(),
+            context: store.context(key, found),
+            degraded: found.degraded,
+        };
+        for line in found.decoded.lines() {
+            let name = String::from_utf8_lossy(line.field);
+            if line.has_hidden_writes() {
+                cart.concurrent.insert(name.clone(), Concurrent::of(&line));
+            }
+            match line.value() {
+                Value::Number(quantity @ 1..) => cart.items.push((name, quantity.unsigned_abs())),
+                Value::Number(number) => _ = cart.values.insert(name, FieldValue::Text(number.to_string())),
+                Value::Bytes(bytes) => _ = cart.values.insert(name, FieldValue::of(bytes)),
+            }
+        }
+        cart
     }
 }
 
-/// As [`items`], but with no copies when every name is text.
-fn serialize_items<S: Serializer>(found: &Found, serializer: S) -> Result<S::Ok, S::Error> {
-    let as_text = |(item, quantity)| str::from_utf8(item).map(|item| (item, quantity));
-    match found.decoded.lines().map(as_text).collect::<Result<SmallVec<[_; 16]>, _>>() {
-        Ok(lines) => serializer.collect_map(lines),
-        Err(_) => items(found).serialize(serializer),
+impl FieldValue {
+    fn of(bytes: &[u8]) -> Self {
+        str::from_utf8(bytes)
+            .map_or_else(|_| Self::Base64(BASE64.encode(bytes)), |text| Self::Text(text.into()))
     }
+}
+
+impl Concurrent {
+    fn of(line: &Line) -> Self {
+        let mut assignments = line.assignments.clone();
+        assignments.sort_unstable();
+        Self {
+            values: assignments.iter().map(|assignment| FieldValue::of(assignment.value)).collect(),
+            added: line.added,
+        }
+    }
+}
+
+fn serialize_items<S: Serializer>(items: &[(Cow<str>, u64)], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_map(items.iter().map(|(item, quantity)| (item, quantity)))
 }
 
 pub fn items(found: &Found) -> BTreeMap<String, u64> {
     found
         .decoded
-        .lines()
+        .items()
         .map(|(item, quantity)| (String::from_utf8_lossy(item).into_owned(), quantity))
         .collect()
 }
@@ -137,7 +197,7 @@ impl Fields {
         match (self.op.as_str(), self.item.as_deref(), self.quantity) {
             ("add", Some(item), Some(quantity)) => check::add(item.as_bytes(), whole(quantity)),
             ("set", Some(item), Some(quantity)) => check::set(item.as_bytes(), whole(quantity)),
-            ("remove", Some(item), _) => Ok(Change::Remove { item: check::item(item.as_bytes())? }),
+            ("remove", Some(item), _) => Ok(Change::Remove { field: check::item(item.as_bytes())? }),
             ("clear", None | Some(""), _) => Ok(Change::Clear),
             _ => Err(Wrong::Syntax(
                 "a change's op must be add or set (with an item and a quantity), remove (with an item) \
@@ -161,7 +221,7 @@ enum Shape {
         #[schema(minimum = 1, maximum = 1_000_000)]
         quantity: u32,
     },
-    /// Turns the quantity that the context saw into this one.
+    /// Replaces what the context saw of this item. Of concurrent sets the largest is shown. 0 removes.
     Set {
         #[schema(max_length = 1024)]
         item: String,

@@ -1,9 +1,11 @@
 //! Commands that are one request to the node, as nearly all are, and the shapes of their replies.
 
-use cartwheel_causal::Item;
+use cartwheel_causal::{Field, Line, Value};
 use cartwheel_protocol::{self as node, Found, Request};
 use cartwheel_ring::{Key, Space};
 use cartwheel_runtime::Stopped;
+
+use smallvec::SmallVec;
 
 use super::hashes::View;
 use super::reply::Reply;
@@ -24,7 +26,7 @@ pub enum Shape {
     /// A write's token and updated context.
     Receipt(Key),
     /// A line's quantity, as those who confirmed a write know it.
-    Quantity(Item),
+    Quantity(Field),
 }
 
 impl Shape {
@@ -35,7 +37,7 @@ impl Shape {
         reply: &mut Reply,
     ) -> Result<(), Failure> {
         match self {
-            Self::View(view) => view.show(&store::found(outcome)?.decoded, reply),
+            Self::View(view) => view.show(&store::found(outcome)?.decoded, reply)?,
             Self::Contents(key) => contents(key, &store::found(outcome)?, store, reply),
             Self::Receipt(key) => {
                 let saved = store::saved(outcome)?;
@@ -43,7 +45,13 @@ impl Shape {
                 reply.array(3).flag(saved.degraded).bulk(token).optional(context);
             }
             Self::Quantity(item) => {
-                _ = reply.integer(store::saved(outcome)?.known.unwrap_or_default().quantity(item))
+                let known = store::saved(outcome)?.known.unwrap_or_default();
+                // An add needs no read, so it is kept even beside a value that is no number.
+                let number = |line: Line| match line.value() {
+                    Value::Number(number) => number,
+                    Value::Bytes(_) => line.added.try_into().unwrap_or(i64::MAX),
+                };
+                reply.integer(known.line(item).map_or(0, number));
             }
         }
         Ok(())
@@ -54,9 +62,15 @@ fn contents(key: &Key, found: &Found, store: &Store, reply: &mut Reply) {
     let context = store.context(key, found);
     match key.space() {
         Space::Cart => {
-            let lines = found.decoded.lines();
+            let lines =
+                SmallVec::<[_; 16]>::from_iter(found.decoded.lines().map(|line| (line.field, line.value())));
             reply.array(3).flag(found.degraded).bulk(context).array(2 * lines.len());
-            lines.for_each(|(item, quantity)| _ = reply.bulk(item).integer(quantity));
+            for (field, value) in lines {
+                match value {
+                    Value::Number(number) => reply.bulk(field).integer(number),
+                    Value::Bytes(bytes) => reply.bulk(field).bulk(bytes),
+                };
+            }
         }
         Space::Object => {
             reply.array(4).flag(found.degraded).bulk(context).optional(found.next.map(encode_page));

@@ -5,11 +5,11 @@
 //! have seen a removal that was never saved, and the client is about to be told that it is.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
-use cartwheel_causal::{Change, Item, Row};
+use cartwheel_causal::{Change, Context, Field, Line, Row, Value};
 use cartwheel_protocol::{Edit, Read, Request, Write};
 use cartwheel_ring::{Key, Space};
+use smallvec::SmallVec;
 
 use super::ask::{Ask, Shape};
 use super::commands::{Args, Parsed, Work, wrong_arity};
@@ -27,7 +27,7 @@ pub struct HashCommand {
 
 enum Action {
     Exists,
-    Lower { item: Item, by: u32 },
+    Lower { item: Field, by: u32 },
     Set(Vec<Change>),
     Remove(Vec<Change>),
     Clear,
@@ -35,14 +35,14 @@ enum Action {
 
 pub enum View {
     All,
-    Items,
-    Quantities,
+    Fields,
+    Values,
     Length,
-    Has(Item),
-    One(Item),
-    Some(Vec<Item>),
+    Has(Field),
+    One(Field),
+    Some(Vec<Field>),
     /// What `HINCRBY key item 0` gives.
-    Number(Item),
+    Number(Field),
 }
 
 impl HashCommand {
@@ -54,13 +54,13 @@ impl HashCommand {
         if matches!(self.action, Action::Exists) { Access::Read } else { Access::Alone }
     }
 
-    pub async fn run(self, store: &Store, turn: Turn) -> Result<u64, Failure> {
+    pub async fn run(self, store: &Store, turn: Turn) -> Result<i64, Failure> {
         turn.come().await;
         let cart = store.read(Read::of(self.key.clone())).await?.decoded;
         let (changes, number) = self.action.plan(&cart)?;
-        let makes_a_cart = changes.iter().any(|change| matches!(change, Change::Set { quantity: 1.., .. }));
+        let makes_a_cart = changes.iter().any(|change| matches!(change, Change::Set { .. }));
         if makes_a_cart || !(changes.is_empty() || cart.is_empty()) {
-            let context = Some(Arc::unwrap_or_clone(cart));
+            let context = Some(Context::of(&cart));
             store.write(Write { context, ..Write::of(self.key, Edit::Cart(changes)) }).await?;
         }
         Ok(number)
@@ -74,11 +74,11 @@ pub fn add(write: Write, item: &[u8]) -> Ask {
 
 impl Action {
     /// The changes to make to a cart that was just read, and the number to answer with.
-    fn plan(self, cart: &Row) -> Result<(Vec<Change>, u64), Wrong> {
-        let exists = u64::from(cart.lines().len() > 0);
+    fn plan(self, cart: &Row) -> Result<(Vec<Change>, i64), Wrong> {
+        let exists = i64::from(cart.lines().next().is_some());
         let count = |changes: &[Change], are_present: bool| {
             let items: BTreeSet<_> = changes.iter().filter_map(item_of).collect();
-            items.into_iter().filter(|item| (cart.quantity(item) > 0) == are_present).count() as u64
+            items.into_iter().filter(|item| cart.line(item).is_some() == are_present).count() as i64
         };
         let (number, changes) = match self {
             Self::Exists => (exists, Vec::new()),
@@ -86,53 +86,70 @@ impl Action {
             Self::Set(changes) => (count(&changes, false), changes),
             Self::Remove(changes) => (count(&changes, true), changes),
             Self::Lower { item, by } => {
-                let Ok(quantity) = u32::try_from(cart.quantity(&item).saturating_sub(by.into())) else {
-                    return syntax("this line is too large to be lowered; use HSET or HDEL");
+                let Some(number) = number_in(cart, &item)?.checked_sub(by.into()) else {
+                    return syntax("increment or decrement would overflow");
                 };
-                (quantity.into(), vec![Change::Set { item, quantity }])
+                (number, vec![Change::assigning_number(item, number)])
             }
         };
         Ok((changes, number))
     }
 }
 
-fn item_of(change: &Change) -> Option<&Item> {
+/// What `HINCRBY` starts from.
+fn number_in(cart: &Row, field: &[u8]) -> Result<i64, Wrong> {
+    match cart.line(field).map(|line| line.value()) {
+        None => Ok(0),
+        Some(Value::Number(number)) => Ok(number),
+        Some(Value::Bytes(_)) => syntax("hash value is not an integer"),
+    }
+}
+
+fn item_of(change: &Change) -> Option<&Field> {
     match change {
-        Change::Add { item, .. } | Change::Set { item, .. } | Change::Remove { item } => Some(item),
+        Change::Add { field, .. } | Change::Set { field, .. } | Change::Remove { field } => Some(field),
         Change::Clear => None,
     }
 }
 
 impl View {
-    pub fn show(&self, cart: &Row, reply: &mut Reply) {
-        let mut digits = itoa::Buffer::new();
-        let mut value = |reply: &mut Reply, quantity: u64| {
-            reply.optional((quantity > 0).then(|| digits.format(quantity)));
-        };
-        let lines = cart.lines();
+    pub fn show(&self, cart: &Row, reply: &mut Reply) -> Result<(), Wrong> {
+        let lines = || SmallVec::<[Line; 8]>::from_iter(cart.lines());
         match self {
             Self::All => {
+                let lines = lines();
                 reply.map(lines.len());
-                lines.for_each(|(item, quantity)| value(reply.bulk(item), quantity));
+                lines.iter().for_each(|line| put_value(reply.bulk(line.field), Some(line)));
             }
-            Self::Items => {
+            Self::Fields => {
+                let lines = lines();
                 reply.array(lines.len());
-                lines.for_each(|(item, _)| _ = reply.bulk(item));
+                lines.iter().for_each(|line| _ = reply.bulk(line.field));
             }
-            Self::Quantities => {
+            Self::Values => {
+                let lines = lines();
                 reply.array(lines.len());
-                lines.for_each(|(_, quantity)| value(reply, quantity));
+                lines.iter().for_each(|line| put_value(reply, Some(line)));
             }
-            Self::Length => _ = reply.integer(lines.len()),
-            Self::Has(item) => _ = reply.flag(cart.quantity(item) > 0),
-            Self::Number(item) => _ = reply.integer(cart.quantity(item)),
-            Self::One(item) => value(reply, cart.quantity(item)),
-            Self::Some(items) => {
-                reply.array(items.len());
-                items.iter().for_each(|item| value(reply, cart.quantity(item)));
+            Self::Length => _ = reply.integer(cart.lines().count()),
+            Self::Has(field) => _ = reply.flag(cart.line(field).is_some()),
+            Self::Number(field) => _ = reply.integer(number_in(cart, field)?),
+            Self::One(field) => put_value(reply, cart.line(field).as_ref()),
+            Self::Some(fields) => {
+                reply.array(fields.len());
+                fields.iter().for_each(|field| put_value(reply, cart.line(field).as_ref()));
             }
         }
+        Ok(())
     }
+}
+
+fn put_value(reply: &mut Reply, line: Option<&Line>) {
+    match line.map(Line::value) {
+        Some(Value::Number(number)) => reply.bulk(itoa::Buffer::new().format(number)),
+        Some(Value::Bytes(bytes)) => reply.bulk(bytes),
+        None => reply.optional(None::<&[u8]>),
+    };
 }
 
 fn show(key: &[u8], view: View) -> Parsed {
@@ -163,11 +180,11 @@ pub fn hgetall(_: &Checker, args: Args) -> Parsed {
 }
 
 pub fn hkeys(_: &Checker, args: Args) -> Parsed {
-    show(args[0], View::Items)
+    show(args[0], View::Fields)
 }
 
 pub fn hvals(_: &Checker, args: Args) -> Parsed {
-    show(args[0], View::Quantities)
+    show(args[0], View::Values)
 }
 
 pub fn hlen(_: &Checker, args: Args) -> Parsed {
@@ -195,7 +212,7 @@ pub fn del(_: &Checker, keys: Args) -> Parsed {
 }
 
 pub fn hdel(_: &Checker, args: Args) -> Parsed {
-    act(args[0], Action::Remove(each(&args[1..], |item| Ok(Change::Remove { item: check::item(item)? }))?))
+    act(args[0], Action::Remove(each(&args[1..], |item| Ok(Change::Remove { field: check::item(item)? }))?))
 }
 
 pub fn hincrby(_: &Checker, args: Args) -> Parsed {
@@ -203,7 +220,7 @@ pub fn hincrby(_: &Checker, args: Args) -> Parsed {
     let step = check::integer(args[2]).filter(|step| step.unsigned_abs() <= MAX_QUANTITY.into());
     match step.map(|step| (step.signum(), step.unsigned_abs() as u32)) {
         Some((1, quantity)) => {
-            let edit = Edit::Cart(vec![Change::Add { item, quantity }]);
+            let edit = Edit::Cart(vec![Change::Add { field: item, quantity }]);
             Ok(Work::Hash(add(Write::of(Key::new(Space::Cart, key)?, edit), args[1])))
         }
         Some((-1, by)) => act(key, Action::Lower { item, by }),
@@ -228,5 +245,5 @@ pub fn hmset(_: &Checker, args: Args) -> Parsed {
 fn pairs(command: &str, words: Args) -> Result<Vec<Change>, Wrong> {
     let (pairs, []) = words.as_chunks() else { return wrong_arity(command) };
     check::change_count(pairs.len())?;
-    pairs.iter().map(|[item, quantity]| check::set(item, check::integer(quantity))).collect()
+    pairs.iter().map(|[field, value]| check::assign(field, value)).collect()
 }

@@ -60,7 +60,7 @@ pub fn cart_write(checker: &Checker, args: Args) -> Parsed {
         let (change, rest) = match rest {
             [item, n, rest @ ..] if is(word, "add") => (check::add(item, check::integer(n))?, rest),
             [item, n, rest @ ..] if is(word, "set") => (check::set(item, check::integer(n))?, rest),
-            [item, rest @ ..] if is(word, "remove") => (Change::Remove { item: check::item(item)? }, rest),
+            [item, rest @ ..] if is(word, "remove") => (Change::Remove { field: check::item(item)? }, rest),
             rest if is(word, "clear") => (Change::Clear, rest),
             _ => return out_of_place(word, CART_WRITE),
         };

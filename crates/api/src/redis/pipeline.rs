@@ -237,7 +237,7 @@ impl<'a> Pipeline<'a> {
     }
 
     /// It goes on after a failure: a turn given up early would let later commands overtake earlier ones.
-    fn sum(&mut self, commands: Vec<HashCommand>) -> impl Future<Output = Result<u64, Failure>> + use<'a> {
+    fn sum(&mut self, commands: Vec<HashCommand>) -> impl Future<Output = Result<i64, Failure>> + use<'a> {
         let store = self.store;
         let in_line = |command: HashCommand| (self.turns.take(&command.key, command.access()), command);
         let commands: Vec<_> = commands.into_iter().map(in_line).collect();

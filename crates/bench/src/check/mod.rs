@@ -1,11 +1,11 @@
-//! Checks every answer as it arrives, with eight counters for each slot of a cart.
+//! Checks every answer as it arrives, with a few counters for each slot of a cart.
 //!
 //! One thread sends all of a cart's requests, so it knows every write. It cannot know which of the
 //! writes in flight a read saw, nor so what an edit made with that read's context removed. It therefore
 //! counts units from both sides:
 //!
 //! ```text
-//! saved before the read began - dead at most  <=  quantity  <=  sent - dead at least before it began
+//! saved before the read began - dead at most  <=  units  <=  sent - dead at least before it began
 //! ```
 //!
 //! Below the floor a saved unit was lost, or an edit removed more than its context saw. Above the ceiling
@@ -16,73 +16,34 @@
 //! Add 3, read 3, then remove with that context while adding 1. Sent is 4. The context saw at least and at
 //! most 3 units, so 3 are dead once the remove is saved, and the only right answer is 1.
 //!
+//! A set removes the units that its context saw, and leaves a value. Those are followed one by one until a
+//! saved edit has surely seen them, and an item must show one of them, as the largest, on top of its units.
+//!
+//! A write that is sent again may apply twice, unless it has an idempotency key. Then a read may show its
+//! second copy, since nothing tells when the attempts have met, but the audit may not.
+//!
 //! A degraded read promises nothing about what it missed, so it is held only to inventing no unit, and a
 //! degraded write is owed only to the final audit.
 
+mod assignments;
+mod slot;
 #[cfg(test)]
 mod tests;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use smallvec::{SmallVec, smallvec};
 
+use self::assignments::Seen;
+pub use self::slot::Effect;
+use self::slot::{Line, Proven, Question, Slot};
 use crate::request::{Answer, CartId, Change, Item};
 
-/// What some set of confirmed writes proves about a slot.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Proven {
-    units: u32,
-    dead: u32,
-}
-
-impl Proven {
-    fn confirm(&mut self, effect: &Effect) {
-        self.units += effect.adds;
-        self.dead = self.dead.max(effect.leaves_dead);
-    }
-}
-
-#[derive(Clone, Copy, Default)]
-struct Slot {
-    /// The generation of its newest item.
-    generation: u32,
-    /// Units in every write ever sent, confirmed or not.
-    sent: u32,
-    dead_at_most: u32,
-    /// Only the first this many units sent can be dead: no edit's context saw a later one.
-    exposed: u32,
-    /// By saved writes that were not degraded.
-    firm: Proven,
-    /// By all saved writes.
-    saved: Proven,
-}
-
-impl Slot {
-    /// The fewest and the most live units in a read that is owed this.
-    fn bounds(&self, owed: Proven) -> (u32, u32) {
-        (owed.units.saturating_sub(self.dead_at_most), self.sent - owed.dead)
-    }
-}
-
-/// What one write does to one slot.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Effect {
-    slot: u8,
-    adds: u32,
-    kills_at_most: u32,
-    /// How many units had been sent when its context was read.
-    exposes: u32,
-    /// How many units are dead at least, wherever the write is known.
-    leaves_dead: u32,
-}
+/// A moment in the life of one cart.
+pub type Tick = u32;
 
 pub type Effects = SmallVec<[Effect; 1]>;
-
-impl Effect {
-    pub fn add(item: Item, quantity: u32) -> Self {
-        Self { slot: item.slot, adds: quantity, ..Self::default() }
-    }
-}
 
 /// A shopper's latest add, which they expect to see.
 #[derive(Clone, Debug)]
@@ -98,44 +59,91 @@ pub struct OwnAdd {
 #[derive(Debug)]
 pub struct Owed {
     slots: SmallVec<[Proven; 10]>,
+    /// None for the audit, which is owed every saved write.
+    began: Option<Tick>,
     pub own_add: Option<OwnAdd>,
+}
+
+impl Owed {
+    fn is_audit(&self) -> bool {
+        self.began.is_none()
+    }
 }
 
 /// What a read showed, kept for the edit that will use its context.
 #[derive(Debug)]
 pub struct View {
-    pub lines: Vec<(Item, u32)>,
+    pub lines: Vec<Line>,
     slots: Vec<SlotView>,
+    /// None unless the read was complete.
+    began: Option<Tick>,
+    ended: Tick,
 }
 
+/// How many of a slot's units a context has seen.
 #[derive(Clone, Copy, Debug)]
 struct SlotView {
-    live: u32,
-    seen_at_least: u32,
-    seen_at_most: u32,
+    at_least: Proven,
+    at_most: u32,
+    /// How many of those that it shows may be second copies.
+    spare: u32,
 }
 
 impl View {
     /// What a change does when it is made with this view's context.
     pub fn effects(&self, change: Change) -> Effects {
-        let edit = |slot: u8, from: u32, to: u32| {
-            let (view, kills) = (self.slots[usize::from(slot)], from.saturating_sub(to));
-            Effect {
-                slot,
-                adds: to.saturating_sub(from),
-                kills_at_most: kills,
-                exposes: if kills > 0 { view.seen_at_most } else { 0 },
-                leaves_dead: view.seen_at_least - (view.live - kills),
-            }
-        };
-        let shown = |item| self.lines.iter().find(|line| line.0 == item).map_or(0, |line| line.1);
         match change {
             Change::Add(item, quantity) => smallvec![Effect::add(item, quantity)],
-            Change::Set(item, quantity) => smallvec![edit(item.slot, shown(item), quantity)],
-            Change::Remove(item) => smallvec![edit(item.slot, shown(item), 0)],
-            Change::Clear => {
-                self.slots.iter().zip(0..).map(|(view, slot)| edit(slot, view.live, 0)).collect()
+            Change::Set(item, value) => {
+                smallvec![Effect { sets: Some((item, value)), ..self.removal(item.slot, Some(item)) }]
             }
+            Change::Remove(item) => smallvec![self.removal(item.slot, Some(item))],
+            Change::Clear => (0..self.slots.len()).map(|slot| self.removal(slot as u8, None)).collect(),
+        }
+    }
+
+    /// Takes out one item of a slot, or all of them.
+    fn removal(&self, slot: u8, item: Option<Item>) -> Effect {
+        let mut seen = Seen { item, began: self.began, ended: self.ended, largest: 0, shown: None };
+        let (mut kills_at_least, mut kills_at_most, mut keeps_at_most) = (0_u32, 0, 0);
+        for line in self.lines.iter().filter(|line| line.item.slot == slot) {
+            if item.is_some_and(|item| item != line.item) {
+                keeps_at_most += line.most_units();
+                continue;
+            }
+            kills_at_least += line.fewest_units();
+            kills_at_most += line.most_units();
+            (seen.largest, seen.shown) =
+                (seen.largest.max(line.greatest_value), seen.shown.or(line.shown_set));
+        }
+        let SlotView { at_least, at_most, spare } = self.slots[usize::from(slot)];
+        let kills_at_least = kills_at_least.saturating_sub(spare);
+        Effect {
+            slot,
+            kills_at_most,
+            exposes: if kills_at_most > 0 { at_most } else { 0 },
+            leaves_dead: at_least.units.saturating_sub(keeps_at_most).max(at_least.dead + kills_at_least),
+            replaces: Some(seen),
+            ..Effect::default()
+        }
+    }
+}
+
+/// Counts a cart's reads in flight, in two batches, to know a moment by which none had begun.
+#[derive(Default)]
+struct Reads {
+    older: u32,
+    newer: u32,
+    older_from: Tick,
+    newer_from: Tick,
+}
+
+impl Reads {
+    fn end(&mut self, began: Tick, now: Tick) {
+        *(if began < self.newer_from { &mut self.older } else { &mut self.newer }) -= 1;
+        if self.older == 0 {
+            let older_from = if self.newer == 0 { now } else { self.newer_from };
+            *self = Self { older: self.newer, newer: 0, older_from, newer_from: now };
         }
     }
 }
@@ -154,12 +162,16 @@ pub struct Verdict {
 #[derive(Default)]
 pub struct Ledger {
     slots: Box<[Slot]>,
+    now: Tick,
+    reads: Reads,
+    /// When the latest context was taken that an edit has carried.
+    latest_context: Tick,
     pub own_add: Option<OwnAdd>,
 }
 
 impl Ledger {
     pub fn new(slots: u8) -> Self {
-        Self { slots: vec![Slot::default(); slots.into()].into(), own_add: None }
+        Self { slots: vec![Slot::default(); slots.into()].into(), ..Self::default() }
     }
 
     pub fn slots(&self) -> u8 {
@@ -168,8 +180,7 @@ impl Ledger {
 
     /// A guess, for choosing what to add. No check rests on it.
     pub fn looks_empty(&self, slot: u8) -> bool {
-        let slot = &self.slots[usize::from(slot)];
-        slot.sent <= slot.dead_at_most
+        self.slots[usize::from(slot)].looks_empty()
     }
 
     pub fn units_sent(&self, slot: u8) -> u32 {
@@ -183,37 +194,52 @@ impl Ledger {
         Item { generation: *generation, slot }
     }
 
-    /// Call before every attempt at a write: from then on it may apply, whatever the reply.
-    pub fn send(&mut self, effects: &[Effect]) {
-        for effect in effects {
-            let slot = &mut self.slots[usize::from(effect.slot)];
-            slot.sent += effect.adds;
-            slot.exposed = slot.exposed.max(effect.exposes);
-            slot.dead_at_most = slot.exposed.min(slot.dead_at_most + effect.kills_at_most);
-        }
+    fn tick(&mut self) -> Tick {
+        self.now += 1;
+        self.now
     }
 
-    pub fn confirm(&mut self, effects: &[Effect], degraded: bool) {
+    /// Call before a write is sent: from then on it may apply, whatever the reply.
+    pub fn send(&mut self, effects: &[Effect]) -> Tick {
+        let now = self.tick();
         for effect in effects {
-            let slot = &mut self.slots[usize::from(effect.slot)];
-            slot.saved.confirm(effect);
-            if !degraded {
-                slot.firm.confirm(effect);
-            }
+            self.latest_context = self.latest_context.max(effect.replaces.map_or(0, |seen| seen.ended));
+            self.slots[usize::from(effect.slot)].send(effect, now, self.reads.older_from);
         }
+        now
     }
 
-    pub fn owed_to_read(&self) -> Owed {
-        Owed { slots: self.slots.iter().map(|slot| slot.firm).collect(), own_add: self.own_add.clone() }
+    /// The same for a retry that must count once.
+    pub fn send_again(&mut self, effects: &[Effect]) {
+        let now = self.tick();
+        effects.iter().for_each(|effect| self.slots[usize::from(effect.slot)].send_again(effect, now));
+    }
+
+    /// `sent` is what `send` returned for the first attempt.
+    pub fn confirm(&mut self, effects: &[Effect], sent: Tick, degraded: bool) {
+        let firm = (!degraded).then_some(self.tick());
+        effects.iter().for_each(|effect| self.slots[usize::from(effect.slot)].confirm(effect, sent, firm));
+    }
+
+    pub fn begin_read(&mut self) -> Owed {
+        self.reads.newer += 1;
+        let slots = self.slots.iter().map(|slot| slot.firm).collect();
+        Owed { slots, began: Some(self.now), own_add: self.own_add.clone() }
+    }
+
+    /// Call for every read that is answered, even with a refusal.
+    pub fn end_read(&mut self, owed: &Owed) {
+        let now = self.tick();
+        owed.began.into_iter().for_each(|began| self.reads.end(began, now));
     }
 
     pub fn owed_to_audit(&self) -> Owed {
-        Owed { slots: self.slots.iter().map(|slot| slot.saved).collect(), own_add: None }
+        Owed { slots: self.slots.iter().map(|slot| slot.saved).collect(), began: None, own_add: None }
     }
 
-    /// The fewest and the most units that an audit accepts in each slot.
-    pub fn final_bounds(&self) -> Vec<(u32, u32)> {
-        self.slots.iter().map(|slot| slot.bounds(slot.saved)).collect()
+    /// The added units that an audit accepts in each slot.
+    pub fn final_units(&self) -> Vec<RangeInclusive<u32>> {
+        self.slots.iter().map(|slot| slot.units(slot.saved)).collect()
     }
 
     /// Judges a read. It is `complete` if it had to reflect all that it was owed.
@@ -225,24 +251,22 @@ impl Ledger {
         complete: bool,
         keep_view: bool,
     ) -> Result<Verdict, String> {
-        let lines = self.lines(cart, answer)?;
-        let mut live: SmallVec<[u64; 16]> = smallvec![0; self.slots.len()];
-        for (item, quantity) in &lines {
-            live[usize::from(item.slot)] += u64::from(*quantity);
-        }
-
-        let (mut exact, mut views) = (true, Vec::new());
-        for (index, (slot, &live)) in self.slots.iter().zip(&live).enumerate() {
-            let owed = if complete { owed.slots[index] } else { Proven::default() };
-            let (floor, ceiling) = slot.bounds(owed);
-            let Some(live) = u32::try_from(live).ok().filter(|live| (floor..=ceiling).contains(live)) else {
-                let fault = if live < floor.into() { "lost" } else { "doubled or revived" };
-                return Err(format!("{cart}: {fault}: slot {index} holds {live}, not {floor} to {ceiling}"));
+        let mut lines = self.lines(cart, answer)?;
+        let (mut exact, mut views, mut rest) = (true, Vec::new(), &mut lines[..]);
+        for (index, slot) in self.slots.iter().enumerate() {
+            let count = rest.iter().take_while(|line| usize::from(line.item.slot) == index).count();
+            let in_slot = rest.split_off_mut(..count).unwrap_or_default();
+            let proven = if complete { owed.slots[index] } else { Proven::default() };
+            let spare = if owed.is_audit() { 0 } else { slot.spare };
+            let question = Question {
+                owed: complete.then_some(owed),
+                proven,
+                spare,
+                latest_context: self.latest_context,
             };
-            exact &= floor == ceiling;
+            exact &= slot.judge(in_slot, &question).map_err(|why| format!("{cart}, slot {index}: {why}"))?;
             if keep_view {
-                let seen_at_least = owed.units.max(live + owed.dead);
-                views.push(SlotView { live, seen_at_least, seen_at_most: slot.sent });
+                views.push(SlotView { at_least: proven, at_most: slot.sent, spare });
             }
         }
 
@@ -251,30 +275,31 @@ impl Ledger {
             && self.slots[usize::from(add.item.slot)].exposed <= add.position
             && !answer.degraded
         {
-            let missed = !lines.iter().any(|&(item, quantity)| item == add.item && quantity >= add.quantity);
+            let missed = !lines.iter().any(|line| line.item == add.item && line.quantity >= add.quantity);
             if missed && (complete || add.token.is_some()) {
                 return Err(format!("{cart}: the shopper's own add of {:?} is missing", add.item));
             }
             missed_own_add = Some(missed);
         }
-        let view = keep_view.then(|| View { lines: lines.to_vec(), slots: views });
+        let (began, ended) = (owed.began.filter(|_| complete), self.now);
+        let view = keep_view.then(|| View { lines: lines.to_vec(), slots: views, began, ended });
         Ok(Verdict { exact, missed_own_add, view })
     }
 
-    /// An answer's lines, oldest item first, if each is one that was put in this cart.
-    fn lines(&self, cart: CartId, answer: &Answer) -> Result<SmallVec<[(Item, u32); 16]>, String> {
+    /// An answer's lines, slot by slot, if each is one that was put in this cart.
+    fn lines(&self, cart: CartId, answer: &Answer) -> Result<SmallVec<[Line; 16]>, String> {
         let was_added = |item: &Item| {
             self.slots.get(usize::from(item.slot)).is_some_and(|slot| item.generation <= slot.generation)
         };
         let mut lines = SmallVec::<[_; 16]>::with_capacity(answer.lines.len());
         for (name, quantity) in &answer.lines {
             match (cart.item(name).filter(was_added), u32::try_from(*quantity)) {
-                (Some(item), Ok(quantity @ 1..)) => lines.push((item, quantity)),
+                (Some(item), Ok(quantity @ 1..)) => lines.push(Line::new(item, quantity)),
                 _ => return Err(format!("{cart}: nobody added {quantity} of {}", name.escape_ascii())),
             }
         }
-        lines.sort_unstable();
-        if lines.windows(2).any(|pair| pair[0].0 == pair[1].0) {
+        lines.sort_unstable_by_key(|line| (line.item.slot, line.item.generation));
+        if lines.windows(2).any(|pair| pair[0].item == pair[1].item) {
             return Err(format!("{cart}: an item is listed twice"));
         }
         Ok(lines)

@@ -2,6 +2,7 @@
 //! that does not. The store here is the plainest one: a set of units for each cart.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -19,9 +20,26 @@ enum Flaw {
     RemovesUnitsItsContextNeverSaw,
     ReadsAnOldCopy,
     ServesAnotherCart,
+    SetsAddUp,
+    SmallestSetWins,
+    LatestSetWins,
+    SetSwallowsConcurrentAdds,
+    SetOnlyRemoves,
+    RetriesDouble,
+    TwinSurvivesRemoval,
 }
 
-type Units = BTreeSet<(Item, u64)>;
+/// One added unit of an item, or the value that a set gave it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Entry {
+    item: Item,
+    number: u64,
+    value: Option<u64>,
+    /// Its write's idempotency key, and its place in that write.
+    origin: Option<(u64, usize)>,
+}
+
+type Units = BTreeSet<Entry>;
 
 struct Store {
     flaw: Option<Flaw>,
@@ -30,6 +48,7 @@ struct Store {
     carts: BTreeMap<CartId, Units>,
     before_last_write: BTreeMap<CartId, Units>,
     contexts: Vec<Units>,
+    removed: BTreeSet<(u64, usize)>,
     units: u64,
     changes: Vec<Change>,
     rng: SmallRng,
@@ -37,13 +56,14 @@ struct Store {
 
 impl Store {
     fn new(flaw: Option<Flaw>, trouble: f64) -> Self {
-        let (carts, before_last_write, contexts, changes) = Default::default();
+        let (carts, before_last_write, contexts, removed, changes) = Default::default();
         Self {
             flaw,
             trouble,
             carts,
             before_last_write,
             contexts,
+            removed,
             units: 0,
             changes,
             rng: SmallRng::seed_from_u64(7),
@@ -56,14 +76,16 @@ impl Store {
 
     fn serve(&mut self, Operation { cart, request, .. }: &Operation) -> Answer {
         let degraded = self.rng.random_bool(self.trouble);
-        let Request::Write { context, changes, .. } = request else { return self.read(*cart, degraded) };
+        let Request::Write { context, changes, idempotency_key } = request else {
+            return self.read(*cart, degraded);
+        };
         let refused = self.rng.random_bool(self.trouble);
         let dropped = (refused && self.rng.random())
             || self.slips(Flaw::LosesAWrite)
             || (degraded && self.flaw == Some(Flaw::LosesADegradedWrite));
         for _ in 0..usize::from(!dropped) + usize::from(self.slips(Flaw::AppliesAWriteTwice)) {
             let context = context.as_deref().map(|text| usize::from_le_bytes(text.try_into().unwrap()));
-            self.write(*cart, context, changes);
+            self.write(*cart, context, changes, *idempotency_key);
         }
         Answer { kind: if refused { Kind::Refused } else { Kind::Saved }, degraded, ..Answer::default() }
     }
@@ -75,41 +97,69 @@ impl Store {
         let is_old = degraded || self.slips(Flaw::ReadsAnOldCopy);
         let units = if is_old { &self.before_last_write } else { &self.carts }.get(&cart);
         let units = units.cloned().unwrap_or_default();
-        let mut lines = BTreeMap::new();
-        units.iter().for_each(|(item, _)| *lines.entry(cart.name(*item)).or_default() += 1);
+        let entries = Vec::from_iter(units.iter().copied());
+        let items = entries.chunk_by(|a, b| a.item == b.item);
+        let lines = items.map(|entries| (cart.name(entries[0].item), self.quantity(entries))).collect();
         self.contexts.push(units);
         let text = (self.contexts.len() - 1).to_le_bytes().to_vec();
-        Answer { number: None, kind: Kind::Cart, degraded, text, lines: lines.into_iter().collect() }
+        Answer { number: None, kind: Kind::Cart, degraded, text, lines }
     }
 
-    fn write(&mut self, cart: CartId, context: Option<usize>, changes: &[Change]) {
+    fn quantity(&self, entries: &[Entry]) -> u64 {
+        let mut values = entries.iter().filter_map(|entry| entry.value);
+        let added = entries.iter().filter(|entry| entry.value.is_none()).count() as u64;
+        let value = match self.flaw {
+            Some(Flaw::SetsAddUp) => Some(values.sum()),
+            Some(Flaw::SmallestSetWins) => values.min(),
+            Some(Flaw::LatestSetWins) => values.next_back(),
+            _ => values.max(),
+        };
+        value.unwrap_or(0) + added
+    }
+
+    fn write(&mut self, cart: CartId, context: Option<usize>, changes: &[Change], key: Option<u64>) {
         let mut live = self.carts.get(&cart).cloned().unwrap_or_default();
         self.before_last_write.insert(cart, live.clone());
         let mut seen = context.map(|context| self.contexts[context].clone()).unwrap_or_default();
         if context.is_some() && self.flaw == Some(Flaw::RemovesUnitsItsContextNeverSaw) {
             seen = live.clone();
         }
+        let mut origins = (0..).map(|place| key.map(|key| (key, place)));
         for &change in changes {
             self.changes.push(change);
-            let of = |item| seen.iter().filter(|unit| unit.0 == item).copied().collect::<Vec<_>>();
+            let of = |units: &Units, item| Vec::from_iter(units.iter().filter(|it| it.item == item).copied());
             let (dead, added) = match change {
-                Change::Add(item, quantity) => (Vec::new(), vec![item; quantity as usize]),
-                Change::Set(item, quantity) => {
-                    let kept = of(item).len().min(quantity as usize);
-                    (of(item).split_off(kept), vec![item; quantity as usize - kept])
+                Change::Add(item, quantity) => (Vec::new(), vec![(item, None); quantity as usize]),
+                Change::Set(item, _) if self.slips(Flaw::SetOnlyRemoves) => (of(&seen, item), Vec::new()),
+                Change::Set(item, value) => {
+                    let swallows = self.flaw == Some(Flaw::SetSwallowsConcurrentAdds);
+                    let unseen_adds = of(&live, item).into_iter().filter(|it| swallows && it.value.is_none());
+                    (unseen_adds.chain(of(&seen, item)).collect(), vec![(item, Some(value.into()))])
                 }
-                Change::Remove(item) => (of(item), Vec::new()),
+                Change::Remove(item) => (of(&seen, item), Vec::new()),
                 Change::Clear => (seen.iter().copied().collect(), Vec::new()),
             };
             for unit in dead.iter().skip(self.slips(Flaw::RevivesAUnit).into()) {
                 live.remove(unit);
+                self.removed.extend(unit.origin);
             }
-            for item in added {
+            for (item, value) in added {
                 self.units += 1;
-                live.insert((item, self.units));
+                live.insert(Entry { item, number: self.units, value, origin: origins.next().flatten() });
             }
         }
         self.carts.insert(cart, live);
+    }
+
+    /// The attempts at each keyed write meet: they count once, and die together.
+    fn settle(&mut self) {
+        let (flaw, mut met) = (self.flaw, BTreeSet::new());
+        let is_removed = |origin| self.removed.contains(&origin) && flaw != Some(Flaw::TwinSurvivesRemoval);
+        let mut stays =
+            |origin| !is_removed(origin) && (met.insert(origin) || flaw == Some(Flaw::RetriesDouble));
+        for units in self.carts.values_mut() {
+            units.retain(|entry| entry.origin.is_none_or(&mut stays));
+        }
     }
 }
 
@@ -137,7 +187,15 @@ fn run(flags: &str, overlap: bool, store: &mut Store, operations: usize) -> Find
     (store.flaw, store.changes) = (flaw, Vec::new());
 
     let (mut flights, mut unsent) = (Vec::<(Operation, Option<Answer>)>::new(), operations);
-    while unsent > 0 || !flights.is_empty() {
+    let mut stranded = Vec::new();
+    while unsent > 0 || !flights.is_empty() || !stranded.is_empty() {
+        // Some retries wait long enough for what their first attempt made to be read and removed.
+        if unsent.is_multiple_of(10_000) {
+            for operation in stranded.drain(..) {
+                shoppers.resend(&operation, Duration::ZERO);
+                flights.push((operation, None));
+            }
+        }
         if unsent > 0 && flights.len() < 40 {
             unsent -= 1;
             flights.push((shoppers.next(), None));
@@ -149,7 +207,11 @@ fn run(flags: &str, overlap: bool, store: &mut Store, operations: usize) -> Find
                 flights.push((operation, Some(answer)));
             }
             (operation, Some(_)) if store.rng.random_bool(store.trouble) => {
-                shoppers.resend(&operation);
+                if store.rng.random() {
+                    stranded.push(operation);
+                    continue;
+                }
+                shoppers.resend(&operation, Duration::ZERO);
                 flights.push((operation, None));
             }
             (operation, Some(answer)) => match shoppers.hear(&operation, &answer) {
@@ -165,6 +227,7 @@ fn run(flags: &str, overlap: bool, store: &mut Store, operations: usize) -> Find
         }
     }
 
+    store.settle();
     (store.flaw, store.trouble) = (None, 0.0);
     for index in 0..shoppers.carts_in_use() {
         let operation = shoppers.audit(index);
@@ -179,10 +242,10 @@ fn run(flags: &str, overlap: bool, store: &mut Store, operations: usize) -> Find
 #[test]
 fn a_store_that_keeps_the_promises_always_passes() {
     for workload in ["holiday", "hot-cart", "hot-cart-new-items", "new-keys", "cassandra"] {
-        for trouble in [0.0, 0.05] {
-            let flags = format!("--workload {workload} --carts 2000 --after");
+        for (trouble, keys) in [(0.0, ""), (0.05, ""), (0.05, "--idempotency-keys")] {
+            let flags = format!("--workload {workload} --carts 2000 --after {keys}");
             let findings = run(&flags, true, &mut Store::new(None, trouble), 10_000);
-            assert_eq!((findings.wrong, findings.wrong_in_audit), (0, 0), "{workload}, trouble {trouble}");
+            assert_eq!((findings.wrong, findings.wrong_in_audit), (0, 0), "{flags}, trouble {trouble}");
         }
     }
 }
@@ -197,8 +260,14 @@ fn each_flaw_is_caught_as_it_happens() {
         RemovesUnitsItsContextNeverSaw,
         ReadsAnOldCopy,
         ServesAnotherCart,
+        SetsAddUp,
+        SmallestSetWins,
+        LatestSetWins,
+        SetSwallowsConcurrentAdds,
+        SetOnlyRemoves,
     ] {
         let findings = run("--carts 2000", true, &mut Store::new(Some(flaw), 0.0), 40_000);
+        println!("{flaw:?}: {} wrong reads, {} wrong in the audit", findings.wrong, findings.wrong_in_audit);
         assert!(findings.wrong > 0, "{flaw:?} went unnoticed");
     }
 }
@@ -212,6 +281,16 @@ fn the_audit_catches_a_lost_write_that_no_read_was_owed() {
 }
 
 #[test]
+fn the_audit_catches_a_keyed_write_that_counts_twice() {
+    for flaw in [Flaw::RetriesDouble, Flaw::TwinSurvivesRemoval] {
+        let findings =
+            run("--carts 2000 --idempotency-keys", true, &mut Store::new(Some(flaw), 0.05), 100_000);
+        println!("{flaw:?}: {} wrong in the audit", findings.wrong_in_audit);
+        assert!(findings.wrong == 0 && findings.wrong_in_audit > 0, "{flaw:?}: {findings:?}");
+    }
+}
+
+#[test]
 fn where_quorums_need_not_meet_a_missed_add_is_wrong_only_after_its_token() {
     let stale = |flags| run(flags, false, &mut Store::new(Some(Flaw::ReadsAnOldCopy), 0.0), 20_000);
     let without = stale("--carts 2000");
@@ -222,7 +301,7 @@ fn where_quorums_need_not_meet_a_missed_add_is_wrong_only_after_its_token() {
 #[test]
 fn the_holiday_workload_keeps_its_shape_and_is_mostly_checked_exactly() {
     let shape = |store: &Store| {
-        let lines = |units: &Units| units.iter().map(|unit| unit.0).collect::<BTreeSet<_>>().len();
+        let lines = |units: &Units| units.iter().map(|unit| unit.item).collect::<BTreeSet<_>>().len();
         let sizes: Vec<usize> = store.carts.values().map(lines).collect();
         (sizes.iter().sum::<usize>() as f64 / 5_000.0, sizes.into_iter().max().unwrap())
     };
@@ -243,5 +322,6 @@ fn the_holiday_workload_keeps_its_shape_and_is_mostly_checked_exactly() {
     assert_eq!(share(|change| matches!(change, Change::Remove(..))), 10.0);
     assert_eq!(share(|change| matches!(change, Change::Clear)), 5.0);
 
+    println!("{findings:?}");
     assert!(findings.exact_reads * 2 > findings.reads && findings.exact_in_audit > 4_500, "{findings:?}");
 }

@@ -4,6 +4,7 @@ mod popularity;
 mod sizes;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -11,11 +12,13 @@ use smallvec::{SmallVec, smallvec};
 
 use self::popularity::Popularity;
 pub use self::popularity::Ranks;
-use crate::check::{Effect, Effects, Ledger, Owed, OwnAdd, Verdict, View};
+use crate::check::{Effect, Effects, Ledger, Owed, OwnAdd, Tick, Verdict, View};
 use crate::options::{Load, Workload};
 use crate::request::{Answer, CartId, Change, Item, ItemName, Kind, Request};
 
 const HOTTEST_WRITES_PER_SECOND: f64 = 5_000.0;
+/// A keyed write that is sent again within this time counts once.
+const RETRY_WINDOW: Duration = Duration::from_secs(120);
 const HOT_CART_SLOTS: u8 = 20;
 /// With ever-new items, one add in this many brings a new one: 35 a second at 5,000 writes a second.
 const ADDS_PER_NEW_ITEM: u32 = 100;
@@ -61,7 +64,7 @@ pub struct Operation {
 enum Expects {
     Cart { owed: Owed, to_edit: bool },
     AuditedCart(Owed),
-    Saved { effects: Effects, own_add: Option<OwnAdd> },
+    Saved { effects: Effects, sent: Tick, own_add: Option<OwnAdd> },
 }
 
 pub enum Outcome {
@@ -201,7 +204,7 @@ impl Shoppers {
         };
         let to_edit = self.editors_wanted > 0;
         self.editors_wanted -= usize::from(to_edit);
-        let owed = self.ledgers[index].owed_to_read();
+        let owed = self.ledgers[index].begin_read();
         let after = owed.own_add.as_ref().and_then(|add| add.token.clone());
         self.operation(index, Request::Read { after }, Expects::Cart { owed, to_edit })
     }
@@ -245,11 +248,12 @@ impl Shoppers {
             // Half of the hot cart's lines are only added to, so their totals are known exactly.
             Workload::HotCart => ledger.item(self.rng.random_range(0..HOT_CART_SLOTS / 2), false),
             Workload::HotCartNewItems if kind == WriteKind::Remove => {
-                let outdated = view.lines.iter().filter(|line| line.0 != ledger.item(line.0.slot, false));
+                let outdated =
+                    view.lines.iter().filter(|line| line.item != ledger.item(line.item.slot, false));
                 let outdated = rand::seq::IteratorRandom::choose(outdated, &mut self.rng);
-                outdated.or(any).map_or_else(|| ledger.item(0, false), |line| line.0)
+                outdated.or(any).map_or_else(|| ledger.item(0, false), |line| line.item)
             }
-            _ => any.map_or_else(|| ledger.item(0, false), |line| line.0),
+            _ => any.map_or_else(|| ledger.item(0, false), |line| line.item),
         };
         let change = match kind {
             WriteKind::Clear => Change::Clear,
@@ -267,10 +271,10 @@ impl Shoppers {
         effects: Effects,
         own_add: Option<OwnAdd>,
     ) -> Operation {
-        self.ledgers[index].send(&effects);
+        let sent = self.ledgers[index].send(&effects);
         let idempotency_key = self.load.idempotency_keys.then(|| self.rng.random());
         let request = Request::Write { context, changes, idempotency_key };
-        self.operation(index, request, Expects::Saved { effects, own_add })
+        self.operation(index, request, Expects::Saved { effects, sent, own_add })
     }
 
     fn operation(&mut self, index: usize, request: Request, expects: Expects) -> Operation {
@@ -283,23 +287,29 @@ impl Shoppers {
         }
     }
 
-    /// Call before sending an operation again: both attempts at a write may apply.
-    pub fn resend(&mut self, operation: &Operation) {
-        if let Expects::Saved { effects, .. } = &operation.expects {
-            self.ledgers[operation.index].send(effects);
+    /// Call before sending an operation again, with how long ago it was first due.
+    pub fn resend(&mut self, operation: &Operation, age: Duration) {
+        let Expects::Saved { effects, .. } = &operation.expects else { return };
+        let ledger = &mut self.ledgers[operation.index];
+        match self.load.idempotency_keys && age < RETRY_WINDOW {
+            true => ledger.send_again(effects),
+            false => _ = ledger.send(effects),
         }
     }
 
     pub fn hear(&mut self, operation: &Operation, answer: &Answer) -> Outcome {
         let (cart, index) = (operation.cart, operation.index);
         let ledger = &mut self.ledgers[index];
+        if let Expects::Cart { owed, .. } = &operation.expects {
+            ledger.end_read(owed);
+        }
         let judged = match (&operation.expects, answer.kind) {
             (Expects::Cart { owed, to_edit }, Kind::Cart) => {
                 ledger.judge(cart, owed, answer, self.quorums_overlap && !answer.degraded, *to_edit)
             }
             (Expects::AuditedCart(owed), Kind::Cart) => ledger.judge(cart, owed, answer, true, false),
-            (Expects::Saved { effects, own_add }, Kind::Saved) => {
-                ledger.confirm(effects, answer.degraded);
+            (Expects::Saved { effects, sent, own_add }, Kind::Saved) => {
+                ledger.confirm(effects, *sent, answer.degraded);
                 let token = self.load.after.then(|| answer.text.as_slice().into());
                 // Without its token, a degraded add is owed to no read.
                 if let Some(add) = own_add.clone().filter(|_| token.is_some() || !answer.degraded) {

@@ -237,6 +237,7 @@ impl CatchUp {
         };
         *counter += 1;
         local.standings.may_vote(partition, &mut local.store);
+        local.last_caught_up = local.now;
         self.progress.remove(&partition);
     }
 }

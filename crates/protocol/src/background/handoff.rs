@@ -343,7 +343,7 @@ impl Handoff {
             let Ok(released) = local.store.release(key, *digest) else { return true };
             if let Some(row) = released {
                 local.counters.rows_released += 1;
-                local.counters.actors_retired += u64::from(local.issuer.released(self.partition, &row));
+                local.counters.actors_retired += u64::from(local.issuer.released(self.partition, key, &row));
             }
             false
         });

@@ -4,6 +4,7 @@
 //! catching up, moving in and Merkle repair are all syncs, begun for different reasons. A **handoff** gives
 //! away a partition that this node does not own, whether it holds a few hints or the whole of it. In both,
 //! rows move only when their receiver asks for them, and it asks only when its **pacer** has credit.
+//! Idempotency records are no part of any row, so they have a **delivery** of their own, under the same pacer.
 //! Between data centers all of it also stays under the cap of their **link**.
 
 mod catch_up;
@@ -14,12 +15,15 @@ mod links;
 mod markers;
 mod pacer;
 mod pending_request;
+mod record_delivery;
 mod repair;
 mod serve;
 mod steps;
 mod syncs;
 
-use self::{catch_up::CatchUp, handoffs::Handoffs, repair::Repair, syncs::Syncs};
+use self::{
+    catch_up::CatchUp, handoffs::Handoffs, record_delivery::RecordDelivery, repair::Repair, syncs::Syncs,
+};
 pub(crate) use self::{links::Links, markers::Markers, pacer::Pacer, steps::Steps};
 use cartwheel_ring::NodeId;
 
@@ -35,6 +39,7 @@ pub(crate) struct Background {
     catch_up: CatchUp,
     repair: Repair,
     handoffs: Handoffs,
+    records: RecordDelivery,
 }
 
 impl Background {
@@ -47,6 +52,7 @@ impl Background {
             self.catch_up.beat(local, &mut self.syncs);
             self.repair.beat(local, &mut self.syncs);
             self.handoffs.beat(local);
+            self.records.beat(local);
         }
     }
 
@@ -54,6 +60,8 @@ impl Background {
         let seconds = local.pacer.refill(local.now);
         local.links.refill(seconds);
         if self.is_ready(local) {
+            // Before any rows, since twins count twice until their records meet.
+            self.records.tick(local);
             // Whichever goes first takes the credit, and a move may want all of it for hours.
             if local.rng.bool() {
                 self.syncs.tick(local);
@@ -94,6 +102,9 @@ impl Background {
             RepairMessage::Hand { id, partition, owners, ref step } => {
                 serve::take_over(local, from, id, partition, owners, step.clone())?
             }
+            RepairMessage::Deliver { id, partition, owners, ref records } => {
+                serve::take_records(local, from, id, partition, owners, records)?
+            }
             RepairMessage::Glance { members, shared } => {
                 self.repair.glanced(local, from.node, members, shared)
             }
@@ -116,6 +127,9 @@ impl Background {
                 RepairMessage::Echo { run, sent, has_disk } => {
                     markers::echoed(local, from, run, sent, has_disk)
                 }
+                RepairMessage::Delivered { id, partition, verdict } => {
+                    self.records.answered(local, from, id, partition, &verdict)
+                }
                 _ => self.syncs.replied(local, from, reply),
             }
             self.catch_up.credit(local, self.syncs.take_finished());
@@ -125,6 +139,7 @@ impl Background {
     /// Goes on with the work that no longer has to wait for the device.
     pub fn resume(&mut self, local: &mut Local) {
         if self.is_ready(local) {
+            self.records.resume(local);
             self.syncs.resume(local);
             self.handoffs.resume(local);
             self.catch_up.credit(local, self.syncs.take_finished());
@@ -140,7 +155,12 @@ impl Background {
     }
 
     pub fn has_work_under_way(&self) -> bool {
-        self.syncs.len() > 0 || !self.handoffs.is_idle()
+        self.syncs.len() > 0 || !self.handoffs.is_idle() || !self.records.is_idle()
+    }
+
+    /// Whether some owner that is in reach still lacks idempotency records that this node holds.
+    pub fn owes_records(&self, local: &Local) -> bool {
+        self.records.is_behind(local)
     }
 
     fn is_ready(&mut self, local: &Local) -> bool {

@@ -15,7 +15,7 @@ pub(super) mod cost {
     pub const SCANNED: i64 = 16;
     pub const RELEASED: i64 = 96;
     pub const OFFERED: i64 = 96;
-    const KEPT: i64 = 96;
+    pub const KEPT: i64 = 96;
 
     pub fn of_keeping(parcels: &[Parcel]) -> i64 {
         parcels.iter().map(|parcel| KEPT.max(parcel.bytes() as i64)).sum()

@@ -7,6 +7,7 @@ use super::handoff::ROWS_PER_SURVEYED_STRETCH;
 use super::pacer::cost;
 use super::steps::Steps;
 use super::syncs::GROUP;
+use crate::idempotency::IdempotencyRecord;
 use crate::local::{Local, ReplyTo};
 use crate::message::{HandoffStep, Id, RepairMessage, Verdict};
 use crate::replica::Fitness;
@@ -103,10 +104,8 @@ pub(super) fn take_over(
     if !local.standings.has(partition) {
         return Ok(());
     }
-    let standing = local.standings.of(partition);
-    let is_ready = standing.is_owner && standing.fitness > Fitness::Unfit && local.can_write();
     let verdict = match step {
-        _ if !is_ready || owners != local.view.ring().owners(partition).digest() => Verdict::NotReady,
+        _ if !can_take_over(local, partition, owners) => Verdict::NotReady,
         HandoffStep::Survey { .. } if !has_credit_for_peer(local) => Verdict::Busy,
         HandoffStep::Survey { stretches, unhashed } if stretches.len() <= MAX_NAMED => {
             let (before, mut differing, mut rows) = (local.store.rows_scanned(), Vec::new(), Vec::new());
@@ -152,6 +151,40 @@ pub(super) fn take_over(
     };
     local.reply_when_durable(from, RepairMessage::Handed { id, partition, verdict });
     Ok(())
+}
+
+/// Receives a peer's overdue idempotency records, on the same terms as a handoff.
+pub(super) fn take_records(
+    local: &mut Local,
+    from: ReplyTo,
+    id: Id,
+    partition: Partition,
+    owners: u32,
+    records: &[IdempotencyRecord],
+) -> Result<(), StoreUnavailable> {
+    if !local.standings.has(partition)
+        || records.iter().any(|record| local.partition_of(&record.key) != partition)
+    {
+        return Ok(());
+    }
+    let verdict = if !can_take_over(local, partition, owners) {
+        Verdict::NotReady
+    } else if !has_credit_for_peer(local) {
+        Verdict::Busy
+    } else {
+        local.keep_records(partition, records)?;
+        local.pacer.spend(cost::KEPT * records.len() as i64);
+        Verdict::Kept
+    };
+    local.reply_when_durable(from, RepairMessage::Delivered { id, partition, verdict });
+    Ok(())
+}
+
+/// `owners` is the digest of the owners that the sender believes in.
+fn can_take_over(local: &Local, partition: Partition, owners: u32) -> bool {
+    let standing = local.standings.of(partition);
+    let is_ready = standing.is_owner && standing.fitness > Fitness::Unfit && local.can_write();
+    is_ready && owners == local.view.ring().owners(partition).digest()
 }
 
 /// Handoffs go before this node's own work, unless that is catching up, which its readers are waiting for.

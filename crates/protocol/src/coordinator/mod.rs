@@ -1,7 +1,5 @@
 //! The node that a client reached takes its request to the replicas and answers it.
 
-mod claim;
-mod claim_fanout;
 mod convoy;
 mod hedging;
 mod inspect;
@@ -106,17 +104,15 @@ impl Coordinator {
                     self.reads.remove(&id);
                 }
             }
-            ReplicaResponse::Leased { id, dots, dead } => {
+            ReplicaResponse::Allocated { id, grants, dead } => {
                 let Some(write) = self.leases.close(id) else { return };
                 let writing = self.writes.get_mut(&write);
-                let Some(claimants) = writing.and_then(|writing| writing.leased(local, dots, dead)) else {
+                if !writing.is_some_and(|writing| writing.take_grants(local, grants, &dead)) {
                     return allocate::give_back(local, from, id);
-                };
-                claimants.into_iter().for_each(|claimant| self.start_write(local, Box::new(claimant)));
+                }
                 self.advance_write(local, write);
             }
-            ReplicaResponse::Claimed { id, .. }
-            | ReplicaResponse::Stored { id, .. }
+            ReplicaResponse::Stored { id, .. }
             | ReplicaResponse::Confirmed { id, .. }
             | ReplicaResponse::Declined { id, .. } => {
                 let id = self.leases.write_of(id).unwrap_or(id);

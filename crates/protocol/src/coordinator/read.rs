@@ -408,6 +408,7 @@ pub(super) fn answer(
             Vec::new(),
         );
     }
+    let whole = whole.without_duplicates();
     let value_of = |dot: Dot| {
         copies.iter().find_map(|copy| {
             Some(&copy.values[copy.values.binary_search_by_key(&dot, |(dot, _)| *dot).ok()?])

@@ -4,21 +4,23 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cartwheel_causal::{Change, Dot, Item, Need, Row, apply, needs};
+use cartwheel_causal::{Allocation, Change, Context, Dot, Field, Need, Plan, Row};
 use cartwheel_ring::{Domain, Key};
 use smallvec::SmallVec;
 
-use super::convoy::{Convoys, FULL_WEIGHT};
+use super::convoy::Convoys;
+use crate::idempotency::{IdempotencyId, IdempotencyRecord, KeyedRequest};
 use crate::local::Local;
-use crate::replica::ReceiptId;
+use crate::message::Wanted;
 use crate::store::{Digest, Parcel};
 use crate::{Edit, Saved, Ticket, Write};
 
 pub(super) type WriteConvoys = Convoys<Destination, Writer>;
 
-/// So many new units weigh as much as a byte, which keeps a convoy's sum of them within a [`Need`].
-const UNITS_PER_BYTE: usize = u32::MAX as usize / FULL_WEIGHT;
+/// What a write adds to a batch's messages, beside its fields and values.
+const WRITE_OVERHEAD_BYTES: usize = 32;
 
+/// What writes must have in common to share a batch.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) struct Destination {
     pub key: Key,
@@ -28,58 +30,75 @@ pub(super) struct Destination {
 /// One client's write, in the terms that carts and objects share.
 pub(super) struct Writer {
     pub ticket: Ticket,
-    changes: Vec<Change>,
-    value: Option<Bytes>,
-    context: Option<Row>,
     pub report: bool,
-    /// Until it has claimed its dots, if it may be a retry.
-    pub receipt: Option<(ReceiptId, Digest)>,
+    /// If it may be retried, and has yet to hear whether it has twins.
+    pub request: Option<KeyedRequest>,
+    plan: Plan,
+    /// An object's new version.
+    value: Option<Bytes>,
+    context: Option<Context>,
     /// The dots that it has yet to get.
-    needs: Vec<Need>,
-    /// The dots that it has got, and then its whole delta.
-    row: Row,
+    needs: SmallVec<[Need; 1]>,
+    allocation: Allocation,
+    /// Empty until it has its dots.
+    delta: Row,
     /// Added to the updated context, so that a client who only ever writes gathers no gaps.
     issuers_dead: Option<Arc<Row>>,
-    may_have_twin: bool,
+    /// Whether an earlier round of storing it was degraded.
+    was_degraded: bool,
+}
+
+/// What a batch of writers sends to the replicas.
+pub(super) struct Packed {
+    pub parcel: Parcel,
+    /// The parcel's row.
+    pub delta: Row,
+    pub records: Vec<IdempotencyRecord>,
 }
 
 impl Writer {
     pub fn start(local: &Local, convoys: &mut WriteConvoys, ticket: Ticket, write: Write) {
-        let Write { key, edit, context, w, idempotency_key, report } = write;
-        let receipt = idempotency_key.map(|name| {
-            let request =
-                postcard::to_stdvec(&(&edit, &context)).expect("a request can be written to memory");
-            let hasher = &local.settings.layout.hasher;
-            (ReceiptId::new(hasher, &key, &name), Digest(hasher.hash64(Domain::Request, [&request[..]])))
-        });
-        let (changes, value) = match edit {
-            Edit::Cart(changes) => (changes, None),
+        let request = keyed_request(local, &write);
+        let Write { key, edit, context, w, report, timestamp, .. } = write;
+        let (plan, value) = match edit {
+            Edit::Cart(changes) => (Plan::of(changes), None),
             Edit::Put(value) => {
-                (vec![Change::Clear, Change::Add { item: Item::new(), quantity: 1 }], Some(value))
+                (Plan::of([Change::Clear, Change::Add { field: Field::new(), quantity: 1 }]), Some(value))
             }
-            Edit::Delete => (vec![Change::Clear], None),
+            Edit::Delete => (Plan::of([Change::Clear]), None),
         };
-        let (needs, row) = (needs(context.as_ref().unwrap_or(&Row::default()), &changes), Row::default());
-        // A write with no new dots is the same delta at every attempt, so it needs no claim either.
-        let receipt = receipt.filter(|_| !needs.is_empty());
-        let writer = Self {
+        let needs: SmallVec<_> = plan.needs().collect();
+        let mut writer = Self {
             ticket,
-            changes,
+            report,
+            // A write with no new dots is the same delta at every attempt, so it needs no record.
+            request: request.filter(|_| !needs.is_empty()),
+            plan,
             value,
             context,
-            report,
-            receipt,
             needs,
-            row,
+            allocation: Allocation { timestamp, ..Allocation::default() },
+            delta: Row::default(),
             issuers_dead: None,
-            may_have_twin: false,
+            was_degraded: false,
         };
+        if !writer.needs_dots() {
+            writer.delta = writer.plan.delta(writer.context.as_ref(), &writer.allocation);
+        }
         writer.join(local, convoys, Destination { key, w: w.unwrap_or(local.settings.w) });
     }
 
-    pub fn join(self, local: &Local, convoys: &mut WriteConvoys, destination: Destination) {
+    fn join(self, local: &Local, convoys: &mut WriteConvoys, destination: Destination) {
         let weight = self.weight();
         convoys.join(local.now, destination, self, weight);
+    }
+
+    /// Roughly the bytes that it adds to a batch's messages. Contexts mostly repeat each other.
+    fn weight(&self) -> usize {
+        WRITE_OVERHEAD_BYTES
+            + self.plan.bytes()
+            + self.value.as_ref().map_or(0, Bytes::len)
+            + self.context.as_ref().map_or(0, Context::run_count)
     }
 
     pub fn needs_dots(&self) -> bool {
@@ -90,74 +109,82 @@ impl Writer {
         self.context.is_some()
     }
 
-    /// Roughly the bytes that it adds to a convoy's messages. Contexts mostly repeat each other.
-    fn weight(&self) -> usize {
-        let names = self.changes.iter().map(|change| match change {
-            Change::Add { item, .. } | Change::Set { item, .. } => item.len(),
-            Change::Remove { .. } | Change::Clear => 0,
-        });
-        let units = self.needs.iter().map(|need| (need.units as usize).div_ceil(UNITS_PER_BYTE));
-        names.chain(units).sum::<usize>()
-            + self.value.as_ref().map_or(0, Bytes::len)
-            + self.context.as_ref().map_or(0, Row::run_count)
+    /// What to ask an issuer for.
+    pub fn wanted(&self) -> Wanted {
+        Wanted { needs: self.needs.clone(), timestamp: self.allocation.timestamp, request: self.request }
     }
 
-    /// Takes the dots that all attempts at this write are to use.
-    pub fn agreed(&mut self, dots: Row, is_sure: bool) {
-        (self.row, self.may_have_twin) = (dots, !is_sure);
+    pub fn can_use(&self, allocation: &Allocation) -> bool {
+        allocation.meets(&self.needs)
     }
 
-    pub fn dots(&self) -> &Row {
-        &self.row
+    /// Takes dots that it [can use](Self::can_use), and makes its delta.
+    pub fn take_dots(&mut self, allocation: Allocation, issuers_dead: Option<Arc<Row>>) {
+        self.delta = self.plan.delta(self.context.as_ref(), &allocation);
+        self.needs.clear();
+        self.allocation = allocation;
+        self.issuers_dead = issuers_dead;
+    }
+
+    /// Goes round again with the aliases between it and its twins, so that they are saved before it is
+    /// answered. Otherwise the next read might ask just the replicas that have both twins and no alias.
+    pub fn store_again(
+        mut self,
+        local: &Local,
+        convoys: &mut WriteConvoys,
+        destination: Destination,
+        aliases: &Row,
+        was_degraded: bool,
+    ) {
+        self.delta = self.delta.merge(aliases);
+        self.request = None;
+        self.was_degraded = was_degraded;
+        self.join(local, convoys, destination);
     }
 
     pub fn saved(self, known: Option<&Arc<Row>>, degraded: bool) -> Saved {
-        let update = |old: Row| match &self.issuers_dead {
-            Some(dead) => old.merge(&self.row).merge(dead),
-            None => old.merge(&self.row),
+        let update = |old: Context| match &self.issuers_dead {
+            Some(dead) => old.updated(&self.delta.merge(dead)),
+            None => old.updated(&self.delta),
         };
         Saved {
-            token: self.row.nameless(),
+            token: self.delta.nameless(),
             context: self.context.map(update),
             known: known.filter(|_| self.report).cloned(),
-            degraded: degraded || self.may_have_twin,
+            degraded: degraded || self.was_degraded,
         }
     }
 }
 
-/// What to lease: each item once, so that a line's adds share a run.
-pub(super) fn needs_of(writers: &[Writer]) -> Vec<Need> {
-    let mut needs: Vec<Need> = writers.iter().flat_map(|writer| writer.needs.iter().cloned()).collect();
-    needs.sort_unstable_by(|a, b| a.item.cmp(&b.item));
-    needs.dedup_by(|next, sum| (next.item == sum.item).then(|| sum.units += next.units).is_some());
-    needs
+fn keyed_request(local: &Local, write: &Write) -> Option<KeyedRequest> {
+    let idempotency_key = write.idempotency_key.as_ref()?;
+    let hasher = &local.settings.layout.hasher;
+    let edit = postcard::to_stdvec(&write.edit).expect("an edit can be written to memory");
+    let context = write.context.as_ref().map(Context::encode).unwrap_or_default();
+    Some(KeyedRequest {
+        id: IdempotencyId(hasher.hash128(Domain::IdempotencyKey, [write.key.as_bytes(), idempotency_key])),
+        fingerprint: Digest(hasher.hash64(Domain::Request, [&edit[..], &context])),
+    })
 }
 
-/// Gives each writer its part of a lease.
-pub(super) fn deal(writers: &mut [Writer], dots: Row, dead: Row) {
-    let dead = (!dead.is_empty()).then(|| Arc::new(dead.dead()));
-    let hands =
-        dots.deal(writers.iter().filter(|writer| writer.needs_dots()).map(|writer| &writer.needs[..]));
-    for (writer, hand) in writers.iter_mut().filter(|writer| writer.needs_dots()).zip(hands) {
-        (writer.row, writer.needs, writer.issuers_dead) = (hand, Vec::new(), dead.clone());
-    }
-}
-
-/// Turns each writer's dots into its delta, and returns the merge of them all, also as a parcel.
-pub(super) fn pack(key: &Key, writers: &mut [Writer]) -> (Parcel, Row) {
-    let mut values = BTreeMap::new();
-    for writer in &mut *writers {
-        values.extend(
-            writer.value.take().and_then(|value| writer.row.live_dots(Dot::FIRST).zip([value]).next()),
-        );
-        if let Some(context) = &writer.context {
-            writer.row = apply(context, &writer.changes, &writer.row);
-        }
-    }
+/// Merges the deltas of writers who all have their dots.
+pub(super) fn pack(key: &Key, writers: &[Writer]) -> Packed {
     let delta =
-        Row::merge_all(&mut writers.iter().map(|writer| writer.row.clone()).collect::<SmallVec<[_; 1]>>());
+        Row::merge_all(&mut writers.iter().map(|writer| writer.delta.clone()).collect::<SmallVec<[_; 1]>>());
+
+    let version = |writer: &Writer| Some((writer.allocation.spans.first()?.first(), writer.value.clone()?));
+    let mut values: BTreeMap<Dot, Bytes> = writers.iter().filter_map(version).collect();
     // One writer may have replaced the very version that another is retrying.
     let live = delta.live_dots(Dot::FIRST).take(values.len());
     let values = live.filter_map(|dot| values.remove_entry(&dot)).collect();
-    (Parcel { key: key.clone(), row: delta.encode().into(), values }, delta)
+
+    let record = |writer: &Writer| {
+        Some(IdempotencyRecord {
+            request: writer.request?,
+            key: key.clone(),
+            allocation: writer.allocation.clone(),
+        })
+    };
+    let records = writers.iter().filter_map(record).collect();
+    Packed { parcel: Parcel { key: key.clone(), row: delta.encode().into(), values }, delta, records }
 }

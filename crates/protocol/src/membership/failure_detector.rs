@@ -17,9 +17,8 @@ use cartwheel_ring::NodeId;
 
 use crate::time::millis;
 use crate::timing::detector::{
-    CALL_OUT_INTERVAL, EARLY_PROBE_INTERVAL, GIVE_UP_SILENCE, GIVE_UP_UNANSWERED, LONG_SILENCE,
-    LONGEST_ROUND_TRIP, PROMPTNESS_LIFE, SHORT_SILENCE, SUSPECT_PROBE_INTERVAL, UNREACHABLE_PROBE_INTERVAL,
-    UNREACHABLE_SILENCE,
+    EARLY_PROBE_INTERVAL, GIVE_UP_SILENCE, GIVE_UP_UNANSWERED, LONG_SILENCE, LONGEST_ROUND_TRIP,
+    PROMPTNESS_LIFE, SHORT_SILENCE, SUSPECT_PROBE_INTERVAL, UNREACHABLE_PROBE_INTERVAL, UNREACHABLE_SILENCE,
 };
 use crate::{Map, Time};
 
@@ -106,13 +105,12 @@ pub(crate) struct FailureDetector {
     peers: Map<NodeId, Peer>,
     /// One for each data center: the first guess for a peer there.
     links: Vec<Link>,
-    next_call_out: Time,
 }
 
 impl FailureDetector {
     pub fn new(datacenters: usize) -> Self {
         let link = Link { estimates: [Estimate::UNKNOWN; 2], distance: None };
-        Self { peers: Map::default(), links: vec![link; datacenters], next_call_out: Time::default() }
+        Self { peers: Map::default(), links: vec![link; datacenters] }
     }
 
     pub fn asked(&mut self, node: NodeId, dc: usize, now: Time) {
@@ -258,11 +256,6 @@ impl FailureDetector {
                 && now - peer.probed >= EARLY_PROBE_INTERVAL
         };
         self.peers.get_mut(&node).filter(is_due).map(|peer| peer.probed = now).is_some()
-    }
-
-    /// Whether every member may be pinged now, which is then taken as done.
-    pub fn take_call_out(&mut self, now: Time) -> bool {
-        (now >= self.next_call_out).then(|| self.next_call_out = now + CALL_OUT_INTERVAL).is_some()
     }
 
     pub fn is_awaited(&self, node: NodeId) -> bool {

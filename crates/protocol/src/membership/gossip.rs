@@ -223,7 +223,9 @@ impl Gossip {
 
     fn consider_leaving(&mut self, local: &mut Local) {
         let phase = local.phase();
-        if phase == Phase::Active || !local.store.is_open() || !local.standings.strays().is_empty() {
+        let has_handed_over =
+            || local.standings.strays().is_empty() && local.store.has_handed_on_all_records();
+        if phase == Phase::Active || !local.store.is_open() || !has_handed_over() {
             return;
         }
         if phase == Phase::Leaving {
@@ -262,20 +264,6 @@ impl Gossip {
 pub(crate) fn probe(local: &mut Local, node: NodeId) {
     if local.liveness.take_probe(node, local.now) {
         ping(local, node);
-    }
-}
-
-/// Pings every member, unless that was just done: a write cannot find W nodes any other way.
-pub(crate) fn call_out(local: &mut Local) {
-    if local.liveness.take_call_out(local.now) {
-        local.counters.call_outs += 1;
-        // Naming nobody as unreachable, or all of them would ping in their turn.
-        let ping =
-            GossipMessage::Ping(Greeting { unreachable: Vec::new(), ..greeting(local, local.now, None) });
-        let me = local.me;
-        for node in local.view.present().to_vec().into_iter().filter(|node| *node != me) {
-            local.ask(node, Traffic::Gossip, ping.clone());
-        }
     }
 }
 

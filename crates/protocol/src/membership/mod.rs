@@ -9,6 +9,6 @@ mod roll;
 mod view;
 
 pub(crate) use failure_detector::{FailureDetector, Wait};
-pub(crate) use gossip::{Gossip, call_out, probe, reconcile};
+pub(crate) use gossip::{Gossip, probe, reconcile};
 pub use roll::RollCall;
 pub(crate) use view::View;

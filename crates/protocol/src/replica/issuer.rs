@@ -1,131 +1,220 @@
 //! Issuing dots, and never the same one twice.
 //!
-//! The issuer's own row is its record of what it has issued. Where the row does not show a dot, because
-//! the write is still on its way or never came, the issuer remembers it here. And whenever it would have
-//! to forget one (it restarts, it hands the row over, this table is full) it takes a new actor instead.
+//! An owner's own row is its record of what it has issued. Dots that the row does not show, because their
+//! write is still on its way or never came, are **outstanding**, and the issuer remembers them here. So are
+//! all that a fallback issues, since its row is about to be handed off. Whenever an issuer would have to
+//! forget a dot (it restarts, it gives up a partition, this table is full) it takes a new actor instead.
 //! Actors are per partition, so that giving one up costs only that partition's rows a new lane.
+//!
+//! Dots that a coordinator returns unused would be a gap in the row for good. They go to the next write that
+//! needs the very same, and if none comes soon they are declared dead.
 
 #[cfg(test)]
 mod model;
 
 use std::borrow::Cow;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use cartwheel_causal::{Actor, Need, Row};
+use cartwheel_causal::{Actor, Need, Row, Span};
 use cartwheel_ring::{Key, NodeId, Partition};
 use smallvec::SmallVec;
 
-use crate::Map;
-use crate::message::Id;
+use crate::message::{Grant, Id};
+use crate::timing::retries::SPARE_LIFE;
+use crate::{Map, Time};
 
-/// When this many keys have dots that their rows do not show, their actors are given up.
-const MAX_LEASED_KEYS: usize = 16_384;
-/// Only this many of the latest leases can be repeated or returned.
-const MAX_LEASES: usize = 8192;
+/// When this many keys have outstanding dots, their actors are given up.
+const MAX_OUTSTANDING_KEYS: usize = 16_384;
+/// Beyond this many runs, only the last outstanding run of each lane is remembered. The rest serve only to
+/// tell which lines are busy.
+const MAX_OUTSTANDING_RUNS: usize = 256;
+/// Only this many of the latest allocations can be repeated or returned.
+const MAX_ALLOCATIONS: usize = 8192;
 
-#[cfg_attr(test, derive(Clone))]
-struct Unshown {
-    partition: Partition,
-    issued: Row,
-    /// Returned unused, and kept for the same line's next add so that they leave no gap.
-    spare: Row,
+/// One coordinator's request for dots.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Requester {
+    pub coordinator: NodeId,
+    pub id: Id,
 }
 
+/// What [`Issuer::issue`] comes to.
+pub(crate) struct Issued {
+    /// One for each need.
+    pub spans: SmallVec<[Span; 1]>,
+    /// Returned dots that no write will ever get, as dead. The caller is to merge them into its row.
+    pub void: Row,
+}
+
+/// What the issuer knows of a key that its row does not show.
+#[cfg_attr(test, derive(Clone, Hash))]
+struct Outstanding {
+    partition: Partition,
+    issued: Row,
+    /// Returned unused.
+    spares: BTreeMap<Need, Vec<Span>>,
+    /// When the oldest of those was returned.
+    spare_since: Time,
+}
+
+/// An allocation that was made for another node.
+#[cfg_attr(test, derive(Clone, Hash))]
+struct Granted {
+    partition: Partition,
+    key: Key,
+    grants: Vec<Grant>,
+    /// The dots that were issued for it, and are no earlier attempt's.
+    new: Vec<(Need, Span)>,
+}
+
+/// A node's source of new dots.
 #[derive(Default)]
 #[cfg_attr(test, derive(Clone))]
 pub(crate) struct Issuer {
     actors: Map<Partition, Actor>,
-    unshown: Map<Key, Unshown>,
-    leases: Map<(NodeId, Id), (Partition, Key, Row)>,
-    lease_order: VecDeque<(NodeId, Id)>,
+    outstanding: Map<Key, Outstanding>,
+    granted: Map<Requester, Granted>,
+    granted_order: VecDeque<Requester>,
 }
 
 impl Issuer {
-    /// Fresh dots for `needs`. `row` is this node's copy; `lease` names the request, if it may be
-    /// repeated or returned.
-    pub fn lease(
+    /// `row` is this node's copy.
+    pub fn issue(
         &mut self,
         partition: Partition,
         key: &Key,
         row: &Row,
-        needs: &[Need],
-        lease: Option<(NodeId, Id)>,
+        needs: &[&Need],
+        now: Time,
         rng: &mut fastrand::Rng,
-    ) -> Row {
-        if let Some((_, _, dots)) =
-            lease.and_then(|lease| self.leases.get(&lease)).filter(|(_, of, _)| of == key)
-        {
-            return dots.clone();
+    ) -> Issued {
+        if needs.is_empty() {
+            return Issued { spans: SmallVec::new(), void: Row::default() };
         }
-        let blank = || Unshown { partition, issued: Row::default(), spare: Row::default() };
-        let Unshown { issued, spare, .. } = self.unshown.entry(key.clone()).or_insert_with(blank);
-        let actor = self.actors.entry(partition).or_insert_with(|| Actor::from_random(rng.u64(..)));
+        let outstanding = self.outstanding.entry(key.clone()).or_insert_with(|| Outstanding::new(partition));
+        let mut spans: SmallVec<[Option<Span>; 1]> =
+            needs.iter().map(|need| outstanding.take_spare(need)).collect();
 
-        let (mut reused, mut wanted) = (Vec::new(), SmallVec::<[_; 4]>::new());
-        for Need { item, units } in needs {
-            let part = spare.lowest(item, (*units).into());
-            let left = units - part.quantity(item) as u32;
-            reused.extend((left < *units).then_some(part));
-            wanted.extend((left > 0).then_some((&item[..], left)));
-        }
-        let known = if issued.is_empty() { Cow::Borrowed(row) } else { Cow::Owned(row.merge(issued)) };
-        let mut dots = loop {
-            match known.next_dots(*actor, &wanted) {
-                Some(fresh) => break fresh,
+        // In order, so that a batch's adds to one line share a run.
+        let mut unmet: SmallVec<[usize; 1]> =
+            (0..needs.len()).filter(|place| spans[*place].is_none()).collect();
+        unmet.sort_by_key(|place| needs[*place]);
+        let unmet_needs: SmallVec<[&Need; 1]> = unmet.iter().map(|place| needs[*place]).collect();
+
+        let known = match outstanding.issued.is_empty() {
+            true => Cow::Borrowed(row),
+            false => Cow::Owned(row.merge(&outstanding.issued)),
+        };
+        let actor = self.actors.entry(partition).or_insert_with(|| Actor::from_random(rng.u64(..)));
+        let new_spans = loop {
+            match known.next_dots(*actor, &unmet_needs) {
+                Some(new_spans) => break new_spans,
                 None => *actor = Actor::from_random(rng.u64(..)),
             }
         };
-        *issued = issued.merge(&dots);
-        if !reused.is_empty() {
-            let reused = Row::merge_all(&mut reused);
-            (dots, *spare) = (dots.merge(&reused), spare.without(&reused));
+        let mut issued = SmallVec::<[Row; 2]>::from_iter([std::mem::take(&mut outstanding.issued)]);
+        for (place, span) in unmet.into_iter().zip(new_spans) {
+            spans[place] = Some(span);
+            issued.push(Row::live(&needs[place].field, span));
         }
-
-        if let Some(lease) = lease {
-            if self.lease_order.len() == MAX_LEASES {
-                self.lease_order.pop_front().and_then(|oldest| self.leases.remove(&oldest));
-            }
-            self.lease_order.push_back(lease);
-            self.leases.insert(lease, (partition, key.clone(), dots.clone()));
-        }
-        dots
+        let issued = Row::merge_all(&mut issued);
+        outstanding.issued = if issued.run_count() > MAX_OUTSTANDING_RUNS { issued.tips() } else { issued };
+        Issued { spans: spans.into_iter().flatten().collect(), void: outstanding.void_stale_spares(now) }
     }
 
-    /// Takes back a lease that its coordinator will never use. Only the first return counts.
-    pub fn take_back(&mut self, coordinator: NodeId, id: Id) -> bool {
-        let Some((partition, key, dots)) = self.leases.remove(&(coordinator, id)) else { return false };
-        let blank = || Unshown { partition, issued: Row::default(), spare: Row::default() };
-        let spare = &mut self.unshown.entry(key).or_insert_with(blank).spare;
-        *spare = spare.merge(&dots);
+    /// Keeps an allocation for a while, in case its reply is lost or its dots are not wanted.
+    pub fn remember(
+        &mut self,
+        requester: Requester,
+        partition: Partition,
+        key: &Key,
+        grants: Vec<Grant>,
+        new: Vec<(Need, Span)>,
+    ) {
+        if self.granted_order.len() == MAX_ALLOCATIONS {
+            self.granted_order.pop_front().and_then(|oldest| self.granted.remove(&oldest));
+        }
+        self.granted_order.push_back(requester);
+        self.granted.insert(requester, Granted { partition, key: key.clone(), grants, new });
+    }
+
+    /// What this same request was given before.
+    pub fn repeat(&self, requester: Requester, key: &Key) -> Option<Vec<Grant>> {
+        self.granted
+            .get(&requester)
+            .filter(|granted| granted.key == *key)
+            .map(|granted| granted.grants.clone())
+    }
+
+    /// Takes back an allocation that its coordinator will never use. Only the first return counts.
+    pub fn take_back(&mut self, requester: Requester, now: Time) -> bool {
+        let Some(granted) = self.granted.remove(&requester) else { return false };
+        let outstanding =
+            self.outstanding.entry(granted.key).or_insert_with(|| Outstanding::new(granted.partition));
+        if outstanding.spares.is_empty() {
+            outstanding.spare_since = now;
+        }
+        for (need, span) in granted.new {
+            outstanding.spares.entry(need).or_default().push(span);
+        }
         true
     }
 
-    /// This node's copy of a key has become `row`.
-    pub fn is_shown(&mut self, key: &Key, row: &Row) {
-        if let Some(unshown) = self.unshown.get_mut(key) {
-            unshown.issued = unshown.issued.past_tips_of(row);
-            if unshown.issued.is_empty() && unshown.spare.is_empty() {
-                self.unshown.remove(key);
+    /// This node's copy of a key that it owns has become `row`.
+    pub fn forget_shown(&mut self, key: &Key, row: &Row) {
+        if let Some(outstanding) = self.outstanding.get_mut(key) {
+            outstanding.issued = outstanding.issued.past_tips_of(row);
+            if outstanding.issued.is_empty() && outstanding.spares.is_empty() {
+                self.outstanding.remove(key);
             }
         }
     }
 
     /// This node has dropped `row`. Says whether that cost an actor.
-    pub fn released(&mut self, partition: Partition, row: &Row) -> bool {
-        let is_forgotten = self.actors.get(&partition).is_some_and(|actor| row.mentions(*actor));
-        is_forgotten && self.actors.remove(&partition).is_some()
+    pub fn released(&mut self, partition: Partition, key: &Key, row: &Row) -> bool {
+        let Some(actor) = self.actors.get(&partition) else { return false };
+        let mut forgotten = row.issued_by(*actor);
+        if let Some(outstanding) = self.outstanding.get(key) {
+            forgotten = forgotten.past_tips_of(&outstanding.issued);
+        }
+        !forgotten.is_empty() && self.actors.remove(&partition).is_some()
     }
 
     /// Empties the table if it is full, and returns how many actors that cost.
     pub fn make_room(&mut self) -> u64 {
-        if self.unshown.len() < MAX_LEASED_KEYS { 0 } else { self.forget_leases() }
+        if self.outstanding.len() < MAX_OUTSTANDING_KEYS { 0 } else { self.forget_outstanding() }
     }
 
-    fn forget_leases(&mut self) -> u64 {
-        self.unshown.drain().filter_map(|(_, unshown)| self.actors.remove(&unshown.partition)).count() as u64
+    fn forget_outstanding(&mut self) -> u64 {
+        self.outstanding
+            .drain()
+            .filter_map(|(_, outstanding)| self.actors.remove(&outstanding.partition))
+            .count() as u64
     }
 
-    pub fn leased_keys(&self) -> usize {
-        self.unshown.len()
+    pub fn outstanding_keys(&self) -> usize {
+        self.outstanding.len()
+    }
+}
+
+impl Outstanding {
+    fn new(partition: Partition) -> Self {
+        Self { partition, issued: Row::default(), spares: BTreeMap::new(), spare_since: Time::default() }
+    }
+
+    fn take_spare(&mut self, need: &Need) -> Option<Span> {
+        let spans = self.spares.get_mut(need)?;
+        let span = spans.pop();
+        if spans.is_empty() {
+            self.spares.remove(need);
+        }
+        span
+    }
+
+    fn void_stale_spares(&mut self, now: Time) -> Row {
+        if self.spares.is_empty() || now - self.spare_since < SPARE_LIFE {
+            return Row::default();
+        }
+        Row::killing(std::mem::take(&mut self.spares).into_values().flatten())
     }
 }

@@ -1,26 +1,29 @@
-//! What a node does for coordinators: it reads, leases, records claims and stores.
+//! What a node does for coordinators: it reads, issues dots and stores.
 
+mod allocate;
 mod change_times;
-mod claims;
 mod issuer;
 mod large_pages;
 mod standing;
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use cartwheel_causal::{Dot, Need, Row};
+use cartwheel_causal::Dot;
 use cartwheel_ring::{Key, Partition};
 
 pub(crate) use self::change_times::{Age, ChangeTimes};
-pub(crate) use self::claims::{Claim, ReceiptId};
 pub(crate) use self::issuer::Issuer;
+use self::issuer::Requester;
 use self::large_pages::LargePages;
 pub(crate) use self::standing::{Fitness, Standing, Standings, Tenure};
+use crate::idempotency::RecordReport;
 use crate::local::{Local, ReplyTo};
-use crate::message::{Acknowledgement, Decline, Id, ReplicaRequest, ReplicaResponse, Size, Stamp};
-use crate::store::{Digest, PageStart, Parcel, StoreUnavailable};
+use crate::message::{
+    Acknowledgement, Decline, Id, ReplicaRequest, ReplicaResponse, Size, Stamp, StoreRequest,
+};
+use crate::store::{Digest, Origin, PageStart, StoreUnavailable};
 use crate::time::millis;
+use crate::timing::retries::LONG_MEMORY;
 use crate::{Map, Time, Traffic};
 
 /// A copy with more gaps than writes in flight explain is missing a share of a hot key's writes, as a
@@ -57,15 +60,10 @@ impl Replica {
                 self.large_pages.missed(from.node, id, copy);
                 Ok(())
             }
-            ReplicaRequest::Lease { id, ref key, ref needs, receipt, with_dead } => {
-                lease(local, from, id, key, needs, receipt, with_dead)
+            ReplicaRequest::Allocate { id, ref key, ref writes, with_dead } => {
+                allocate::allocate(local, from, id, key, writes, with_dead)
             }
-            ReplicaRequest::Claim { id, ref key, receipt, ref claim } => {
-                claims::record(local, from, id, key, receipt, claim.clone())
-            }
-            ReplicaRequest::Store { id, stamp, ref delta, report } => {
-                self.store(local, from.by_datagram(), id, stamp, delta, report)
-            }
+            ReplicaRequest::Store(ref request) => self.store(local, from.by_datagram(), request),
             ReplicaRequest::Confirm { id, stamp, partition } => {
                 confirm(local, from, id, stamp, partition);
                 Ok(())
@@ -74,8 +72,14 @@ impl Replica {
                 answer_probe(local, from.by_datagram(), stamp);
                 Ok(())
             }
-            ReplicaRequest::Return { lease } => {
-                local.counters.leases_returned += u64::from(local.issuer.take_back(from.node, lease));
+            ReplicaRequest::RecordsSafe { write } => {
+                local.store.strike_off(Origin { coordinator: from.node, write });
+                Ok(())
+            }
+            ReplicaRequest::Return { allocation } => {
+                let requester = Requester { coordinator: from.node, id: allocation };
+                local.counters.allocations_returned +=
+                    u64::from(local.issuer.take_back(requester, local.now));
                 Ok(())
             }
             ReplicaRequest::Mend(ref parcel) => {
@@ -95,24 +99,25 @@ impl Replica {
     pub fn beat(&mut self, local: &mut Local) {
         self.large_pages.forget_old(local.now);
         self.backfilled.retain(|_, asked| local.now - *asked < BACKFILL_INTERVAL);
-        local.store.expire_receipts(local.now);
+        local.store.expire_records(local.now);
     }
 
     fn store(
         &mut self,
         local: &mut Local,
         from: ReplyTo,
-        id: Id,
-        stamp: Stamp,
-        delta: &Parcel,
-        report: Option<Digest>,
+        request: &StoreRequest,
     ) -> Result<(), StoreUnavailable> {
-        let Some(row) = delta.open() else {
+        let StoreRequest { id, stamp, ref delta, report, ref records, ref twins } = *request;
+        let Some(row) = delta.open().filter(|_| records.iter().all(|record| record.key == delta.key)) else {
             send_decline(local, from, id, Decline::Malformed);
             return Ok(());
         };
         if !local.can_write() || (stamp.size == Size::Large && !local.store.has_room_for_bulk()) {
             return Err(StoreUnavailable);
+        }
+        if !records.is_empty() {
+            return store_records_first(local, from, request);
         }
         let merged = local.keep(delta, &row)?;
         let (key, partition) = (&delta.key, local.partition_of(&delta.key));
@@ -120,9 +125,11 @@ impl Replica {
 
         let acknowledgement = acknowledge(local, stamp, partition);
         let is_news = report.is_some_and(|known| known != local.store.digest_of(key, &merged.encoded));
+        let has_long_memory = local.now - local.last_caught_up >= LONG_MEMORY;
+        let records = twins.clone().map(|twins| RecordReport { has_long_memory, twins });
         local.reply_when_durable(
             from,
-            ReplicaResponse::Stored { id, acknowledgement, row: is_news.then_some(merged.encoded) },
+            ReplicaResponse::Stored { id, acknowledgement, row: is_news.then_some(merged.encoded), records },
         );
         if merged.row.run_count() > MAX_GAPS && merged.row.gaps() > MAX_GAPS {
             self.backfill(local, key);
@@ -142,6 +149,23 @@ impl Replica {
             }
         }
     }
+}
+
+/// Keeps a write's idempotency records, and takes on seeing them to the owners. Its delta follows once they
+/// are on disk: `idempotency.rs` says why.
+fn store_records_first(
+    local: &mut Local,
+    from: ReplyTo,
+    request: &StoreRequest,
+) -> Result<(), StoreUnavailable> {
+    let partition = local.partition_of(&request.delta.key);
+    let twins = local.keep_records(partition, &request.records)?;
+    let origin = Origin { coordinator: from.node, write: request.id };
+    local.store.log_undelivered(partition, &request.records, Some(origin), local.now);
+    let rest =
+        StoreRequest { delta: request.delta.clone(), records: Vec::new(), twins: Some(twins), ..*request };
+    local.resume_when_durable(from, ReplicaRequest::Store(rest), request.delta.bytes());
+    Ok(())
 }
 
 /// Why the node cannot write just now.
@@ -188,7 +212,7 @@ pub(crate) fn decline(local: &mut Local, from: ReplyTo, request: &ReplicaRequest
 /// Tells a coordinator not to count on a prompt answer. The answer may still follow.
 pub(crate) fn tell_to_go_on(local: &mut Local, from: ReplyTo, request: &ReplicaRequest) {
     // A node asks itself for dots as the last resort, and would ask again at once.
-    let is_own_allocation = from.node == local.me && matches!(request, ReplicaRequest::Lease { .. });
+    let is_own_allocation = from.node == local.me && matches!(request, ReplicaRequest::Allocate { .. });
     if let Some(id) = request.id().filter(|_| !is_own_allocation) {
         local.answer(from.by_datagram(), ReplicaResponse::Declined { id, reason: Decline::BufferFull });
     }
@@ -221,34 +245,4 @@ fn read(
     let age = Age::of(local.real_now - local.change_times.of(key));
     let owners = local.owners_of(key).digest();
     Ok(ReplicaResponse::Found { id, owners, fitness, age, page })
-}
-
-fn lease(
-    local: &mut Local,
-    from: ReplyTo,
-    id: Id,
-    key: &Key,
-    needs: &[Need],
-    receipt: Option<(ReceiptId, Digest)>,
-    with_dead: bool,
-) -> Result<(), StoreUnavailable> {
-    // With no disk a node issues only for itself, as the last resort. It lost its actors with the disk,
-    // so it remembers every dot of the present ones.
-    let is_own = from.node == local.me;
-    let row = if is_own && !local.store.is_open() { Arc::default() } else { local.store.row(key)? };
-    let dots = match claims::earlier_dots(local, receipt)? {
-        Some(dots) => {
-            local.counters.retries_recognised += 1;
-            dots
-        }
-        None => {
-            local.counters.leases += u64::from(!is_own);
-            let (partition, lease) = (local.partition_of(key), (!is_own).then_some((from.node, id)));
-            local.counters.actors_retired += local.issuer.make_room();
-            local.issuer.lease(partition, key, &row, needs, lease, &mut local.rng)
-        }
-    };
-    let dead = if with_dead { row.dead() } else { Row::default() };
-    local.answer(from, ReplicaResponse::Leased { id, dots, dead });
-    Ok(())
 }

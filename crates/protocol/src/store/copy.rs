@@ -13,7 +13,7 @@ use super::layout;
 pub struct StoredCopy {
     /// Empty if the key is unknown. It has not seen any version whose value the disk has lost.
     pub row: Row,
-    /// An object's live versions, in order.
+    /// An object's live versions, in order. Twins are one version.
     pub values: Vec<Bytes>,
 }
 
@@ -27,7 +27,14 @@ impl StoredCopy {
         }
         let row = with_values(&row, partition, key, |from, until, visit| disk.scan(from, until, visit))?;
         let value = |dot| disk.get(&layout::value(partition, key, dot)).transpose();
-        Ok(Self { values: row.live_dots(Dot::FIRST).filter_map(value).collect::<Result<_, _>>()?, row })
+        Ok(Self {
+            values: row
+                .without_duplicates()
+                .live_dots(Dot::FIRST)
+                .filter_map(value)
+                .collect::<Result<_, _>>()?,
+            row,
+        })
     }
 }
 
@@ -49,5 +56,6 @@ pub(super) fn with_values<E>(
         }
         ControlFlow::Continue(())
     })?;
-    Ok(row.without(&row.without(&present)).merge(&row.dead()))
+    let with_nothing_live = row.page(Dot::FIRST, Some(Dot::FIRST));
+    Ok(row.without(&row.without(&present)).merge(&with_nothing_live))
 }

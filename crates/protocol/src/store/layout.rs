@@ -3,33 +3,42 @@
 //! ```text
 //! 'a'                                          1, until the leaves that an audit grew are all stored
 //! 'f'                                          1, once the cluster is known to be founded
-//! 'g'                                          the current generation of receipts (u32)
-//! 'i' generation:4 receipt:16                  the claims made under one idempotency key
+//! 'g'                                          the disk's age in steps (u32), which tells the generation
+//! 'h' partition:2                              in what role this node has held idempotency records there
+//! 'i' generation:4 partition:2 id:16           the records under one idempotency key
 //! 'l' partition:2 leaf:1                       a Merkle leaf: digest:8 rows:4
 //! 'm' node:8                                   a member record
+//! 'n'                                          the sequence number of the next 'u' (u64)
 //! 'r' partition:2 position:4 space:1 name      a row
 //! 't' partition:2                              this node's tenure of the partition
+//! 'u' partition:2 sequence:8                   idempotency records that are yet to be delivered
 //! 'v' partition:2 length:2 space:1 name dot:16 the value of one object version
 //! ```
 //!
 //! Rows sort by position, so the rows under any branch of a tree are one scan.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use cartwheel_causal::Dot;
 use cartwheel_ring::{Key, Layout, NodeId, Partition};
 
-use crate::replica::ReceiptId;
+use super::Sequence;
+use crate::idempotency::IdempotencyId;
 
 pub const AUDITING: &[u8] = b"a";
 pub const FOUNDED: &[u8] = b"f";
-pub const GENERATION: &[u8] = b"g";
+pub const AGE: &[u8] = b"g";
 /// No entry has this key. Deleting it exercises the disk.
 pub const NOTHING: &[u8] = b"-";
-pub const RECEIPTS: u8 = b'i';
+pub const HOLDINGS: u8 = b'h';
+pub const RECORDS: u8 = b'i';
 pub const LEAVES: u8 = b'l';
 pub const MEMBERS: u8 = b'm';
+pub const NEXT_SEQUENCE: &[u8] = b"n";
 pub const ROWS: u8 = b'r';
 pub const TENURES: u8 = b't';
+pub const UNDELIVERED: u8 = b'u';
 pub const VALUES: u8 = b'v';
 
 fn join(tag: u8, parts: &[&[u8]]) -> Bytes {
@@ -79,10 +88,23 @@ pub fn member(id: NodeId) -> Bytes {
     join(MEMBERS, &[&id.0.to_be_bytes()])
 }
 
-pub fn receipt(generation: u32, id: ReceiptId) -> Bytes {
-    join(RECEIPTS, &[&generation.to_be_bytes(), &id.0])
+pub fn record(generation: u32, partition: Partition, id: IdempotencyId) -> Bytes {
+    join(RECORDS, &[&generation.to_be_bytes(), &partition.0.to_be_bytes(), &id.0])
 }
 
-pub fn receipts_from(generation: u32) -> Bytes {
-    join(RECEIPTS, &[&generation.to_be_bytes()])
+pub fn records_of(generation: u32, partition: Partition) -> Range<Bytes> {
+    let before = |partition: u16| join(RECORDS, &[&generation.to_be_bytes(), &partition.to_be_bytes()]);
+    before(partition.0)..before(partition.0 + 1)
+}
+
+pub fn records_from(generation: u32) -> Bytes {
+    join(RECORDS, &[&generation.to_be_bytes()])
+}
+
+pub fn holding(partition: Partition) -> Bytes {
+    join(HOLDINGS, &[&partition.0.to_be_bytes()])
+}
+
+pub fn undelivered(partition: Partition, sequence: Sequence) -> Bytes {
+    join(UNDELIVERED, &[&partition.0.to_be_bytes(), &sequence.0.to_be_bytes()])
 }

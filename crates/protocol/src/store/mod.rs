@@ -11,13 +11,14 @@ mod cache;
 mod cold;
 mod copy;
 mod decoded;
+mod idempotency;
 mod layout;
 mod parcel;
-mod receipts;
 mod recovery;
 mod staging;
 mod survey;
 mod tree;
+mod undelivered;
 
 use std::sync::Arc;
 
@@ -34,12 +35,14 @@ pub use self::recovery::{Recovered, Recovery};
 pub(crate) use self::staging::StoreUnavailable;
 pub(crate) use self::survey::{Description, Entry};
 pub(crate) use self::tree::{Digest, HashRange, Lens, Position, Print};
+pub(crate) use self::undelivered::{Origin, Sequence};
 use self::{
     cache::{Cache, Cached},
     decoded::Decoded,
-    receipts::Generations,
+    idempotency::DiskAge,
     staging::WriteBuffer,
     tree::MerkleTrees,
+    undelivered::Undelivered,
 };
 use crate::Time;
 use crate::replica::Tenure;
@@ -53,7 +56,8 @@ pub(crate) struct Store {
     cache: Cache,
     decoded: Decoded,
     trees: MerkleTrees,
-    generations: Generations,
+    age: DiskAge,
+    undelivered: Undelivered,
     /// Damage was met, and may be of a kind that the disk's own checksums do not see.
     needs_audit: bool,
     rows_scanned: u64,
@@ -78,7 +82,8 @@ impl Store {
             cache: Cache::new(cache_bytes),
             decoded: Decoded::default(),
             trees: MerkleTrees::new(layout.partitions),
-            generations: Generations::default(),
+            age: DiskAge::default(),
+            undelivered: Undelivered::default(),
             needs_audit: false,
             rows_scanned: 0,
             cold_reads: 0,
@@ -91,6 +96,7 @@ impl Store {
     pub fn close(&mut self) -> bool {
         self.cache.clear();
         self.unstored_trees = 0;
+        self.undelivered = Undelivered::default();
         self.trees = MerkleTrees::new(self.layout.partitions);
         self.staging.close()
     }

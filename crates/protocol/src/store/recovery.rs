@@ -66,7 +66,8 @@ impl Store {
     fn open(&mut self, disk: Box<dyn Disk>, is_salvaged: bool) -> Result<Stored, StoreUnavailable> {
         self.staging.open(disk);
         let is_salvaged = is_salvaged || self.staging.get(layout::AUDITING)?.is_some();
-        self.restore_generations()?;
+        self.restore_age()?;
+        self.restore_undelivered()?;
 
         let mut members = Members::default();
         self.staging.scan_all(layout::MEMBERS, |_, record| {

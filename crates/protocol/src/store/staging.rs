@@ -208,6 +208,10 @@ impl WriteBuffer {
         }
     }
 
+    pub fn is_durable(&self, batch: u64) -> bool {
+        batch + u64::from(self.in_flight.is_some()) < self.number
+    }
+
     pub fn unsynced_bytes(&self) -> usize {
         self.filling.bytes + self.in_flight.as_ref().map_or(0, |changes| changes.bytes)
     }

@@ -112,13 +112,19 @@ impl Cluster {
         let mut hosts = write.listed.clone();
         for (_, fault) in self.history.faults.iter().enumerate().filter(counts) {
             match &fault.kind {
-                FaultKind::Down(node) | FaultKind::Paused(node) if *node == coordinator => hosts.clear(),
+                FaultKind::Down(node) | FaultKind::Paused(node) | FaultKind::Slow(node)
+                    if *node == coordinator =>
+                {
+                    hosts.clear()
+                }
                 FaultKind::Down(node)
                 | FaultKind::Paused(node)
+                | FaultKind::Slow(node)
+                | FaultKind::SlowDisk(node)
                 | FaultKind::DiskFailing(node)
                 | FaultKind::DiskLost { node, .. }
                 | FaultKind::Leaving(node) => hosts.retain(|host| self.name(*host) != node),
-                FaultKind::Cut { from, to } => {
+                FaultKind::Cut { from, to } | FaultKind::SlowLink { from, to } => {
                     for (_, far) in
                         [(from, to), (to, from)].into_iter().filter(|(near, _)| near.contains(&coordinator))
                     {

@@ -1,9 +1,9 @@
 //! The clients' side: requests go in as the history describes them, and answers are written there.
 //!
-//! Contexts and tokens are sealed and opened on the way, as a front door would.
+//! Contexts and tokens are signed and verified on the way, as a front door would.
 
 use bytes::Bytes;
-use cartwheel_causal::{self as causal, Dot, Item, Purpose, Row, Sealer};
+use cartwheel_causal::{self as causal, Context, Dot, Field, Row, Signer, Timestamp};
 use cartwheel_checker::{self as history, Change, Contents, Operation, OperationId, Outcome};
 use cartwheel_protocol::{Edit, Found, Read, Refusal, Reply, Request, Ticket, Time, Write};
 use cartwheel_ring::{Key, Space};
@@ -13,7 +13,7 @@ use super::{Cluster, Event, Host};
 use crate::ledger::Asked;
 use crate::seconds;
 
-const SEALER_SECRET: [u8; 32] = [7; 32];
+const SIGNING_SECRET: [u8; 32] = [7; 32];
 
 #[derive(Default)]
 pub(super) struct Clients {
@@ -126,15 +126,16 @@ impl Cluster {
     /// None if a context or token is not this key's.
     fn open(&self, key: &Key, request: &history::Request) -> Option<Request> {
         let call = |id: OperationId| &self.clients.calls[id as usize];
-        let open = |purpose, sealed: &Option<String>| {
-            let sealed = sealed.as_ref().expect("the earlier operation returned one");
-            Sealer::new(SEALER_SECRET).open(purpose, key.as_bytes(), sealed.as_bytes()).ok()
+        let signer = Signer::new(SIGNING_SECRET);
+        let signed = |answer: &Option<String>| {
+            answer.clone().expect("the earlier operation returned one").into_bytes()
         };
         Some(match request {
             history::Request::Read(read) => {
                 let mut after = Row::default();
                 for id in &read.after {
-                    after = after.merge(&open(Purpose::Token, &call(*id).token)?);
+                    after =
+                        after.merge(&signer.verify_token(key.as_bytes(), &signed(&call(*id).token)).ok()?);
                 }
                 let page = read.page.and_then(|id| call(id).next_page).unwrap_or(Dot::FIRST);
                 Request::Read(Read {
@@ -148,13 +149,14 @@ impl Cluster {
             }
             history::Request::Write(write) => Request::Write(Write {
                 context: match write.context {
-                    Some(id) => Some(open(Purpose::Context, &call(id).context)?),
+                    Some(id) => Some(signer.verify_context(key.as_bytes(), &signed(&call(id).context)).ok()?),
                     None => None,
                 },
                 w: Some(write.w.into()),
                 // As `HINCRBY` asks.
                 report: matches!(write.changes[..], [Change::Add(..)]),
                 idempotency_key: write.idempotency_key.map(|key| key.to_string().into()),
+                timestamp: Timestamp(self.now.as_micros() / 1000),
                 ..Write::of(key.clone(), edit(&write.changes))
             }),
         })
@@ -165,19 +167,18 @@ impl Cluster {
         self.discharge(id, Some(&reply));
         let call = &mut self.clients.calls[id as usize];
         let (_, asked) = call.under_way.take().expect("a request was answered twice");
-        let seal =
-            |purpose, row: &[u8]| Sealer::new(SEALER_SECRET).seal(purpose, asked.key().as_bytes(), row);
+        let (signer, key) = (Signer::new(SIGNING_SECRET), asked.key().as_bytes());
         let outcome = match &reply {
             Reply::Found(found) => {
-                (call.context, call.next_page) = (Some(seal(Purpose::Context, &found.row)), found.next);
+                (call.context, call.next_page) =
+                    (Some(signer.sign_context(key, &Context::of(&found.decoded))), found.next);
                 call.changed_at = self.machines[host].clock.reaches(found.changed_at);
                 let contents = contents(asked.key(), found);
                 Outcome::Shown { contents, degraded: found.degraded, more: found.next.is_some() }
             }
             Reply::Saved(saved) => {
-                call.context =
-                    saved.context.as_ref().map(|context| seal(Purpose::Context, &context.encode()));
-                call.token = Some(seal(Purpose::Token, &saved.token.encode()));
+                call.context = saved.context.as_ref().map(|context| signer.sign_context(key, context));
+                call.token = Some(signer.sign_token(key, &saved.token));
                 Outcome::Saved { degraded: saved.degraded }
             }
             Reply::Refused(Refusal::IdempotencyKeyReused) => Outcome::Rejected,
@@ -207,15 +208,15 @@ impl Cluster {
 }
 
 fn edit(changes: &[Change]) -> Edit {
-    let item = |name: &String| Item::from_slice(name.as_bytes());
+    let item = |name: &String| Field::from_slice(name.as_bytes());
     let mut cart = Vec::new();
     for change in changes {
         cart.push(match change {
             Change::Put(name) => return Edit::Put(value_of(name)),
             Change::Delete => return Edit::Delete,
-            Change::Add(name, units) => causal::Change::Add { item: item(name), quantity: *units as u32 },
-            Change::Set(name, units) => causal::Change::Set { item: item(name), quantity: *units as u32 },
-            Change::Remove(name) => causal::Change::Remove { item: item(name) },
+            Change::Add(name, units) => causal::Change::Add { field: item(name), quantity: *units as u32 },
+            Change::Set(name, units @ 1..) => causal::Change::assigning_number(item(name), *units as i64),
+            Change::Set(name, 0) | Change::Remove(name) => causal::Change::Remove { field: item(name) },
             Change::Clear => causal::Change::Clear,
         });
     }
@@ -239,7 +240,7 @@ pub(super) fn name_of(value: &[u8]) -> String {
 }
 
 pub(super) fn lines(row: &Row) -> Contents {
-    row.lines().map(|(item, units)| (name_of(item), units)).collect()
+    row.items().map(|(item, units)| (name_of(item), units)).collect()
 }
 
 fn contents(key: &Key, found: &Found) -> Contents {

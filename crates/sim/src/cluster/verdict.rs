@@ -110,7 +110,9 @@ impl Cluster {
                 return Err(format!("{name} has its own member list"));
             }
             let status = Status { members: Vec::new(), ..node.status() };
-            if !self.standing(host).is_staying() || !status.settled || self.machines[host].disk.is_writing() {
+            let is_settled =
+                status.settled && status.unconfirmed_records + status.undelivered_partitions == 0;
+            if !self.standing(host).is_staying() || !is_settled || self.machines[host].disk.is_writing() {
                 return Err(format!("{name} is {:?}, with {status:?}", self.standing(host)));
             }
         }

@@ -53,6 +53,10 @@ pub fn run(seed: u64, trace: bool) -> Run {
     let is_founded = rng.u8(..16) > 0;
     if is_founded {
         cluster.settle();
+        // Until its owners have long memories, a majority of them is not enough for an idempotency record.
+        if rng.u8(..48) == 0 {
+            cluster.run_for(seconds(181));
+        }
     }
     if rng.bool() {
         cluster.set_weather(Weather {
@@ -68,6 +72,11 @@ pub fn run(seed: u64, trace: bool) -> Run {
     world.plan_faults(length);
     world.plan_shopping(length);
     world.run_until(world.cluster.now() + length);
+    if world.rng.u8(..8) == 0 {
+        world.cluster.heal();
+        world.cluster.settle();
+        world.retry_after_settling();
+    }
 
     let mut cluster = world.cluster;
     let coverage = if std::env::var_os("P5").is_some() { cluster.finish_slowly() } else { cluster.finish() };

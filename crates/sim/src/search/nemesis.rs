@@ -59,7 +59,7 @@ pub struct Nemesis {
 
 impl Nemesis {
     pub fn new(rng: &mut Rng, is_founded: bool) -> Self {
-        // The most that an idempotency key is promised to survive.
+        // One fault alone, in the middle of a write.
         if rng.u8(..10) == 0 {
             return Self {
                 allowed: vec![World::crash, World::pause],

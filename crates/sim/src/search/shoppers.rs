@@ -1,5 +1,6 @@
 //! Shoppers who crowd onto a few keys, use old contexts, lose patience and retry.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cartwheel_checker::{Change, OperationId, Outcome, Read, Request, Write};
@@ -18,6 +19,8 @@ pub struct Shoppers {
     shelves: Vec<Shelf>,
     /// For each operation, its shelf and how many attempts at it came before.
     operations: Vec<(usize, usize)>,
+    /// Reads whose context will remove what a keyed write made, and those removals. The write is then sent again.
+    undoing: BTreeMap<OperationId, Write>,
     names: u64,
     has_large_values: bool,
     /// During a rush, the one node that everybody goes through.
@@ -47,7 +50,8 @@ impl Shoppers {
             1..32 => 40,
             _ => rng.usize(1..=BUSY_KEYS),
         });
-        Self { shelves, operations: Vec::new(), names: 0, has_large_values: rng.u8(..64) == 0, rushed: None }
+        let (operations, undoing) = Default::default();
+        Self { shelves, operations, undoing, names: 0, has_large_values: rng.u8(..64) == 0, rushed: None }
     }
 
     pub fn has_large_values(&self) -> bool {
@@ -196,8 +200,21 @@ impl World {
     fn send(&mut self, shelf: usize, attempts: usize, request: Request) {
         let key = self.shoppers.shelves[shelf].key.clone();
         let rushed = self.shoppers.rushed.filter(|host| self.cluster.node(*host).is_some());
-        let Some(host) = rushed.or_else(|| self.any_coordinator(&key)) else { return };
+        if let Some(host) = rushed.or_else(|| self.any_coordinator(&key)) {
+            self.send_through(host, shelf, attempts, request);
+        }
+    }
+
+    fn send_through(&mut self, host: Host, shelf: usize, attempts: usize, request: Request) -> OperationId {
+        let key = self.shoppers.shelves[shelf].key.clone();
         let is_write = matches!(request, Request::Write(_));
+        // A double click, or a proxy that hedges: the attempts race.
+        if let Request::Write(write @ Write { idempotency_key: Some(_), .. }) = &request
+            && attempts == 0
+            && self.rng.u8(..12) == 0
+        {
+            self.retry_within(millis(60), shelf, ATTEMPTS - 1, write.clone());
+        }
         self.shoppers.operations.push((shelf, attempts));
         let id = self.cluster.submit(host, &key, request);
         if self.rng.u8(..6) == 0 {
@@ -206,10 +223,50 @@ impl World {
         if is_write {
             self.ambush(host, &key);
         }
+        id
+    }
+
+    fn retry_within(&mut self, most: Duration, shelf: usize, attempts: usize, write: Write) {
+        self.within(most, move |world| world.send(shelf, attempts, Request::Write(write)));
+    }
+
+    /// Goes on with reading, removing and retrying a keyed write, after the operation `last`. The first two go
+    /// through the node that saved the write, and so stay on its side of a split.
+    fn undo(&mut self, last: OperationId, shelf: usize, write: Write) {
+        let operation = self.cluster.operation(last);
+        let host = self.cluster.hosts().find(|host| self.cluster.name(*host) == operation.coordinator);
+        let is_cart = self.shoppers.shelves[shelf].key.space() == Space::Cart;
+        let next = match (&operation.request, &operation.outcome) {
+            (Request::Write(saved), _) if saved.idempotency_key.is_some() => self.any_read(shelf),
+            (Request::Read(_), Outcome::Shown { .. }) => {
+                let changes = vec![if is_cart { Change::Clear } else { Change::Delete }];
+                Request::Write(Write { w: write.w, context: Some(last), idempotency_key: None, changes })
+            }
+            _ => return self.retry_within(seconds(2), shelf, ATTEMPTS - 1, write),
+        };
+        let id = self.send_through(host.expect("a host coordinated it"), shelf, 0, next);
+        self.shoppers.undoing.insert(id, write);
+    }
+
+    /// Sends some keyed writes again, once all that they left has been handed on and tidied away.
+    pub(super) fn retry_after_settling(&mut self) {
+        for _ in 0..20 {
+            let Some(id) = self.rng.choice(0..self.shoppers.operations.len()) else { return };
+            let request = self.cluster.operation(id as OperationId).request.clone();
+            let key = self.shoppers.shelves[self.shoppers.operations[id].0].key.clone();
+            if matches!(request, Request::Write(Write { idempotency_key: Some(_), .. }))
+                && let Some(host) = self.any_coordinator(&key)
+            {
+                self.cluster.submit(host, &key, request);
+            }
+        }
     }
 
     pub(super) fn react(&mut self, id: OperationId) {
         let (shelf, attempts) = self.shoppers.operations[id as usize];
+        if let Some(write) = self.shoppers.undoing.remove(&id) {
+            self.undo(id, shelf, write);
+        }
         let operation = self.cluster.operation(id);
         let Shelf { contexts, tokens, .. } = &mut self.shoppers.shelves[shelf];
         match (operation.request.clone(), &operation.outcome) {
@@ -222,6 +279,7 @@ impl World {
             (Request::Read(_), _) => {}
             (Request::Write(write), outcome) => {
                 let is_saved = matches!(outcome, Outcome::Saved { .. });
+                let is_degraded = *outcome == Outcome::Saved { degraded: true };
                 if is_saved {
                     tokens.push(id);
                     contexts.extend(write.context.map(|_| id));
@@ -232,11 +290,12 @@ impl World {
                     self.send(shelf, 0, read);
                 }
                 // The answer to a saved write can be lost on its way too.
-                let retries = !is_saved || self.rng.u8(..8) == 0;
+                let retries = !is_saved || self.rng.u8(..if is_degraded { 2 } else { 6 }) == 0;
                 if retries && write.idempotency_key.is_some() && attempts + 1 < ATTEMPTS {
-                    self.within(seconds(4), move |world| {
-                        world.send(shelf, attempts + 1, Request::Write(write))
-                    });
+                    match is_saved && self.rng.u8(..3) == 0 {
+                        true => self.undo(id, shelf, write),
+                        false => self.retry_within(seconds(4), shelf, attempts + 1, write),
+                    }
                 }
             }
         }

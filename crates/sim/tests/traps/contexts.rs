@@ -22,8 +22,8 @@ fn a_remove_beside_an_add_takes_only_the_units_it_saw() {
 }
 
 #[test]
-fn two_devices_that_lower_alike_agree_and_two_that_raise_both_count() {
-    for (quantity, result) in [(2, "2 mug"), (4, "5 mug")] {
+fn two_devices_that_set_alike_agree() {
+    for (quantity, result) in [(2, "2 mug"), (4, "4 mug")] {
         let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
         cluster.save(a, &key, add("mug", 3));
         let seen = [a, b].map(|device| cluster.read(device, &key));
@@ -63,6 +63,37 @@ fn a_set_stands_alone_on_a_replica_that_missed_the_add() {
     let alone = cluster.read_with(c, &key, Read { r: 1, ..Read::default() });
     assert_eq!(cluster.says(alone), "2 mug");
     cluster.finish();
+}
+
+/// The set is on one disk, which is then lost. It must not take the three mugs with it.
+#[test]
+fn a_write_to_another_line_does_not_spread_half_of_an_unsaved_set() {
+    let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
+    cluster.save(a, &key, Write { w: 3, ..add("mug", 3) });
+    let three_mugs = cluster.read(a, &key);
+    cluster.isolate(&[a]);
+    cluster.begin(a, &key, set(three_mugs, "mug", 2));
+    let two_mugs = cluster.read(a, &key);
+    assert_eq!(cluster.says(two_mugs), "2 mug (degraded)");
+    cluster.wipe(a);
+
+    cluster.save(b, &key, set(two_mugs, "pen", 1));
+    assert_eq!(cluster.shows(b, &key), "3 mug, 1 pen");
+    cluster.finish();
+}
+
+#[test]
+fn an_updated_context_gives_what_the_reads_own_would() {
+    for is_updated in [false, true] {
+        let (key, (mut cluster, [phone, laptop, _])) = (cart("k"), three());
+        cluster.save(phone, &key, add("mug", 3));
+        let [on_phone, on_laptop] = [phone, laptop].map(|device| cluster.read(device, &key));
+        cluster.save(laptop, &key, Write { w: 3, ..remove(on_laptop, "mug") });
+        let updated = cluster.save(phone, &key, Write { context: Some(on_phone), ..add("pen", 1) });
+        cluster.save(phone, &key, set(if is_updated { updated } else { on_phone }, "mug", 2));
+        assert_eq!(cluster.shows(laptop, &key), "2 mug, 1 pen");
+        cluster.finish();
+    }
 }
 
 /// Keys in one partition share their actors, so the dots in one's context are the other's too.

@@ -24,7 +24,7 @@ fn a_hot_cart_that_is_behind_is_sent_few_messages_however_many_requests_wait() {
     let (coordinator, sent) = (cluster.strangers(&key)[0], Rc::new(Cell::new(0)));
     let count = sent.clone();
     cluster.tamper(move |packet| {
-        let costs_a_row = matches!(packet.kind, "read" | "lease" | "store");
+        let costs_a_row = matches!(packet.kind, "read" | "allocate" | "store");
         count.set(count.get() + usize::from(costs_a_row && owners.contains(&packet.to)));
     });
     cluster.hold(|packet| matches!(packet.kind, "found" | "stored"));
@@ -44,7 +44,7 @@ fn a_hot_cart_that_is_behind_is_sent_few_messages_however_many_requests_wait() {
     assert!(sent.get() < 400, "2,000 requests cost the owners {} messages", sent.get());
 
     let row = cluster.stored(owners[0], &key);
-    assert!(row.lines().len() == 100 && row.lines().all(|(_, quantity)| quantity == 10));
+    assert!(row.items().count() == 100 && row.items().all(|(_, quantity)| quantity == 10));
     assert!(row.run_count() < 150, "a line's adds should share runs, yet there are {}", row.run_count());
     cluster.finish();
 }

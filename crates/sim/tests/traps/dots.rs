@@ -1,8 +1,9 @@
 //! No dot is issued twice: if one were, two adds would merge into one.
 
+use cartwheel_checker::Write;
 use cartwheel_sim::{Cluster, Shape, add, cart, millis, seconds};
 
-use crate::{may_bring_rows, neighbours, nine, three};
+use crate::{cart_bound_for, may_bring_rows, neighbours, nine, three};
 
 #[test]
 fn an_issuer_on_an_old_disk_does_not_repeat_its_dots() {
@@ -18,7 +19,7 @@ fn an_issuer_on_an_old_disk_does_not_repeat_its_dots() {
 }
 
 #[test]
-fn an_issuer_remembers_leases_that_its_row_does_not_show() {
+fn an_issuer_remembers_dots_that_its_row_does_not_show() {
     let key = cart("k");
     let (mut cluster, [a, ..]) = nine(&key);
     cluster.hold(move |packet| packet.to == a && may_bring_rows(packet));
@@ -40,12 +41,28 @@ fn a_fallback_that_has_handed_over_does_not_count_from_zero_again() {
         cluster.save(coordinator, &key, add("mug", 1));
         cluster.finish();
     }
-    assert_eq!(cluster.counters().get("actors_retired"), 2);
     assert_eq!(cluster.shows(coordinator, &key), "2 mug");
+    assert_eq!(cluster.stored(owners[0], &key).run_count(), 1, "and it needed no new actor for that");
 }
 
 #[test]
-fn an_issuer_with_no_room_for_more_leases_takes_a_new_actor() {
+fn nor_does_an_owner_that_has() {
+    let key = cart_bound_for(&three().0, &["a2"]);
+    let (mut cluster, [a, ..]) = three();
+    cluster.save(a, &key, add("mug", 1));
+    let joiner = cluster.join(0);
+    cluster.settle();
+    let owners = cluster.owners(&key);
+    assert!(owners.contains(&joiner) && cluster.stored(a, &key).is_empty());
+
+    cluster.isolate(&[a]);
+    cluster.save(a, &key, Write { w: 1, ..add("mug", 1) });
+    cluster.finish();
+    assert_eq!(cluster.shows(a, &key), "2 mug");
+}
+
+#[test]
+fn an_issuer_with_no_room_for_more_dots_takes_a_new_actor() {
     let key = cart("{tag}k");
     let (mut cluster, [a, ..]) = nine(&key);
     let [coordinator, flooder] = neighbours(&cluster, a);
@@ -57,7 +74,7 @@ fn an_issuer_with_no_room_for_more_leases_takes_a_new_actor() {
     }
     cluster.crash(flooder);
     cluster.run_for(millis(5));
-    assert!(cluster.node(a).unwrap().status().leased_keys < 1000);
+    assert!(cluster.node(a).unwrap().status().outstanding_keys < 1000);
 
     cluster.save(coordinator, &key, add("mug", 1));
     cluster.finish();
@@ -69,7 +86,7 @@ fn a_return_that_arrives_twice_is_honoured_once() {
     let key = cart("k");
     let (mut cluster, [a, ..]) = nine(&key);
     let [impatient, other] = neighbours(&cluster, a);
-    cluster.hold(move |packet| packet.from == a && packet.kind == "leased");
+    cluster.hold(move |packet| packet.from == a && packet.kind == "allocated");
     cluster.save(impatient, &key, add("mug", 1));
     let late = cluster.take_held();
     cluster.hold(|packet| packet.kind == "return");
@@ -82,8 +99,24 @@ fn a_return_that_arrives_twice_is_honoured_once() {
     }
     cluster.finish();
     assert_eq!(cluster.shows(a, &key), "3 mug");
-    assert_eq!(cluster.counters().get("leases_returned"), 1);
+    assert_eq!(cluster.counters().get("allocations_returned"), 1);
     assert_eq!(cluster.stored(a, &key).gaps(), 0, "the returned dot was used");
+}
+
+#[test]
+fn returned_dots_that_no_write_needs_leave_no_gap() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    let [impatient, _] = neighbours(&cluster, a);
+    cluster.save(a, &key, add("mug", 1));
+    cluster.hold(move |packet| packet.from == a && packet.kind == "allocated");
+    cluster.save(impatient, &key, add("mug", 7));
+    cluster.release();
+    cluster.run_for(seconds(2));
+    cluster.save(a, &key, add("mug", 1));
+    cluster.finish();
+    assert_eq!(cluster.shows(a, &key), "9 mug");
+    assert_eq!(cluster.stored(a, &key).gaps(), 0);
 }
 
 /// A design that forwards the write to a replica would add it twice here.
@@ -92,7 +125,7 @@ fn a_replica_that_stores_a_write_and_falls_silent_does_not_double_it() {
     let key = cart("k");
     let (mut cluster, [a, b, _]) = nine(&key);
     let [coordinator, _] = neighbours(&cluster, a);
-    cluster.hold(move |packet| packet.from == a && packet.kind != "leased");
+    cluster.hold(move |packet| packet.from == a && packet.kind != "allocated");
     cluster.save(coordinator, &key, add("mug", 1));
     cluster.run_for(seconds(1));
     assert!(cluster.holders(&key).contains(&a));
@@ -102,7 +135,7 @@ fn a_replica_that_stores_a_write_and_falls_silent_does_not_double_it() {
 
 /// Found by random search.
 #[test]
-fn a_node_whose_disk_fails_during_its_own_lease_takes_a_new_actor() {
+fn a_node_whose_disk_fails_during_its_own_allocation_takes_a_new_actor() {
     let shape = Shape { nodes_per_dc: 1, cache_bytes: 0, ..Default::default() };
     let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
     cluster.save(0, &key, add("mug", 1));

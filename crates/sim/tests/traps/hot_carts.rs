@@ -1,7 +1,8 @@
 //! A busy cart's row stays small.
 
+use cartwheel_checker::Write;
 use cartwheel_protocol::Traffic;
-use cartwheel_sim::{add, cart, millis, seconds, set};
+use cartwheel_sim::{add, cart, millis, remove, seconds, set};
 
 use crate::{nine, three};
 
@@ -23,7 +24,7 @@ fn adds_to_many_lines_through_many_coordinators_extend_a_few_runs() {
 }
 
 #[test]
-fn lowering_again_and_again_leaves_one_dead_run_behind_one_live() {
+fn lowering_again_and_again_leaves_one_superseded_run_behind_one_live() {
     let (key, (mut cluster, [a, ..])) = (cart("k"), three());
     for _ in 0..50 {
         cluster.save(a, &key, add("mug", 3));
@@ -32,6 +33,45 @@ fn lowering_again_and_again_leaves_one_dead_run_behind_one_live() {
     }
     cluster.finish();
     assert_eq!(cluster.stored(a, &key).run_count(), 2);
+}
+
+#[test]
+fn retries_cost_a_hot_cart_nothing() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    let keyed = |number| Write { idempotency_key: Some(number), ..add("mug", 1) };
+    for batch in 0..20 {
+        // Each batch repeats some of the last one's, and one of its own.
+        let numbers = (20 * batch..20 * batch + 25).chain([20 * batch + 24]);
+        let writes =
+            Vec::from_iter(numbers.map(|number| cluster.begin(batch as usize % 9, &key, keyed(number))));
+        writes.into_iter().for_each(|write| _ = cluster.wait(write));
+        cluster.run_for(millis(50));
+    }
+    cluster.finish();
+    assert_eq!(cluster.shows(a, &key), "405 mug");
+    let row = cluster.stored(a, &key);
+    assert!(row.run_count() <= 3 && row.aliased_spans().count() == 0, "one run for each issuer: {row:?}");
+}
+
+#[test]
+fn nor_does_a_coordinator_that_is_cut_off_from_the_owners() {
+    let key = cart("k");
+    let (mut cluster, owners) = nine(&key);
+    let coordinator = cluster.strangers(&key)[0];
+    cluster.cut(&[coordinator], &owners);
+    let mut sizes = Vec::new();
+    for _ in 0..3 {
+        for _ in 0..20 {
+            cluster.save(coordinator, &key, add("mug", 1));
+            cluster.run_for(millis(500));
+        }
+        let seen = cluster.read(owners[0], &key);
+        cluster.save(owners[0], &key, remove(seen, "mug"));
+        sizes.push(cluster.stored(owners[0], &key).run_count());
+    }
+    cluster.finish();
+    assert!(sizes[0] <= 2 && sizes[2] == sizes[0], "{sizes:?} runs");
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! A write retried with its idempotency key applies once.
 
-use cartwheel_checker::Write;
-use cartwheel_sim::{Cluster, Shape, add, cart, millis, seconds, set};
+use cartwheel_checker::{Read, Write};
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, object, put, remove, seconds, set};
 
-use crate::{neighbours, nine, three};
+use crate::{cart_bound_for, neighbours, nine, three};
 
 fn add_once(item: &str) -> Write {
     Write { idempotency_key: Some(1), ..add(item, 1) }
@@ -59,7 +60,6 @@ fn a_node_that_wakes_from_a_pause_asks_the_owners_that_were_down_before_it() {
     assert_eq!(cluster.shows(b, &key), "1 mug, 1 pen");
 }
 
-/// Found by random search: two attempts swapped dots for ever beside a third that had gone ahead.
 #[test]
 fn three_attempts_at_once_agree_however_they_are_spaced() {
     for seed in 0..200 {
@@ -74,41 +74,148 @@ fn three_attempts_at_once_agree_however_they_are_spaced() {
     }
 }
 
-/// Killing one twin would leave this shopper with nothing.
-#[test]
-fn twins_from_two_sides_of_a_partition_both_stay_once_a_shopper_has_seen_them() {
-    let key = cart("k");
-    let (mut cluster, [a, b, _]) = nine(&key);
-    let [second, third] = neighbours(&cluster, a);
-    cluster.isolate(&[a, second, third]);
-    cluster.save(a, &key, add_once("mug"));
-    cluster.save(b, &key, add_once("mug"));
-    cluster.finish();
+/// Nine nodes, with the data center of the key's last owner cut off.
+fn split(key: &Key) -> (Cluster, [Host; 3]) {
+    let (mut cluster, owners) = nine(key);
+    let [second, third] = neighbours(&cluster, owners[2]);
+    cluster.isolate(&[owners[2], second, third]);
+    (cluster, owners)
+}
 
+#[test]
+fn twins_from_two_sides_of_an_hour_long_split_count_once() {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = split(&key);
+    cluster.save(a, &key, add_once("mug"));
+    cluster.save(c, &key, add_once("mug"));
+    cluster.run_for(seconds(3600));
+    cluster.finish();
+    assert_eq!(cluster.shows(b, &key), "1 mug");
+}
+
+/// Killing one twin would fail the shopper who saw only that one.
+#[test]
+fn whichever_twin_a_shopper_saw_her_edit_replaces_both() {
+    for side in [0, 2] {
+        for (quantity, result) in [(0, "nothing"), (5, "5 mug")] {
+            let key = cart("k");
+            let (mut cluster, owners) = split(&key);
+            cluster.save(owners[0], &key, add_once("mug"));
+            cluster.save(owners[2], &key, add_once("mug"));
+            let seen = cluster.read(owners[side], &key);
+            cluster.finish();
+            cluster.save(owners[1], &key, set(seen, "mug", quantity));
+            cluster.finish();
+            assert_eq!(cluster.shows(owners[1], &key), result);
+        }
+    }
+}
+
+#[test]
+fn a_retry_across_a_split_does_not_undo_a_removal() {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = split(&key);
+    cluster.save(a, &key, add_once("mug"));
     let seen = cluster.read(a, &key);
-    assert_eq!(cluster.says(seen), "2 mug");
-    cluster.save(a, &key, set(seen, "mug", 1));
-    cluster.save(b, &key, add_once("mug"));
+    cluster.save(a, &key, remove(seen, "mug"));
+    cluster.save(c, &key, add_once("mug"));
+    cluster.finish();
+    assert_eq!(cluster.shows(b, &key), "nothing");
+}
+
+#[test]
+fn twin_puts_are_one_version() {
+    let key = object("k");
+    let (mut cluster, [a, b, c]) = split(&key);
+    for side in [a, c] {
+        cluster.save(side, &key, Write { idempotency_key: Some(1), ..put(None, "v") });
+    }
+    cluster.finish();
+    let seen = cluster.read(b, &key);
+    assert_eq!(cluster.says(seen), "1 v");
+    cluster.save(b, &key, put(Some(seen), "w"));
+    assert_eq!(cluster.shows(a, &key), "1 w");
+}
+
+/// The first attempt is on a and b, and the retry on b and c. Only b can tell that they are twins.
+#[test]
+fn a_retry_saves_its_alias_before_it_is_answered() {
+    let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
+    let first_cut = cluster.cut(&[a], &[c]);
+    cluster.hold(|packet| packet.kind == "deliver");
+    cluster.save(a, &key, add_once("mug"));
+    cluster.save(c, &key, add_once("mug"));
+    cluster.pause(b);
+    cluster.mend(first_cut);
+    assert_eq!(cluster.shows(c, &key), "1 mug");
+    cluster.finish();
+}
+
+#[test]
+fn no_reader_sees_an_attempt_whose_only_record_a_crash_can_erase() {
+    let (key, (mut cluster, [a, ..])) = (cart("k"), three());
+    cluster.hold(|packet| packet.kind == "store");
+    cluster.hang_disk(a);
+    cluster.begin(a, &key, add_once("mug"));
+    cluster.run_for(millis(5));
+    let seen = cluster.read_with(a, &key, Read { r: 1, ..Read::default() });
+    assert_eq!(cluster.says(seen), "nothing");
+    cluster.finish();
+}
+
+/// Each attempt is on a majority, but the one owner that they share has lost its disk in between.
+#[test]
+fn a_wiped_owner_does_not_vouch_for_having_met_no_twin() {
+    let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
+    cluster.run_for(seconds(200));
+    cluster.hold(move |packet| packet.to == c && packet.kind == "store");
+    cluster.save(a, &key, add_once("mug"));
+    cluster.run_for(seconds(5));
+    cluster.take_held();
+    cluster.release();
+    assert_eq!(cluster.counters().get("records_delivered"), 0, "a majority was enough");
+    cluster.wipe(b);
+    cluster.start(b);
+    cluster.settle();
+
+    cluster.crash(a);
+    cluster.save(c, &key, add_once("mug"));
+    cluster.run_for(seconds(5));
     cluster.finish();
     assert_eq!(cluster.shows(b, &key), "1 mug");
 }
 
 #[test]
-fn a_key_is_remembered_for_two_minutes_through_restarts_and_then_forgotten() {
-    for uptime in [0, 100, 175, 355] {
-        let (key, (mut cluster, owners)) = (cart("k"), three());
-        cluster.run_for(seconds(uptime));
-        let first = cluster.save(owners[0], &key, add_once("mug"));
-        cluster.run_for(seconds(60));
-        owners.into_iter().for_each(|owner| cluster.restart(owner));
-        cluster.run_for(seconds(60));
-        cluster.save(owners[1], &key, add_once("mug"));
-        assert_eq!(cluster.shows(owners[2], &key), "1 mug", "#{first} was forgotten");
+fn owners_that_give_up_a_partition_hand_on_its_records() {
+    let key = cart_bound_for(&three().0, &["a2", "b2", "c2"]);
+    let (mut cluster, [a, ..]) = three();
+    cluster.save(a, &key, add_once("mug"));
+    cluster.run_for(seconds(1));
+    let successors = [0, 1, 2].map(|dc| cluster.join(dc));
+    cluster.settle();
+    cluster.save(successors[0], &key, add_once("mug"));
+    cluster.finish();
+    assert_eq!(cluster.shows(a, &key), "1 mug");
+}
 
-        cluster.run_for(seconds(600));
-        cluster.save(owners[1], &key, add_once("mug"));
-        assert_eq!(cluster.shows(owners[2], &key), "2 mug");
+#[test]
+fn a_key_is_remembered_for_three_hours_through_restarts_and_then_forgotten() {
+    let shape = Shape { nodes_per_dc: 1, partitions: 1, ..Shape::default() };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    // Just before a generation of records ends, which is when they are kept for the least time.
+    cluster.run_for(seconds(189 * 60));
+    cluster.save(0, &key, add_once("mug"));
+    for _ in 0..3 {
+        cluster.run_for(seconds(61 * 60));
+        cluster.hosts().for_each(|owner| cluster.restart(owner));
     }
+    cluster.save(1, &key, add_once("mug"));
+    cluster.settle();
+    assert_eq!(cluster.shows(2, &key), "1 mug");
+
+    cluster.run_for(seconds(20 * 60));
+    cluster.save(1, &key, add_once("mug"));
+    assert_eq!(cluster.shows(2, &key), "2 mug");
 }
 
 #[test]
@@ -147,17 +254,4 @@ fn a_retry_after_a_partition_has_healed_finds_a_first_attempt_that_one_owner_kno
     cluster.save(b, &key, add_once("mug"));
     cluster.finish();
     assert_eq!(cluster.shows(b, &key), "1 mug");
-}
-
-/// Found by random search: the partition healed between the claim and the store.
-#[test]
-fn an_attempt_that_claimed_on_fallbacks_alone_is_degraded_though_the_owners_store_it() {
-    let key = cart("k");
-    let (mut cluster, owners) = nine(&key);
-    let [coordinator, _] = neighbours(&cluster, owners[0]);
-    cluster.hold(move |packet| packet.kind == "claim" && owners.contains(&packet.to));
-    let write = cluster.save(coordinator, &key, add_once("mug"));
-    assert!(owners[..2].iter().all(|owner| cluster.holders(&key).contains(owner)));
-    assert_eq!(cluster.says(write), "saved (degraded)");
-    cluster.finish();
 }

@@ -53,7 +53,7 @@ impl Leases {
 }
 
 pub(crate) fn give_back(local: &mut Local, issuer: NodeId, lease: Id) {
-    local.send(issuer, Traffic::Request, ReplicaRequest::Return { lease });
+    local.send(issuer, Traffic::Request, ReplicaRequest::Return { allocation: lease });
 }
 
 struct Attempt {

@@ -116,10 +116,15 @@ impl Fanout {
         fanout
     }
 
+    /// Whether `from` acknowledged as a ready owner, under the same ring as this write's.
+    pub fn is_from_owner(&self, from: NodeId, acknowledgement: Acknowledgement) -> bool {
+        acknowledgement.owners == Some(self.owners.digest()) && self.owners.contains(&from)
+    }
+
     /// The delta is on a disk of `from`.
     pub fn stored(&mut self, local: &mut Local, from: NodeId, acknowledgement: Acknowledgement) {
-        let Acknowledgement { stamp, run, owners } = acknowledgement;
-        let as_owner = owners == Some(self.owners.digest()) && self.owners.contains(&from);
+        let Acknowledgement { stamp, run, .. } = acknowledgement;
+        let as_owner = self.is_from_owner(from, acknowledgement);
         let Some(target) = self.targets.iter_mut().find(|target| target.node == from) else { return };
         if target.holding().is_some() {
             return self.confirmed(local, from, acknowledgement);

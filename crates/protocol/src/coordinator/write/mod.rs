@@ -1,34 +1,37 @@
-//! A write, stage by stage: lease dots, claim them if it may be a retry, then store the delta.
+//! A write, stage by stage: get dots, then store the delta.
 //!
 //! The delta is fixed before anything is stored and is the same for every node, so sending it again, or
 //! to another node, never applies a write twice.
 //!
-//! The writers of a convoy share the lease and the delta. One with an idempotency key gets off in between,
-//! claims its dots by itself, and is stored with a later convoy.
+//! The writers of a batch share the allocation and the delta. One that turns out to have a twin goes round
+//! again with a later batch, before it is answered.
 
 pub(super) mod allocate;
 mod delays;
 mod fanout;
+mod records;
 mod replicate;
 mod send_window;
 mod sloppy_quorum;
 
-use cartwheel_causal::{Need, Row};
+use std::sync::Arc;
+
+use cartwheel_causal::Row;
 use cartwheel_ring::NodeId;
 
 use self::allocate::{Leases, Leasing};
 use self::delays::Delays;
+use self::records::RecordTally;
 use self::replicate::Storing;
 use self::send_window::{SendWindows, Stream};
 use self::sloppy_quorum::Verdict;
 use super::Progress;
-use super::claim::{Claiming, Outcome};
 use super::convoy::Convoy;
 use super::writers::{self, Destination, WriteConvoys, Writer};
 use crate::local::Local;
-use crate::message::{Decline, Id, ReplicaRequest, ReplicaResponse, Size};
-use crate::timing::write::{LINGER, REFUSE_AFTER};
-use crate::{Refusal, Reply, Ticket, Time};
+use crate::message::{Grant, Id, ReplicaRequest, ReplicaResponse, Size};
+use crate::timing::write::LINGER;
+use crate::{Refusal, Reply, Ticket, Time, Traffic};
 
 /// What all of a coordinator's writes know of the replicas together.
 #[derive(Default)]
@@ -68,9 +71,7 @@ impl Replicas {
 
 #[expect(clippy::large_enum_variant, reason = "every write ends in the largest, and is boxed whole")]
 enum Stage {
-    Leasing(Leasing, Vec<Need>),
-    /// For one writer, who is between convoys and not counted among them.
-    Claiming(Box<Claiming>),
+    Leasing(Leasing),
     Storing(Storing),
 }
 
@@ -79,56 +80,64 @@ pub(super) struct Writing {
     convoy: Convoy<Destination, Writer>,
     stage: Stage,
     answered: Option<Time>,
+    records: RecordTally,
+    /// On the clock that counts pauses.
+    began: Time,
     pub wake: Time,
 }
 
 impl Writing {
-    pub fn new(local: &mut Local, mut convoy: Convoy<Destination, Writer>) -> Self {
+    pub fn new(local: &mut Local, convoy: Convoy<Destination, Writer>) -> Self {
         let id = local.new_id();
-        let needs = writers::needs_of(&convoy.riders);
-        let stage = match needs.is_empty() {
-            true => store(local, id, &mut convoy),
-            false => Stage::Leasing(Leasing::new(convoy.since), needs),
+        let stage = match convoy.riders.iter().any(Writer::needs_dots) {
+            true => Stage::Leasing(Leasing::new(convoy.since)),
+            false => store(local, id, &convoy),
         };
-        Self { id, convoy, stage, answered: None, wake: local.now }
+        let records = RecordTally::default();
+        Self { id, convoy, stage, answered: None, records, began: local.real_now, wake: local.now }
     }
 
     pub fn id(&self) -> Id {
         self.id
     }
 
-    /// If the dots were used, returns the work of those writers who must now claim theirs.
-    pub fn leased(&mut self, local: &mut Local, dots: Row, dead: Row) -> Option<Vec<Self>> {
-        let Stage::Leasing(..) = self.stage else { return None };
-        writers::deal(&mut self.convoy.riders, dots, dead);
-        let mut claimants = Vec::new();
-        for mut writer in std::mem::take(&mut self.convoy.riders) {
-            let Some(receipt) = writer.receipt.take() else {
-                self.convoy.riders.push(writer);
-                continue;
-            };
-            let (id, Destination { key, w }) = (local.new_id(), self.convoy.route.clone());
-            let claiming = Claiming::new(local, id, key, w, receipt, writer.dots().clone());
-            let convoy = Convoy::of_one(self.convoy.route.clone(), writer, self.convoy.left);
-            let stage = Stage::Claiming(Box::new(claiming));
-            claimants.push(Self { id, convoy, stage, answered: None, wake: local.now });
+    /// Gives each writer its dots, and begins to store them. Says whether the grants were of any use.
+    pub fn take_grants(&mut self, local: &mut Local, grants: Vec<Grant>, issuers_dead: &Row) -> bool {
+        let waiting = || self.convoy.riders.iter().filter(|writer| writer.needs_dots());
+        let fits = |(writer, grant): (&Writer, &Grant)| match grant {
+            Grant::Dots(allocation) => writer.can_use(allocation),
+            Grant::KeyReused => true,
+        };
+        if grants.is_empty() || grants.len() != waiting().count() || !waiting().zip(&grants).all(fits) {
+            return false;
         }
+        let issuers_dead = (!issuers_dead.is_empty()).then(|| Arc::new(issuers_dead.dead()));
+        let mut grants = grants.into_iter();
+        self.convoy.riders.retain(|writer| match writer.needs_dots().then(|| grants.next()).flatten() {
+            Some(Grant::Dots(allocation)) => {
+                writer.take_dots(allocation, issuers_dead.clone());
+                true
+            }
+            Some(Grant::KeyReused) => {
+                local.counters.refused_writes += 1;
+                local.reply(writer.ticket, Reply::Refused(Refusal::IdempotencyKeyReused));
+                false
+            }
+            None => true,
+        });
         if !self.convoy.riders.is_empty() {
-            self.stage = store(local, self.id, &mut self.convoy);
+            self.stage = store(local, self.id, &self.convoy);
         }
-        Some(claimants)
+        true
     }
 
     pub fn answered(&mut self, local: &mut Local, from: NodeId, answer: ReplicaResponse) {
         match (&mut self.stage, answer) {
-            (Stage::Leasing(leasing, _), ReplicaResponse::Declined { .. }) => leasing.declined(from),
-            (Stage::Claiming(claiming), ReplicaResponse::Claimed { round, rivals, applied, .. }) => {
-                claiming.claimed(local, from, round, rivals, applied)
-            }
-            (Stage::Claiming(claiming), ReplicaResponse::Declined { reason, .. }) => {
-                claiming.declined(from, reason == Decline::BufferFull)
-            }
-            (Stage::Storing(storing), ReplicaResponse::Stored { acknowledgement, row, .. }) => {
+            (Stage::Leasing(leasing), ReplicaResponse::Declined { .. }) => leasing.declined(from),
+            (Stage::Storing(storing), ReplicaResponse::Stored { acknowledgement, row, records, .. }) => {
+                if let Some(report) = records {
+                    self.records.add(from, storing.fanout.is_from_owner(from, acknowledgement), report);
+                }
                 storing.fanout.stored(local, from, acknowledgement);
                 storing.reported(row);
             }
@@ -154,39 +163,18 @@ impl Writing {
                 convoys.arrived(local.now, &self.convoy);
                 Progress::Done
             }
-            Stage::Leasing(leasing, needs) => {
-                // The issuer may know a lone retry's first dots. One in a crowd learns them when it claims.
-                let receipt = if let [only] = &*self.convoy.riders { only.receipt } else { None };
+            Stage::Leasing(leasing) => {
                 let key = &self.convoy.route.key;
-                let with_dead =
-                    self.convoy.riders.iter().any(|writer| writer.needs_dots() && writer.has_context());
-                let message = |id| ReplicaRequest::Lease {
+                let waiting = || self.convoy.riders.iter().filter(|writer| writer.needs_dots());
+                let message = |id| ReplicaRequest::Allocate {
                     id,
                     key: key.clone(),
-                    needs: needs.clone(),
-                    receipt,
-                    with_dead,
+                    writes: waiting().map(Writer::wanted).collect(),
+                    with_dead: waiting().any(Writer::has_context),
                 };
                 self.wake = leasing.advance(local, leases, self.id, key, message);
                 Progress::UnderWay
             }
-            Stage::Claiming(claiming) => match claiming.advance(local) {
-                Outcome::Pending(wake) => {
-                    self.wake = wake;
-                    let w = self.convoy.route.w;
-                    if local.now - self.convoy.left < REFUSE_AFTER || claiming.is_in_reach(local) {
-                        return Progress::UnderWay;
-                    }
-                    self.refuse(local, convoys, Refusal::Unconfirmed { confirmed: 0, w })
-                }
-                Outcome::KeyReused => self.refuse(local, convoys, Refusal::IdempotencyKeyReused),
-                Outcome::Agreed { dots, is_sure } => {
-                    let mut writer = self.convoy.riders.remove(0);
-                    writer.agreed(dots, is_sure);
-                    writer.join(local, convoys, self.convoy.route.clone());
-                    Progress::Done
-                }
-            },
             Stage::Storing(storing) => {
                 let tally = storing.advance(local, replicas);
                 self.wake = storing.fanout.wake;
@@ -204,17 +192,17 @@ impl Writing {
                     convoys.arrived(local.now, &self.convoy);
                     local.counters.shared_writes += self.convoy.riders.len() as u64 - 1;
                     let known = storing.take_known();
-                    for writer in self.convoy.riders.drain(..) {
-                        let (ticket, saved) = (writer.ticket, writer.saved(known.as_ref(), degraded));
-                        local.counters.writes += 1;
-                        local.counters.degraded_writes += u64::from(saved.degraded);
-                        local.reply(ticket, Reply::Saved(saved));
-                    }
+                    answer_writers(local, convoys, &mut self.convoy, &self.records, known.as_ref(), degraded);
                     self.answered = Some(local.now);
                 }
                 let has_lingered = self.answered.is_some_and(|answered| local.now - answered >= LINGER);
                 if has_lingered || sloppy_quorum::is_finished(&tally) {
                     storing.fanout.call_off(replicas);
+                    for &node in
+                        self.records.relieved(local.settings.layout.replicas(), self.began, local.real_now)
+                    {
+                        local.send(node, Traffic::Request, ReplicaRequest::RecordsSafe { write: self.id });
+                    }
                     return Progress::Done;
                 }
                 Progress::UnderWay
@@ -243,9 +231,7 @@ impl Writing {
     }
 
     fn refuse(&mut self, local: &mut Local, convoys: &mut WriteConvoys, refusal: Refusal) -> Progress {
-        if !matches!(self.stage, Stage::Claiming(_)) {
-            convoys.arrived(local.now, &self.convoy);
-        }
+        convoys.arrived(local.now, &self.convoy);
         for writer in self.convoy.riders.drain(..) {
             local.counters.refused_writes += 1;
             local.reply(writer.ticket, Reply::Refused(refusal));
@@ -257,9 +243,31 @@ impl Writing {
 fn store(
     local: &mut Local,
     id: Id,
-    Convoy { route, riders, since, .. }: &mut Convoy<Destination, Writer>,
+    Convoy { route, riders, since, .. }: &Convoy<Destination, Writer>,
 ) -> Stage {
-    let (parcel, delta) = writers::pack(&route.key, riders);
     let report = riders.iter().any(|writer| writer.report);
-    Stage::Storing(Storing::new(local, id, *since, parcel, &delta, route.w, report))
+    Stage::Storing(Storing::new(local, id, *since, writers::pack(&route.key, riders), route.w, report))
+}
+
+/// Tells each writer of a batch that it is saved, unless it has a twin.
+fn answer_writers(
+    local: &mut Local,
+    convoys: &mut WriteConvoys,
+    convoy: &mut Convoy<Destination, Writer>,
+    records: &RecordTally,
+    known: Option<&Arc<Row>>,
+    degraded: bool,
+) {
+    for writer in convoy.riders.drain(..) {
+        let aliases = writer.request.map(|request| records.aliases_of(request)).unwrap_or_default();
+        if aliases.is_empty() {
+            let (ticket, saved) = (writer.ticket, writer.saved(known, degraded));
+            local.counters.writes += 1;
+            local.counters.degraded_writes += u64::from(saved.degraded);
+            local.reply(ticket, Reply::Saved(saved));
+        } else {
+            local.counters.twins_stored_again += 1;
+            writer.store_again(local, convoys, convoy.route.clone(), &aliases, degraded);
+        }
+    }
 }

@@ -9,14 +9,17 @@ use super::Replicas;
 use super::fanout::{Fanout, Order};
 use super::sloppy_quorum::Tally;
 use crate::Time;
+use crate::coordinator::writers::Packed;
+use crate::idempotency::IdempotencyRecord;
 use crate::local::Local;
-use crate::message::{Id, ReplicaRequest};
+use crate::message::{Id, ReplicaRequest, StoreRequest};
 use crate::store::{Digest, Parcel};
 
 /// One delta on its way to the replicas.
 pub(super) struct Storing {
     id: Id,
     parcel: Parcel,
+    records: Vec<IdempotencyRecord>,
     pub fanout: Fanout,
     /// What the replicas know of the row, with the digest that spares them from saying the same.
     report: Option<(Row, Digest)>,
@@ -28,20 +31,20 @@ impl Storing {
         local: &mut Local,
         id: Id,
         arrived: Time,
-        parcel: Parcel,
-        delta: &Row,
+        Packed { parcel, delta, records }: Packed,
         w: usize,
         report: bool,
     ) -> Self {
         let (key, partition) = (&parcel.key, local.partition_of(&parcel.key));
         let report = report.then(|| {
             let own = local.standings.of(partition).is_owner.then(|| local.store.row(key).ok()).flatten();
-            let known = own.unwrap_or_default().merge(delta);
+            let known = own.unwrap_or_default().merge(&delta);
             let digest = local.store.digest_of(key, &known.encode());
             (known, digest)
         });
-        let fanout = Fanout::new(local, Order { write: id, partition, w, bytes: parcel.bytes(), arrived });
-        Self { id, parcel, fanout, report }
+        let bytes = parcel.bytes() + records.iter().map(IdempotencyRecord::bytes).sum::<usize>();
+        let fanout = Fanout::new(local, Order { write: id, partition, w, bytes, arrived });
+        Self { id, parcel, records, fanout, report }
     }
 
     /// Takes in the row that a replica sent with its acknowledgement.
@@ -53,11 +56,15 @@ impl Storing {
 
     pub fn advance(&mut self, local: &mut Local, replicas: &mut Replicas) -> Tally {
         let report = self.report.as_ref().map(|(_, digest)| *digest);
-        self.fanout.advance(local, replicas, |stamp| ReplicaRequest::Store {
-            id: self.id,
-            stamp,
-            delta: self.parcel.clone(),
-            report,
+        self.fanout.advance(local, replicas, |stamp| {
+            ReplicaRequest::Store(StoreRequest {
+                id: self.id,
+                stamp,
+                delta: self.parcel.clone(),
+                report,
+                records: self.records.clone(),
+                twins: None,
+            })
         })
     }
 

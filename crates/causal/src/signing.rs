@@ -4,39 +4,56 @@
 //! that key's strangers. So a row leaves the cluster with a MAC over its purpose, its key and itself.
 //!
 //! ```text
-//! sealed = base64url(version row mac)
+//! signed = base64url(version row mac)
 //! ```
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
 
-use crate::Row;
+use crate::{Context, Malformed, Row};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const MAC_BYTES: usize = 16;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Purpose {
+enum Purpose {
     Context = 1,
     Token = 2,
 }
 
+/// Why a context or a token is turned down.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("it is damaged, or was not issued by this cluster for this key")]
-pub struct BrokenSeal;
+pub struct BadSignature;
 
+/// Signs contexts and tokens with the cluster's secret. A `key` must name the key space as well as the key.
 #[derive(Clone)]
-pub struct Sealer {
+pub struct Signer {
     secret: [u8; 32],
 }
 
-impl Sealer {
+impl Signer {
     pub fn new(secret: [u8; 32]) -> Self {
         Self { secret }
     }
 
-    /// `key` must name the key space as well as the key. `row` is an encoded row.
-    pub fn seal(&self, purpose: Purpose, key: &[u8], row: &[u8]) -> String {
+    pub fn sign_context(&self, key: &[u8], context: &Context) -> String {
+        self.sign(Purpose::Context, key, &context.encode())
+    }
+
+    pub fn verify_context(&self, key: &[u8], signed: &[u8]) -> Result<Context, BadSignature> {
+        self.verify(Purpose::Context, key, signed, Context::decode)
+    }
+
+    pub fn sign_token(&self, key: &[u8], token: &Row) -> String {
+        self.sign(Purpose::Token, key, &token.encode())
+    }
+
+    pub fn verify_token(&self, key: &[u8], signed: &[u8]) -> Result<Row, BadSignature> {
+        self.verify(Purpose::Token, key, signed, Row::decode)
+    }
+
+    fn sign(&self, purpose: Purpose, key: &[u8], row: &[u8]) -> String {
         let mut bytes = Vec::with_capacity(1 + row.len() + MAC_BYTES);
         bytes.push(VERSION);
         bytes.extend_from_slice(row);
@@ -44,16 +61,22 @@ impl Sealer {
         BASE64.encode(bytes)
     }
 
-    pub fn open(&self, purpose: Purpose, key: &[u8], sealed: &[u8]) -> Result<Row, BrokenSeal> {
-        let bytes = BASE64.decode(sealed).map_err(|_| BrokenSeal)?;
+    fn verify<T>(
+        &self,
+        purpose: Purpose,
+        key: &[u8],
+        signed: &[u8],
+        decode: fn(&[u8]) -> Result<T, Malformed>,
+    ) -> Result<T, BadSignature> {
+        let bytes = BASE64.decode(signed).map_err(|_| BadSignature)?;
         let Some(([VERSION, row @ ..], mac)) = bytes.split_last_chunk::<MAC_BYTES>() else {
-            return Err(BrokenSeal);
+            return Err(BadSignature);
         };
         // One comparison of whole numbers: its time does not tell how much of a guess was right.
         if u128::from_le_bytes(*mac) != u128::from_le_bytes(self.mac(purpose, key, row)) {
-            return Err(BrokenSeal);
+            return Err(BadSignature);
         }
-        Row::decode(row).map_err(|_| BrokenSeal)
+        decode(row).map_err(|_| BadSignature)
     }
 
     fn mac(&self, purpose: Purpose, key: &[u8], row: &[u8]) -> [u8; MAC_BYTES] {
@@ -64,8 +87,8 @@ impl Sealer {
     }
 }
 
-impl std::fmt::Debug for Sealer {
+impl std::fmt::Debug for Signer {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("Sealer(..)")
+        f.write_str("Signer(..)")
     }
 }

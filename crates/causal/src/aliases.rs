@@ -1,0 +1,178 @@
+//! The dots of twins: attempts at one write that could not hear of each other, and so took different dots.
+//!
+//! Killing one twin would not do. A shopper who saw only that one may be removing it at the same moment,
+//! and the other would then bring her item back. So both stay, and the row notes that they are
+//! **aliases**: they count once, and when either ends both do. That is sound because no write ends
+//! part of another's dots.
+//!
+//! An alias may name dots that the row has not seen. It never names ones that have ended: it has then done its work,
+//! and is dropped.
+//!
+//! ```text
+//! aliases = count alias*                                  in order
+//! alias   = units count (lane start)*                     at least two, in order
+//! ```
+
+use std::collections::BTreeMap;
+
+use smallvec::SmallVec;
+
+use crate::encoding::{Malformed, put, take};
+use crate::labels::Labels;
+use crate::row::{DEAD, Run, Stage, State};
+use crate::{Lane, Row, Span};
+
+/// Two or more spans of one length that stand for the same thing, in order.
+type Alias = SmallVec<[Span; 2]>;
+
+/// A row's aliases, in order. No two have a span in common.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Aliases(Vec<Alias>);
+
+impl Aliases {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// How many spans are another's duplicate. It rises with every merge that adds to them.
+    pub fn duplicates(&self) -> usize {
+        self.0.iter().map(|alias| alias.len() - 1).sum()
+    }
+
+    #[must_use]
+    pub fn merge(&self, other: &Self) -> Self {
+        if other.is_empty() || self == other {
+            return self.clone();
+        }
+        Self::joining(self.0.iter().chain(&other.0).cloned())
+    }
+
+    /// Makes one alias of any that have a span in common.
+    fn joining(parts: impl Iterator<Item = Alias>) -> Self {
+        let mut aliases = Vec::<Alias>::new();
+        let mut places = BTreeMap::<Span, usize>::new();
+        for mut alias in parts {
+            let touching: SmallVec<[usize; 2]> =
+                alias.iter().filter_map(|span| places.get(span).copied()).collect();
+            touching.into_iter().for_each(|place| alias.append(&mut aliases[place]));
+            alias.sort_unstable();
+            alias.dedup();
+            places.extend(alias.iter().map(|span| (*span, aliases.len())));
+            aliases.push(alias);
+        }
+        aliases.retain(|alias| alias.len() > 1);
+        aliases.sort_unstable();
+        Self(aliases)
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        put(out, self.0.len() as u64);
+        for alias in &self.0 {
+            put(out, alias[0].units());
+            put(out, alias.len() as u64);
+            for span in alias {
+                put(out, span.lane.0);
+                put(out, span.start);
+            }
+        }
+    }
+
+    /// Takes at least one alias from the front of `bytes`.
+    pub fn decode(bytes: &mut &[u8]) -> Result<Self, Malformed> {
+        let mut aliases = Self::default();
+        for _ in 0..take(bytes)? {
+            let units = take(bytes)?;
+            let mut alias = Alias::new();
+            for _ in 0..take(bytes)? {
+                let lane = Lane(take(bytes)?);
+                let start = take(bytes)?;
+                alias.push(Span { lane, start, end: start.saturating_add(units) });
+            }
+            aliases.0.push(alias);
+        }
+        let is_sound = !aliases.is_empty()
+            && aliases.0.iter().flatten().all(|span| span.is_valid())
+            && aliases == Self::joining(aliases.0.iter().cloned());
+        if is_sound { Ok(aliases) } else { Err(Malformed) }
+    }
+}
+
+impl Row {
+    /// A row that knows only that some attempts are twins. Each has one span for each of the write's needs.
+    pub fn aliasing(attempts: &[&[Span]]) -> Self {
+        let [first, _, ..] = attempts else { return Self::default() };
+        let alias = |(need, model): (usize, &Span)| {
+            let spans = attempts.iter().filter_map(|spans| spans.get(need).copied());
+            spans
+                .filter(|span| span.is_valid() && model.is_valid() && span.units() == model.units())
+                .collect()
+        };
+        Self { aliases: Aliases::joining(first.iter().enumerate().map(alias)), ..Self::default() }
+    }
+
+    /// The live spans that do not count, because an earlier alias is live too. They are not in order.
+    pub(crate) fn duplicate_spans(&self) -> impl Iterator<Item = Span> {
+        let is_live = |span: &Span| self.state_within(*span).is_some();
+        self.aliases.0.iter().flat_map(move |alias| alias.iter().copied().filter(is_live).skip(1))
+    }
+
+    /// This row as if it had not seen its duplicates. A page of an object is cut from that, since a context
+    /// that held a duplicate would kill a version that is shown on another page.
+    #[must_use]
+    pub fn without_duplicates(&self) -> Self {
+        Self { aliases: self.aliases.clone(), ..self.without(&Self::killing(self.duplicate_spans())) }
+    }
+
+    /// Every span that has an alias, seen or not.
+    pub fn aliased_spans(&self) -> impl Iterator<Item = Span> {
+        self.aliases.0.iter().flatten().copied()
+    }
+
+    /// Ends the aliases of whatever has ended, in the same way.
+    pub(crate) fn bury_aliases(mut self) -> Self {
+        loop {
+            let mut aliases = std::mem::take(&mut self.aliases);
+            let mut endings = Vec::new();
+            aliases.0.retain(|alias| {
+                let Some(end) = self.end_of(alias) else { return true };
+                let ending = |span| match self.labels.get(end) {
+                    Some(superseded) => Self::of_run(Labels::one(superseded), Run { span, state: 0 }),
+                    None => Self::of_run(Labels::default(), Run { span, state: DEAD }),
+                };
+                endings
+                    .extend(alias.iter().copied().filter(|span| self.end_of(&[*span]).is_none()).map(ending));
+                false
+            });
+            if endings.is_empty() {
+                return Self { aliases, ..self };
+            }
+            self = Self { aliases, ..self.merge(&Self::merge_all(&mut endings)) };
+        }
+    }
+
+    pub(crate) fn has_unburied_aliases(&self) -> bool {
+        self.aliases.0.iter().any(|alias| self.end_of(alias).is_some())
+    }
+
+    /// Whether `other` has no alias that would change this row.
+    pub(crate) fn covers_aliases_of(&self, other: &Self) -> bool {
+        other.aliases.is_empty()
+            || self.merge(&Self { aliases: other.aliases.clone(), ..Self::default() }) == *self
+    }
+
+    /// The furthest state of any of these dots that have ended.
+    fn end_of(&self, spans: &[Span]) -> Option<State> {
+        let states = spans.iter().flat_map(|span| self.runs_within(*span)).map(|run| run.state);
+        states.filter(|state| self.stage(*state) > Stage::Live).max()
+    }
+
+    /// The state of the first dot in `span` that this row has seen.
+    pub(crate) fn state_within(&self, span: Span) -> Option<State> {
+        self.runs_within(span).next().map(|run| run.state)
+    }
+
+    fn runs_within(&self, span: Span) -> impl Iterator<Item = &Run> {
+        let first = self.runs.partition_point(|run| run.span.bound() <= span.first());
+        self.runs[first..].iter().take_while(move |run| run.span.first() < span.bound())
+    }
+}

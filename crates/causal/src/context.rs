@@ -1,0 +1,100 @@
+//! What a client has seen of a key, which is exactly what its next write may replace.
+//!
+//! A context is a row without its values: it knows which dots are dead, and in which field each other one
+//! is. Its dots can never get back into a row as live, where they would have no value.
+//!
+//! A write repeats all that its context knows to be dead. That buries the ancestors of what it replaces, on
+//! a replica that never heard of their end. It repeats what is superseded only in the fields that it
+//! replaces. Otherwise a write to one line could bring a replica the end of another line's old value without
+//! the new one, and that line would vanish: for good, if its `set` was never saved.
+
+use std::borrow::Cow;
+
+use smallvec::SmallVec;
+
+use crate::labels::{Label, Labels};
+use crate::row::{DEAD, Run, State};
+use crate::{Malformed, Row};
+
+/// A field of this length or more is known by a hash of this length, so that a cart's context does not
+/// repeat its long names, and no shorter name can pass for a hash.
+const HASHED_FIELD_BYTES: usize = 24;
+
+/// The dots that a client has seen of one key.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Context(Row);
+
+impl Context {
+    /// The context of a client who has read `row`.
+    pub fn of(row: &Row) -> Self {
+        let mut fields: SmallVec<[_; 16]> =
+            row.labels.iter().map(|label| short_name(label.field)).zip(0..).collect();
+        fields.sort_unstable();
+        let same_fields = fields.chunk_by(|(a, _), (b, _)| a == b);
+        let mut renumbered = SmallVec::<[State; 32]>::from_elem(0, fields.len());
+        for (new_state, same_field) in (0..).zip(same_fields.clone()) {
+            same_field.iter().for_each(|(_, state): &(_, usize)| renumbered[*state] = new_state);
+        }
+        let renumber =
+            |run: &Run| Run { state: renumbered.get(run.state as usize).copied().unwrap_or(DEAD), ..*run };
+        let labels = Labels::of_sorted(same_fields.map(|same_field| Label::units(&same_field[0].0)));
+        Self(Row::tidy(labels, row.runs.iter().map(renumber).collect()))
+    }
+
+    /// The context of the same client, once it knows of `news` too.
+    #[must_use]
+    pub fn updated(&self, news: &Row) -> Self {
+        Self(self.0.merge(&Self::of(news).0))
+    }
+
+    /// Every dot that was seen, live or dead.
+    pub fn dots(&self) -> Row {
+        self.0.nameless()
+    }
+
+    pub fn run_count(&self) -> usize {
+        self.0.run_count()
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        self.0.encode()
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        Row::decode(bytes).map(Self)
+    }
+
+    /// What a write does to the dots that were seen. `fates` are in the order of their fields, and `clears`
+    /// says whether all other fields are removed.
+    pub(crate) fn ending<'a>(&self, fates: impl Iterator<Item = (&'a [u8], Fate)>, clears: bool) -> Row {
+        let mut new_states = SmallVec::<[_; 16]>::from_elem(clears.then_some(DEAD), self.0.labels.len());
+        let mut labels = SmallVec::<[Label; 1]>::new();
+        for (field, fate) in fates {
+            let Some(state) = self.0.labels.state_of(Label::units(&short_name(field))) else { continue };
+            new_states[state as usize] = Some(match fate {
+                Fate::Removed => DEAD,
+                Fate::Assigned => {
+                    labels.push(Label::superseded(field));
+                    labels.len() as State - 1
+                }
+            });
+        }
+        let new_state = |run: &Run| new_states.get(run.state as usize).copied().unwrap_or(Some(DEAD));
+        let runs = self.0.runs.iter().filter_map(|run| Some(Run { state: new_state(run)?, ..*run }));
+        Row::tidy(Labels::of_sorted(labels.iter().copied()), runs.collect())
+    }
+}
+
+/// What a write does to a field that it replaces.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Fate {
+    Removed,
+    Assigned,
+}
+
+fn short_name(field: &[u8]) -> Cow<'_, [u8]> {
+    match field.len() {
+        ..HASHED_FIELD_BYTES => field.into(),
+        _ => blake3::hash(field).as_bytes()[..HASHED_FIELD_BYTES].to_vec().into(),
+    }
+}

@@ -1,0 +1,278 @@
+//! What a row's dots stand for, unless they are dead.
+//!
+//! A label names a field, and says that some dots are its units, an assignment to it, or superseded in it.
+//! Labels are sorted in that order, so those of one field are next to each other, and of two labels for one
+//! dot the later is the further state.
+//!
+//! ```text
+//! label      = (field-head << 2 | kind) [field] [length assignment]
+//! field-head = 0 for the field of the label before, or else 1 + length
+//! assignment = timestamp value
+//! ```
+//!
+//! Labels are most of a row's bytes and seldom change, so they are kept just as they are encoded.
+//! Decoding and encoding them is then one copy.
+
+use std::cmp::Ordering;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::encoding::{Malformed, put, take};
+use crate::row::State;
+
+/// The name of a line in a cart, usually an item. An object's versions are units of the empty field.
+pub type Field = SmallVec<[u8; 24]>;
+
+/// Milliseconds on the wall clock of the node that took a write. It may choose which of several
+/// concurrent values is shown, and never which is kept.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Timestamp(pub u64);
+
+/// A value that a `set` gave to a field. The greater of two is the later.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Assignment<'a> {
+    pub timestamp: Timestamp,
+    pub value: &'a [u8],
+}
+
+/// What some dots stand for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Label<'a> {
+    pub field: &'a [u8],
+    pub kind: Kind,
+    /// Encoded, and empty for the other kinds.
+    assignment: &'a [u8],
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Kind {
+    Units = 0,
+    Assignment = 1,
+    Superseded = 2,
+}
+
+impl<'a> Label<'a> {
+    pub fn units(field: &'a [u8]) -> Self {
+        Self { field, kind: Kind::Units, assignment: &[] }
+    }
+
+    pub fn superseded(field: &'a [u8]) -> Self {
+        Self { field, kind: Kind::Superseded, assignment: &[] }
+    }
+
+    pub fn assignment(self) -> Option<Assignment<'a>> {
+        let mut value = self.assignment;
+        take(&mut value).ok().map(|millis| Assignment { timestamp: Timestamp(millis), value })
+    }
+
+    /// About what it takes when encoded.
+    fn room(self) -> usize {
+        self.field.len() + self.assignment.len() + 6
+    }
+}
+
+/// For each label of one list, its place in another.
+pub(crate) type Renumbering = SmallVec<[State; 32]>;
+
+/// Where a label's parts lie in the encoded list.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Bounds {
+    field_start: u32,
+    field_end: u32,
+    assignment_start: u32,
+    assignment_end: u32,
+    kind: Kind,
+}
+
+/// A sorted list of distinct labels.
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Labels {
+    encoded: Vec<u8>,
+    bounds: SmallVec<[Bounds; 1]>,
+}
+
+impl Labels {
+    pub fn one(label: Label) -> Self {
+        Self::of_sorted(std::iter::once(label))
+    }
+
+    pub fn of_assignment(field: &[u8], Assignment { timestamp, value }: Assignment) -> Self {
+        let mut assignment = Vec::with_capacity(value.len() + 8);
+        put(&mut assignment, timestamp.0);
+        assignment.extend_from_slice(value);
+        Self::one(Label { field, kind: Kind::Assignment, assignment: &assignment })
+    }
+
+    pub fn of_sorted<'a>(sorted: impl Iterator<Item = Label<'a>> + Clone) -> Self {
+        let mut labels = Self::with_room(sorted.clone().count(), sorted.clone().map(Label::room).sum());
+        sorted.for_each(|label| labels.push(label));
+        labels
+    }
+
+    fn with_room(count: usize, bytes: usize) -> Self {
+        Self { encoded: Vec::with_capacity(bytes), bounds: SmallVec::with_capacity(count) }
+    }
+
+    fn push(&mut self, label: Label) {
+        let same_field = self.bounds.last().copied().filter(|last| self.within(last).field == label.field);
+        let field_head = if same_field.is_some() { 0 } else { 1 + label.field.len() as u64 };
+        put(&mut self.encoded, field_head << 2 | label.kind as u64);
+        let (field_start, field_end) = match same_field {
+            Some(last) => (last.field_start, last.field_end),
+            None => {
+                let start = self.encoded.len() as u32;
+                self.encoded.extend_from_slice(label.field);
+                (start, self.encoded.len() as u32)
+            }
+        };
+        if label.kind == Kind::Assignment {
+            put(&mut self.encoded, label.assignment.len() as u64);
+        }
+        let assignment_start = self.encoded.len() as u32;
+        self.encoded.extend_from_slice(label.assignment);
+        let assignment_end = self.encoded.len() as u32;
+        self.bounds.push(Bounds {
+            field_start,
+            field_end,
+            assignment_start,
+            assignment_end,
+            kind: label.kind,
+        });
+    }
+
+    pub fn len(&self) -> usize {
+        self.bounds.len()
+    }
+
+    fn within(&self, bounds: &Bounds) -> Label<'_> {
+        Label {
+            field: &self.encoded[bounds.field_start as usize..bounds.field_end as usize],
+            kind: bounds.kind,
+            assignment: &self.encoded[bounds.assignment_start as usize..bounds.assignment_end as usize],
+        }
+    }
+
+    pub fn get(&self, state: State) -> Option<Label<'_>> {
+        self.bounds.get(state as usize).map(|bounds| self.within(bounds))
+    }
+
+    /// `None` for the state of dead dots.
+    pub fn kind(&self, state: State) -> Option<Kind> {
+        self.bounds.get(state as usize).map(|bounds| bounds.kind)
+    }
+
+    /// For each label, the first of its field.
+    pub fn first_states(&self) -> Renumbering {
+        let mut firsts = Renumbering::with_capacity(self.len());
+        for same_field in self.bounds.chunk_by(|a, b| a.field_start == b.field_start) {
+            firsts.resize(firsts.len() + same_field.len(), firsts.len() as State);
+        }
+        firsts
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = Label<'_>> + Clone {
+        self.bounds.iter().map(|bounds| self.within(bounds))
+    }
+
+    pub fn state_of(&self, label: Label) -> Option<State> {
+        let found = self.bounds.binary_search_by(|bounds| self.within(bounds).cmp(&label));
+        found.ok().map(|index| index as State)
+    }
+
+    /// The states of one field's labels.
+    pub fn states_of(&self, field: &[u8]) -> std::ops::Range<State> {
+        let start = self.bounds.partition_point(|bounds| self.within(bounds).field < field);
+        let count =
+            self.bounds[start..].iter().take_while(|bounds| self.within(bounds).field == field).count();
+        start as State..(start + count) as State
+    }
+
+    #[must_use]
+    pub fn only(&self, is_kept: impl Fn(usize) -> bool) -> Self {
+        Self::of_sorted(self.iter().enumerate().filter(|(index, _)| is_kept(*index)).map(|(_, label)| label))
+    }
+
+    /// The union of two lists, and where each one's labels are in it.
+    pub fn unite(&self, other: &Self) -> (Self, Renumbering, Renumbering) {
+        // The usual cases: two copies with the same lines, and an add to lines that are there.
+        let unchanged = || (0..self.len() as State).collect();
+        if self.encoded == other.encoded {
+            return (self.clone(), unchanged(), unchanged());
+        }
+        if other.len() <= 2
+            && let Some(theirs) = other.iter().map(|label| self.state_of(label)).collect()
+        {
+            return (self.clone(), unchanged(), theirs);
+        }
+
+        let mut labels = Self::with_room(self.len() + other.len(), self.encoded.len() + other.encoded.len());
+        let mut mine = Renumbering::with_capacity(self.len());
+        let mut theirs = Renumbering::with_capacity(other.len());
+        loop {
+            let (order, label) = match (self.get(mine.len() as State), other.get(theirs.len() as State)) {
+                (None, None) => return (labels, mine, theirs),
+                (Some(a), None) => (Ordering::Less, a),
+                (None, Some(b)) => (Ordering::Greater, b),
+                (Some(a), Some(b)) => match a.cmp(&b) {
+                    Ordering::Greater => (Ordering::Greater, b),
+                    order => (order, a),
+                },
+            };
+            if order.is_le() {
+                mine.push(labels.len() as State);
+            }
+            if order.is_ge() {
+                theirs.push(labels.len() as State);
+            }
+            labels.push(label);
+        }
+    }
+
+    pub fn encoded(&self) -> &[u8] {
+        &self.encoded
+    }
+
+    /// Takes `count` labels from the front of `bytes`.
+    pub fn decode(count: u64, bytes: &mut &[u8]) -> Result<Self, Malformed> {
+        let all = *bytes;
+        u32::try_from(all.len()).map_err(|_| Malformed)?;
+        let offset = |rest: &[u8]| (all.len() - rest.len()) as u32;
+        let mut bounds = SmallVec::<[Bounds; 1]>::with_capacity(count.min(1024) as usize);
+        let mut last = None::<Label>;
+        for _ in 0..count {
+            let head = take(bytes)?;
+            let kind =
+                *[Kind::Units, Kind::Assignment, Kind::Superseded].get(head as usize & 3).ok_or(Malformed)?;
+            let (field, field_start) = match (head >> 2).checked_sub(1) {
+                None => (last.ok_or(Malformed)?.field, bounds[bounds.len() - 1].field_start),
+                Some(length) => {
+                    let start = offset(bytes);
+                    let field = take_bytes(bytes, length)?;
+                    if last.is_some_and(|last| last.field >= field) {
+                        return Err(Malformed);
+                    }
+                    (field, start)
+                }
+            };
+            let mut label = Label { field, kind, assignment: &[] };
+            if kind == Kind::Assignment {
+                let length = take(bytes)?;
+                label.assignment = take_bytes(bytes, length)?;
+                label.assignment().ok_or(Malformed)?;
+            }
+            if last.replace(label).is_some_and(|last| head >> 2 == 0 && last >= label) {
+                return Err(Malformed);
+            }
+            let field_end = field_start + field.len() as u32;
+            let assignment_end = offset(bytes);
+            let assignment_start = assignment_end - label.assignment.len() as u32;
+            bounds.push(Bounds { field_start, field_end, assignment_start, assignment_end, kind });
+        }
+        Ok(Self { encoded: all[..offset(bytes) as usize].to_vec(), bounds })
+    }
+}
+
+fn take_bytes<'a>(bytes: &mut &'a [u8], length: u64) -> Result<&'a [u8], Malformed> {
+    bytes.split_off(..usize::try_from(length).map_err(|_| Malformed)?).ok_or(Malformed)
+}

@@ -1,0 +1,162 @@
+//! The fewest and the most added units that may be live on one line.
+//!
+//! The live units are those added less those dead. Adds simply sum. Removals do not, since two of
+//! them may take the same units and no client can tell. So we keep:
+//!
+//! - for the most, the largest number of units that any one due write is known to leave dead;
+//! - for the fewest, the sum of all removals, less the overlap that reads have proved.
+//!
+//! A retried write's units are counted once here, and are dead once any copy of them is. The
+//! further copies that a read may show are *spare* units, counted apart.
+
+use crate::Time;
+use crate::context::Effect;
+use crate::story::WriteId;
+
+/// How far back to look for adds that no removal can have seen. Any distance is sound.
+const LOOK_BACK: usize = 64;
+
+/// Totals over the writes that some read must reflect.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Due {
+    pub added: u64,
+    pub removed: u64,
+    pub writes: u32,
+    pub dead: u64,
+    pub floor: u64,
+    /// The spare units that have been merged with their first copy.
+    pub merged: u64,
+}
+
+impl Due {
+    pub fn include(&mut self, effect: &Effect) {
+        self.added += effect.adds;
+        self.removed += effect.removes;
+        self.writes += 1;
+        self.dead = self.dead.max(effect.buries);
+        self.floor = self.floor.max(effect.floor);
+    }
+}
+
+/// Totals over all the writes that have started.
+#[derive(Default)]
+pub(crate) struct Units {
+    pub added: u64,
+    /// The units of every retry, as if each made a copy of its own.
+    pub spare: u64,
+    removed: u64,
+    writes: u32,
+    /// At least this much of `removed` counts some unit again.
+    overlap: u64,
+    /// How many writes had started when `overlap` was last raised.
+    overlap_among: u32,
+    /// Writes that bury units, with how many.
+    pub burials: Vec<(WriteId, u64)>,
+    /// Adds by when they started, and removals by the latest add that they can have seen.
+    moves: Vec<(Time, Move)>,
+    /// The version last removed, and how many units that took at most.
+    last_removal: Option<(u32, u64)>,
+}
+
+enum Move {
+    Add(WriteId, u64),
+    Remove(Removal),
+}
+
+/// Units that any of several writes takes, since all of them saw the same version of the line.
+struct Removal {
+    writes: Vec<WriteId>,
+    units: u64,
+    version: Option<u32>,
+    /// How many writes to the line had started before the first of them.
+    rank: u32,
+}
+
+impl Units {
+    /// Counts a write in, and completes its effect.
+    pub fn start(&mut self, write: WriteId, at: Time, effect: &mut Effect) {
+        if let Some(version) = effect.version.filter(|_| effect.removes > 0) {
+            self.share_removal(write, version, effect);
+        }
+        if effect.removes > 0 {
+            let removal = Removal {
+                writes: vec![write],
+                units: effect.removes,
+                version: effect.version,
+                rank: self.writes,
+            };
+            let place = self.moves.partition_point(|(other, _)| *other <= effect.reaches);
+            self.moves.insert(place, (effect.reaches, Move::Remove(removal)));
+        }
+        if effect.adds > 0 {
+            self.moves.push((at, Move::Add(write, effect.adds)));
+        }
+        if effect.buries > 0 {
+            self.burials.push((write, effect.buries));
+        }
+        self.writes += 1;
+        self.added += effect.adds;
+        self.removed += effect.removes;
+        effect.floor = effect.adds + self.removed;
+    }
+
+    /// Two devices that saw the very same line take the same units, which count as removed once.
+    fn share_removal(&mut self, write: WriteId, version: u32, effect: &mut Effect) {
+        let counted = self.last_removal.filter(|(last, _)| *last == version).map_or(0, |(_, units)| units);
+        self.last_removal = Some((version, counted.max(effect.removes)));
+        effect.removes = effect.removes.saturating_sub(counted);
+        for (_, step) in self.moves.iter_mut().rev().take(LOOK_BACK) {
+            if let Move::Remove(removal) = step
+                && removal.version == Some(version)
+            {
+                removal.writes.push(write);
+            }
+        }
+    }
+
+    pub fn most(&self, due: &Due) -> u64 {
+        self.added.saturating_sub(due.dead)
+    }
+
+    /// `is_absent` names the writes of which no part can have arrived.
+    pub fn fewest(
+        &self,
+        due: &Due,
+        is_due: impl Fn(WriteId) -> bool,
+        is_absent: impl Fn(WriteId) -> bool,
+    ) -> u64 {
+        if self.removed == 0 {
+            return due.added;
+        }
+        // Adds since any moment can only have lost units to contexts taken since that moment.
+        let (mut fewest, mut added, mut removed, mut absent) = (0, 0_u64, 0, 0);
+        for (_, step) in self.moves.iter().rev().take(LOOK_BACK) {
+            match step {
+                Move::Add(write, units) if is_due(*write) => added += units,
+                Move::Add(..) => {}
+                Move::Remove(removal) if removal.writes.iter().all(|&write| is_absent(write)) => {
+                    // An older one may be part of `overlap`, and so discounted already.
+                    absent += if removal.rank >= self.overlap_among { removal.units } else { 0 };
+                }
+                Move::Remove(removal) => removed += removal.units,
+            }
+            fewest = fewest.max(added.saturating_sub(removed));
+        }
+        fewest.max((due.added + self.overlap + absent).max(due.floor).saturating_sub(self.removed))
+    }
+
+    /// Learns how far the due removals overlap, from a whole read with so many live units.
+    /// Returns how many units those removals must have left dead.
+    pub fn learn(&mut self, due: &Due, fewest_live: u64, most_live: u64) -> u64 {
+        let overlap = due.removed.saturating_sub(self.added.saturating_sub(fewest_live));
+        if overlap > self.overlap {
+            (self.overlap, self.overlap_among) = (overlap, self.writes);
+        }
+        due.added.saturating_sub(most_live + (self.removed - due.removed))
+    }
+
+    /// The count of writes to the line, if a read reflects exactly those.
+    pub fn version(&self, due: &Due) -> Option<u32> {
+        (due.writes == self.writes).then_some(self.writes)
+    }
+}

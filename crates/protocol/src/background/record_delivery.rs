@@ -1,0 +1,270 @@
+//! Delivering overdue idempotency records to every owner of their partition.
+//!
+//! Each owner is sent the partition's log in order, at its own pace, so one that is away holds up no other.
+//! An entry is dropped once all have it on disk. As in a handoff, only a node that takes itself for an owner
+//! under the same ring accepts records, and any change of ring starts the count again.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use bytes::Bytes;
+use cartwheel_disk::Urgency;
+use cartwheel_ring::{NodeId, Partition};
+
+use super::pacer::cost;
+use super::pending_request::PendingRequest;
+use crate::local::Local;
+use crate::message::{Id, RepairMessage, Verdict};
+use crate::store::{Digest, Hold, Sequence, StoreUnavailable};
+use crate::timing::retries::DELIVERY_BACKOFF;
+use crate::{Map, Time};
+
+/// Not counting those to owners that are being left alone, which are sent no more.
+const MAX_SHIPMENTS: usize = 32;
+/// How many partitions are looked at in one beat, so that a long outage costs little.
+const CONSIDERED_PER_BEAT: usize = 1024;
+
+/// One partition's log on its way to one owner.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Route {
+    partition: Partition,
+    owner: NodeId,
+}
+
+/// A chunk of a log that an owner has yet to confirm.
+struct Shipment {
+    request: PendingRequest,
+    entries: Vec<Sequence>,
+    end: Sequence,
+}
+
+/// How far the records of a partition that this node has given up have been logged.
+struct Bequest {
+    partition: Partition,
+    next: Bytes,
+}
+
+/// The background work of seeing records to their owners.
+pub(super) struct RecordDelivery {
+    deliveries: Deliveries,
+    hold: Hold,
+}
+
+impl Default for RecordDelivery {
+    fn default() -> Self {
+        Self { deliveries: Deliveries::default(), hold: Hold::new(Urgency::Background) }
+    }
+}
+
+/// The deliveries under one member list.
+#[derive(Default)]
+struct Deliveries {
+    members: Digest,
+    /// Where the entries that an owner has not confirmed begin.
+    delivered: Map<Route, Sequence>,
+    shipments: BTreeMap<Route, Shipment>,
+    /// The owners that turned a chunk down or are stalled on one, and when to try them again.
+    backoffs: Map<NodeId, Time>,
+    bequest: Option<Bequest>,
+    last_considered: Option<Partition>,
+    considerations_left: usize,
+    /// The routes whose last chunk has been confirmed, and that go on before any other begins.
+    continuing: Vec<Route>,
+}
+
+impl RecordDelivery {
+    pub fn beat(&mut self, local: &mut Local) {
+        self.deliveries.beat(local);
+    }
+
+    pub fn tick(&mut self, local: &mut Local) {
+        // An empty disk's first few acquaintances are not the owners, though they may look it.
+        if local.view.founded {
+            self.deliveries.follow_ring(local);
+            self.deliveries.shipments.retain(|_, shipment| shipment.request.advance(local).is_ok());
+            self.deliveries.back_off_from_stalled(local);
+            // A step that was cold is run again, and a failed disk is reported when the event ends.
+            _ = local.attempt(&mut self.hold, |local| self.deliveries.ship_more(local));
+        }
+    }
+
+    pub fn resume(&mut self, local: &mut Local) {
+        if self.hold.is_ready() {
+            self.tick(local);
+        }
+    }
+
+    pub fn answered(
+        &mut self,
+        local: &mut Local,
+        from: NodeId,
+        id: Id,
+        partition: Partition,
+        verdict: &Verdict,
+    ) {
+        self.deliveries.answered(local, Route { partition, owner: from }, id, verdict);
+        self.tick(local);
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.deliveries.shipments.is_empty() && self.deliveries.bequest.is_none()
+    }
+
+    /// Whether some owner that is in reach still lacks records that this node holds.
+    pub fn is_behind(&self, local: &Local) -> bool {
+        let is_owed = |route: Route, until: Sequence| {
+            self.deliveries.cursor(route) < until && local.liveness.is_reachable(route.owner, local.now)
+        };
+        let is_any_owed = |(&partition, &until): (&Partition, &Sequence)| {
+            local
+                .view
+                .ring()
+                .owners(partition)
+                .iter()
+                .any(|&owner| is_owed(Route { partition, owner }, until))
+        };
+        let is_fallback = |partition| !local.standings.of(partition).is_owner;
+        given_up(local).next().is_some()
+            || local.store.awaiting().any(is_fallback)
+            || local.store.overdue().iter().any(is_any_owed)
+    }
+}
+
+impl Deliveries {
+    fn beat(&mut self, local: &mut Local) {
+        local.store.mark_overdue(local.now);
+        self.backoffs.retain(|_, until| local.now < *until);
+        self.considerations_left = CONSIDERED_PER_BEAT.min(local.store.overdue().len());
+        if self.bequest.is_none() {
+            self.bequest = given_up(local).next().map(|partition| Bequest { partition, next: Bytes::new() });
+        }
+    }
+
+    fn ship_more(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
+        while let Some(&route) = self.continuing.last()
+            && local.pacer.has_credit()
+        {
+            self.ship(local, route)?;
+            self.continuing.pop();
+        }
+        while self.considerations_left > 0 && self.moving() < MAX_SHIPMENTS && local.pacer.has_credit() {
+            let overdue = local.store.overdue();
+            let after = self.last_considered.map_or(Bound::Unbounded, Bound::Excluded);
+            let next = overdue.range((after, Bound::Unbounded)).next().or(overdue.first_key_value());
+            let Some((&partition, _)) = next else { break };
+            for &owner in local.view.ring().owners(partition).iter() {
+                self.ship(local, Route { partition, owner })?;
+            }
+            self.last_considered = Some(partition);
+            self.considerations_left -= 1;
+        }
+        self.bequeath(local)
+    }
+
+    fn answered(&mut self, local: &mut Local, route: Route, id: Id, verdict: &Verdict) {
+        self.follow_ring(local);
+        let is_awaited =
+            |_: &Route, shipment: &mut Shipment| shipment.request.is_answered_by(route.owner, id);
+        let Some((_, mut shipment)) = self.shipments.extract_if(route..=route, is_awaited).next() else {
+            return;
+        };
+        shipment.request.answered(local);
+        if let Verdict::Kept = verdict {
+            self.advance(local, route, &shipment.entries, shipment.end);
+            self.continuing.push(route);
+        } else {
+            self.backoffs.insert(route.owner, local.now + DELIVERY_BACKOFF);
+        }
+    }
+
+    fn back_off_from_stalled(&mut self, local: &Local) {
+        let stalled = self.shipments.iter().filter(|(_, shipment)| shipment.request.is_stalled(local));
+        self.backoffs.extend(stalled.map(|(route, _)| (route.owner, local.now + DELIVERY_BACKOFF)));
+    }
+
+    fn moving(&self) -> usize {
+        let routes = self.shipments.keys().chain(&self.continuing);
+        routes.filter(|route| !self.backoffs.contains_key(&route.owner)).count()
+    }
+
+    fn follow_ring(&mut self, local: &Local) {
+        if self.members != local.view.digest() {
+            let bequest =
+                self.bequest.take().filter(|bequest| !local.standings.of(bequest.partition).is_owner);
+            *self = Self { members: local.view.digest(), bequest, ..Self::default() };
+        }
+    }
+
+    fn cursor(&self, route: Route) -> Sequence {
+        self.delivered.get(&route).copied().unwrap_or_default()
+    }
+
+    /// Sends an owner its next chunk, if it is due one.
+    fn ship(&mut self, local: &mut Local, route: Route) -> Result<(), StoreUnavailable> {
+        let Route { partition, owner } = route;
+        let Some(&until) = local.store.overdue().get(&partition) else { return Ok(()) };
+        let from = self.cursor(route);
+        if from >= until {
+            self.advance(local, route, &[], from);
+            return Ok(());
+        }
+        if self.shipments.contains_key(&route)
+            || self.backoffs.contains_key(&owner)
+            || local.is_suspect(owner)
+        {
+            return Ok(());
+        }
+        let chunk = local.store.undelivered_chunk(partition, from, until)?;
+        if chunk.entries.is_empty() {
+            self.advance(local, route, &[], chunk.end);
+            return Ok(());
+        }
+        local.pacer.spend(cost::SCANNED * chunk.records.len() as i64);
+        local.counters.records_delivered += chunk.records.len() as u64;
+        let owners = local.view.ring().owners(partition).digest();
+        let request = PendingRequest::send(local, owner, |id| RepairMessage::Deliver {
+            id,
+            partition,
+            owners,
+            records: chunk.records,
+        });
+        self.shipments.insert(route, Shipment { request, entries: chunk.entries, end: chunk.end });
+        Ok(())
+    }
+
+    /// An owner has all the entries before `end`, the last of which are these.
+    fn advance(&mut self, local: &mut Local, route: Route, entries: &[Sequence], end: Sequence) {
+        self.delivered.insert(route, end);
+        let owners = local.view.ring().owners(route.partition);
+        let everywhere =
+            owners.iter().map(|&owner| self.cursor(Route { owner, ..route })).fold(end, Ord::min);
+        for &entry in entries.iter().filter(|entry| **entry < everywhere) {
+            local.store.drop_undelivered(route.partition, entry);
+        }
+        local.store.mark_delivered(route.partition, everywhere);
+    }
+
+    /// Logs more of the records of a partition that this node has given up.
+    fn bequeath(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
+        while let Some(Bequest { partition, next }) = &self.bequest
+            && local.store.has_room()
+            && local.pacer.has_credit()
+        {
+            let (partition, logged) =
+                (*partition, local.store.log_for_successors(*partition, next, local.now)?);
+            local.pacer.spend(cost::SCANNED * logged.records.len() as i64);
+            self.bequest = match logged.next {
+                Some(next) => Some(Bequest { partition, next }),
+                None => given_up(local)
+                    .find(|other| *other > partition)
+                    .map(|partition| Bequest { partition, next: Bytes::new() }),
+            };
+        }
+        Ok(())
+    }
+}
+
+/// The partitions that this node no longer owns, and whose records it has yet to log for their new owners.
+fn given_up(local: &Local) -> impl Iterator<Item = Partition> {
+    local.store.held_as_owner().filter(|partition| !local.standings.of(*partition).is_owner)
+}

@@ -1,0 +1,45 @@
+//! What a coordinator makes of the replicas' reports on a delta's idempotency records.
+
+use cartwheel_causal::Row;
+use cartwheel_ring::NodeId;
+use smallvec::SmallVec;
+
+use crate::Time;
+use crate::idempotency::{self, Holders, KeyedRequest, RecordReport, Twins};
+use crate::timing::retries::LONGEST_SAFE_ATTEMPT;
+
+/// The reports so far.
+#[derive(Default)]
+pub(super) struct RecordTally {
+    /// Every node that has the records on disk.
+    reporters: SmallVec<[NodeId; 3]>,
+    holders: Holders,
+    twins: Vec<Twins>,
+}
+
+impl RecordTally {
+    /// `is_owner`: whether the replica confirmed as an owner, by the coordinator's own ring.
+    pub fn add(&mut self, from: NodeId, is_owner: bool, report: RecordReport) {
+        if !self.reporters.contains(&from) {
+            self.reporters.push(from);
+            self.holders.owners += usize::from(is_owner);
+            self.holders.with_long_memory += usize::from(is_owner && report.has_long_memory);
+            self.twins.extend(report.twins);
+        }
+    }
+
+    /// The aliases between one write and its twins. Empty if it has none.
+    pub fn aliases_of(&self, request: KeyedRequest) -> Row {
+        let twins = self.twins.iter().filter(|twins| twins.request == request);
+        twins.fold(Row::default(), |all, twins| all.merge(&twins.aliases))
+    }
+
+    /// The nodes that may be told that they need not deliver the records. `asked` is when the first client did.
+    ///
+    /// Records with twins are delivered all the same: their aliases may be on one disk alone.
+    pub fn relieved(&self, replicas: usize, asked: Time, now: Time) -> &[NodeId] {
+        let is_prompt = now - asked <= LONGEST_SAFE_ATTEMPT;
+        let is_safe = is_prompt && self.twins.is_empty() && idempotency::is_safe(self.holders, replicas);
+        if is_safe { &self.reporters } else { &[] }
+    }
+}

@@ -1,0 +1,114 @@
+//! How a write that is retried with its idempotency key comes to count once.
+//!
+//! Attempts cannot agree on their dots beforehand: each must be saved by whatever nodes it reaches, and
+//! those may have none in common. So they find each other afterwards. An attempt is stored together with an
+//! [`IdempotencyRecord`] of the dots that it took, and four rules do the rest:
+//!
+//! 1. An issuer that has a record of the request gives a retry the same dots, so it is the same delta. That
+//!    is the usual case, and costs the row nothing. (`replica/allocate.rs`)
+//! 2. Otherwise the attempts are **twins**. A replica that gets the records of both makes their dots aliases
+//!    in its row, which count once and die together, and tells the coordinator, which saves the aliases
+//!    before it answers. (`Local::keep_records`, `coordinator/write/records.rs`)
+//! 3. Every record reaches a majority of the key's owners, so any two meet. Whoever stores one delivers it to
+//!    all the owners itself, unless the coordinator says that it [is safe](is_safe) already. So does an owner
+//!    that gives up the partition. (`store/undelivered.rs`, `background/record_delivery.rs`)
+//! 4. A replica merges an attempt's dots only once its record is on that replica's disk. Otherwise a reader
+//!    could see the dots and remove them, a crash could erase the only record, and the retry would bring
+//!    the item back. (`replica/mod.rs`)
+//!
+//! Records are no part of a row or of a Merkle tree. A hot cart would grow with every write, and replicas
+//! would revive each other's records as they expired.
+
+use cartwheel_causal::{Allocation, Row};
+use cartwheel_ring::Key;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::store::Digest;
+
+/// A keyed hash of an idempotency key and of the key that it was used on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct IdempotencyId(pub [u8; 16]);
+
+/// What all attempts at one write have in common.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct KeyedRequest {
+    pub id: IdempotencyId,
+    /// A keyed hash of the changes and the context. Requests that differ in it are never twins.
+    pub fingerprint: Digest,
+}
+
+/// That one attempt at a write took these dots.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct IdempotencyRecord {
+    pub key: Key,
+    pub request: KeyedRequest,
+    pub allocation: Allocation,
+}
+
+impl IdempotencyRecord {
+    /// About what it takes in a message.
+    pub fn bytes(&self) -> usize {
+        self.key.as_bytes().len() + 32 + 16 * self.allocation.spans.len()
+    }
+
+    /// The aliases between this attempt and its twins among `others`. Empty if it has none.
+    pub fn aliases_with(&self, others: &[Self]) -> Row {
+        let twins = others.iter().filter(|other| other.request == self.request && *other != self);
+        let attempts: SmallVec<[_; 2]> =
+            twins.chain([self]).map(|attempt| &attempt.allocation.spans[..]).collect();
+        Row::aliasing(&attempts)
+    }
+}
+
+/// The aliases among all the attempts at one write that a replica knows of.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Twins {
+    pub request: KeyedRequest,
+    pub aliases: Row,
+}
+
+/// What a replica says about a delta's records, when it confirms the delta.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct RecordReport {
+    /// Whether it has been a ready owner since before any twin can have begun. One that has not may have had
+    /// a twin's record, and lost it with its disk, or never been sent it.
+    pub has_long_memory: bool,
+    pub twins: Vec<Twins>,
+}
+
+/// How many of a key's owners have a record on disk.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Holders {
+    pub owners: usize,
+    /// Those of them with a [long memory](RecordReport::has_long_memory).
+    pub with_long_memory: usize,
+}
+
+/// Whether a record has met, or will meet, that of any twin with no more work. Two safe records share an
+/// owner that kept the earlier one, and a record that is not safe is delivered to every owner.
+pub(crate) fn is_safe(holders: Holders, replicas: usize) -> bool {
+    holders.owners >= replicas || holders.with_long_memory > replicas / 2
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_is_safe_on_every_owner_or_on_a_majority_with_long_memories() {
+        for (replicas, owners, with_long_memory, expected) in [
+            (1, 0, 0, false),
+            (1, 1, 0, true),
+            (3, 1, 1, false),
+            (3, 2, 1, false),
+            (3, 2, 2, true),
+            (3, 3, 0, true),
+            (6, 5, 3, false),
+            (6, 4, 4, true),
+        ] {
+            let holders = Holders { owners, with_long_memory };
+            assert_eq!(is_safe(holders, replicas), expected, "{holders:?} of {replicas}");
+        }
+    }
+}

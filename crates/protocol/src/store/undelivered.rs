@@ -1,0 +1,239 @@
+//! The idempotency records that this node must see to their owners.
+//!
+//! They form a log on disk, in order for each partition, and an entry never expires. Nearly every entry is
+//! struck off a moment after it is made, when its coordinator says that the records are safe. One that is
+//! not becomes **overdue**, and is delivered in the background. After a restart all that is left is overdue.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use cartwheel_ring::{NodeId, Partition};
+
+use super::idempotency::{RecordPage, encode};
+use super::{Store, StoreUnavailable, layout};
+use crate::idempotency::IdempotencyRecord;
+use crate::message::Id;
+use crate::timing::retries::CONFIRMATION_WAIT;
+use crate::{Map, Time};
+
+/// Beyond this many, the oldest entries are overdue as soon as they are on disk.
+const MAX_AWAITING: usize = 1 << 16;
+/// A chunk ends with the entry that takes it to this many records.
+const CHUNK_RECORDS: usize = 256;
+
+/// An entry's place in the log.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Sequence(pub(super) u64);
+
+/// The write that brought an entry's records.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct Origin {
+    pub coordinator: NodeId,
+    pub write: Id,
+}
+
+/// In what role a node has kept records of a partition.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Holding {
+    AsFallback = 1,
+    /// Others count on it to have them, so it hands them all on if it gives the partition up.
+    AsOwner = 2,
+}
+
+/// An entry that is not overdue yet.
+struct Awaiting {
+    origin: Option<Origin>,
+    since: Time,
+    /// The batch that takes it to the disk. No scan shows it sooner.
+    batch: u64,
+    sequence: Sequence,
+}
+
+/// What is known of the log without reading it.
+#[derive(Default)]
+pub(super) struct Undelivered {
+    next: Sequence,
+    holdings: BTreeMap<Partition, Holding>,
+    /// Oldest first, with those that have been struck off still among them.
+    queue: VecDeque<Awaiting>,
+    awaiting: Map<Sequence, Partition>,
+    origins: Map<Origin, Sequence>,
+    /// For each partition, the place after its last overdue entry.
+    overdue: BTreeMap<Partition, Sequence>,
+}
+
+impl Undelivered {
+    pub fn has_held_records(&self, partition: Partition) -> bool {
+        self.holdings.contains_key(&partition)
+    }
+}
+
+/// Consecutive entries of one partition.
+pub(crate) struct Chunk {
+    pub entries: Vec<Sequence>,
+    pub records: Vec<IdempotencyRecord>,
+    /// Where the next chunk begins.
+    pub end: Sequence,
+}
+
+impl Store {
+    pub(super) fn restore_undelivered(&mut self) -> Result<(), StoreUnavailable> {
+        let stored = self.staging.get(layout::NEXT_SEQUENCE)?;
+        let next =
+            Sequence(stored.and_then(|bytes| bytes.first_chunk().copied()).map_or(0, u64::from_be_bytes));
+        let mut holdings = BTreeMap::new();
+        let partitions = self.layout.partitions;
+        self.staging.scan_all(layout::HOLDINGS, |entry, value| {
+            let partition = u16::from_be_bytes(*entry.last_chunk()?);
+            let holding =
+                [Holding::AsFallback, Holding::AsOwner].into_iter().find(|role| value == [*role as u8])?;
+            (partition < partitions).then(|| _ = holdings.insert(Partition(partition), holding))
+        })?;
+        let overdue = holdings.keys().map(|partition| (*partition, next)).collect();
+        self.undelivered = Undelivered { next, holdings, overdue, ..Undelivered::default() };
+        Ok(())
+    }
+
+    pub(super) fn mark_holding(&mut self, partition: Partition, is_owner: bool) {
+        let holding = if is_owner { Holding::AsOwner } else { Holding::AsFallback };
+        if self.undelivered.holdings.get(&partition) < Some(&holding) {
+            self.set_holding(partition, holding);
+        }
+    }
+
+    fn set_holding(&mut self, partition: Partition, holding: Holding) {
+        self.undelivered.holdings.insert(partition, holding);
+        self.staging.set(layout::holding(partition), Some(vec![holding as u8].into()));
+    }
+
+    /// Makes an entry, for records that have been [put](Store::put_record), unless the same write has one.
+    pub fn log_undelivered(
+        &mut self,
+        partition: Partition,
+        records: &[IdempotencyRecord],
+        origin: Option<Origin>,
+        now: Time,
+    ) {
+        let log = &mut self.undelivered;
+        if origin.is_some_and(|origin| log.origins.contains_key(&origin)) {
+            return;
+        }
+        let sequence = log.next;
+        log.next.0 += 1;
+        self.staging.set(layout::undelivered(partition, sequence), Some(encode(records)));
+        self.staging
+            .set(Bytes::from_static(layout::NEXT_SEQUENCE), Some(log.next.0.to_be_bytes().to_vec().into()));
+        let batch = self.staging.awaited_batch().unwrap_or_default();
+        log.queue.push_back(Awaiting { origin, since: now, batch, sequence });
+        log.awaiting.insert(sequence, partition);
+        log.origins.extend(origin.map(|origin| (origin, sequence)));
+    }
+
+    /// The coordinator of a write has said that its records are safe.
+    pub fn strike_off(&mut self, origin: Origin) {
+        let log = &mut self.undelivered;
+        if let Some(sequence) = log.origins.remove(&origin)
+            && let Some(partition) = log.awaiting.remove(&sequence)
+        {
+            self.drop_undelivered(partition, sequence);
+        }
+    }
+
+    pub fn drop_undelivered(&mut self, partition: Partition, sequence: Sequence) {
+        self.staging.set(layout::undelivered(partition, sequence), None);
+    }
+
+    /// Gives up on word from the coordinators that have been silent for too long.
+    pub fn mark_overdue(&mut self, now: Time) {
+        let log = &mut self.undelivered;
+        while let Some(oldest) = log.queue.front() {
+            let has_waited = now - oldest.since >= CONFIRMATION_WAIT || log.queue.len() > MAX_AWAITING;
+            let may_be_confirmed = oldest.origin.is_some() && !has_waited;
+            if log.awaiting.contains_key(&oldest.sequence)
+                && (may_be_confirmed || !self.staging.is_durable(oldest.batch))
+            {
+                return;
+            }
+            if let Some(partition) = log.awaiting.remove(&oldest.sequence) {
+                log.overdue.insert(partition, Sequence(oldest.sequence.0 + 1));
+            }
+            oldest.origin.inspect(|origin| _ = log.origins.remove(origin));
+            log.queue.pop_front();
+        }
+    }
+
+    /// The partitions that may have overdue entries, each with the place after the last.
+    pub fn overdue(&self) -> &BTreeMap<Partition, Sequence> {
+        &self.undelivered.overdue
+    }
+
+    /// The partition of each entry that is waiting for word from its coordinator.
+    pub fn awaiting(&self) -> impl ExactSizeIterator<Item = Partition> {
+        self.undelivered.awaiting.values().copied()
+    }
+
+    /// Every owner has all of a partition's entries before `end`.
+    pub fn mark_delivered(&mut self, partition: Partition, end: Sequence) {
+        if self.undelivered.overdue.get(&partition).is_some_and(|overdue| *overdue <= end) {
+            self.undelivered.overdue.remove(&partition);
+        }
+    }
+
+    /// The first entries of a partition in `from..until`, which must all be on disk.
+    pub fn undelivered_chunk(
+        &mut self,
+        partition: Partition,
+        from: Sequence,
+        until: Sequence,
+    ) -> Result<Chunk, StoreUnavailable> {
+        let mut chunk = Chunk { entries: Vec::new(), records: Vec::new(), end: until };
+        let mut is_sound = true;
+        let [first, last] = [from, until].map(|sequence| layout::undelivered(partition, sequence));
+        self.staging.scan(&first, &last, &mut |entry, stored| {
+            let sequence = Sequence(entry.last_chunk().copied().map_or(0, u64::from_be_bytes));
+            if chunk.records.len() >= CHUNK_RECORDS {
+                chunk.end = sequence;
+                return ControlFlow::Break(());
+            }
+            let records = postcard::from_bytes::<Vec<_>>(stored);
+            is_sound &= records.is_ok();
+            chunk.records.extend(records.unwrap_or_default());
+            chunk.entries.push(sequence);
+            ControlFlow::Continue(())
+        })?;
+        if is_sound {
+            Ok(chunk)
+        } else {
+            Err(self.staging.damaged("an undelivered record cannot be decoded"))
+        }
+    }
+
+    /// The partitions whose records this node has kept as an owner, and has not handed on since.
+    pub fn held_as_owner(&self) -> impl Iterator<Item = Partition> {
+        let holdings = self.undelivered.holdings.iter();
+        holdings.filter(|(_, holding)| **holding == Holding::AsOwner).map(|(partition, _)| *partition)
+    }
+
+    /// Whether this node could leave, and take no record with it that an owner needs.
+    pub fn has_handed_on_all_records(&self) -> bool {
+        self.overdue().is_empty() && self.awaiting().len() == 0 && self.held_as_owner().next().is_none()
+    }
+
+    /// Logs some of the records of a partition that this node has given up, from the entry `from` on.
+    pub fn log_for_successors(
+        &mut self,
+        partition: Partition,
+        from: &[u8],
+        now: Time,
+    ) -> Result<RecordPage, StoreUnavailable> {
+        let page = self.record_page(partition, from, CHUNK_RECORDS)?;
+        if !page.records.is_empty() {
+            self.log_undelivered(partition, &page.records, None, now);
+        }
+        if page.next.is_none() {
+            self.set_holding(partition, Holding::AsFallback);
+        }
+        Ok(page)
+    }
+}
