@@ -156,6 +156,11 @@ impl Page {
         for reason in Dropped::ALL {
             self.with(&[("reason", reason.name())], peers.dropped(reason));
         }
+        self.counter(
+            "cartwheel_peer_paths_narrowed_total",
+            "Times that a path was found to drop large datagrams",
+        )
+        .is(peers.narrowings());
         self.gauge("cartwheel_peer_streams", "Open connections to and from peers").is(peers.streams());
         self.gauge("cartwheel_peer_queued_bytes", "Bytes waiting to be written to peers")
             .is(peers.queued_bytes());

@@ -156,6 +156,11 @@ impl Path {
         self.doubt.take_if(|doubt| doubt.bytes <= report);
     }
 
+    /// Something else has gone wrong on the path, so it is to be checked, and its round trip measured.
+    pub fn distrust(&mut self, now: Duration) {
+        self.doubt = Some(Doubt { bytes: usize::MAX, report_due: now, times_overdue: OVERDUE_REPORTS });
+    }
+
     /// Sends the probes that are due. Call it whenever anything is sent to the peer: an idle path needs none.
     pub fn poll(&mut self, now: Duration, mut send: impl FnMut(Probe, Carrier)) {
         if self.check.is_none() && self.needs_check(now) {

@@ -13,7 +13,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::control::Control;
-use crate::dial::PATIENCE;
+use crate::dial::{LONGEST_PATIENCE, PATIENCE};
 use crate::handshake::{self, Session};
 use crate::keys::Root;
 use crate::parcel::MAX_MESSAGE_BYTES;
@@ -26,8 +26,8 @@ const MAX_FRAME_BYTES: usize = MAX_MESSAGE_BYTES + (1 << 20);
 /// Large frames being read, or waiting for the node, share this much memory. Further ones wait in TCP.
 pub(crate) const LARGE_FRAMES_BYTES: usize = 256 << 20;
 const LARGE_FRAME_FROM_BYTES: usize = 64 << 10;
-/// A frame that takes longer than this over any mebibyte of itself gives its memory back.
-const SLOWEST_MEBIBYTE: Duration = Duration::from_secs(10);
+/// A frame of which not a byte comes for this long gives its memory back. One that is only slow does not.
+const LONGEST_STALL: Duration = Duration::from_secs(60);
 const MAX_WAITING_ARRIVALS: usize = 256;
 
 /// A parcel that came by stream.
@@ -78,7 +78,11 @@ impl Acceptor {
 
     async fn greet(self, mut stream: TcpStream, from: SocketAddr) {
         let roots = self.control.roots().borrow().clone();
-        match timeout(PATIENCE, handshake::answer(&mut stream, &roots, self.me)).await {
+        // A member's hello comes on the heels of its connection, however long the path is.
+        if timeout(PATIENCE, stream.peek(&mut [0])).await.is_err() {
+            return;
+        }
+        match timeout(LONGEST_PATIENCE, handshake::answer(&mut stream, &roots, self.me)).await {
             Ok(Ok((session, sender, root))) => drop(tokio::spawn(self.serve(stream, session, sender, root))),
             Ok(Err(error)) if error.kind() == ErrorKind::InvalidData => self.control.refuse(from, &error),
             Ok(Err(_)) | Err(_) => {}
@@ -120,9 +124,40 @@ pub(crate) async fn read_frame(
         false => memory.clone().acquire_many_owned(length as u32).await.ok(),
     };
     let mut parcel = vec![0; length];
-    for part in parcel.chunks_mut(1 << 20) {
-        timeout(SLOWEST_MEBIBYTE, stream.read_exact(part)).await??;
+    let mut filled = 0;
+    while filled < length {
+        match timeout(LONGEST_STALL, stream.read(&mut parcel[filled..])).await?? {
+            0 => return Err(ErrorKind::UnexpectedEof.into()),
+            bytes => filled += bytes,
+        }
     }
     session.open(&mut parcel)?;
     Ok(Arrival { sender, parcel, _memory })
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncWriteExt, duplex};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_frame_may_take_any_time_so_long_as_bytes_keep_coming() {
+        let ((mut near, mut far), roots) = (duplex(1024), [Root::new("shop", &[1; 32])]);
+        let (mut dialled, (mut answered, ..)) = tokio::try_join!(
+            handshake::dial(&mut near, &roots[0], 1, 2),
+            handshake::answer(&mut far, &roots, 2)
+        )
+        .unwrap();
+        let mut frame = vec![0; 100_000];
+        dialled.seal(&mut frame);
+        tokio::spawn(async move {
+            for part in frame.chunks(1000) {
+                sleep(Duration::from_secs(20)).await;
+                near.write_all(part).await.unwrap();
+            }
+        });
+        let memory = Arc::new(Semaphore::new(LARGE_FRAMES_BYTES));
+        assert!(read_frame(&mut far, &mut answered, 1, &memory).await.is_ok());
+    }
 }

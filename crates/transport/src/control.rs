@@ -25,6 +25,7 @@ struct Shared {
     sent: Vec<(String, [Tally; CLASSES.len()])>,
     dropped: [AtomicU64; Dropped::ALL.len()],
     streams: AtomicUsize,
+    narrowings: AtomicU64,
     queued_bytes: Arc<AtomicUsize>,
 }
 
@@ -84,6 +85,7 @@ impl Control {
             sent: destinations.map(|dc| (dc.to_owned(), Default::default())).collect(),
             dropped: Default::default(),
             streams: AtomicUsize::default(),
+            narrowings: AtomicU64::default(),
             queued_bytes: Arc::default(),
         }));
         control.set_secrets(secrets);
@@ -128,6 +130,11 @@ impl Control {
         self.0.streams.load(Relaxed)
     }
 
+    /// How often a path has been found to carry only smaller datagrams than it did.
+    pub fn narrowings(&self) -> u64 {
+        self.0.narrowings.load(Relaxed)
+    }
+
     /// Bytes that wait to be written to streams.
     pub fn queued_bytes(&self) -> usize {
         self.0.queued_bytes.load(Relaxed)
@@ -158,6 +165,13 @@ impl Control {
 
     pub(crate) fn count_dropped(&self, reason: Dropped) {
         self.0.dropped[reason as usize].fetch_add(1, Relaxed);
+    }
+
+    pub(crate) fn count_narrowing(&self, peer: SocketAddr, limit: usize) {
+        let times = self.0.narrowings.fetch_add(1, Relaxed) + 1;
+        if times.is_power_of_two() {
+            tracing::warn!(%peer, limit, times, "a path drops datagrams, so messages over its limit will go by TCP");
+        }
     }
 
     /// Counts a stream as open for as long as the result lives.

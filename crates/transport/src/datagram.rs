@@ -17,10 +17,11 @@ use crate::control::Dropped;
 use crate::keys::{ANYONE, Cipher, Purpose, Root, TAG_BYTES, WIRE_VERSION};
 use crate::loss::{Count, SAMPLE};
 
-/// Fits the usual 1,500-byte packet, with room for IPv6 and a tunnel.
-pub(crate) const MAX_DATAGRAM_BYTES: usize = 1400;
+pub(crate) const MAX_DATAGRAM_BYTES: usize = cartwheel_mtu::LARGEST;
 const HEADER_BYTES: usize = 23;
-pub(crate) const MAX_PARCEL_BYTES: usize = MAX_DATAGRAM_BYTES - HEADER_BYTES - TAG_BYTES;
+/// What sealing adds to a parcel.
+pub(crate) const SEAL_BYTES: usize = HEADER_BYTES + TAG_BYTES;
+pub(crate) const MAX_PARCEL_BYTES: usize = MAX_DATAGRAM_BYTES - SEAL_BYTES;
 /// Well within what one AES-GCM key may encrypt.
 const DATAGRAMS_PER_SALT: u32 = 1 << 24;
 /// When this many keys are remembered, the less recently used half is forgotten.
@@ -148,16 +149,26 @@ impl Openers {
     }
 }
 
-/// The datagrams of a train, without their padding. What makes no sense comes out as the last.
-pub(crate) fn uncouple(mut train: &mut [u8]) -> impl Iterator<Item = &mut [u8]> {
+/// A datagram as it arrived.
+pub(crate) struct Uncoupled<'a> {
+    pub sealed: &'a mut [u8],
+    /// With its padding.
+    pub wire_bytes: usize,
+}
+
+/// The datagrams of a train. What makes no sense comes out as the last.
+pub(crate) fn uncouple(mut train: &mut [u8]) -> impl Iterator<Item = Uncoupled<'_>> {
     std::iter::from_fn(move || {
-        let _padding = train.split_off_mut(..train.iter().position(|byte| *byte != 0)?);
         let length = match *train {
+            [] => return None,
             [WIRE_VERSION, low, high, ..] => usize::from(u16::from_le_bytes([low, high])),
             _ => 0,
         };
-        let is_sane = (HEADER_BYTES + TAG_BYTES..=train.len()).contains(&length);
-        train.split_off_mut(..if is_sane { length } else { train.len() })
+        let is_sane = (SEAL_BYTES..=train.len()).contains(&length);
+        let sealed = train.split_off_mut(..if is_sane { length } else { train.len() })?;
+        let padding = train.iter().take_while(|byte| **byte == 0).count();
+        train.split_off_mut(..padding)?;
+        Some(Uncoupled { wire_bytes: sealed.len() + padding, sealed })
     })
 }
 
@@ -215,7 +226,7 @@ mod tests {
             let mut flipped = datagram.clone();
             flipped[bit / 8] ^= 1 << (bit % 8);
             // A length that is too great is only cut down to the true one.
-            let is_refused = |part| openers.open(part) == Err(Dropped::Stranger);
+            let is_refused = |part: Uncoupled| openers.open(part.sealed) == Err(Dropped::Stranger);
             assert!((1..3).contains(&(bit / 8)) || uncouple(&mut flipped).all(is_refused));
             assert_eq!(openers.open(&mut datagram[..bit / 8].to_vec()), Err(Dropped::Stranger));
         }

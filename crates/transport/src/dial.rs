@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use nix::sys::socket::{setsockopt, sockopt};
@@ -16,9 +16,11 @@ use crate::control::{Control, Dropped};
 use crate::handshake::{self, Session};
 use crate::keys::Root;
 
-/// How long a peer may leave a handshake or sent bytes unanswered. Left to itself, TCP would back off
-/// for minutes, and a healed link would wait for it.
+/// How long a peer may leave a handshake or sent bytes unanswered, beyond so many of its path's round trips.
+/// Left to itself, TCP would back off for minutes, and a healed link would wait for it.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
+const ROUND_TRIPS_OF_PATIENCE: u32 = 4;
+pub(crate) const LONGEST_PATIENCE: Duration = Duration::from_secs(120);
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 /// A stream with this much waiting drops further frames.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
@@ -39,6 +41,7 @@ pub(crate) struct Dial {
 pub(crate) struct Outgoing {
     frames: mpsc::UnboundedSender<Queued>,
     queued_bytes: Arc<AtomicUsize>,
+    has_timed_out: Arc<AtomicBool>,
     control: Control,
 }
 
@@ -46,6 +49,8 @@ pub(crate) struct Outgoing {
 struct Queued {
     frame: Vec<u8>,
     bytes: usize,
+    /// For the stream, if it has to be dialled for this frame.
+    patience: Duration,
     totals: [Arc<AtomicUsize>; 2],
 }
 
@@ -61,11 +66,17 @@ impl Outgoing {
     pub fn start(dial: Dial) -> Self {
         let (frames, queue) = mpsc::unbounded_channel();
         let control = dial.control.clone();
-        tokio::spawn(dial.run(queue));
-        Self { frames, queued_bytes: Arc::default(), control }
+        let has_timed_out = Arc::<AtomicBool>::default();
+        tokio::spawn(dial.run(queue, has_timed_out.clone()));
+        Self { frames, queued_bytes: Arc::default(), has_timed_out, control }
     }
 
-    pub fn push(&self, frame: Vec<u8>) -> Result<(), Dropped> {
+    /// Whether the stream has timed out since this was last called.
+    pub fn take_timeout(&self) -> bool {
+        self.has_timed_out.swap(false, Relaxed)
+    }
+
+    pub fn push(&self, frame: Vec<u8>, round_trip: Duration) -> Result<(), Dropped> {
         let totals = [self.queued_bytes.clone(), self.control.queued_total()];
         if totals[0].load(Relaxed) > MAX_QUEUED_BYTES || totals[1].load(Relaxed) > MAX_QUEUED_BYTES_IN_ALL {
             return Err(Dropped::QueueFull);
@@ -74,15 +85,17 @@ impl Outgoing {
         for total in &totals {
             total.fetch_add(bytes, Relaxed);
         }
-        self.frames.send(Queued { frame, bytes, totals }).map_err(|_| Dropped::Unreachable)
+        let patience = (PATIENCE + ROUND_TRIPS_OF_PATIENCE * round_trip).min(LONGEST_PATIENCE);
+        self.frames.send(Queued { frame, bytes, patience, totals }).map_err(|_| Dropped::Unreachable)
     }
 }
 
 impl Dial {
-    async fn run(self, mut queue: mpsc::UnboundedReceiver<Queued>) {
+    async fn run(self, mut queue: mpsc::UnboundedReceiver<Queued>, has_timed_out: Arc<AtomicBool>) {
         while let Some(first) = queue.recv().await {
             if let Err(error) = self.deliver(first, &mut queue).await {
                 tracing::debug!(peer = %self.to, %error, "a stream failed");
+                has_timed_out.fetch_or(error.kind() == ErrorKind::TimedOut, Relaxed);
                 self.control.count_dropped(Dropped::Unreachable);
                 while queue.try_recv().is_ok() {
                     self.control.count_dropped(Dropped::Unreachable);
@@ -94,7 +107,7 @@ impl Dial {
 
     /// Writes frames until the queue or the stream is closed.
     async fn deliver(&self, first: Queued, queue: &mut mpsc::UnboundedReceiver<Queued>) -> io::Result<()> {
-        let (mut stream, mut session) = timeout(PATIENCE, self.connect()).await??;
+        let (mut stream, mut session) = timeout(first.patience, self.connect(first.patience)).await??;
         let _counted = self.control.count_stream();
         let mut next = Some(first);
         while let Some(mut queued) = next {
@@ -104,21 +117,24 @@ impl Dial {
             next = tokio::select! {
                 biased;
                 // The peer never writes, so this is the end of its stream: dial again for the next frame.
-                _ = stream.read_u8() => None,
+                ended = stream.read_u8() => match ended {
+                    Err(error) if error.kind() == ErrorKind::TimedOut => return Err(error),
+                    _ => None,
+                },
                 queued = queue.recv() => queued,
             };
         }
         Ok(())
     }
 
-    async fn connect(&self) -> io::Result<(TcpStream, Session)> {
+    async fn connect(&self, patience: Duration) -> io::Result<(TcpStream, Session)> {
         let socket = if self.to.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
         if !self.from.is_unspecified() {
             // Otherwise binding would reserve a port for this one stream, and a machine has few.
             setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
             socket.bind(SocketAddr::new(self.from, 0))?;
         }
-        setsockopt(&socket, sockopt::TcpUserTimeout, &(PATIENCE.as_millis() as u32))?;
+        setsockopt(&socket, sockopt::TcpUserTimeout, &(patience.as_millis() as u32))?;
         let mut stream = socket.connect(self.to).await?;
         // On loopback, dialling a dead node's port can be given that very port, and would then hold it.
         if stream.local_addr()? == self.to {

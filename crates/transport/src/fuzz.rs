@@ -57,7 +57,7 @@ fn datagrams(root: Root, parcels: &[&[u8]], damage: &[u8], forged: &[u8]) {
     let mut openers = Openers::new(RECEIVER, vec![root]);
     for mut train in [train.clone(), train, forged.to_vec()] {
         for datagram in uncouple(&mut train) {
-            let Ok((sender, parcel)) = openers.open(datagram) else { continue };
+            let Ok((sender, parcel)) = openers.open(datagram.sealed) else { continue };
             assert_eq!(sender, SENDER);
             unopened.remove(unopened.iter().position(|sealed| *sealed == parcel).expect("it opens once"));
             unpack(parcel);

@@ -6,6 +6,8 @@
 //! Whatever one turn of the node's loop sends to one peer shares a parcel, and so one encryption and
 //! one trip through the kernel.
 //!
+//! What counts as small is found for each path by [`cartwheel_mtu`], so no size is lost for ever where TCP works.
+//!
 //! The protocols retry by themselves, so a full queue or a broken stream simply drops.
 
 mod accept;

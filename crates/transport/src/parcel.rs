@@ -1,19 +1,26 @@
 //! What is inside a datagram or a stream's frame, once it is decrypted.
 //!
 //! ```text
-//! parcel = traffic:u8 [card] (length:varint message)*
+//! parcel = traffic:u8 report:u16 [card] (length:varint message)*
+//! probe  = PROBE:u8 0:u16 card length:varint probe zeros
 //! ```
 //!
 //! Gossip parcels carry their sender's card. That lets a node answer one that is just joining, or has
 //! come back at a new address, before the member list says where it is.
+//!
+//! Reports and probes are for [`cartwheel_mtu`]. A frame's report means nothing.
 
 use std::net::SocketAddr;
 
+use cartwheel_mtu::Probe;
 use serde::{Deserialize, Serialize};
 
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 /// The most that a message's length adds to it.
 pub(crate) const MAX_LENGTH_BYTES: usize = 4;
+const HEADER_BYTES: usize = 3;
+/// In place of a class. Probes count as gossip.
+const PROBE: u8 = 0xff;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Traffic {
@@ -74,14 +81,31 @@ impl Card<&str> {
 /// The most that [`begin`] writes.
 pub(crate) fn opening_bytes(traffic: Traffic, sender: &Card) -> usize {
     const LENGTHS_AND_ADDRESS: usize = 32;
-    1 + if traffic == Traffic::Gossip { sender.name.len() + sender.dc.len() + LENGTHS_AND_ADDRESS } else { 0 }
+    HEADER_BYTES
+        + if traffic == Traffic::Gossip {
+            sender.name.len() + sender.dc.len() + LENGTHS_AND_ADDRESS
+        } else {
+            0
+        }
 }
 
 pub(crate) fn begin(parcel: &mut Vec<u8>, traffic: Traffic, sender: &Card) {
-    parcel.push(traffic as u8);
+    parcel.extend([traffic as u8, 0, 0]);
     if traffic == Traffic::Gossip {
         postcard::to_io(sender, parcel).expect("a vector takes any card");
     }
+}
+
+pub(crate) fn set_report(parcel: &mut [u8], report: usize) {
+    parcel[1..HEADER_BYTES].copy_from_slice(&(report as u16).to_le_bytes());
+}
+
+/// Appends the whole of a probe's parcel, but for its padding.
+pub(crate) fn write_probe(parcel: &mut Vec<u8>, probe: Probe, sender: &Card) {
+    let start = parcel.len();
+    begin(parcel, Traffic::Gossip, sender);
+    parcel[start] = PROBE;
+    append(parcel, &postcard::to_stdvec(&probe).expect("a vector takes any probe"));
 }
 
 pub(crate) fn append(parcel: &mut Vec<u8>, message: &[u8]) {
@@ -97,19 +121,29 @@ pub(crate) fn append(parcel: &mut Vec<u8>, message: &[u8]) {
 /// A parcel being read. It yields messages up to the end, or up to the first that is malformed.
 pub(crate) struct Parcel<'a> {
     pub traffic: Traffic,
+    pub report: usize,
     pub card: Option<Card<&'a str>>,
+    /// A parcel with a probe has no messages.
+    pub probe: Option<Probe>,
     rest: &'a [u8],
 }
 
 impl<'a> Parcel<'a> {
     pub fn read(bytes: &'a [u8]) -> Option<Self> {
-        let (class, rest) = bytes.split_first()?;
-        let traffic = *CLASSES.get(usize::from(*class))?;
-        if traffic != Traffic::Gossip {
-            return Some(Self { traffic, card: None, rest });
+        let (&[class, low, high], rest) = bytes.split_first_chunk()?;
+        let traffic = if class == PROBE { Traffic::Gossip } else { *CLASSES.get(usize::from(class))? };
+        let report = u16::from_le_bytes([low, high]).into();
+        let mut parcel = Self { traffic, report, card: None, probe: None, rest };
+        if traffic == Traffic::Gossip {
+            let (card, rest) = postcard::take_from_bytes(rest).ok()?;
+            parcel.card = Some(card);
+            parcel.rest = rest;
         }
-        let (card, rest) = postcard::take_from_bytes(rest).ok()?;
-        Some(Self { traffic, card: Some(card), rest })
+        if class == PROBE {
+            parcel.probe = Some(postcard::from_bytes(parcel.next()?).ok()?);
+            parcel.rest = &[];
+        }
+        Some(parcel)
     }
 }
 

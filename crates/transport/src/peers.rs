@@ -1,10 +1,12 @@
 //! The transport as the node's loop sees it: send, flush, receive.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::task::{Context, Poll};
 use std::time::Duration;
 use std::{io, mem};
 
+use cartwheel_mtu::{Carrier, Probe};
 use foldhash::HashMap;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -14,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::accept::{self, Arrival};
 use crate::control::{Control, Dropped};
-use crate::datagram::{MAX_PARCEL_BYTES, Openers, uncouple};
+use crate::datagram::{MAX_DATAGRAM_BYTES, MAX_PARCEL_BYTES, Openers, SEAL_BYTES, uncouple};
 use crate::handshake::LENGTH_BYTES;
 use crate::keys::{NOT_OURS, Root};
 use crate::loss::Loss;
@@ -33,6 +35,10 @@ const MAX_HELD_BYTES: usize = 256 << 20;
 const MAX_SEED_ROUTES: usize = 1024;
 /// The most frames that one call of [`Peers::poll_receive`] takes.
 const FRAMES_PER_POLL: usize = 16;
+/// A peer that answers no datagram is probed by stream. Nearly always it is down, and so are hundreds of others,
+/// so a node makes only one such probe in this time, after a burst of so many.
+const STREAM_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const STREAM_PROBE_BURST: u32 = 32;
 
 pub struct Settings {
     pub cluster_id: String,
@@ -56,6 +62,14 @@ pub struct Peers {
     next_sweep: Instant,
 }
 
+/// A probe, and who sent it from where.
+struct ArrivedProbe {
+    sender: u64,
+    addr: SocketAddr,
+    probe: Probe,
+    carrier: Carrier,
+}
+
 /// Where full parcels go: out at once, or through link shaping.
 struct Outlet {
     origin: Origin,
@@ -66,6 +80,8 @@ struct Outlet {
     held_bytes: usize,
     held_count: u64,
     random: SmallRng,
+    /// When the stream probes so far will have been paid for.
+    stream_probes_paid: Instant,
 }
 
 impl Peers {
@@ -76,14 +92,24 @@ impl Peers {
         let (roots, links) = (control.roots(), control.watch_links());
         let (ip, accepted) = (sockets.addr().ip(), roots.borrow().clone());
         let arrivals = accept::start(TcpListener::from_std(sockets.tcp)?, me, control.clone());
-        let origin = Origin { me, ip, root: accepted[0], socket: DatagramSocket::new(sockets.udp)?, control };
+        let started = Instant::now();
+        let origin =
+            Origin { me, ip, root: accepted[0], socket: DatagramSocket::new(sockets.udp)?, control, started };
         let losses = vec![Loss::default(); datacenters.len() + 1];
         let random = SmallRng::from_os_rng();
         Ok(Self {
             card,
             routes: HashMap::default(),
             loaded: Vec::new(),
-            outlet: Outlet { origin, losses, held: BTreeMap::new(), held_bytes: 0, held_count: 0, random },
+            outlet: Outlet {
+                origin,
+                losses,
+                held: BTreeMap::new(),
+                held_bytes: 0,
+                held_count: 0,
+                random,
+                stream_probes_paid: started,
+            },
             openers: Openers::new(me, accepted),
             arrivals,
             roots,
@@ -128,9 +154,10 @@ impl Peers {
         }
 
         let (lane, bytes) = (traffic as usize, MAX_LENGTH_BYTES + message.len());
-        if !traffic.needs_stream() && parcel::opening_bytes(traffic, &self.card) + bytes <= MAX_PARCEL_BYTES {
-            if route.lanes[lane].datagram.len() + bytes > MAX_PARCEL_BYTES {
-                self.outlet.dispatch_datagram(Instant::now(), to, route, traffic);
+        let room = route.datagram_room();
+        if !traffic.needs_stream() && parcel::opening_bytes(traffic, &self.card) + bytes <= room {
+            if route.lanes[lane].datagram.len() + bytes > room {
+                self.outlet.dispatch_datagram(Instant::now(), route, traffic);
             }
             let datagram = &mut route.lanes[lane].datagram;
             if datagram.is_empty() {
@@ -147,7 +174,7 @@ impl Peers {
             }
             parcel::append(frame, message);
             if frame.len() >= FULL_FRAME_BYTES {
-                self.outlet.dispatch_frame(Instant::now(), to, route, traffic);
+                self.outlet.dispatch_frame(Instant::now(), route, traffic);
             }
         }
     }
@@ -160,9 +187,12 @@ impl Peers {
             let Some(route) = self.routes.get_mut(&to) else { continue };
             route.is_loaded = false;
             for traffic in CLASSES {
-                self.outlet.dispatch_datagram(now, to, route, traffic);
-                self.outlet.dispatch_frame(now, to, route, traffic);
+                self.outlet.dispatch_datagram(now, route, traffic);
+                self.outlet.dispatch_frame(now, route, traffic);
             }
+            let mut probes = Vec::new();
+            route.path.poll(now - self.outlet.origin.started, |probe, carrier| probes.push((probe, carrier)));
+            self.outlet.dispatch_probes(now, route, &self.card, probes);
         }
         self.openers.take_counts(|sender, count| {
             if let Some(route) = self.routes.get(&To::Member(sender)) {
@@ -170,7 +200,7 @@ impl Peers {
             }
         });
         self.outlet.release(now, &mut self.routes);
-        self.outlet.origin.flush();
+        self.outlet.origin.flush(now, &mut self.routes);
         if now >= self.next_sweep {
             self.next_sweep = now + IDLE_AFTER / 4;
             self.sweep(now);
@@ -195,8 +225,17 @@ impl Peers {
     pub fn poll_receive(&mut self, cx: &mut Context, mut each: impl FnMut(u64, Traffic, &[u8])) -> Poll<()> {
         self.follow_control();
         let mut cards = Vec::new();
-        let mut unpack = |sender, bytes: &[u8]| {
+        let mut probes = Vec::new();
+        let mut unpack = |sender, bytes: &[u8], datagram_bytes: Option<usize>| {
             let Some(mut parcel) = Parcel::read(bytes) else { return };
+            if let (Some(probe), Some(card)) = (parcel.probe, &parcel.card) {
+                let carrier = datagram_bytes.map_or(Carrier::Stream, |_| Carrier::Datagram);
+                probes.push(ArrivedProbe { sender, addr: card.addr, probe, carrier });
+            } else if let Some(bytes) = datagram_bytes
+                && let Some(route) = self.routes.get_mut(&To::Member(sender))
+            {
+                route.path.received(bytes, parcel.report);
+            }
             let is_news = |card: &_| !self.routes.get(&To::Member(sender)).is_some_and(|it| it.card.is(card));
             cards.extend(parcel.card.take().filter(is_news).map(|card| (sender, card.to_owned())));
             let traffic = parcel.traffic;
@@ -206,8 +245,8 @@ impl Peers {
         let Origin { socket, control, .. } = &mut self.outlet.origin;
         let mut poll = socket.poll_receive(cx, |from, train| {
             for datagram in uncouple(train) {
-                match self.openers.open(datagram) {
-                    Ok((sender, parcel)) => unpack(sender, parcel),
+                match self.openers.open(datagram.sealed) {
+                    Ok((sender, parcel)) => unpack(sender, parcel, Some(datagram.wire_bytes)),
                     Err(Dropped::Stranger) => control.refuse(from, &NOT_OURS),
                     Err(reason) => control.count_dropped(reason),
                 }
@@ -215,13 +254,32 @@ impl Peers {
         });
         for _ in 0..FRAMES_PER_POLL {
             let Poll::Ready(Some(arrival)) = self.arrivals.poll_recv(cx) else { break };
-            unpack(arrival.sender, &arrival.parcel);
+            unpack(arrival.sender, &arrival.parcel, None);
             poll = Poll::Ready(());
         }
         for (id, Card { name, dc, addr }) in &cards {
             self.introduce(*id, Card { name, dc, addr: *addr });
         }
+        probes.into_iter().for_each(|probe| self.take_probe(probe));
         poll
+    }
+
+    fn take_probe(&mut self, ArrivedProbe { sender, addr, probe, carrier }: ArrivedProbe) {
+        let now = Instant::now();
+        // The peer may have been asked as a seed.
+        let as_seed = matches!(probe, Probe::Answer { .. }).then_some(To::Seed(addr));
+        for to in [To::Member(sender)].into_iter().chain(as_seed) {
+            let Some(route) = self.routes.get_mut(&to) else { continue };
+            let limit = route.path.limit();
+            let mut probes = Vec::new();
+            route.path.probed(now - self.outlet.origin.started, probe, carrier, |probe, by| {
+                probes.push((probe, by))
+            });
+            if route.path.limit() < limit {
+                self.outlet.origin.control.count_narrowing(route.card.addr, route.path.limit());
+            }
+            self.outlet.dispatch_probes(now, route, &self.card, probes);
+        }
     }
 
     /// Drops the datagrams that are waiting, unopened.
@@ -248,35 +306,80 @@ impl Peers {
 }
 
 impl Outlet {
-    fn dispatch_datagram(&mut self, now: Instant, to: To, route: &mut Route, traffic: Traffic) {
-        let parcel = mem::take(&mut route.lanes[traffic as usize].datagram);
+    fn dispatch_datagram(&mut self, now: Instant, route: &mut Route, traffic: Traffic) {
+        let mut parcel = mem::take(&mut route.lanes[traffic as usize].datagram);
         if parcel.is_empty() {
             return;
         }
-        let doubles = self.losses[route.destination].doubles();
-        let (addr, label, shape) = (route.card.addr, (route.destination, traffic), route.shape);
-        let sealer = route.sealer(&self.origin.root, self.origin.me);
-        if shape.is_none() && !doubles {
-            return self.origin.socket.queue(addr, label, |out| sealer.seal(&parcel, out, None));
-        }
-        let (mut first, mut second) = (Vec::new(), doubles.then(Vec::new));
-        sealer.seal(&parcel, &mut first, second.as_mut());
-        for (sealed, leaves) in [first].into_iter().chain(second).zip([now, now + SECOND_COPY_AFTER]) {
-            let due = shape.map_or(Some(leaves), |shape| shape.datagram(leaves, &mut self.random));
-            self.hold(due, to, traffic, Packed::Datagram(sealed));
+        parcel::set_report(&mut parcel, route.path.take_report());
+        route.path.sent(now - self.origin.started, SEAL_BYTES + parcel.len());
+        self.send_datagram(now, route, traffic, &parcel, route.path.limit() == MAX_DATAGRAM_BYTES);
+    }
+
+    fn dispatch_probes(&mut self, now: Instant, route: &mut Route, me: &Card, probes: Vec<(Probe, Carrier)>) {
+        for (probe, carrier) in probes {
+            let mut parcel = vec![0; if carrier == Carrier::Stream { LENGTH_BYTES } else { 0 }];
+            parcel::write_probe(&mut parcel, probe, me);
+            if let Probe::Padding { bytes, .. } = probe {
+                parcel.resize(parcel.len().max(bytes - SEAL_BYTES), 0);
+            }
+            let is_a_guess = matches!(probe, Probe::Question { .. }) && route.path.limit() > 0;
+            match carrier {
+                Carrier::Datagram => self.send_datagram(now, route, Traffic::Gossip, &parcel, false),
+                Carrier::Stream if is_a_guess && !self.pay_for_stream_probe(now) => {}
+                Carrier::Stream => self.send_frame(now, route, Traffic::Gossip, parcel),
+            }
         }
     }
 
-    fn dispatch_frame(&mut self, now: Instant, to: To, route: &mut Route, traffic: Traffic) {
-        let lane = &mut route.lanes[traffic as usize];
-        let frame = mem::take(&mut lane.frame);
-        if frame.is_empty() {
-            return;
+    fn pay_for_stream_probe(&mut self, now: Instant) -> bool {
+        let paid = self.stream_probes_paid.max(now) + STREAM_PROBE_INTERVAL;
+        let can_pay = paid <= now + STREAM_PROBE_BURST * STREAM_PROBE_INTERVAL;
+        if can_pay {
+            self.stream_probes_paid = paid;
         }
+        can_pay
+    }
+
+    fn send_datagram(
+        &mut self,
+        now: Instant,
+        route: &mut Route,
+        traffic: Traffic,
+        parcel: &[u8],
+        may_be_padded: bool,
+    ) {
+        let doubles = self.losses[route.destination].doubles();
+        let (to, addr, shape) = (route.to, route.card.addr, route.shape);
+        let label = route.label(traffic, may_be_padded);
+        let sealer = route.sealer(&self.origin.root, self.origin.me);
+        if shape.is_none() && !doubles {
+            return self
+                .origin
+                .socket
+                .queue(addr, may_be_padded, label, |out| sealer.seal(parcel, out, None));
+        }
+        let (mut first, mut second) = (Vec::new(), doubles.then(Vec::new));
+        sealer.seal(parcel, &mut first, second.as_mut());
+        for (sealed, leaves) in [first].into_iter().chain(second).zip([now, now + SECOND_COPY_AFTER]) {
+            let due = shape.map_or(Some(leaves), |shape| shape.datagram(leaves, &mut self.random));
+            self.hold(due, to, traffic, Packed::Datagram { sealed, may_be_padded });
+        }
+    }
+
+    fn dispatch_frame(&mut self, now: Instant, route: &mut Route, traffic: Traffic) {
+        let frame = mem::take(&mut route.lanes[traffic as usize].frame);
+        if !frame.is_empty() {
+            self.send_frame(now, route, traffic, frame);
+        }
+    }
+
+    fn send_frame(&mut self, now: Instant, route: &mut Route, traffic: Traffic, frame: Vec<u8>) {
+        let lane = &mut route.lanes[traffic as usize];
         match route.shape.map(|shape| shape.frame(now, packets_of(&frame), &mut lane.flow, &mut self.random))
         {
             None => route.transmit(now, traffic, Packed::Frame(frame), &mut self.origin),
-            Some(due) => self.hold(due, to, traffic, Packed::Frame(frame)),
+            Some(due) => self.hold(due, route.to, traffic, Packed::Frame(frame)),
         }
     }
 

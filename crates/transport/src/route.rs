@@ -3,11 +3,13 @@
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
+use cartwheel_mtu::Path;
+use foldhash::HashMap;
 use nix::errno::Errno;
 use tokio::time::Instant;
 
 use crate::control::{Control, Dropped};
-use crate::datagram::Sealer;
+use crate::datagram::{MAX_DATAGRAM_BYTES, SEAL_BYTES, Sealer};
 use crate::dial::{Dial, Outgoing};
 use crate::keys::{ANYONE, Root, TAG_BYTES};
 use crate::parcel::{CLASSES, Card, Traffic};
@@ -29,15 +31,17 @@ pub enum To {
 
 /// A parcel that is ready to go.
 pub(crate) enum Packed {
-    /// Sealed already.
-    Datagram(Vec<u8>),
+    Datagram {
+        sealed: Vec<u8>,
+        may_be_padded: bool,
+    },
     /// With room in front for its length.
     Frame(Vec<u8>),
 }
 
 impl Packed {
     pub fn memory(&self) -> usize {
-        let (Self::Datagram(bytes) | Self::Frame(bytes)) = self;
+        let (Self::Datagram { sealed: bytes, .. } | Self::Frame(bytes)) = self;
         bytes.capacity()
     }
 }
@@ -47,15 +51,34 @@ pub(crate) struct Origin {
     pub me: u64,
     pub ip: IpAddr,
     pub root: Root,
-    /// Its datagrams are labelled for [`Control::count_sent`].
-    pub socket: DatagramSocket<(usize, Traffic)>,
+    pub socket: DatagramSocket<Label>,
     pub control: Control,
+    /// What paths count time from.
+    pub started: Instant,
+}
+
+/// What is noted of a datagram when it has been sent.
+#[derive(Clone, Copy)]
+pub(crate) struct Label {
+    to: To,
+    destination: usize,
+    traffic: Traffic,
+    may_be_padded: bool,
 }
 
 impl Origin {
-    pub fn flush(&mut self) {
-        self.socket.flush(|(destination, traffic), sent| match sent {
-            Ok(bytes) => self.control.count_sent(destination, traffic, bytes + UDP_HEADER_BYTES, 1),
+    pub fn flush(&mut self, now: Instant, routes: &mut HashMap<To, Route>) {
+        self.socket.flush(|label, sent| match sent {
+            Ok(bytes) => {
+                self.control.count_sent(label.destination, label.traffic, bytes + UDP_HEADER_BYTES, 1);
+                // The path has to carry the padding too, which was not known of until now.
+                if label.may_be_padded
+                    && bytes == MAX_DATAGRAM_BYTES
+                    && let Some(route) = routes.get_mut(&label.to)
+                {
+                    route.path.sent(now - self.started, bytes);
+                }
+            }
             Err(Errno::EAGAIN) => self.control.count_dropped(Dropped::QueueFull),
             Err(_) => self.control.count_dropped(Dropped::Unreachable),
         });
@@ -68,6 +91,8 @@ pub(crate) struct Route {
     pub lanes: [Lane; CLASSES.len()],
     /// Whether a lane holds messages that have not been dispatched.
     pub is_loaded: bool,
+    pub path: Path,
+    pub to: To,
     receiver: u64,
     /// As for [`Control::count_sent`].
     pub destination: usize,
@@ -90,11 +115,22 @@ impl Route {
             shape: Shape::find(links, &card.name, &card.dc),
             lanes: Default::default(),
             is_loaded: false,
+            path: Path::default(),
+            to,
             receiver: if let To::Member(id) = to { id } else { ANYONE },
             destination: control.destination(&card.dc),
             sealer: None,
             card,
         }
+    }
+
+    /// The largest parcel that may go by datagram.
+    pub fn datagram_room(&self) -> usize {
+        self.path.limit().saturating_sub(SEAL_BYTES)
+    }
+
+    pub fn label(&self, traffic: Traffic, may_be_padded: bool) -> Label {
+        Label { to: self.to, destination: self.destination, traffic, may_be_padded }
     }
 
     pub fn sealer(&mut self, root: &Root, me: u64) -> &mut Sealer {
@@ -104,8 +140,13 @@ impl Route {
 
     pub fn transmit(&mut self, now: Instant, traffic: Traffic, packed: Packed, origin: &mut Origin) {
         match packed {
-            Packed::Datagram(sealed) => {
-                origin.socket.queue(self.card.addr, (self.destination, traffic), |out| out.extend(sealed));
+            Packed::Datagram { sealed, may_be_padded } => {
+                origin.socket.queue(
+                    self.card.addr,
+                    may_be_padded,
+                    self.label(traffic, may_be_padded),
+                    |out| out.extend(sealed),
+                );
             }
             Packed::Frame(frame) => {
                 let (stream, last_used) = self.lanes[traffic as usize].stream.get_or_insert_with(|| {
@@ -115,9 +156,13 @@ impl Route {
                     (Outgoing::start(dial), now)
                 });
                 *last_used = now;
+                // Perhaps the path has grown longer than the stream was prepared to wait.
+                if stream.take_timeout() {
+                    self.path.distrust(now - origin.started);
+                }
                 let packets = packets_of(&frame);
                 let bytes = frame.len() + TAG_BYTES + packets * TCP_HEADER_BYTES;
-                match stream.push(frame) {
+                match stream.push(frame, self.path.round_trip()) {
                     Ok(()) => origin.control.count_sent(self.destination, traffic, bytes, packets),
                     Err(reason) => origin.control.count_dropped(reason),
                 }

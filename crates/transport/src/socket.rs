@@ -13,8 +13,8 @@ use std::task::{Context, Poll, ready};
 
 use nix::errno::Errno;
 use nix::sys::socket::{
-    Backlog, MsgFlags, MultiHeaders, SockaddrStorage, getsockopt, listen, recvmmsg, sendmmsg, setsockopt,
-    sockopt,
+    Backlog, MsgFlags, MultiHeaders, SockaddrStorage, getsockopt, listen, recvmmsg, sendmmsg, sendto,
+    setsockopt, sockopt,
 };
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -82,6 +82,7 @@ pub(crate) struct DatagramSocket<Label> {
 struct Queued<Label> {
     to: SocketAddr,
     span: Range<usize>,
+    may_be_padded: bool,
     label: Label,
 }
 
@@ -140,10 +141,16 @@ impl<Label: Copy> DatagramSocket<Label> {
     }
 
     /// Queues the datagram that `write` appends.
-    pub fn queue(&mut self, to: SocketAddr, label: Label, write: impl FnOnce(&mut Vec<u8>)) {
+    pub fn queue(
+        &mut self,
+        to: SocketAddr,
+        may_be_padded: bool,
+        label: Label,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) {
         let start = self.outbox.len();
         write(&mut self.outbox);
-        self.queued.push(Queued { to, span: start..self.outbox.len(), label });
+        self.queued.push(Queued { to, span: start..self.outbox.len(), may_be_padded, label });
     }
 
     /// Sends what is queued, and reports each datagram's length on the wire, or why it was not sent.
@@ -152,10 +159,45 @@ impl<Label: Copy> DatagramSocket<Label> {
             return;
         }
         self.queued.sort_by_key(|queued| queued.to);
+        let mut from = 0;
+        while let Some(refused) = self.send_trains(from, &mut report) {
+            report(self.queued[refused].label, self.send_alone(refused));
+            from = refused + 1;
+        }
+        self.outbox.clear();
+        self.queued.clear();
+    }
+
+    /// Sends one datagram with no offload. If that works where offload did not, offload stays off.
+    fn send_alone(&mut self, index: usize) -> Result<usize, Errno> {
+        let (udp, Queued { to, span, .. }) = (self.udp.get_ref(), &self.queued[index]);
+        setsockopt(udp, sockopt::UdpGsoSegment, &0)?;
+        let sent = sendto(
+            udp.as_raw_fd(),
+            &self.outbox[span.clone()],
+            &SockaddrStorage::from(*to),
+            MsgFlags::empty(),
+        );
+        if sent.is_ok() {
+            tracing::info!("the network cannot segment datagrams, so they will be sent one by one");
+            self.sends_trains = false;
+        } else {
+            self.sends_trains = setsockopt(udp, sockopt::UdpGsoSegment, &(MAX_DATAGRAM_BYTES as i32)).is_ok();
+        }
+        sent
+    }
+
+    /// Sends the queue from that index. Stops at a datagram that offload may have caused to be refused, and gives its index.
+    fn send_trains(
+        &mut self,
+        from: usize,
+        report: &mut impl FnMut(Label, Result<usize, Errno>),
+    ) -> Option<usize> {
         let can_couple = |front: &Queued<_>, back: &Queued<_>| {
-            self.sends_trains && front.to == back.to && MAX_DATAGRAM_BYTES - front.span.len() <= PADDING.len()
+            let is_nearly_full = MAX_DATAGRAM_BYTES - front.span.len() <= PADDING.len();
+            self.sends_trains && front.to == back.to && front.may_be_padded && is_nearly_full
         };
-        let runs = self.queued.chunk_by(can_couple);
+        let runs = self.queued[from..].chunk_by(can_couple);
         let trains: Vec<_> = runs.flat_map(|run| run.chunks(MAX_TRAIN_BYTES / MAX_DATAGRAM_BYTES)).collect();
         let addrs: Vec<_> = trains.iter().map(|train| Some(train[0].to.into())).collect();
         let mut slices = Vec::with_capacity(2 * self.queued.len());
@@ -170,21 +212,18 @@ impl<Label: Copy> DatagramSocket<Label> {
         while done < trains.len() {
             let (headers, flags) = (&mut self.outbox_headers, MsgFlags::empty());
             let sent = sendmmsg(fd, headers, &slices[done..], &addrs[done..], [], flags).map(Iterator::count);
+            // A driver with no offload says EIO. A route with a small MTU says EMSGSIZE, or on older kernels EINVAL.
+            if self.sends_trains && matches!(sent, Err(Errno::EIO | Errno::EMSGSIZE | Errno::EINVAL)) {
+                return Some(from + trains[..done].iter().map(|train| train.len()).sum::<usize>());
+            }
             // A firewall or a missing route refuses one train. Those behind it may still go.
             let count = sent.unwrap_or(0).max(1);
             for (queued, padding) in trains[done..done + count].iter().flat_map(|train| padded(train)) {
                 report(queued.label, sent.map(|_| queued.span.len() + padding));
             }
             done += count;
-            if self.sends_trains && matches!(sent, Err(Errno::EIO | Errno::EMSGSIZE)) {
-                tracing::info!("the network cannot segment datagrams, so they will be sent one by one");
-                self.sends_trains = false;
-                _ = setsockopt(self.udp.get_ref(), sockopt::UdpGsoSegment, &0);
-                break;
-            }
         }
-        self.outbox.clear();
-        self.queued.clear();
+        None
     }
 }
 
@@ -196,4 +235,37 @@ fn padded<Label>(train: &[Queued<Label>]) -> impl Iterator<Item = (&Queued<Label
 
 fn to_std(addr: &SockaddrStorage) -> Option<SocketAddr> {
     addr.as_sockaddr_in().map(|&v4| v4.into()).or_else(|| addr.as_sockaddr_in6().map(|&v6| v6.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Queues three full datagrams for each address, and gives how many were sent.
+    fn send(socket: &mut DatagramSocket<()>, addresses: &[SocketAddr]) -> usize {
+        for to in addresses.iter().flat_map(|to| [*to; 3]) {
+            socket.queue(to, true, (), |out| out.extend([7; MAX_DATAGRAM_BYTES]));
+        }
+        let mut sent = 0;
+        socket.flush(|(), outcome| sent += usize::from(outcome.is_ok()));
+        sent
+    }
+
+    #[tokio::test]
+    async fn a_kernel_that_refuses_trains_loses_no_datagram_and_a_bad_address_ends_no_offload() {
+        let bind = || UdpSocket::bind("127.0.0.1:0").unwrap();
+        let (mut socket, receiver) = (DatagramSocket::new(bind()).unwrap(), bind());
+        let (good, bad) = (receiver.local_addr().unwrap(), "127.0.0.1:0".parse().unwrap());
+        let has_offload = socket.sends_trains;
+        assert_eq!(send(&mut socket, &[bad, good]), 3);
+        assert_eq!(socket.sends_trains, has_offload);
+
+        // Too many segments are refused with EINVAL, as older kernels refuse segments that are too large.
+        _ = setsockopt(socket.udp.get_ref(), sockopt::UdpGsoSegment, &4);
+        assert_eq!(send(&mut socket, &[good]), 3);
+        assert!(!socket.sends_trains);
+        for _ in 0..6 {
+            assert_eq!(receiver.recv(&mut [0; 2000]).unwrap(), MAX_DATAGRAM_BYTES);
+        }
+    }
 }

@@ -111,7 +111,7 @@ async fn small_messages_share_a_packet() {
     a.run_with(&mut b, |b| b.received.len() == 10).await;
     let sent = a.peers.control().sent().filter(|sent| sent.bytes > 0);
     let sent: Vec<_> = sent.map(|sent| (sent.traffic, sent.dc, sent.packets, sent.bytes)).collect();
-    assert_eq!(sent, [(Traffic::Request, "east", 1, 28 + 23 + 1 + 10 * 101 + 16)]);
+    assert_eq!(sent, [(Traffic::Request, "east", 1, 28 + 23 + 3 + 10 * 101 + 16)]);
 }
 
 #[tokio::test]
