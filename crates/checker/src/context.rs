@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::Time;
 use crate::line::AssignmentId;
-use crate::story::{LineId, Step};
+use crate::story::{LineId, Step, Value};
 
 /// What a client holds after a read, or after a write with a context.
 #[derive(Clone, Default)]
@@ -28,6 +28,8 @@ pub(crate) struct Sight {
     /// The assignments that may be live in it, beside all those before `may_hold_before`.
     pub may_hold: Vec<AssignmentId>,
     pub may_hold_before: AssignmentId,
+    /// Whether it may also hold assignments that have yet to be made.
+    pub is_unknown: bool,
     /// Assignments that it has surely seen, live or dead.
     pub has_seen: Vec<AssignmentId>,
 }
@@ -47,7 +49,7 @@ pub(crate) struct Effect {
     /// The version of the line that it replaces, if that is known.
     pub version: Option<u32>,
     /// The value that it leaves on the line.
-    pub assigns: Option<u64>,
+    pub assigns: Option<Value>,
     /// Wherever it has arrived, these assignments are dead.
     pub replaces: Vec<AssignmentId>,
 }
@@ -57,7 +59,7 @@ pub(crate) struct Effect {
 pub(crate) struct NetChange {
     /// Whether it takes out what its context saw.
     pub replaces: bool,
-    pub assigns: Option<u64>,
+    pub assigns: Option<Value>,
     pub adds: u64,
 }
 
@@ -83,6 +85,6 @@ impl Context {
 
 impl Sight {
     pub fn may_hold_anything(&self) -> bool {
-        self.live > 0 || !self.may_hold.is_empty() || self.may_hold_before > 0
+        self.live > 0 || !self.may_hold.is_empty() || self.may_hold_before > 0 || self.is_unknown
     }
 }

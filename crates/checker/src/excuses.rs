@@ -129,6 +129,18 @@ impl<'h> Excuses<'h> {
         })
     }
 
+    /// When a node that catches up with just one other owner may come to lack what all of them had at `since`:
+    /// that owner may be new, or have lost its disk too.
+    pub fn may_mislead_catching_up_at(&self, since: Time) -> Option<Time> {
+        let ring_changes = self.faults.iter().filter(|fault| {
+            matches!(fault.kind, FaultKind::Joining(_) | FaultKind::Leaving(_))
+                && fault.end.saturating_add(self.setup.recovery) >= since
+        });
+        let mut losses = self.losses.iter().filter(|loss| loss.at >= since);
+        let second_loss = losses.next().and_then(|first| losses.find(|loss| loss.node != first.node));
+        ring_changes.map(|fault| fault.start).chain(second_loss.map(|loss| loss.at)).min()
+    }
+
     /// Whether anything was slow, down or cut off. A fault with no end lasts as long as the history.
     pub fn is_troubled_at(&self, at: Time) -> bool {
         self.faults.iter().any(|fault| {

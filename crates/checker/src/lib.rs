@@ -13,17 +13,22 @@
 //! again at each quiet read. Time is linear in the size of the history, after sorting.
 //!
 //! - `record`: the input. `verdict`: the output.
-//! - `excuses`: what the faults allow. `retries`: when a retried write must count once.
+//! - `excuses`: what the faults allow. `saves`: which reads must reflect a write. `retries`: when a retried
+//!   write must count once.
 //! - `story`: one key's operations, with retries and pages joined up.
 //! - `replay`: walks a story in order of time. `context`: what a client saw.
-//! - `line`: what one line may show, given its sets. `units`: the arithmetic of adds and removals.
+//! - `line`: the writes to one line. `units`: the arithmetic of its adds and removals. `reading`: what it may show.
+//! - `listing`: what a field must show, given the values that it holds.
 
 mod context;
 mod excuses;
 mod line;
+mod listing;
+mod reading;
 mod record;
 mod replay;
 mod retries;
+mod saves;
 mod story;
 mod units;
 mod verdict;
@@ -51,6 +56,7 @@ pub fn check(history: &History) -> Verdict {
     verdict.coverage.keys = keys.len() as u64;
     verdict.coverage.final_copies = history.copies.len() as u64;
     for (key, (operations, copies)) in keys {
+        listing::check_listings(&operations, history.setup.clock_error, &mut verdict);
         let story = Story::new(key, operations, &copies, history, &excuses, &mut verdict);
         check_story(&story, &mut verdict);
     }
@@ -66,6 +72,9 @@ fn check_outcome(operation: &Operation, setup: &Setup, excuses: &Excuses, verdic
     let (kind, detail) = match (&operation.request, &operation.outcome) {
         (_, Outcome::NotSent) => return,
         (_, Outcome::Rejected) => (AnomalyKind::WronglyRefused, "called a bad request".into()),
+        (Request::Read(_), Outcome::Shown { contents, more: true, .. }) if contents.is_empty() => {
+            (AnomalyKind::EmptyPage, "it looks like a deleted object".into())
+        }
         (Request::Read(_), Outcome::Shown { degraded: false, .. }) => {
             return coverage.fresh_reads += 1;
         }
@@ -82,7 +91,7 @@ fn check_outcome(operation: &Operation, setup: &Setup, excuses: &Excuses, verdic
         (Request::Write(write), outcome @ (Outcome::Refused | Outcome::Unanswered)) => {
             coverage.unconfirmed_writes += 1;
             let waited = operation.end.saturating_sub(operation.start);
-            if *outcome == Outcome::Unanswered && waited < setup.patience {
+            if write.reads_first || *outcome == Outcome::Unanswered && waited < setup.patience {
                 return;
             }
             let Operation { coordinator, start, end, .. } = operation;

@@ -51,11 +51,25 @@ pub struct Setup {
     pub recovery: Time,
     /// A write left unanswered for this long counts as refused, unless something was slow.
     pub patience: Time,
+    /// How long after its client has hung up a write that reads first may still be reading.
+    #[serde(default)]
+    pub hang_up: Time,
+    /// How far the nodes' wall clocks may differ, if that is known.
+    #[serde(default)]
+    pub clock_error: Option<Time>,
 }
 
 impl Default for Setup {
     fn default() -> Self {
-        Self { nodes: Vec::new(), n: 3, w: 2, recovery: SECOND, patience: 5 * SECOND }
+        Self {
+            nodes: Vec::new(),
+            n: 3,
+            w: 2,
+            recovery: SECOND,
+            patience: 5 * SECOND,
+            hang_up: SECOND,
+            clock_error: None,
+        }
     }
 }
 
@@ -88,6 +102,9 @@ pub struct Operation {
     pub end: Time,
     pub request: Request,
     pub outcome: Outcome,
+    /// The quantity that a saved write of one `Add` answered with, as `HINCRBY` does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reported: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -112,6 +129,10 @@ pub struct Write {
     pub w: u8,
     /// The read that returned the context, or the write that returned it updated.
     pub context: Option<OperationId>,
+    /// The store makes its own read for a context, as for Redis's `DEL`, `HDEL` and `HSET`. Such a write has
+    /// no `context` and no idempotency key, and may be refused because the read is.
+    #[serde(default)]
+    pub reads_first: bool,
     pub idempotency_key: Option<u64>,
     /// For an object, exactly one `Put` or `Delete`.
     pub changes: Vec<Change>,
@@ -125,6 +146,8 @@ pub enum Change {
     Add(String, u64),
     /// Setting 0 removes the item.
     Set(String, u64),
+    /// Sets a field to a whole number from 0 up, or to any text that is no integer.
+    Assign(String, String),
     Remove(String),
     Clear,
     /// The value, or any name that stands for it.
@@ -135,11 +158,27 @@ pub enum Change {
 /// Items with their quantities. An object's versions are listed with a quantity of 1 each.
 pub type Contents = Vec<(String, u64)>;
 
+/// What a native read says of a cart beside its quantities.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    /// The fields that show something other than a quantity.
+    pub values: Vec<(String, String)>,
+    pub concurrent: Vec<Concurrent>,
+}
+
+/// All that one field holds, if that is more than it shows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Concurrent {
+    pub field: String,
+    pub values: Vec<String>,
+    pub added: u64,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
-    /// A read's answer. `more` says that another page follows.
-    Shown { contents: Contents, degraded: bool, more: bool },
+    /// A read's answer. `more` says that another page follows. There is no listing if the read gives none.
+    Shown { contents: Contents, listing: Option<Listing>, degraded: bool, more: bool },
     /// A write's answer.
     Saved { degraded: bool },
     /// 503. A write may still appear.
@@ -207,4 +246,5 @@ pub struct FinalCopy {
     pub key: Key,
     pub node: String,
     pub contents: Contents,
+    pub listing: Option<Listing>,
 }

@@ -8,9 +8,10 @@ use std::ops::RangeInclusive;
 use foldhash::{HashMap, HashSet};
 
 use crate::context::{Context, Effect, Sight};
-use crate::line::{AssignmentId, Evidence, Level, Line, Origin, Owed, Reading};
+use crate::line::{AssignmentId, Level, Line, Origin, Owed};
+use crate::reading::{Evidence, Reading, Shown, read};
 use crate::story::{
-    EVERYWHERE, Extent, LineId, Save, Source, Step, Story, Strength, View, ViewId, Viewer, WriteId,
+    ALL_OWNERS, Extent, LineId, Save, Source, Step, Story, Strength, Value, View, ViewId, Viewer, WriteId,
 };
 use crate::units::Due;
 use crate::{Anomaly, AnomalyKind, Key, Time};
@@ -51,7 +52,7 @@ struct Progress {
 
 impl Progress {
     fn is_due(&self, view: &View) -> bool {
-        view.needs.is_some_and(|need| self.saves.iter().any(|&(at, s)| at <= view.start && s >= need))
+        self.saves.iter().any(|&(at, strength)| at <= view.start && strength >= view.needs)
     }
 }
 
@@ -85,6 +86,8 @@ pub(crate) struct Replay<'s> {
     lines: Vec<Line>,
     /// Lines that a view might be wrong to leave out.
     open: BTreeSet<LineId>,
+    /// Lines that a view with no listing may leave out, though its context covers them.
+    hideable: BTreeSet<LineId>,
     writes: Vec<Progress>,
     started_views: HashMap<ViewId, BTreeMap<LineId, Owed>>,
     /// When the latest context was taken, of those that started writes carry.
@@ -98,7 +101,7 @@ pub(crate) struct Replay<'s> {
 
 impl<'s> Replay<'s> {
     pub fn run(story: &'s Story, stretch: RangeInclusive<Time>) -> Findings {
-        let mut needs: Vec<_> = story.views.iter().map(|view| view.needs.unwrap_or(EVERYWHERE)).collect();
+        let mut needs: Vec<_> = story.views.iter().map(|view| view.needs).collect();
         needs.sort_unstable();
         needs.dedup();
         let lines = story.names.len();
@@ -110,6 +113,7 @@ impl<'s> Replay<'s> {
             eventual: vec![Due::default(); lines],
             lines: (0..lines).map(|_| Line::default()).collect(),
             open: BTreeSet::new(),
+            hideable: hideable_lines(story),
             writes: story.writes.iter().map(|_| Progress::default()).collect(),
             started_views: HashMap::default(),
             latest_context: 0,
@@ -162,6 +166,9 @@ impl<'s> Replay<'s> {
     fn start_write(&mut self, write: WriteId) {
         let edit = &self.story.writes[write];
         let mut context = edit.context.map_or_else(Context::default, |s| self.take(s, write));
+        if let Some(until) = edit.reads_until {
+            context = self.unknown_context(until);
+        }
         self.latest_context = self.latest_context.max(context.at);
         for (line, change) in context.net_changes(&edit.steps) {
             let effect =
@@ -183,6 +190,20 @@ impl<'s> Replay<'s> {
                 wanted.parents = vec![write];
             }
         }
+    }
+
+    /// A context that the store reads for itself may cover anything that is written before `until`.
+    fn unknown_context(&self, until: Time) -> Context {
+        let mut added: BTreeMap<LineId, u64> = BTreeMap::new();
+        for step in self.story.writes.iter().take_while(|it| it.start < until).flat_map(|it| &it.steps) {
+            match *step {
+                Step::Add(line, units) => *added.entry(line).or_default() += units,
+                Step::Set(line, _) => _ = added.entry(line).or_default(),
+                Step::Remove(_) | Step::Clear => {}
+            }
+        }
+        let sight = |(line, added): (LineId, u64)| (line, self.lines[line].unknown_sight(until, added));
+        Context { at: until, lines: added.into_iter().map(sight).collect() }
     }
 
     fn start_retry(&mut self, write: WriteId) {
@@ -252,16 +273,16 @@ impl<'s> Replay<'s> {
 
     fn start_view(&mut self, id: ViewId) {
         let view = &self.story.views[id];
-        let level = &self.levels[self.needs.partition_point(|&need| need < view.needs.unwrap_or(EVERYWHERE))];
+        let level = &self.levels[self.needs.partition_point(|&need| need < view.needs)];
         let wanted = self.wanted.get(&Source::View(id));
-        let mut lines: Vec<LineId> = view.shown.iter().map(|&(line, _)| line).collect();
-        if view.extent != Extent::Page && view.needs.is_some() {
+        let mut lines: Vec<LineId> = view.lines().collect();
+        if matches!(view.extent, Extent::Whole | Extent::AllPages) {
             lines.extend(self.open.iter().chain(wanted.iter().flat_map(|wanted| &wanted.named)));
+            lines.extend(self.hideable.iter().filter(|_| view.listed.is_none()));
         }
         let owed = |line: LineId| {
             let mut owed = self.lines[line].owed(&level[line]);
-            let others = self.needs.iter().zip(&self.levels).filter(|(need, _)| **need != EVERYWHERE);
-            for (_, other) in others.filter(|_| wanted.is_some()) {
+            for other in self.levels.iter().filter(|_| wanted.is_some()) {
                 owed.note_replaced(&level[line], &other[line]);
             }
             (line, owed)
@@ -283,23 +304,25 @@ impl<'s> Replay<'s> {
 
         let mut sights = BTreeMap::new();
         for (line, owed) in lines {
-            let shown = view.quantity(line);
+            if matches!(view.extent, Extent::Report(only) if only != line) {
+                continue;
+            }
             let evidence = ViewEvidence { replay: self, view, witnessed: &witnessed, line };
-            let mut reading = self.lines[line].read(&owed, shown, &evidence);
-            if view.extent == Extent::Page {
+            let mut reading = read(&self.lines[line], &owed, view.of(line), &evidence);
+            if matches!(view.extent, Extent::Page | Extent::Report(_)) {
                 reading.allowed = vec![0..=reading.greatest()];
             }
             if self.stretch.contains(&view.end) {
                 self.judge(view, line, &reading);
             }
             let Some(due) = timely.get(&line) else { continue };
-            if let (Extent::Whole, Some(need), Viewer::Read(_)) = (view.extent, view.needs, view.by) {
-                self.learn(view, line, need, due, &owed, &reading);
+            if let (Extent::Whole, ..ALL_OWNERS, Viewer::Read(_)) = (view.extent, view.needs, view.by) {
+                self.learn(view, line, due, &owed, &reading);
             }
             let sight = match view.extent {
                 Extent::Whole => reading.sight,
                 _ => {
-                    let spare = self.lines[line].units.spare - due.merged;
+                    let (shown, spare) = (view.quantity(line), self.lines[line].units.spare - due.merged);
                     Sight { live: shown, seen: shown.saturating_sub(spare), ..Sight::default() }
                 }
             };
@@ -318,7 +341,7 @@ impl<'s> Replay<'s> {
     fn witnessed(&self, view: &View) -> Vec<WriteId> {
         let mut writes = view.after.clone();
         if view.extent != Extent::AllPages {
-            writes.extend(view.shown.iter().filter_map(|&(line, _)| match self.lines[line].origin {
+            writes.extend(view.lines().filter_map(|line| match self.lines[line].origin {
                 Origin::Only(write) => Some(write),
                 _ => None,
             }));
@@ -328,27 +351,19 @@ impl<'s> Replay<'s> {
         writes
     }
 
-    fn learn(
-        &mut self,
-        view: &View,
-        line: LineId,
-        need: Strength,
-        due: &Due,
-        owed: &Owed,
-        reading: &Reading,
-    ) {
+    fn learn(&mut self, view: &View, line: LineId, due: &Due, owed: &Owed, reading: &Reading) {
         if self.reported.contains(&(line, true)) || self.reported.contains(&(line, false)) {
             return; // Believing a wrong answer would make the right ones look wrong.
         }
         let dead = self.lines[line].units.learn(due, reading.fewest_live, reading.sight.live);
         let is_due = |write: WriteId| self.writes[write].is_due(view);
         let replaced = self.lines[line].learn(owed, reading, is_due);
-        for (_, level) in self.needs.iter().zip(&mut self.levels).filter(|(other, _)| **other <= need) {
+        for (_, level) in self.needs.iter().zip(&mut self.levels).filter(|(other, _)| **other <= view.needs) {
             let Level { due, standing } = &mut level[line];
             due.dead = due.dead.max(dead);
             replaced.iter().for_each(|assignment| _ = standing.remove(assignment));
         }
-        if view.quantity(line) > 0 {
+        if view.of(line).is_anything() || self.hideable.contains(&line) {
             self.open.insert(line);
         } else if self.lines[line].may_end_empty(&self.eventual[line], |write| self.is_ever_saved(write)) {
             self.open.remove(&line);
@@ -356,12 +371,14 @@ impl<'s> Replay<'s> {
     }
 
     fn judge(&mut self, view: &View, line: LineId, reading: &Reading) {
-        let shown = view.quantity(line);
-        self.findings.quantities += 1;
-        self.findings.exact_quantities += u64::from(reading.least() == reading.greatest());
-        if !reading.allows(shown) {
+        let shown = view.of(line);
+        if !matches!(view.extent, Extent::Report(_)) {
+            self.findings.quantities += 1;
+            self.findings.exact_quantities += u64::from(reading.least() == reading.greatest());
+        }
+        if !reading.allows(shown.number()) {
             self.report(view, line, reading);
-        } else if shown > 0 {
+        } else if shown.is_anything() {
             self.last_shown[line] = view.start;
         }
     }
@@ -385,8 +402,8 @@ impl<'s> Replay<'s> {
 
     /// Reports each line once for showing too little, and once for showing too much.
     fn report(&mut self, view: &View, id: LineId, reading: &Reading) {
-        let (line, shown) = (&self.lines[id], view.quantity(id));
-        let short = shown < reading.least();
+        let (line, shown) = (&self.lines[id], view.of(id).number());
+        let short = shown < reading.least() && reading.unexpected.is_none();
         let (operation, who) = match view.by {
             Viewer::Read(id) => (Some(id), "the read"),
             Viewer::FinalCopy(node) => (None, node),
@@ -395,12 +412,21 @@ impl<'s> Replay<'s> {
             return;
         }
         let name = self.story.names[id];
-        let mut detail = format!("{who} shows {shown} of {name:?}, outside {:?}", reading.allowed);
+        let mut detail = match (view.of(id), reading.unexpected) {
+            (_, Some(value)) => format!("{who} lists {} for {name:?}", self.story.text(value)),
+            _ if reading.allowed.is_empty() => format!("{who} lacks a value that {name:?} must hold"),
+            (Shown::Everything { .. }, _) => {
+                format!("{who} lists {shown} added to {name:?}, outside {:?}", reading.allowed)
+            }
+            _ => format!("{who} shows {shown} of {name:?}, outside {:?}", reading.allowed),
+        };
         if let Origin::Only(write) = line.origin {
             detail += &format!("; operation {} added it", self.story.writes[write].id);
         }
         let kind = if short {
             self.name_the_shortfall(view, id, &mut detail)
+        } else if let Some(value) = reading.unexpected {
+            if line.was_ever_set_to(value) { AnomalyKind::Revived } else { AnomalyKind::NeverWritten }
         } else if matches!(line.origin, Origin::Nobody) {
             AnomalyKind::NeverWritten
         } else if shown > line.units.added + line.largest_value {
@@ -430,11 +456,13 @@ impl<'s> Replay<'s> {
         let since = self.last_shown[line].max(added);
         let suspect = self.story.writes.iter().find(|write| {
             let reaches = |step: &Step| match *step {
-                Step::Clear => write.context.is_some(),
+                Step::Clear => write.context.is_some() || write.reads_until.is_some(),
                 Step::Set(other, _) | Step::Remove(other) => other == line,
                 Step::Add(..) => false,
             };
-            since < write.start && write.start < view.end && write.steps.iter().any(reaches)
+            since < write.reads_until.map_or(write.start, |_| Time::MAX)
+                && write.start < view.end
+                && write.steps.iter().any(reaches)
         });
         let Some(suspect) = suspect else { return AnomalyKind::LostWrite };
         *detail += &format!("; operation {} may have taken it", suspect.id);
@@ -465,7 +493,7 @@ impl Evidence for ViewEvidence<'_> {
     }
 
     fn buried(&self, mut beyond: u64) -> u64 {
-        let (units, shown) = (&self.replay.lines[self.line].units, self.view.quantity(self.line));
+        let (units, shown) = (&self.replay.lines[self.line].units, self.view.of(self.line).number());
         for &(write, buried) in units.burials.iter().rev().take(BURIALS) {
             let matters = buried > beyond && units.added.saturating_sub(buried) < shown;
             if matters && self.replay.has_descendant(write, |write| self.is_reflected(write)) {
@@ -474,6 +502,14 @@ impl Evidence for ViewEvidence<'_> {
         }
         beyond
     }
+}
+
+fn hideable_lines(story: &Story) -> BTreeSet<LineId> {
+    let hideable = |step: &Step| match *step {
+        Step::Set(line, Value::Number(0) | Value::Text(_)) => Some(line),
+        _ => None,
+    };
+    story.writes.iter().flat_map(|write| &write.steps).filter_map(hideable).collect()
 }
 
 fn wanted_contexts(story: &Story) -> HashMap<Source, Wanted> {

@@ -6,10 +6,13 @@ use std::collections::BTreeSet;
 use foldhash::HashMap;
 
 use crate::excuses::Excuses;
+use crate::listing::whole_number;
+use crate::reading::Shown;
 use crate::retries::retries;
+use crate::saves::saves;
 use crate::{
-    Anomaly, AnomalyKind, Change, Contents, FinalCopy, History, Key, Operation, OperationId, Outcome,
-    Request, Time, Verdict,
+    Anomaly, AnomalyKind, Change, Contents, FinalCopy, History, Key, Listing, Operation, OperationId,
+    Outcome, Request, Setup, Time, Verdict,
 };
 
 pub(crate) type LineId = usize;
@@ -20,7 +23,9 @@ pub(crate) type ViewId = usize;
 /// N - R + 1 if it is not degraded, and zero if it is a final copy.
 pub(crate) type Strength = u8;
 
-/// What a degraded read needs. No confirmation is that strong.
+/// What a degraded read needs, and the quantity that an add reports: no owner that has caught up lacks the write.
+pub(crate) const ALL_OWNERS: Strength = Strength::MAX - 1;
+/// What a degraded add's report needs: nor does any fallback hold what the write removed.
 pub(crate) const EVERYWHERE: Strength = Strength::MAX;
 
 /// When the final copies are taken.
@@ -28,6 +33,7 @@ pub(crate) const FINAL_COPIES: Time = Time::MAX - 1;
 
 pub(crate) struct Story<'h> {
     pub key: &'h Key,
+    /// Of lines, and of the values that are text.
     pub names: Vec<&'h str>,
     pub writes: Vec<Edit>,
     pub views: Vec<View<'h>>,
@@ -39,6 +45,8 @@ pub(crate) struct Edit {
     pub id: OperationId,
     pub start: Time,
     pub context: Option<Source>,
+    /// If the store reads a context for it: by when.
+    pub reads_until: Option<Time>,
     pub steps: Vec<Step>,
     pub saves: Vec<Save>,
     pub retries: Vec<Retry>,
@@ -61,11 +69,33 @@ pub(crate) enum Source {
 #[derive(Clone, Copy)]
 pub(crate) enum Step {
     Add(LineId, u64),
-    Set(LineId, u64),
+    Set(LineId, Value),
     Remove(LineId),
     Clear,
 }
 
+/// What a set leaves on a line.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Value {
+    Number(u64),
+    /// Its place among the story's names.
+    Text(usize),
+}
+
+impl Value {
+    pub fn number(self) -> Option<u64> {
+        match self {
+            Self::Number(number) => Some(number),
+            Self::Text(_) => None,
+        }
+    }
+
+    pub fn is_quantity(self) -> bool {
+        matches!(self, Self::Number(1..))
+    }
+}
+
+/// From when a write binds the reads that need no more than some strength.
 #[derive(Clone, Copy)]
 pub(crate) struct Save {
     pub at: Time,
@@ -80,12 +110,21 @@ pub(crate) struct View<'h> {
     pub by: Viewer<'h>,
     pub start: Time,
     pub end: Time,
-    /// None if degraded.
-    pub needs: Option<Strength>,
+    pub needs: Strength,
     pub extent: Extent,
     /// Sorted, each line once.
     pub shown: Vec<(LineId, u64)>,
+    /// The lines that hold more than a quantity, sorted. None if the view does not tell.
+    pub listed: Option<Vec<Listed>>,
     pub after: Vec<WriteId>,
+}
+
+/// All that one line holds.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct Listed {
+    pub line: LineId,
+    values: Vec<Value>,
+    added: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -101,11 +140,26 @@ pub(crate) enum Extent {
     Page,
     /// Every line, but not at one moment.
     AllPages,
+    /// One line, as far as the nodes that saved an add to it know.
+    Report(LineId),
 }
 
 impl View<'_> {
     pub fn quantity(&self, line: LineId) -> u64 {
         self.shown.binary_search_by_key(&line, |&(line, _)| line).map_or(0, |i| self.shown[i].1)
+    }
+
+    pub fn of(&self, line: LineId) -> Shown<'_> {
+        let Some(listed) = &self.listed else { return Shown::Quantity(self.quantity(line)) };
+        match listed.binary_search_by_key(&line, |it| it.line).map(|index| &listed[index]) {
+            Ok(Listed { values, added, .. }) => Shown::Everything { values, added: *added },
+            Err(_) => Shown::OnlyQuantity(self.quantity(line)),
+        }
+    }
+
+    /// The lines on which it shows anything.
+    pub fn lines(&self) -> impl Iterator<Item = LineId> {
+        self.shown.iter().map(|&(line, _)| line).chain(self.listed.iter().flatten().map(|it| it.line))
     }
 }
 
@@ -123,17 +177,30 @@ impl<'h> Story<'h> {
         operations.sort_by_key(|operation| (operation.start, operation.id));
         let mut links = Links::default();
         for operation in operations {
-            if story.add(operation, history.setup.n, &mut links).is_none() {
+            if story.add(operation, &history.setup, &mut links).is_none() {
                 let detail = "it ends too soon, or uses what no earlier answer on this key gave";
                 story.report(verdict, AnomalyKind::BadRecord, Some(operation.id), detail.into());
             }
         }
         for (write, attempts) in story.writes.iter_mut().zip(&links.attempts) {
             write.retries = retries(attempts, history, excuses);
-            write.allow_for_faults(attempts, excuses, verdict);
+            for attempt in attempts {
+                let saves = saves(attempt, write.start, history, excuses);
+                verdict.coverage.excused_writes +=
+                    u64::from(saves.first().is_some_and(|it| it.excused.is_some()));
+                write.saves.extend(saves);
+            }
+            write.count_retries(verdict);
         }
         story.add_copies(copies, verdict);
         story
+    }
+
+    pub fn text(&self, value: Value) -> String {
+        match value {
+            Value::Number(number) => number.to_string(),
+            Value::Text(name) => format!("{:?}", self.names[name]),
+        }
     }
 
     /// The moments from which one promise or another no longer binds.
@@ -147,12 +214,12 @@ impl<'h> Story<'h> {
             .collect()
     }
 
-    fn add(&mut self, operation: &'h Operation, n: u8, links: &mut Links<'h>) -> Option<()> {
+    fn add(&mut self, operation: &'h Operation, setup: &Setup, links: &mut Links<'h>) -> Option<()> {
         let &Operation { id, start, end, .. } = operation;
         (start < end).then_some(())?;
         match (&operation.request, &operation.outcome) {
             (_, Outcome::Rejected | Outcome::NotSent) => {}
-            (Request::Read(read), Outcome::Shown { contents, degraded, more }) => {
+            (Request::Read(read), Outcome::Shown { contents, listing, degraded, more }) => {
                 let mut after = Vec::new();
                 for &token in read.after.iter().filter(|_| !degraded) {
                     let Source::Updated(write, _) = links.answer(token, start)? else {
@@ -165,9 +232,10 @@ impl<'h> Story<'h> {
                     by: Viewer::Read(id),
                     start,
                     end,
-                    needs: (!degraded).then_some(n.saturating_sub(read.r) + 1),
+                    needs: if *degraded { ALL_OWNERS } else { setup.n.saturating_sub(read.r) + 1 },
                     extent: if paged { Extent::Page } else { Extent::Whole },
                     shown: self.number_all(contents),
+                    listed: listing.as_ref().map(|listing| self.number_listed(listing)),
                     after,
                 };
                 let previous = match read.page {
@@ -193,7 +261,10 @@ impl<'h> Story<'h> {
                         None => None,
                     };
                     let steps = self.steps(&request.changes);
-                    self.writes.push(Edit { id, start, context, steps, saves: vec![], retries: vec![] });
+                    let hang_up = if *outcome == Outcome::Unanswered { setup.hang_up } else { 0 };
+                    let reads_until = request.reads_first.then_some(end.saturating_add(hang_up));
+                    let (saves, retries) = Default::default();
+                    self.writes.push(Edit { id, start, context, reads_until, steps, saves, retries });
                     links.attempts.push(Vec::new());
                     links.retried.extend(request.idempotency_key.map(|key| (key, write)));
                 }
@@ -201,8 +272,30 @@ impl<'h> Story<'h> {
                 if matches!(outcome, Outcome::Saved { .. }) {
                     links.answers.insert(id, (Source::Updated(write, end), end));
                 }
+                if let Some(quantity) = operation.reported {
+                    self.add_report(operation, write, quantity)?;
+                }
             }
         }
+        Some(())
+    }
+
+    fn add_report(&mut self, operation: &Operation, write: WriteId, quantity: u64) -> Option<()> {
+        let (&[Step::Add(line, _)], &Outcome::Saved { degraded }) =
+            (&self.writes[write].steps[..], &operation.outcome)
+        else {
+            return None;
+        };
+        self.views.push(View {
+            by: Viewer::Read(operation.id),
+            start: operation.start,
+            end: operation.end,
+            needs: if degraded { EVERYWHERE } else { ALL_OWNERS },
+            extent: Extent::Report(line),
+            shown: vec![(line, quantity)],
+            listed: None,
+            after: Vec::new(),
+        });
         Some(())
     }
 
@@ -213,7 +306,7 @@ impl<'h> Story<'h> {
         while let Some(&previous) = links.previous_page.get(&page) {
             let view = &self.views[previous];
             all.start = view.start;
-            all.needs = all.needs.zip(view.needs).map(|(a, b)| a.max(b));
+            all.needs = all.needs.max(view.needs);
             all.after.retain(|write| view.after.contains(write));
             all.shown.extend(&view.shown);
             page = previous;
@@ -226,23 +319,25 @@ impl<'h> Story<'h> {
         let first = self.views.len();
         for copy in copies {
             let shown = self.number_all(&copy.contents);
-            if self.views[first..].iter().any(|view| view.shown == shown) {
+            let listed = copy.listing.as_ref().map(|listing| self.number_listed(listing));
+            if self.views[first..].iter().any(|view| view.shown == shown && view.listed == listed) {
                 continue;
             }
             if let Some(other) = self.views.get(first) {
                 let differing = (shown.iter().chain(&other.shown))
                     .find(|line| !(shown.contains(line) && other.shown.contains(line)));
-                let name = differing.map_or("", |&(line, _)| self.names[line]);
-                let detail = format!("{} and {} differ on {name:?}", copies[0].node, copy.node);
+                let name = differing.map_or("their values", |&(line, _)| self.names[line]);
+                let detail = format!("{} and {} differ on {name}", copies[0].node, copy.node);
                 self.report(verdict, AnomalyKind::Diverged, None, detail);
             }
             self.views.push(View {
                 by: Viewer::FinalCopy(&copy.node),
                 start: FINAL_COPIES,
                 end: Time::MAX,
-                needs: Some(0),
+                needs: 0,
                 extent: Extent::Whole,
                 shown,
+                listed,
                 after: Vec::new(),
             });
         }
@@ -254,7 +349,8 @@ impl<'h> Story<'h> {
             match change {
                 Change::Add(item, units) => steps.push(Step::Add(self.number(item), *units)),
                 Change::Set(item, 0) | Change::Remove(item) => steps.push(Step::Remove(self.number(item))),
-                Change::Set(item, units) => steps.push(Step::Set(self.number(item), *units)),
+                Change::Set(item, units) => steps.push(Step::Set(self.number(item), Value::Number(*units))),
+                Change::Assign(field, value) => steps.push(Step::Set(self.number(field), self.value(value))),
                 Change::Clear | Change::Delete => steps.push(Step::Clear),
                 Change::Put(value) => steps.extend([Step::Clear, Step::Add(self.number(value), 1)]),
             }
@@ -267,6 +363,25 @@ impl<'h> Story<'h> {
             self.names.push(name);
             self.names.len() - 1
         })
+    }
+
+    fn value(&mut self, text: &'h str) -> Value {
+        whole_number(text).map_or_else(|| Value::Text(self.number(text)), Value::Number)
+    }
+
+    fn number_listed(&mut self, listing: &'h Listing) -> Vec<Listed> {
+        let concurrent = listing.concurrent.iter().map(|it| (&it.field, &it.values[..], it.added));
+        let alone = listing.values.iter().map(|(field, value)| (field, std::slice::from_ref(value), 0));
+        let mut listed = Vec::new();
+        for (field, values, added) in concurrent.chain(alone) {
+            let mut values = Vec::from_iter(values.iter().map(|value| self.value(value)));
+            values.sort_unstable();
+            listed.push(Listed { line: self.number(field), values, added });
+        }
+        // The sort is stable, so a field's whole listing is kept rather than the value that it shows.
+        listed.sort_by_key(|it| it.line);
+        listed.dedup_by_key(|it| it.line);
+        listed
     }
 
     fn number_all(&mut self, contents: &'h Contents) -> Vec<(LineId, u64)> {
@@ -288,21 +403,12 @@ impl<'h> Story<'h> {
 }
 
 impl Edit {
-    fn allow_for_faults(&mut self, attempts: &[&Operation], excuses: &Excuses, to: &mut Verdict) {
+    fn count_retries(&self, to: &mut Verdict) {
         let must_merge = |retry: &Retry| retry.merges.iter().any(|merge| merge.excused.is_none());
         if !self.retries.iter().all(must_merge) {
             to.coverage.retries_excused += 1;
         } else if !self.retries.is_empty() {
             to.coverage.retries_held_to_once += 1;
-        }
-        for attempt in attempts {
-            if let (Request::Write(write), Outcome::Saved { degraded }) = (&attempt.request, &attempt.outcome)
-            {
-                let excused = excuses.may_be_lost_at(self.start, attempt.end, write.w);
-                to.coverage.excused_writes += u64::from(excused.is_some());
-                let strength = if *degraded { 0 } else { write.w };
-                self.saves.push(Save { at: attempt.end, strength, excused });
-            }
         }
     }
 }

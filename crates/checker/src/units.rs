@@ -54,6 +54,8 @@ pub(crate) struct Units {
     pub burials: Vec<(WriteId, u64)>,
     /// Adds by when they started, and removals by the latest add that they can have seen.
     moves: Vec<(Time, Move)>,
+    /// A removal that has started may yet read, and so take, what is added before this.
+    pub open_until: Time,
     /// The version last removed, and how many units that took at most.
     last_removal: Option<(u32, u64)>,
 }
@@ -85,11 +87,10 @@ impl Units {
                 version: effect.version,
                 rank: self.writes,
             };
-            let place = self.moves.partition_point(|(other, _)| *other <= effect.reaches);
-            self.moves.insert(place, (effect.reaches, Move::Remove(removal)));
+            self.insert(effect.reaches, Move::Remove(removal));
         }
         if effect.adds > 0 {
-            self.moves.push((at, Move::Add(write, effect.adds)));
+            self.insert(at, Move::Add(write, effect.adds));
         }
         if effect.buries > 0 {
             self.burials.push((write, effect.buries));
@@ -97,7 +98,12 @@ impl Units {
         self.writes += 1;
         self.added += effect.adds;
         self.removed += effect.removes;
-        effect.floor = effect.adds + self.removed;
+        effect.floor = if at < self.open_until { 0 } else { effect.adds + self.removed };
+        self.open_until = self.open_until.max(effect.reaches);
+    }
+
+    fn insert(&mut self, at: Time, step: Move) {
+        self.moves.insert(self.moves.partition_point(|(other, _)| *other <= at), (at, step));
     }
 
     /// Two devices that saw the very same line take the same units, which count as removed once.

@@ -46,6 +46,10 @@ pub enum AnomalyKind {
     Miscounted,
     /// Something was shown that no write could have put there.
     NeverWritten,
+    /// A field shows neither the sum nor the latest value that its listing calls for.
+    WrongValueShown,
+    /// A page of an object has no version, though more follow.
+    EmptyPage,
     /// P2: a write was refused although W nodes were reachable, or a sound request was rejected.
     WronglyRefused,
     /// A strict read gave a degraded answer.

@@ -45,6 +45,10 @@ fn set(item: &str, units: u64) -> Change {
     Change::Set(item.into(), units)
 }
 
+fn assign(field: &str, value: &str) -> Change {
+    Change::Assign(field.into(), value.into())
+}
+
 fn remove(item: &str) -> Change {
     Change::Remove(item.into())
 }
@@ -69,12 +73,21 @@ impl Script {
     fn push(&mut self, request: Request, outcome: Outcome) -> OperationId {
         let (id, start) = (self.history.operations.len() as u64, self.now());
         let (coordinator, key, end) = ("a".into(), self.key.clone(), start + SECOND / 2);
-        self.history.operations.push(Operation { id, coordinator, key, start, end, request, outcome });
+        self.history.operations.push(Operation {
+            id,
+            coordinator,
+            key,
+            start,
+            end,
+            request,
+            outcome,
+            reported: None,
+        });
         id
     }
 
     fn send(&mut self, context: Option<u64>, changes: &[Change], outcome: Outcome) -> OperationId {
-        let write = Write { w: 2, context, idempotency_key: None, changes: changes.to_vec() };
+        let write = Write { w: 2, context, changes: changes.to_vec(), ..Write::default() };
         self.push(Request::Write(write), outcome)
     }
 
@@ -87,16 +100,41 @@ impl Script {
     }
 
     fn attempt(&mut self, change: Change, outcome: Outcome) {
-        let write = Write { w: 2, context: None, idempotency_key: Some(7), changes: vec![change] };
+        let write = Write { w: 2, idempotency_key: Some(7), changes: vec![change], ..Write::default() };
         self.push(Request::Write(write), outcome);
     }
 
     fn ask(&mut self, read: Read, shown: &str, degraded: bool, more: bool) -> OperationId {
-        self.push(Request::Read(read), Outcome::Shown { contents: contents(shown), degraded, more })
+        self.push(
+            Request::Read(read),
+            Outcome::Shown { contents: contents(shown), listing: None, degraded, more },
+        )
     }
 
     fn read(&mut self, shown: &str) -> OperationId {
         self.ask(quorum(), shown, false, false)
+    }
+
+    /// A native read in which the field "f" shows `shown`, and lists these values if there are any.
+    fn list(&mut self, shown: &str, values: &str, added: u64) -> OperationId {
+        let concurrent = Concurrent { field: "f".into(), values: names(values), added };
+        let mut listing = Listing {
+            concurrent: Vec::from_iter((!values.is_empty()).then_some(concurrent)),
+            values: vec![],
+        };
+        let contents = match shown.parse() {
+            Ok(quantity @ 1..) => vec![("f".into(), quantity)],
+            _ => {
+                listing.values.extend(names(shown).into_iter().map(|value| ("f".into(), value)));
+                Vec::new()
+            }
+        };
+        let outcome = Outcome::Shown { contents, listing: Some(listing), degraded: false, more: false };
+        self.push(Request::Read(quorum()), outcome)
+    }
+
+    fn if_listed(&self, shown: &str, values: &str, added: u64) -> Vec<AnomalyKind> {
+        self.with(|script| _ = script.list(shown, values, added))
     }
 
     /// From now until further notice.
@@ -124,7 +162,12 @@ impl Script {
 
     fn leave(&mut self, copies: &[&str]) {
         for (node, copy) in names("a b c").into_iter().zip(copies) {
-            self.history.copies.push(FinalCopy { key: self.key.clone(), node, contents: contents(copy) });
+            self.history.copies.push(FinalCopy {
+                key: self.key.clone(),
+                node,
+                contents: contents(copy),
+                listing: None,
+            });
         }
     }
 
@@ -514,6 +557,92 @@ fn slowness_excuses_lateness_and_never_a_refusal() {
         assert_eq!(s.with(hang), []);
         assert_eq!(s.with(|s| _ = s.send(None, &[add("mug", 1)], Outcome::Refused)), [WronglyRefused]);
     }
+}
+
+#[test]
+fn a_native_read_lists_every_concurrent_set_and_shows_the_largest() {
+    let mut s = cart();
+    let empty = s.read("");
+    s.edit(empty, set("f", 5));
+    s.edit(empty, set("f", 2));
+    s.blind(add("f", 1));
+    assert_eq!(s.if_listed("6", "2 5", 1), []);
+    assert_eq!(s.if_listed("6", "", 0), [ReplacedUnseen]);
+    assert_eq!(s.if_listed("8", "2 5", 1), [WrongValueShown]);
+    assert_eq!(s.if_listed("5", "2 5", 0), [ReplacedUnseen]);
+    assert_eq!(s.if_listed("6", "2 3 5", 1), [NeverWritten]);
+    assert_eq!(s.if_listed("6", "2 5 5", 1), [Revived]);
+}
+
+#[test]
+fn other_values_show_the_latest_and_keep_the_adds_beside_them() {
+    let mut s = cart();
+    s.history.setup.clock_error = Some(0);
+    let empty = s.read("");
+    s.edit(empty, assign("f", "red"));
+    assert_eq!(s.if_listed("red", "", 0), []);
+    assert_eq!(s.if_read(""), []);
+    s.blind(add("f", 2));
+    assert_eq!(s.if_listed("red", "red", 2), []);
+    assert_eq!(s.if_listed("red", "", 0), [ReplacedUnseen]);
+    s.edit(empty, assign("f", "blue"));
+    assert_eq!(s.if_listed("blue", "red blue", 2), []);
+    assert_eq!(s.if_listed("red", "red blue", 2), [WrongValueShown]);
+    s.history.setup.clock_error = None;
+    assert_eq!(s.if_listed("red", "red blue", 2), []);
+    let all = s.list("blue", "red blue", 2);
+    s.edit(all, assign("f", "0"));
+    assert_eq!(s.if_listed("0", "", 0), []);
+    assert_eq!(s.if_listed("", "", 0), [ReplacedUnseen]);
+    assert_eq!(s.if_listed("0", "red 0", 0), [Revived]);
+}
+
+#[test]
+fn no_answer_comes_from_a_disk_that_lacks_what_every_owner_had() {
+    let mut s = cart();
+    s.blind(add("mug", 40));
+    let context = s.read("mug=40");
+    s.edit(context, Clear);
+    let report = |s: &Script, outcome: Outcome, quantity| {
+        s.with(|s| {
+            let id = s.send(None, &[add("mug", 1)], outcome);
+            s.history.operations[id as usize].reported = Some(quantity);
+        })
+    };
+    let stale_read = |s: &mut Script| _ = s.ask(quorum(), "mug=40", true, false);
+    assert_eq!(report(&s, DEGRADED, 41), [], "one owner may have missed the clear");
+    assert_eq!(report(&s, SAVED, 42), [CountedTwice]);
+    s.history.repaired.push(s.now() - 2);
+    s.lose_disk("a", 2 * SECOND);
+    assert_eq!(report(&s, DEGRADED, 1), []);
+    assert_eq!(report(&s, DEGRADED, 41), [Revived]);
+    assert_eq!(s.with(stale_read), [Revived]);
+    s.lose_disk("b", 2 * SECOND);
+    assert_eq!(s.with(stale_read), [], "the two may have caught up with each other");
+}
+
+#[test]
+fn an_abandoned_del_takes_nothing_that_was_added_well_after() {
+    for change in [Clear, remove("mug"), assign("mug", "9")] {
+        let mut s = cart();
+        s.history.setup.hang_up = SECOND;
+        s.blind(add("mug", 1));
+        let write = Write { w: 2, reads_first: true, changes: vec![change], ..Write::default() };
+        s.push(Request::Write(write), Outcome::Unanswered);
+        s.blind(add("mug", 2));
+        assert_eq!(s.mugs_allowed()[0], 0);
+        s.blind(add("mug", 4));
+        assert_eq!(s.mugs_allowed()[0], 4);
+        assert_eq!(s.if_left(&[""]), [ReplacedUnseen]);
+    }
+}
+
+#[test]
+fn a_page_with_more_after_it_is_never_empty() {
+    let mut s = object();
+    s.blind(put("v1"));
+    s.ask(quorum(), "", true, true);
+    assert_eq!(s.found(), [EmptyPage]);
 }
 
 #[test]

@@ -9,10 +9,19 @@ fn one_lost_add_is_found_among_a_million_operations() {
     let mut push = |request, outcome| {
         let id = history.operations.len() as u64;
         let (coordinator, key) = (String::new(), Key::Cart("hot".into()));
-        history.operations.push(Operation { id, coordinator, key, start: id, end: id + 1, request, outcome });
+        history.operations.push(Operation {
+            id,
+            coordinator,
+            key,
+            start: id,
+            end: id + 1,
+            request,
+            outcome,
+            reported: None,
+        });
         id
     };
-    let write = |context, changes| Request::Write(Write { w: 2, context, idempotency_key: None, changes });
+    let write = |context, changes| Request::Write(Write { w: 2, context, changes, ..Write::default() });
     for round in 1..=ROUNDS {
         let item = format!("u{round}");
         let adds = vec![Change::Add("mug".into(), 2), Change::Add(item.clone(), 1)];
@@ -21,7 +30,7 @@ fn one_lost_add_is_found_among_a_million_operations() {
         let contents = vec![("mug".into(), mugs), (item.clone(), 1)];
         let read = push(
             Request::Read(Read { r: 2, ..Read::default() }),
-            Outcome::Shown { contents, degraded: false, more: false },
+            Outcome::Shown { contents, listing: None, degraded: false, more: false },
         );
         let edits = vec![Change::Set("mug".into(), round), Change::Remove(item)];
         push(write(Some(read), edits), Outcome::Saved { degraded: false });

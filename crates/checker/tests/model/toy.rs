@@ -1,5 +1,4 @@
-//! The checker against a toy store that keeps every unit in a set. The toy does everything the
-//! promises allow, and must never raise an alarm. With one flaw at a time, it must.
+//! Three owners of one key, and clients that keep a record. The store takes every liberty that the promises leave.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,47 +7,11 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Flaw {
-    ConfirmsEarly,
-    HidesDegraded,
-    IgnoresTokens,
-    ForgetsAncestors,
-    ReplacesUnseen,
-    SetsAddUp,
-    SmallestSetWins,
-    SetSwallowsConcurrentAdds,
-    SetKeepsWhatItSaw,
-    LosingSetIsDropped,
-    SetIsADifference,
-    RetriesDouble,
-    TwinSurvivesRemoval,
-    AnswersBeforeTheAliasIsStored,
-    RecordsStayWhereTheyAre,
-    SettlesBeforeRecordsAreDelivered,
-    OneTwinIsKilled,
-    DropsTombstones,
-}
+use crate::Flaw;
+use crate::row::{ENTRIES_PER_ATTEMPT, Entry, Row};
 
-/// One unit of a line, or the value that a set gave it.
-#[derive(Clone, PartialEq)]
-struct Entry {
-    name: String,
-    assigned: Option<u64>,
-}
-
-#[derive(Clone, Default, PartialEq)]
-struct Row {
-    live: BTreeMap<u64, Entry>,
-    dead: BTreeSet<u64>,
-    /// Pairs of attempts at one write, whose entries count once and die together.
-    aliases: BTreeSet<(u64, u64)>,
-    /// A flawed store's aliases, which only hide.
-    hiders: BTreeSet<(u64, u64)>,
-}
-
-/// An entry's number is its attempt's times this, plus its place in the write.
-const ENTRIES_PER_ATTEMPT: u64 = 100;
+/// How long the store may go on reading for a client that has hung up.
+const HANG_UP: Time = 10;
 
 /// An idempotency key and one attempt with it. Repair does not carry these.
 type Record = (u64, u64);
@@ -60,76 +23,6 @@ struct Parcel {
     record: Record,
 }
 
-impl Row {
-    fn merge(&mut self, other: &Row) {
-        self.live.extend(other.live.clone());
-        self.dead.extend(&other.dead);
-        self.aliases.extend(&other.aliases);
-        self.hiders.extend(&other.hiders);
-        let twins = self.dead.iter().filter(|_| !self.aliases.is_empty());
-        let twins: Vec<u64> = twins.flat_map(|&unit| twins_of(unit, &self.aliases)).collect();
-        self.dead.extend(twins);
-        self.live.retain(|unit, _| !self.dead.contains(unit));
-    }
-
-    /// Keeps one of each pair of twins, and none of those whose twin was shown already.
-    fn hide_twins(&mut self, shown: &BTreeSet<u64>) {
-        let pairs = &self.aliases | &self.hiders;
-        for unit in Vec::from_iter(self.live.keys().rev().copied()) {
-            let is_other =
-                |twin: &u64| *twin != unit && (self.live.contains_key(twin) || shown.contains(twin));
-            if twins_of(unit, &pairs).iter().any(is_other) {
-                self.live.remove(&unit);
-            }
-        }
-    }
-
-    fn units(&self, item: Option<&str>) -> Vec<u64> {
-        let of_item = |name: &str| item.is_none_or(|item| item == name);
-        self.live.iter().filter(|(_, entry)| of_item(&entry.name)).map(|(&unit, _)| unit).collect()
-    }
-
-    fn contents(&self, flaw: Option<Flaw>) -> Contents {
-        let names: BTreeSet<&String> = self.live.values().map(|entry| &entry.name).collect();
-        names.into_iter().map(|name| (name.clone(), self.quantity(name, flaw))).collect()
-    }
-
-    fn quantity(&self, name: &str, flaw: Option<Flaw>) -> u64 {
-        let entries = || self.live.values().filter(|entry| entry.name == name);
-        let values = entries().filter_map(|entry| entry.assigned);
-        let added = entries().filter(|entry| entry.assigned.is_none()).count() as u64;
-        match flaw {
-            Some(Flaw::SetsAddUp) => values.sum::<u64>() + added,
-            Some(Flaw::SmallestSetWins) => values.min().unwrap_or(0) + added,
-            Some(Flaw::SetSwallowsConcurrentAdds) => {
-                let last_set = self.live.iter().rfind(|(_, it)| it.name == name && it.assigned.is_some());
-                let later = self.live.range(last_set.map_or(0, |(&dot, _)| dot + 1)..);
-                values.max().unwrap_or(0) + later.filter(|(_, entry)| entry.name == name).count() as u64
-            }
-            _ => values.max().unwrap_or(0) + added,
-        }
-    }
-
-    /// Forgets each value that a larger one hides, though a write may remove the larger one alone.
-    fn drop_losing_sets(&mut self) {
-        let loses = |entry: &Entry| {
-            let beats = |other: &Entry| other.name == entry.name && other.assigned > entry.assigned;
-            entry.assigned.is_some() && self.live.values().any(beats)
-        };
-        let dead = self.live.iter().filter(|(_, entry)| loses(entry)).map(|(&dot, _)| dot).collect();
-        self.merge(&Row { dead, ..Row::default() });
-    }
-}
-
-/// The entry itself, and the same entry in every attempt that these pairs lead to.
-fn twins_of(unit: u64, pairs: &BTreeSet<(u64, u64)>) -> Vec<u64> {
-    let mut attempts = vec![unit / ENTRIES_PER_ATTEMPT];
-    while let Some(&(a, b)) = pairs.iter().find(|(a, b)| attempts.contains(a) != attempts.contains(b)) {
-        attempts.push(if attempts.contains(&a) { b } else { a });
-    }
-    attempts.iter().map(|attempt| attempt * ENTRIES_PER_ATTEMPT + unit % ENTRIES_PER_ATTEMPT).collect()
-}
-
 /// An operation under way: a write's delta or what a read has gathered, and the owners still to visit.
 struct Flight {
     id: usize,
@@ -138,15 +31,23 @@ struct Flight {
     updated: Option<Row>,
     record: Record,
     to_visit: Vec<usize>,
+    /// What the owners that it has visited hold, for a write.
+    known: Row,
 }
 
-struct Toy {
+pub struct Toy {
     rng: SmallRng,
     flaw: Option<Flaw>,
     key: Key,
     /// How often things go wrong.
     trouble: f64,
+    /// Whether clients use Redis's stock commands too, and with them values that are no quantities.
+    has_redis: bool,
     owners: [Row; 3],
+    /// What some owner held a while ago.
+    old_disk: Row,
+    /// Writes that have yet to read, and whose clients have hung up.
+    abandoned: Vec<usize>,
     records: [BTreeSet<Record>; 3],
     flights: Vec<Flight>,
     /// Deltas that fallbacks hold, and deltas that may never arrive.
@@ -162,13 +63,16 @@ struct Toy {
 }
 
 impl Toy {
-    fn run(seed: u64, flaw: Option<Flaw>) -> History {
+    pub fn run(seed: u64, flaw: Option<Flaw>) -> History {
         let mut toy = Toy {
             rng: SmallRng::seed_from_u64(seed),
             flaw,
             key: if seed.is_multiple_of(3) { Key::Object("k".into()) } else { Key::Cart("k".into()) },
             trouble: [0.0, 0.02, 0.1, 0.3][seed as usize % 4],
+            has_redis: seed % 7 < 2 && !seed.is_multiple_of(3),
             owners: Default::default(),
+            old_disk: Row::default(),
+            abandoned: Vec::new(),
             records: Default::default(),
             attempts: BTreeMap::new(),
             flights: Vec::new(),
@@ -180,7 +84,7 @@ impl Toy {
             counter: 0,
             history: History::default(),
         };
-        toy.history.setup.recovery = 0;
+        toy.history.setup = Setup { recovery: 0, hang_up: HANG_UP, clock_error: Some(0), ..Setup::default() };
         let clients = 1 + seed as usize % 5;
         for _ in 0..150 {
             match toy.rng.random_range(0..10) {
@@ -196,8 +100,15 @@ impl Toy {
         toy.deliver_records();
         let mut all = toy.everything();
         all.hide_twins(&BTreeSet::new());
-        toy.history.copies.push(FinalCopy { key: toy.key, node: "0".into(), contents: all.contents(flaw) });
+        let (contents, listing) = toy.show(&all);
+        toy.history.copies.push(FinalCopy { key: toy.key, node: "0".into(), contents, listing });
         toy.history
+    }
+
+    /// Not every read has a listing.
+    fn show(&mut self, row: &Row) -> (Contents, Option<Listing>) {
+        let (contents, listing) = row.show(self.flaw);
+        (contents, Some(listing).filter(|_| matches!(self.key, Key::Cart(_)) && self.rng.random()))
     }
 
     /// Serves as the clock, and as names for units.
@@ -209,10 +120,11 @@ impl Toy {
     fn launch(&mut self, request: Request, visits: u8, row: Row, updated: Option<Row>, record: Record) {
         let (id, start) = (self.history.operations.len(), self.tick());
         let (coordinator, key, outcome) = (String::new(), self.key.clone(), Outcome::Unanswered);
-        let operation = Operation { id: id as u64, coordinator, key, start, end: 0, request, outcome };
+        let operation =
+            Operation { id: id as u64, coordinator, key, start, end: 0, request, outcome, reported: None };
         self.history.operations.push(operation);
         let to_visit = self.any_owners(visits);
-        self.flights.push(Flight { id, row, updated, record, to_visit });
+        self.flights.push(Flight { id, row, updated, record, to_visit, known: Row::default() });
     }
 
     fn any_owners(&mut self, count: u8) -> Vec<usize> {
@@ -239,15 +151,61 @@ impl Toy {
         if let Some(write) = recent.choose(&mut self.rng).cloned().filter(|_| self.rng.random_bool(0.15)) {
             return self.attempt(write);
         }
+        if self.has_redis && self.rng.random_bool(0.2) {
+            return self.start_stock_write();
+        }
         let age = if self.rng.random_bool(0.1) { usize::MAX } else { 2 };
         let recent = &self.contexts[self.contexts.len().saturating_sub(age)..];
         let context = recent.choose(&mut self.rng).cloned().filter(|_| self.rng.random_bool(0.7));
         let count = if matches!(self.key, Key::Cart(_)) { self.rng.random_range(1..4) } else { 1 };
         let changes: Vec<_> = (0..count).map(|_| self.pick_change(context.as_ref().map(|c| &c.1))).collect();
         let context = context.map(|(id, _)| id);
-        let write = Write { w: self.quorum(), context, idempotency_key: Some(self.tick()), changes };
+        let write = Write {
+            w: self.quorum(),
+            context,
+            reads_first: false,
+            idempotency_key: Some(self.tick()),
+            changes,
+        };
         self.sent.push(write.clone());
         self.attempt(write);
+    }
+
+    fn start_stock_write(&mut self) {
+        let change = self.pick_change(Some(&self.owners[0].clone()));
+        if matches!(change, Change::Add(..)) {
+            let changes = vec![Change::Add("mug".into(), 1)];
+            let idempotency_key = Some(self.tick());
+            return self.attempt(Write { w: 2, idempotency_key, changes, ..Write::default() });
+        }
+        let write = Write { w: 2, reads_first: true, changes: vec![change], ..Write::default() };
+        let id = self.history.operations.len();
+        self.launch(Request::Write(write), 2, Row::default(), None, (0, 0));
+        if self.rng.random() {
+            let flight = self.flights.pop().expect("it was just launched");
+            self.history.operations[flight.id].end = self.tick();
+            return self.abandoned.push(id);
+        }
+        let Parcel { row, record } = self.read_and_work_out(id);
+        let flight = self.flights.last_mut().expect("it was just launched");
+        (flight.row, flight.record) = (row, record);
+    }
+
+    fn read_and_work_out(&mut self, id: usize) -> Parcel {
+        let Request::Write(write) = self.history.operations[id].request.clone() else { unreachable!() };
+        let mut context = self.owners[self.rng.random_range(0..3)].clone();
+        context.hide_twins(&BTreeSet::new());
+        let attempt = if self.history.operations[id].end == 0 { self.counter } else { self.tick() };
+        Parcel { row: self.work_out(&write.changes, Some(context), attempt).0, record: (attempt, attempt) }
+    }
+
+    fn resume_abandoned_write(&mut self) {
+        let Some(id) = self.abandoned.pop() else { return };
+        let is_late = self.counter + 1 >= self.history.operations[id].end + HANG_UP;
+        if !is_late || self.flaw == Some(Flaw::AbandonedWriteReadsLate) {
+            let parcel = self.read_and_work_out(id);
+            self.owners[self.rng.random_range(0..3)].merge(&parcel.row);
+        }
     }
 
     /// The issuer hands a retry the first attempt's entries, if it has the record and is within reach.
@@ -319,6 +277,7 @@ impl Toy {
             context.iter().flat_map(|row| row.live.values().map(|it| it.name.clone())).collect();
         let name = match self.rng.random_range(0..4) {
             0 => "mug".into(),
+            2 if self.has_redis => "mug".into(),
             1 if !seen.is_empty() => seen[self.rng.random_range(0..seen.len())].clone(),
             _ => format!("u{}", self.tick()),
         };
@@ -327,6 +286,9 @@ impl Toy {
             (Key::Object(_), _) => Change::Put(name),
             (_, Some(0)) => Change::Clear,
             (_, Some(1 | 2)) => Change::Remove(name),
+            (_, Some(3 | 4)) if self.has_redis => {
+                Change::Assign(name, ["0", "3", "red", "blue"][self.rng.random_range(0..4)].into())
+            }
             (_, Some(3..6)) => Change::Set(name, self.rng.random_range(0..5)),
             _ => Change::Add(name, self.rng.random_range(1..4)),
         }
@@ -345,17 +307,30 @@ impl Toy {
         }
         for change in changes {
             let mut step = Row::default();
-            let (name, mut added, mut assigned) = match change {
+            let (name, added, assigned) = match change {
                 Change::Add(item, units) => (&item[..], *units, None),
                 Change::Set(item, 0) | Change::Remove(item) => {
                     step.dead.extend(view.units(Some(item)));
                     ("", 0, None)
                 }
+                Change::Assign(item, value) if value == "0" && self.flaw == Some(Flaw::ZeroIsNotStored) => {
+                    step.dead.extend(view.units(Some(item)));
+                    ("", 0, None)
+                }
+                Change::Assign(item, value) => {
+                    step.dead.extend(view.units(Some(item)));
+                    (&item[..], 0, Some(value.clone()))
+                }
+                Change::Set(item, value) if self.flaw == Some(Flaw::SetIsADifference) => {
+                    let units = view.units(Some(item));
+                    step.dead.extend(units.iter().rev().skip(*value as usize));
+                    (&item[..], value.saturating_sub(units.len() as u64), None)
+                }
                 Change::Set(item, value) => {
                     if self.flaw != Some(Flaw::SetKeepsWhatItSaw) {
                         step.dead.extend(view.units(Some(item)));
                     }
-                    (&item[..], 0, Some(*value))
+                    (&item[..], 0, Some(value.to_string()))
                 }
                 Change::Clear | Change::Delete => {
                     step.dead.extend(view.units(None));
@@ -366,11 +341,6 @@ impl Toy {
                     (&value[..], 1, None)
                 }
             };
-            if let Some(value) = assigned.take_if(|_| self.flaw == Some(Flaw::SetIsADifference)) {
-                let units = view.units(Some(name));
-                step.dead = units.iter().rev().skip(value as usize).copied().collect();
-                added = value.saturating_sub(units.len() as u64);
-            }
             let entries = (0..added).map(|_| None).chain(assigned.map(Some));
             let entries = entries.map(|assigned| Entry { name: name.into(), assigned });
             step.live.extend(entries.zip(&mut numbers).map(|(entry, number)| (number, entry)));
@@ -392,6 +362,7 @@ impl Toy {
                 Request::Write(write) => {
                     self.owners[owner].merge(&flight.row);
                     let mut with_aliases = self.record(owner, flight.record);
+                    flight.known.merge(&self.owners[owner]);
                     with_aliases.merge(&flight.row);
                     if with_aliases != flight.row && self.flaw != Some(Flaw::AnswersBeforeTheAliasIsStored) {
                         (flight.row, flight.to_visit) = (with_aliases, self.any_owners(write.w));
@@ -406,12 +377,18 @@ impl Toy {
         let (id, end) = (flight.id, self.tick());
         let outcome = match request {
             Request::Read(read) => self.finish_read(flight, read),
-            Request::Write(_) => self.finish_write(flight),
+            Request::Write(write) => self.finish_write(flight, &write),
         };
         (self.history.operations[id].end, self.history.operations[id].outcome) = (end, outcome);
     }
 
     fn finish_read(&mut self, Flight { id, mut row, updated, to_visit, .. }: Flight, read: Read) -> Outcome {
+        if to_visit.len() == read.r.into() {
+            match self.flaw {
+                Some(Flaw::OldDiskAnswersReads) => row = self.old_disk.clone(),
+                _ => row = self.owners[self.rng.random_range(0..3)].clone(),
+            }
+        }
         let mut with_tokens = row.clone();
         read.after.iter().for_each(|token| with_tokens.merge(&self.tokens[token]));
         let degraded = (!to_visit.is_empty() && self.flaw != Some(Flaw::HidesDegraded))
@@ -431,12 +408,19 @@ impl Toy {
                 more = true;
             }
         }
-        let contents = row.contents(self.flaw);
+        if more && self.flaw == Some(Flaw::PageIsEmpty) && degraded {
+            row.live.clear();
+        }
+        let (contents, listing) = self.show(&row);
         self.contexts.push((id as u64, row));
-        Outcome::Shown { contents, degraded, more }
+        Outcome::Shown { contents, listing, degraded, more }
     }
 
-    fn finish_write(&mut self, Flight { id, row, updated, record, to_visit }: Flight) -> Outcome {
+    fn finish_write(
+        &mut self,
+        Flight { id, row, updated, record, to_visit, mut known }: Flight,
+        write: &Write,
+    ) -> Outcome {
         let degraded = !to_visit.is_empty();
         if degraded && self.rng.random_bool(0.6) {
             self.strays.push(Parcel { row, record });
@@ -449,12 +433,30 @@ impl Toy {
             updated.merge(&Row { live: BTreeMap::new(), ..self.owners[self.rng.random_range(0..3)].clone() });
             self.contexts.push((id as u64, updated));
         }
+        if write.reads_first {
+            // Redis's replies have no way to say.
+            return Outcome::Saved { degraded: true };
+        }
+        if let [Change::Add(item, _)] = &write.changes[..] {
+            if self.flaw == Some(Flaw::OldDiskAnswersAdds) {
+                known = self.old_disk.clone();
+            }
+            known.merge(&row);
+            known.hide_twins(&BTreeSet::new());
+            let quantity =
+                known.show(self.flaw).0.into_iter().find(|line| line.0 == *item).map(|line| line.1);
+            self.history.operations[id].reported = quantity;
+        }
         self.tokens.insert(id as u64, row);
         Outcome::Saved { degraded }
     }
 
     fn background(&mut self) {
         let (to, from) = (self.rng.random_range(0..3), self.rng.random_range(0..3));
+        self.resume_abandoned_write();
+        if self.old_disk.live.is_empty() && self.rng.random_bool(0.3) {
+            self.old_disk = self.owners[from].clone();
+        }
         if self.flaw == Some(Flaw::DropsTombstones) {
             self.owners[to].dead.clear();
         }
@@ -492,55 +494,5 @@ impl Toy {
         }
         self.owners.iter().for_each(|row| left.merge(row));
         owners.iter().for_each(|&owner| self.owners[owner] = left.clone());
-    }
-}
-
-fn describe(history: &History) -> String {
-    let line =
-        |it: &Operation| format!("#{} {}..{} {:?} {:?}\n", it.id, it.start, it.end, it.request, it.outcome);
-    let History { faults, repaired, settled, copies, .. } = history;
-    String::from_iter(history.operations.iter().map(line))
-        + &format!("{faults:?}\n{repaired:?}\n{settled:?}\n{copies:?}")
-}
-
-#[test]
-fn a_store_that_keeps_its_promises_raises_no_alarm() {
-    let seeds = std::env::var("SEEDS").map_or(10_000, |seeds| seeds.parse().unwrap());
-    let (mut quantities, mut exact) = (0, 0);
-    for seed in 0..seeds {
-        let history = Toy::run(seed, None);
-        let verdict = check(&history);
-        assert!(verdict.passed(), "seed {seed}: {verdict}\n{}", describe(&history));
-        quantities += verdict.coverage.quantities;
-        exact += verdict.coverage.exact_quantities;
-    }
-    println!("{exact} of {quantities} quantities were checked exactly");
-    assert!(exact > quantities / 2);
-}
-
-#[test]
-fn every_flaw_raises_one() {
-    use Flaw::*;
-    let of_sets = [
-        SetsAddUp,
-        SmallestSetWins,
-        SetSwallowsConcurrentAdds,
-        SetKeepsWhatItSaw,
-        LosingSetIsDropped,
-        SetIsADifference,
-    ];
-    let of_retries = [
-        RetriesDouble,
-        TwinSurvivesRemoval,
-        AnswersBeforeTheAliasIsStored,
-        RecordsStayWhereTheyAre,
-        SettlesBeforeRecordsAreDelivered,
-        OneTwinIsKilled,
-    ];
-    let flaws = [ConfirmsEarly, HidesDegraded, IgnoresTokens, ForgetsAncestors, ReplacesUnseen];
-    for flaw in flaws.into_iter().chain([DropsTombstones]).chain(of_sets).chain(of_retries) {
-        let caught = (0..1000).filter(|&seed| !check(&Toy::run(seed, Some(flaw))).passed()).count();
-        println!("{flaw:?} was caught in {caught} of 1,000 histories");
-        assert!(caught >= 5, "{flaw:?}");
     }
 }

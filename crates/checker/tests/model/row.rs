@@ -1,0 +1,113 @@
+//! One copy of a key, with every unit held on its own.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cartwheel_checker::{Concurrent, Contents, Listing};
+
+use crate::Flaw;
+
+/// One unit of a line, or the value that a set gave it.
+#[derive(Clone, PartialEq)]
+pub struct Entry {
+    pub name: String,
+    pub assigned: Option<String>,
+}
+
+#[derive(Clone, Default, PartialEq)]
+pub struct Row {
+    pub live: BTreeMap<u64, Entry>,
+    pub dead: BTreeSet<u64>,
+    /// Pairs of attempts at one write, whose entries count once and die together.
+    pub aliases: BTreeSet<(u64, u64)>,
+    /// A flawed store's aliases, which only hide.
+    pub hiders: BTreeSet<(u64, u64)>,
+}
+
+/// An entry's number is its attempt's times this, plus its place in the write.
+pub const ENTRIES_PER_ATTEMPT: u64 = 100;
+
+impl Row {
+    pub fn merge(&mut self, other: &Row) {
+        self.live.extend(other.live.clone());
+        self.dead.extend(&other.dead);
+        self.aliases.extend(&other.aliases);
+        self.hiders.extend(&other.hiders);
+        let twins = self.dead.iter().filter(|_| !self.aliases.is_empty());
+        let twins: Vec<u64> = twins.flat_map(|&unit| twins_of(unit, &self.aliases)).collect();
+        self.dead.extend(twins);
+        self.live.retain(|unit, _| !self.dead.contains(unit));
+    }
+
+    /// Keeps one of each pair of twins, and none of those whose twin was shown already.
+    pub fn hide_twins(&mut self, shown: &BTreeSet<u64>) {
+        let pairs = &self.aliases | &self.hiders;
+        for unit in Vec::from_iter(self.live.keys().rev().copied()) {
+            let is_other =
+                |twin: &u64| *twin != unit && (self.live.contains_key(twin) || shown.contains(twin));
+            if twins_of(unit, &pairs).iter().any(is_other) {
+                self.live.remove(&unit);
+            }
+        }
+    }
+
+    pub fn units(&self, item: Option<&str>) -> Vec<u64> {
+        let of_item = |name: &str| item.is_none_or(|item| item == name);
+        self.live.iter().filter(|(_, entry)| of_item(&entry.name)).map(|(&unit, _)| unit).collect()
+    }
+
+    pub fn show(&self, flaw: Option<Flaw>) -> (Contents, Listing) {
+        let (mut contents, mut listing) = (Contents::new(), Listing::default());
+        for name in BTreeSet::from_iter(self.live.values().map(|entry| &entry.name)) {
+            let mut entries = Vec::from_iter(self.live.values().filter(|entry| entry.name == *name));
+            if flaw == Some(Flaw::SetSwallowsConcurrentAdds) {
+                let mut has_later_set = false;
+                entries.reverse();
+                entries.retain(|it| {
+                    has_later_set |= it.assigned.is_some();
+                    it.assigned.is_some() || !has_later_set
+                });
+                entries.reverse();
+            }
+            let values = Vec::from_iter(entries.iter().filter_map(|entry| entry.assigned.clone()));
+            let added = (entries.len() - values.len()) as u64;
+            let numbers: Option<Vec<u64>> = values.iter().map(|value| value.parse().ok()).collect();
+            let hides = values.len() > 1 || numbers.is_none() && added > 0;
+            let shown = match (numbers, flaw) {
+                (Some(numbers), Some(Flaw::SetsAddUp)) => (numbers.iter().sum::<u64>() + added).to_string(),
+                (Some(numbers), Some(Flaw::SmallestSetWins)) => {
+                    (numbers.iter().min().unwrap_or(&0) + added).to_string()
+                }
+                (Some(numbers), _) => (numbers.iter().max().unwrap_or(&0) + added).to_string(),
+                (None, Some(Flaw::EarliestValueIsShown)) => values[0].clone(),
+                (None, _) => values[values.len() - 1].clone(),
+            };
+            match shown.parse() {
+                Ok(quantity @ 1..) => contents.push((name.clone(), quantity)),
+                _ => listing.values.push((name.clone(), shown)),
+            }
+            if hides && flaw != Some(Flaw::ConcurrentSetsAreNotListed) {
+                listing.concurrent.push(Concurrent { field: name.clone(), values, added });
+            }
+        }
+        (contents, listing)
+    }
+
+    /// Forgets each value that a larger one hides, though a write may remove the larger one alone.
+    pub fn drop_losing_sets(&mut self) {
+        let loses = |entry: &Entry| {
+            let beats = |other: &Entry| other.name == entry.name && other.assigned > entry.assigned;
+            entry.assigned.is_some() && self.live.values().any(beats)
+        };
+        let dead = self.live.iter().filter(|(_, entry)| loses(entry)).map(|(&dot, _)| dot).collect();
+        self.merge(&Row { dead, ..Row::default() });
+    }
+}
+
+/// The entry itself, and the same entry in every attempt that these pairs lead to.
+fn twins_of(unit: u64, pairs: &BTreeSet<(u64, u64)>) -> Vec<u64> {
+    let mut attempts = vec![unit / ENTRIES_PER_ATTEMPT];
+    while let Some(&(a, b)) = pairs.iter().find(|(a, b)| attempts.contains(a) != attempts.contains(b)) {
+        attempts.push(if attempts.contains(&a) { b } else { a });
+    }
+    attempts.iter().map(|attempt| attempt * ENTRIES_PER_ATTEMPT + unit % ENTRIES_PER_ATTEMPT).collect()
+}
