@@ -63,7 +63,7 @@ impl<'h> Excuses<'h> {
             }
             // However recent its old disk, an owner may lose what a fallback has since let go of.
             insert(&mut owners, loss.node);
-            if holders.len() >= copies.into() || owners.len() >= usize::from(self.setup.n) {
+            if holders.len() >= usize::from(copies) || owners.len() >= usize::from(self.setup.n) {
                 return Some(loss.at);
             }
         }

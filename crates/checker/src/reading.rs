@@ -137,11 +137,15 @@ impl<E: Evidence> Judge<'_, E> {
                 self.candidates.iter().filter_map(as_the_largest).chain(self.suppose(Vec::new(), 0)).collect()
             }
         };
-        let numbers = |it: &Hypothesis| it.value + it.units.start()..=it.value + it.units.end() + self.spare;
-        let fitting =
-            Vec::from_iter(hypotheses.iter().filter(|it| numbers(it).contains(&self.shown.number())));
+        let extras = self.line.units.extras(&self.owed.due);
+        let numbers = |it: &Hypothesis| {
+            let (least, greatest) = (it.value + it.units.start(), it.value + it.units.end());
+            extras.iter().map(move |extra| least + extra.start()..=greatest + extra.end())
+        };
+        let fits = |it: &&Hypothesis| numbers(it).any(|range| range.contains(&self.shown.number()));
+        let fitting = Vec::from_iter(hypotheses.iter().filter(fits));
         let reading = if fitting.is_empty() { self.conclude_little() } else { self.conclude(&fitting) };
-        Reading { allowed: hypotheses.iter().map(numbers).collect(), ..reading }
+        Reading { allowed: hypotheses.iter().flat_map(numbers).collect(), ..reading }
     }
 
     /// Not every assignment that may be live can be tried.

@@ -209,7 +209,7 @@ impl<'s> Replay<'s> {
     fn start_retry(&mut self, write: WriteId) {
         let progress = &mut self.writes[write];
         for (line, effect) in &progress.effects {
-            self.lines[*line].units.spare += effect.adds;
+            self.lines[*line].units.start_retry(effect.adds);
         }
         let mut retry = RetryProgress::default();
         for &(line, original) in &progress.assignments {

@@ -107,7 +107,7 @@ impl Pair<'_> {
             (Request::Write(write), _) => {
                 let from = by.saturating_sub(self.history.setup.patience);
                 attempt.end <= from
-                    && self.excuses.prompt(&attempt.coordinator, from, by).len() >= write.w.into()
+                    && self.excuses.prompt(&attempt.coordinator, from, by).len() >= usize::from(write.w)
             }
             (Request::Read(_), _) => false,
         }

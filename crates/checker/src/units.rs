@@ -9,12 +9,16 @@
 //! A retried write's units are counted once here, and are dead once any copy of them is. The
 //! further copies that a read may show are *spare* units, counted apart.
 
+use std::ops::RangeInclusive;
+
 use crate::Time;
 use crate::context::Effect;
 use crate::story::WriteId;
 
 /// How far back to look for adds that no removal can have seen. Any distance is sound.
 const LOOK_BACK: usize = 64;
+/// How many second copies are told apart. Any number is sound.
+const MOST_COPIES: u64 = 8;
 
 /// Totals over the writes that some read must reflect.
 #[derive(Clone, Copy, Default)]
@@ -44,6 +48,8 @@ pub(crate) struct Units {
     pub added: u64,
     /// The units of every retry, as if each made a copy of its own.
     pub spare: u64,
+    /// The largest number that divides each retry's units.
+    spare_step: u64,
     removed: u64,
     writes: u32,
     /// At least this much of `removed` counts some unit again.
@@ -120,6 +126,20 @@ impl Units {
         }
     }
 
+    pub fn start_retry(&mut self, units: u64) {
+        self.spare += units;
+        self.spare_step = greatest_common_divisor(self.spare_step, units);
+    }
+
+    /// How many units a read may show a second time. A copy is there whole or not at all.
+    pub fn extras(&self, due: &Due) -> Vec<RangeInclusive<u64>> {
+        let spare = self.spare - due.merged;
+        match spare.checked_div(self.spare_step) {
+            Some(copies @ ..=MOST_COPIES) => (0..=copies).map(|it| it * self.spare_step).map(|it| it..=it).collect(),
+            _ => vec![0..=spare],
+        }
+    }
+
     pub fn most(&self, due: &Due) -> u64 {
         self.added.saturating_sub(due.dead)
     }
@@ -165,4 +185,8 @@ impl Units {
     pub fn version(&self, due: &Due) -> Option<u32> {
         (due.writes == self.writes).then_some(self.writes)
     }
+}
+
+fn greatest_common_divisor(a: u64, b: u64) -> u64 {
+    if b == 0 { a } else { greatest_common_divisor(b, a % b) }
 }

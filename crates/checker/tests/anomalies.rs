@@ -459,6 +459,14 @@ fn a_read_may_show_a_second_copy_only_if_the_attempts_need_not_have_met() {
 }
 
 #[test]
+fn a_second_copy_is_there_whole_or_not_at_all() {
+    let mut s = cart();
+    s.attempt(add("mug", 3), DEGRADED);
+    s.attempt(add("mug", 3), SAVED);
+    assert_eq!(s.mugs_allowed(), [3, 6]);
+}
+
+#[test]
 fn attempts_have_met_once_the_cluster_has_settled() {
     let mut s = cart();
     s.attempt(add("mug", 1), Outcome::Unanswered);

@@ -383,7 +383,7 @@ impl Toy {
     }
 
     fn finish_read(&mut self, Flight { id, mut row, updated, to_visit, .. }: Flight, read: Read) -> Outcome {
-        if to_visit.len() == read.r.into() {
+        if to_visit.len() == usize::from(read.r) {
             match self.flaw {
                 Some(Flaw::OldDiskAnswersReads) => row = self.old_disk.clone(),
                 _ => row = self.owners[self.rng.random_range(0..3)].clone(),
