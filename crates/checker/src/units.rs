@@ -135,7 +135,9 @@ impl Units {
     pub fn extras(&self, due: &Due) -> Vec<RangeInclusive<u64>> {
         let spare = self.spare - due.merged;
         match spare.checked_div(self.spare_step) {
-            Some(copies @ ..=MOST_COPIES) => (0..=copies).map(|it| it * self.spare_step).map(|it| it..=it).collect(),
+            Some(copies @ ..=MOST_COPIES) => {
+                (0..=copies).map(|it| it * self.spare_step).map(|it| it..=it).collect()
+            }
             _ => vec![0..=spare],
         }
     }

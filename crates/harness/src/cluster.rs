@@ -1,13 +1,14 @@
 //! A cluster of processes on this machine. Whatever is done to it is noted for the checker.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
-use std::time::Duration;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use cartwheel_checker::{Fault, FaultKind, History, Operation, Settled, Setup, Time};
+use cartwheel_checker::{Fault, FaultKind, History, Operation, SECOND, Settled, Setup, Time};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
@@ -86,6 +87,8 @@ pub struct Cluster {
     pub(crate) nodes: Vec<Node>,
     /// Pairs of a sender and a receiver.
     pub(crate) cuts: BTreeSet<(String, String)>,
+    /// The same, with the delay in milliseconds.
+    pub(crate) slow_links: BTreeMap<(String, String), u64>,
     pub(crate) faults: Vec<Fault>,
     settled: Vec<Settled>,
     /// Holding the first address of a loopback subnet keeps other clusters out of it.
@@ -111,8 +114,9 @@ impl Cluster {
             Ok(TcpListener::bind((ip, 21_000 + 10 * u16::from(ip.octets()[2])))?)
         })?;
         let dir = tempfile::Builder::new().prefix("cartwheel-").tempdir()?;
-        let (nodes, cuts, faults, settled) = Default::default();
-        let mut cluster = Self { spec, nodes, cuts, faults, settled, subnet, reaper: Reaper::start()?, dir };
+        let (nodes, cuts, slow_links, faults, settled) = Default::default();
+        let mut cluster =
+            Self { spec, nodes, cuts, slow_links, faults, settled, subnet, reaper: Reaper::start()?, dir };
         let spec = cluster.spec.clone();
         let init = Command::new(&spec.binary)
             .args(["init", "--datacenters", &spec.datacenters.join(",")])
@@ -342,6 +346,21 @@ impl Cluster {
         Ok(())
     }
 
+    /// Lets a node run for only a tenth of the time, in short turns, as a crowded machine would.
+    pub fn starve(&mut self, name: &str, length: Duration) -> Result<()> {
+        const TURN: Duration = Duration::from_millis(20);
+        self.begin(FaultKind::Slow(name.into()));
+        let end = Instant::now() + length;
+        while Instant::now() < end {
+            self.process(name)?.signal(Signal::STOP)?;
+            sleep(9 * TURN);
+            self.process(name)?.signal(Signal::CONT)?;
+            sleep(TURN);
+        }
+        self.end(|kind| matches!(kind, FaultKind::Slow(node) if node == name));
+        Ok(())
+    }
+
     /// Starts a new node, and returns its name without waiting for it to move in. In a split, it is
     /// on the side of its data center's first node.
     pub fn join(&mut self, dc: &str) -> Result<String> {
@@ -393,7 +412,8 @@ impl Cluster {
     /// Asks once, and notes it for the checker if every member is running and settled.
     pub fn note_if_settled(&mut self) {
         let from = now();
-        let is_healed = self.cuts.is_empty() && self.nodes().all(Node::is_running);
+        let is_healed =
+            self.cuts.is_empty() && self.slow_links.is_empty() && self.nodes().all(Node::is_running);
         let has_leavers = self.nodes.iter().any(|node| !node.member && node.process.is_some());
         if is_healed && !has_leavers && self.is_settled().is_ok() {
             self.settled.push(Settled { from, by: now() });
@@ -443,7 +463,9 @@ impl Cluster {
     /// The history so far, without final copies.
     pub fn history(&self, operations: Vec<Operation>) -> History {
         let nodes = self.nodes.iter().map(|node| node.name.clone()).collect();
-        let setup = Setup { nodes, n: self.n() as u8, ..Setup::default() };
+        // The nodes share this machine's clock, and stamp writes in whole milliseconds.
+        let clock_error = Some(SECOND / 100);
+        let setup = Setup { nodes, n: self.n() as u8, clock_error, ..Setup::default() };
         let (faults, settled) = (self.faults.clone(), self.settled.clone());
         History { setup, operations, faults, settled, ..History::default() }
     }

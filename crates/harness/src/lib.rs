@@ -17,6 +17,7 @@
 //! # Ok(()) }
 //! ```
 
+mod answers;
 mod client;
 mod clock;
 mod cluster;

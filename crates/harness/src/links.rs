@@ -1,5 +1,7 @@
 //! Delay, loss and cuts between nodes, through `PUT /v1/admin/links`.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use cartwheel_checker::FaultKind;
 use serde_json::{Value, json};
@@ -49,11 +51,23 @@ impl Cluster {
         self.shape_all()
     }
 
-    /// Ends every cut.
+    /// Delays all that passes between these nodes and the others, by this much each way.
+    pub fn slow_down(&mut self, names: &[impl AsRef<str>], delay: Duration) -> Result<()> {
+        let (near, far) = (owned(names), self.names_except(names));
+        for (from, to) in [(near.clone(), far.clone()), (far, near)] {
+            let pairs = from.iter().flat_map(|sender| to.iter().map(|to| (sender.clone(), to.clone())));
+            self.slow_links.extend(pairs.map(|pair| (pair, delay.as_millis() as u64)));
+            self.begin(FaultKind::SlowLink { from, to });
+        }
+        self.shape_all()
+    }
+
+    /// Ends every cut, and all slowing down.
     pub fn heal(&mut self) -> Result<()> {
         self.cuts.clear();
+        self.slow_links.clear();
         self.shape_all()?;
-        self.end(|kind| matches!(kind, FaultKind::Cut { .. }));
+        self.end(|kind| matches!(kind, FaultKind::Cut { .. } | FaultKind::SlowLink { .. }));
         Ok(())
     }
 
@@ -105,6 +119,8 @@ impl Cluster {
         links.extend(
             self.cuts.iter().filter(|(from, _)| from == name).map(|(_, to)| link(to, 0, 0, 0.0, true)),
         );
+        let slow = self.slow_links.iter().filter(|(pair, _)| pair.0 == name && !self.cuts.contains(*pair));
+        links.extend(slow.map(|((_, to), &delay_ms)| link(to, delay_ms, 0, 0.0, false)));
         let answer = self.client(name).send_json("PUT", "/v1/admin/links", &[], &json!({"links": links}))?;
         answer.json().map(drop).with_context(|| format!("cannot shape the links of {name}"))
     }

@@ -11,7 +11,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use cartwheel_checker::{FinalCopy, Key, Operation, Outcome, Time};
 
-use crate::shopper::{Shopper, contents};
+use crate::answers::contents;
+use crate::shopper::Shopper;
 use crate::{Client, now, wait_for};
 
 /// A node, and its HTTP address.
@@ -170,7 +171,7 @@ fn agreed_copies(client: &mut Client, keys: &[&Key], limit: Duration) -> Result<
 fn copies_of(client: &mut Client, key: &Key) -> Result<Vec<FinalCopy>> {
     let copy = |(node, copy)| {
         let contents = contents(key, &copy).with_context(|| format!("{node} shows no copy of {key}"))?;
-        Ok(FinalCopy { key: key.clone(), node, contents })
+        Ok(FinalCopy { key: key.clone(), node, contents, listing: None })
     };
     client.replicas(&key.to_string())?.into_iter().map(copy).collect()
 }

@@ -1,4 +1,4 @@
-//! A shopper's requests as Cartwheel's own Redis commands. Each reply is turned into the answer that
+//! A shopper's requests as Redis commands. Each reply is turned into the answer that
 //! HTTP would have given, so that the record is the same through either door.
 
 use std::io;
@@ -8,7 +8,7 @@ use base64::prelude::BASE64_STANDARD;
 use cartwheel_checker::{Change, Key, Read, Write};
 use serde_json::{Map, Value, json};
 
-use crate::shopper::value;
+use crate::answers::value;
 use crate::{Answer, Client, Failure};
 
 pub(crate) fn read(
@@ -29,7 +29,8 @@ pub(crate) fn read(
         let (degraded, context) = (reply[0].as_u64()? == 1, &reply[1]);
         Some(if let Key::Cart(_) = key {
             let line = |line: &[Value]| Some((line[0].as_str()?.into(), line.get(1)?.clone()));
-            let items: Map<_, _> = reply[2].as_array()?.chunks(2).map(line).collect::<Option<_>>()?;
+            let mut items: Map<_, _> = reply[2].as_array()?.chunks(2).map(line).collect::<Option<_>>()?;
+            items.retain(|_, value| value.as_u64() > Some(0));
             json!({"degraded": degraded, "context": context, "items": items})
         } else {
             let version = |value: &Value| Some(json!({"value": BASE64_STANDARD.encode(value.as_str()?)}));
@@ -61,9 +62,26 @@ pub(crate) fn write(
         Change::Remove(item) => format!(" REMOVE {item}"),
         Change::Clear => " CLEAR".into(),
         Change::Put(_) | Change::Delete => String::new(),
+        Change::Assign(..) => unreachable!("only HSET takes any value"),
     }));
     ask(client, &words, |reply| {
         Some(json!({"degraded": reply[0].as_u64()? == 1, "token": reply[1], "context": reply[2]}))
+    })
+}
+
+/// One of Redis's own commands. Its reply cannot say whether it was degraded, so it is taken to be.
+pub(crate) fn stock(client: &mut Client, key: &Key, change: &Change) -> Result<Answer, Failure> {
+    let (Key::Cart(name) | Key::Object(name)) = key;
+    let words = match change {
+        Change::Add(item, units) => format!("HINCRBY {name} {item} {units}"),
+        Change::Assign(field, value) => format!("HSET {name} {field} {value}"),
+        Change::Remove(field) => format!("HDEL {name} {field}"),
+        Change::Clear => format!("DEL {name}"),
+        Change::Set(..) | Change::Put(_) | Change::Delete => unreachable!("Redis has no such command"),
+    };
+    ask(client, &words, |reply| {
+        let reported = Some(reply.as_u64()?).filter(|_| matches!(change, Change::Add(..)));
+        Some(json!({"degraded": true, "reported": reported}))
     })
 }
 

@@ -29,6 +29,12 @@ pub enum Trouble {
     CutPartly,
     CutOneWay,
     Flap,
+    /// The links between two random sides take seconds. No write may be refused for that, or for the next two.
+    SlowLinks,
+    /// Likewise around one node, which then has nobody prompt in reach.
+    SlowUplink,
+    /// One node gets a tenth of its processor.
+    SlowProcessor,
     FullDisk,
     FailingDisk,
     FlipBits,
@@ -165,6 +171,9 @@ impl Nemesis {
                 self.for_a_while(&some.join(" "), |c| c.cut_one_way(some, &others), Cluster::heal)
             }
             Trouble::Flap => self.flap(&near),
+            Trouble::SlowLinks => self.slow_down(some),
+            Trouble::SlowUplink => self.slow_down(&nodes[..1]),
+            Trouble::SlowProcessor => self.cluster.starve(one, self.hold).map(|()| one.clone()),
             Trouble::FullDisk if let Some(node) = self.small_disk.clone() => {
                 self.for_a_while(&node, |c| c.fill_disk(&node), |c| c.mend_disk(&node))
             }
@@ -219,6 +228,12 @@ impl Nemesis {
 
     fn outage(&mut self, names: &[String]) -> Result<String> {
         self.for_a_while(&names.join(" "), |c| c.kill_all(names), |c| c.restart_all(names))
+    }
+
+    fn slow_down(&mut self, names: &[String]) -> Result<String> {
+        let delay = Duration::from_millis(self.rng.random_range(300..=1500));
+        let whom = format!("{}, by {delay:?}", names.join(" "));
+        self.for_a_while(&whom, |c| c.slow_down(names, delay), Cluster::heal)
     }
 
     fn flap(&mut self, names: &[String]) -> Result<String> {

@@ -11,20 +11,20 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
 use cartwheel_checker::{
-    Change, Contents, Key, Operation, OperationId, Outcome, Read, Request, SECOND, Setup, Time, Write,
+    Change, Key, Operation, OperationId, Outcome, Read, Request, SECOND, Setup, Time, Write,
 };
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 
+use crate::answers::{success, value};
 use crate::recorder::Shop;
 use crate::{Answer, Client, Failure, Target, now, redis};
 
 /// How many keys are busy at once, and for how long each is.
-const BUSY_KEYS: u64 = 20;
+const BUSY_KEYS: u64 = 24;
 const KEY_LIFE: Time = 6 * SECOND;
 /// In a rush, how many waves go to one key before the next.
 const WAVES_PER_KEY: u64 = 4;
@@ -45,9 +45,19 @@ enum Habit {
     Register,
     /// An object that mostly gets blind puts, so that it is read in pages.
     Pile,
+    /// A cart that is also used as a Redis hash: with any values, and commands that read for themselves.
+    Hash,
 }
 
-const HABITS: [Habit; 5] = [Habit::Unique, Habit::Shared, Habit::Counter, Habit::Register, Habit::Pile];
+const HABITS: [Habit; 6] =
+    [Habit::Unique, Habit::Shared, Habit::Counter, Habit::Register, Habit::Pile, Habit::Hash];
+
+/// How a request travels.
+#[derive(Clone, Copy, PartialEq)]
+enum Door {
+    Http,
+    Redis,
+}
 
 /// An opaque string, and the operation that returned it.
 type Receipt = (OperationId, String);
@@ -72,7 +82,7 @@ pub(crate) struct Shopper {
     shop: Arc<Shop>,
     number: usize,
     rng: StdRng,
-    uses_redis: bool,
+    door: Door,
     /// Where it shops for a while after its own node has failed it.
     refuge: Option<(Target, Time)>,
     clients: HashMap<SocketAddr, Client>,
@@ -87,7 +97,8 @@ impl Shopper {
         let rng = StdRng::seed_from_u64(shop.workload.seed << 16 | number as u64);
         let (refuge, clients, memory, orders, record) = Default::default();
         let uses_redis = (number as f64) < shop.workload.redis * shop.workload.shoppers as f64;
-        Self { shop, number, rng, uses_redis, refuge, clients, memory, orders, record }
+        let door = if uses_redis { Door::Redis } else { Door::Http };
+        Self { shop, number, rng, door, refuge, clients, memory, orders, record }
     }
 
     pub fn run(mut self) -> Vec<Operation> {
@@ -160,15 +171,15 @@ impl Shopper {
                 tokens.push(token.clone());
             }
         }
-        let (mut page, uses_redis) = (None::<String>, self.uses_redis);
+        let (mut page, door) = (None::<String>, self.door);
         loop {
             let send = |client: &mut Client| match &page {
-                _ if uses_redis => redis::read(client, key, &read, &tokens, page.as_deref()),
+                _ if door == Door::Redis => redis::read(client, key, &read, &tokens, page.as_deref()),
                 Some(page) => client.get(&format!("{path}&page={page}")),
                 None => client.get(&path),
             };
             let target = self.pick_target();
-            let (id, answer) = self.send(target, key, Request::Read(read.clone()), send);
+            let (id, answer) = self.send(target, door, key, Request::Read(read.clone()), send);
             let Some(answer) = answer else { return };
             let memory = self.memory.entry(key.clone()).or_default();
             if memory.context.is_none() || self.rng.random_bool(0.8) {
@@ -182,11 +193,14 @@ impl Shopper {
     }
 
     fn write(&mut self, key: &Key, habit: Habit) {
+        if habit == Habit::Hash && self.target(0).redis_addr.is_some() && self.rng.random_bool(0.5) {
+            return self.use_as_a_hash(key);
+        }
         let memory = self.memory.entry(key.clone()).or_default();
         let carries = match habit {
             Habit::Counter => 0.0,
             Habit::Pile => 0.01,
-            Habit::Unique | Habit::Shared => 0.5,
+            Habit::Unique | Habit::Shared | Habit::Hash => 0.5,
             Habit::Register => 0.9,
         };
         let context = memory.context.clone().filter(|_| self.rng.random_bool(carries));
@@ -197,6 +211,7 @@ impl Shopper {
         let write = Write {
             w: self.pick_quorums().1,
             context: context.as_ref().map(|(id, _)| *id),
+            reads_first: false,
             idempotency_key: retries.then(|| self.shop.next_id()),
             changes,
         };
@@ -209,6 +224,27 @@ impl Shopper {
             }
         }
         self.orders.extend(retries.then_some(order));
+    }
+
+    /// Mostly `HINCRBY`. Each command that reads for itself blurs all that was written before it.
+    fn use_as_a_hash(&mut self, key: &Key) {
+        let fresh = format!("u{}", self.shop.next_id());
+        let shared = SHARED_ITEMS[self.rng.random_range(0..SHARED_ITEMS.len())].to_string();
+        let change = match self.rng.random_range(0..24) {
+            0 => Change::Clear,
+            1 => Change::Remove(shared),
+            2 => Change::Assign(shared, self.rng.random_range(0..4).to_string()),
+            3..6 => Change::Assign(shared, fresh),
+            6..12 => Change::Add(fresh, 1),
+            _ => Change::Add(shared, self.rng.random_range(1..=4)),
+        };
+        let reads_first = !matches!(change, Change::Add(..));
+        let write =
+            Write { w: Setup::default().w, reads_first, changes: vec![change.clone()], ..Write::default() };
+        let target = self.pick_target();
+        self.send(target, Door::Redis, key, Request::Write(write), |client| {
+            redis::stock(client, key, &change)
+        });
     }
 
     /// Usually one of the last few.
@@ -225,11 +261,11 @@ impl Shopper {
     /// Returns whether the write was saved.
     fn attempt(&mut self, Order { key, write, context, .. }: &Order, is_retry: bool) -> bool {
         let name = write.idempotency_key.map(|number| format!("{:x}-{number}", self.shop.opened));
-        let send_write = if self.uses_redis { redis::write } else { send_write };
+        let send_write = if self.door == Door::Redis { redis::write } else { send_write };
         let send = |client: &mut Client| send_write(client, key, write, context.as_deref(), name.as_deref());
         let target =
             if is_retry && self.rng.random_bool(0.7) { self.any_target() } else { self.pick_target() };
-        let (id, answer) = self.send(target, key, Request::Write(write.clone()), send);
+        let (id, answer) = self.send(target, self.door, key, Request::Write(write.clone()), send);
         let Some(answer) = answer else { return false };
         let memory = self.memory.entry(key.clone()).or_default();
         if let Some(updated) = answer["context"].as_str().filter(|_| context.is_some()) {
@@ -265,15 +301,19 @@ impl Shopper {
     fn send(
         &mut self,
         target: Target,
+        door: Door,
         key: &Key,
         request: Request,
         send: impl FnOnce(&mut Client) -> Result<Answer, Failure>,
     ) -> (OperationId, Option<Value>) {
-        let will_retry = matches!(request, Request::Write(Write { idempotency_key: Some(_), .. }));
-        let addr = if self.uses_redis { target.redis_addr.expect("a Redis address") } else { target.addr };
+        let is_impatient =
+            matches!(&request, Request::Write(write) if write.idempotency_key.is_some() || write.reads_first);
+        let addr =
+            if door == Door::Redis { target.redis_addr.expect("a Redis address") } else { target.addr };
         let client = self.clients.entry(addr).or_insert_with(|| Client::new(addr));
-        // Only a write that is waited for can prove a refusal. Only one that is not, a race with its retry.
-        client.timeout = match (&request, will_retry) {
+        // Only a write that is waited for can prove a refusal. Only one that is not, a race with its retry,
+        // or a read made long after its client has gone.
+        client.timeout = match (&request, is_impatient) {
             (Request::Write(_), false) => Duration::from_nanos(Setup::default().patience + SECOND / 10),
             (Request::Write(_), true) if self.rng.random_bool(0.05) => Duration::from_millis(1),
             (Request::Write(_), true) => Duration::from_millis(700),
@@ -284,7 +324,7 @@ impl Shopper {
         let end = now().max(start + 1);
         let body = answer.as_ref().ok().and_then(|answer| answer.json().ok());
         let outcome = match (&answer, &body) {
-            (_, Some(body)) => success(key, &request, body),
+            (_, Some(body)) => success(key, &request, body, door == Door::Http),
             (Ok(answer), _) if answer.status == 503 => Outcome::Refused,
             (Ok(answer), _) => {
                 eprintln!("operation {id}: {}: {}", answer.status, String::from_utf8_lossy(&answer.body));
@@ -305,6 +345,7 @@ impl Shopper {
             end,
             request,
             outcome,
+            reported: body.as_ref().and_then(|body| body["reported"].as_u64()),
         });
         (id, body)
     }
@@ -345,6 +386,7 @@ fn send_write(
             Change::Set(item, units) => json!({"op": "set", "item": item, "quantity": units}),
             Change::Remove(item) => json!({"op": "remove", "item": item}),
             Change::Clear => json!({"op": "clear"}),
+            Change::Assign(..) => unreachable!("only HSET takes any value"),
             Change::Put(name) => {
                 headers.extend(context_header);
                 return client.send("PUT", &path, &headers, value(name).as_bytes());
@@ -360,43 +402,4 @@ fn send_write(
         body["context"] = context.into();
     }
     client.send_json("POST", &path, &headers, &body)
-}
-
-/// An answer that lacks its fields is recorded as a rejection, which the checker always reports.
-fn success(key: &Key, request: &Request, body: &Value) -> Outcome {
-    let Some(degraded) = body["degraded"].as_bool() else { return Outcome::Rejected };
-    match request {
-        Request::Write(_) => Outcome::Saved { degraded },
-        Request::Read(_) => {
-            let listed = &body[if matches!(key, Key::Cart(_)) { "items" } else { "versions" }];
-            let more = body["next"].is_string();
-            contents(key, listed).map_or(Outcome::Rejected, |contents| Outcome::Shown {
-                contents,
-                degraded,
-                more,
-            })
-        }
-    }
-}
-
-/// Reads a cart's `items` or an object's `versions`.
-pub(crate) fn contents(key: &Key, listed: &Value) -> Result<Contents> {
-    if matches!(key, Key::Object(_)) {
-        return Ok(Client::values(listed)?.iter().map(|bytes| (name_of(bytes), 1)).collect());
-    }
-    let line = |(item, units): (&String, &Value)| Ok((item.clone(), units.as_u64().context("no quantity")?));
-    let mut lines = listed.as_object().context("no items")?.iter().map(line).collect::<Result<Contents>>()?;
-    lines.sort();
-    Ok(lines)
-}
-
-/// A value is its name many times over, so that a flipped bit anywhere shows.
-pub(crate) fn value(name: &str) -> String {
-    format!("{name};").repeat(if name.ends_with("00") { 2000 } else { 8 })
-}
-
-fn name_of(bytes: &[u8]) -> String {
-    let text = String::from_utf8_lossy(bytes);
-    let name = text.split(';').next().unwrap_or_default();
-    if text == value(name) { name.into() } else { format!("damaged {name}") }
 }

@@ -14,7 +14,7 @@ pub fn object(name: &str) -> Key {
 }
 
 fn write(context: Option<OperationId>, change: Change) -> Write {
-    Write { w: 2, context, idempotency_key: None, changes: vec![change] }
+    Write { w: 2, context, changes: vec![change], ..Write::default() }
 }
 
 pub fn add(item: &str, units: u64) -> Write {

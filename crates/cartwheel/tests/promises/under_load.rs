@@ -41,6 +41,11 @@ fn promises_hold_while_the_network_splits() -> Result<()> {
 }
 
 #[test]
+fn promises_hold_while_links_and_processors_are_slow() -> Result<()> {
+    run("slowness", spec(2), &[SlowLinks, SlowUplink, SlowProcessor])
+}
+
+#[test]
 fn promises_hold_while_disks_fail() -> Result<()> {
     run("disks", spec(2), &[FullDisk, FailingDisk, FlipBits, TruncateFile, DeleteFile, EmptyDisk, OldDisk])
 }

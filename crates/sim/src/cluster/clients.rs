@@ -3,8 +3,10 @@
 //! Contexts and tokens are signed and verified on the way, as a front door would.
 
 use bytes::Bytes;
-use cartwheel_causal::{self as causal, Context, Dot, Field, Row, Signer, Timestamp};
-use cartwheel_checker::{self as history, Change, Contents, Operation, OperationId, Outcome};
+use cartwheel_causal::{self as causal, Context, Dot, Field, Line, Row, Signer, Timestamp, Value};
+use cartwheel_checker::{
+    self as history, Change, Concurrent, Contents, Listing, Operation, OperationId, Outcome,
+};
 use cartwheel_protocol::{Edit, Found, Read, Refusal, Reply, Request, Ticket, Time, Write};
 use cartwheel_ring::{Key, Space};
 
@@ -52,6 +54,7 @@ impl Cluster {
             end,
             request,
             outcome,
+            reported: None,
         });
         self.clients.calls.push(Call::default());
         match opened.filter(|_| self.node(host).is_some()) {
@@ -174,11 +177,18 @@ impl Cluster {
                     (Some(signer.sign_context(key, &Context::of(&found.decoded))), found.next);
                 call.changed_at = self.machines[host].clock.reaches(found.changed_at);
                 let contents = contents(asked.key(), found);
-                Outcome::Shown { contents, degraded: found.degraded, more: found.next.is_some() }
+                let listing = listing(asked.key(), &found.decoded);
+                Outcome::Shown { contents, listing, degraded: found.degraded, more: found.next.is_some() }
             }
             Reply::Saved(saved) => {
                 call.context = saved.context.as_ref().map(|context| signer.sign_context(key, context));
                 call.token = Some(signer.sign_token(key, &saved.token));
+                let operation = &mut self.history.operations[id as usize];
+                if let (history::Request::Write(write), Some(known)) = (&operation.request, &saved.known)
+                    && let ([Change::Add(item, _)], history::Time::MAX) = (&write.changes[..], operation.end)
+                {
+                    operation.reported = Some(known.quantity(item.as_bytes()));
+                }
                 Outcome::Saved { degraded: saved.degraded }
             }
             Reply::Refused(Refusal::IdempotencyKeyReused) => Outcome::Rejected,
@@ -216,6 +226,7 @@ fn edit(changes: &[Change]) -> Edit {
             Change::Delete => return Edit::Delete,
             Change::Add(name, units) => causal::Change::Add { field: item(name), quantity: *units as u32 },
             Change::Set(name, units @ 1..) => causal::Change::assigning_number(item(name), *units as i64),
+            Change::Assign(name, value) => causal::Change::Set { field: item(name), value: value_of(value) },
             Change::Set(name, 0) | Change::Remove(name) => causal::Change::Remove { field: item(name) },
             Change::Clear => causal::Change::Clear,
         });
@@ -241,6 +252,24 @@ pub(super) fn name_of(value: &[u8]) -> String {
 
 pub(super) fn lines(row: &Row) -> Contents {
     row.items().map(|(item, units)| (name_of(item), units)).collect()
+}
+
+/// What the native read lists beside a cart's quantities.
+pub(super) fn listing(key: &Key, row: &Row) -> Option<Listing> {
+    let other_value = |line: Line| match line.value() {
+        Value::Number(1..) => None,
+        Value::Number(number) => Some((name_of(line.field), number.to_string())),
+        Value::Bytes(bytes) => Some((name_of(line.field), name_of(bytes))),
+    };
+    let concurrent = |line: Line| Concurrent {
+        field: name_of(line.field),
+        values: line.assignments.iter().map(|assignment| name_of(assignment.value)).collect(),
+        added: line.added,
+    };
+    (key.space() == Space::Cart).then(|| Listing {
+        values: row.lines().filter_map(other_value).collect(),
+        concurrent: row.lines().filter(Line::has_hidden_writes).map(concurrent).collect(),
+    })
 }
 
 fn contents(key: &Key, found: &Found) -> Contents {

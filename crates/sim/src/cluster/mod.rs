@@ -172,7 +172,14 @@ impl Cluster {
             partitions: shape.partitions,
             hasher: HASHER,
         };
-        let setup = history::Setup { n: layout.replicas() as u8, w: shape.w as u8, ..Default::default() };
+        // Writes are stamped with the true time, in whole milliseconds.
+        let clock_error = Some(history::SECOND / 500);
+        let setup = history::Setup {
+            n: layout.replicas() as u8,
+            w: shape.w as u8,
+            clock_error,
+            ..Default::default()
+        };
         let mut cluster = Self {
             ledger: Ledger::new(layout.clone(), shape.w, shape.audit),
             shape,

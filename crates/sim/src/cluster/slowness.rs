@@ -64,10 +64,10 @@ impl Cluster {
     pub fn slow_link(&mut self, from: &[Host], to: &[Host], link: SlowLink) -> usize {
         let names = |hosts: &[Host]| hosts.iter().map(|host| self.name(*host).to_owned()).collect::<Vec<_>>();
         trace!(self, "SLOW {:?} -> {:?}: {link:?}", names(from), names(to));
-        // A small MTU excuses nothing, so the history has it as a cut of no links.
+        // A small MTU excuses nothing, so the history has it slow no link.
         let is_slow =
             !link.delay.is_zero() || link.bottleneck.is_some() || link.stream_bytes_per_second.is_some();
-        let kind = FaultKind::Cut { from: names(from), to: names(if is_slow { to } else { &[] }) };
+        let kind = FaultKind::SlowLink { from: names(from), to: names(if is_slow { to } else { &[] }) };
         let fault = self.begin_slowness(kind);
         self.links.impair(Impairment::new(from, to, link, self.now, fault));
         fault
@@ -95,6 +95,7 @@ impl Cluster {
     pub fn limp_disk(&mut self, host: Host, speed: DiskSpeed) {
         let fault = self.begin_disk_trouble(host, "disk slow");
         trace!(self, "{}: {speed:?}", self.name(host));
+        self.history.faults[fault].kind = FaultKind::SlowDisk(self.name(host).into());
         self.slow_faults.push(fault);
         let machine = &mut self.machines[host];
         machine.disk_speed = speed;
@@ -112,7 +113,7 @@ impl Cluster {
         self.mend_cpu(host);
         trace!(self, "{} IS STARVED: {cpu:?}", self.name(host));
         self.faults.count("processor slow");
-        let fault = self.begin_slowness(FaultKind::Paused(self.name(host).into()));
+        let fault = self.begin_slowness(FaultKind::Slow(self.name(host).into()));
         let machine = &mut self.machines[host];
         machine.cpu = cpu;
         machine.starving = Some(fault);

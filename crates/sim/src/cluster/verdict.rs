@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use cartwheel_causal::Row;
-use cartwheel_checker::{Coverage, FinalCopy};
+use cartwheel_checker::{Coverage, Fault, FaultKind, FinalCopy, Time};
 use cartwheel_protocol::Status;
 use cartwheel_ring::{Key, Space};
 
-use super::clients::{describe, lines, name_of};
+use super::clients::{describe, lines, listing, name_of};
 use super::{Cluster, Host, Standing, Weather};
 use crate::{millis, seconds};
 
@@ -45,6 +45,7 @@ impl Cluster {
                     key: describe(&key),
                     node: self.name(owner).into(),
                     contents,
+                    listing: listing(&key, &stored.row),
                 });
             }
         }
@@ -88,6 +89,15 @@ impl Cluster {
         self.note_joins();
         let now = self.stamp();
         self.history.repaired.push(now);
+    }
+
+    /// Tells the checker if the cluster happens to be settled, with nothing held up on its way.
+    pub(crate) fn note_if_settled(&mut self) {
+        let is_over = |fault: &Fault| fault.end < Time::MAX || matches!(fault.kind, FaultKind::Leaving(_));
+        if self.history.faults.iter().all(is_over) && self.check_settled().is_ok() {
+            let now = self.stamp();
+            self.history.repaired.push(now);
+        }
     }
 
     /// A key's owners, according to the first member that is running.

@@ -112,6 +112,7 @@ impl World {
     }
 
     fn strike(&mut self, host: Host) {
+        self.cluster.note_if_settled();
         if !matches!(self.cluster.standing(host), Standing::Left | Standing::Removed) {
             pick(&mut self.rng, &self.nemesis.allowed)(self, host);
         }
@@ -252,6 +253,7 @@ impl World {
         let delay = any_duration(&mut self.rng, millis(200), seconds(8));
         self.after(delay, move |world| {
             if world.may_lose_disk(host) {
+                world.cluster.note_if_settled();
                 fault(world, snapshot);
             }
         });

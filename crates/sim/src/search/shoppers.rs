@@ -23,6 +23,8 @@ pub struct Shoppers {
     undoing: BTreeMap<OperationId, Write>,
     names: u64,
     has_large_values: bool,
+    /// Whether fields are also set to what is no quantity.
+    has_other_values: bool,
     /// During a rush, the one node that everybody goes through.
     rushed: Option<Host>,
 }
@@ -51,7 +53,15 @@ impl Shoppers {
             _ => rng.usize(1..=BUSY_KEYS),
         });
         let (operations, undoing) = Default::default();
-        Self { shelves, operations, undoing, names: 0, has_large_values: rng.u8(..64) == 0, rushed: None }
+        Self {
+            shelves,
+            operations,
+            undoing,
+            names: 0,
+            has_large_values: rng.u8(..64) == 0,
+            has_other_values: rng.u8(..4) == 0,
+            rushed: None,
+        }
     }
 
     pub fn has_large_values(&self) -> bool {
@@ -162,6 +172,7 @@ impl World {
         Request::Write(Write {
             w: self.any_quorum(self.cluster.shape().w),
             context,
+            reads_first: false,
             idempotency_key,
             changes,
         })
@@ -179,6 +190,14 @@ impl World {
         match self.rng.u8(..if context.is_some() { 12 } else { 4 }) {
             0..2 => Change::Add(format!("i{}", self.shoppers.new_name()), self.rng.u64(1..4)),
             2..4 => Change::Add(shared, self.rng.u64(1..4)),
+            4..6 if self.shoppers.has_other_values => {
+                let value = match self.rng.u8(..6) {
+                    0 => "0".into(),
+                    1 => format!("medium{}", self.shoppers.new_name()),
+                    _ => format!("t{}", self.shoppers.new_name()),
+                };
+                Change::Assign(shown.unwrap_or(shared), value)
+            }
             4..8 => Change::Set(shown.unwrap_or(shared), self.rng.u64(..5)),
             8..11 => Change::Remove(shown.unwrap_or(shared)),
             _ => Change::Clear,
@@ -240,7 +259,7 @@ impl World {
             (Request::Write(saved), _) if saved.idempotency_key.is_some() => self.any_read(shelf),
             (Request::Read(_), Outcome::Shown { .. }) => {
                 let changes = vec![if is_cart { Change::Clear } else { Change::Delete }];
-                Request::Write(Write { w: write.w, context: Some(last), idempotency_key: None, changes })
+                Request::Write(Write { w: write.w, context: Some(last), changes, ..Write::default() })
             }
             _ => return self.retry_within(seconds(2), shelf, ATTEMPTS - 1, write),
         };
