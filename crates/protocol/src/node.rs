@@ -158,6 +158,8 @@ impl Node {
     pub fn replace_disk(&mut self, now: Time, disk: Recovered) {
         self.begin(now);
         self.local.drop_disk();
+        // Some are halfway through a write, and count on what the last disk had.
+        self.parked = Parked::default();
         self.local.open_disk(disk);
         self.finish();
     }

@@ -107,7 +107,9 @@ macro_rules! mix_integers {
 
 impl Hasher for TableHasher {
     fn write(&mut self, bytes: &[u8]) {
-        self.0.write_u64(table_hash(bytes));
+        if !bytes.is_empty() {
+            self.0.write_u64(table_hash(bytes));
+        }
     }
 
     mix_integers!(write_u8: u8, write_u16: u16, write_u32: u32, write_u64: u64, write_usize: usize);

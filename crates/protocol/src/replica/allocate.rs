@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 
 use super::issuer::{Issued, Requester};
 use crate::Map;
+use crate::idempotency::IdempotencyRecord;
 use crate::local::{Local, ReplyTo};
 use crate::message::{Grant, Id, ReplicaResponse, Wanted};
 use crate::store::{StoreUnavailable, read_all};
@@ -31,33 +32,58 @@ pub(super) fn allocate(
     with_dead: bool,
 ) -> Result<(), StoreUnavailable> {
     let requester = (from.node != local.me).then_some(Requester { coordinator: from.node, id });
-    // With no disk a node issues only for itself, as the last resort. It lost its actors with the disk,
-    // so it remembers every dot of the present ones.
-    let is_diskless = requester.is_none() && !local.store.is_open();
-    let row = if is_diskless { Arc::default() } else { local.store.row(key)? };
+    let (row, records, is_blind) = match look_up(local, key, writes) {
+        Ok((row, records)) => (row, records, false),
+        // A node asks itself as the last resort, so it must answer even if it cannot read its disk.
+        Err(_) if requester.is_none() && (!local.store.is_open() || local.has_slow_disk()) => {
+            (Arc::default(), vec![Vec::new(); writes.len()], true)
+        }
+        Err(error) => return Err(error),
+    };
     let grants = match requester.and_then(|requester| local.issuer.repeat(requester, key)) {
         Some(grants) => grants,
-        None => grant(local, key, &row, writes, requester)?,
+        None => {
+            let row = (!is_blind).then_some(&*row);
+            grant(local, key, row, writes, sources(writes, records), requester)
+        }
     };
     let dead = if with_dead { row.dead() } else { Row::default() };
     local.answer(from, ReplicaResponse::Allocated { id, grants, dead });
     Ok(())
 }
 
+/// The records that this node has under each write's idempotency key.
+type Records = Vec<Vec<IdempotencyRecord>>;
+
+fn look_up(local: &mut Local, key: &Key, writes: &[Wanted]) -> Result<(Arc<Row>, Records), StoreUnavailable> {
+    let partition = local.partition_of(key);
+    let row = local.store.row(key);
+    let records = read_all(writes.iter().map(|write| match write.request {
+        Some(request) => local.store.records(partition, request.id),
+        None => Ok(Vec::new()),
+    }));
+    Ok((row?, records?))
+}
+
+/// `row` is `None` if it could not be read.
 fn grant(
     local: &mut Local,
     key: &Key,
-    row: &Row,
+    row: Option<&Row>,
     writes: &[Wanted],
+    sources: SmallVec<[Source; 1]>,
     requester: Option<Requester>,
-) -> Result<Vec<Grant>, StoreUnavailable> {
-    let sources = sources(local, key, writes)?;
+) -> Vec<Grant> {
     let new_writes = writes.iter().zip(&sources).filter(|(_, source)| matches!(source, Source::New));
     let needs: SmallVec<[&Need; 1]> = new_writes.flat_map(|(write, _)| &write.needs).collect();
 
     let partition = local.partition_of(key);
-    local.counters.actors_retired += local.issuer.make_room();
-    let Issued { spans, void } = local.issuer.issue(partition, key, row, &needs, local.now, &mut local.rng);
+    let (issuer, row) = match row {
+        Some(row) => (&mut local.issuer, row),
+        None => (local.issuer.blind(), &Row::default()),
+    };
+    local.counters.actors_retired += issuer.make_room();
+    let Issued { spans, void } = issuer.issue(partition, key, row, &needs, local.now, &mut local.rng);
 
     let mut new_spans = spans.iter().copied();
     let mut grants = Vec::<Grant>::with_capacity(writes.len());
@@ -83,20 +109,10 @@ fn grant(
     if !void.is_empty() && local.can_write() && local.keep_bare(key, &void).is_ok() {
         local.counters.allocations_voided += 1;
     }
-    Ok(grants)
+    grants
 }
 
-fn sources(
-    local: &mut Local,
-    key: &Key,
-    writes: &[Wanted],
-) -> Result<SmallVec<[Source; 1]>, StoreUnavailable> {
-    let partition = local.partition_of(key);
-    let look_up = |write: &Wanted| match write.request.filter(|_| local.store.is_open()) {
-        Some(request) => local.store.records(partition, request.id),
-        None => Ok(Vec::new()),
-    };
-    let all_recorded = read_all(writes.iter().map(look_up))?;
+fn sources(writes: &[Wanted], all_recorded: Records) -> SmallVec<[Source; 1]> {
     let mut first_in_batch = Map::default();
     let mut sources = SmallVec::new();
     for (place, (write, recorded)) in writes.iter().zip(all_recorded).enumerate() {
@@ -112,5 +128,5 @@ fn sources(
             None => Source::New,
         });
     }
-    Ok(sources)
+    sources
 }

@@ -75,6 +75,8 @@ pub(crate) struct Issuer {
     outstanding: Map<Key, Outstanding>,
     granted: Map<Requester, Granted>,
     granted_order: VecDeque<Requester>,
+    /// See [`Issuer::blind`].
+    blind: Option<Box<Self>>,
 }
 
 impl Issuer {
@@ -120,6 +122,12 @@ impl Issuer {
         let issued = Row::merge_all(&mut issued);
         outstanding.issued = if issued.run_count() > MAX_OUTSTANDING_RUNS { issued.tips() } else { issued };
         Issued { spans: spans.into_iter().flatten().collect(), void: outstanding.void_stale_spares(now) }
+    }
+
+    /// An issuer for keys whose rows cannot be read. It has actors of its own and is never shown a row, so all
+    /// that it has issued stays outstanding.
+    pub fn blind(&mut self) -> &mut Self {
+        self.blind.get_or_insert_default()
     }
 
     /// Keeps an allocation for a while, in case its reply is lost or its dots are not wanted.

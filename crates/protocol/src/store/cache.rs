@@ -37,6 +37,7 @@ pub(super) struct Cache {
     shards: Vec<Shard>,
     bytes_per_half: usize,
     pub hits: u64,
+    /// Counted by the store, once it has the row: a cold one is looked for more than once.
     pub misses: u64,
 }
 
@@ -67,10 +68,7 @@ impl Cache {
             self.hits += 1;
             return Some(row.clone());
         }
-        let Some(row) = shard.old.rows.get(key).cloned() else {
-            self.misses += 1;
-            return None;
-        };
+        let row = shard.old.rows.get(key).cloned()?;
         self.hits += 1;
         self.put(key, row.clone());
         Some(row)

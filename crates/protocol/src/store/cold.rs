@@ -116,6 +116,8 @@ struct Backlog {
 pub(super) struct ColdReads {
     reads: BTreeMap<Target, ColdRead>,
     missed: Vec<Miss>,
+    /// A coordinator that finds its own row cold asks itself for it at once, and the disk need not say so twice.
+    last_missed: Option<Bytes>,
     /// Indexed by [`Urgency`].
     backlogs: [Backlog; 2],
     /// As of the last [`Self::sweep`].
@@ -142,7 +144,13 @@ impl ColdReads {
     }
 
     pub fn miss_entry(&mut self, key: &[u8]) {
-        self.missed.push(Miss { target: Target::Entry(Bytes::copy_from_slice(key)), enough_bytes: 0 });
+        let key = Bytes::copy_from_slice(key);
+        self.last_missed = Some(key.clone());
+        self.missed.push(Miss { target: Target::Entry(key), enough_bytes: 0 });
+    }
+
+    pub fn has_just_missed(&self, key: &[u8]) -> bool {
+        self.last_missed.as_deref() == Some(key)
     }
 
     /// The scan has been through `parts_before` loaded parts.
@@ -221,6 +229,7 @@ impl ColdReads {
 
     /// Drops the reads that nobody holds.
     pub fn sweep(&mut self) {
+        self.last_missed = None;
         self.reads.retain(|_, read| Arc::strong_count(&read.done) > 1);
         self.held_bytes = self.reads.values().map(|read| read.loaded_bytes + read.changed_bytes).sum();
     }

@@ -129,6 +129,7 @@ impl Store {
         }
         let encoded = self.staging.get(&layout::row(&self.layout, key))?.unwrap_or_default();
         let digest = Digest::of_row(&self.layout, key, &encoded);
+        self.cache.misses += 1;
         self.cache.put(key, Cached { encoded: encoded.clone(), digest });
         Ok(encoded)
     }

@@ -82,7 +82,13 @@ impl WriteBuffer {
         if let Some(value) = staged.cloned().or_else(|| self.cold.entry(key)) {
             return Ok(value);
         }
-        let stored = if self.may_wait { disk.get(key).map_err(TryError::Disk) } else { disk.try_get(key) };
+        let stored = if self.may_wait {
+            disk.get(key).map_err(TryError::Disk)
+        } else if self.cold.has_just_missed(key) {
+            Err(TryError::WouldWait)
+        } else {
+            disk.try_get(key)
+        };
         stored.map_err(|error| match error {
             TryError::Disk(error) => self.failed(error),
             TryError::WouldWait => {

@@ -67,6 +67,26 @@ fn an_owner_whose_reads_hang_tells_coordinators_not_to_wait_for_it() {
     cluster.finish();
 }
 
+/// No node that is asked for dots can read the row, but others can store the write.
+#[test]
+fn a_coordinator_issues_dots_without_its_row_as_the_last_resort() {
+    let mut cluster = uncached(3, 0);
+    let key = cart("k");
+    let owners = cluster.owners(&key);
+    let (via, beside) = (owners[0], crate::neighbours(&cluster, owners[0]));
+    cluster.save(via, &key, Write { w: 3, ..add("mug", 1) });
+    cluster.save(via, &crate::beside(&key, 1), Write { w: 3, ..add("mug", 1) });
+    owners.iter().for_each(|owner| cluster.hang_reads(*owner));
+    beside.into_iter().for_each(|host| cluster.crash(host));
+    for _ in 0..3 {
+        let write = cluster.begin(via, &key, add("mug", 1));
+        cluster.run_for(seconds(2));
+        assert_eq!(cluster.says(write), "saved (degraded)");
+    }
+    cluster.finish();
+    assert_eq!(cluster.shows(via, &key), "4 mug");
+}
+
 #[test]
 fn slow_reads_everywhere_cost_time_and_no_refusal() {
     let mut cluster = uncached(1, 0);
