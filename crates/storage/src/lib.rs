@@ -13,6 +13,7 @@ mod directory;
 mod engine;
 mod files;
 mod log;
+mod page_cache;
 mod salvage;
 mod scrub;
 mod storage;
