@@ -13,7 +13,6 @@ mod directory;
 mod engine;
 mod files;
 mod log;
-mod page_cache;
 mod salvage;
 mod scrub;
 mod storage;

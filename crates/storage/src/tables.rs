@@ -73,7 +73,11 @@ impl Tables {
     }
 
     fn around(db: Result<DB, rocksdb::Error>) -> Result<Self, DiskError> {
-        Ok(Self { db: db.map_err(classify)?, waiting: ReadOptions::default(), never_waiting: uncached() })
+        Ok(Self {
+            db: db.map_err(classify)?,
+            waiting: ReadOptions::default(),
+            never_waiting: never_waiting(),
+        })
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
@@ -82,7 +86,7 @@ impl Tables {
 
     /// Filters are in memory, so this answers for nearly every absent key.
     pub fn try_get(&self, key: &[u8]) -> Result<Option<Bytes>, TryError> {
-        crate::page_cache::without_waiting(|| self.get_with(&self.never_waiting, key)).map_err(classify_try)
+        self.get_with(&self.never_waiting, key).map_err(classify_try)
     }
 
     pub fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Scanned {
@@ -277,18 +281,8 @@ fn never_waiting() -> ReadOptions {
     options
 }
 
-fn uncached() -> ReadOptions {
-    let mut options = ReadOptions::default();
-    options.fill_cache(false);
-    options
-}
-
 fn classify_try(error: rocksdb::Error) -> TryError {
-    if error.kind() == ErrorKind::Incomplete || error.as_ref().contains("temporarily unavailable") {
-        TryError::WouldWait
-    } else {
-        classify(error).into()
-    }
+    if error.kind() == ErrorKind::Incomplete { TryError::WouldWait } else { classify(error).into() }
 }
 
 fn classify(error: rocksdb::Error) -> DiskError {
