@@ -121,7 +121,7 @@ impl World {
     }
 
     fn fingerprint(&self, key: &Key) -> u64 {
-        let Issuer { actors, outstanding, granted, granted_order: _ } = &self.issuer;
+        let Issuer { actors, outstanding, granted, granted_order: _, blind: _ } = &self.issuer;
         let issuer = (actors.get(&PARTITION), outstanding.get(key), BTreeMap::from_iter(granted));
         let state = (issuer, &self.row, &self.requests, self.mishaps, self.is_owner, &self.void);
         std::hash::BuildHasher::hash_one(
