@@ -1,6 +1,6 @@
 //! With W healthy nodes in reach a write is answered in two seconds. With W slow ones it is answered in the end.
 
-use cartwheel_checker::{OperationId, Read, Write};
+use cartwheel_checker::{OperationId, Read, Request, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, DiskSpeed, Host, Shape, SlowLink, add, cart, millis, seconds};
 
@@ -59,14 +59,18 @@ fn the_last_two_working_disks_of_a_hundred_and_fifty_are_found_in_time() {
 }
 
 #[test]
-fn issuers_that_answer_only_pings_are_passed_over_in_time() {
+fn issuers_that_answer_all_else_are_passed_over_in_time() {
     let key = cart("k");
     let (mut cluster, _) = nine(&key);
     cluster.hold(|packet| matches!(packet.kind, "leased" | "allocated"));
-    let (coordinator, began) = (cluster.strangers(&key)[0], cluster.now());
+    let coordinator = cluster.strangers(&key)[0];
     let writes = Vec::from_iter((0..40).map(|_| cluster.begin(coordinator, &key, add("mug", 1))));
-    writes.into_iter().for_each(|write| _ = cluster.wait(write));
-    assert!(cluster.now() - began < seconds(1), "half of the time must be left for storing");
+    // Their replies to these keep the owners from seeming silent. Most of the two seconds must be left for storing.
+    for _ in 0..160 {
+        cluster.submit(coordinator, &key, Request::Read(Read { r: 3, ..Read::default() }));
+        cluster.run_for(millis(5));
+    }
+    assert!(writes.into_iter().all(|write| cluster.says(write) == "saved"));
     cluster.finish();
 }
 

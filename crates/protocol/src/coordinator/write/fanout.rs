@@ -192,7 +192,7 @@ impl Fanout {
         let mut own_copy = None;
         for index in 0..self.targets.len() {
             let target = &self.targets[index];
-            if self.size == Size::Large && target.node == local.me && target.tries == 0 {
+            if self.size != Size::Small && target.node == local.me && target.tries == 0 {
                 own_copy = Some(index);
             } else if self.is_worth_a_try(local, target, &tally) {
                 self.try_if_due(local, replicas, index, &store);
@@ -390,7 +390,7 @@ impl Fanout {
         }
     }
 
-    /// The coordinator's own copy of a large delta waits until another is on its way. If it ran ahead of a slow link,
+    /// The coordinator's own copy of a streamed delta waits until another is on its way. If it ran ahead of a slow link,
     /// repair would fetch it over that link a second time.
     fn keep_in_step(
         &mut self,
