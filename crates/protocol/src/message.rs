@@ -52,7 +52,7 @@ impl Message {
             Body::Request(ReplicaRequest::RecordsSafe { .. }) => "records-safe",
             Body::Request(ReplicaRequest::Store(_)) => "store",
             Body::Request(ReplicaRequest::Confirm { .. }) => "confirm",
-            Body::Request(ReplicaRequest::Probe(_)) => "probe",
+            Body::Request(ReplicaRequest::Probe { .. }) => "probe",
             Body::Request(ReplicaRequest::Missed { .. }) => "missed",
             Body::Request(ReplicaRequest::Mend(_)) => "mend",
             Body::Request(ReplicaRequest::Backfill(_)) => "backfill",
@@ -181,8 +181,12 @@ pub(crate) enum ReplicaRequest {
         stamp: Stamp,
         partition: Partition,
     },
-    /// "Reply when you have written something to your disk, after all that came before this."
-    Probe(Stamp),
+    /// "Reply when you have written something to your disk, after all that came before this." A keyed delta needs
+    /// two batches, so a probe that is not to overtake one goes through an `extra_batch` first.
+    Probe {
+        stamp: Stamp,
+        extra_batch: bool,
+    },
     /// A row to merge, with no reply.
     Mend(Parcel),
     /// "Mend me: my copy of this key is full of gaps."

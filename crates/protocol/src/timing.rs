@@ -149,7 +149,7 @@ pub(crate) mod background {
     /// Between the markers to one peer.
     pub const MARKERS: Backoff = Backoff { first: millis(300), doublings: 4 };
     /// Other work no longer waits for a request whose peer has answered none for this long.
-    pub const STALLED_AFTER: Duration = millis(8000);
+    pub const STALLED_AFTER: Duration = millis(8800);
     /// Work with a peer that has not even answered a ping for this long is dropped, to free its memory.
     pub const GIVE_UP_SILENCE: Duration = millis(30_000);
 
@@ -175,9 +175,9 @@ pub(crate) mod detector {
     pub const UNREACHABLE_SILENCE: Duration = millis(2500);
     /// Requests are refused for want of a peer only when it has answered nothing for this long, beyond twice its last
     /// round trip. A link that becomes slower by more than this at a stroke cannot be told from one that is cut.
-    pub const GIVE_UP_SILENCE: Duration = millis(4000);
+    pub const GIVE_UP_SILENCE: Duration = millis(4800);
     /// Or for this long, if its own pings still arrive. Then the link is cut one way, or is slow one way.
-    pub const GIVE_UP_UNANSWERED: Duration = millis(8000);
+    pub const GIVE_UP_UNANSWERED: Duration = millis(8800);
     /// A peer that has not replied for this long is not known to be prompt.
     pub const PROMPTNESS_LIFE: Duration = millis(10_000);
     /// A longer round trip is taken for this.

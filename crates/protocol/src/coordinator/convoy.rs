@@ -110,6 +110,19 @@ impl<Route: Clone + Eq + Hash, Rider> Convoys<Route, Rider> {
         self.send(Convoy::of_one(route, rider, now));
     }
 
+    /// Sends riders of a convoy that has arrived round again, at once, and as old as they were.
+    pub fn send_again(&mut self, now: Time, earlier: &Convoy<Route, Rider>, riders: SmallVec<[Rider; 1]>) {
+        let Some(passengers) = riders.len().checked_sub(1) else { return };
+        self.passengers += passengers;
+        self.send(Convoy {
+            route: earlier.route.clone(),
+            riders,
+            since: earlier.since,
+            left: now,
+            passengers,
+        });
+    }
+
     /// To be called once for each convoy that has left.
     pub fn arrived(&mut self, now: Time, convoy: &Convoy<Route, Rider>) {
         self.passengers -= convoy.passengers;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cartwheel_causal::{Allocation, Change, Context, Dot, Field, Need, Plan, Row};
-use cartwheel_ring::{Domain, Key};
+use cartwheel_ring::{Domain, Key, NodeId};
 use smallvec::SmallVec;
 
 use super::convoy::Convoys;
@@ -46,6 +46,8 @@ pub(super) struct Writer {
     issuers_dead: Option<Arc<Row>>,
     /// Whether an earlier round of storing it was degraded.
     was_degraded: bool,
+    /// The nodes that acknowledged that round.
+    pub stored_on: Option<Arc<[NodeId]>>,
 }
 
 /// What a batch of writers sends to the replicas.
@@ -81,6 +83,7 @@ impl Writer {
             delta: Row::default(),
             issuers_dead: None,
             was_degraded: false,
+            stored_on: None,
         };
         if !writer.needs_dots() {
             writer.delta = writer.plan.delta(writer.context.as_ref(), &writer.allocation);
@@ -126,20 +129,13 @@ impl Writer {
         self.issuers_dead = issuers_dead;
     }
 
-    /// Goes round again with the aliases between it and its twins, so that they are saved before it is
+    /// Gets ready to go round again with the aliases between it and its twins, so that they are saved before it is
     /// answered. Otherwise the next read might ask just the replicas that have both twins and no alias.
-    pub fn store_again(
-        mut self,
-        local: &Local,
-        convoys: &mut WriteConvoys,
-        destination: Destination,
-        aliases: &Row,
-        was_degraded: bool,
-    ) {
+    pub fn store_again(&mut self, aliases: &Row, stored_on: Arc<[NodeId]>, was_degraded: bool) {
         self.delta = self.delta.merge(aliases);
         self.request = None;
+        self.stored_on = Some(stored_on);
         self.was_degraded = was_degraded;
-        self.join(local, convoys, destination);
     }
 
     pub fn saved(self, known: Option<&Arc<Row>>, degraded: bool) -> Saved {

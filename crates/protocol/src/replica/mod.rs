@@ -68,8 +68,8 @@ impl Replica {
                 confirm(local, from, id, stamp, partition);
                 Ok(())
             }
-            ReplicaRequest::Probe(stamp) => {
-                answer_probe(local, from.by_datagram(), stamp);
+            ReplicaRequest::Probe { stamp, extra_batch } => {
+                answer_probe(local, from.by_datagram(), stamp, extra_batch);
                 Ok(())
             }
             ReplicaRequest::RecordsSafe { write } => {
@@ -193,12 +193,16 @@ fn confirm(local: &mut Local, from: ReplyTo, id: Id, stamp: Stamp, partition: Pa
 }
 
 /// A disk that has hung while idle shows it only when it is given something to write.
-fn answer_probe(local: &mut Local, from: ReplyTo, stamp: Stamp) {
+fn answer_probe(local: &mut Local, from: ReplyTo, stamp: Stamp, extra_batch: bool) {
     if !has_disk(local) {
         local.answer(from, ReplicaResponse::Probed { stamp, can_write: false });
     } else if local.can_defer_replies() {
         local.store.force_batch();
-        local.reply_when_durable(from, ReplicaResponse::Probed { stamp, can_write: true });
+        if extra_batch {
+            local.resume_when_durable(from, ReplicaRequest::Probe { stamp, extra_batch: false }, 0);
+        } else {
+            local.reply_when_durable(from, ReplicaResponse::Probed { stamp, can_write: true });
+        }
     }
 }
 

@@ -62,7 +62,7 @@ fn the_last_two_working_disks_of_a_hundred_and_fifty_are_found_in_time() {
 fn issuers_that_answer_all_else_are_passed_over_in_time() {
     let key = cart("k");
     let (mut cluster, _) = nine(&key);
-    cluster.hold(|packet| matches!(packet.kind, "leased" | "allocated"));
+    cluster.hold(|packet| packet.kind == "allocated");
     let coordinator = cluster.strangers(&key)[0];
     let writes = Vec::from_iter((0..40).map(|_| cluster.begin(coordinator, &key, add("mug", 1))));
     // Their replies to these keep the owners from seeming silent. Most of the two seconds must be left for storing.
@@ -218,4 +218,23 @@ fn a_malformed_delta_is_not_sent_again_and_is_not_taken_for_a_slow_disk() {
     let declined =
         ["malformed", "buffer_full", "no_disk"].map(|why| cluster.counters().get(&format!("declined_{why}")));
     assert_eq!(declined, [2, 0, 0]);
+}
+
+#[test]
+fn a_retry_that_meets_its_twin_among_hung_disks_is_answered_in_time_all_the_same() {
+    let key = cart("k");
+    let (mut cluster, owners) = nine(&key);
+    let strangers = cluster.strangers(&key);
+    let (first, second) = (strangers[0], strangers[5]);
+    cluster.hosts().filter(|host| ![first, second].contains(host)).for_each(|host| cluster.hang_disk(host));
+    // Neither attempt can get the other's dots from an issuer.
+    cluster.hold(move |packet| {
+        packet.kind == "allocate" || (packet.kind == "store" && owners.contains(&packet.to))
+    });
+    let attempts = [first, second]
+        .map(|host| cluster.begin(host, &key, Write { idempotency_key: Some(1), ..add("mug", 1) }));
+    cluster.run_for(millis(1300));
+    assert!(cluster.counters().get("twins_stored_again") > 0);
+    assert!(attempts.into_iter().all(|attempt| cluster.says(attempt) == "saved (degraded)"));
+    cluster.finish();
 }

@@ -3,8 +3,10 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use cartwheel_checker::{OperationId, Read, Request};
-use cartwheel_sim::{Bottleneck, Cluster, Host, Shape, SlowLink, add, cart, millis, object, put, seconds};
+use cartwheel_checker::{OperationId, Read, Request, Write};
+use cartwheel_sim::{
+    Bottleneck, Cluster, DiskSpeed, Host, Shape, SlowLink, add, cart, millis, object, put, seconds,
+};
 
 use crate::three;
 
@@ -124,5 +126,19 @@ fn a_large_page_is_sent_once_however_late_and_again_if_it_is_lost() {
     cluster.release();
     cluster.wait(read);
     assert_eq!(cluster.says(read), "1 large");
+    cluster.finish();
+}
+
+#[test]
+fn a_large_keyed_put_is_sent_once_to_slow_disks() {
+    let (mut cluster, owners) = three();
+    owners.into_iter().for_each(|owner| {
+        cluster.limp_disk(owner, DiskSpeed { fsync: millis(900), is_steady: true, ..DiskSpeed::default() })
+    });
+    // A batch is then in flight, so the delta and the first probe share the next.
+    cluster.begin(owners[0], &cart("small"), add("mug", 1));
+    let sent = count_large(&mut cluster, "store");
+    cluster.save(owners[0], &object("k"), Write { idempotency_key: Some(1), ..put(None, "large") });
+    assert_eq!(sent.get(), 2);
     cluster.finish();
 }

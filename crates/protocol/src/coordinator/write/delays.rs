@@ -128,7 +128,7 @@ impl Delays {
             local.counters.call_outs += 1;
             let stamp = Stamp { sent: local.now, size: Size::Small };
             for node in local.view.present().to_vec() {
-                local.ask(node, Traffic::Gossip, ReplicaRequest::Probe(stamp));
+                local.ask(node, Traffic::Gossip, ReplicaRequest::Probe { stamp, extra_batch: false });
             }
         }
     }

@@ -121,6 +121,15 @@ impl Fanout {
         acknowledgement.owners == Some(self.owners.digest()) && self.owners.contains(&from)
     }
 
+    /// A second round has no time to find again the fallbacks that the first one needed.
+    pub fn add_known_fallbacks(&mut self, now: Time, nodes: &[NodeId]) {
+        self.add(now, nodes.len(), nodes.iter().map(|node| (*node, Duration::ZERO)));
+    }
+
+    pub fn acknowledged(&self) -> impl Iterator<Item = NodeId> {
+        self.targets.iter().filter(|target| target.holding().is_some()).map(|target| target.node)
+    }
+
     /// The delta is on a disk of `from`.
     pub fn stored(&mut self, local: &mut Local, from: NodeId, acknowledgement: Acknowledgement) {
         let Acknowledgement { stamp, run, .. } = acknowledgement;

@@ -4,7 +4,7 @@
 //! to another node, never applies a write twice.
 //!
 //! The writers of a batch share the allocation and the delta. One that turns out to have a twin goes round
-//! again with a later batch, before it is answered.
+//! again, before it is answered.
 
 pub(super) mod allocate;
 mod delays;
@@ -18,6 +18,7 @@ use std::sync::Arc;
 
 use cartwheel_causal::Row;
 use cartwheel_ring::NodeId;
+use smallvec::SmallVec;
 
 use self::allocate::{Leases, Leasing};
 use self::delays::Delays;
@@ -191,8 +192,7 @@ impl Writing {
                     };
                     convoys.arrived(local.now, &self.convoy);
                     local.counters.shared_writes += self.convoy.riders.len() as u64 - 1;
-                    let known = storing.take_known();
-                    answer_writers(local, convoys, &mut self.convoy, &self.records, known.as_ref(), degraded);
+                    answer_writers(local, convoys, &mut self.convoy, storing, &self.records, degraded);
                     self.answered = Some(local.now);
                 }
                 let has_lingered = self.answered.is_some_and(|answered| local.now - answered >= LINGER);
@@ -246,7 +246,11 @@ fn store(
     Convoy { route, riders, since, .. }: &Convoy<Destination, Writer>,
 ) -> Stage {
     let report = riders.iter().any(|writer| writer.report);
-    Stage::Storing(Storing::new(local, id, *since, writers::pack(&route.key, riders), route.w, report))
+    let mut storing = Storing::new(local, id, *since, writers::pack(&route.key, riders), route.w, report);
+    if let Some(stored_on) = riders.first().and_then(|writer| writer.stored_on.as_deref()) {
+        storing.fanout.add_known_fallbacks(local.now, stored_on);
+    }
+    Stage::Storing(storing)
 }
 
 /// Tells each writer of a batch that it is saved, unless it has a twin.
@@ -254,20 +258,24 @@ fn answer_writers(
     local: &mut Local,
     convoys: &mut WriteConvoys,
     convoy: &mut Convoy<Destination, Writer>,
+    storing: &mut Storing,
     records: &RecordTally,
-    known: Option<&Arc<Row>>,
     degraded: bool,
 ) {
-    for writer in convoy.riders.drain(..) {
+    let known = storing.take_known();
+    let mut twins = SmallVec::new();
+    for mut writer in convoy.riders.drain(..) {
         let aliases = writer.request.map(|request| records.aliases_of(request)).unwrap_or_default();
         if aliases.is_empty() {
-            let (ticket, saved) = (writer.ticket, writer.saved(known, degraded));
+            let (ticket, saved) = (writer.ticket, writer.saved(known.as_ref(), degraded));
             local.counters.writes += 1;
             local.counters.degraded_writes += u64::from(saved.degraded);
             local.reply(ticket, Reply::Saved(saved));
         } else {
             local.counters.twins_stored_again += 1;
-            writer.store_again(local, convoys, convoy.route.clone(), &aliases, degraded);
+            writer.store_again(&aliases, storing.fanout.acknowledged().collect(), degraded);
+            twins.push(writer);
         }
     }
+    convoys.send_again(local.now, convoy, twins);
 }

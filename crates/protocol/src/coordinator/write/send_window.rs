@@ -156,7 +156,7 @@ impl Window {
             self.probed = local.now;
             self.unanswered_probes += 1;
             let stamp = Stamp { sent: local.now, size: stream.size };
-            local.ask(stream.to, stream.size.traffic(), ReplicaRequest::Probe(stamp));
+            local.ask(stream.to, stream.size.traffic(), ReplicaRequest::Probe { stamp, extra_batch: true });
         }
     }
 
