@@ -48,7 +48,7 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            if error.is::<node::NoMember>() { node::NoMember::EXIT_CODE.into() } else { ExitCode::FAILURE }
         }
     }
 }

@@ -116,6 +116,16 @@ counters! {
     members_ignored,
     /// Times that a member was found unreachable
     members_found_unreachable,
+    /// Times that the process found that it had stood still
+    pauses,
+    /// Long pauses after which some member could not say that the node had not been reverted, so it caught up
+    pauses_unconfirmed,
+    /// Times that a peer proved that the process had been put back to a snapshot
+    reverts,
+    /// Messages refused because their sender's name had passed to another process
+    messages_fenced,
+    /// Requests refused because their number had come before
+    messages_repeated,
     /// Times that the disk failed or was found damaged
     disk_failures,
     /// Rows dropped or trimmed while checking a salvaged disk

@@ -20,7 +20,7 @@
 //! would revive each other's records as they expired.
 
 use cartwheel_causal::{Allocation, Row};
-use cartwheel_ring::Key;
+use cartwheel_ring::{ClusterHasher, Domain, Key};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -29,6 +29,12 @@ use crate::store::Digest;
 /// A keyed hash of an idempotency key and of the key that it was used on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct IdempotencyId(pub [u8; 16]);
+
+impl IdempotencyId {
+    pub fn new(hasher: &ClusterHasher, key: &Key, idempotency_key: &[u8]) -> Self {
+        Self(hasher.hash128(Domain::IdempotencyKey, [key.as_bytes(), idempotency_key]))
+    }
+}
 
 /// What all attempts at one write have in common.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

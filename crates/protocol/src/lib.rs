@@ -10,6 +10,7 @@
 //! - `coordinator`: takes a client's read or write to the replicas, and answers it.
 //! - `replica`: keeps rows, issues dots, and knows how far each partition can be trusted.
 //! - `membership`: spreads the member list, and notices who is silent.
+//! - `identity`: finds out whether the process has been paused, reverted or replaced.
 //! - `background`: catching up, Merkle repair and handoff, all under one pacer.
 //! - `store`: rows and their Merkle trees, laid out on a disk.
 
@@ -18,13 +19,13 @@ mod backoff;
 mod coordinator;
 mod counters;
 mod idempotency;
+mod identity;
 mod local;
 mod membership;
 mod message;
 mod node;
 mod output;
 mod parked;
-mod pause;
 mod replica;
 mod request;
 mod settings;
@@ -37,11 +38,11 @@ use cartwheel_ring::Map;
 
 pub use cartwheel_causal::Timestamp;
 pub use counters::Counters;
+pub use identity::{Departure, PauseDetector, PauseEpoch};
 pub use membership::RollCall;
 pub use message::{Message, NotAMessage, WIRE_VERSION};
 pub use node::Node;
 pub use output::{Destination, Output, Traffic};
-pub use pause::{PauseDetector, PauseEpoch};
 pub use request::{Edit, Found, Inspected, Read, Refusal, Reply, Request, Saved, Ticket, Write};
 pub use settings::{Pacing, Settings};
 pub use status::{MemberStatus, Status, WrongMember};

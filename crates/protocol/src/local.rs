@@ -9,11 +9,13 @@ use cartwheel_ring::{Key, Member, NodeId, Owners, Partition, Phase};
 use crate::background::{Links, Markers, Pacer};
 use crate::coordinator::HedgeBudget;
 use crate::idempotency::{IdempotencyRecord, Twins};
+use crate::identity::{Contacts, Name, StoredName, Written};
 use crate::membership::{FailureDetector, View};
 use crate::message::{Body, Id};
 use crate::replica::{ChangeTimes, Issuer, Standings};
 use crate::store::{Hold, Merged, Parcel, Recovered, Store, StoreUnavailable, read_all};
-use crate::{Counters, Destination, Message, Output, Reply, Settings, Ticket, Time, Traffic};
+use crate::timing::identity::FENCE_DELAY;
+use crate::{Counters, Destination, Map, Message, Output, Reply, Settings, Ticket, Time, Traffic};
 
 /// Where a reply goes.
 #[derive(Debug, Clone, Copy)]
@@ -55,6 +57,12 @@ pub(crate) struct Local {
     /// When some partition last finished catching up.
     pub last_caught_up: Time,
 
+    pub name: Name,
+    /// Set in a process that only hands over the disk of one that was replaced.
+    pub is_executor: bool,
+    pub contacts: Contacts,
+    /// When the node last heard of a removal or a replacement, or may have.
+    fenced_at: Time,
     pub view: View,
     pub liveness: FailureDetector,
     pub store: Store,
@@ -70,6 +78,8 @@ pub(crate) struct Local {
     pub rng: fastrand::Rng,
 
     pub outputs: VecDeque<Output>,
+    /// The requests that the coordinator has yet to answer, and what those that are writes may have stored here.
+    pub unanswered: Map<Ticket, Option<Written>>,
     /// Messages to handle before the present event ends: its own to itself, and those that have waited.
     pub loopback: VecDeque<(ReplyTo, Body)>,
     /// Replies that may leave once the batch with that number is synced.
@@ -94,6 +104,10 @@ impl Local {
             run: Id(0),
             run_began: now,
             last_caught_up: now,
+            name: Name::unread(&settings.me),
+            is_executor: false,
+            contacts: Contacts::new(&mut rng, now),
+            fenced_at: now,
             view: View::new(layout),
             liveness: FailureDetector::new(layout.datacenters.len()),
             store: Store::new(layout.clone(), settings.cache_bytes),
@@ -106,6 +120,7 @@ impl Local {
             hedges: HedgeBudget::default(),
             counters: Counters::default(),
             outputs: VecDeque::new(),
+            unanswered: Map::default(),
             loopback: VecDeque::new(),
             unsynced: VecDeque::new(),
             resuming: VecDeque::new(),
@@ -116,31 +131,114 @@ impl Local {
         }
     }
 
-    /// Says whether the disk shows no sign of this node being a member.
-    pub fn open_disk(&mut self, disk: Recovered) -> bool {
+    pub fn open_disk(&mut self, disk: Recovered) {
         (self.run, self.run_began) = (self.new_id(), self.now);
         let is_starting = self.view.len() == 0;
-        let stored = self.store.adopt(disk);
+        let mut stored = self.store.adopt(disk);
         self.counters.rows_salvaged += stored.rows_salvaged;
         self.view.founded |= stored.founded;
+        if stored.name.as_ref().is_some_and(|name| name.cluster_id != self.settings.cluster_id) {
+            stored.forget_addresses();
+        }
         self.view.merge(&self.settings.layout, stored.members);
 
         // A tenure holds only under the ring it was stored with; any ring since may have ended it.
         let is_same_ring = stored.members_digest == self.view.members().digest();
 
-        let is_newcomer = is_starting && self.view.members().get(self.me).is_none_or(|me| me.phase.is_gone());
-        let me = self.view.own_record(&self.settings.me, is_newcomer);
+        if self.name.is_unread() && self.store.is_open() {
+            self.read_name(stored.name.as_deref(), is_starting);
+        }
+        let me = self.reconcile_name();
         self.view.merge(&self.settings.layout, me);
         for (_, record) in self.view.members().all() {
             self.store.put_member(record);
         }
+        self.store_name();
         self.store.put_founded(self.view.founded);
         self.outputs.extend(self.view.founded.then_some(Output::Founded));
 
         self.standings = Standings::new(&self.settings.layout);
         self.standings.restore(stored.tenures, is_same_ring, &mut self.store);
         self.standings.follow(self.view.ring(), self.dc, self.me, &mut self.store);
-        is_newcomer
+    }
+
+    fn read_name(&mut self, last: Option<&StoredName>, is_starting: bool) {
+        let me = &mut self.settings.me;
+        self.name = match last {
+            None => Name::new(me, self.rng.u32(..)),
+            Some(last) if !last.is_replaced => {
+                let is_gone = self.view.members().get(self.me).is_some_and(|me| me.phase.is_gone());
+                Name::resumed(me, &last.record, is_gone)
+            }
+            Some(_) if is_starting => {
+                // Peers refuse the old name, and would send their replies to its new holder.
+                let name = format!("{}~{:08x}", me.name, self.rng.u32(..));
+                *me = Member { name, phase: Phase::Removed, ..me.clone() };
+                self.me = me.id();
+                self.is_executor = true;
+                Name::resumed(me, me, true)
+            }
+            Some(_) => Name::replaced(me),
+        };
+    }
+
+    /// Returns the record that would make the member list tell the truth about this process, if there is one.
+    pub fn reconcile_name(&mut self) -> Option<Arc<Member>> {
+        let listed = self.view.members().get(self.me);
+        let is_contested = listed.is_some_and(|listed| listed.is_later_than(self.name.record()));
+        let record = self.name.reconcile(listed.map(|listed| &**listed));
+        if is_contested && record.is_some() {
+            // Another process has had the name, and may have confirmed writes.
+            self.catch_up_again();
+        }
+        if self.name.is_replaced() || record.is_some() {
+            self.store_name();
+        }
+        record
+    }
+
+    /// An executor leaves the disk saying that its process was replaced.
+    fn store_name(&mut self) {
+        if !self.is_executor {
+            self.store.put_name(&self.name.stored(&self.settings.cluster_id));
+        }
+    }
+
+    /// The record that tells peers who this process is.
+    pub fn own_record(&self) -> Arc<Member> {
+        self.view.members().get(self.me).expect("a node lists itself").clone()
+    }
+
+    /// Trusts the disk no more than after a restart.
+    pub fn catch_up_again(&mut self) {
+        self.run = self.new_id();
+        self.run_began = self.now;
+        self.fenced_at = self.now;
+        self.standings.distrust();
+    }
+
+    /// Drops the messages that wait to be handled, now or after an fsync.
+    pub fn drop_waiting_messages(&mut self) {
+        self.loopback.clear();
+        self.resuming.clear();
+        self.resuming_bytes = 0;
+    }
+
+    /// Leaves behind every actor and id that a lost past may have used.
+    pub fn draw_new_identifiers(&mut self, seed: u64) {
+        self.rng = fastrand::Rng::with_seed(seed);
+        self.next_id = self.next_id.wrapping_add(self.rng.u64(1 << 40..1 << 52));
+        self.issuer = Issuer::default();
+    }
+
+    /// Whether another of these owners has lately taken this process for a member.
+    pub fn is_vouched_for(&self, owners: &Owners) -> bool {
+        owners.iter().any(|owner| self.contacts.is_vouched_for_by(*owner, self.real_now))
+    }
+
+    /// Whether a process that this node has stopped vouching for may still rely on its word.
+    pub fn is_fencing(&self) -> bool {
+        self.now - self.fenced_at < FENCE_DELAY
     }
 
     pub fn drop_disk(&mut self) {
@@ -159,9 +257,13 @@ impl Local {
     /// Takes in member records, moves to the ring they imply, and returns those that were news.
     pub fn accept(&mut self, records: impl IntoIterator<Item = Arc<Member>>) -> Vec<Arc<Member>> {
         let (mut has_dc_changed, records) = (false, Vec::from_iter(records));
-        for record in records.iter().filter(|record| record.dc == self.settings.me.dc) {
-            let place = |record: &Arc<Member>| (record.generation, record.phase);
-            has_dc_changed |= self.view.members().get(record.id()).map(place) < Some(place(record));
+        for record in &records {
+            let listed = self.view.members().get(record.id());
+            has_dc_changed |=
+                record.dc == self.settings.me.dc && listed.map(|it| it.stage()) < Some(record.stage());
+            if listed.is_some_and(|listed| fences(record, listed)) {
+                self.fenced_at = self.now;
+            }
         }
         let news = self.view.merge(&self.settings.layout, records);
         for record in &news {
@@ -301,7 +403,7 @@ impl Local {
         if to == self.me {
             return self.loopback.push_back((ReplyTo { node: to, traffic: Traffic::Request }, body.into()));
         }
-        let message = Message(body.into());
+        let message = Message::new(body);
         self.outputs.push_back(Output::Send { to: Destination::Member(to), traffic, message });
     }
 
@@ -367,10 +469,18 @@ impl Local {
 
     pub fn abandon(&mut self, ticket: Ticket) {
         self.counters.requests_abandoned += 1;
+        self.unanswered.remove(&ticket);
         self.outputs.push_back(Output::Abandoned(ticket));
     }
 
     pub fn reply(&mut self, ticket: Ticket, reply: Reply) {
+        self.unanswered.remove(&ticket);
         self.outputs.push_back(Output::Reply { ticket, reply });
     }
+}
+
+/// Whether `news` ends the membership of the process that `listed` describes, without that process's help.
+fn fences(news: &Member, listed: &Member) -> bool {
+    let is_removed = news.phase == Phase::Removed && news.stage() > listed.stage();
+    is_removed || (news.is_later_than(listed) && news.process_mark() != listed.process_mark())
 }

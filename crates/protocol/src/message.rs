@@ -4,6 +4,7 @@
 //! last variant needs a new [`WIRE_VERSION`].
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cartwheel_causal::{Allocation, Dot, Need, Outlines, Row, Timestamp};
@@ -14,6 +15,7 @@ use smallvec::SmallVec;
 
 use crate::background::Steps;
 use crate::idempotency::{IdempotencyRecord, KeyedRequest, RecordReport, Twins};
+use crate::identity::Envelope;
 use crate::replica::{Age, Fitness, Standing};
 use crate::store::{Cursor, Description, Digest, HashRange, Lens, Page, Parcel, Position, Print};
 use crate::{Time, Traffic};
@@ -21,13 +23,21 @@ use crate::{Time, Traffic};
 pub const WIRE_VERSION: u8 = 2;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Message(pub(crate) Body);
+pub struct Message {
+    pub(crate) envelope: Envelope,
+    pub(crate) body: Body,
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("these bytes are not a message of wire version {WIRE_VERSION}")]
 pub struct NotAMessage;
 
 impl Message {
+    /// The envelope is filled in as the message leaves the node.
+    pub(crate) fn new(body: impl Into<Body>) -> Self {
+        Self { envelope: Envelope::default(), body: body.into() }
+    }
+
     /// Appends the message to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
         postcard::to_io(self, out).expect("every message can be written to memory");
@@ -41,11 +51,14 @@ impl Message {
     }
 
     pub fn kind(&self) -> &'static str {
-        match &self.0 {
+        match &self.body {
             Body::Gossip(GossipMessage::Ping(_)) => "ping",
             Body::Gossip(GossipMessage::Pong(_)) => "pong",
             Body::Gossip(GossipMessage::Buckets(_)) => "buckets",
             Body::Gossip(GossipMessage::Records { .. }) => "records",
+            Body::Wake(WakeMessage::Check { .. }) => "check",
+            Body::Wake(WakeMessage::Checked { .. }) => "checked",
+            Body::Wake(WakeMessage::Refused) => "refused",
             Body::Request(ReplicaRequest::Read { .. }) => "read",
             Body::Request(ReplicaRequest::Allocate { .. }) => "allocate",
             Body::Request(ReplicaRequest::Return { .. }) => "return",
@@ -94,6 +107,7 @@ pub(crate) enum Body {
     Request(ReplicaRequest),
     Response(ReplicaResponse),
     Background(RepairMessage),
+    Wake(WakeMessage),
 }
 
 impl Body {
@@ -126,6 +140,17 @@ pub(crate) enum GossipMessage {
         records: Vec<Arc<Member>>,
         wanted: u64,
     },
+}
+
+/// Messages whose point is their envelope, which tells a node whether it has been reverted.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum WakeMessage {
+    /// "I have been paused. What did you last hear from me?"
+    Check { sender: Arc<Member>, woke: Time },
+    /// `woke` is the check's. For as long as it `remembers`, the sender has followed only this life of the node.
+    Checked { woke: Time, remembers: Duration },
+    /// "I have had a request with that number before."
+    Refused,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -245,6 +270,8 @@ pub(crate) enum ReplicaResponse {
         id: Id,
         owners: u32,
         fitness: Fitness,
+        /// Another owner has lately taken the replica for a member, so its vote may stand alone.
+        is_vouched_for: bool,
         age: Age,
         page: Option<Page>,
     },
@@ -330,6 +357,8 @@ pub(crate) struct Acknowledgement {
     pub run: Id,
     /// The digest of the owners that the node believes in. None from one that keeps the delta as a fallback.
     pub owners: Option<u32>,
+    /// Another owner has lately taken the node for a member, so it may be a quorum by itself.
+    pub is_vouched_for: bool,
 }
 
 /// Why a node did not do as it was asked.
@@ -363,6 +392,8 @@ pub(crate) enum RepairMessage {
         id: Id,
         run: Id,
         members: Digest,
+        /// The sender has only just heard of a removal or a replacement, and the old process may still vote.
+        is_fencing: bool,
         standings: Vec<(Standing, u16)>,
         roots: Vec<(u16, Vec<Print>)>,
     },
@@ -495,4 +526,4 @@ macro_rules! into_body {
     )*};
 }
 
-into_body!(GossipMessage => Gossip, ReplicaRequest => Request, ReplicaResponse => Response, RepairMessage => Background);
+into_body!(GossipMessage => Gossip, WakeMessage => Wake, ReplicaRequest => Request, ReplicaResponse => Response, RepairMessage => Background);

@@ -1,17 +1,20 @@
 //! The node: a thin router from events to the roles that handle them.
 
+mod waking;
+
 use std::time::Duration;
 
 use cartwheel_disk::{Batch, Disk, FinishedRead, Read};
 use cartwheel_ring::{Layout, Members, NodeId, Phase, Ring};
 
+use self::waking::Held;
 use crate::background::Background;
 use crate::coordinator::Coordinator;
+use crate::identity::{Departure, Gate, PauseDetector};
 use crate::local::{Local, ReplyTo};
 use crate::membership::{Gossip, RollCall};
 use crate::message::{Body, RepairMessage};
 use crate::parked::{Parked, Waiting};
-use crate::pause::PauseDetector;
 use crate::replica::{self, Replica};
 use crate::store::{Hold, StoreUnavailable};
 use crate::time::millis;
@@ -41,6 +44,8 @@ pub struct Node {
     next_tick: Time,
     next_beat: Time,
     pauses: PauseDetector,
+    gate: Gate,
+    held: Vec<Held>,
 }
 
 impl Node {
@@ -49,32 +54,39 @@ impl Node {
     pub fn new(settings: Settings, disk: Box<dyn Disk>, seed: u64, now: Time) -> Self {
         let mut local = Local::new(settings, seed, now);
         let disk = local.store.recovery(local.settings.cache_bytes).run(disk);
-        let is_newcomer = local.open_disk(disk);
+        local.open_disk(disk);
         let mut node = Self {
             coordinator: Coordinator::default(),
             replica: Replica::default(),
-            gossip: Gossip::new(&local, is_newcomer),
+            gossip: Gossip::new(&local),
             background: Background::default(),
             parked: Parked::default(),
             local,
             next_tick: now,
             next_beat: now,
             pauses: PauseDetector::new(now),
+            gate: Gate::Open,
+            held: Vec::new(),
         };
+        // A supervisor may start a replaced node for ever. Only a disk with rows on it is worth a new name.
+        if node.local.is_executor && node.local.store.is_open() && node.local.standings.strays().is_empty() {
+            node.gate = Gate::Closed;
+            node.local.outputs.push_back(Output::Left);
+        }
         node.finish();
         node
     }
 
     pub fn request(&mut self, now: Time, ticket: Ticket, request: Request) {
         self.begin(now);
-        self.coordinator.start(&mut self.local, ticket, request);
+        self.admit_request(ticket, request);
         self.finish();
     }
 
     /// `from` is the sender's id as the transport authenticated it.
     pub fn receive(&mut self, now: Time, from: NodeId, traffic: Traffic, message: Message) {
         self.begin(now);
-        self.route(ReplyTo { node: from, traffic }, message.0);
+        self.admit_message(ReplyTo { node: from, traffic }, message);
         self.finish();
     }
 
@@ -85,6 +97,10 @@ impl Node {
         }
         self.local.pacer.observe(now - self.next_tick);
         self.begin(now);
+        if !self.gate.is_open() {
+            self.next_tick = now + BEAT;
+            return self.finish();
+        }
         let local = &mut self.local;
         self.coordinator.tick(local);
         if local.now >= self.next_beat {
@@ -112,13 +128,17 @@ impl Node {
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.local.outputs.pop_front()
+        let mut output = self.local.outputs.pop_front()?;
+        if let Output::Send { to, message, .. } = &mut output {
+            self.address(to, message);
+        }
+        Some(output)
     }
 
     /// The changes to write and sync next. There is none while the last is still in flight; whatever
     /// arrives meanwhile shares the next sync.
     pub fn take_batch(&mut self) -> Option<Batch> {
-        self.local.store.take_batch()
+        if matches!(self.gate, Gate::Closed) { None } else { self.local.store.take_batch() }
     }
 
     /// The batch in flight is on disk. Only this releases the acknowledgements that depend on it.
@@ -166,14 +186,17 @@ impl Node {
 
     /// Whether the driver should hold new requests back for now. It must keep delivering messages.
     pub fn is_backlogged(&self) -> bool {
-        self.coordinator.in_flight() >= STALLED_ALLOWANCE * self.local.settings.max_in_flight
+        matches!(self.gate, Gate::Checking(_) | Gate::Discarding(_))
+            || self.coordinator.in_flight() >= STALLED_ALLOWANCE * self.local.settings.max_in_flight
     }
 
     /// Nothing is refused for being slow, so requests that wait for a hung disk could fill the node for good. This drops
     /// those that have stalled and whose clients have gone. It takes time in proportion to the requests under way.
     pub fn abandon(&mut self, now: Time, has_gone: &dyn Fn(Ticket) -> bool) {
         self.begin(now);
-        self.coordinator.abandon(&mut self.local, has_gone);
+        if self.gate.is_open() {
+            self.coordinator.abandon(&mut self.local, has_gone);
+        }
         self.finish();
     }
 
@@ -210,6 +233,16 @@ impl Node {
 
     pub fn id(&self) -> NodeId {
         self.local.me
+    }
+
+    /// Why this process is no member, if it is not. It should then serve no clients.
+    pub fn departure(&self) -> Option<Departure> {
+        match self.local.phase() {
+            _ if self.local.is_executor || self.local.name.is_replaced() => Some(Departure::Replaced),
+            Phase::Left => Some(Departure::Left),
+            Phase::Removed => Some(Departure::Removed),
+            Phase::Active | Phase::Leaving => None,
+        }
     }
 
     pub fn layout(&self) -> &Layout {
@@ -273,6 +306,7 @@ impl Node {
             Body::Response(message) => self.coordinator.receive(local, from, message),
             Body::Background(message) => self.background.replied(local, from.node, message),
             Body::Request(_) => unreachable!("a request has an urgency"),
+            Body::Wake(message) => self.receive_wake_message(from.node, &message),
         }
     }
 
@@ -322,6 +356,9 @@ impl Node {
 
     /// Runs again whatever no longer has to wait for the device.
     fn resume(&mut self) {
+        if !self.gate.is_open() {
+            return;
+        }
         for mut request in self.parked.take_ready() {
             self.let_go_of_failed_disk();
             if self.serve(&mut request).is_err() {
@@ -336,9 +373,14 @@ impl Node {
     /// held against the requests under way either.
     fn begin(&mut self, now: Time) {
         let epoch = self.pauses.epoch();
-        self.local.now += self.pauses.observe(self.local.real_now, now);
-        self.local.real_now = self.local.real_now.max(now);
+        let previous = self.local.real_now;
+        let running = self.pauses.observe(previous, now);
+        if self.gate.is_open() {
+            self.local.now += running;
+        }
+        self.local.real_now = previous.max(now);
         if self.pauses.epoch() != epoch {
+            self.woke(previous);
             self.local.liveness.forgive(self.local.now);
         }
     }
@@ -353,16 +395,22 @@ impl Node {
     }
 
     fn finish(&mut self) {
-        loop {
-            self.let_go_of_failed_disk();
-            let Some((from, body)) = self.local.loopback.pop_front() else { break };
-            self.route(from, body);
-        }
+        self.deliver_loopback();
+        self.advance_gate();
+        self.deliver_loopback();
         if self.coordinator.in_flight() > 0 {
             self.next_tick = self.next_tick.min(self.local.real_now + BUSY_TICK);
         } else if self.background.has_work_under_way() {
             self.next_tick = self.next_tick.min(self.local.real_now + WORKING_TICK);
         }
         self.pauses.expect_event_by(self.next_tick.max(self.local.real_now));
+    }
+
+    fn deliver_loopback(&mut self) {
+        loop {
+            self.let_go_of_failed_disk();
+            let Some((from, body)) = self.local.loopback.pop_front_if(|_| self.gate.is_open()) else { break };
+            self.route(from, body);
+        }
     }
 }

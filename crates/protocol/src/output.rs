@@ -1,7 +1,9 @@
 //! What a node asks of whoever drives it.
 
+use std::sync::Arc;
+
 use cartwheel_disk::DiskError;
-use cartwheel_ring::NodeId;
+use cartwheel_ring::{Member, NodeId};
 
 use crate::{Message, Reply, Ticket};
 
@@ -27,14 +29,22 @@ pub enum Output {
     Founded,
     /// The node has left or been removed, has handed everything over, and may exit.
     Left,
+    /// The process may have been put back to a snapshot. Stop using keys and nonces that it may have used
+    /// before, and call [`Node::reseed`](crate::Node::reseed) at once: the node does nothing until then.
+    NeedsEntropy,
+    /// Another process has taken the node's name, and the node refuses everything. Start a new node on the same
+    /// disk, with no clients: it will hand over what the disk holds, under a name of its own, and have `Left`.
+    Replaced,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Destination {
     /// Its address is in [`Node::members`](crate::Node::members).
     Member(NodeId),
     /// An index into the seeds that the node was started with. It may be the node's own address.
     Seed(usize),
+    /// Whoever listens at this record's address, which is not the one that the member list has for the name.
+    Process(Arc<Member>),
 }
 
 /// What a message is for, so that the transport can keep one kind from delaying another.

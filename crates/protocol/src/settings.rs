@@ -9,6 +9,8 @@ pub struct Settings {
     /// Its name, its data center (one of the layout's) and its addresses.
     pub me: Member,
     pub layout: Layout,
+    /// A disk that was last used in another cluster has been restored from that cluster's backup.
+    pub cluster_id: String,
     /// The default quorums, each in `1..=N`.
     pub r: usize,
     pub w: usize,
@@ -32,6 +34,7 @@ impl Settings {
         Self {
             me,
             layout,
+            cluster_id: String::new(),
             r: quorum,
             w: quorum,
             seeds: 0,

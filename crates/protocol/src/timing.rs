@@ -238,3 +238,31 @@ pub(crate) mod retries {
         RECORD_LIFE
     ]));
 }
+
+/// Those of pauses and fences.
+pub(crate) mod identity {
+    use super::{Duration, is_rising, millis};
+
+    /// Lateness for a tick beyond this is not held against peers, or against the requests under way.
+    pub const HICCUP: Duration = millis(25);
+    /// Lateness beyond this is a pause: the world may have moved on without the node.
+    pub const PAUSE: Duration = millis(325);
+    /// A pause this long is not a busy machine, and has room for a snapshot, some work and a revert.
+    pub const LONG_PAUSE: Duration = millis(2000);
+
+    /// How long a node that has woken waits for its peers' echoes, and how often it asks.
+    pub const CHECK_PATIENCE: Duration = millis(300);
+    pub const CHECK_AGAIN_AFTER: Duration = millis(100);
+    /// By how much one node's clock may run faster than another's.
+    pub const CLOCK_RATE_SLACK: f64 = 1.05;
+    /// A request that was overtaken this long ago is taken for a reverted node's.
+    pub const GAP_LIFE: Duration = millis(120_000);
+
+    /// A vote counts by itself only for this long after another owner last accepted the voter.
+    pub const VOUCH_LIFE: Duration = millis(1500);
+    /// A node has refused a removed or replaced process for this long before it helps a successor to vote.
+    pub const FENCE_DELAY: Duration = millis(1700);
+
+    const _: () = assert!(is_rising(&[HICCUP, CHECK_AGAIN_AFTER, CHECK_PATIENCE, PAUSE, LONG_PAUSE]));
+    const _: () = assert!(VOUCH_LIFE.as_secs_f64() * CLOCK_RATE_SLACK < FENCE_DELAY.as_secs_f64());
+}

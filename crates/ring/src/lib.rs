@@ -12,5 +12,5 @@ mod ring;
 
 pub use hashing::{ClusterHasher, Domain, Map, TableHasher, TablesInUse, set_table_key};
 pub use key::{Key, MAX_KEY_BYTES, Partition, SLOTS, Space, WrongKeyLength, slot_of};
-pub use members::{BUCKETS, Member, Members, NodeId, Phase};
+pub use members::{BUCKETS, Incarnation, Member, Members, NodeId, Phase};
 pub use ring::{Layout, Owners, Ring};

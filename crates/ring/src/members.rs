@@ -1,4 +1,4 @@
-//! The member list: one record for each name, merged by keeping the later.
+//! The member list: one record for each name, merged by keeping the later incarnation and the later phase.
 //!
 //! Whether a member can be reached is deliberately not in here. That differs from one observer to the
 //! next and never changes the ring; joining, leaving and removal do.
@@ -51,15 +51,37 @@ impl Phase {
     }
 }
 
-/// Of two records for one name, the greater wins: the order of the fields matters.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Member {
-    pub name: String,
+/// Which process a name stands for. The greater is the later: the order of the fields matters.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Incarnation {
     /// Rises when a name that has gone joins again.
     pub generation: u32,
-    pub phase: Phase,
-    /// Rises when the member changes any of the fields below.
+    /// Rises when the name passes to another disk. Zero until the cluster has heard of the first.
+    pub term: u32,
+    /// Drawn at random when a process starts on an empty disk.
+    #[serde(with = "postcard::fixint::le")]
+    pub disk: u32,
+    /// Rises when the same disk is started with other addresses.
     pub revision: u32,
+}
+
+impl Incarnation {
+    /// The incarnation that takes over from this one, on the same disk or another.
+    pub fn succeeded_on(self, disk: u32) -> Self {
+        if disk == self.disk {
+            Self { revision: self.revision.saturating_add(1), ..self }
+        } else {
+            Self { term: self.term.saturating_add(1), disk, revision: 0, ..self }
+        }
+    }
+}
+
+/// One name's record. Anyone may move its phase on; only the member itself changes the rest.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    pub incarnation: Incarnation,
+    pub phase: Phase,
     pub dc: String,
     /// Addresses are opaque here; only the transport and the clients read them.
     pub peer_addr: String,
@@ -72,9 +94,8 @@ impl Member {
     pub fn new(name: &str, dc: &str) -> Self {
         Self {
             name: name.to_owned(),
-            generation: 0,
+            incarnation: Incarnation::default(),
             phase: Phase::Active,
-            revision: 0,
             dc: dc.to_owned(),
             peer_addr: String::new(),
             http_addr: String::new(),
@@ -86,9 +107,40 @@ impl Member {
         NodeId::of(&self.name)
     }
 
-    fn digest(&self) -> u64 {
+    /// Whether this record is of a later process than `other`, whatever their phases. A disk that was rolled
+    /// back can use one incarnation twice, so the addresses break a tie.
+    pub fn is_later_than(&self, other: &Self) -> bool {
+        fn order(member: &Member) -> impl Ord {
+            let Member { incarnation, dc, peer_addr, http_addr, redis_addr, .. } = member;
+            (incarnation, dc, peer_addr, http_addr, redis_addr)
+        }
+        order(self) > order(other)
+    }
+
+    /// Whether merging `other` into this record would change nothing.
+    pub fn covers(&self, other: &Self) -> bool {
+        !other.is_later_than(self) && self.stage() >= other.stage()
+    }
+
+    /// How far the name has got in its comings and goings.
+    pub fn stage(&self) -> (u32, Phase) {
+        (self.incarnation.generation, self.phase)
+    }
+
+    /// Equal for two records of one process, and of its restarts in place.
+    pub fn process_mark(&self) -> u64 {
+        let Incarnation { generation, disk, revision, .. } = self.incarnation;
         let mut hasher = Xxh3Default::new();
-        for number in [self.generation, self.phase as u32, self.revision] {
+        hasher.update([generation, disk, revision].map(u32::to_le_bytes).as_flattened());
+        hasher.update(self.name.as_bytes());
+        hasher.update(self.peer_addr.as_bytes());
+        hasher.finish()
+    }
+
+    fn digest(&self) -> u64 {
+        let Incarnation { generation, term, disk, revision } = self.incarnation;
+        let mut hasher = Xxh3Default::new();
+        for number in [generation, term, disk, revision, self.phase as u32] {
             hasher.update(&number.to_le_bytes());
         }
         let redis_addr = self.redis_addr.as_deref().unwrap_or_default();
@@ -119,9 +171,15 @@ impl Members {
     pub fn merge(&mut self, record: Arc<Member>) -> bool {
         let id = record.id();
         let old = self.records.get(&id);
-        if old.is_some_and(|old| *old >= record) {
-            return false;
-        }
+        let record = match old {
+            Some(old) if old.covers(&record) => return false,
+            // An order to leave may have been given to a record that the member has since replaced.
+            Some(old) if !record.covers(old) => {
+                let later = if record.is_later_than(old) { &record } else { old };
+                Arc::new(Member { phase: record.phase.max(old.phase), ..(**later).clone() })
+            }
+            _ => record,
+        };
         let change = old.map_or(0, |old| old.digest()) ^ record.digest();
         self.buckets[id.bucket()] ^= change;
         self.digest ^= change;

@@ -117,8 +117,17 @@ impl Circle {
     }
 
     pub fn owners(&self, partition: Partition) -> impl Iterator<Item = NodeId> {
+        self.seated(partition).map(|member| self.id_of(member))
+    }
+
+    /// A partition's owners, as indexes into the plan's members.
+    pub fn seated(&self, partition: Partition) -> impl Iterator<Item = usize> {
         let seats = &self.seats[partition.index() * self.plan.replicas..][..self.plan.replicas];
-        seats.iter().filter(|seat| **seat != VACANT).map(|seat| self.plan.members[*seat as usize].id)
+        seats.iter().filter(|seat| **seat != VACANT).map(|seat| *seat as usize)
+    }
+
+    pub fn id_of(&self, member: usize) -> NodeId {
+        self.plan.members[member].id
     }
 
     /// Every member once, clockwise from a partition.

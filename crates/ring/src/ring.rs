@@ -48,13 +48,17 @@ impl Layout {
 
 /// A partition's owners, by data center. Fewer than N only while one is short of members.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct Owners(SmallVec<[NodeId; 6]>);
+pub struct Owners {
+    nodes: SmallVec<[NodeId; 6]>,
+    /// The sum of their process marks.
+    marks: u64,
+}
 
 impl Owners {
-    /// Equal on two nodes when they believe in the same owners.
+    /// Equal on two nodes when they believe in the same owners, and in the same process behind each name. So a
+    /// process that has been replaced never makes a quorum with an owner that has heard of it.
     pub fn digest(&self) -> u32 {
-        let sum = self.0.iter().fold(0, |sum: u64, id| sum.wrapping_add(id.0));
-        (sum ^ sum >> 32) as u32
+        (self.marks ^ self.marks >> 32) as u32
     }
 }
 
@@ -62,7 +66,7 @@ impl std::ops::Deref for Owners {
     type Target = [NodeId];
 
     fn deref(&self) -> &[NodeId] {
-        &self.0
+        &self.nodes
     }
 }
 
@@ -70,6 +74,8 @@ impl std::ops::Deref for Owners {
 pub struct Ring {
     /// One for each data center, in the layout's order.
     circles: Vec<Arc<Circle>>,
+    /// For each circle, its members' process marks. A restart does not redraw a circle.
+    marks: Vec<Vec<u64>>,
 }
 
 impl Ring {
@@ -82,12 +88,24 @@ impl Ring {
                 members: local.map(|(id, member)| Claimant::new(id, member)).collect(),
             })
         };
-        Self { circles: layout.datacenters.iter().map(circle).collect() }
+        let marks = |dc: &String| {
+            let local = members.present().filter(|(_, member)| member.dc == *dc);
+            local.map(|(_, member)| member.process_mark()).collect()
+        };
+        Self {
+            circles: layout.datacenters.iter().map(circle).collect(),
+            marks: layout.datacenters.iter().map(marks).collect(),
+        }
     }
 
     pub fn owners(&self, partition: Partition) -> Owners {
         let mut owners = Owners::default();
-        self.circles.iter().flat_map(|circle| circle.owners(partition)).for_each(|id| owners.0.push(id));
+        for (circle, marks) in self.circles.iter().zip(&self.marks) {
+            for member in circle.seated(partition) {
+                owners.nodes.push(circle.id_of(member));
+                owners.marks = owners.marks.wrapping_add(marks[member]);
+            }
+        }
         owners
     }
 

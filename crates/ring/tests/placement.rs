@@ -91,10 +91,14 @@ fn twins_share_their_partitions_and_one_that_is_missing_parts_few_others() {
 #[test]
 fn member_lists_merge_to_the_same_in_any_order() {
     let removed = Member { phase: Phase::Removed, ..member("east", 1) };
-    let moved = Member { revision: 7, peer_addr: "elsewhere".into(), ..member("east", 1) };
-    let records = [member("east", 1), moved, removed.clone(), member("east", 2)];
+    let moved = Member {
+        incarnation: cartwheel_ring::Incarnation { revision: 7, ..Default::default() },
+        peer_addr: "elsewhere".into(),
+        ..member("east", 1)
+    };
+    let records = [member("east", 1), moved.clone(), removed.clone(), member("east", 2)];
     let (forwards, backwards): (Members, Members) =
         (records.iter().cloned().collect(), records.into_iter().rev().collect());
     assert_eq!(forwards.digest(), backwards.digest());
-    assert_eq!(**forwards.get(removed.id()).unwrap(), removed);
+    assert_eq!(**forwards.get(removed.id()).unwrap(), Member { phase: Phase::Removed, ..moved });
 }

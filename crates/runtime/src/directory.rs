@@ -83,11 +83,11 @@ impl Directory {
         match destination {
             Destination::Member(id) => Some(To::Member(id.0)),
             Destination::Seed(index) => self.seeds.get(index)?.borrow().map(To::Seed),
+            Destination::Process(record) => record.peer_addr.parse().ok().map(To::Seed),
         }
     }
 
-    /// Tells the transport of the records that have changed. Only of those: it may have heard of a new
-    /// address before the member list has.
+    /// Tells the transport of the records that have changed.
     pub fn follow(&mut self, members: &Members, peers: &mut Peers) {
         if std::mem::replace(&mut self.digest, members.digest()) == members.digest() {
             return;

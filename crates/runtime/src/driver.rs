@@ -4,21 +4,25 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use cartwheel_disk::{DiskError, FinishedRead};
 use cartwheel_protocol::{
-    self as protocol, Message, Node, Output, PauseEpoch, Reply, Settings, Ticket, Time,
+    self as protocol, Departure, Message, Node, Output, PauseEpoch, Reply, Settings, Ticket, Time,
 };
 use cartwheel_ring::NodeId;
 use cartwheel_storage::Storage;
 use cartwheel_transport::{Card, Peers, Sockets, To, Traffic};
 use foldhash::HashMap;
+use rand::rngs::OsRng;
+use rand::{RngCore, TryRngCore};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::admission::{self, Admission, Network};
+use crate::clock::WallWatch;
 use crate::directory::{Directory, Seed};
 use crate::disk::{DiskEvent, DiskThreads, Scrub};
 use crate::handle::{Client, Errand, Handle, Mailbox, Submitted};
@@ -59,6 +63,7 @@ struct Admitted {
 pub struct Driver {
     node: Node,
     pause_epoch: PauseEpoch,
+    wall: WallWatch,
     peers: Peers,
     directory: Directory,
     founding_note: Option<FoundingNote>,
@@ -82,12 +87,22 @@ pub struct Driver {
 }
 
 impl Driver {
-    /// Must be called within a tokio runtime, and once in a process. The node does nothing until it is run.
+    /// Must be called within a tokio runtime. The node does nothing until it is run.
     pub fn new(parts: Parts) -> io::Result<Self> {
         let Parts { cluster, mut settings, seeds, founding_note, sockets, storage, scrub, rhythm } = parts;
-        cartwheel_ring::set_table_key(rand::random()).map_err(io::Error::other)?;
-        let me = &settings.me;
-        let addr = me.peer_addr.parse().map_err(io::Error::other)?;
+        // A node that has been replaced is started a second time in its process.
+        static IS_KEYED: AtomicBool = AtomicBool::new(false);
+        if !IS_KEYED.swap(true, Relaxed) {
+            cartwheel_ring::set_table_key(rand::random()).map_err(io::Error::other)?;
+        }
+        let addr = settings.me.peer_addr.parse().map_err(io::Error::other)?;
+        settings.cluster_id = cluster.id.clone();
+        settings.seeds = seeds.len();
+        settings.expects_new_cluster = founding_note.is_some();
+        let admission = Admission::new(settings.max_in_flight);
+        let node = Node::new(settings, Box::new(storage.clone()), entropy(), clock::now());
+        // Not always the name in the settings: see `Output::Replaced`.
+        let me = node.members().get(node.id()).expect("a node lists itself");
         let transport = cartwheel_transport::Settings {
             cluster_id: cluster.identity(),
             secrets: cluster.secrets(),
@@ -96,10 +111,6 @@ impl Driver {
             card: Card { name: me.name.clone(), dc: me.dc.clone(), addr },
         };
         let peers = Peers::start(sockets, transport)?;
-        settings.seeds = seeds.len();
-        settings.expects_new_cluster = founding_note.is_some();
-        let admission = Admission::new(settings.max_in_flight);
-        let node = Node::new(settings, Box::new(storage.clone()), rand::random(), clock::now());
         let pauses = node.pause_detector();
         let (handle, mailbox) = Handle::new(cluster, storage.clone(), peers.control().clone(), pauses);
         Ok(Self {
@@ -112,6 +123,7 @@ impl Driver {
             pause_epoch: PauseEpoch::default(),
             readers: Readers::start(&storage)?,
             finished_reads: Vec::new(),
+            wall: WallWatch::new(),
             rhythm,
             next_sync: Time::default(),
             is_mid_turn: false,
@@ -129,6 +141,11 @@ impl Driver {
 
     pub fn handle(&self) -> Handle {
         self.handle.clone()
+    }
+
+    /// Why the node is no member, if it is not.
+    pub fn departure(&self) -> Option<Departure> {
+        self.node.departure()
     }
 
     /// Runs the node until `end` does. That is polled at every turn, so it should be cheap to poll.
@@ -176,10 +193,17 @@ impl Driver {
     /// Whoever sent a datagram during a pause has gone elsewhere, or will send it again. Working through them
     /// all would only keep fresh requests waiting.
     fn notice_pause(&mut self) {
+        if let Some(step) = self.wall.take_step() {
+            tracing::warn!(
+                ?step,
+                "the wall clock has jumped ahead, as after a pause that the machine did not count"
+            );
+        }
         let epoch = self.node.pause_detector().epoch_at(clock::now());
         if std::mem::replace(&mut self.pause_epoch, epoch) != epoch {
             tracing::info!("the process was paused");
             self.peers.discard_datagrams();
+            self.peers.renew_salts();
         }
     }
 
@@ -308,8 +332,16 @@ impl Driver {
                         self.disk.write_note(note);
                     }
                 }
+                Output::NeedsEntropy => {
+                    self.peers.renew_salts();
+                    self.node.reseed(entropy());
+                }
+                Output::Replaced => {
+                    tracing::error!("another process has taken this node's name, so this one stops serving");
+                    self.handle.stop();
+                }
                 Output::Left => {
-                    tracing::info!("the node has left the cluster and handed everything over");
+                    tracing::info!("the node is out of the cluster, and has handed everything over");
                     self.handle.stop();
                 }
             }
@@ -325,6 +357,13 @@ impl Driver {
         self.handle.meter().finished(now, client.is_write, &reply, now - client.since);
         _ = client.reply.send(reply);
     }
+}
+
+/// Differs between two runs from one snapshot: by the kernel's generator, which a hypervisor has it reseed, and
+/// failing that by the wall clock.
+fn entropy() -> u64 {
+    let wall = UNIX_EPOCH.elapsed().map_or(0, |age| age.as_nanos() as u64);
+    OsRng.unwrap_err().next_u64() ^ wall
 }
 
 fn to_wire(traffic: protocol::Traffic) -> Traffic {

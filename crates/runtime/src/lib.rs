@@ -16,7 +16,7 @@ pub mod meter;
 mod readers;
 mod rhythm;
 
-pub use cartwheel_protocol::PauseEpoch;
+pub use cartwheel_protocol::{Departure, PauseEpoch};
 pub use cartwheel_transport::{Control, Dropped, Link, Sent, Sockets, Traffic, WrongLink};
 pub use cluster_file::{ClusterFile, ClusterFileError, Secret, check_name};
 pub use directory::Seed;

@@ -7,6 +7,7 @@
 use cartwheel_causal::{Actor, Allocation, Change, Context, Dot, Field, Need, Outlines, Plan, Row, Signer};
 use cartwheel_checker::{Read, Request, Write};
 use cartwheel_protocol::{Message, Traffic};
+use cartwheel_ring::NodeId;
 
 use crate::{Cluster, Packet, Shape, add, cart, millis, object, put, seconds, set};
 
@@ -61,7 +62,15 @@ pub fn message(input: &[u8]) {
     let Ok(message) = Message::decode(input) else { return };
     let mut cluster = small_cluster();
     let (kind, bytes) = (message.kind(), input.to_vec());
-    cluster.deliver(Packet { from: 1, to: 0, traffic: Traffic::Request, kind, bytes });
+    cluster.deliver(Packet {
+        from: 1,
+        to: 0,
+        sender: NodeId::of("b1"),
+        receiver: None,
+        traffic: Traffic::Request,
+        kind,
+        bytes,
+    });
     cluster.run_for(millis(300));
 }
 

@@ -46,6 +46,8 @@ struct Account {
     confirmed: Vec<Confirmed>,
     /// A disk's row before and after each fault that took something from it.
     losses: Vec<(Row, Row)>,
+    /// How much of each disk that was given up is among the losses.
+    given_up: BTreeMap<Host, Row>,
     /// The fewest that it has been handed to. Less than N while a data center is short of members.
     fewest_owners: Option<usize>,
 }
@@ -119,6 +121,30 @@ impl Ledger {
             account.fewest_owners = account.fewest_owners.into_iter().chain(owners).min();
             for write in account.confirmed.iter().filter(|write| old.covers(&write.token)) {
                 account.check_copies(key, write);
+            }
+        }
+    }
+
+    /// The same, for a node that has been reverted and cannot know yet. Its own disk, and no other, may take dots
+    /// that it has issued twice, and it drops such rows when it finds out.
+    pub fn stored_unaware(&mut self, host: Host, key: &Key, row: Row) {
+        let account = self.accounts.get_mut(key).expect("only known keys change");
+        let before = account.rows.get(&host).cloned().unwrap_or_default();
+        let is_sound = live_in_both(&row, &account.anywhere) == live_in_both(&account.anywhere, &row);
+        if is_sound && row.covers(&before) {
+            return self.stored(host, key, row, None);
+        }
+        account.rows.insert(host, row.clone());
+        account.losses.push((before, row));
+    }
+
+    /// Nothing that a disk holds can be relied on any more, though it still holds it.
+    pub fn disk_given_up(&mut self, host: Host) {
+        for account in self.accounts.values_mut() {
+            let row = account.ever.get(&host).cloned().unwrap_or_default();
+            let counted = account.given_up.insert(host, row.clone()).unwrap_or_default();
+            if row != counted {
+                account.losses.push((row, counted));
             }
         }
     }

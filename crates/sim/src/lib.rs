@@ -24,7 +24,9 @@ mod tally;
 use std::time::Duration;
 
 pub use by_hand::{add, cart, object, put, remove, set};
-pub use cluster::{Bottleneck, Cluster, Cpu, DiskSpeed, Host, Packet, Shape, SlowLink, Snapshot, Weather};
+pub use cluster::{
+    Bottleneck, Cluster, Cpu, DiskSpeed, Host, Packet, Revert, Shape, SlowLink, Snapshot, Weather,
+};
 pub use tally::Tally;
 
 pub const fn millis(millis: u64) -> Duration {

@@ -12,6 +12,8 @@
 //! Each parcel has two numbers: an even one, and the next for its second copy, if it gets one.
 
 use foldhash::HashMap;
+use rand::rngs::OsRng;
+use rand::{RngCore, TryRngCore};
 
 use crate::control::Dropped;
 use crate::keys::{ANYONE, Cipher, Purpose, Root, TAG_BYTES, WIRE_VERSION};
@@ -51,7 +53,8 @@ pub(crate) struct Sealer {
 
 impl Sealer {
     pub fn new(root: &Root, sender: u64, receiver: u64) -> Self {
-        let source = Source { sender, salt: rand::random() };
+        // From the kernel: the process's own generator goes back with a snapshot.
+        let source = Source { sender, salt: OsRng.unwrap_err().next_u64() };
         Self { source, cipher: source.cipher(root, receiver), next_number: 0 }
     }
 

@@ -11,8 +11,8 @@
 
 use std::io::{self, ErrorKind};
 
-use ring::agreement::{EphemeralPrivateKey, UnparsedPublicKey, X25519, agree_ephemeral};
-use ring::rand::SystemRandom;
+use aws_lc_rs::agreement::{EphemeralPrivateKey, UnparsedPublicKey, X25519, agree_ephemeral};
+use aws_lc_rs::rand::SystemRandom;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::keys::{ANYONE, Cipher, NOT_OURS, Purpose, Root, TAG_BYTES, WIRE_VERSION};
@@ -109,8 +109,8 @@ fn agree(
     theirs: &[u8],
 ) -> io::Result<Session> {
     let derive = |shared: &[u8]| root.derive(Purpose::Stream, &[welcome.as_bytes(), shared]);
-    let key =
-        agree_ephemeral(mine, &UnparsedPublicKey::new(&X25519, theirs), derive).map_err(|_| stranger())?;
+    let theirs = UnparsedPublicKey::new(&X25519, theirs);
+    let key = agree_ephemeral(mine, theirs, stranger(), |shared| Ok(derive(shared)))?;
     Ok(Session { cipher: Cipher::new(key), frames: 0 })
 }
 

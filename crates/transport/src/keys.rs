@@ -1,6 +1,9 @@
-//! Keys: derived with BLAKE3 from the cluster's secrets, and used with AES-256-GCM.
+//! Keys: derived with BLAKE3 from the cluster's secrets, and used with AES-256-GCM-SIV (RFC 8452).
+//!
+//! A machine that is put back to a snapshot numbers its parcels again, and cannot know that in time. Under plain
+//! GCM that gives away both plaintexts and the means to forge more. Under SIV it shows only whether they are equal.
 
-use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 
 /// The version of everything on the wire, the protocols' messages included.
 pub const WIRE_VERSION: u8 = 2;
@@ -40,12 +43,12 @@ impl Root {
     }
 }
 
-/// A key for one direction of one conversation. Its user never seals two parcels with one number.
+/// A key for one direction of one conversation.
 pub(crate) struct Cipher(LessSafeKey);
 
 impl Cipher {
     pub fn new(key: blake3::Hash) -> Self {
-        Self(LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key.as_bytes()).expect("a hash is 32 bytes")))
+        Self(LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, key.as_bytes()).expect("a hash is 32 bytes")))
     }
 
     /// Encrypts `bytes[from..]` in place, and appends the tag.
@@ -64,4 +67,20 @@ fn nonce(number: u64) -> Nonce {
     let mut nonce = [0; 12];
     nonce[..8].copy_from_slice(&number.to_le_bytes());
     Nonce::assume_unique_for_key(nonce)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_number_that_is_used_twice_gives_nothing_away() {
+        let cipher = Cipher::new(blake3::hash(b"key"));
+        let [first, second] = [b"two mugs, one pen", b"two mugs, one pin"].map(|parcel| {
+            let mut sealed = parcel.to_vec();
+            cipher.seal(7, &mut sealed, 0);
+            sealed
+        });
+        assert_ne!(first[..8], second[..8], "the same key stream was used twice");
+    }
 }

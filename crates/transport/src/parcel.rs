@@ -5,8 +5,8 @@
 //! probe  = PROBE:u8 0:u16 card length:varint probe zeros
 //! ```
 //!
-//! Gossip parcels carry their sender's card. That lets a node answer one that is just joining, or has
-//! come back at a new address, before the member list says where it is.
+//! Gossip parcels carry their sender's card. That lets a node answer one that is just joining, before
+//! the member list says where it is.
 //!
 //! Reports and probes are for [`cartwheel_mtu`]. A frame's report means nothing.
 

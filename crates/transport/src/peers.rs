@@ -236,7 +236,8 @@ impl Peers {
             {
                 route.path.received(bytes, parcel.report);
             }
-            let is_news = |card: &_| !self.routes.get(&To::Member(sender)).is_some_and(|it| it.card.is(card));
+            // Only for want of a better address: the card may be that of a process that has been replaced.
+            let is_news = |_: &_| !self.routes.contains_key(&To::Member(sender));
             cards.extend(parcel.card.take().filter(is_news).map(|card| (sender, card.to_owned())));
             let traffic = parcel.traffic;
             parcel.for_each(|message| each(sender, traffic, message));
@@ -280,6 +281,11 @@ impl Peers {
             }
             self.outlet.dispatch_probes(now, route, &self.card, probes);
         }
+    }
+
+    /// Seals further datagrams under new salts. Peers would drop a reverted process's numbers as replays.
+    pub fn renew_salts(&mut self) {
+        self.routes.values_mut().for_each(Route::forget_salt);
     }
 
     /// Drops the datagrams that are waiting, unopened.

@@ -170,6 +170,10 @@ impl Route {
         }
     }
 
+    pub fn forget_salt(&mut self) {
+        self.sealer = None;
+    }
+
     /// Makes what is sent from now on use the origin's new secret.
     pub fn forget_keys(&mut self) {
         self.sealer = None;

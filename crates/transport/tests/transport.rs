@@ -125,15 +125,18 @@ async fn datagrams_that_leave_together_arrive_whatever_their_padding() {
 }
 
 #[tokio::test]
-async fn a_seed_can_answer_a_node_it_has_never_heard_of_and_follows_it_to_a_new_address() {
+async fn a_seed_can_answer_a_node_it_has_never_heard_of_and_a_namesake_cannot_draw_its_messages() {
     let mut seed = Node::start(1, OLD);
-    for _ in 0..2 {
-        let mut joiner = Node::start(2, OLD);
-        joiner.peers.send(To::Seed(seed.addr), Traffic::Gossip, b"may I join");
-        joiner.run_with(&mut seed, |seed| seed.received.len() == 1).await;
+    let [mut joiner, mut namesake] = [(); 2].map(|()| Node::start(2, OLD));
+    for caller in [&mut joiner, &mut namesake] {
+        caller.peers.send(To::Seed(seed.addr), Traffic::Gossip, b"may I join");
+        caller.run_with(&mut seed, |seed| seed.received.len() == 1).await;
         seed.received.clear();
-        seed.reaches(&mut joiner).await;
     }
+    seed.reaches(&mut joiner).await;
+    // Only the member list says that a name has moved.
+    seed.meet(2, namesake.addr);
+    seed.reaches(&mut namesake).await;
 }
 
 #[tokio::test]

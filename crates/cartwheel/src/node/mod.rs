@@ -2,6 +2,7 @@
 
 mod args;
 mod logging;
+mod no_member;
 pub mod settings;
 
 use std::io;
@@ -11,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use cartwheel_api::Listeners;
 use cartwheel_ring::Member;
-use cartwheel_runtime::{ClusterFile, Driver, FoundingNote, Handle, Parts, Rhythm, Sockets};
+use cartwheel_runtime::{ClusterFile, Departure, Driver, FoundingNote, Handle, Parts, Rhythm, Sockets};
 use cartwheel_storage::{Identity, Storage};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::spawn_blocking;
@@ -19,6 +20,7 @@ use tokio::time::sleep;
 
 pub use self::args::Args;
 use self::logging::Log;
+pub use self::no_member::NoMember;
 
 /// How long a stopping node stays, after its last client, to get its last writes to their other owners.
 const LINGER: Duration = Duration::from_millis(200);
@@ -50,15 +52,42 @@ pub fn run(args: Args) -> Result<()> {
     seeds.sort();
     seeds.dedup();
     let settings = args.settings(&cluster, me);
-    let (scrub, rhythm) = (args.scrub(), Rhythm::default());
-    let founding_note = FoundingNote::if_unwritten(&args.cluster, &cluster);
-    let parts = Parts { cluster, settings, seeds, founding_note, sockets, storage, scrub, rhythm };
-    parts.rhythm.runtime()?.block_on(serve(args, parts, listeners, &log))?;
+    let bound_addr = sockets.addr();
+    let parts = |sockets| Parts {
+        cluster: cluster.clone(),
+        settings: settings.clone(),
+        seeds: seeds.clone(),
+        founding_note: FoundingNote::if_unwritten(&args.cluster, &cluster),
+        sockets,
+        storage: storage.clone(),
+        scrub: args.scrub(),
+        rhythm: Rhythm::default(),
+    };
+    let first = parts(sockets);
+    let mut ending = first.rhythm.runtime()?.block_on(serve(&args, first, Some(listeners), &log))?;
+    if ending == Ending::Replaced {
+        let second = parts(Sockets::bind(bound_addr).context("cannot listen for peers again")?);
+        ending = second.rhythm.runtime()?.block_on(serve(&args, second, None, &log))?;
+    }
+    if let Ending::NoMember(departure) = ending {
+        return Err(NoMember { name: name.clone(), departure }.into());
+    }
     tracing::info!("stopped");
     Ok(())
 }
 
-async fn serve(args: Args, parts: Parts, listeners: Listeners, log: &Log) -> Result<()> {
+/// How a node's loop ended.
+#[derive(Debug, PartialEq, Eq)]
+enum Ending {
+    /// It was told to stop, or to leave.
+    Stopped,
+    /// It found while serving that another process has its name. Its disk has yet to be handed over.
+    Replaced,
+    /// It was no member when it started.
+    NoMember(Departure),
+}
+
+async fn serve(args: &Args, parts: Parts, listeners: Option<Listeners>, log: &Log) -> Result<Ending> {
     let mut driver = Driver::new(parts)?;
     let handle = driver.handle();
     if let Some(links) = &args.links {
@@ -67,7 +96,7 @@ async fn serve(args: Args, parts: Parts, listeners: Listeners, log: &Log) -> Res
     for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
         tokio::spawn(stop_on(signal(kind)?, handle.clone()));
     }
-    tokio::spawn(reload_secrets_on(signal(SignalKind::hangup())?, args.cluster, handle.clone()));
+    tokio::spawn(reload_secrets_on(signal(SignalKind::hangup())?, args.cluster.clone(), handle.clone()));
     tokio::spawn(explain_founding(handle.clone()));
     if args.stop_with_stdin {
         let handle = handle.clone();
@@ -77,17 +106,27 @@ async fn serve(args: Args, parts: Parts, listeners: Listeners, log: &Log) -> Res
         });
     }
 
+    if let Some(departure) = driver.departure() {
+        drop(listeners);
+        tracing::warn!(
+            ?departure,
+            "this node is no member: it serves no clients, and exits once it has handed everything over"
+        );
+        driver.run_until(handle.stopping()).await;
+        return Ok(Ending::NoMember(departure));
+    }
+    let listeners = listeners.context("the node was replaced, but its disk would not take note of that")?;
     let admin = cartwheel_admin::start(
         &args.name,
         &args.data_dir,
-        args.admin,
+        args.admin.clone(),
         handle.clone(),
         listeners.meters(),
         log.dropped_lines.clone(),
     );
     driver.run_until(tokio::spawn(listeners.serve(handle, admin))).await??;
     driver.run_until(sleep(LINGER)).await;
-    Ok(())
+    Ok(if driver.departure() == Some(Departure::Replaced) { Ending::Replaced } else { Ending::Stopped })
 }
 
 async fn stop_on(mut signal: Signal, handle: Handle) {

@@ -40,7 +40,14 @@ pub(super) fn compare(local: &mut Local, from: ReplyTo, id: Id, steps: &Steps, l
     }
     local.reply_when_durable(
         from,
-        RepairMessage::Compared { id, run: local.run, members: local.view.digest(), standings, roots },
+        RepairMessage::Compared {
+            id,
+            run: local.run,
+            members: local.view.digest(),
+            is_fencing: local.is_fencing(),
+            standings,
+            roots,
+        },
     );
 }
 

@@ -52,7 +52,8 @@ pub(super) struct Synced {
 struct Comparison {
     peer: NodeId,
     purpose: Purpose,
-    epoch: u64,
+    /// None once it is known not to count toward a vote.
+    epoch: Option<u64>,
     members: Digest,
     lens: Lens,
     /// With the roots that were sent.
@@ -129,7 +130,15 @@ impl Syncs {
         self.open.insert((peer, purpose), 1);
         self.comparisons.insert(
             pending.id(),
-            Comparison { peer, purpose, epoch, members: local.view.digest(), lens, partitions, pending },
+            Comparison {
+                peer,
+                purpose,
+                epoch: Some(epoch),
+                members: local.view.digest(),
+                lens,
+                partitions,
+                pending,
+            },
         );
     }
 
@@ -150,11 +159,12 @@ impl Syncs {
 
     pub fn replied(&mut self, local: &mut Local, from: NodeId, reply: RepairMessage) {
         match reply {
-            RepairMessage::Compared { id, run, members, standings, roots } => {
+            RepairMessage::Compared { id, run, members, is_fencing, standings, roots } => {
                 if self.comparisons.get(&id).is_some_and(|comparison| comparison.peer == from)
                     && let Some(mut comparison) = self.comparisons.remove(&id)
                 {
                     comparison.pending.answered(local);
+                    comparison.epoch = comparison.epoch.filter(|_| !is_fencing);
                     self.compared(local, &comparison, run, members, &standings, &roots);
                     self.close(local, from, comparison.purpose);
                 }
@@ -181,7 +191,7 @@ impl Syncs {
         roots: &[(u16, Vec<Print>)],
     ) {
         let Comparison { peer, purpose, lens, .. } = *comparison;
-        let epoch = (members == comparison.members).then_some(comparison.epoch);
+        let epoch = comparison.epoch.filter(|_| members == comparison.members);
         if members != local.view.digest() {
             reconcile(local, peer);
         }

@@ -16,6 +16,7 @@ use self::writers::{WriteConvoys, Writer};
 use self::{inspect::Inspection, read_repair::ReadRepairs, write::Replicas, write::Writing};
 use crate::local::{Local, ReplyTo};
 use crate::message::{Id, ReplicaResponse};
+use crate::replica::Fitness;
 use crate::{Map, Request, Ticket};
 
 /// Whether a request still needs its coordinator.
@@ -88,8 +89,9 @@ impl Coordinator {
                     inspection.already_sent(local, from, copy);
                 }
             }
-            ReplicaResponse::Found { id, owners, fitness, age, page } => {
+            ReplicaResponse::Found { id, owners, fitness, is_vouched_for, age, page } => {
                 if let Some(readers) = self.reads.get_mut(&id) {
+                    readers.reading.has_vouched_vote |= is_vouched_for && fitness == Fitness::Votes;
                     readers.reading.found(local, replier, owners, fitness, age, page);
                     if readers.advance(local, &mut self.read_convoys, &mut self.repairs) == Progress::Done {
                         self.reads.remove(&id);
@@ -161,6 +163,11 @@ impl Coordinator {
             write.abandon(local, &mut self.write_convoys, &mut self.replicas, has_gone) == Progress::UnderWay
         });
         self.start_convoys(local);
+    }
+
+    /// No dots that were asked for before now will be returned: a past that was lost may have used them.
+    pub fn forget_allocations(&mut self) {
+        self.leases = Leases::default();
     }
 
     pub fn in_flight(&self) -> usize {

@@ -66,6 +66,8 @@ pub(super) struct Reading {
     merged: Option<Arc<Row>>,
     /// The size of a page that was beyond the read's `max_bytes`, and so was neither decoded nor kept.
     pub too_large: Option<usize>,
+    /// Whether an owner has voted that another owner has lately taken for a member.
+    pub has_vouched_vote: bool,
 }
 
 impl Reading {
@@ -87,6 +89,7 @@ impl Reading {
             own: None,
             merged: None,
             too_large: None,
+            has_vouched_vote: false,
         };
         let start = PageStart { from: reading.read.page, known_dead: &reading.known_dead };
         // A copy that is cold is asked for later, like any other owner's.
@@ -97,6 +100,8 @@ impl Reading {
             && let Ok(row) = local.store.decode(&reading.read.key, &page.row)
         {
             reading.merged = Some(row);
+            reading.has_vouched_vote =
+                standing.fitness == Fitness::Votes && local.is_vouched_for(&reading.owners);
             let (node, fitness, due) = (local.me, standing.fitness, now + ASK_AGAIN_AFTER);
             reading.asked.push(Asked {
                 node,
@@ -187,8 +192,8 @@ impl Reading {
         local: &mut Local,
         repairs: &mut ReadRepairs,
     ) -> Option<Result<Found, Refusal>> {
-        let r = self.read.r.unwrap_or(local.settings.r);
         let votes = self.asked.iter().filter(|asked| asked.fitness == Fitness::Votes).count();
+        let r = self.votes_needed(local, votes);
         let has_tokens = self.read.after.is_empty()
             || self.merged.as_ref().is_some_and(|row| row.covers(&self.read.after));
         if votes >= r && has_tokens {
@@ -227,6 +232,14 @@ impl Reading {
             self.look_again_nearby(local);
         }
         None
+    }
+
+    /// An owner that is cut off cannot know that it has been removed or replaced. In a quorum of two the other
+    /// owner knows. Alone, it needs another's recent word, and a strict read relies on no clock to say "recent".
+    fn votes_needed(&self, local: &Local, votes: usize) -> usize {
+        let r = self.read.r.unwrap_or(local.settings.r);
+        let may_stand_alone = !self.read.strict && (votes == 0 || self.has_vouched_vote);
+        if may_stand_alone { r } else { r.max(self.owners.len().min(2)) }
     }
 
     fn postpone_hedges(&mut self, local: &mut Local) {

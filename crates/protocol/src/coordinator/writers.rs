@@ -158,7 +158,7 @@ fn keyed_request(local: &Local, write: &Write) -> Option<KeyedRequest> {
     let edit = postcard::to_stdvec(&write.edit).expect("an edit can be written to memory");
     let context = write.context.as_ref().map(Context::encode).unwrap_or_default();
     Some(KeyedRequest {
-        id: IdempotencyId(hasher.hash128(Domain::IdempotencyKey, [write.key.as_bytes(), idempotency_key])),
+        id: IdempotencyId::new(hasher, &write.key, idempotency_key),
         fingerprint: Digest(hasher.hash64(Domain::Request, [&edit[..], &context])),
     })
 }

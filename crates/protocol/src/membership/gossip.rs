@@ -11,7 +11,7 @@ use std::time::Duration;
 use cartwheel_ring::{BUCKETS, Member, NodeId, Phase};
 
 use crate::local::{Local, ReplyTo};
-use crate::message::{Body, GossipMessage, Greeting};
+use crate::message::{Body, GossipMessage, Greeting, WakeMessage};
 use crate::store::Digest;
 use crate::time::millis;
 use crate::{Destination, Message, Output, Time, Traffic, WrongMember};
@@ -40,9 +40,6 @@ enum Seed {
 
 pub(crate) struct Gossip {
     seeds: Vec<Seed>,
-    /// Whether to join afresh on learning that this name has gone. True for an empty disk until the
-    /// cluster has heard of it; a node that is removed as a member stays out.
-    may_rejoin: bool,
     /// Records wait here when they come faster than a large ring is worth redrawing.
     inbox: Vec<Arc<Member>>,
     rumour: Vec<Arc<Member>>,
@@ -57,10 +54,9 @@ pub(crate) struct Gossip {
 }
 
 impl Gossip {
-    pub fn new(local: &Local, is_newcomer: bool) -> Self {
+    pub fn new(local: &Local) -> Self {
         Self {
             seeds: vec![Seed::Silent; local.settings.seeds.min(MAX_SEEDS)],
-            may_rejoin: is_newcomer,
             inbox: Vec::new(),
             rumour: local.view.members().get(local.me).cloned().into_iter().collect(),
             changed: Time::default(),
@@ -76,6 +72,9 @@ impl Gossip {
         self.learn(local, []);
         self.consider_founding(local);
         self.consider_leaving(local);
+        if local.view.founded && local.store.is_open() && local.standings.catching_up().is_empty() {
+            local.name.mark_caught_up();
+        }
         self.spread_rumour(local);
         self.checks_left = CHECKS_PER_BEAT;
 
@@ -89,12 +88,13 @@ impl Gossip {
             others(local, 1).into_iter().for_each(|node| ping(local, node));
         }
         if !self.seeds.is_empty() && local.now >= self.next_seed_ping {
-            let founded = local.view.founded;
-            self.next_seed_ping = local.now + if founded { SEED_INTERVAL } else { millis(200) };
+            // Every address that the node knows may be out of date, as when a whole cluster has moved.
+            let is_lost = !local.view.founded || !local.name.has_caught_up();
+            self.next_seed_ping = local.now + seed_interval(local);
             let one = local.rng.usize(..self.seeds.len());
-            for seed in if founded { one..one + 1 } else { 0..self.seeds.len() } {
+            for seed in if is_lost { 0..self.seeds.len() } else { one..one + 1 } {
                 let ping = GossipMessage::Ping(greeting(local, local.now, Some(seed as u32)));
-                let (to, message) = (Destination::Seed(seed), Message(Body::Gossip(ping)));
+                let (to, message) = (Destination::Seed(seed), Message::new(ping));
                 local.outputs.push_back(Output::Send { to, traffic: Traffic::Gossip, message });
             }
         }
@@ -110,7 +110,7 @@ impl Gossip {
                     // It will exit on the strength of this, and this node may be the only one that knows.
                     local.reply_when_durable(ReplyTo { node: from, traffic: Traffic::Gossip }, pong);
                 } else {
-                    local.send(from, Traffic::Gossip, pong);
+                    send_to_process(local, &theirs.sender, pong);
                 }
                 if local.is_suspect(from) && theirs.seed.is_none() && local.rng.bool() {
                     ping(local, from);
@@ -145,9 +145,21 @@ impl Gossip {
         }
     }
 
+    /// Answers a message that was refused because its sender's name is another process's.
+    pub fn correct(&mut self, local: &mut Local, refused: &Body) {
+        if let Body::Gossip(GossipMessage::Ping(Greeting { sender, .. }))
+        | Body::Wake(WakeMessage::Check { sender, .. }) = refused
+        {
+            // The name may be this node's own, and then either process may be the later.
+            self.learn(local, [sender.clone()]);
+            tell_of_successor(local, sender);
+        }
+    }
+
     /// Says whether the sender holds the same list.
     fn greeted(&mut self, local: &mut Local, from: NodeId, theirs: &Greeting) -> bool {
         self.learn(local, [theirs.sender.clone()]);
+        tell_of_successor(local, &theirs.sender);
         local.settings.expects_new_cluster &= theirs.expects_new_cluster && !theirs.founded;
         for node in theirs.unreachable.iter().copied().take(MAX_UNREACHABLE_NAMED) {
             let is_news = node != local.me && local.view.is_present(node) && !local.liveness.is_awaited(node);
@@ -158,8 +170,7 @@ impl Gossip {
         }
         let agrees = theirs.members == local.view.digest();
         if agrees && from != local.me && theirs.founded {
-            self.may_rejoin = false;
-            found(local);
+            self.become_known(local);
         }
         agrees
     }
@@ -168,7 +179,7 @@ impl Gossip {
         for record in records {
             let listed = local.view.members().get(record.id());
             let is_full = local.view.len() + self.inbox.len() >= MAX_MEMBERS;
-            if listed.is_some_and(|listed| *listed >= record) {
+            if listed.is_some_and(|listed| listed.covers(&record)) {
                 continue;
             } else if local.settings.layout.dc_index(&record.dc).is_none() || is_full && listed.is_none() {
                 local.counters.members_ignored += 1;
@@ -187,9 +198,19 @@ impl Gossip {
         if news.len() <= MAX_RUMOUR {
             self.rumour.extend(news);
         }
-        let correction = local.view.own_record(&local.settings.me, self.may_rejoin);
+        let correction = local.reconcile_name();
         self.rumour.extend(local.accept(correction));
         (self.changed, self.is_echoed) = (local.now, false);
+    }
+
+    /// The node is part of the real cluster, which lists it.
+    fn become_known(&mut self, local: &mut Local) {
+        found(local);
+        let before = local.name.incarnation();
+        local.name.mark_known();
+        if local.name.incarnation() != before {
+            self.accept(local, Vec::new());
+        }
     }
 
     fn spread_rumour(&mut self, local: &mut Local) {
@@ -216,8 +237,7 @@ impl Gossip {
         let is_vouched_for = self.is_echoed || layout.replicas() == 1;
         let may_be_silent = if local.settings.expects_new_cluster { count(Seed::Reached) } else { 0 };
         if is_whole && is_vouched_for && count(Seed::Silent) <= may_be_silent {
-            self.may_rejoin = false;
-            found(local);
+            self.become_known(local);
         }
     }
 
@@ -252,7 +272,9 @@ impl Gossip {
     fn announce(&mut self, local: &mut Local, id: NodeId, phase: Phase) {
         let Some(listed) = local.view.members().get(id) else { return };
         let records = vec![Arc::new(Member { phase, ..(**listed).clone() })];
-        self.may_rejoin &= id != local.me;
+        if id == local.me {
+            local.name.mark_known();
+        }
         self.accept(local, records.clone());
         self.spread_rumour(local);
         local.send(id, Traffic::Gossip, GossipMessage::Records { records, wanted: 0 });
@@ -298,7 +320,7 @@ fn greeting(local: &mut Local, sent: Time, seed: Option<u32>) -> Greeting {
     let mut unreachable: Vec<_> = local.liveness.unreachable(local.now).collect();
     local.rng.shuffle(&mut unreachable);
     unreachable.truncate(MAX_UNREACHABLE_NAMED);
-    let sender = local.view.members().get(local.me).expect("a node lists itself").clone();
+    let sender = local.own_record();
     let (founded, expects_new_cluster) = (local.view.founded, local.settings.expects_new_cluster);
     Greeting { sender, members: local.view.digest(), founded, expects_new_cluster, unreachable, sent, seed }
 }
@@ -319,4 +341,30 @@ fn others(local: &mut Local, count: usize) -> Vec<NodeId> {
 /// Redrawing a large ring takes milliseconds, so it is not done more often than this.
 fn redraw_interval(local: &Local) -> Duration {
     Duration::from_micros(300) * local.view.present().len().saturating_sub(32).min(1000) as u32
+}
+
+fn seed_interval(local: &Local) -> Duration {
+    match (local.view.founded, local.name.has_caught_up()) {
+        (false, _) => millis(200),
+        (true, false) => millis(1000),
+        (true, true) => SEED_INTERVAL,
+    }
+}
+
+/// Sends to the process that `record` describes, even if the member list has another address for its name.
+fn send_to_process(local: &mut Local, record: &Arc<Member>, message: GossipMessage) {
+    if local.view.members().get(record.id()).is_some_and(|listed| listed.peer_addr == record.peer_addr) {
+        return local.send(record.id(), Traffic::Gossip, message);
+    }
+    let (to, message) = (Destination::Process(record.clone()), Message::new(message));
+    local.outputs.push_back(Output::Send { to, traffic: Traffic::Gossip, message });
+}
+
+/// Tells a process which incarnation has its name, if that is a later one.
+fn tell_of_successor(local: &mut Local, sender: &Arc<Member>) {
+    if let Some(listed) = local.view.members().get(sender.id()).filter(|listed| listed.is_later_than(sender))
+    {
+        let records = GossipMessage::Records { records: vec![listed.clone()], wanted: 0 };
+        send_to_process(local, sender, records);
+    }
 }

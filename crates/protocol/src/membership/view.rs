@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cartwheel_ring::{Layout, Member, Members, NodeId, Phase, Ring};
+use cartwheel_ring::{Layout, Member, Members, NodeId, Ring};
 
 use crate::Map;
 use crate::store::Digest;
@@ -41,8 +41,9 @@ impl View {
             if let Some(dc) = layout.dc_index(&record.dc)
                 && self.members.merge(record.clone())
             {
-                self.dcs.insert(record.id(), dc);
-                news.push(record);
+                let merged = self.members.get(record.id()).expect("it was just merged").clone();
+                self.dcs.insert(merged.id(), layout.dc_index(&merged.dc).unwrap_or(dc));
+                news.push(merged);
             }
         }
         if !news.is_empty() {
@@ -50,21 +51,6 @@ impl View {
             self.present = self.members.present().map(|(id, _)| id).collect();
         }
         news
-    }
-
-    /// The record that would make the list tell the truth about this node, unless it does already.
-    pub fn own_record(&self, me: &Member, may_rejoin: bool) -> Option<Arc<Member>> {
-        let Some(listed) = self.members.get(me.id()) else { return Some(Arc::new(me.clone())) };
-        let Member { generation, phase, revision, .. } = **listed;
-        let record = Member { generation, phase, revision, ..me.clone() };
-        let corrected = match phase.is_gone() {
-            true if may_rejoin => {
-                Member { generation: generation.saturating_add(1), phase: Phase::Active, ..record }
-            }
-            false if record != **listed => Member { revision: revision.saturating_add(1), ..record },
-            _ => return None,
-        };
-        Some(Arc::new(corrected))
     }
 
     pub fn members(&self) -> &Members {

@@ -181,8 +181,9 @@ fn acknowledge(local: &Local, stamp: Stamp, partition: Partition) -> Acknowledge
     // An owner that does not vote yet may be one that readers do not know to ask: it is new, or its
     // disk is old and so is its ring.
     let votes = local.standings.of(partition).fitness == Fitness::Votes;
-    let owners = votes.then(|| local.view.ring().owners(partition).digest());
-    Acknowledgement { stamp, run: local.run, owners }
+    let owners = local.view.ring().owners(partition);
+    let is_vouched_for = local.is_vouched_for(&owners);
+    Acknowledgement { stamp, run: local.run, owners: votes.then(|| owners.digest()), is_vouched_for }
 }
 
 fn confirm(local: &mut Local, from: ReplyTo, id: Id, stamp: Stamp, partition: Partition) {
@@ -247,6 +248,7 @@ fn read(
     }
     let page = page.filter(|page| have != Some(local.store.digest_of(key, &page.row)));
     let age = Age::of(local.real_now - local.change_times.of(key));
-    let owners = local.owners_of(key).digest();
-    Ok(ReplicaResponse::Found { id, owners, fitness, age, page })
+    let owners = local.owners_of(key);
+    let is_vouched_for = local.is_vouched_for(&owners);
+    Ok(ReplicaResponse::Found { id, owners: owners.digest(), fitness, is_vouched_for, age, page })
 }

@@ -91,6 +91,16 @@ impl Standings {
         }
     }
 
+    /// As at a start: no copy is fit until it has caught up.
+    pub fn distrust(&mut self) {
+        for (partition, standing) in (0..).map(Partition).zip(&mut self.all) {
+            standing.fitness = Fitness::Unfit;
+            if standing.is_owner {
+                self.catching_up.insert(partition);
+            }
+        }
+    }
+
     /// Someone has come or gone in this data center. If the disk is old, that may be old news, and this node
     /// may have lost a partition and got it back since. So wherever it has yet to vote, it moves in again.
     pub fn doubt_tenures(&mut self, store: &mut Store) {

@@ -9,6 +9,7 @@
 //! 'l' partition:2 leaf:1                       a Merkle leaf: digest:8 rows:4
 //! 'm' node:8                                   a member record
 //! 'n'                                          the sequence number of the next 'u' (u64)
+//! 'o'                                          the incarnation that last used this disk
 //! 'r' partition:2 position:4 space:1 name      a row
 //! 't' partition:2                              this node's tenure of the partition
 //! 'u' partition:2 sequence:8                   idempotency records that are yet to be delivered
@@ -36,6 +37,7 @@ pub const RECORDS: u8 = b'i';
 pub const LEAVES: u8 = b'l';
 pub const MEMBERS: u8 = b'm';
 pub const NEXT_SEQUENCE: &[u8] = b"n";
+pub const NAME: &[u8] = b"o";
 pub const ROWS: u8 = b'r';
 pub const TENURES: u8 = b't';
 pub const UNDELIVERED: u8 = b'u';

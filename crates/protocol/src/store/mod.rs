@@ -45,6 +45,7 @@ use self::{
     undelivered::Undelivered,
 };
 use crate::Time;
+use crate::identity::StoredName;
 use crate::replica::Tenure;
 
 /// With this much waiting to be synced, the node turns writes away until its disk catches up.
@@ -179,12 +180,18 @@ impl Store {
         if self.staging.awaits_next_batch(&entry) || self.digest_of(key, &before) != digest {
             return Ok(None);
         }
+        self.discard(key).map(Some)
+    }
+
+    /// Drops a row, whatever it holds, and returns it.
+    pub fn discard(&mut self, key: &Key) -> Result<Arc<Row>, StoreUnavailable> {
+        let before = self.encoded_row(key)?;
         let row = self.decode(key, &before)?;
         if key.space() == Space::Object {
             self.replace_values(&Parcel::bare(key.clone(), Bytes::new()), &row, &Row::default());
         }
         self.replace(key, &before, Bytes::new());
-        Ok(Some(row))
+        Ok(row)
     }
 
     fn replace(&mut self, key: &Key, before: &[u8], after: Bytes) {
@@ -226,6 +233,11 @@ impl Store {
     pub fn put_member(&mut self, record: &Member) {
         let encoded = postcard::to_stdvec(record).expect("a record can be written to memory");
         self.staging.set(layout::member(record.id()), Some(encoded.into()));
+    }
+
+    pub fn put_name(&mut self, name: &StoredName) {
+        let encoded = postcard::to_stdvec(name).expect("a name can be written to memory");
+        self.staging.set(Bytes::from_static(layout::NAME), Some(encoded.into()));
     }
 
     pub fn put_founded(&mut self, founded: bool) {

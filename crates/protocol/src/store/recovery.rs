@@ -9,6 +9,7 @@ use cartwheel_ring::{Key, Layout, Member, Members, Partition, Space};
 
 use super::copy::with_values;
 use super::{Digest, Store, StoreUnavailable, layout};
+use crate::identity::StoredName;
 use crate::replica::Tenure;
 
 const AUDIT_BATCHES: u16 = 1024;
@@ -16,6 +17,7 @@ const AUDIT_BATCHES: u16 = 1024;
 /// What a disk says about the node's place in the cluster.
 #[derive(Default)]
 pub(crate) struct Stored {
+    pub name: Option<Box<StoredName>>,
     pub members: Vec<Arc<Member>>,
     pub members_digest: u64,
     pub founded: bool,
@@ -48,6 +50,24 @@ impl Recovery {
     }
 }
 
+impl Stored {
+    /// The disk is a copy of another cluster's, whose members must not be called. Those of the new cluster will
+    /// say where they are.
+    pub fn forget_addresses(&mut self) {
+        let forget = |record: &Member| Member {
+            incarnation: record.incarnation,
+            phase: record.phase,
+            ..Member::new(&record.name, &record.dc)
+        };
+        let members: Members = self.members.iter().map(|record| forget(record)).collect();
+        self.members = members.all().map(|(_, record)| record.clone()).collect();
+        self.members_digest = members.digest();
+        if let Some(name) = &mut self.name {
+            name.record = forget(&name.record);
+        }
+    }
+}
+
 impl Store {
     pub fn recovery(&self, cache_bytes: usize) -> Recovery {
         Recovery { layout: self.layout.clone(), cache_bytes, needs_audit: self.needs_audit }
@@ -75,6 +95,7 @@ impl Store {
             Some(())
         })?;
         let mut stored = Stored {
+            name: self.staging.get(layout::NAME)?.and_then(|name| postcard::from_bytes(&name).ok()),
             members: members.all().map(|(_, record)| record.clone()).collect(),
             members_digest: members.digest(),
             ..Stored::default()

@@ -140,6 +140,14 @@ impl Store {
         }
     }
 
+    /// Strikes off every entry of one coordinator's that is not overdue yet.
+    pub fn strike_off_all_of(&mut self, coordinator: NodeId) {
+        let origins = self.undelivered.origins.keys().copied();
+        for origin in Vec::from_iter(origins.filter(|origin| origin.coordinator == coordinator)) {
+            self.strike_off(origin);
+        }
+    }
+
     pub fn drop_undelivered(&mut self, partition: Partition, sequence: Sequence) {
         self.staging.set(layout::undelivered(partition, sequence), None);
     }

@@ -31,6 +31,8 @@ struct Call {
     /// Until the node replies or stops, even if the client has given up.
     under_way: Option<(Host, Asked)>,
     obligation: Option<Obligation>,
+    /// It was under way in a snapshot that the node has gone back to, so it will be answered once more.
+    is_replayed: bool,
     context: Option<String>,
     token: Option<String>,
     next_page: Option<Dot>,
@@ -117,6 +119,16 @@ impl Cluster {
         self.clients.calls.iter().position(|call| call.under_way.is_some())
     }
 
+    /// The requests that a node has been given and has not answered.
+    pub(crate) fn under_way_at(&self, host: Host) -> Vec<usize> {
+        let is_here = |call: &Call| call.under_way.as_ref().is_some_and(|(asked, _)| *asked == host);
+        (0..self.clients.calls.len()).filter(|id| is_here(&self.clients.calls[*id])).collect()
+    }
+
+    pub(super) fn expect_second_answer(&mut self, id: usize) {
+        self.clients.calls[id].is_replayed = true;
+    }
+
     pub(super) fn hang_up(&mut self, host: Host) {
         for id in 0..self.clients.calls.len() {
             if self.clients.calls[id].under_way.take_if(|(asked, _)| *asked == host).is_some() {
@@ -167,6 +179,9 @@ impl Cluster {
 
     pub(super) fn answer(&mut self, host: Host, Ticket(id): Ticket, reply: Reply) {
         trace!(self, "{} answers #{id}: {:.600}", self.name(host), format!("{reply:?}"));
+        if std::mem::take(&mut self.clients.calls[id as usize].is_replayed) {
+            return;
+        }
         self.discharge(id, Some(&reply));
         let call = &mut self.clients.calls[id as usize];
         let (_, asked) = call.under_way.take().expect("a request was answered twice");

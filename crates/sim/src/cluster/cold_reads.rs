@@ -29,6 +29,13 @@ pub struct Device {
     busy_until: Time,
     /// If it hangs: the reads that end when it no longer does.
     stuck: Option<Vec<Event>>,
+    last_read_ends: Time,
+}
+
+impl Device {
+    pub fn is_idle(&self, now: Time) -> bool {
+        self.stuck.is_none() && self.last_read_ends < now
+    }
 }
 
 /// What the simulator shares with the disk that a node holds.
@@ -158,6 +165,7 @@ impl Cluster {
             }
             None => self.now + any_duration(&mut self.rng, HEALTHY_READ / 64, HEALTHY_READ),
         };
+        device.last_read_ends = device.last_read_ends.max(ends);
         self.agenda.schedule(ends, (host, event));
     }
 

@@ -90,6 +90,7 @@ impl Cluster {
         }
         self.charge(host, 1, 0);
         let mut has_left = false;
+        let mut is_replaced = false;
         while let Some(output) = self.node_mut(host).poll_output() {
             match output {
                 Output::Send { to, traffic, message } => self.send(host, to, traffic, &message),
@@ -98,7 +99,16 @@ impl Cluster {
                 Output::DiskFailed(_) => self.unmount(host),
                 Output::Founded => self.machines[host].has_founding_note = true,
                 Output::Left => has_left = true,
+                Output::Replaced => is_replaced = true,
+                Output::NeedsEntropy => {
+                    let seed = self.rng.u64(..);
+                    self.node_mut(host).reseed(seed);
+                }
             }
+        }
+        if is_replaced {
+            self.hand_over_as_replaced(host);
+            return result;
         }
         if has_left {
             self.exit(host);
@@ -126,22 +136,23 @@ impl Cluster {
 
     fn send(&mut self, from: Host, to: Destination, traffic: Traffic, message: &Message) {
         let process = self.machines[from].process.as_ref().expect("it is running");
-        let to = match to {
-            Destination::Seed(seed) => process.seeds[seed],
+        let sender = process.node.id();
+        let (host, receiver) = match to {
+            Destination::Seed(seed) => (process.seeds.get(seed), None),
+            Destination::Process(record) => (self.addresses.get(&record.peer_addr), None),
             Destination::Member(id) => {
-                assert_ne!(id, process.node.id(), "a node addressed itself");
-                match process.node.members().get(id).and(self.hosts.get(&id)) {
-                    Some(host) => *host,
-                    None => return,
-                }
+                assert_ne!(id, sender, "a node addressed itself");
+                let record = process.node.members().get(id);
+                (record.and_then(|record| self.addresses.get(&record.peer_addr)), Some(id))
             }
         };
+        let Some(&to) = host else { return };
         let mut bytes = Vec::with_capacity(128);
         message.encode(&mut bytes);
         self.fingerprint = xxh3_64_with_seed(&bytes, self.fingerprint ^ self.now.as_micros());
         self.gossip_bytes += if traffic == Traffic::Gossip { bytes.len() as u64 } else { 0 };
         self.charge(from, 0, bytes.len());
-        let mut packet = Packet { from, to, traffic, kind: message.kind(), bytes };
+        let mut packet = Packet { from, to, sender, receiver, traffic, kind: message.kind(), bytes };
         if let Some(tamper) = &mut self.network.tamper {
             tamper(&mut packet);
         }
@@ -153,14 +164,16 @@ impl Cluster {
         self.transmit(packet);
     }
 
-    fn receive(&mut self, Packet { from, to, traffic, bytes, .. }: Packet) {
+    fn receive(&mut self, Packet { from, to, sender, receiver, traffic, bytes, .. }: Packet) {
+        if receiver.is_some_and(|receiver| receiver != self.node_mut(to).id()) {
+            return trace!(self, "{} -> {} is for another name", self.name(from), self.name(to));
+        }
         let Ok(message) = Message::decode(&bytes) else {
             return assert!(self.network.tamper.is_some(), "a node sent what no node can decode");
         };
         trace!(self, "{} -> {} {:.600}", self.name(from), self.name(to), format!("{message:?}"));
         self.charge(to, 0, bytes.len());
-        let from = self.machines[from].member.id();
-        self.drive(to, |node, now| node.receive(now, from, traffic, message));
+        self.drive(to, |node, now| node.receive(now, sender, traffic, message));
     }
 
     fn begin_batch(&mut self, host: Host, batch: Batch) {
@@ -223,7 +236,14 @@ impl Cluster {
         let owners = self.machines[host].handed_to.this_batch.take();
         for (key, row) in self.machines[host].disk.look(|disk| self.ledger.changes(host, disk)) {
             trace!(self, "{} has {key:?} on disk as {row:?}", self.name(host));
-            self.ledger.stored(host, &key, row, owners);
+            if self.now < self.machines[host].unaware_until {
+                self.ledger.stored_unaware(host, &key, row);
+            } else {
+                self.ledger.stored(host, &key, row, owners);
+            }
+            if self.machines[host].is_being_fenced {
+                self.give_up_more_of_disk(host);
+            }
         }
     }
 }

@@ -40,6 +40,7 @@ impl Cluster {
         let (seed, now) = (self.rng.u64(..), self.machines[host].clock.read(self.now));
         let node = self.open_disk(host, |disk| Node::new(settings, disk, seed, now));
         let machine = &mut self.machines[host];
+        self.hosts.entry(node.id()).or_insert(host);
         machine.process = Some(Process { node, seeds, tick_at: None, pause: None, inbox: Inbox::default() });
         self.drive(host, |_, _| ());
     }

@@ -18,6 +18,12 @@ pub struct Inbox {
     free_at: Option<Time>,
 }
 
+impl Inbox {
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+}
+
 impl Cluster {
     /// Gives the event back if the node can take it now.
     pub(super) fn wait_if_busy(&mut self, host: Host, event: Event) -> Option<Event> {

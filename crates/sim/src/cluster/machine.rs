@@ -15,6 +15,8 @@ use super::{Cpu, DiskSpeed, Event};
 pub type Host = usize;
 
 pub struct Machine {
+    /// The member's name, unless an earlier machine has had that.
+    pub label: String,
     pub member: Member,
     pub dc: usize,
     pub clock: Clock,
@@ -37,6 +39,12 @@ pub struct Machine {
     pub mount: u32,
     /// If rows are being let go: how many owners they were handed to. The ring may change before the sync.
     pub handed_to: HandedTo,
+    /// Once it has left: the disk that it left with.
+    pub last_disk: Option<VirtualDisk>,
+    /// It was removed or replaced while it could still run, and its successors have yet to catch up.
+    pub is_being_fenced: bool,
+    /// Until then its disk may hold dots that it issued again, after a revert that it could not see.
+    pub unaware_until: Time,
     pub process: Option<Process>,
     pub standing: Standing,
     /// Once it has left: those who knew so when it did, or were down and might have.
@@ -64,6 +72,8 @@ pub enum Standing {
     Removed,
     /// Removed, and yet started again. It may take writes until it hears, so it must hand them over.
     Returned,
+    /// Another machine has been given its name. It must find out, and hand over what it holds.
+    Replaced,
     /// Said that it could exit, and its disk was thrown away.
     Left,
 }
@@ -92,18 +102,20 @@ pub struct Pause {
 #[derive(Debug, Clone, Copy)]
 pub struct Clock {
     pub ahead: Duration,
+    /// What reverts have taken off it.
+    pub behind: Duration,
     /// Its microseconds in a true millisecond.
     pub rate: u64,
 }
 
 impl Clock {
     pub fn read(self, now: Time) -> Time {
-        Time::from_micros(now.as_micros() * self.rate / 1000) + self.ahead
+        Time::from_micros(now.as_micros() * self.rate / 1000 - self.behind.as_micros() as u64) + self.ahead
     }
 
     /// When it will first show `reading`.
     pub fn reaches(self, reading: Time) -> Time {
-        let micros = reading.as_micros().saturating_sub(self.ahead.as_micros() as u64);
+        let micros = (reading + self.behind).as_micros().saturating_sub(self.ahead.as_micros() as u64);
         Time::from_micros((micros * 1000).div_ceil(self.rate))
     }
 }

@@ -16,6 +16,7 @@ mod cold_reads;
 mod disk;
 mod driver;
 mod faults;
+mod identity;
 mod inbox;
 mod links;
 mod machine;
@@ -36,6 +37,7 @@ use foldhash::HashMap;
 pub(crate) use agenda::Agenda;
 use clients::Clients;
 pub use faults::Snapshot;
+pub use identity::Revert;
 use links::Links;
 pub use machine::Host;
 use machine::Machine;
@@ -129,7 +131,9 @@ pub struct Cluster {
     rng: Rng,
     agenda: Agenda<(Host, Event)>,
     machines: Vec<Machine>,
+    /// The machine that was last given each name, and the one at each address.
     hosts: HashMap<NodeId, Host>,
+    addresses: HashMap<String, Host>,
     network: Network,
     links: Links,
     /// The entries in the history for what was only slow.
@@ -189,6 +193,7 @@ impl Cluster {
             agenda: Agenda::default(),
             machines: Vec::new(),
             hosts: HashMap::default(),
+            addresses: HashMap::default(),
             network: Network::default(),
             links: Links::default(),
             slow_faults: Vec::new(),
@@ -223,7 +228,7 @@ impl Cluster {
     }
 
     pub fn name(&self, host: Host) -> &str {
-        &self.machines[host].member.name
+        &self.machines[host].label
     }
 
     pub fn dc(&self, host: Host) -> usize {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cartwheel_protocol::Traffic;
+use cartwheel_ring::NodeId;
 use fastrand::Rng;
 
 use super::Host;
@@ -12,6 +13,9 @@ use crate::{Tally, any_duration, millis, seconds};
 pub struct Packet {
     pub from: Host,
     pub to: Host,
+    /// The ids that the transport authenticates. There is no receiver for a seed.
+    pub sender: NodeId,
+    pub receiver: Option<NodeId>,
     pub traffic: Traffic,
     /// [`Message::kind`](cartwheel_protocol::Message::kind).
     pub kind: &'static str,

@@ -1,5 +1,7 @@
 //! Joins, leaves and removals, as an operator would make them.
 
+use std::time::Duration;
+
 use cartwheel_checker::{self as history, FaultKind};
 use cartwheel_ring::{Member, Phase};
 
@@ -11,23 +13,32 @@ use crate::{any_duration, millis, seconds};
 
 impl Cluster {
     pub(super) fn add_machine(&mut self, dc: usize) -> Host {
+        self.add_machine_as(dc, None)
+    }
+
+    /// A new machine, with a new name or with the one that `namesake` has.
+    pub(super) fn add_machine_as(&mut self, dc: usize, namesake: Option<Host>) -> Host {
         let host = self.machines.len();
         let number = 1 + self.machines.iter().filter(|machine| machine.dc == dc).count();
-        let mut member = Member::new(&format!("{}{number}", DATACENTERS[dc]), DATACENTERS[dc]);
+        let label = format!("{}{number}", DATACENTERS[dc]);
+        let name = namesake.map_or(&label, |namesake| &self.machines[namesake].member.name);
+        let mut member = Member::new(name, DATACENTERS[dc]);
         // Addresses of the usual length, so that gossip weighs what it would.
         let address = |port| format!("10.{dc}.{}.{}:{port}", number / 250, number % 250);
         (member.peer_addr, member.http_addr, member.redis_addr) =
             (address(7000), address(8080), Some(address(6379)));
 
         self.hosts.insert(member.id(), host);
-        self.history.setup.nodes.push(member.name.clone());
-        let down = Some(self.begin_fault(FaultKind::Down(member.name.clone())));
-        self.begin_fault(FaultKind::Joining(member.name.clone()));
+        self.addresses.insert(member.peer_addr.clone(), host);
+        self.history.setup.nodes.push(label.clone());
+        let down = Some(self.begin_fault(FaultKind::Down(label.clone())));
+        self.begin_fault(FaultKind::Joining(label.clone()));
         let ahead = any_duration(&mut self.rng, millis(1), seconds(1 << 24));
         self.machines.push(Machine {
+            label,
             member,
             dc,
-            clock: Clock { ahead, rate: self.rng.u64(990..=1010) },
+            clock: Clock { ahead, behind: Duration::ZERO, rate: self.rng.u64(990..=1010) },
             disk: VirtualDisk::default(),
             device: Default::default(),
             // Copied from a member, with the cluster file.
@@ -41,6 +52,9 @@ impl Cluster {
             is_full: false,
             mount: 0,
             handed_to: Default::default(),
+            last_disk: None,
+            is_being_fenced: false,
+            unaware_until: self.now,
             process: None,
             standing: Standing::Member,
             witnesses: Vec::new(),
@@ -91,8 +105,8 @@ impl Cluster {
         is_taken
     }
 
-    fn order(&mut self, host: Host, standing: Standing, via: Host) -> bool {
-        let name = self.name(host).to_owned();
+    pub(super) fn order(&mut self, host: Host, standing: Standing, via: Host) -> bool {
+        let name = self.machines[host].member.name.clone();
         let is_taken = self.is_awake(via)
             && self.drive(via, |node, now| match standing {
                 Standing::Removed | Standing::Returned => node.remove(now, &name).is_ok(),
@@ -101,7 +115,7 @@ impl Cluster {
         if is_taken && self.standing(host) != Standing::Left {
             trace!(self, "{} is told that {name} is {standing:?}", self.name(via));
             self.machines[host].standing = standing;
-            self.begin_fault(FaultKind::Leaving(name));
+            self.begin_fault(FaultKind::Leaving(self.name(host).into()));
         }
         is_taken
     }
@@ -114,6 +128,9 @@ impl Cluster {
             return;
         };
         for host in self.hosts() {
+            if !self.has_its_name(host) {
+                continue;
+            }
             let record = self.node(via).and_then(|node| node.members().get(self.machines[host].member.id()));
             let has_lost_witness = self.history.faults.iter().any(|fault| {
                 matches!(&fault.kind, FaultKind::DiskLost { node, .. } if self.machines[host].witnesses.contains(node))
@@ -148,7 +165,8 @@ impl Cluster {
         self.machines[host].witnesses = witnesses.map(|other| self.name(other).to_owned()).collect();
         self.stop(host);
         self.machines[host].standing = Standing::Left;
-        self.machines[host].disk = VirtualDisk::default();
+        self.machines[host].is_being_fenced = false;
+        self.machines[host].last_disk = Some(std::mem::take(&mut self.machines[host].disk));
         self.observe(host);
     }
 
@@ -157,8 +175,8 @@ impl Cluster {
         for index in 0..self.history.faults.len() {
             let fault = &self.history.faults[index];
             let (FaultKind::Joining(name), history::Time::MAX) = (&fault.kind, fault.end) else { continue };
-            let id = cartwheel_ring::NodeId::of(name);
-            let Some(own) = self.node(self.hosts[&id]).map(|node| node.members().digest()) else { continue };
+            let joiner = self.hosts().find(|host| self.name(*host) == name).expect("it was added");
+            let Some(own) = self.node(joiner).map(|node| node.members().digest()) else { continue };
             let agrees = |host| self.node(host).is_some_and(|node| node.members().digest() == own);
             if self.hosts().filter(|host| self.standing(*host).is_staying()).all(agrees) {
                 self.end_fault(Some(index));

@@ -3,6 +3,7 @@
 //! Each seed allows only some kinds of fault, so that the rare kinds are not always drowned by the
 //! common ones, and some runs are mild enough for the checker to excuse nothing.
 
+mod identity;
 mod nemesis;
 mod report;
 mod shoppers;
@@ -14,6 +15,7 @@ use cartwheel_checker::Coverage;
 use cartwheel_protocol::Time;
 use fastrand::Rng;
 
+use identity::Snapshots;
 use nemesis::Nemesis;
 pub(crate) use report::reason;
 pub use report::{Failure, Report, search};
@@ -34,6 +36,10 @@ pub struct Run {
 type Action = Box<dyn FnOnce(&mut World)>;
 
 struct World {
+    seed: u64,
+    /// When the faults and the shopping end.
+    end: Time,
+    snapshots: Snapshots,
     cluster: Cluster,
     rng: Rng,
     plans: Agenda<Action>,
@@ -43,35 +49,8 @@ struct World {
 
 /// Panics if a promise is broken.
 pub fn run(seed: u64, trace: bool) -> Run {
-    let mut rng = Rng::with_seed(seed);
-    let shape = Shape { trace, ..any_shape(&mut rng) };
-    if trace {
-        println!("seed {seed}: {shape:?}");
-    }
-    let mut cluster = Cluster::new(shape, rng.u64(..));
-    // Now and then the trouble starts before the cluster is even founded.
-    let is_founded = rng.u8(..16) > 0;
-    if is_founded {
-        cluster.settle();
-        // Until its owners have long memories, a majority of them is not enough for an idempotency record.
-        if rng.u8(..48) == 0 {
-            cluster.run_for(seconds(181));
-        }
-    }
-    if rng.bool() {
-        cluster.set_weather(Weather {
-            loss: 0.01 * rng.f64(),
-            duplication: 0.05 * rng.f64(),
-            straggling: 0.01 * rng.f64(),
-        });
-    }
-
-    let (shoppers, nemesis) = (Shoppers::new(&mut rng), Nemesis::new(&mut rng, is_founded));
-    let mut world = World { cluster, rng, plans: Agenda::default(), shoppers, nemesis };
-    let length = seconds(world.rng.u64(4..=16));
-    world.plan_faults(length);
-    world.plan_shopping(length);
-    world.run_until(world.cluster.now() + length);
+    let mut world = World::new(seed, trace);
+    world.run_until(world.end);
     if world.rng.u8(..8) == 0 {
         world.cluster.heal();
         world.cluster.settle();
@@ -123,6 +102,52 @@ fn pick<T: Clone>(rng: &mut Rng, among: &[T]) -> T {
 }
 
 impl World {
+    /// A cluster, with all that is to happen to it planned.
+    fn new(seed: u64, trace: bool) -> Self {
+        let mut rng = Rng::with_seed(seed);
+        let shape = Shape { trace, ..any_shape(&mut rng) };
+        if trace {
+            println!("seed {seed}: {shape:?}");
+        }
+        let mut cluster = Cluster::new(shape, rng.u64(..));
+        // Now and then the trouble starts before the cluster is even founded.
+        let is_founded = rng.u8(..16) > 0;
+        if is_founded {
+            cluster.settle();
+            // Until its owners have long memories, a majority of them is not enough for an idempotency record.
+            if rng.u8(..48) == 0 {
+                cluster.run_for(seconds(181));
+            }
+        }
+        // A revert that shows no pause is caught only by peers that have heard from the node since its snapshot, and
+        // only in a request that involves one of them. So it has runs of its own, with few nodes and no other fault.
+        let is_small = cluster.hosts().len() == 3 && cluster.shape().r == 2;
+        let has_unseen_reverts = is_founded && is_small && rng.u8(..8) == 0;
+        if rng.bool() && !has_unseen_reverts {
+            cluster.set_weather(Weather {
+                loss: 0.01 * rng.f64(),
+                duplication: 0.05 * rng.f64(),
+                straggling: 0.01 * rng.f64(),
+            });
+        }
+
+        let mut shoppers = Shoppers::new(&mut rng);
+        shoppers.keeps_to_usual_quorums = has_unseen_reverts;
+        let nemesis = if has_unseen_reverts {
+            Nemesis::of_unseen_reverts()
+        } else {
+            Nemesis::new(&mut rng, is_founded)
+        };
+        let length = seconds(rng.u64(4..=16));
+        let end = cluster.now() + length;
+        let snapshots = Snapshots::default();
+        let mut world =
+            World { seed, end, snapshots, cluster, rng, plans: Agenda::default(), shoppers, nemesis };
+        world.plan_faults(length);
+        world.plan_shopping(length);
+        world
+    }
+
     fn after(&mut self, delay: Duration, action: impl FnOnce(&mut Self) + 'static) {
         self.plans.schedule(self.cluster.now() + delay, Box::new(action));
     }
@@ -144,6 +169,9 @@ impl World {
                 let Some((_, action)) = self.plans.pop_until(until) else { return };
                 self.cluster.note_joins();
                 action(self);
+                if self.snapshots.is_reached() {
+                    return;
+                }
             }
             for id in self.cluster.take_ended() {
                 self.react(id);

@@ -43,6 +43,10 @@ const FAULTS: &[Fault] = &[
     World::leave,
     World::remove,
     World::churn,
+    World::revert,
+    World::replace,
+    World::start_leaver_again,
+    World::restore_elsewhere,
 ];
 
 pub struct Nemesis {
@@ -58,6 +62,11 @@ pub struct Nemesis {
 }
 
 impl Nemesis {
+    pub fn of_unseen_reverts() -> Self {
+        let allowed: Vec<Fault> = vec![World::revert_unseen];
+        Self { allowed, planned: 4, ambushes: 0, disks_to_lose: 1, may_run_short: false }
+    }
+
     pub fn new(rng: &mut Rng, is_founded: bool) -> Self {
         // One fault alone, in the middle of a write.
         if rng.u8(..10) == 0 {
@@ -234,8 +243,10 @@ impl World {
         self.later(move |cluster| cluster.mend_disk(host));
     }
 
-    fn may_lose_disk(&mut self, host: Host) -> bool {
-        let may = self.nemesis.disks_to_lose > 0 && self.cluster.standing(host) != Standing::Left;
+    pub(super) fn may_lose_disk(&mut self, host: Host) -> bool {
+        // On an empty disk, a machine that has been replaced would replace its successor in turn.
+        let is_out = matches!(self.cluster.standing(host), Standing::Left | Standing::Replaced);
+        let may = self.nemesis.disks_to_lose > 0 && !is_out;
         self.nemesis.disks_to_lose -= usize::from(may);
         may
     }
@@ -271,7 +282,12 @@ impl World {
     }
 
     fn join(&mut self, beside: Host) {
-        match self.any_host(|cluster, host| cluster.standing(host) == Standing::Left) {
+        let has_left = |cluster: &Cluster, host| {
+            cluster.standing(host) == Standing::Left
+                && cluster.node(host).is_none()
+                && cluster.has_its_name(host)
+        };
+        match self.any_host(has_left) {
             Some(host) if self.rng.bool() => self.cluster.rejoin(host),
             _ if self.cluster.faults().get("join") < MOST_JOINERS => {
                 self.cluster.join(self.cluster.dc(beside));
@@ -281,15 +297,16 @@ impl World {
     }
 
     /// A node to give the order to, if `host`'s data center can do without it.
-    fn may_go(&mut self, host: Host) -> Option<Host> {
+    pub(super) fn may_go(&mut self, host: Host) -> Option<Host> {
         let stays = |other: &&Host| **other != host && self.cluster.standing(**other) == Standing::Member;
         let others = self.neighbours(host).iter().filter(stays).count();
         let can_be_spared = others >= self.cluster.shape().replicas_per_dc
             || self.nemesis.may_run_short && self.cluster.dc(host) == 0;
-        self.any_host(Cluster::is_awake).filter(|_| can_be_spared)
+        let has_its_name = self.cluster.has_its_name(host);
+        self.any_host(Cluster::is_awake).filter(|_| can_be_spared && has_its_name)
     }
 
-    fn leave(&mut self, host: Host) {
+    pub(super) fn leave(&mut self, host: Host) {
         if let Some(via) = self.may_go(host) {
             self.cluster.leave(host, via);
         }

@@ -25,6 +25,7 @@ pub struct Shoppers {
     has_large_values: bool,
     /// Whether fields are also set to what is no quantity.
     has_other_values: bool,
+    pub keeps_to_usual_quorums: bool,
     /// During a rush, the one node that everybody goes through.
     rushed: Option<Host>,
 }
@@ -60,6 +61,7 @@ impl Shoppers {
             names: 0,
             has_large_values: rng.u8(..64) == 0,
             has_other_values: rng.u8(..4) == 0,
+            keeps_to_usual_quorums: false,
             rushed: None,
         }
     }
@@ -134,6 +136,16 @@ impl World {
         self.after(millis(150), |world| world.shoppers.rushed = None);
     }
 
+    /// A few requests through one node, beginning at once.
+    pub(super) fn rush_at(&mut self, host: Host) {
+        self.shoppers.rushed = Some(host);
+        for _ in 0..self.rng.usize(..8) {
+            self.shop();
+            self.within(millis(400), Self::shop);
+        }
+        self.after(millis(400), |world| world.shoppers.rushed = None);
+    }
+
     fn shop(&mut self) {
         let shelf = self.rng.usize(..self.shoppers.shelves.len().min(BUSY_KEYS));
         self.shop_for(shelf);
@@ -206,7 +218,8 @@ impl World {
 
     fn any_quorum(&mut self, usual: usize) -> u8 {
         let n = self.cluster.layout().replicas();
-        (if self.rng.u8(..5) == 0 { self.rng.usize(1..=n) } else { usual }) as u8
+        let is_unusual = self.rng.u8(..5) == 0 && !self.shoppers.keeps_to_usual_quorums;
+        (if is_unusual { self.rng.usize(1..=n) } else { usual }) as u8
     }
 
     /// Through an owner, as a ring-aware client would, or through any node.

@@ -163,7 +163,7 @@ fn becoming_an_owner_cancels_a_handoff() {
     cluster.save(a, &key, Write { w: 3, ..add("mug", 1) });
     // The two far owners are surveyed last, and their answers are kept. Only a survey with a hash is so long.
     cluster
-        .hold(move |packet| packet.kind == "survey" && packet.bytes.len() > 30 && far.contains(&packet.to));
+        .hold(move |packet| packet.kind == "survey" && packet.bytes.len() > 45 && far.contains(&packet.to));
     let newcomer = cluster.join(0);
     assert!(cluster.run_until(seconds(10), |cluster| cluster.held().len() == 2));
     let surveys = cluster.take_held();

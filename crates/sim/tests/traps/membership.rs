@@ -36,10 +36,11 @@ fn a_previous_owner_hands_on_a_delete_that_reaches_it_after_it_has_handed_over()
     let key = cart_bound_for(&cluster, &["a2"]);
     cluster.save(b, &key, Write { w: 3, ..add("mug", 1) });
     let seen = cluster.read(b, &key);
+    let before = cluster.snapshot(b);
     cluster.hold(|packet| packet.kind == "store");
     cluster.begin(b, &key, remove(seen, "mug"));
     let late = cluster.take_held().into_iter().find(|packet| packet.to == a).unwrap();
-    cluster.wipe(b);
+    cluster.roll_back(before);
     cluster.join(0);
     cluster.finish();
     assert_eq!(cluster.shows(b, &key), "1 mug");

@@ -84,6 +84,8 @@ pub(super) struct Fanout {
     order: Order,
     size: Size,
     owners: Owners,
+    /// Whether an owner has acknowledged that another owner has lately taken for a member.
+    has_vouched_owner: bool,
     began: Time,
     /// The same, on the clock that counts pauses.
     really_began: Time,
@@ -103,6 +105,7 @@ impl Fanout {
             order,
             size: Size::of(order.bytes),
             owners: local.view.ring().owners(order.partition),
+            has_vouched_owner: false,
             began: local.now,
             really_began: local.real_now,
             targets: SmallVec::new(),
@@ -134,6 +137,7 @@ impl Fanout {
     pub fn stored(&mut self, local: &mut Local, from: NodeId, acknowledgement: Acknowledgement) {
         let Acknowledgement { stamp, run, .. } = acknowledgement;
         let as_owner = self.is_from_owner(from, acknowledgement);
+        self.has_vouched_owner |= as_owner && acknowledgement.is_vouched_for;
         let Some(target) = self.targets.iter_mut().find(|target| target.node == from) else { return };
         if target.holding().is_some() {
             return self.confirmed(local, from, acknowledgement);
@@ -260,6 +264,9 @@ impl Fanout {
     fn tally(&self, local: &Local, replicas: &mut Replicas) -> Tally {
         let holdings = self.targets.iter().filter_map(Target::holding);
         let as_owners = self.targets.iter().filter(|target| target.is_acknowledged_as_owner());
+        let saved_on_owners = sloppy_quorum::held_together(as_owners.filter_map(Target::holding));
+        // An owner that is cut off cannot know that it has been removed or replaced.
+        let is_in_doubt = saved_on_owners == 1 && !self.has_vouched_owner && self.owners.len() > 1;
         let mut tally = Tally {
             w: self.order.w,
             copies: self.owners.len().max(self.order.w),
@@ -267,7 +274,7 @@ impl Fanout {
             storing_for: local.now - self.began,
             is_large: self.size == Size::Large,
             saved_on: sloppy_quorum::held_together(holdings),
-            saved_on_owners: sloppy_quorum::held_together(as_owners.filter_map(Target::holding)),
+            saved_on_owners: if is_in_doubt { 0 } else { saved_on_owners },
             spare_waves: self.spare_waves,
             needed_waves: self.needed_waves,
             ..Tally::default()
@@ -275,7 +282,8 @@ impl Fanout {
         for (index, target) in self.targets.iter().enumerate() {
             if !self.is_awaited(target) {
                 tally.acknowledged += usize::from(target.holding().is_some());
-                tally.owners_in_prospect += usize::from(target.is_acknowledged_as_owner());
+                tally.owners_in_prospect +=
+                    usize::from(target.is_acknowledged_as_owner() && (self.order.w > 1 || !is_in_doubt));
                 tally.malformed += usize::from(matches!(target.state, State::Declined(Decline::Malformed)));
                 continue;
             }

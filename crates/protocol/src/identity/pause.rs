@@ -6,12 +6,7 @@
 use std::time::Duration;
 
 use crate::Time;
-use crate::time::millis;
-
-/// Lateness beyond this is not held against peers, or against the requests under way.
-const HICCUP: Duration = millis(25);
-/// Lateness beyond this is a pause: the world may have moved on without the node.
-const PAUSE: Duration = millis(325);
+use crate::timing::identity::{HICCUP, PAUSE};
 
 /// How many times a process has been paused. Two that differ have a pause between them.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,6 +50,7 @@ impl PauseDetector {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::time::millis;
 
     #[test]
     fn a_pause_shows_before_the_node_wakes_and_counts_once() {

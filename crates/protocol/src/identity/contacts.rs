@@ -1,0 +1,328 @@
+//! What this node and each peer have heard from each other.
+//!
+//! A node numbers the messages that it sends to each peer, and each message echoes the highest number that has
+//! come the other way. The echo serves twice. One that is beyond what the node has sent proves that the node
+//! has been reverted. Any other shows that the peer still accepted the node when that number was sent.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use cartwheel_ring::{Incarnation, NodeId};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::timing::identity::{GAP_LIFE, VOUCH_LIFE};
+use crate::{Map, Time};
+
+/// Twice the most names that a cluster can list. Further peers exchange unnumbered messages.
+const MAX_CONTACTS: usize = 1 << 17;
+/// A late message from a peer's earlier life must not push out what is known of the present one.
+const LIVES_REMEMBERED: usize = 4;
+/// Beyond this many gaps the oldest two become one, so that no message is refused merely for being late.
+const MAX_GAPS: usize = 256;
+
+/// Names a process from its start, or from when it last doubted its own past. It is random.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Life(#[serde(with = "postcard::fixint::le")] u32);
+
+/// The part of an [`Incarnation`] that says which of two is the later.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Rank {
+    generation: u32,
+    term: u32,
+    revision: u32,
+}
+
+impl From<Incarnation> for Rank {
+    fn from(Incarnation { generation, term, revision, .. }: Incarnation) -> Self {
+        Self { generation, term, revision }
+    }
+}
+
+/// What every message says about its sender.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    rank: Rank,
+    life: Life,
+    /// From 1, for each receiver. Zero is no number.
+    number: u64,
+    echo: Option<Echo>,
+}
+
+impl Envelope {
+    /// Whether the sender's name has passed to a later process, whose incarnation is `listed`.
+    pub fn is_superseded_by(&self, listed: Incarnation) -> bool {
+        self.rank < listed.into()
+    }
+}
+
+/// The highest number that the sender has had from one life of the receiver.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+struct Echo {
+    life: Life,
+    number: u64,
+    /// The sender lists the receiver as a member, and has caught up since it started, so its list is not old.
+    vouches: bool,
+}
+
+/// What an envelope shows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Judgement {
+    New,
+    /// The number has come before. Either the network repeated the message, or the sender has been reverted.
+    Repeated,
+    /// The sender has had a number that this process has yet to send.
+    ReceiverWasReverted,
+}
+
+/// One [`Contact`] for each peer that a message has gone to or come from.
+pub(crate) struct Contacts {
+    life: Life,
+    /// Since when this node has remembered all that it heard. Every time here is on the driver's clock.
+    since: Time,
+    peers: Map<NodeId, Contact>,
+}
+
+/// Both directions of the traffic with one peer.
+#[derive(Default)]
+struct Contact {
+    sent: Sent,
+    /// The life that was heard from last comes first.
+    heard: SmallVec<[Heard; 1]>,
+}
+
+/// What this life has sent to one peer.
+#[derive(Default)]
+struct Sent {
+    highest: u64,
+    /// A message whose echo is awaited.
+    sample: Option<Sample>,
+    /// When the latest message was sent that the peer has vouched for.
+    vouched: Option<Time>,
+}
+
+/// A message's number, and when it was sent.
+#[derive(Clone, Copy)]
+struct Sample {
+    number: u64,
+    at: Time,
+}
+
+/// The numbers that have come from one life of a peer.
+struct Heard {
+    life: Life,
+    highest: u64,
+    /// Lower numbers that may still come, in order.
+    gaps: VecDeque<Gap>,
+    /// The echo that came with the highest number.
+    last_echo: Option<Echo>,
+    /// The life has been seen to forget what it had heard.
+    is_reverted: bool,
+    last_heard: Time,
+}
+
+/// Numbers that were overtaken, and when.
+struct Gap {
+    numbers: Range<u64>,
+    opened: Time,
+}
+
+impl Contacts {
+    pub fn new(rng: &mut fastrand::Rng, now: Time) -> Self {
+        Self { life: Life(rng.u32(..)), since: now, peers: Map::default() }
+    }
+
+    /// Numbers start again, so that nothing said in a past that may have been lost is held against the node.
+    pub fn begin_new_life(&mut self, rng: &mut fastrand::Rng) {
+        self.life = Life(rng.u32(..));
+        self.peers.values_mut().for_each(|contact| contact.sent = Sent::default());
+    }
+
+    /// The node may have been reverted, and so may have forgotten what it heard before `now`.
+    pub fn doubt_memory(&mut self, now: Time) {
+        self.since = now;
+    }
+
+    /// Since when this node has heard from no life of `peer` but the latest, and has forgotten nothing.
+    pub fn has_followed_since(&self, peer: NodeId) -> Time {
+        self.lives_of(peer).iter().skip(1).map(|heard| heard.last_heard).fold(self.since, Time::max)
+    }
+
+    fn lives_of(&self, peer: NodeId) -> &[Heard] {
+        self.peers.get(&peer).map_or(&[], |contact| &contact.heard)
+    }
+
+    /// For a receiver whose name is not known.
+    pub fn bare_envelope(&self, me: Incarnation) -> Envelope {
+        Envelope { rank: me.into(), life: self.life, number: 0, echo: None }
+    }
+
+    /// An envelope that changes nothing in what the receiver has heard.
+    pub fn unnumbered_envelope(&self, me: Incarnation, to: NodeId, vouches: bool) -> Envelope {
+        let echo = self.peers.get(&to).and_then(|contact| contact.echo(vouches));
+        Envelope { echo, ..self.bare_envelope(me) }
+    }
+
+    pub fn next_envelope(&mut self, me: Incarnation, to: NodeId, vouches: bool, now: Time) -> Envelope {
+        let bare = self.bare_envelope(me);
+        let Some(contact) = self.contact(to) else { return bare };
+        contact.sent.highest += 1;
+        let number = contact.sent.highest;
+        contact.sent.sample.get_or_insert(Sample { number, at: now });
+        Envelope { number, echo: contact.echo(vouches), ..bare }
+    }
+
+    /// Takes note of an envelope that has come.
+    pub fn open(&mut self, from: NodeId, envelope: &Envelope, now: Time) -> Judgement {
+        let life = self.life;
+        let Some(contact) = self.contact(from) else { return Judgement::New };
+        let is_new = contact.heard_from(envelope.life).take(envelope, now);
+        if let Some(echo) = envelope.echo.filter(|echo| echo.life == life) {
+            if echo.number > contact.sent.highest {
+                return Judgement::ReceiverWasReverted;
+            }
+            if let Some(sample) = contact.sent.sample.take_if(|sample| sample.number <= echo.number) {
+                contact.sent.vouched = echo.vouches.then_some(sample.at);
+            }
+        }
+        if is_new { Judgement::New } else { Judgement::Repeated }
+    }
+
+    /// Whether the envelope is this very process's, as when a node is among its own seeds.
+    pub fn is_own(&self, envelope: &Envelope) -> bool {
+        envelope.life == self.life
+    }
+
+    /// Whether `peer` still took this process for a member within the last [`VOUCH_LIFE`].
+    pub fn is_vouched_for_by(&self, peer: NodeId, now: Time) -> bool {
+        let vouched = self.peers.get(&peer).and_then(|contact| contact.sent.vouched);
+        vouched.is_some_and(|at| now - at < VOUCH_LIFE)
+    }
+
+    pub fn last_heard(&self, peer: NodeId) -> Time {
+        self.lives_of(peer).first().map_or(Time::default(), |heard| heard.last_heard)
+    }
+
+    fn contact(&mut self, peer: NodeId) -> Option<&mut Contact> {
+        if self.peers.len() < MAX_CONTACTS {
+            Some(self.peers.entry(peer).or_default())
+        } else {
+            self.peers.get_mut(&peer)
+        }
+    }
+}
+
+impl Contact {
+    fn echo(&self, vouches: bool) -> Option<Echo> {
+        let heard = self.heard.first()?;
+        let number = if heard.is_reverted { u64::MAX } else { heard.highest };
+        Some(Echo { life: heard.life, number, vouches })
+    }
+
+    fn heard_from(&mut self, life: Life) -> &mut Heard {
+        match self.heard.iter().position(|heard| heard.life == life) {
+            Some(0) => {}
+            Some(index) => self.heard[..=index].rotate_right(1),
+            None => {
+                self.heard.truncate(LIVES_REMEMBERED - 1);
+                self.heard.insert(0, Heard::new(life));
+            }
+        }
+        &mut self.heard[0]
+    }
+}
+
+impl Heard {
+    fn new(life: Life) -> Self {
+        let last_heard = Time::default();
+        Self { life, highest: 0, gaps: VecDeque::new(), last_echo: None, is_reverted: false, last_heard }
+    }
+
+    /// Takes note of an envelope, and says whether it is new.
+    fn take(&mut self, envelope: &Envelope, now: Time) -> bool {
+        self.last_heard = now;
+        if envelope.number > self.highest {
+            // A reverted sender soon uses up the numbers of a short past. But its echo has gone back too.
+            let echoes = std::mem::replace(&mut self.last_echo, envelope.echo).zip(envelope.echo);
+            self.is_reverted |= echoes
+                .is_some_and(|(earlier, later)| later.life == earlier.life && later.number < earlier.number);
+        }
+        self.admit(envelope.number, now) && !self.is_reverted
+    }
+
+    /// Takes note of a number, and says whether it is new.
+    fn admit(&mut self, number: u64, now: Time) -> bool {
+        if number == 0 {
+            return true;
+        }
+        while self.gaps.pop_front_if(|gap| now - gap.opened > GAP_LIFE).is_some() {}
+        if number > self.highest {
+            self.insert_gap(self.gaps.len(), Gap { numbers: self.highest + 1..number, opened: now });
+            self.highest = number;
+            return true;
+        }
+        let index = self.gaps.partition_point(|gap| gap.numbers.end <= number);
+        let Some(gap) = self.gaps.get_mut(index).filter(|gap| gap.numbers.contains(&number)) else {
+            return false;
+        };
+        let above = Gap { numbers: number + 1..gap.numbers.end, opened: gap.opened };
+        gap.numbers.end = number;
+        if gap.numbers.is_empty() {
+            self.gaps.remove(index);
+            self.insert_gap(index, above);
+        } else {
+            self.insert_gap(index + 1, above);
+        }
+        true
+    }
+
+    fn insert_gap(&mut self, index: usize, gap: Gap) {
+        if !gap.numbers.is_empty() {
+            self.gaps.insert(index, gap);
+        }
+        if self.gaps.len() > MAX_GAPS
+            && let Some(oldest) = self.gaps.pop_front()
+        {
+            self.gaps[0].numbers.start = oldest.numbers.start;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::time::millis;
+
+    fn heard() -> Heard {
+        Heard::new(Life(1))
+    }
+
+    #[test]
+    fn numbers_may_come_in_any_order_but_only_once() {
+        let mut heard = heard();
+        let admitted = [1, 6, 3, 3, 1, 2, 5, 4, 6, 7, 0, 0].map(|n| heard.admit(n, Time::default()) as u8);
+        assert_eq!(admitted, [1, 1, 1, 0, 0, 1, 1, 1, 0, 1, 1, 1]);
+        assert!(heard.gaps.is_empty());
+    }
+
+    #[test]
+    fn a_slow_message_is_admitted_behind_any_number_of_losses_but_not_for_ever() {
+        let (mut heard, now) = (heard(), Time::default());
+        assert!((2..10_000).all(|n| heard.admit(2 * n, now)));
+        assert_eq!(heard.gaps.len(), MAX_GAPS);
+        assert!(heard.admit(1, now + GAP_LIFE));
+        assert!(!heard.admit(2, now + GAP_LIFE + millis(1)));
+    }
+
+    #[test]
+    fn a_late_echo_vouches_only_for_when_its_message_was_sent() {
+        let (mut rng, start, me) = (fastrand::Rng::with_seed(1), Time::default(), Incarnation::default());
+        let [east, west] = ["east", "west"].map(NodeId::of);
+        for (delay, is_vouched_for) in [(millis(10), true), (VOUCH_LIFE, false)] {
+            let [mut at_east, mut at_west] = [(); 2].map(|()| Contacts::new(&mut rng, start));
+            at_west.open(east, &at_east.next_envelope(me, west, true, start), start);
+            at_east.open(west, &at_west.next_envelope(me, east, true, start), start + delay);
+            assert_eq!(at_east.is_vouched_for_by(west, start + delay), is_vouched_for);
+        }
+    }
+}

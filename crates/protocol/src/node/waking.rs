@@ -1,0 +1,246 @@
+//! Everything that stands between an event and the roles: the envelopes, the gate, and what the node gives up
+//! when it finds that it is not who it was. [`crate::identity`] has the reasons.
+
+use cartwheel_disk::Urgency;
+use cartwheel_ring::NodeId;
+
+use super::Node;
+use crate::coordinator::Coordinator;
+use crate::idempotency::IdempotencyId;
+use crate::identity::{Envelope, Finding, Gate, Judgement, Tainted, WakeCheck, Written, answer_check};
+use crate::local::ReplyTo;
+use crate::message::{Body, GossipMessage, WakeMessage};
+use crate::parked::Parked;
+use crate::store::Hold;
+use crate::timing::identity::LONG_PAUSE;
+use crate::{Destination, Message, Output, Refusal, Reply, Request, Ticket, Time, Traffic};
+
+/// Further messages are dropped. Requests are bounded by the driver, to which the node says that it is backlogged.
+const MAX_HELD_EVENTS: usize = 4096;
+
+/// An event that waits for the gate to open.
+pub(super) enum Held {
+    Request(Ticket, Request),
+    Message(ReplyTo, Body),
+}
+
+impl Node {
+    /// Answers [`Output::NeedsEntropy`]. `seed` must not follow from the process's own memory, which may be a
+    /// snapshot's: ask the kernel.
+    pub fn reseed(&mut self, seed: u64) {
+        let Gate::AwaitingEntropy(finding) = self.gate else { return };
+        // Even if no member heard from it, a node that ran cut off may have shown its dots to a client.
+        self.local.draw_new_identifiers(seed);
+        self.coordinator.forget_allocations();
+        if finding != Finding::OnlyPaused {
+            self.local.contacts.begin_new_life(&mut self.local.rng);
+            self.local.contacts.doubt_memory(self.local.real_now);
+            self.local.catch_up_again();
+        }
+        let mut tainted = Vec::new();
+        if let Finding::Reverted { has_acted } = finding {
+            if has_acted {
+                tainted = self.disown_unconfirmed_writes();
+            }
+            // The past that was lost may have finished these requests already.
+            self.refuse_requests_under_way();
+        }
+        self.gate = Gate::Discarding(tainted);
+        self.finish();
+    }
+
+    pub(super) fn admit_request(&mut self, ticket: Ticket, request: Request) {
+        let written = match &request {
+            Request::Write(write) => {
+                Some(Written { key: write.key.clone(), idempotency_key: write.idempotency_key.clone() })
+            }
+            _ => None,
+        };
+        match self.gate {
+            Gate::Open => {
+                self.local.unanswered.insert(ticket, written);
+                self.coordinator.start(&mut self.local, ticket, request);
+            }
+            Gate::Checking(_) | Gate::AwaitingEntropy(_) | Gate::Discarding(_) => {
+                self.held.push(Held::Request(ticket, request))
+            }
+            Gate::Closing | Gate::Closed => self.refuse(ticket, written.is_some()),
+        }
+    }
+
+    pub(super) fn admit_message(&mut self, from: ReplyTo, Message { envelope, body }: Message) {
+        if matches!(self.gate, Gate::Closing | Gate::Closed) {
+            return;
+        }
+        if self.is_from_another_incarnation(from.node, &envelope) {
+            self.local.counters.messages_fenced += 1;
+            return self.gossip.correct(&mut self.local, &body);
+        }
+        match self.local.contacts.open(from.node, &envelope, self.local.real_now) {
+            Judgement::ReceiverWasReverted => self.found_reverted(),
+            // Only a request can bring dots that its sender has issued twice. Any answer tells the sender.
+            Judgement::Repeated if matches!(body, Body::Request(_)) => {
+                self.local.counters.messages_repeated += 1;
+                return self.local.send(from.node, Traffic::Gossip, WakeMessage::Refused);
+            }
+            Judgement::Repeated | Judgement::New => {}
+        }
+        // Records may say that the node has been replaced, and change no data.
+        let is_harmless = matches!(body, Body::Wake(_) | Body::Gossip(GossipMessage::Records { .. }));
+        if self.gate.is_open() || is_harmless {
+            self.route(from, body);
+        } else if self.held.len() < MAX_HELD_EVENTS {
+            self.held.push(Held::Message(from, body));
+        }
+    }
+
+    fn is_from_another_incarnation(&self, from: NodeId, envelope: &Envelope) -> bool {
+        if from == self.local.me {
+            return !self.local.contacts.is_own(envelope);
+        }
+        let listed = self.local.view.members().get(from);
+        listed.is_some_and(|listed| envelope.is_superseded_by(listed.incarnation))
+    }
+
+    pub(super) fn receive_wake_message(&mut self, from: NodeId, message: &WakeMessage) {
+        match (message, &mut self.gate) {
+            (WakeMessage::Check { woke, .. }, _) => answer_check(&mut self.local, from, *woke),
+            (_, Gate::Checking(check)) => check.answered(from, message),
+            _ => {}
+        }
+    }
+
+    /// Fills in the envelope of a message that is leaving.
+    pub(super) fn address(&mut self, to: &Destination, message: &mut Message) {
+        let local = &mut self.local;
+        let me = local.name.incarnation();
+        let &Destination::Member(to) = to else {
+            message.envelope = local.contacts.bare_envelope(me);
+            return;
+        };
+        let vouches = local.name.has_caught_up() && local.view.is_present(to);
+        // A new number would overwrite the very echo that a check is waiting for.
+        message.envelope = if self.gate.is_open() {
+            local.contacts.next_envelope(me, to, vouches, local.real_now)
+        } else {
+            local.contacts.unnumbered_envelope(me, to, vouches)
+        };
+    }
+
+    /// The process stood still from its event at `slept` until now.
+    pub(super) fn woke(&mut self, slept: Time) {
+        self.local.counters.pauses += 1;
+        let is_long = self.local.real_now - slept >= LONG_PAUSE;
+        match self.gate {
+            Gate::Open => self.gate = Gate::Checking(WakeCheck::new(&self.local, slept)),
+            // Beginning again at every pause, a starved node would never get through.
+            Gate::Checking(_) if is_long => self.conclude(Finding::Unsure),
+            _ => {}
+        }
+    }
+
+    /// Moves the gate on, after an event.
+    pub(super) fn advance_gate(&mut self) {
+        if self.local.name.is_replaced() && !matches!(self.gate, Gate::Closing | Gate::Closed) {
+            self.refuse_requests_under_way();
+            self.gate = Gate::Closing;
+            self.release_held();
+        }
+        match &mut self.gate {
+            Gate::Checking(check) => match check.advance(&mut self.local) {
+                Some(finding) => self.conclude(finding),
+                None => self.next_tick = check.next_ask(),
+            },
+            Gate::Discarding(tainted) => {
+                tainted.retain_mut(|Tainted { key, hold }| {
+                    self.local.attempt(hold, |local| local.store.discard(key)).is_err() && hold.is_waiting()
+                });
+                if tainted.is_empty() {
+                    self.open_gate();
+                }
+            }
+            Gate::Closing if self.local.store.awaited_batch().is_none() => {
+                self.gate = Gate::Closed;
+                self.local.outputs.push_back(Output::Replaced);
+            }
+            _ => {}
+        }
+    }
+
+    fn found_reverted(&mut self) {
+        self.local.counters.reverts += 1;
+        let finding = Finding::Reverted { has_acted: self.gate.is_open() };
+        match &mut self.gate {
+            Gate::AwaitingEntropy(Finding::Reverted { .. }) | Gate::Discarding(_) => {}
+            Gate::AwaitingEntropy(earlier) => *earlier = finding,
+            _ => self.conclude(finding),
+        }
+    }
+
+    fn conclude(&mut self, finding: Finding) {
+        self.local.counters.pauses_unconfirmed += u64::from(finding == Finding::Unsure);
+        if finding == Finding::Hiccup {
+            self.open_gate();
+        } else {
+            self.gate = Gate::AwaitingEntropy(finding);
+            self.local.outputs.push_back(Output::NeedsEntropy);
+        }
+    }
+
+    fn open_gate(&mut self) {
+        self.gate = Gate::Open;
+        self.next_tick = self.local.real_now;
+        self.resume();
+        self.release_held();
+    }
+
+    fn release_held(&mut self) {
+        for event in std::mem::take(&mut self.held) {
+            match event {
+                Held::Request(ticket, request) => self.admit_request(ticket, request),
+                Held::Message(from, body) if self.gate.is_open() => self.route(from, body),
+                Held::Message(..) => {}
+            }
+            self.deliver_loopback();
+        }
+    }
+
+    /// Peers refused the writes that the node began on old state, but its own disk took them, with dots that may
+    /// have been issued before. Their idempotency records go now. Returns their rows, which must go too: that is
+    /// always safe for a node that is about to catch up.
+    fn disown_unconfirmed_writes(&mut self) -> Vec<Tainted> {
+        let local = &mut self.local;
+        local.store.strike_off_all_of(local.me);
+        let mut tainted = Vec::new();
+        for Written { key, idempotency_key } in local.unanswered.values().flatten() {
+            let layout = &local.settings.layout;
+            if let Some(idempotency_key) = idempotency_key {
+                let id = IdempotencyId::new(&layout.hasher, key, idempotency_key);
+                local.store.discard_records(layout.partition_of(key), id);
+            }
+            tainted.push(Tainted { key: key.clone(), hold: Hold::new(Urgency::Client) });
+        }
+        tainted
+    }
+
+    fn refuse_requests_under_way(&mut self) {
+        self.coordinator = Coordinator::default();
+        self.local.drop_waiting_messages();
+        self.parked = Parked::default();
+        for (ticket, written) in std::mem::take(&mut self.local.unanswered) {
+            self.refuse(ticket, written.is_some());
+        }
+    }
+
+    fn refuse(&mut self, ticket: Ticket, is_write: bool) {
+        let local = &mut self.local;
+        let refusal = if is_write {
+            local.counters.refused_writes += 1;
+            Refusal::Unconfirmed { confirmed: 0, w: local.settings.w }
+        } else {
+            local.counters.refused_reads += 1;
+            Refusal::Unavailable
+        };
+        local.reply(ticket, Reply::Refused(refusal));
+    }
+}
