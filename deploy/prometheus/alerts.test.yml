@@ -64,3 +64,11 @@ tests:
       - { eval_time: 28m, expr: *firing, exp_samples: [{ labels: '{alertname="CartwheelDiskFailed"}', value: 1 }] }
       - { eval_time: 44m, expr: *firing, exp_samples: [{ labels: '{alertname="CartwheelDiskFilling"}', value: 1 }] }
       - { eval_time: 70m, expr: *firing, exp_samples: [{ labels: '{alertname="CartwheelNotSettling"}', value: 1 }] }
+
+  - name: a slip in the tokens file that is mended at once, and one that is not
+    interval: 15s
+    input_series:
+      - { series: 'cartwheel_tokens_file_works{instance="a"}', values: "1x4 0x2 1x12 0x20" }
+    promql_expr_test:
+      - { eval_time: 2m, expr: *firing, exp_samples: [] }
+      - { eval_time: 7m, expr: *firing, exp_samples: [{ labels: '{alertname="CartwheelTokensFileWrong"}', value: 1 }] }

@@ -46,6 +46,13 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "the disk of {{ $labels.instance }} has failed or was found damaged" }
 
+      # A node with no token left cannot be scraped, and shows as CartwheelNodeDown.
+      - alert: CartwheelTokensFileWrong
+        expr: cartwheel_tokens_file_works == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "the tokens file of {{ $labels.instance }} is wrong, or open to every user" }
+
       # Hints never expire, so an outage needs room.
       - alert: CartwheelDiskFilling
         expr: cartwheel_disk_free_bytes / cartwheel_disk_size_bytes < 0.2

@@ -60,9 +60,11 @@ pub(crate) fn judge(overview: &Overview) -> Health {
             note(Level::Impaired, format!("{kind} p99 is over {limit} ms in {}.", slow.join(", ")));
         }
     }
+    let has_wrong_tokens = |node: &&Node| node.vitals.iter().any(|vitals| vitals.tokens_file_fault.is_some());
     for (level, nodes, what) in [
         (Level::Impaired, unreachable, "Unreachable"),
         (Level::Impaired, in_state(State::DiskFailed).collect(), "Disk failed"),
+        (Level::Impaired, overview.nodes().filter(has_wrong_tokens).collect(), "Tokens file is wrong"),
         (Level::Settling, in_state(State::Leaving).collect(), "Leaving"),
         (Level::Settling, in_state(State::Moving).collect(), "Moving partitions"),
         (Level::Settling, in_state(State::CatchingUp).collect(), "Catching up"),

@@ -44,7 +44,7 @@ pub struct Options {
 struct Admin {
     name: String,
     handle: Handle,
-    clients: Arc<Meters>,
+    clients: Meters,
     dropped_log_lines: ErrorCounter,
     data_dir: PathBuf,
     backup_dir: PathBuf,
@@ -63,7 +63,7 @@ pub fn start(
     data_dir: &Path,
     options: Options,
     handle: Handle,
-    clients: Arc<Meters>,
+    clients: Meters,
     dropped_log_lines: ErrorCounter,
 ) -> OpenApiRouter {
     let admin = Arc::new(Admin {

@@ -8,6 +8,7 @@ use std::time::UNIX_EPOCH;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use cartwheel_api::PoolReading;
 use cartwheel_api::http::Problem;
 use cartwheel_protocol::Status;
 use cartwheel_runtime::Dropped;
@@ -125,14 +126,30 @@ impl Page {
         let reading = admin.clients.read();
         self.gauge("cartwheel_admission_limit", "Requests taken on at once; it falls under overload")
             .is(admin.handle.admission_limit());
-        self.gauge("cartwheel_client_connections", "Open client connections")
+        self.gauge("cartwheel_client_connections", "Open connections that have shown a token, or need none")
             .with(&[("protocol", "http")], reading.http_connections)
             .with(&[("protocol", "redis")], reading.redis_connections);
-        self.gauge(
-            "cartwheel_client_buffered_bytes",
-            "Bytes of clients' requests and replies held in memory",
-        )
-        .is(reading.buffered_bytes);
+        self.gauge("cartwheel_client_max_connections", "The most that both listeners together will take")
+            .is(reading.max_connections);
+        self.gauge("cartwheel_unauthenticated_connections", "Open connections that have yet to show a token")
+            .is(reading.unauthenticated_connections);
+        self.gauge("cartwheel_unauthenticated_bytes", "Bytes held for those of them that have sent much")
+            .is(reading.unauthenticated_bytes);
+        self.gauge("cartwheel_client_buffered_bytes", "Bytes reserved for clients' requests and replies")
+            .is(reading.pools.iter().map(|pool| pool.used_bytes).sum::<usize>());
+        let mut by_pool = |name, help, figure: fn(&PoolReading) -> usize| {
+            self.gauge(name, help);
+            for pool in &reading.pools {
+                self.with(&[("pool", pool.name)], figure(pool));
+            }
+        };
+        by_pool("cartwheel_client_pool_capacity_bytes", "Each part of that budget", |pool| {
+            pool.capacity_bytes
+        });
+        by_pool("cartwheel_client_pool_used_bytes", "Bytes reserved in each part", |pool| pool.used_bytes);
+        by_pool("cartwheel_client_pool_waiting", "Requests that wait for each part", |pool| pool.waiting);
+        self.gauge("cartwheel_tokens_file_works", "0 while the tokens file is missing, wrong or open to all")
+            .is(u8::from(reading.tokens_file_fault.is_none()));
         self.counter("cartwheel_client_rejections_total", "Connections and requests turned away");
         for (reason, count) in reading.rejected {
             self.with(&[("reason", reason)], count);

@@ -9,10 +9,11 @@ use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use bytes::Bytes;
-use cartwheel_api::http::{CartKey, ObjectKey, Problem, items};
+use cartwheel_api::http::{CartKey, ObjectKey, Problem, Reservation, items};
 use cartwheel_causal::{Context, Dot, Signer};
 use cartwheel_protocol::{Found, Inspected, Reply, Request};
 use cartwheel_ring::{Key, NodeId};
+use cartwheel_runtime::Stopped;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -21,6 +22,8 @@ use crate::api::{CartReplica, CartReplicas, ObjectReplica, ObjectReplicas, Owner
 
 /// All the copies of one object are held in memory together, and blind puts have no limit.
 const MAX_SHOWN_BYTES: u64 = 256 << 20;
+/// The memory for each copy at the first attempt.
+const SMALL_COPY_BYTES: usize = 32 << 10;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -40,9 +43,12 @@ pub(crate) async fn cart_replicas(
     State(admin): State<Arc<Admin>>,
     CartKey(key): CartKey,
     Query(Scope { local }): Query<Scope>,
+    reservation: Reservation,
 ) -> Result<Json<CartReplicas>, Problem> {
-    let copies =
-        if local { vec![admin.own_copy(key.clone()).await?] } else { admin.copies(key.clone()).await? };
+    let copies = match local {
+        true => within_budget(&reservation, 1, |max_bytes| admin.own_copy(key.clone(), max_bytes)).await?,
+        false => admin.copies_within_budget(&key, &reservation).await?,
+    };
     let signer = Signer::new(admin.handle.cluster().context_key.0);
     let replica = |(owner, copy): (Owner, Option<Copy>)| CartReplica {
         owner,
@@ -59,8 +65,9 @@ pub(crate) async fn cart_replicas(
 pub(crate) async fn object_replicas(
     State(admin): State<Arc<Admin>>,
     ObjectKey(key): ObjectKey,
+    reservation: Reservation,
 ) -> Result<Response, Problem> {
-    let copies = admin.copies(key).await?.into_iter();
+    let copies = admin.copies_within_budget(&key, &reservation).await?.into_iter();
     crate::off_thread(|| {
         let versions = |copy: Copy| {
             copy.values.iter().map(|value| StoredVersion { value: BASE64.encode(value) }).collect()
@@ -92,9 +99,46 @@ impl Copy {
     }
 }
 
+type Copies = Vec<(Owner, Option<Copy>)>;
+
+/// Why an attempt to fetch the copies ended without them.
+enum NotFetched {
+    /// A copy has at least so many bytes.
+    TooLarge(usize),
+    Failed(Problem),
+}
+
+impl From<Stopped> for NotFetched {
+    fn from(stopped: Stopped) -> Self {
+        Self::Failed(stopped.into())
+    }
+}
+
+/// Calls `fetch` with the most that each of `count` copies may have, and again with more until that is enough.
+async fn within_budget<Fetch: Future<Output = Result<Copies, NotFetched>>>(
+    reservation: &Reservation,
+    count: usize,
+    fetch: impl Fn(usize) -> Fetch,
+) -> Result<Copies, Problem> {
+    let mut max_bytes = SMALL_COPY_BYTES;
+    loop {
+        reservation.reserve_for_rows(count * max_bytes).await;
+        match fetch(max_bytes).await {
+            Ok(copies) => return Ok(copies),
+            Err(NotFetched::TooLarge(bytes)) => max_bytes = 2 * bytes,
+            Err(NotFetched::Failed(problem)) => return Err(problem),
+        }
+    }
+}
+
 impl Admin {
-    async fn copies(&self, key: Key) -> Result<Vec<(Owner, Option<Copy>)>, Problem> {
-        let first = self.inspect(&key, Dot::FIRST).await?;
+    async fn copies_within_budget(&self, key: &Key, reservation: &Reservation) -> Result<Copies, Problem> {
+        let owners = self.handle.cluster().replicas();
+        within_budget(reservation, owners, |max_bytes| self.copies(key.clone(), max_bytes)).await
+    }
+
+    async fn copies(&self, key: Key, max_bytes: usize) -> Result<Copies, NotFetched> {
+        let first = self.inspect(&key, Dot::FIRST, max_bytes).await?;
         let mut copies: Vec<_> =
             first.into_iter().map(|owner| (owner.node, owner.copy.map(Copy::new))).collect();
 
@@ -104,9 +148,13 @@ impl Admin {
             if copies.iter().flat_map(|(_, copy)| copy).map(|copy| copy.bytes).sum::<u64>() > MAX_SHOWN_BYTES
             {
                 let detail = "this object's copies are too large to show at once; read it in pages instead";
-                return Err(Problem::new(StatusCode::UNPROCESSABLE_ENTITY, detail));
+                return Err(NotFetched::Failed(Problem::new(StatusCode::UNPROCESSABLE_ENTITY, detail)));
             }
-            let mut pages = self.inspect(&key, page).await?;
+            let largest = copies.iter().flat_map(|(_, copy)| copy).map(|copy| copy.bytes as usize).max();
+            if let Some(bytes) = largest.filter(|bytes| *bytes > max_bytes) {
+                return Err(NotFetched::TooLarge(bytes));
+            }
+            let mut pages = self.inspect(&key, page, max_bytes).await?;
             for (node, copy) in copies.iter_mut().filter(|(_, copy)| next_of(copy) == Some(page)) {
                 let found =
                     pages.iter_mut().find(|owner| owner.node == *node).and_then(|owner| owner.copy.take());
@@ -127,26 +175,27 @@ impl Admin {
         Ok(owners.await?)
     }
 
-    async fn own_copy(&self, key: Key) -> Result<(Owner, Option<Copy>), Problem> {
-        let copy = self.call(Request::Inspect { key, page: Dot::FIRST, is_local: true }).await?.pop();
-        let copy = copy.and_then(|own| own.copy).map(Copy::new);
-        Ok((
-            Owner { node: self.name.clone(), votes: None, bytes: copy.as_ref().map(|copy| copy.bytes) },
-            copy,
-        ))
+    async fn own_copy(&self, key: Key, max_bytes: usize) -> Result<Copies, NotFetched> {
+        let mut own =
+            self.call(Request::Inspect { key, page: Dot::FIRST, is_local: true, max_bytes }).await?;
+        let copy = own.pop().and_then(|own| own.copy).map(Copy::new);
+        let owner =
+            Owner { node: self.name.clone(), votes: None, bytes: copy.as_ref().map(|copy| copy.bytes) };
+        Ok(vec![(owner, copy)])
     }
 
-    async fn inspect(&self, key: &Key, page: Dot) -> Result<Vec<Inspected>, Problem> {
-        self.call(Request::Inspect { key: key.clone(), page, is_local: false }).await
+    async fn inspect(&self, key: &Key, page: Dot, max_bytes: usize) -> Result<Vec<Inspected>, NotFetched> {
+        self.call(Request::Inspect { key: key.clone(), page, is_local: false, max_bytes }).await
     }
 
-    async fn call(&self, inspection: Request) -> Result<Vec<Inspected>, Problem> {
+    async fn call(&self, inspection: Request) -> Result<Vec<Inspected>, NotFetched> {
         match self.handle.call(inspection).await? {
             Reply::Inspected(owners) => Ok(owners),
-            _ => Err(Problem::new(
+            Reply::TooLarge { bytes, .. } => Err(NotFetched::TooLarge(bytes)),
+            _ => Err(NotFetched::Failed(Problem::new(
                 StatusCode::SERVICE_UNAVAILABLE,
                 "the owners could not be asked; try again shortly",
-            )),
+            ))),
         }
     }
 }

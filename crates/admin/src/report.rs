@@ -51,6 +51,7 @@ impl Admin {
             founded: status.founded,
             settled: status.settled,
             disk_works: status.disk_works,
+            tokens_file_fault: self.clients.read().tokens_file_fault,
             rows: status.owned_rows,
             disk_bytes: self.disk_bytes(),
             backlog: Backlog {

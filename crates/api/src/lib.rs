@@ -15,6 +15,6 @@ mod redis;
 mod store;
 
 pub use auth::{Role, add_token};
-pub use limits::{Meters, Reading};
+pub use limits::{Meters, PoolReading, Reading};
 pub use listener::Listeners;
 pub use options::Options;

@@ -1,12 +1,13 @@
 //! The listeners, and a connection's life from its accept to its close.
 
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use cartwheel_runtime::Handle;
+use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -16,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::auth::Credentials;
-use crate::limits::{IdleTimer, MemoryPermit, Meters, Rejection};
+use crate::limits::{Capacity, Limits, Metered, Meters, Protocol, Rejection, Slot, WaitingOn};
 use crate::store::Store;
 use crate::{Options, http, redis};
 
@@ -27,6 +28,11 @@ const DRAIN: Duration = Duration::from_secs(5);
 const LINGER: Duration = Duration::from_secs(2);
 /// Idle connections are welcome, but not those whose machine has gone.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(60));
+/// The kernel takes no more of a connection's replies while this much is unsent. By default it would take
+/// megabytes for each client that does not read, out of the memory that peers' streams also need.
+const MAX_UNSENT_BYTES: u32 = 128 << 10;
+/// Likewise for TLS, which encrypts replies into a buffer of its own: one record's worth.
+const MAX_TLS_BUFFER_BYTES: usize = 16 << 10;
 
 pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
@@ -48,7 +54,7 @@ impl Stop {
 pub struct Listeners {
     options: Options,
     credentials: Credentials,
-    meters: Arc<Meters>,
+    limits: Arc<Limits>,
     http: Listener,
     redis: Option<Listener>,
 }
@@ -57,19 +63,9 @@ pub struct Listeners {
 pub struct Shared {
     pub store: Store,
     pub credentials: Credentials,
-    pub meters: Arc<Meters>,
+    pub limits: Arc<Limits>,
     pub options: Options,
     pub started: Instant,
-}
-
-impl Shared {
-    pub fn memory_permit(&self) -> MemoryPermit {
-        MemoryPermit::new(self.meters.clone(), (self.options.client_buffer_mib as usize) << 20)
-    }
-
-    pub fn timeout(&self) -> Duration {
-        Duration::from_secs(self.options.client_timeout.into())
-    }
 }
 
 impl Listeners {
@@ -90,7 +86,8 @@ impl Listeners {
         };
         let http = bind("--http-addr", options.http_addr)?;
         let redis = options.redis_addr.map(|address| bind("--redis-addr", address)).transpose()?;
-        Ok(Self { options, credentials, meters: Arc::default(), http, redis })
+        let limits = Arc::new(limits_for(&options));
+        Ok(Self { options, credentials, limits, http, redis })
     }
 
     /// The HTTP and Redis addresses to tell clients. `ip` takes the place of a wildcard.
@@ -106,23 +103,44 @@ impl Listeners {
         (name(&self.http, &self.options.advertise_http), redis)
     }
 
-    pub fn meters(&self) -> Arc<Meters> {
-        self.meters.clone()
+    pub fn meters(&self) -> Meters {
+        Meters { limits: self.limits.clone(), credentials: self.credentials.clone() }
     }
 
     /// Serves until the node is stopping and the requests under way have been answered.
     pub async fn serve(self, handle: Handle, admin: OpenApiRouter) -> std::io::Result<()> {
-        let Self { options, credentials, meters, http, redis } = self;
+        let Self { options, credentials, limits, http, redis } = self;
         let store = Store::new(handle);
-        let shared = Arc::new(Shared { store, credentials, meters, options, started: Instant::now() });
+        let shared = Arc::new(Shared { store, credentials, limits, options, started: Instant::now() });
         let http = http.serve(Service::Http(http::router(&shared, admin)), &shared);
-        match redis {
-            Some(redis) => tokio::try_join!(http, redis.serve(Service::Redis, &shared)).map(drop),
-            None => http.await,
+        let listeners = async {
+            match redis {
+                Some(redis) => tokio::try_join!(http, redis.serve(Service::Redis, &shared)).map(drop),
+                None => http.await,
+            }
+        };
+        tokio::select! {
+            outcome = listeners => outcome,
+            () = shared.limits.enforce_deadlines(&shared.credentials) => unreachable!("it never ends"),
         }
     }
 }
 
+fn limits_for(options: &Options) -> Limits {
+    let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    let capacity = Capacity::new(options.max_connections as usize, descriptors);
+    if capacity.authenticated() < options.max_connections as usize {
+        tracing::warn!(
+            "only {} clients can connect, so that peers and the disk have their file descriptors; \
+             raise the limit of {descriptors} on open files",
+            capacity.authenticated()
+        );
+    }
+    let timeout = Duration::from_secs(options.client_timeout.into());
+    Limits::new((options.client_buffer_mib as usize) << 20, capacity, timeout)
+}
+
+/// What a listener speaks.
 #[derive(Clone)]
 enum Service {
     Http(axum::Router),
@@ -145,82 +163,87 @@ impl Listener {
         Ok(Self { address: socket.local_addr()?, socket })
     }
 
-    async fn serve(self, door: Service, shared: &Arc<Shared>) -> std::io::Result<()> {
+    async fn serve(self, service: Service, shared: &Arc<Shared>) -> std::io::Result<()> {
         let listener = TcpListener::from_std(self.socket)?;
-        let (gauge, full) = match door {
-            Service::Http(_) => (&shared.meters.http_connections, http::too_many_connections()),
-            Service::Redis => (&shared.meters.redis_connections, redis::TOO_MANY_CONNECTIONS.into()),
+        let (protocol, full) = match service {
+            Service::Http(_) => (Protocol::Http, http::too_many_connections_response()),
+            Service::Redis => (Protocol::Redis, format!("-ERR {}\r\n", redis::TOO_MANY_CONNECTIONS)),
         };
-        let (mut connections, stop) = (JoinSet::new(), watch::Sender::new(()));
+        let mut connections = JoinSet::new();
+        let stop = watch::Sender::new(());
         let mut stopping = std::pin::pin!(shared.store.handle.stopping());
         loop {
-            gauge.store(connections.len(), Relaxed);
             let accepted = tokio::select! {
                 biased;
                 () = &mut stopping => break,
                 Some(_) = connections.join_next() => continue,
                 accepted = listener.accept() => accepted,
             };
-            match accepted {
-                Ok((socket, _)) if connections.len() < shared.options.max_connections as usize => {
-                    connections.spawn(accept(socket, door.clone(), shared.clone(), Stop(stop.subscribe())));
-                }
-                Ok((socket, _)) => {
-                    shared.meters.count(Rejection::TooManyConnections);
-                    if shared.credentials.tls().is_none() {
-                        let _ = SockRef::from(&socket).send(full.as_bytes());
-                    }
-                }
+            let socket = match accepted {
+                Ok((socket, _)) => socket,
                 Err(error) => {
                     tracing::warn!("cannot accept a client on {}: {error}", self.address);
                     sleep(Duration::from_millis(200)).await;
+                    continue;
                 }
-            }
+            };
+            let Ok(slot) = shared.limits.accept(protocol, shared.credentials.has_tokens()) else {
+                if shared.credentials.tls().is_none() {
+                    let _ = SockRef::from(&socket).send(full.as_bytes());
+                }
+                continue;
+            };
+            let client = slot.client.clone();
+            let connection =
+                serve_connection(socket, slot, service.clone(), shared.clone(), Stop(stop.subscribe()));
+            shared.limits.attach(&client, connections.spawn(connection));
         }
         drop((listener, stop));
-        let _ = timeout(DRAIN, connections.join_all()).await;
+        let _ = timeout(DRAIN, async { while connections.join_next().await.is_some() {} }).await;
         Ok(())
     }
 }
 
-async fn accept(socket: TcpStream, door: Service, shared: Arc<Shared>, stop: Stop) {
-    if socket.set_nodelay(true).and_then(|()| SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)).is_err() {
+/// It has no timeouts of its own: the limits end the task of a client that is too slow.
+async fn serve_connection(socket: TcpStream, slot: Slot, service: Service, shared: Arc<Shared>, stop: Stop) {
+    let client = &slot.client;
+    if tune(&socket).is_err() {
         return;
     }
-    let stream: Box<dyn Stream> = match shared.credentials.tls() {
+    let descriptor = socket.as_raw_fd();
+    let socket = Metered { socket, client: client.clone() };
+    let mut stream: Box<dyn Stream> = match shared.credentials.tls() {
         None => Box::new(socket),
-        Some(tls) => match timeout(shared.timeout(), Box::pin(tls.accept(socket))).await {
-            Ok(Ok(stream)) => Box::new(stream),
-            Ok(Err(_)) | Err(_) => return shared.meters.count(Rejection::TlsHandshake),
+        Some(tls) => match Box::pin(tls.accept(socket)).await {
+            Ok(mut stream) => {
+                stream.get_mut().1.set_buffer_limit(Some(MAX_TLS_BUFFER_BYTES));
+                Box::new(stream)
+            }
+            Err(_) => return shared.limits.count(Rejection::TlsHandshake),
         },
     };
-    serve_connection(stream, door, &shared, stop).await;
-}
-
-async fn serve_connection(mut stream: Box<dyn Stream>, door: Service, shared: &Arc<Shared>, stop: Stop) {
-    let watch = IdleTimer::default();
-    let conversation = async {
-        match door {
-            Service::Http(router) => {
-                http::serve_connection(&mut *stream, router, shared, &watch, &stop).await
-            }
-            Service::Redis => {
-                Box::pin(redis::serve_connection(&mut *stream, shared, &watch, stop.comes())).await
-            }
+    match service {
+        Service::Http(router) => http::serve_connection(&mut *stream, router, &shared, client, &stop).await,
+        Service::Redis => {
+            Box::pin(redis::serve_connection(&mut *stream, descriptor, &shared, client, stop.comes())).await
         }
-    };
-    tokio::select! {
-        biased;
-        () = conversation => {}
-        () = watch.expiry(shared.timeout()) => return shared.meters.count(Rejection::SlowClient),
     }
+    client.timer.set(WaitingOn::Nobody);
     let linger = if stop.has_come() { LINGER / 20 } else { LINGER };
     let _ = timeout(linger, close(stream)).await;
 }
 
+fn tune(socket: &TcpStream) -> std::io::Result<()> {
+    let socket = SockRef::from(socket);
+    socket.set_tcp_nodelay(true)?;
+    // Sandboxed kernels may lack this one, and nothing but their own memory depends on it.
+    let _ = socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
+    socket.set_tcp_keepalive(&KEEPALIVE)
+}
+
 async fn close(mut stream: Box<dyn Stream>) -> std::io::Result<()> {
     stream.shutdown().await?;
-    let mut unread = vec![0; 16 << 10];
+    let mut unread = vec![0; 8 << 10];
     while stream.read(&mut unread).await? > 0 {}
     Ok(())
 }

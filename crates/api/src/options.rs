@@ -43,7 +43,7 @@ pub struct Options {
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     pub tls_key: Option<PathBuf>,
 
-    /// The most connections to each listener
+    /// The most connections to each listener, apart from those that have yet to show a token
     #[arg(long, value_name = "N", default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..))]
     pub max_connections: u32,
 
@@ -51,7 +51,7 @@ pub struct Options {
     #[arg(long, value_name = "MIB", default_value_t = 256, value_parser = clap::value_parser!(u32).range(32..))]
     pub client_buffer_mib: u32,
 
-    /// How long a client may take to finish a request that it has begun, or leave a reply unread
+    /// How long a client may take to show a token, finish a request that it has begun, or leave a reply unread
     #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
     pub client_timeout: u32,
 }

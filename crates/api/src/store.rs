@@ -1,7 +1,7 @@
 //! The node, as the doors see it: checked requests in, signed answers out.
 
 use cartwheel_causal::{Context, Signer};
-use cartwheel_protocol::{Found, Read, Refusal, Reply, Request, Saved, Write};
+use cartwheel_protocol::{Found, Refusal, Reply, Request, Saved, Write};
 use cartwheel_ring::Key;
 use cartwheel_runtime::{Handle, Stopped};
 
@@ -19,6 +19,11 @@ pub enum Failure {
         "this node is stopping, and the write may still appear; retry on another with the same idempotency key"
     )]
     WriteStopped,
+    #[error(
+        "this node was paused after the command was sent, and a key has changed since; nothing was written to \
+         that key, so send the command again if it is still wanted"
+    )]
+    SentBeforePause,
 }
 
 pub struct Store {
@@ -31,10 +36,6 @@ impl Store {
         let cluster = handle.cluster();
         let checker = Checker { signer: Signer::new(cluster.context_key.0), replicas: cluster.replicas() };
         Self { handle, checker }
-    }
-
-    pub async fn read(&self, read: Read) -> Result<Found, Failure> {
-        found(self.handle.call(Request::Read(read)).await)
     }
 
     pub async fn write(&self, write: Write) -> Result<Saved, Failure> {

@@ -26,6 +26,8 @@ pub enum Request {
         page: Dot,
         /// Only this node's copy, whether it is an owner or not.
         is_local: bool,
+        /// As [`Read::max_bytes`], for each copy.
+        max_bytes: usize,
     },
 }
 
@@ -119,8 +121,9 @@ pub enum Reply {
     Found(Found),
     Saved(Saved),
     Inspected(Vec<Inspected>),
-    /// No refusal: the read is to be made again, with a [`Read::max_bytes`] of at least this.
+    /// No refusal: the read is to be made again, with a [`Read::max_bytes`] of at least `bytes`.
     TooLarge {
+        read: Box<Read>,
         bytes: usize,
     },
     Refused(Refusal),

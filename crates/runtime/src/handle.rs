@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use cartwheel_protocol::{Node, PauseDetector, PauseEpoch, Reply, Request, Time};
+use cartwheel_protocol::{Node, Pause, PauseDetector, PauseEpoch, Reply, Request, Time};
 use cartwheel_ring::NodeId;
 use cartwheel_storage::Storage;
 use cartwheel_transport::Control;
@@ -175,6 +175,11 @@ impl Handle {
     /// The pause shows at once, even if the caller has woken before the node.
     pub fn pause_epoch(&self) -> PauseEpoch {
         self.0.pauses.lock().unwrap().epoch_at(clock::now())
+    }
+
+    /// The latest pause of a second or more, even if the caller has woken from it before the node.
+    pub fn last_long_pause(&self, now: Time) -> Option<Pause> {
+        self.0.pauses.lock().unwrap().last_long_pause_at(now)
     }
 
     pub(crate) fn show_pauses(&self, pauses: PauseDetector) {

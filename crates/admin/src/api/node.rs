@@ -54,6 +54,8 @@ pub struct Vitals {
     /// The node has nothing to catch up on, hand off or move.
     pub settled: bool,
     pub disk_works: bool,
+    /// What is wrong with its tokens file. Tokens that have no good line there do not work.
+    pub tokens_file_fault: Option<String>,
     /// Rows in owned partitions, deleted keys included.
     pub rows: u64,
     pub disk_bytes: u64,

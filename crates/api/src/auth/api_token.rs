@@ -4,7 +4,7 @@
 //! write 5f0c…   # the storefront
 //! ```
 //!
-//! These are access tokens, and have nothing to do with the tokens that writes return.
+//! API tokens have nothing to do with the session tokens that writes return.
 
 use std::fs::OpenOptions;
 use std::io::Write;
@@ -14,7 +14,7 @@ use std::path::Path;
 use anyhow::{Context, bail, ensure};
 use clap::ValueEnum;
 
-use crate::auth::read_private;
+use super::secret_file::{SecretFile, read_private};
 
 const MIN_SECRET_BYTES: usize = 16;
 
@@ -49,37 +49,80 @@ impl Proof {
     }
 }
 
-#[derive(PartialEq, Eq)]
-pub struct ApiTokens(Vec<(Proof, Role)>);
+/// One line of the file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Grant {
+    proof: Proof,
+    role: Role,
+}
+
+/// What the tokens file grants. A token that has no good line there does not work, whatever else is wrong.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct ApiTokens {
+    grants: Vec<Grant>,
+    /// Every user of the machine can read the file, or write it.
+    is_exposed: bool,
+    /// The first thing that is wrong. It never quotes the file: any word there may be a secret.
+    pub fault: Option<String>,
+}
 
 impl ApiTokens {
-    pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let bytes = read_private(path)?;
-        let tokens = Self::parse(&String::from_utf8_lossy(&bytes));
-        tokens.with_context(|| format!("the tokens file {} is wrong", path.display()))
+    pub fn read(path: &Path) -> Self {
+        let file = match SecretFile::read(path) {
+            Ok(file) => file,
+            Err(error) => return Self { fault: Some(format!("{error:#}")), ..Self::default() },
+        };
+        let tokens = Self::parse(&String::from_utf8_lossy(&file.bytes));
+        let describe = |fault| format!("the tokens file {} is wrong: {fault}", path.display());
+        let exposure = file.ensure_private(path).err().map(|error| error.to_string());
+        Self { is_exposed: exposure.is_some(), fault: exposure.or(tokens.fault.map(describe)), ..tokens }
+    }
+
+    /// The tokens in force once this file has taken the place of `previous`. Others may have read or written
+    /// an exposed file, so it can take tokens away but cannot add any.
+    pub fn after(mut self, previous: &Self) -> Self {
+        if self.is_exposed {
+            self.grants.retain(|grant| previous.role_of(grant.proof) >= Some(grant.role));
+        }
+        self
+    }
+
+    pub fn count(&self) -> usize {
+        self.grants.len()
     }
 
     pub fn role_of(&self, proof: Proof) -> Option<Role> {
-        self.0.iter().find(|(known, _)| *known == proof).map(|(_, role)| *role)
+        self.grants.iter().find(|grant| grant.proof == proof).map(|grant| grant.role)
     }
 
-    /// Complaints never quote the file: any word in it may be a secret.
-    fn parse(text: &str) -> anyhow::Result<Self> {
-        let mut tokens = Vec::new();
+    fn parse(text: &str) -> Self {
+        let mut tokens = Self::default();
         for (line, number) in text.lines().zip(1..) {
-            let words: Vec<_> = line.split_whitespace().take_while(|word| !word.starts_with('#')).collect();
-            let (role, secret) = match words[..] {
-                [] => continue,
-                [role, secret] => (Role::from_str(role, false), secret),
-                _ => bail!("line {number} must have a role, then a secret"),
-            };
-            let Ok(role) = role else { bail!("line {number} must start with read, write or admin") };
-            let is_long = secret.len() >= MIN_SECRET_BYTES;
-            ensure!(is_long, "the secret on line {number} must have at least {MIN_SECRET_BYTES} characters");
-            tokens.push((Proof::of(secret.as_bytes()), role));
+            match Grant::parse(line, number) {
+                Ok(grant) => tokens.grants.extend(grant),
+                Err(fault) => _ = tokens.fault.get_or_insert(fault.to_string()),
+            }
         }
-        ensure!(!tokens.is_empty(), "it has no tokens; add one with `cartwheel token`");
-        Ok(Self(tokens))
+        if tokens.grants.is_empty() {
+            tokens.fault.get_or_insert("it has no tokens; add one with `cartwheel token`".into());
+        }
+        tokens
+    }
+}
+
+impl Grant {
+    /// None for a blank line or a comment.
+    fn parse(line: &str, number: usize) -> anyhow::Result<Option<Self>> {
+        let words: Vec<_> = line.split_whitespace().take_while(|word| !word.starts_with('#')).collect();
+        let (role, secret) = match words[..] {
+            [] => return Ok(None),
+            [role, secret] => (Role::from_str(role, false), secret),
+            _ => bail!("line {number} must have a role, then a secret"),
+        };
+        let Ok(role) = role else { bail!("line {number} must start with read, write or admin") };
+        let is_long = secret.len() >= MIN_SECRET_BYTES;
+        ensure!(is_long, "the secret on line {number} must have at least {MIN_SECRET_BYTES} characters");
+        Ok(Some(Self { proof: Proof::of(secret.as_bytes()), role }))
     }
 }
 
@@ -109,14 +152,39 @@ mod tests {
         let path = dir.path().join("tokens");
         let reader = add_token(&path, Role::Read, "a note\nadmin 0123456789abcdef").unwrap();
         let admin = add_token(&path, Role::Admin, "").unwrap();
-        let tokens = ApiTokens::load(&path).unwrap();
+        let tokens = ApiTokens::read(&path);
         let role_of = |secret: &str| tokens.role_of(Proof::of(secret.as_bytes()));
         assert_eq!(role_of(&reader), Some(Role::Read));
         assert_eq!(role_of(&admin), Some(Role::Admin));
         assert_eq!(role_of("0123456789abcdef"), None);
 
         fs::set_permissions(&path, Permissions::from_mode(0o644)).unwrap();
-        assert!(ApiTokens::load(&path).err().unwrap().to_string().contains("chmod 600"));
+        assert!(ApiTokens::read(&path).fault.unwrap().contains("chmod 600"));
+    }
+
+    #[test]
+    fn a_faulty_file_revokes_what_it_lacks_and_an_exposed_one_adds_nothing() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("tokens");
+        let [kept, revoked, new] = ["k", "r", "n"].map(|letter| letter.repeat(MIN_SECRET_BYTES));
+        let before = ApiTokens::parse(&format!("read {kept}\nadmin {revoked}"));
+        let roles = || {
+            let tokens = ApiTokens::read(&path).after(&before);
+            assert!(tokens.fault.is_some());
+            [&kept, &revoked, &new].map(|secret| tokens.role_of(Proof::of(secret.as_bytes())))
+        };
+        assert_eq!(roles(), [None; 3], "there is no file");
+        for (text, mode, expected) in [
+            (String::new(), 0o600, [None; 3]),
+            (format!("oops\nread {kept}\nwrite {new}"), 0o600, [Some(Role::Read), None, Some(Role::Write)]),
+            (format!("read {kept}\nadmn {revoked}"), 0o600, [Some(Role::Read), None, None]),
+            (format!("read {kept}\nwrite {new}"), 0o644, [Some(Role::Read), None, None]),
+            (format!("admin {kept}\nread {kept}"), 0o606, [Some(Role::Read), None, None]),
+        ] {
+            fs::write(&path, &text).unwrap();
+            fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
+            assert_eq!(roles(), expected, "{text}");
+        }
     }
 
     #[test]
@@ -127,7 +195,7 @@ mod tests {
             ("hunter2hunter2hunter2 read", "must start with read"),
             ("read hunter2", "at least 16"),
         ] {
-            let error = ApiTokens::parse(text).err().unwrap().to_string();
+            let error = ApiTokens::parse(text).fault.unwrap();
             assert!(error.contains(complaint) && !error.contains("hunter2"), "{error}");
         }
     }

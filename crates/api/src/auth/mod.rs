@@ -1,29 +1,33 @@
-//! The tokens and the certificate, kept in step with their files so that either can be rotated while
-//! the node runs.
+//! The API tokens and the certificate, kept in step with their files so that either can be rotated while
+//! the node runs. Each file is read on a thread of its own, since a disk may hang.
+//!
+//! The two fail in opposite ways. A bad certificate leaves the last good one in force, which lets nobody in.
+//! A bad tokens file must not, because the edit that broke it may have been a revocation.
 
 mod api_token;
+mod certificate;
+mod secret_file;
 
-use std::fs::{self, File};
-use std::io::Read;
-use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::thread::{self, sleep};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::bail;
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::ServerConfig;
-use tokio_rustls::rustls::crypto::aws_lc_rs;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use self::api_token::ApiTokens;
 pub use self::api_token::{Proof, Role, add_token};
+use self::certificate::Certificate;
 use crate::Options;
 
-const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+const RELOAD_INTERVAL: Duration = Duration::from_millis(500);
+/// A tokens file that has changed is read so many times more, so far apart, before it is believed.
+const SETTLING_READS: usize = 20;
+const SETTLING_INTERVAL: Duration = Duration::from_millis(25);
 
+/// The tokens and the certificate that are in force. Cheap to clone.
+#[derive(Clone)]
 pub struct Credentials {
     tokens: Option<watch::Receiver<ApiTokens>>,
     certificate: Option<watch::Receiver<Certificate>>,
@@ -31,13 +35,13 @@ pub struct Credentials {
 
 impl Credentials {
     pub fn load(options: &Options) -> anyhow::Result<Self> {
-        let tokens = options.tokens_file.clone().map(|path| follow("tokens", move || ApiTokens::load(&path)));
+        let tokens = options.tokens_file.clone().map(follow_tokens);
         let paths = options.tls_cert.clone().zip(options.tls_key.clone());
-        let certificate =
-            paths.map(|(chain, key)| follow("certificate", move || Certificate::load(&chain, &key)));
+        let certificate = paths.map(|(chain, key)| follow_certificate(chain, key));
         Ok(Self { tokens: tokens.transpose()?, certificate: certificate.transpose()? })
     }
 
+    /// Whether tokens are required. That is settled at the start, so no state of the file can open a node.
     pub fn has_tokens(&self) -> bool {
         self.tokens.is_some()
     }
@@ -50,76 +54,75 @@ impl Credentials {
         }
     }
 
+    /// What is wrong with the tokens file just now.
+    pub fn tokens_file_fault(&self) -> Option<String> {
+        self.tokens.as_ref()?.borrow().fault.clone()
+    }
+
     pub fn tls(&self) -> Option<TlsAcceptor> {
         self.certificate.as_ref().map(|certificate| certificate.borrow().acceptor.clone())
     }
 }
 
-/// Loads a value now, and again on a thread of its own for as long as anyone wants it. A file that is
-/// wrong, perhaps because it is half written, leaves the last good value in force.
-fn follow<T: PartialEq + Send + Sync + 'static>(
-    what: &'static str,
-    load: impl Fn() -> anyhow::Result<T> + Send + 'static,
+fn follow_tokens(path: PathBuf) -> anyhow::Result<watch::Receiver<ApiTokens>> {
+    let mut file = ApiTokens::read(&path);
+    if let Some(fault) = file.fault {
+        bail!(fault);
+    }
+    follow("tokens", file.clone(), move |in_force| {
+        if ApiTokens::read(&path) == file {
+            return None;
+        }
+        file = read_settled(&path);
+        let next = Some(file.clone().after(in_force)).filter(|next| next != in_force)?;
+        match &next.fault {
+            Some(fault) => tracing::error!(tokens_that_still_work = next.count(), "{fault}"),
+            None => tracing::info!(tokens = next.count(), "reloaded the tokens"),
+        }
+        Some(next)
+    })
+}
+
+/// Many editors empty or remove a file before they write it. A reading that catches one at it has fewer tokens
+/// than a reading of the whole file, so the fullest of several counts, and the latest of those.
+fn read_settled(path: &Path) -> ApiTokens {
+    let read = |_| {
+        sleep(SETTLING_INTERVAL);
+        ApiTokens::read(path)
+    };
+    (0..SETTLING_READS).map(read).max_by_key(ApiTokens::count).unwrap_or_default()
+}
+
+fn follow_certificate(chain: PathBuf, key: PathBuf) -> anyhow::Result<watch::Receiver<Certificate>> {
+    let mut has_complained = false;
+    follow("certificate", Certificate::load(&chain, &key)?, move |in_force| {
+        let loaded = Certificate::load(&chain, &key);
+        match &loaded {
+            Ok(next) if next != in_force => tracing::info!("reloaded the certificate"),
+            Err(error) if !has_complained => tracing::warn!("keeping the old certificate: {error:#}"),
+            _ => {}
+        }
+        has_complained = loaded.is_err();
+        loaded.ok().filter(|next| next != in_force)
+    })
+}
+
+/// Calls `reload` with the value in force, on a thread of its own, for as long as anyone wants the value.
+fn follow<T: Send + Sync + 'static>(
+    name: &str,
+    first: T,
+    mut reload: impl FnMut(&T) -> Option<T> + Send + 'static,
 ) -> anyhow::Result<watch::Receiver<T>> {
-    let (current, receiver) = watch::channel(load()?);
-    std::thread::Builder::new().name(what.into()).spawn(move || {
-        let mut has_complained = false;
-        while !current.is_closed() {
-            std::thread::sleep(RELOAD_INTERVAL);
-            let loaded = load();
-            let had_complained = std::mem::replace(&mut has_complained, loaded.is_err());
-            match loaded {
-                Ok(new) if new != *current.borrow() => {
-                    current.send_replace(new);
-                    tracing::info!("reloaded the {what}");
-                }
-                Err(error) if !had_complained => tracing::warn!("keeping the old {what}: {error:#}"),
-                _ => {}
+    let (in_force, receiver) = watch::channel(first);
+    thread::Builder::new().name(name.into()).spawn(move || {
+        while !in_force.is_closed() {
+            sleep(RELOAD_INTERVAL);
+            // Readers do not wait for each other, and this thread is the only writer.
+            let next = reload(&in_force.borrow());
+            if let Some(next) = next {
+                in_force.send_replace(next);
             }
         }
     })?;
     Ok(receiver)
-}
-
-struct Certificate {
-    chain: Vec<CertificateDer<'static>>,
-    acceptor: TlsAcceptor,
-}
-
-impl Certificate {
-    fn load(chain_path: &Path, key_path: &Path) -> anyhow::Result<Self> {
-        let (chain_name, key_name) = (chain_path.display(), key_path.display());
-        let pem = fs::read(chain_path).with_context(|| format!("cannot read {chain_name}"))?;
-        let chain: Vec<_> =
-            CertificateDer::pem_slice_iter(&pem).collect::<Result<_, _>>().unwrap_or_default();
-        ensure!(!chain.is_empty(), "{chain_name} must hold a certificate chain in PEM");
-        // The parser's own complaint may quote the key.
-        let key = PrivateKeyDer::from_pem_slice(&read_private(key_path)?)
-            .map_err(|_| anyhow!("{key_name} must hold a private key in PEM, with no passphrase"))?;
-        let config = ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(chain.clone(), key)
-            .with_context(|| {
-                format!("{key_name} must be the key of the first certificate in {chain_name}")
-            })?;
-        Ok(Self { chain, acceptor: Arc::new(config).into() })
-    }
-}
-
-impl PartialEq for Certificate {
-    fn eq(&self, other: &Self) -> bool {
-        self.chain == other.chain
-    }
-}
-
-/// Reads a file of secrets. Its group may read it too: that is how Kubernetes hands one to a container.
-pub fn read_private(path: &Path) -> anyhow::Result<Vec<u8>> {
-    let name = path.display();
-    let mut file = File::open(path).with_context(|| format!("cannot read {name}"))?;
-    let is_private = file.metadata()?.permissions().mode() & 0o007 == 0;
-    ensure!(is_private, "{name} holds secrets and is open to every user; run `chmod 600 {name}`");
-    let mut bytes = Vec::new();
-    file.read_to_end(&mut bytes).with_context(|| format!("cannot read {name}"))?;
-    Ok(bytes)
 }

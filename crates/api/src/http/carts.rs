@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Request, State};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use cartwheel_causal::{Change, Line, Value};
@@ -19,7 +19,7 @@ use utoipa::ToSchema;
 
 use super::extract::{self, CartKey, IDEMPOTENCY_KEY, Query};
 use super::parameters::{KeyPath, ReadQuery, WriteHeaders, WriteQuery};
-use super::{Problem, Receipt, large_json, save};
+use super::{Problem, Receipt, Reservation, save};
 use crate::check::{self, Checker, Wrong};
 use crate::listener::Shared;
 use crate::store::Store;
@@ -127,10 +127,11 @@ pub async fn read_cart(
     State(shared): State<Arc<Shared>>,
     CartKey(key): CartKey,
     query: Query,
+    reservation: Reservation,
 ) -> Result<Response, Problem> {
     let store = &shared.store;
-    let found = store.read(query.read(&store.checker, key.clone())?).await?;
-    Ok(large_json(shared.memory_permit(), &Cart::new(store, &key, &found)))
+    let found = reservation.read(store, query.read(&store.checker, key.clone())?).await?;
+    Ok(Json(Cart::new(store, &key, &found)).into_response())
 }
 
 /// Change a cart

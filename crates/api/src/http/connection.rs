@@ -1,8 +1,9 @@
-//! One HTTP connection, under watch.
+//! One HTTP connection, served by hyper within the limits.
 
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use axum::Router;
@@ -11,47 +12,54 @@ use axum::http::header::CONNECTION;
 use axum::http::{HeaderValue, Request, StatusCode};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use http_body_util::BodyExt;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tower_service::Service;
 
+use super::body::read_body;
 use super::guard::Caller;
-use super::{Problem, fast_path, problem};
-use crate::auth::Role;
-use crate::check::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES, Wrong};
-use crate::limits::{IdleTimer, MemoryPermit, Rejection, WaitingOn};
+use super::{Problem, Reservation, fast_path, problem};
+use crate::auth::{Proof, Role};
+use crate::limits::{Client, MemoryPermit, Pool, Rejection, WaitingOn};
 use crate::listener::{Shared, Stop, Stream};
 
 /// A request's line and headers: room for the context of an object with very many versions.
 const MAX_HEAD_BYTES: usize = 256 << 10;
+/// A longer head draws on the budget. hyper never shrinks its buffer, so the connection is then closed.
+const LONG_HEAD_BYTES: usize = 16 << 10;
+/// hyper grows its buffer for as long as reads fill it.
+const READ_BYTES: u64 = 16 << 10;
+/// What is set aside for an admin route's answer: the status or the overview of a large cluster.
+const ADMIN_ROWS_BYTES: usize = 128 << 10;
 
 pub async fn serve_connection(
     stream: &mut dyn Stream,
     router: Router,
     shared: &Shared,
-    watch: &IdleTimer,
+    client: &Arc<Client>,
     stop: &Stop,
 ) {
-    if let Ok(Some(unread)) = fast_path::serve_connection(stream, shared, watch, stop).await {
+    if let Ok(Some(unread)) = fast_path::serve_connection(stream, shared, client, stop).await {
         let stream =
-            Watched { unread: unread.into(), stream, watch, head_bytes: 0, share: shared.memory_permit() };
+            Watched { unread: unread.into(), stream, client, head_bytes: 0, long_head: LongHead::No };
         // Boxed, so that connections which never need it stay small.
         Box::pin(serve_with_hyper(stream, router, shared, stop)).await;
     }
 }
 
 async fn serve_with_hyper(stream: Watched<'_>, router: Router, shared: &Shared, stop: &Stop) {
-    let watch = stream.watch;
+    let client = stream.client;
     let service = service_fn(|request| {
         let router = router.clone();
         async move {
-            watch.set(WaitingOn::Node);
-            let response = respond(shared, router, request).await;
-            watch.set(WaitingOn::Client);
+            client.timer.set(WaitingOn::Node);
+            let response = respond(shared, client, router, request).await;
+            client.timer.set(WaitingOn::Client);
             Ok::<_, Infallible>(response)
         }
     });
@@ -68,17 +76,29 @@ async fn serve_with_hyper(stream: Watched<'_>, router: Router, shared: &Shared, 
         }
     };
     match outcome {
-        Err(error) if error.is_parse_too_large() => shared.meters.count(Rejection::TooLarge),
-        Err(error) if error.is_parse() => shared.meters.count(Rejection::BadFrame),
+        Err(error) if error.is_parse_too_large() => shared.limits.count(Rejection::TooLarge),
+        Err(error) if error.is_parse() => shared.limits.count(Rejection::BadFrame),
         _ => {}
     }
 }
 
-async fn respond(shared: &Shared, router: Router, request: Request<Incoming>) -> Response {
-    let role = Caller::of(&request).role(shared);
-    let outcome = route(shared, router, request, role).await;
-    // A refused request's body is left unread. And strangers could otherwise keep every connection open.
-    let is_last = outcome.is_err() || role.is_none();
+async fn respond(
+    shared: &Shared,
+    client: &Arc<Client>,
+    router: Router,
+    request: Request<Incoming>,
+) -> Response {
+    let proof = Caller::of(&request).proof();
+    let is_anonymous = shared.credentials.role_of(proof).is_none();
+    let has_long_head = head_bytes(&request) > LONG_HEAD_BYTES;
+    // Such a head stays on the strangers' account until there is room for it on the clients'.
+    let _head = match has_long_head && client.is_stranger() && !is_anonymous {
+        true => Some(reserve_for_head(client).await),
+        false => None,
+    };
+    let outcome = route(shared, client, router, request, proof).await;
+    // A refused request's body is left unread, and so is a stranger's.
+    let is_last = outcome.is_err() || is_anonymous || has_long_head;
     let mut response = outcome.into_response();
     if is_last {
         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
@@ -86,106 +106,121 @@ async fn respond(shared: &Shared, router: Router, request: Request<Incoming>) ->
     response
 }
 
+fn head_bytes<B>(request: &Request<B>) -> usize {
+    let target = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
+    target + request.headers().iter().map(|(name, value)| name.as_str().len() + value.len()).sum::<usize>()
+}
+
+async fn reserve_for_head(client: &Arc<Client>) -> MemoryPermit {
+    MemoryPermit::reserve(client, Pool::Common, 2 * MAX_HEAD_BYTES).await
+}
+
 /// Bodies are read here, so that the bounds hold for every route, and so that a handler that finds fault
 /// with a request leaves the connection fit for the next.
 async fn route(
     shared: &Shared,
+    client: &Arc<Client>,
     mut router: Router,
     request: Request<Incoming>,
-    role: Option<Role>,
+    proof: Option<Proof>,
 ) -> Result<Response, Problem> {
-    if let Err((rejection, problem)) = Caller::of(&request).admit(shared, role) {
-        shared.meters.count(rejection);
-        return Err(problem);
+    let role = admit(shared, &request, proof)?;
+    if role.is_some() {
+        client.authenticate(proof).map_err(|_| too_many_connections())?;
     }
     let (head, body) = request.into_parts();
-    let (body, _share) = if body.is_end_stream() || role.is_none() {
-        (Bytes::new(), shared.memory_permit())
-    } else {
-        let limit =
-            if head.uri.path().starts_with("/v1/objects/") { MAX_VALUE_BYTES } else { MAX_REQUEST_BYTES };
-        read_body(shared, body, limit).await?
-    };
-    let Ok(response) = router.call(Request::from_parts(head, Body::from(body))).await;
-    Ok(problem::ensure(response).await)
+    let mut request = Request::from_parts(head, Body::empty());
+    let mut _body_permit = None;
+    if role.is_some() && !body.is_end_stream() {
+        let bytes;
+        (bytes, _body_permit) = read_body(client, request.uri().path(), body).await?;
+        *request.body_mut() = bytes.into();
+    }
+    let reservation = Reservation::new(client);
+    if request.uri().path().starts_with("/v1/admin/") {
+        reservation.reserve_for_rows(ADMIN_ROWS_BYTES).await;
+    }
+    // A client can make its body take long, and its token may have been revoked meanwhile.
+    admit(shared, &request, proof)?;
+    request.extensions_mut().insert(reservation.clone());
+    let Ok(response) = router.call(request).await;
+    Ok(reservation.cover(problem::ensure(response).await).await)
 }
 
-/// Keep the share for as long as the bytes, or anything made of them, are in use.
-async fn read_body(
-    shared: &Shared,
-    mut body: Incoming,
-    limit: usize,
-) -> Result<(Bytes, MemoryPermit), Problem> {
-    let too_large = || {
-        shared.meters.count(Rejection::TooLarge);
-        let detail =
-            format!("this body may have at most {limit} bytes; split it over several keys or requests");
-        Problem::new(StatusCode::PAYLOAD_TOO_LARGE, detail)
-    };
-    let declared = body.size_hint().exact().map(|length| usize::try_from(length).unwrap_or(usize::MAX));
-    if declared.is_some_and(|length| length > limit) {
-        return Err(too_large());
-    }
-    let mut share = shared.memory_permit();
-    share.wait_to_hold(declared.unwrap_or(limit)).await;
-    let collect = async {
-        let mut bytes = Vec::with_capacity(declared.unwrap_or_default());
-        while let Some(frame) = body.frame().await {
-            let frame = frame
-                .map_err(|error| Wrong::Syntax(format!("the body is broken ({error}); send it again")))?;
-            bytes.extend_from_slice(&frame.into_data().unwrap_or_default());
-            if bytes.len() > limit {
-                return Err(too_large());
-            }
-        }
-        share.hold(bytes.len());
-        Ok((bytes.into(), share))
-    };
-    tokio::time::timeout(shared.timeout(), collect).await.unwrap_or_else(|_| {
-        shared.meters.count(Rejection::SlowClient);
-        let detail = format!("the body must arrive within {:?}; send it again", shared.timeout());
-        Err(Problem::new(StatusCode::REQUEST_TIMEOUT, detail))
+/// Gives the caller's role, if it has one. Some routes need none.
+fn admit<B>(shared: &Shared, request: &Request<B>, proof: Option<Proof>) -> Result<Option<Role>, Problem> {
+    let role = shared.credentials.role_of(proof);
+    Caller::of(request).admit(shared, role).map(|()| role).map_err(|(rejection, problem)| {
+        shared.limits.count(rejection);
+        problem
     })
 }
 
+fn too_many_connections() -> Problem {
+    let detail = "too many connections; reuse them, or raise --max-connections";
+    Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail)
+}
+
 /// A whole response, for a connection that is closed at once.
-pub fn too_many_connections() -> String {
-    let status = StatusCode::SERVICE_UNAVAILABLE;
-    let body = Problem::new(status, "too many connections; reuse them, or raise --max-connections").to_json();
+pub fn too_many_connections_response() -> String {
+    let problem = too_many_connections();
+    let (status, body) = (problem.status(), problem.to_json());
     let (kind, length) = (problem::MEDIA_TYPE, body.len());
     format!(
         "HTTP/1.1 {status}\r\ncontent-type: {kind}\r\ncontent-length: {length}\r\nconnection: close\r\n\r\n{body}"
     )
 }
 
-/// Tells the watch when a request has begun to arrive, and whether a response is being taken.
+/// Tells the idle timer when a request has begun to arrive, and whether a response is being taken.
 struct Watched<'a> {
     /// Taken from the stream already, by the fast path.
     unread: Bytes,
     stream: &'a mut dyn Stream,
-    watch: &'a IdleTimer,
-    /// How much has been read of a request that no handler has yet. A long one draws on the budget.
+    client: &'a Arc<Client>,
+    /// How much has been read of a request that no handler has yet.
     head_bytes: usize,
-    share: MemoryPermit,
+    long_head: LongHead<'a>,
+}
+
+/// Whether an authenticated connection has begun a long head.
+enum LongHead<'a> {
+    No,
+    Waiting(BoxFuture<'a, MemoryPermit>),
+    Reserved { _permit: MemoryPermit },
+}
+
+impl Watched<'_> {
+    fn is_in_handler(&self) -> bool {
+        self.client.timer.is(WaitingOn::Node) || self.client.timer.is(WaitingOn::RequestBody)
+    }
+
+    fn poll_room_for_head(&mut self, cx: &mut Context) -> Poll<()> {
+        let is_long = self.head_bytes > LONG_HEAD_BYTES && !self.is_in_handler();
+        if is_long && matches!(self.long_head, LongHead::No) && !self.client.is_stranger() {
+            self.long_head = LongHead::Waiting(Box::pin(reserve_for_head(self.client)));
+        }
+        if let LongHead::Waiting(permit) = &mut self.long_head {
+            self.long_head = LongHead::Reserved { _permit: ready!(permit.poll_unpin(cx)) };
+        }
+        Poll::Ready(())
+    }
 }
 
 impl AsyncRead for Watched<'_> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let (this, before) = (&mut *self, into.filled().len());
+        let this = &mut *self;
+        let before = into.filled().len();
+        ready!(this.poll_room_for_head(cx));
         if this.unread.is_empty() {
-            ready!(Pin::new(&mut *this.stream).poll_read(cx, into))?;
+            ready!(Pin::new(&mut (&mut *this.stream).take(READ_BYTES)).poll_read(cx, into))?;
         } else {
             into.put_slice(&this.unread.split_to(this.unread.len().min(into.remaining())));
         }
-        if !this.watch.is(WaitingOn::Node) {
-            this.watch.set(WaitingOn::Client);
+        if !this.is_in_handler() {
+            this.client.timer.set(WaitingOn::Client);
             this.head_bytes += into.filled().len() - before;
         }
-        Poll::Ready(if this.share.try_hold(this.head_bytes) {
-            Ok(())
-        } else {
-            Err(io::ErrorKind::OutOfMemory.into())
-        })
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -201,9 +236,13 @@ impl AsyncWrite for Watched<'_> {
     ) -> Poll<io::Result<usize>> {
         let poll = Pin::new(&mut *self.stream).poll_write_vectored(cx, parts);
         self.head_bytes = 0;
-        self.share.hold(0);
-        if !self.watch.is(WaitingOn::Node) {
-            self.watch.set(if poll.is_ready() { WaitingOn::Nobody } else { WaitingOn::Client });
+        if !self.is_in_handler() {
+            let bytes: usize = parts.iter().map(|part| part.len()).sum();
+            match poll {
+                Poll::Ready(Ok(written)) if written == bytes => self.client.timer.set(WaitingOn::Nobody),
+                Poll::Ready(_) => self.client.timer.restart(),
+                Poll::Pending => self.client.timer.set(WaitingOn::Client),
+            }
         }
         poll
     }

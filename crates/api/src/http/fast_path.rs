@@ -7,6 +7,7 @@
 use std::cell::RefCell;
 use std::io::{self, Write};
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use axum::http::StatusCode;
@@ -17,7 +18,7 @@ use tokio::time::timeout;
 use super::carts::Cart;
 use super::plain::{NotPlain, Plain};
 use super::{Problem, READY_PATH, Ready, Receipt, problem};
-use crate::limits::{IdleTimer, WaitingOn};
+use crate::limits::{ALLOWANCE_BYTES, Client, MemoryPermit, WaitingOn, read_within_budget};
 use crate::listener::{Shared, Stop, Stream};
 use crate::store::{self, Failure};
 
@@ -30,11 +31,11 @@ const PATIENCE: Duration = Duration::from_millis(200);
 pub async fn serve_connection(
     stream: &mut dyn Stream,
     shared: &Shared,
-    watch: &IdleTimer,
+    client: &Arc<Client>,
     stop: &Stop,
 ) -> io::Result<Option<Vec<u8>>> {
     let (mut input, mut output) = (Vec::with_capacity(BUFFER_BYTES), Vec::new());
-    let (mut share, mut stopping) = (shared.memory_permit(), pin!(stop.comes()));
+    let mut stopping = pin!(stop.comes());
     loop {
         if input.is_empty() {
             tokio::select! {
@@ -43,10 +44,10 @@ pub async fn serve_connection(
                 () = &mut stopping => return Ok(None),
             }
         }
-        let (request, length) = match check(shared, &input) {
+        let (request, length) = match check(shared, client, &input) {
             Ok(checked) => checked,
             Err(NotPlain::Yet) => {
-                watch.set(WaitingOn::Client);
+                client.timer.set(WaitingOn::Client);
                 match timeout(PATIENCE, stream.read_buf(&mut input)).await.unwrap_or(Ok(0))? {
                     0 => return Ok(Some(input)),
                     _ => continue,
@@ -56,52 +57,68 @@ pub async fn serve_connection(
         };
         input.drain(..length);
 
-        watch.set(WaitingOn::Node);
-        let status = answer(shared, request, &mut output).await;
-        let is_last = stop.has_come();
+        client.timer.set(WaitingOn::Node);
+        let (status, mut permit) = answer(shared, client, request, &mut output).await;
+        // A health checker is told to reconnect, so that its deadline never cuts a check short.
+        let is_last = stop.has_come() || client.is_stranger_near_deadline();
         put_head(status, is_last, &mut output);
-        share.hold(output.len());
-        watch.set(WaitingOn::Client);
+        if permit.is_some() || output.len() > ALLOWANCE_BYTES {
+            permit.get_or_insert_with(|| MemoryPermit::empty(client)).resize(output.len());
+        }
+        client.timer.set(WaitingOn::Client);
         stream.write_all(&output).await?;
         stream.flush().await?;
         if is_last {
             return Ok(None);
         }
-        watch.set(WaitingOn::Nobody);
+        client.timer.set(WaitingOn::Nobody);
         output.clear();
         output.shrink_to(KEPT_BUFFER_BYTES);
-        share.hold(0);
     }
 }
 
 /// Gives the request, unless it is the health check, and its length.
-fn check(shared: &Shared, input: &[u8]) -> Result<(Option<Request>, usize), NotPlain> {
+fn check(shared: &Shared, client: &Client, input: &[u8]) -> Result<(Option<Request>, usize), NotPlain> {
     let plain = Plain::parse(input)?;
-    plain.caller.admit(shared, plain.caller.role(shared)).or(Err(NotPlain::Ever))?;
+    let proof = plain.caller.proof();
+    let role = shared.credentials.role_of(proof);
+    plain.caller.admit(shared, role).or(Err(NotPlain::Ever))?;
+    if role.is_some() {
+        client.authenticate(proof).or(Err(NotPlain::Ever))?;
+    }
     let request = || plain.request(&shared.store.checker).ok_or(NotPlain::Ever);
     Ok(((plain.caller.path != READY_PATH).then(request).transpose()?, plain.length))
 }
 
-/// Writes the body.
-async fn answer(shared: &Shared, request: Option<Request>, output: &mut Vec<u8>) -> StatusCode {
+/// Writes the body. A large one comes with the permit that was reserved for it.
+async fn answer(
+    shared: &Shared,
+    client: &Arc<Client>,
+    request: Option<Request>,
+    output: &mut Vec<u8>,
+) -> (StatusCode, Option<MemoryPermit>) {
     let Some(request) = request else {
-        put_json(&Ready { ready: true }, output);
-        return StatusCode::OK;
+        put_json(&Ready::of(shared), output);
+        return (StatusCode::OK, None);
     };
-    let (store, key, is_read) = (&shared.store, request.key().clone(), matches!(request, Request::Read(_)));
-    let outcome = store.handle.call(request).await;
-    let written: Result<_, Failure> = match is_read {
-        true => store::found(outcome).map(|found| put_json(&Cart::new(store, &key, &found), output)),
-        false => store::saved(outcome).map(|saved| put_json(&Receipt::new(store, &key, &saved), output)),
+    let store = &shared.store;
+    let key = request.key().clone();
+    let mut permit = None;
+    let written: Result<_, Failure> = match request {
+        Request::Read(read) => {
+            let outcome;
+            (outcome, permit) = read_within_budget(&store.handle, client, read, None).await;
+            store::found(outcome).map(|found| put_json(&Cart::new(store, &key, &found), output))
+        }
+        write => {
+            let outcome = store.handle.call(write).await;
+            store::saved(outcome).map(|saved| put_json(&Receipt::new(store, &key, &saved), output))
+        }
     };
-    written.map_or_else(
-        |failure| {
-            let problem = Problem::from(failure);
-            put_json(&problem, output);
-            problem.status()
-        },
-        |()| StatusCode::OK,
-    )
+    let Err(failure) = written else { return (StatusCode::OK, permit) };
+    let problem = Problem::from(failure);
+    put_json(&problem, output);
+    (problem.status(), None)
 }
 
 fn put_json(answer: &impl serde::Serialize, output: &mut Vec<u8>) {

@@ -33,11 +33,9 @@ impl<'a> Caller<'a> {
         Self { method: request.method().clone(), path: request.uri().path(), host, origin, authorization }
     }
 
-    pub fn role(&self, shared: &Shared) -> Option<Role> {
-        let bearer = self.authorization.and_then(|value| text(value).split_once(' '));
-        let secret =
-            bearer.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, secret)| secret);
-        shared.credentials.role_of(secret.map(|secret| Proof::of(secret.trim().as_bytes())))
+    pub fn proof(&self) -> Option<Proof> {
+        let (scheme, secret) = text(self.authorization?).split_once(' ')?;
+        scheme.eq_ignore_ascii_case("bearer").then(|| Proof::of(secret.trim().as_bytes()))
     }
 
     pub fn admit(&self, shared: &Shared, role: Option<Role>) -> Result<(), (Rejection, Problem)> {

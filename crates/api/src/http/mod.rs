@@ -1,5 +1,6 @@
 //! The HTTP door. Its OpenAPI document is generated from the handlers.
 
+mod body;
 mod carts;
 mod connection;
 mod extract;
@@ -9,13 +10,13 @@ mod objects;
 mod parameters;
 mod plain;
 mod problem;
+mod reservation;
 
 use std::sync::Arc;
 
-use axum::body::Body;
+use axum::extract::State;
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
-use axum::http::{HeaderValue, StatusCode};
-use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use bytes::Bytes;
@@ -29,14 +30,14 @@ use utoipa_axum::routes;
 
 pub(crate) use self::carts::decode_write;
 pub use self::carts::items;
-pub(crate) use self::connection::{serve_connection, too_many_connections};
+pub(crate) use self::connection::{serve_connection, too_many_connections_response};
 pub use self::extract::{CartKey, ObjectKey};
 pub(crate) use self::extract::{Query, key_in};
 pub use self::objects::{Version, versions};
 pub(crate) use self::plain::Plain;
 pub use self::problem::Problem;
+pub use self::reservation::Reservation;
 pub use crate::check::{decode_page, encode_page};
-use crate::limits::MemoryPermit;
 use crate::listener::Shared;
 use crate::store::Store;
 
@@ -78,12 +79,24 @@ const READY_PATH: &str = "/health/ready";
 #[derive(Serialize, ToSchema)]
 struct Ready {
     ready: bool,
+    /// What an operator should look into, though the node serves.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    warning: Option<&'static str>,
+}
+
+impl Ready {
+    /// Anyone may ask, so the warning leaves the details to the log.
+    fn of(shared: &Shared) -> Self {
+        let fault = shared.credentials.tokens_file_fault();
+        Self { ready: true, warning: fault.map(|_| "the tokens file is wrong; see the node's log") }
+    }
 }
 
 /// Whether this node serves
 #[utoipa::path(get, path = READY_PATH, tag = "health", responses((status = 200, body = Ready, description = "It does")))]
-async fn ready() -> Json<Ready> {
-    Json(Ready { ready: true })
+async fn ready(State(shared): State<Arc<Shared>>) -> Json<Ready> {
+    Json(Ready::of(&shared))
 }
 
 /// The write is on disk at W nodes.
@@ -104,12 +117,6 @@ impl Receipt {
         let (token, context) = store.receipt(key, saved);
         Self { token, context, degraded: saved.degraded }
     }
-}
-
-/// An answer that may be large, and so counts against the budget until the client has taken it.
-fn large_json(share: MemoryPermit, answer: &impl Serialize) -> Response {
-    let body = share.cover(serde_json::to_vec(answer).expect("an answer is plain data"));
-    ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], Body::from(body)).into_response()
 }
 
 async fn save(shared: &Shared, write: Write) -> Result<Json<Receipt>, Problem> {

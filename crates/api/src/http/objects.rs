@@ -5,7 +5,6 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Request, State};
 use axum::http::HeaderMap;
-use axum::response::Response;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use cartwheel_protocol::{Edit, Found};
@@ -15,9 +14,8 @@ use utoipa::ToSchema;
 
 use super::extract::{self, IDEMPOTENCY_KEY, ObjectKey, Query};
 use super::parameters::{KeyPath, ReadQuery, WriteHeaders, WriteQuery};
-use super::{Problem, Receipt, large_json, save};
+use super::{Problem, Receipt, Reservation, save};
 use crate::check::encode_page;
-use crate::limits::PAGE_GUESS_BYTES;
 use crate::listener::Shared;
 
 #[derive(Serialize, ToSchema)]
@@ -62,18 +60,17 @@ pub async fn read_object(
     State(shared): State<Arc<Shared>>,
     ObjectKey(key): ObjectKey,
     query: Query,
-) -> Result<Response, Problem> {
+    reservation: Reservation,
+) -> Result<Json<Page>, Problem> {
     let store = &shared.store;
-    let (read, mut share) = (query.read(&store.checker, key.clone())?, shared.memory_permit());
-    share.wait_to_hold(PAGE_GUESS_BYTES).await;
-    let found = store.read(read).await?;
+    let found = reservation.read(store, query.read(&store.checker, key.clone())?).await?;
     let page = Page {
         versions: versions(&found),
         context: store.context(&key, &found),
         degraded: found.degraded,
         next: found.next.map(encode_page),
     };
-    Ok(large_json(share, &page))
+    Ok(Json(page))
 }
 
 /// Put a version

@@ -40,9 +40,12 @@ pub enum Chore {
     Auth,
     Client,
     Command,
+    Discard,
     Echo,
+    Exec,
     Hello,
     Info,
+    Multi,
     Ok,
     Ping,
     Quit,
@@ -73,7 +76,7 @@ pub struct Spec {
 }
 
 /// The busiest come first: they are searched in order.
-static SPECS: [Spec; 33] = [
+static SPECS: [Spec; 36] = [
     keyed("cart.get", -2, Role::Read, own::cart_get),
     keyed("cart.write", -3, Role::Write, own::cart_write),
     keyed("hgetall", 2, Role::Read, hashes::hgetall),
@@ -98,6 +101,9 @@ static SPECS: [Spec; 33] = [
     Spec { role: None, ..chore("auth", -2, Chore::Auth) },
     Spec { role: None, ..chore("hello", -1, Chore::Hello) },
     Spec { role: None, ..chore("quit", -1, Chore::Quit) },
+    chore("multi", 1, Chore::Multi),
+    chore("exec", 1, Chore::Exec),
+    chore("discard", 1, Chore::Discard),
     chore("ping", -1, Chore::Ping),
     chore("echo", 2, Chore::Echo),
     chore("client", -2, Chore::Client),

@@ -6,8 +6,11 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::os::fd::RawFd;
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
 use futures_util::FutureExt;
@@ -15,39 +18,50 @@ use tokio::io::AsyncReadExt;
 use tokio::task::coop::unconstrained;
 use tokio::time::{Sleep, sleep};
 
+use super::arrival::Arrivals;
+use super::execution::Environment;
 use super::frame::{Frame, NoFrame};
-use super::pipeline::Pipeline;
-use super::reply::{Protocol, Reply};
+use super::output::Output;
+use super::pipeline::{BrokenPromise, Envelope, MAX_START_BYTES, Pipeline};
+use super::presence::{Need, Presence};
+use super::request_memory::RequestMemory;
 use super::session::Session;
-use crate::check::MAX_REQUEST_BYTES;
-use crate::limits::{BUDGET_RETRY, IdleTimer, MemoryPermit, WaitingOn};
+use crate::limits::{ALLOWANCE_BYTES, Client, MemoryPermit, WaitingOn};
 use crate::listener::{Shared, Stream};
 
 const READ_BYTES: usize = 16 << 10;
-const KEPT_OUTPUT_BYTES: usize = 48 << 10;
 const MAX_DEPTH: usize = 1024;
-/// Generous, since some clients send a whole pipeline before they read any of its replies.
-const MAX_HELD_BYTES: usize = 16 << 20;
+/// A pipeline draws on the budget so much at a time, and gives back what is left at the end of the round.
+const DRAW_BYTES: usize = 256 << 10;
+/// No event tells of an acknowledgement, so a connection that awaits one looks, ever less often.
+const FIRST_RECHECK: Duration = Duration::from_millis(1);
+const LONGEST_RECHECK: Duration = Duration::from_millis(250);
 
+/// `socket` is the one beneath `stream`.
 pub async fn serve_connection(
     stream: &mut dyn Stream,
+    socket: RawFd,
     shared: &Shared,
-    watch: &IdleTimer,
+    client: &Arc<Client>,
     stopping: impl Future<Output = ()>,
 ) {
+    let presence = Presence::new(socket, client, &shared.store.handle);
+    let environment = Environment::new(&shared.store, client, presence);
     let mut connection = Connection {
         stream,
-        watch,
-        session: Session::new(shared),
-        share: shared.memory_permit(),
+        socket,
+        environment: &environment,
+        session: Session::new(shared, client),
+        permit: MemoryPermit::empty(client),
         input: BytesMut::new(),
         needed: 1,
-        has_large_room: false,
         has_filled: false,
         has_ended: false,
-        pipeline: Pipeline::new(&shared.store),
-        output: Reply::new(Protocol::Resp2),
-        retry: None,
+        request_memory: RequestMemory::new(client),
+        arrivals: Arrivals::new(),
+        pipeline: Pipeline::new(&environment),
+        output: Output::new(),
+        recheck: None,
     };
     let mut stopping = pin!(stopping.fuse());
     let rounds = poll_fn(|cx| {
@@ -60,65 +74,82 @@ pub async fn serve_connection(
 
 struct Connection<'a> {
     stream: &'a mut dyn Stream,
-    watch: &'a IdleTimer,
+    socket: RawFd,
+    environment: &'a Environment<'a>,
     session: Session<'a>,
-    share: MemoryPermit,
+    /// For the pipeline and the output, beyond the allowance.
+    permit: MemoryPermit,
 
     input: BytesMut,
     /// The least that `input` must hold for there to be a whole command in it.
     needed: usize,
-    /// Room has been drawn for the largest command that there can be.
-    has_large_room: bool,
     /// The last read took all that it had room for, so there is likely more.
     has_filled: bool,
     /// The client will send no more, but may be waiting for its replies.
     has_ended: bool,
+    request_memory: RequestMemory<'a>,
+    arrivals: Arrivals,
 
     pipeline: Pipeline<'a>,
-    output: Reply,
-    /// Set while waiting for room in the budget.
-    retry: Option<Pin<Box<Sleep>>>,
+    output: Output,
+    /// Set while a command waits for proof that the client is there.
+    recheck: Option<Recheck>,
+}
+
+struct Recheck {
+    timer: Pin<Box<Sleep>>,
+    delay: Duration,
+}
+
+impl From<BrokenPromise> for io::Error {
+    fn from(_: BrokenPromise) -> Self {
+        io::ErrorKind::ConnectionAborted.into()
+    }
 }
 
 impl Connection<'_> {
     fn go_round(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
         let is_waiting = self.read(cx)?.is_pending();
         let has_started = self.start_commands(cx);
-        let has_gathered = self.pipeline.gather(cx, &mut self.output);
-        let (has_written, is_flushed) = self.write(cx)?;
+        let has_futures = self.pipeline.has_futures();
+        if has_futures {
+            self.environment.presence.begin_round(self.has_filled);
+        }
+        let has_gathered = self.pipeline.gather(cx, &mut self.output)?;
+        let awaits_acknowledgement = has_futures && self.seek_proof(cx)?;
+        let sent = self.output.send(self.stream, cx)?;
+        if self.pipeline.has_futures() {
+            self.pipeline.announce_first(&self.output);
+        }
 
-        let is_quiet = self.pipeline.depth() == 0 && is_flushed;
+        let is_quiet = self.pipeline.depth() == 0 && sent.all;
         let lacks_input = self.input.len() < self.needed;
         if is_quiet && (self.session.is_over || (self.has_ended && lacks_input)) {
             return Poll::Ready(Ok(()));
         }
-        if is_quiet && self.input.is_empty() && (is_waiting || !self.has_filled) {
-            self.session.is_in_multi = false;
-        }
-        self.share.hold(self.held());
+        self.permit.resize(self.held().saturating_sub(ALLOWANCE_BYTES));
 
-        let is_stranger = self.session.role().is_none();
-        let is_mid_command = lacks_input && !self.input.is_empty() && self.retry.is_none();
-        self.watch.set(if is_stranger || is_mid_command || !is_flushed {
-            WaitingOn::Client
-        } else {
-            WaitingOn::Nobody
-        });
-        if (has_started || has_written) && !is_stranger {
-            self.watch.restart();
+        let has_begun_a_request = !self.input.is_empty() || self.request_memory.is_held();
+        let is_mid_request = is_waiting && has_begun_a_request && !self.request_memory.is_waiting();
+        let is_clients_move = is_mid_request || awaits_acknowledgement || !sent.all;
+        let timer = &self.environment.client.timer;
+        timer.set(if is_clients_move { WaitingOn::Client } else { WaitingOn::Nobody });
+        if has_started || sent.any {
+            timer.restart();
         }
 
-        // Nothing else would wake this task to read on, or to start the commands that there is now room for.
-        if (self.wants_input() && !is_waiting) || (!lacks_input && (has_gathered || has_written)) {
+        // Nothing else would wake this task to read on, or to do what there is now room for.
+        if (self.wants_input() && !is_waiting)
+            || (!lacks_input && (has_gathered || sent.any))
+            || (self.pipeline.is_mid_reply() && sent.any)
+        {
             cx.waker().wake_by_ref();
         }
         Poll::Pending
     }
 
     fn held(&self) -> usize {
-        self.pipeline.bytes
-            + self.output.bytes.len()
-            + if self.has_large_room { MAX_REQUEST_BYTES } else { self.input.len() }
+        self.pipeline.bytes + self.output.uncovered_bytes()
     }
 
     fn wants_input(&self) -> bool {
@@ -126,21 +157,27 @@ impl Connection<'_> {
     }
 
     fn read(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
-        self.retry = None;
         if !self.wants_input() {
             return Poll::Ready(Ok(()));
         }
-        if self.needed > READ_BYTES && !self.has_large_room {
-            // All the room at once: connections that each held some and waited for more could wait for ever.
-            if !self.share.try_hold(self.held() + MAX_REQUEST_BYTES) {
-                return self.retry.insert(Box::pin(sleep(BUDGET_RETRY))).poll_unpin(cx).map(Ok);
-            }
-            self.has_large_room = true;
+        if self.needed > READ_BYTES {
+            ready!(
+                self.request_memory.poll_reserve(cx, self.session.queued_bytes() + self.needed + READ_BYTES)
+            );
         }
         let room = READ_BYTES.max(self.needed - self.input.len());
         self.input.reserve(room);
-        let length = ready!(pin!(self.stream.read_buf(&mut (&mut self.input).limit(room))).poll(cx))?;
+        let start = self.environment.client.bytes_read();
+        let Poll::Ready(length) = pin!(self.stream.read_buf(&mut (&mut self.input).limit(room))).poll(cx)?
+        else {
+            self.has_filled = false;
+            self.arrivals.found_nothing();
+            return Poll::Pending;
+        };
         (self.has_filled, self.has_ended) = (length == room, length == 0);
+        if length > 0 {
+            self.arrivals.found_input(&self.environment.store.handle, self.socket, start);
+        }
         Poll::Ready(Ok(()))
     }
 
@@ -150,24 +187,30 @@ impl Connection<'_> {
             if self.pipeline.poll_room(cx).is_pending() {
                 return has_started;
             }
-            let length = match Frame::parse(&self.input, self.session.limits()) {
-                Ok(Frame { ref words, length }) => {
-                    if let [name, args @ ..] = &words[..] {
-                        self.session.start(name, args, length, &mut self.pipeline);
-                    }
-                    length
-                }
+            let frame = match Frame::parse(&self.input, self.session.limits()) {
+                Ok(frame) => frame,
                 Err(NoFrame::Incomplete(needed)) => {
                     self.needed = needed;
                     break;
                 }
                 Err(why) => {
-                    self.pipeline.answer(self.session.give_up(why));
+                    self.pipeline.answer(self.session.give_up(why), None);
                     break;
                 }
             };
+            let (length, bytes) = (frame.length, frame.memory());
+            if self.request_memory.poll_reserve(cx, self.session.queued_bytes() + bytes).is_pending() {
+                break;
+            }
+            if let [name, args @ ..] = &frame.words[..] {
+                let is_last = length == self.input.len();
+                let sent_at = self.arrivals.sent_at(is_last, self.environment.client.bytes_read());
+                let envelope = Envelope { sent_at, bytes, permit: None };
+                self.session.start(name, args, envelope, &mut self.request_memory, &mut self.pipeline);
+            }
+            drop(frame);
             self.input.advance(length);
-            (self.needed, self.has_large_room, has_started) = (1, false, true);
+            (self.needed, has_started) = (1, true);
             if length > READ_BYTES {
                 self.input = BytesMut::from(&self.input[..]);
             }
@@ -178,31 +221,36 @@ impl Connection<'_> {
 
     /// There is always room for one command, so a spent budget slows a connection and never stops it.
     fn has_room(&mut self) -> bool {
-        let held = self.held();
-        let is_idle = self.pipeline.depth() == 0 && self.output.bytes.is_empty();
-        let may_draw = self.session.role().is_some();
-        is_idle
-            || (may_draw
-                && self.pipeline.depth() < MAX_DEPTH
-                && held < MAX_HELD_BYTES
-                && self.share.try_hold(held))
+        let depth = self.pipeline.depth();
+        if depth == 0 && self.output.is_empty() {
+            return true;
+        }
+        let wanted = (self.held() + MAX_START_BYTES).saturating_sub(ALLOWANCE_BYTES);
+        depth < MAX_DEPTH
+            && !self.environment.client.is_stranger()
+            && (wanted <= self.permit.bytes() || self.permit.try_grow(wanted + DRAW_BYTES))
     }
 
-    /// Says whether anything was written, and whether everything has been.
-    fn write(&mut self, cx: &mut Context) -> io::Result<(bool, bool)> {
-        let (output, mut written) = (&mut self.output.bytes, 0);
-        while written < output.len() {
-            match Pin::new(&mut *self.stream).poll_write(cx, &output[written..])? {
-                Poll::Ready(0) => return Err(io::ErrorKind::WriteZero.into()),
-                Poll::Ready(length) => written += length,
-                Poll::Pending => break,
+    /// Does what is needed to learn whether the client is there. Says whether that is now up to the client.
+    fn seek_proof(&mut self, cx: &mut Context) -> io::Result<bool> {
+        let need = self.environment.presence.end_round();
+        match need {
+            Need::Nothing => {
+                self.recheck = None;
+                return Ok(false);
             }
+            Need::Close => return Err(io::ErrorKind::ConnectionReset.into()),
+            Need::Probe(command) if self.output.is_empty() => {
+                self.pipeline.promise(command, &mut self.output)?
+            }
+            Need::Probe(_) | Need::Acknowledgement => {}
         }
-        output.drain(..written);
-        if !output.is_empty() {
-            return Ok((written > 0, false));
+        let first = || Recheck { timer: Box::pin(sleep(FIRST_RECHECK)), delay: FIRST_RECHECK };
+        let recheck = self.recheck.get_or_insert_with(first);
+        while recheck.timer.poll_unpin(cx).is_ready() {
+            recheck.delay = recheck.delay.mul_f32(1.3).min(LONGEST_RECHECK);
+            recheck.timer.set(sleep(recheck.delay));
         }
-        output.shrink_to(KEPT_OUTPUT_BYTES);
-        Ok((written > 0, Pin::new(&mut *self.stream).poll_flush(cx)?.is_ready()))
+        Ok(need == Need::Acknowledgement)
     }
 }

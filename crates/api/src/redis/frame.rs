@@ -11,6 +11,8 @@ use crate::check::{MAX_CHANGES, MAX_REQUEST_BYTES};
 
 const MAX_INLINE_BYTES: usize = 16 << 10;
 const MAX_DIGITS: usize = 18;
+/// A word may become a change, or a key with its place in line.
+const WORD_BYTES: usize = 256;
 
 #[derive(Debug, Clone, Copy)]
 pub struct Limits {
@@ -40,6 +42,11 @@ pub enum NoFrame {
 }
 
 impl<'a> Frame<'a> {
+    /// About what the command takes once it is parsed and under way.
+    pub fn memory(&self) -> usize {
+        2 * self.length + WORD_BYTES * self.words.len()
+    }
+
     pub fn parse(bytes: &'a [u8], limits: Limits) -> Result<Self, NoFrame> {
         if bytes.first() != Some(&b'*') {
             return Self::parse_inline(bytes);

@@ -13,11 +13,12 @@ use smallvec::SmallVec;
 
 use super::ask::{Ask, Shape};
 use super::commands::{Args, Parsed, Work, wrong_arity};
+use super::execution::Execution;
 use super::key_order::{Access, Turn};
 use super::reply::Reply;
 use super::syntax;
 use crate::check::{self, Checker, MAX_CHANGES, MAX_QUANTITY, Wrong};
-use crate::store::{Failure, Store};
+use crate::store::Failure;
 
 /// A command that reads a cart, may write it, and answers with a number.
 pub struct HashCommand {
@@ -54,14 +55,17 @@ impl HashCommand {
         if matches!(self.action, Action::Exists) { Access::Read } else { Access::Alone }
     }
 
-    pub async fn run(self, store: &Store, turn: Turn) -> Result<i64, Failure> {
+    pub async fn run(self, execution: Execution<'_>, turn: Turn) -> Result<i64, Failure> {
         turn.come().await;
-        let cart = store.read(Read::of(self.key.clone())).await?.decoded;
-        let (changes, number) = self.action.plan(&cart)?;
+        let snapshot = execution.read(Read::of(self.key.clone())).await?;
+        let cart = &*snapshot.found.decoded;
+        let (changes, number) = self.action.plan(cart)?;
         let makes_a_cart = changes.iter().any(|change| matches!(change, Change::Set { .. }));
         if makes_a_cart || !(changes.is_empty() || cart.is_empty()) {
-            let context = Some(Context::of(&cart));
-            store.write(Write { context, ..Write::of(self.key, Edit::Cart(changes)) }).await?;
+            let context = Some(Context::of(cart));
+            let replaces = replaces_anything(&changes, cart);
+            let write = Write { context, ..Write::of(self.key, Edit::Cart(changes)) };
+            execution.write(write, &snapshot, replaces).await?;
         }
         Ok(number)
     }
@@ -94,6 +98,15 @@ impl Action {
         };
         Ok((changes, number))
     }
+}
+
+/// Whether the changes, made with the cart's own context, would remove or replace a line of it.
+pub fn replaces_anything(changes: &[Change], cart: &Row) -> bool {
+    changes.iter().any(|change| match change {
+        Change::Add { .. } => false,
+        Change::Set { field, .. } | Change::Remove { field } => cart.line(field).is_some(),
+        Change::Clear => cart.lines().next().is_some(),
+    })
 }
 
 /// What `HINCRBY` starts from.
@@ -144,7 +157,7 @@ impl View {
     }
 }
 
-fn put_value(reply: &mut Reply, line: Option<&Line>) {
+pub fn put_value(reply: &mut Reply, line: Option<&Line>) {
     match line.map(Line::value) {
         Some(Value::Number(number)) => reply.bulk(itoa::Buffer::new().format(number)),
         Some(Value::Bytes(bytes)) => reply.bulk(bytes),

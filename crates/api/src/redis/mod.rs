@@ -4,19 +4,29 @@
 //! bytes ─frame─▶ words ─session, commands─▶ work ─pipeline─▶ replies
 //! ```
 //!
-//! The commands themselves are in `hashes`, `own` and `cluster`.
+//! The commands themselves are in `hashes`, `own` and `cluster`. Those that replace what they have read
+//! first make sure that their client is still there: see `presence`.
 
+mod arrival;
 mod ask;
 mod cluster;
 mod commands;
 mod connection;
+mod execution;
 mod frame;
 mod hashes;
 mod key_order;
+mod output;
 mod own;
+mod piecewise;
 mod pipeline;
+mod presence;
 mod reply;
+mod request_memory;
 mod session;
+mod tcp_state;
+mod transaction;
+mod waiters;
 
 pub use commands::Spec;
 pub use connection::serve_connection;
@@ -25,7 +35,7 @@ pub use frame::{Frame, Limits};
 use crate::check::Wrong;
 
 pub const TOO_MANY_CONNECTIONS: &str =
-    "-ERR max number of clients reached; reuse connections, or raise --max-connections\r\n";
+    "max number of clients reached; reuse connections, or raise --max-connections";
 
 fn syntax<T>(complaint: impl Into<String>) -> Result<T, Wrong> {
     Err(Wrong::Syntax(complaint.into()))

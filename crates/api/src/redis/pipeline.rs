@@ -1,8 +1,8 @@
 //! The commands of one connection that are under way, in the order of their replies.
 //!
-//! Nearly every command is one request that the node takes at once. It costs a place in a queue: only the
-//! head is ever polled, and its reply goes straight into the output. The rest, which must wait their turn
-//! or read before they write, are futures that run beside the queue.
+//! Nearly every command is one small request that the node takes at once. It costs a place in a queue: only the
+//! head is ever polled, and its reply goes straight into the output. The rest, which must wait their turn, wait
+//! for memory, or read before they write, are futures that run beside the queue.
 //!
 //! When the node has no room for a command, the next are left unread until it has room for many. Commands
 //! that wait in the socket cost nothing, where as futures they would take the time of an overloaded node.
@@ -13,94 +13,154 @@
 use std::collections::VecDeque;
 use std::task::{Context, Poll, ready};
 
-use cartwheel_protocol::Request;
-use cartwheel_ring::Space;
-use cartwheel_runtime::{Pending, Room};
+use cartwheel_protocol::{self as node, Request, Time};
+use cartwheel_runtime::{Pending, Room, Stopped};
 use futures_util::future::BoxFuture;
-use futures_util::stream::{self, FuturesOrdered};
+use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{FutureExt, StreamExt};
 
 use super::ask::{Ask, Shape};
 use super::cluster::MAP_GUESS_BYTES;
 use super::commands::Work;
-use super::hashes::HashCommand;
+use super::execution::{Environment, Execution};
+use super::hashes::{HashCommand, View};
 use super::key_order::{Access, KeyOrder, Turn};
+use super::output::Output;
+use super::piecewise::Piecewise;
 use super::reply::{Protocol, Reply};
-use crate::limits::PAGE_GUESS_BYTES;
-use crate::store::{Failure, Store};
+use super::waiters::Sequence;
+use crate::limits::{MemoryPermit, Pool, ReplyMemory, SMALL_ROW_BYTES, memory_to_read};
+use crate::store::Failure;
 
-/// What a command takes while it is under way, apart from its words and its reply.
+/// What a command takes while it is under way, apart from its words and the row that it reads.
 const COMMAND_BYTES: usize = 2048;
+const READ_BYTES: usize = memory_to_read(SMALL_ROW_BYTES);
+/// The most that starting a command adds to [`Pipeline::bytes`], apart from its words.
+pub const MAX_START_BYTES: usize = COMMAND_BYTES + READ_BYTES;
 /// An idle connection keeps room for this many commands.
-const KEPT_PLACES: usize = 64;
-/// How many of the keys of one `DEL` or `EXISTS` are worked on at once.
+const KEPT_PLACES: usize = 32;
+/// How many of the keys of one `DEL` or `EXISTS` are worked on at once, if there is the memory.
 const KEYS_AT_ONCE: usize = 16;
 /// How many commands a connection gets to start when its turn comes at a backlogged node.
 const ROOMS_IN_A_TURN: usize = 64;
 
+/// What the connection knows of a command, apart from its words.
+pub struct Envelope {
+    pub sent_at: Time,
+    /// The memory that its words take, unless they have a permit of their own.
+    pub bytes: usize,
+    pub permit: Option<MemoryPermit>,
+}
+
+/// The reply is not the one whose first byte was sent ahead, so the connection cannot go on.
+#[derive(Debug)]
+pub struct BrokenPromise;
+
+/// One connection's commands, from their start to their reply.
 pub struct Pipeline<'a> {
-    store: &'a Store,
-    turns: KeyOrder,
+    environment: &'a Environment<'a>,
+    key_order: KeyOrder,
     places: VecDeque<Queued>,
-    /// The next command's number, once the client has asked for its replies in any order.
-    next_number: Option<u64>,
-    running: FuturesOrdered<BoxFuture<'a, Reply>>,
-    /// The replies of those that have run, until their places reach the head.
-    finished: VecDeque<Reply>,
+    next_sequence: Sequence,
+    /// The first command that is numbered, once the client has asked for its replies in any order.
+    numbered_from: Option<Sequence>,
+    running: FuturesUnordered<BoxFuture<'a, Finished>>,
+    /// A reply that is partly in the output. No other can be written until it is whole.
+    begun: Option<Begun>,
     /// The node had no room for a command, and the connection has not had its turn since.
     is_held_back: bool,
     next_rooms: Option<BoxFuture<'a, Vec<Room<'a>>>>,
     rooms: Vec<Room<'a>>,
-    /// The memory set aside for all of them.
+    /// The memory set aside for all of them, apart from their permits.
     pub bytes: usize,
-    /// The size of recent replies: the best guess at the next.
-    reply_bytes: usize,
 }
 
 struct Queued {
+    sequence: Sequence,
     place: Place,
+    protocol: Protocol,
     /// The memory set aside for it.
     bytes: usize,
-    number: Option<u64>,
+    /// Only a large command has any.
+    permits: Option<Box<Permits>>,
+}
+
+#[derive(Default)]
+struct Permits {
+    request: Option<MemoryPermit>,
+    reply: Option<MemoryPermit>,
 }
 
 enum Place {
     Answered(Reply),
-    Asked { pending: Pending, shape: Shape, protocol: Protocol, _turn: Option<Turn> },
-    Running,
+    Asked {
+        pending: Pending,
+        shape: Shape,
+        turn: Option<Turn>,
+    },
+    /// The node has answered, and the reply is made when its place comes up.
+    Fetched(Box<Fetched>),
+    /// With the byte that the reply begins with if all goes well.
+    Running(u8),
+}
+
+struct Fetched {
+    outcome: Result<node::Reply, Stopped>,
+    shape: Shape,
+}
+
+struct Finished {
+    sequence: Sequence,
+    place: Place,
+    permit: Option<MemoryPermit>,
+}
+
+enum Begun {
+    /// The head's first byte has gone ahead, to see whether the client is there.
+    Promised(u8),
+    /// With the command, whose memory is still in use.
+    Piecewise(Box<(Piecewise, Queued)>),
 }
 
 impl<'a> Pipeline<'a> {
-    pub fn new(store: &'a Store) -> Self {
-        let (turns, places, running, finished) = Default::default();
+    pub fn new(environment: &'a Environment<'a>) -> Self {
         Self {
-            store,
-            turns,
-            places,
-            next_number: None,
-            running,
-            finished,
+            environment,
+            key_order: KeyOrder::default(),
+            places: VecDeque::new(),
+            next_sequence: 0,
+            numbered_from: None,
+            running: FuturesUnordered::new(),
+            begun: None,
             is_held_back: false,
             next_rooms: None,
             rooms: Vec::new(),
             bytes: 0,
-            reply_bytes: 0,
         }
     }
 
     pub fn depth(&self) -> usize {
-        self.places.len()
+        self.places.len() + usize::from(self.is_mid_reply())
+    }
+
+    pub fn has_futures(&self) -> bool {
+        !self.running.is_empty()
+    }
+
+    /// Whether more of a long reply can be made as soon as the output has room.
+    pub fn is_mid_reply(&self) -> bool {
+        matches!(self.begun, Some(Begun::Piecewise(_)))
     }
 
     pub fn number_from_now_on(&mut self) {
-        self.next_number.get_or_insert(0);
+        self.numbered_from.get_or_insert(self.next_sequence);
     }
 
     /// Ready if the next command may start.
     pub fn poll_room(&mut self, cx: &mut Context) -> Poll<()> {
         if self.is_held_back {
-            let store = self.store;
-            let next = self.next_rooms.get_or_insert_with(|| Box::pin(store.handle.rooms(ROOMS_IN_A_TURN)));
+            let handle = &self.environment.store.handle;
+            let next = self.next_rooms.get_or_insert_with(|| Box::pin(handle.rooms(ROOMS_IN_A_TURN)));
             self.rooms = ready!(next.poll_unpin(cx));
             (self.is_held_back, self.next_rooms) = (false, None);
         }
@@ -113,145 +173,308 @@ impl<'a> Pipeline<'a> {
         self.rooms = Vec::new();
     }
 
-    /// Takes a reply that needs no work.
-    pub fn answer(&mut self, reply: Reply) {
-        let bytes = reply.bytes.len();
-        self.queue(Place::Answered(reply), bytes);
+    /// Takes a reply that needs no work. `permit` is that of a large command, whose reply may be large too.
+    pub fn answer(&mut self, reply: Reply, permit: Option<MemoryPermit>) {
+        let bytes = if permit.is_some() { 0 } else { reply.bytes.len() };
+        let protocol = reply.protocol;
+        self.queue(Place::Answered(reply), protocol, bytes, permit);
     }
 
-    /// `length` is the size of the command's words.
-    pub fn start(&mut self, work: Work, protocol: Protocol, length: usize) {
-        let store = self.store;
-        let reply_bytes = match &work {
-            Work::Own(Ask { request: Request::Read(read), .. }) if read.key.space() == Space::Object => {
-                PAGE_GUESS_BYTES
-            }
-            Work::Cluster(_) => MAP_GUESS_BYTES,
-            Work::Sum(commands) => commands.len() * COMMAND_BYTES / 4,
-            _ => self.reply_bytes,
+    pub fn start(&mut self, work: Work, protocol: Protocol, envelope: Envelope) {
+        let execution = Execution {
+            environment: self.environment,
+            sequence: self.next_sequence,
+            sent_at: envelope.sent_at,
         };
+        let reads = !matches!(
+            work,
+            Work::Own(Ask { request: Request::Write(_), .. })
+                | Work::Hash(Ask { request: Request::Write(_), .. })
+        );
         let mut reply = Reply::new(protocol);
         let place = match work {
-            Work::Own(ask) => self.ask(ask, None, protocol),
+            Work::Own(ask) => self.ask(execution, ask, None),
             Work::Hash(ask) => {
-                let access = if matches!(ask.request, Request::Read(_)) { Access::Read } else { Access::Add };
-                let turn = self.turns.take(ask.request.key(), access);
-                self.ask(ask, Some(turn), protocol)
+                let turn =
+                    self.key_order.take(ask.request.key(), if reads { Access::Read } else { Access::Add });
+                self.ask(execution, ask, Some(turn))
             }
             Work::Sum(commands) => {
-                let counts = self.sum(commands);
-                self.run(async move { (counts.await.map(|sum| _ = reply.integer(sum)), reply) })
-            }
-            Work::Count { command, says_ok } => {
-                let turn = self.turns.take(&command.key, command.access());
-                self.run(async move {
-                    let outcome = command.run(store, turn).await;
-                    (
-                        outcome.map(|number| {
-                            _ = if says_ok { reply.status("OK") } else { reply.integer(number) }
-                        }),
-                        reply,
-                    )
+                let sum = self.sum(execution, commands);
+                self.run(execution, b':', async move {
+                    let outcome = sum.await.map(|sum| _ = reply.integer(sum));
+                    (answered(outcome, reply), None)
                 })
             }
-            Work::Cluster(question) => {
-                self.run(async move { (question.run(store, &mut reply).await, reply) })
+            Work::Count { command, says_ok } => {
+                let turn = self.key_order.take(&command.key, command.access());
+                self.run(execution, if says_ok { b'+' } else { b':' }, async move {
+                    let outcome = command.run(execution, turn).await;
+                    let show = |number| _ = if says_ok { reply.status("OK") } else { reply.integer(number) };
+                    (answered(outcome.map(show), reply), None)
+                })
             }
+            Work::Cluster(question) => self.run(execution, b'*', async move {
+                let permit = execution.reserve(MAP_GUESS_BYTES).await;
+                let outcome = question.run(execution.environment.store, &mut reply).await;
+                (answered(outcome, reply), Some(permit))
+            }),
         };
-        self.queue(place, 2 * length + reply_bytes);
+        self.queue(place, protocol, envelope.bytes + if reads { READ_BYTES } else { 0 }, envelope.permit);
     }
 
     /// Writes out the replies that are next and ready, and says whether there were any.
-    pub fn gather(&mut self, cx: &mut Context, output: &mut Reply) -> bool {
-        while let Poll::Ready(Some(reply)) = self.running.poll_next_unpin(cx) {
-            self.finished.push_back(reply);
+    pub fn gather(&mut self, cx: &mut Context, output: &mut Output) -> Result<bool, BrokenPromise> {
+        while self.has_futures()
+            && let Poll::Ready(Some(finished)) = self.running.poll_next_unpin(cx)
+        {
+            self.take_finished(finished);
         }
-        let depth = self.depth();
+        let (depth, length) = (self.depth(), output.len());
         let mut at = 0;
-        while let Some(Queued { number, .. }) = self.places.get(at) {
-            let may_be_overtaken = number.is_some();
+        while self.continue_piecewise(output).is_ready()
+            && let Some(queued) = self.places.get(at)
+        {
+            let may_be_overtaken = self.number_of(queued.sequence).is_some() && self.begun.is_none();
             match self.poll_place(at, cx, output) {
-                Poll::Ready(()) => {}
+                Poll::Ready(outcome) => outcome?,
                 Poll::Pending if may_be_overtaken => at += 1,
                 Poll::Pending => break,
             }
         }
         if self.places.is_empty() {
             self.places.shrink_to(KEPT_PLACES);
-            self.finished.shrink_to(KEPT_PLACES);
         }
-        self.depth() < depth
+        Ok(self.depth() < depth || output.len() > length)
     }
 
-    fn poll_place(&mut self, at: usize, cx: &mut Context, output: &mut Reply) -> Poll<()> {
-        let (Queued { place, bytes, number }, before) = (&mut self.places[at], output.bytes.len());
-        let numbered =
-            |output: &mut Reply| number.iter().for_each(|number| _ = output.array(2).integer(*number));
-        match place {
-            Place::Answered(reply) => {
-                numbered(output);
-                output.bytes.append(&mut reply.bytes);
+    /// Lets the head wait for the pool of replies, unless an earlier reply still holds some of that.
+    pub fn announce_first(&self, output: &Output) {
+        if let Some(head) =
+            self.places.front().filter(|_| !self.is_mid_reply() && !output.holds(Pool::Replies))
+        {
+            self.environment.announce_first(head.sequence);
+        }
+    }
+
+    /// Sends the first byte of a command's reply ahead, if that command is the head. If it is not, the
+    /// replies before it will do as well. A command that needs a second such byte has none to give.
+    pub fn promise(&mut self, command: Sequence, output: &mut Output) -> Result<(), BrokenPromise> {
+        let Some(Queued { place: Place::Running(marker), .. }) =
+            self.places.front().filter(|head| head.sequence == command && !self.is_mid_reply())
+        else {
+            return Ok(());
+        };
+        let byte = if self.number_of(command).is_some() { b'*' } else { *marker };
+        if self.begun.replace(Begun::Promised(byte)).is_some() {
+            return Err(BrokenPromise);
+        }
+        output.buffer.bytes.push(byte);
+        Ok(())
+    }
+
+    fn number_of(&self, command: Sequence) -> Option<u64> {
+        command.checked_sub(self.numbered_from?)
+    }
+
+    fn take_finished(&mut self, Finished { sequence, place, permit }: Finished) {
+        let at = self.places.binary_search_by_key(&sequence, |queued| queued.sequence);
+        let queued = &mut self.places[at.expect("a command keeps its place while it runs")];
+        queued.place = place;
+        if permit.is_some() {
+            queued.permits.get_or_insert_default().reply = permit;
+        }
+    }
+
+    fn poll_place(
+        &mut self,
+        at: usize,
+        cx: &mut Context,
+        output: &mut Output,
+    ) -> Poll<Result<(), BrokenPromise>> {
+        let outcome = match &mut self.places[at].place {
+            Place::Running(_) => return Poll::Pending,
+            Place::Answered(_) | Place::Fetched(_) => None,
+            Place::Asked { pending, .. } => Some(ready!(pending.poll_unpin(cx))),
+        };
+        if let Some(outcome @ Ok(node::Reply::TooLarge { .. })) = outcome {
+            self.take_outcome(at, outcome);
+            self.repeat_large_reads(cx);
+            return Poll::Pending;
+        }
+
+        let mut queued = self.places.remove(at).expect("it was just polled");
+        let start = output.len();
+        if let Some(number) = self.number_of(queued.sequence) {
+            output.buffer.array(2).integer(number);
+        }
+        output.buffer.protocol = queued.protocol;
+        let rest = match (&mut queued.place, outcome) {
+            (Place::Asked { shape, .. }, Some(outcome)) => self.render(shape, outcome, output),
+            (Place::Fetched(fetched), _) => {
+                self.render(&mut fetched.shape, std::mem::replace(&mut fetched.outcome, Err(Stopped)), output)
             }
-            Place::Asked { pending, shape, protocol, .. } => {
-                let answer = ready!(pending.poll_unpin(cx));
-                numbered(output);
-                output.protocol = *protocol;
-                if let Err(failure) = shape.fill(answer, self.store, output) {
-                    output.failure(&failure);
-                }
+            (Place::Answered(reply), _) => {
+                output.buffer.bytes.append(&mut reply.bytes);
+                None
             }
-            Place::Running => {
-                let Some(mut reply) = self.finished.pop_front() else { return Poll::Pending };
-                numbered(output);
-                output.bytes.append(&mut reply.bytes);
+            (Place::Asked { .. } | Place::Running(_), _) => unreachable!("it is ready"),
+        };
+        if let Some(Begun::Promised(byte)) = self.begun {
+            self.begun = None;
+            if output.buffer.bytes.remove(start) != byte {
+                return Poll::Ready(Err(BrokenPromise));
             }
         }
-        self.bytes -= *bytes;
-        self.reply_bytes = (output.bytes.len() - before).max(self.reply_bytes / 2);
-        self.places.remove(at);
+        match rest {
+            Some(rest) => self.begun = Some(Begun::Piecewise(Box::new((rest, queued)))),
+            None => self.release(queued, output.len() - start, output),
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Writes a reply. Of one that may be far larger than its row, it writes some and returns the rest.
+    fn render(
+        &self,
+        shape: &mut Shape,
+        outcome: Result<node::Reply, Stopped>,
+        output: &mut Output,
+    ) -> Option<Piecewise> {
+        match (shape, outcome) {
+            (Shape::View(View::Some(fields)), Ok(node::Reply::Found(found))) => {
+                Piecewise::begin(found, std::mem::take(fields), &mut output.buffer)
+            }
+            (shape, outcome) => {
+                if let Err(failure) = shape.fill(outcome, self.environment.store, &mut output.buffer) {
+                    output.buffer.failure(&failure);
+                }
+                None
+            }
+        }
+    }
+
+    /// Ready once no reply is partly made.
+    fn continue_piecewise(&mut self, output: &mut Output) -> Poll<()> {
+        let Some(Begun::Piecewise(begun)) = &mut self.begun else { return Poll::Ready(()) };
+        ready!(begun.0.advance(&mut output.buffer));
+        // The row's permit is kept until the last piece has gone too.
+        if let Some(Begun::Piecewise(begun)) = self.begun.take() {
+            self.release(begun.1, output.len(), output);
+        }
         Poll::Ready(())
     }
 
-    fn queue(&mut self, place: Place, bytes: usize) {
-        let number = self.next_number;
-        self.next_number = number.map(|number| number + 1);
-        self.places.push_back(Queued { place, bytes: COMMAND_BYTES + bytes, number });
-        self.bytes += COMMAND_BYTES + bytes;
+    /// A command's reply is in the output, and takes so many bytes there.
+    fn release(&mut self, queued: Queued, reply_bytes: usize, output: &mut Output) {
+        self.bytes -= queued.bytes;
+        if let Some(permit) = queued.permits.and_then(|permits| permits.reply.or(permits.request)) {
+            output.cover_last(reply_bytes, permit);
+        }
     }
 
-    fn ask(&mut self, Ask { request, shape }: Ask, turn: Option<Turn>, protocol: Protocol) -> Place {
-        let store = self.store;
-        if turn.as_ref().is_none_or(Turn::has_come) {
+    /// Where one read was too large, those behind it often are too. Found one at a time, at the head, each
+    /// would cost the connection a round trip.
+    fn repeat_large_reads(&mut self, cx: &mut Context) {
+        for at in 0..self.places.len() {
+            if let Place::Asked { pending, .. } = &mut self.places[at].place
+                && let Poll::Ready(outcome) = pending.poll_unpin(cx)
+            {
+                self.take_outcome(at, outcome);
+            }
+        }
+        cx.waker().wake_by_ref();
+    }
+
+    /// Moves on a command that the node has answered, without writing its reply.
+    fn take_outcome(&mut self, at: usize, outcome: Result<node::Reply, Stopped>) {
+        let queued = &mut self.places[at];
+        let execution =
+            Execution { environment: self.environment, sequence: queued.sequence, sent_at: Time::default() };
+        let Place::Asked { shape, turn, .. } = std::mem::replace(&mut queued.place, Place::Running(0)) else {
+            unreachable!("only such a command has an outcome");
+        };
+        self.places[at].place = match outcome {
+            Ok(node::Reply::TooLarge { read, bytes }) => self.run(execution, b'*', async move {
+                let (outcome, permit) = execution.fetch(*read, Some(bytes)).await;
+                drop(turn);
+                (Place::Fetched(Box::new(Fetched { outcome, shape })), permit)
+            }),
+            outcome => Place::Fetched(Box::new(Fetched { outcome, shape })),
+        };
+    }
+
+    fn queue(&mut self, place: Place, protocol: Protocol, bytes: usize, permit: Option<MemoryPermit>) {
+        let permits = permit.map(|permit| Box::new(Permits { request: Some(permit), reply: None }));
+        let bytes = COMMAND_BYTES + bytes;
+        self.places.push_back(Queued { sequence: self.next_sequence, place, protocol, bytes, permits });
+        self.next_sequence += 1;
+        self.bytes += bytes;
+    }
+
+    fn ask(
+        &mut self,
+        execution: Execution<'a>,
+        Ask { mut request, shape }: Ask,
+        turn: Option<Turn>,
+    ) -> Place {
+        let Environment { store, client, .. } = self.environment;
+        let mut is_small = true;
+        if let Request::Read(read) = &mut request {
+            read.max_bytes = SMALL_ROW_BYTES;
+            is_small = client.limits.size_hints.expects_small(&read.key);
+        }
+        if is_small && turn.as_ref().is_none_or(Turn::has_come) {
             if let Some(room) = self.rooms.pop().or_else(|| store.handle.room()) {
-                return Place::Asked { pending: room.submit(request), shape, protocol, _turn: turn };
+                return Place::Asked { pending: room.submit(request), shape, turn };
             }
             self.is_held_back = true;
         }
-        self.run(async move {
+        self.run(execution, b'*', async move {
             if let Some(turn) = &turn {
                 turn.come().await;
             }
-            let mut reply = Reply::new(protocol);
-            (shape.fill(store.handle.call(request).await, store, &mut reply), reply)
+            let (outcome, permit) = match request {
+                Request::Read(read) => execution.fetch(read, None).await,
+                request => (store.handle.call(request).await, None),
+            };
+            (Place::Fetched(Box::new(Fetched { outcome, shape })), permit)
         })
     }
 
     /// It goes on after a failure: a turn given up early would let later commands overtake earlier ones.
-    fn sum(&mut self, commands: Vec<HashCommand>) -> impl Future<Output = Result<i64, Failure>> + use<'a> {
-        let store = self.store;
-        let in_line = |command: HashCommand| (self.turns.take(&command.key, command.access()), command);
+    fn sum(
+        &mut self,
+        execution: Execution<'a>,
+        commands: Vec<HashCommand>,
+    ) -> impl Future<Output = Result<i64, Failure>> + use<'a> {
+        let in_line = |command: HashCommand| (self.key_order.take(&command.key, command.access()), command);
         let commands: Vec<_> = commands.into_iter().map(in_line).collect();
-        let counts = stream::iter(commands).map(move |(turn, command)| command.run(store, turn));
-        counts.buffer_unordered(KEYS_AT_ONCE).collect::<Vec<_>>().map(|counts| counts.into_iter().sum())
+        let wanted = KEYS_AT_ONCE.min(commands.len());
+        let permit = MemoryPermit::try_spare(self.environment.client, wanted * READ_BYTES);
+        let at_once = if permit.is_some() { wanted } else { 1 };
+        let counts = stream::iter(commands).map(move |(turn, command)| command.run(execution, turn));
+        counts.buffer_unordered(at_once).collect::<Vec<_>>().map(move |counts| {
+            drop(permit);
+            counts.into_iter().sum()
+        })
     }
 
-    fn run(&mut self, work: impl Future<Output = (Result<(), Failure>, Reply)> + Send + 'a) -> Place {
-        self.running.push_back(Box::pin(work.map(|(outcome, mut reply)| {
-            if let Err(failure) = outcome {
-                reply.failure(&failure);
-            }
-            reply
-        })));
-        Place::Running
+    /// `marker` is the first byte of the reply if all goes well. Only a command that may replace something
+    /// is ever held to it.
+    fn run(
+        &mut self,
+        Execution { sequence, .. }: Execution,
+        marker: u8,
+        work: impl Future<Output = (Place, Option<MemoryPermit>)> + Send + 'a,
+    ) -> Place {
+        self.running.push(Box::pin(work.map(move |(place, permit)| Finished { sequence, place, permit })));
+        Place::Running(marker)
     }
+}
+
+fn answered(outcome: Result<(), Failure>, mut reply: Reply) -> Place {
+    if let Err(failure) = outcome {
+        reply.failure(&failure);
+    }
+    Place::Answered(reply)
 }

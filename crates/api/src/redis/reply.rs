@@ -79,9 +79,9 @@ impl Reply {
         let code = match failure {
             Failure::Wrong(_) | Failure::Refused(Refusal::IdempotencyKeyReused) => "ERR",
             Failure::Refused(Refusal::Unconfirmed { .. }) | Failure::WriteStopped => "UNCONFIRMED",
-            Failure::Refused(Refusal::Unavailable | Refusal::OnlyDegraded) | Failure::ReadStopped => {
-                "UNAVAILABLE"
-            }
+            Failure::Refused(Refusal::Unavailable | Refusal::OnlyDegraded)
+            | Failure::ReadStopped
+            | Failure::SentBeforePause => "UNAVAILABLE",
         };
         self.error(code, failure)
     }

@@ -2,12 +2,14 @@
 
 use super::commands::{self, Args, Chore, Command, Spec, Work, is, unknown_subcommand, wrong_arity};
 use super::frame::{Limits, NoFrame};
-use super::pipeline::Pipeline;
+use super::pipeline::{Envelope, Pipeline};
 use super::reply::{Protocol, Reply};
-use super::{quote, syntax};
+use super::request_memory::RequestMemory;
+use super::transaction::Transaction;
+use super::{TOO_MANY_CONNECTIONS, quote, syntax};
 use crate::auth::{Proof, Role};
 use crate::check::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES, Wrong};
-use crate::limits::Rejection;
+use crate::limits::{Client, Protocol as Listener, Rejection};
 use crate::listener::Shared;
 
 /// The Redis whose replies ours are shaped after. Clients pick their features by it.
@@ -16,28 +18,29 @@ const MAX_NAME_BYTES: usize = 256;
 
 pub struct Session<'a> {
     shared: &'a Shared,
+    client: &'a Client,
     id: u32,
     name: Option<Vec<u8>>,
     protocol: Protocol,
     proof: Option<Proof>,
     is_unordered: bool,
-    /// The client sent `MULTI`, and may not have heard yet that it was refused. It thinks that the
-    /// writes that follow are all or nothing, so they must be nothing.
-    pub is_in_multi: bool,
+    /// From `MULTI` until `EXEC` or `DISCARD`.
+    transaction: Option<Transaction>,
     /// No more commands are to be taken.
     pub is_over: bool,
 }
 
 impl<'a> Session<'a> {
-    pub fn new(shared: &'a Shared) -> Self {
+    pub fn new(shared: &'a Shared, client: &'a Client) -> Self {
         Self {
             shared,
+            client,
             id: rand::random(),
             name: None,
             protocol: Protocol::Resp2,
             proof: None,
             is_unordered: false,
-            is_in_multi: false,
+            transaction: None,
             is_over: false,
         }
     }
@@ -47,18 +50,39 @@ impl<'a> Session<'a> {
     }
 
     pub fn limits(&self) -> Limits {
-        if self.role().is_some() { Limits::AUTHENTICATED } else { Limits::STRANGER }
+        if self.client.is_stranger() { Limits::STRANGER } else { Limits::AUTHENTICATED }
     }
 
-    /// `length` is the size of the command's words.
-    pub fn start(&mut self, name: &[u8], args: Args, length: usize, pipeline: &mut Pipeline) {
+    /// The memory that an open transaction takes.
+    pub fn queued_bytes(&self) -> usize {
+        self.transaction.as_ref().map_or(0, Transaction::bytes)
+    }
+
+    pub fn start(
+        &mut self,
+        name: &[u8],
+        args: Args,
+        mut envelope: Envelope,
+        memory: &mut RequestMemory,
+        pipeline: &mut Pipeline,
+    ) {
         let mut reply = Reply::new(self.protocol);
-        match self.admit(name, args, &mut reply) {
-            Ok(Some(work)) => return pipeline.start(work, self.protocol, length),
-            Ok(None) => {}
-            Err(wrong) => _ = reply.error("ERR", wrong),
+        let queued_bytes = self.queued_bytes();
+        let work = self.admit(name, args, envelope.bytes, &mut reply).unwrap_or_else(|wrong| {
+            reply.error("ERR", wrong);
+            None
+        });
+        if self.queued_bytes() == 0 {
+            envelope.bytes += queued_bytes;
+            envelope.permit = memory.finish(envelope.bytes);
+            if envelope.permit.is_some() {
+                envelope.bytes = 0;
+            }
         }
-        pipeline.answer(reply);
+        match work {
+            Some(work) => pipeline.start(work, self.protocol, envelope),
+            None => pipeline.answer(reply, envelope.permit),
+        }
         if self.is_unordered {
             pipeline.number_from_now_on();
         }
@@ -83,8 +107,62 @@ impl<'a> Session<'a> {
         reply
     }
 
-    /// Gives the work that is left to do, or else writes the reply.
-    fn admit(&mut self, name: &[u8], args: Args, reply: &mut Reply) -> Result<Option<Work>, Wrong> {
+    /// Gives the work that is left to do, or else writes the reply. `bytes` is the memory that the command takes.
+    fn admit(
+        &mut self,
+        name: &[u8],
+        args: Args,
+        bytes: usize,
+        reply: &mut Reply,
+    ) -> Result<Option<Work>, Wrong> {
+        let command = self.check(name, args, reply);
+        if self.transaction.is_some() {
+            return self.admit_in_transaction(name, command, bytes, reply);
+        }
+        match command? {
+            Some(Command::Node(work)) => Ok(Some(work)),
+            Some(Command::Session(chore)) => self.answer(chore, args, reply).map(|()| None),
+            None => {
+                // The commands that follow were meant to be all or nothing, and a token may come into force.
+                self.transaction = is(name, "multi").then(Transaction::doomed);
+                Ok(None)
+            }
+        }
+    }
+
+    /// As in Redis, any error dooms the transaction, but for a nested `MULTI`.
+    fn admit_in_transaction(
+        &mut self,
+        name: &[u8],
+        command: Result<Option<Command>, Wrong>,
+        bytes: usize,
+        reply: &mut Reply,
+    ) -> Result<Option<Work>, Wrong> {
+        let role = self.role();
+        let mut transaction = self.transaction.take().expect("one is open");
+        let queued = match command {
+            Ok(Some(Command::Session(Chore::Exec))) => return Ok(transaction.commit(role, reply)),
+            Ok(Some(Command::Session(chore @ (Chore::Multi | Chore::Discard | Chore::Quit)))) => {
+                self.transaction = Some(transaction);
+                return self.answer(chore, &[], reply).map(|()| None);
+            }
+            // The client has been told that it may not, and takes the transaction to be over.
+            Ok(None) if is(name, "exec") || is(name, "discard") => return Ok(None),
+            Ok(Some(command)) => transaction.queue(command, bytes).map(|()| true),
+            Ok(None) => Ok(false),
+            Err(wrong) => Err(wrong),
+        };
+        if queued == Ok(true) {
+            reply.status("QUEUED");
+        } else {
+            transaction = Transaction::doomed();
+        }
+        self.transaction = Some(transaction);
+        queued.map(|_| None)
+    }
+
+    /// Parses a command. If the client may not give it, writes the reply instead.
+    fn check(&mut self, name: &[u8], args: Args, reply: &mut Reply) -> Result<Option<Command>, Wrong> {
         let Some(spec) = Spec::find(name) else { return self.unknown(name) };
         let role = self.role();
         if role < spec.role {
@@ -99,25 +177,31 @@ impl<'a> Session<'a> {
             }
             return Ok(None);
         }
-        if self.is_in_multi && spec.role == Some(Role::Write) {
-            return syntax("not run, because it was sent in a transaction");
+        // Its token may have been out of the file for a moment.
+        if role.is_some() && !self.take_place(self.proof, reply) {
+            return Ok(None);
         }
-        match spec.parse(&self.shared.store.checker, args)? {
-            Command::Node(work) => Ok(Some(work)),
-            Command::Session(chore) => self.answer(chore, args, reply).map(|()| None),
+        spec.parse(&self.shared.store.checker, args).map(Some)
+    }
+
+    /// Moves the connection from among the strangers, or ends it if there is no place for it.
+    fn take_place(&mut self, proof: Option<Proof>, reply: &mut Reply) -> bool {
+        if self.client.authenticate(proof).is_err() {
+            reply.error("ERR", TOO_MANY_CONNECTIONS);
+            self.is_over = true;
         }
+        !self.client.is_stranger()
     }
 
     fn unknown<T>(&mut self, name: &[u8]) -> Result<T, Wrong> {
         // A web page can make a browser post to this port, with commands for a body.
         if is(name, "post") || is(name, "host:") {
-            self.shared.meters.count(Rejection::ForeignOrigin);
+            self.shared.limits.count(Rejection::ForeignOrigin);
             self.is_over = true;
             return syntax("this port speaks the Redis protocol; send HTTP to the node's --http-addr");
         }
-        let advice = if ["multi", "exec", "discard"].iter().any(|keyword| is(name, keyword)) {
-            self.is_in_multi = is(name, "multi");
-            "there are no transactions, but the changes of one CART.WRITE apply together"
+        let advice = if is(name, "watch") {
+            "there is no compare-and-set, but a CART.WRITE replaces only what its context saw"
         } else {
             "Cartwheel stores carts and objects, and COMMAND lists what it has"
         };
@@ -141,6 +225,18 @@ impl<'a> Session<'a> {
                 self.is_over = true;
                 reply.status("OK");
             }
+            (Chore::Multi, _) if self.transaction.is_some() => {
+                return syntax("MULTI calls can not be nested");
+            }
+            (Chore::Multi, _) => {
+                self.transaction = Some(Transaction::default());
+                reply.status("OK");
+            }
+            (Chore::Exec, _) => return syntax("EXEC without MULTI"),
+            (Chore::Discard, _) => match self.transaction.take() {
+                Some(_) => _ = reply.status("OK"),
+                None => return syntax("DISCARD without MULTI"),
+            },
             (Chore::Hello, _) => self.hello(args, reply)?,
             (Chore::Client, _) => self.client(args, reply)?,
             (Chore::Command, _) => commands::describe(args, reply)?,
@@ -162,7 +258,7 @@ impl<'a> Session<'a> {
                 reply,
             ),
         }
-        is_known
+        is_known && self.take_place(proof, reply)
     }
 
     fn hello(&mut self, args: Args, reply: &mut Reply) -> Result<(), Wrong> {
@@ -225,7 +321,7 @@ impl<'a> Session<'a> {
             "redis_version:{REDIS_VERSION}\r\nredis_mode:cluster\r\nserver_name:cartwheel\r\n\
              cartwheel_version:{version}\r\nuptime_in_seconds:{uptime}"
         );
-        let clients = format!("connected_clients:{}", self.shared.meters.read().redis_connections);
+        let clients = format!("connected_clients:{}", self.shared.limits.connections_to(Listener::Redis));
         let sections = [
             ("Server", server.as_str()),
             ("Clients", &clients),
@@ -245,7 +341,7 @@ impl<'a> Session<'a> {
     }
 
     fn reject(&self, rejection: Rejection, code: &str, detail: &str, reply: &mut Reply) {
-        self.shared.meters.count(rejection);
+        self.shared.limits.count(rejection);
         reply.error(code, detail);
     }
 }

@@ -3,10 +3,11 @@
 use std::io::{Read, Write};
 
 use anyhow::{Result, ensure};
-use cartwheel_harness::{Client, wait_for};
+use cartwheel_harness::{Client, Cluster, wait_for};
+use serde_json::Value;
 
 use crate::resp::frame;
-use crate::{NODE, PATIENCE, assert_has, connect, last_words, one_node, redis};
+use crate::{NODE, PATIENCE, assert_has, connect, last_words, one_node, peak_memory_mib, redis};
 
 fn wait_for_metric(
     client: &mut Client,
@@ -78,36 +79,121 @@ fn a_slow_client_is_cut_off_and_an_idle_one_is_not() -> Result<()> {
 #[test]
 fn large_requests_wait_for_room_while_small_ones_are_served() -> Result<()> {
     let cluster = one_node(&["--client-buffer-mib=32", "--client-timeout=600"])?;
-    let mut client = cluster.client(NODE);
-    let put = frame([&b"OBJ.PUT"[..], b"k", &[7; 100_000]]);
-    let mut senders = Vec::new();
-    for _ in 0..20 {
-        let mut sender = redis(&cluster)?;
-        sender.send(&put[..1000])?;
-        senders.push(sender);
+    let (node, mut client) = (cluster.node(NODE), cluster.client(NODE));
+    let put = frame([&b"OBJ.PUT"[..], b"k", &[7; 1_000_000]]);
+    // Each begins something large, and stalls.
+    let mut stalled = Vec::new();
+    for _ in 0..100 {
+        for (address, beginning) in [
+            (node.redis_addr, put[..1000].to_vec()),
+            (node.http_addr, b"PUT /v1/objects/k HTTP/1.1\r\ncontent-length: 1000000\r\n\r\nab".into()),
+            (node.http_addr, format!("GET / HTTP/1.1\r\nx: {}", "x".repeat(40_000)).into()),
+        ] {
+            stalled.push(connect(address)?);
+            stalled.last().unwrap().write_all(&beginning)?;
+        }
     }
     wait_for_metric(&mut client, REJECTED, &["buffers_full"], |count| count > 0.0)?;
-    let mut heads = Vec::new();
-    for _ in 0..100 {
-        heads.push(connect(cluster.node(NODE).http_addr)?);
-        // The node hangs up on those that it has no room for.
-        let _ = heads
-            .last()
-            .unwrap()
-            .write_all(format!("GET / HTTP/1.1\r\nx: {}", "x".repeat(200_000)).as_bytes());
-    }
-    wait_for_metric(&mut client, BUFFERED, &[], |bytes| bytes > f64::from(31 << 20))?;
-    assert!(client.metric(BUFFERED, &[])? <= f64::from(32 << 20));
+    wait_for_metric(&mut client, BUFFERED, &[], |bytes| bytes > f64::from(20 << 20))?;
+    assert!(
+        client.metric(BUFFERED, &[])? <= f64::from(24 << 20),
+        "the replies' quarter is not theirs to take"
+    );
     assert_eq!(redis(&cluster)?.say("HINCRBY k mug 1")?, ":1");
     client.add("k", "mug", 1)?.json()?;
+    client.object("k")?.json()?;
 
-    drop(heads);
+    // Nor can they keep out a large request that is really sent.
+    let mut sender = redis(&cluster)?;
+    assert_has(sender.send(&put).and_then(|()| sender.receive())?, "[:0 ");
+    client.put("k", &Value::Null, &[7; 1_000_000])?.json()?;
+    assert!(client.metric(REJECTED, &["holding_memory"])? > 0.0);
+    drop(stalled);
+
+    // Far more at once than there is room for, and none is refused.
     std::thread::scope(|scope| {
-        for sender in &mut senders {
+        for _ in 0..20 {
             scope.spawn(|| {
-                assert_has(sender.send(&put[1000..]).and_then(|()| sender.receive()).unwrap(), "[:0 ")
+                let mut sender = redis(&cluster).unwrap();
+                assert_has(sender.send(&put).and_then(|()| sender.receive()).unwrap(), "[:0 ")
             });
         }
     });
     wait_for_metric(&mut client, BUFFERED, &[], |bytes| bytes == 0.0)
+}
+
+/// Gives the cart so many lines of a thousand bytes.
+fn fill_cart(cluster: &Cluster, key: &str, lines: usize) -> Result<()> {
+    let adds: Vec<_> = (0..lines).map(|line| format!("ADD {line:01000} 1")).collect();
+    for adds in adds.chunks(1000) {
+        assert_has(redis(cluster)?.say(&format!("CART.WRITE {key} {}", adds.join(" ")))?, "[:0 ");
+    }
+    Ok(())
+}
+
+#[test]
+fn clients_that_do_not_read_stay_within_the_budget_and_starve_nobody() -> Result<()> {
+    let cluster = one_node(&["--client-buffer-mib=32", "--client-timeout=600"])?;
+    let (node, mut client) = (cluster.node(NODE), cluster.client(NODE));
+    fill_cart(&cluster, "large", 2000)?;
+    fill_cart(&cluster, "middling", 60)?;
+    let before = peak_memory_mib(node.pid().unwrap())?;
+    let mut deaf = Vec::new();
+    for key in ["large", "middling"].repeat(20) {
+        for (address, request) in [
+            (node.redis_addr, format!("CART.GET {key}\r\n")),
+            (node.redis_addr, format!("HLEN k\r\nHGETALL {key}\r\nEXISTS {key} k {key}\r\n")),
+            (node.http_addr, format!("GET /v1/carts/{key} HTTP/1.1\r\n\r\n")),
+            (node.http_addr, format!("GET /v1/admin/replicas/carts/{key} HTTP/1.1\r\n\r\n")),
+        ] {
+            deaf.push(connect(address)?);
+            deaf.last().unwrap().write_all(request.repeat(200).as_bytes())?;
+        }
+    }
+    wait_for_metric(&mut client, REJECTED, &["holding_memory"], |count| count > 0.0)?;
+    assert_eq!(redis(&cluster)?.say("HINCRBY k mug 1")?, ":1");
+    assert_eq!(redis(&cluster)?.call("HKEYS large")?.parts().len(), 2000);
+    assert_eq!(client.cart("middling")?.json()?["items"].as_object().map(|items| items.len()), Some(60));
+    let growth = peak_memory_mib(node.pid().unwrap())? - before;
+    assert!(growth < 100, "a budget of 32 MiB took {growth}");
+    drop(deaf);
+    wait_for_metric(&mut client, BUFFERED, &[], |bytes| bytes == 0.0)
+}
+
+#[test]
+fn replies_larger_than_the_budget_are_served_one_at_a_time_and_in_order() -> Result<()> {
+    let cluster = one_node(&["--client-buffer-mib=32"])?;
+    fill_cart(&cluster, "enormous", 12_000)?;
+    fill_cart(&cluster, "middling", 20)?;
+    std::thread::scope(|scope| {
+        for number in 0..3 {
+            let cluster = &cluster;
+            scope.spawn(move || {
+                let add = format!("HINCRBY middling {number} 1");
+                let get = format!("HGET middling {number}");
+                let commands = [&get, &add, "HKEYS enormous", &get, "EXISTS enormous middling"].repeat(2);
+                let replies = redis(cluster).unwrap().pipeline(&commands).unwrap();
+                assert_eq!([0, 3, 4, 5, 8].map(|at| replies[at].to_string()), ["$-1", "1", ":2", "1", "2"]);
+                assert_eq!([2, 7].map(|at| replies[at].parts().len()), [12_000; 2]);
+                cluster.client(NODE).cart("enormous").unwrap().json().unwrap();
+            });
+        }
+    });
+    wait_for_metric(&mut cluster.client(NODE), BUFFERED, &[], |bytes| bytes == 0.0)
+}
+
+#[test]
+fn a_field_named_many_times_is_sent_as_fast_as_it_is_taken() -> Result<()> {
+    let cluster = one_node(&["--client-buffer-mib=32"])?;
+    let mut redis = redis(&cluster)?;
+    redis.call(&format!("HSET k large {} small 1", "x".repeat(1 << 20)))?;
+    let before = peak_memory_mib(cluster.node(NODE).pid().unwrap())?;
+    let replies =
+        redis.pipeline(&[&format!("HMGET k {}small none", "large ".repeat(200)), "HGET k small"])?;
+    let fields = replies[0].parts();
+    assert!(fields[..200].iter().all(|field| *field == fields[0]) && fields[0].to_string().len() == 1 << 20);
+    assert_eq!(format!("{} {} {}", fields[200], fields[201], replies[1]), "1 $-1 1");
+    let growth = peak_memory_mib(cluster.node(NODE).pid().unwrap())? - before;
+    assert!(growth < 32, "it took {growth} MiB");
+    Ok(())
 }

@@ -1,5 +1,6 @@
 //! The front doors of real nodes, as clients find them.
 
+mod abandoned;
 mod bad_input;
 mod bounds;
 mod http;
@@ -7,6 +8,8 @@ mod redis;
 mod resp;
 mod security;
 mod stock;
+mod strangers;
+mod transactions;
 mod versus_redis;
 
 use std::io::{Read, Write};
@@ -49,6 +52,12 @@ fn last_words(address: SocketAddr, bytes: impl AsRef<[u8]>) -> Result<String> {
     socket.write_all(bytes.as_ref())?;
     socket.read_to_end(&mut answer)?;
     Ok(String::from_utf8_lossy(&answer).into())
+}
+
+fn peak_memory_mib(pid: u32) -> Result<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next());
+    Ok(kib.unwrap_or_default().parse::<u64>()? >> 10)
 }
 
 #[track_caller]

@@ -116,6 +116,7 @@ fn what_is_not_supported_is_an_error_and_does_nothing() -> Result<()> {
         "SET k v",
         "EXPIRE k 1",
         "FLUSHALL",
+        "WATCH k",
         "WAIT 1 0",
         "SELECT 1",
         "CLIENT TRACKING ON",
@@ -123,13 +124,6 @@ fn what_is_not_supported_is_an_error_and_does_nothing() -> Result<()> {
     ] {
         assert_has(redis.say(command)?, "-ERR ");
     }
-    for reply in redis.pipeline(&["MULTI", "HINCRBY k mug 1", "HSET k pen 1", "EXEC"])? {
-        assert_has(reply, "transaction");
-    }
-    // Longer than one read, and cut between two commands.
-    redis.send(format!("{:15}\n{}EXEC\n", "MULTI", "HINCRBY k pen 1\n".repeat(1500)).as_bytes())?;
-    (0..1502).try_for_each(|_| redis.receive().map(|reply| assert_has(reply, "transaction")))?;
-    assert_has(redis.say("MULTI")?, "-ERR ");
     assert_eq!(redis.say("HINCRBY k mug 1")?, ":1");
 
     assert_has(redis.say("HELLO 4")?, "-NOPROTO ");

@@ -1,6 +1,8 @@
 //! Tokens, TLS, and web pages that mean harm.
 
-use std::fs;
+use std::fs::{self, Permissions};
+use std::io::{Read, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Command, Output};
 
@@ -8,7 +10,7 @@ use anyhow::{Result, ensure};
 use cartwheel_harness::{Cluster, Spec, wait_for};
 
 use crate::stock::with_client;
-use crate::{BINARY, NODE, PATIENCE, assert_has, last_words, one_node, redis};
+use crate::{BINARY, NODE, PATIENCE, assert_has, connect, last_words, one_node, redis};
 
 fn stdout(output: Output) -> Result<String> {
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
@@ -46,6 +48,10 @@ impl Guarded {
         let guarded = Self { process, cluster };
         wait_for("the node to listen", PATIENCE, || redis(&guarded.cluster))?;
         Ok(guarded)
+    }
+
+    pub fn peak_memory_mib(&self) -> Result<u64> {
+        crate::peak_memory_mib(self.process.id())
     }
 }
 
@@ -121,15 +127,82 @@ fn each_token_has_its_role_until_it_is_taken_away() -> Result<()> {
     })?;
     assert_eq!([&writer, &next].map(|token| status(token, "PUT", "/v1/objects/k").unwrap()), [401, 200]);
 
-    // A broken file locks nobody out and lets nobody in.
-    fs::write(&file, format!("{next} write"))?;
+    // A broken line locks out nobody else, and lets nobody in.
+    fs::write(&file, format!("{admin} admin\nwrite {next}"))?;
     let log = wait_for("a complaint", PATIENCE, || {
         let log = fs::read_to_string(&cluster.node(NODE).log)?;
-        ensure!(log.contains("must start with read"));
+        ensure!(log.contains("must start with read") && status(&admin, "GET", "/metrics")? == 401);
         Ok(log)
     })?;
     assert_eq!(["", &next].map(|token| status(token, "PUT", "/v1/objects/k").unwrap()), [401, 200]);
     assert!([reader, writer, admin, next].iter().all(|secret| !log.contains(secret)));
+    Ok(())
+}
+
+#[test]
+fn a_revoked_token_stops_working_whatever_else_is_wrong_with_the_file() -> Result<()> {
+    let cluster = Guarded::plan()?;
+    let file = cluster.dir().join("tokens");
+    let [kept, revoked] = ["admin"; 2].map(|role| new_token(&file, role).unwrap());
+    let Guarded { cluster, .. } = &Guarded::start(cluster, &["--tokens-file=tokens"])?;
+    let get = |token: &str, path| {
+        cluster.client(NODE).send("GET", path, &[("authorization", &format!("Bearer {token}"))], b"")
+    };
+    let write = |text: &str, mode| {
+        fs::write(&file, text).and_then(|()| fs::set_permissions(&file, Permissions::from_mode(mode)))
+    };
+    let (whole, rest) = (fs::read_to_string(&file)?, format!("admin {kept}\n"));
+    for (edit, does_the_other_work) in [
+        (Some((format!("{rest}oops\n"), 0o600)), true),
+        (Some((rest.clone(), 0o644)), true),
+        (Some((String::new(), 0o600)), false),
+        (None, false),
+    ] {
+        write(&whole, 0o600)?;
+        wait_until_it_answers(cluster, &revoked)?;
+        let mut till = redis(cluster)?;
+        till.call(&format!("AUTH {revoked}"))?;
+        let mut upload = connect(cluster.node(NODE).http_addr)?;
+        write!(
+            upload,
+            "PUT /v1/objects/k HTTP/1.1\r\nauthorization: Bearer {revoked}\r\ncontent-length: 2\r\n\r\nx"
+        )?;
+
+        edit.map_or_else(|| fs::remove_file(&file), |(text, mode)| write(&text, mode))?;
+        wait_for("the token to stop working", PATIENCE, || {
+            ensure!(get(&revoked, "/metrics")?.status == 401);
+            Ok(())
+        })?;
+        assert_has(till.say("HLEN k")?, "-NOAUTH ");
+        let mut answer = String::new();
+        upload.write_all(b"x").and_then(|()| upload.read_to_string(&mut answer))?;
+        assert_has(answer, "401 Unauthorized");
+        assert_eq!(cluster.client(NODE).get("/v1/carts/k")?.status, 401);
+        assert_has(&cluster.client(NODE).get("/health/ready")?.json()?["warning"], "tokens file");
+        assert_eq!(get(&kept, "/metrics")?.status == 200, does_the_other_work);
+        if does_the_other_work {
+            assert_has(String::from_utf8(get(&kept, "/metrics")?.body)?, "cartwheel_tokens_file_works 0");
+            assert_has(&get(&kept, "/v1/admin/status")?.json()?["tokens_file_fault"], "tokens");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn an_editor_that_empties_the_file_as_it_saves_locks_nobody_out() -> Result<()> {
+    let cluster = Guarded::plan()?;
+    let file = cluster.dir().join("tokens");
+    let token = new_token(&file, "read")?;
+    let Guarded { cluster, .. } = &Guarded::start(cluster, &["--tokens-file=tokens"])?;
+    let mut till = redis(cluster)?;
+    till.call(&format!("AUTH {token}"))?;
+    for _ in 0..40 {
+        for (text, millis) in [(String::new(), 30), (format!("read {token}\n"), 40)] {
+            fs::write(&file, text)?;
+            std::thread::sleep(std::time::Duration::from_millis(millis));
+            assert_eq!(till.say("PING")?, "+PONG");
+        }
+    }
     Ok(())
 }
 

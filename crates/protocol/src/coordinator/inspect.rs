@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cartwheel_causal::{Dot, Row};
-use cartwheel_ring::{Key, NodeId};
+use cartwheel_causal::Row;
+use cartwheel_ring::NodeId;
 
 use super::{Progress, read::answer};
 use crate::local::Local;
@@ -27,15 +27,24 @@ pub(super) struct Inspection {
     next_ask: Time,
     awaited: Vec<NodeId>,
     owners: Vec<Inspected>,
+    /// The size of a copy that was beyond the read's `max_bytes`.
+    too_large: Option<usize>,
 }
 
 impl Inspection {
-    pub fn start(local: &mut Local, id: Id, ticket: Ticket, key: Key, page: Dot, is_local: bool) -> Self {
-        let awaited = if is_local { vec![local.me] } else { local.owners_of(&key).to_vec() };
+    pub fn start(local: &mut Local, id: Id, ticket: Ticket, read: Read, is_local: bool) -> Self {
+        let awaited = if is_local { vec![local.me] } else { local.owners_of(&read.key).to_vec() };
         let owners = awaited.iter().map(|&node| Inspected { node, copy: None }).collect();
-        let read = Read { page, ..Read::of(key) };
-        let mut inspection =
-            Self { id, ticket, read, began: local.now, next_ask: local.now, awaited, owners };
+        let mut inspection = Self {
+            id,
+            ticket,
+            read,
+            began: local.now,
+            next_ask: local.now,
+            awaited,
+            owners,
+            too_large: None,
+        };
         inspection.ask(local, Traffic::Request);
         inspection
     }
@@ -43,6 +52,10 @@ impl Inspection {
     pub fn found(&mut self, from: NodeId, fitness: Fitness, changed_at: Time, page: Option<Page>) {
         self.awaited.retain(|node| *node != from);
         let Some(owner) = self.owners.iter_mut().find(|owner| owner.node == from) else { return };
+        if let Some(bytes) = page.as_ref().map(Page::bytes).filter(|bytes| *bytes > self.read.max_bytes) {
+            self.too_large = Some(bytes);
+            return;
+        }
         owner.copy = page.and_then(|page| {
             let row = Arc::new(Row::decode(&page.row).ok()?);
             Some(answer(&self.read, row, page.row.clone(), &[page], fitness < Fitness::Votes, changed_at).0)
@@ -57,6 +70,10 @@ impl Inspection {
     }
 
     pub fn advance(&mut self, local: &mut Local) -> Progress {
+        if let Some(bytes) = self.too_large {
+            local.reply(self.ticket, Reply::TooLarge { read: Box::new(self.read.clone()), bytes });
+            return Progress::Done;
+        }
         let elapsed = local.now - self.began;
         let patience = |node| if local.is_suspect(node) { SUSPECT_PATIENCE } else { PATIENCE };
         if self.awaited.iter().all(|node| elapsed >= patience(*node)) {

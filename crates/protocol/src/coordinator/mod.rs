@@ -17,7 +17,7 @@ use self::{inspect::Inspection, read_repair::ReadRepairs, write::Replicas, write
 use crate::local::{Local, ReplyTo};
 use crate::message::{Id, ReplicaResponse};
 use crate::replica::Fitness;
-use crate::{Map, Request, Ticket};
+use crate::{Map, Read, Request, Ticket};
 
 /// Whether a request still needs its coordinator.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -44,9 +44,10 @@ impl Coordinator {
         match request {
             Request::Read(read) => Readers::join(local, &mut self.read_convoys, ticket, read),
             Request::Write(write) => Writer::start(local, &mut self.write_convoys, ticket, write),
-            Request::Inspect { key, page, is_local } => {
+            Request::Inspect { key, page, is_local, max_bytes } => {
+                let read = Read { page, max_bytes, ..Read::of(key) };
                 let id = local.new_id();
-                self.inspections.insert(id, Inspection::start(local, id, ticket, key, page, is_local));
+                self.inspections.insert(id, Inspection::start(local, id, ticket, read, is_local));
             }
         }
         self.start_convoys(local);

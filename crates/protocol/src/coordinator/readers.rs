@@ -65,7 +65,9 @@ impl Readers {
     ) -> Progress {
         if let Some(bytes) = self.reading.too_large {
             convoys.arrived(local.now, &self.convoy);
-            self.convoy.riders.iter().for_each(|reader| turn_back(local, reader, bytes));
+            for reader in self.convoy.riders.drain(..) {
+                reader.turn_back(local, &self.reading.read, bytes);
+            }
             return Progress::Done;
         }
         let Some(outcome) = self.reading.advance(local, repairs) else { return Progress::UnderWay };
@@ -81,7 +83,9 @@ impl Readers {
         local.counters.shared_reads += count as u64 - 1;
         for (reader, outcome) in self.convoy.riders.drain(..).zip(std::iter::repeat_n(outcome, count)) {
             match outcome {
-                Ok(found) if found.bytes() > reader.max_bytes => turn_back(local, &reader, found.bytes()),
+                Ok(found) if found.bytes() > reader.max_bytes => {
+                    reader.turn_back(local, &self.reading.read, found.bytes())
+                }
                 Ok(found) if !reader.after.is_empty() && !found.decoded.covers(&reader.after) => {
                     convoys.send_alone(local.now, self.convoy.route.clone(), reader)
                 }
@@ -130,7 +134,12 @@ impl Readers {
     }
 }
 
-fn turn_back(local: &mut Local, reader: &Reader, bytes: usize) {
-    local.counters.oversized_reads += 1;
-    local.reply(reader.ticket, Reply::TooLarge { bytes });
+impl Reader {
+    /// Gives the reader its read back. `shared` is the read that was made, which has a lone reader's tokens.
+    fn turn_back(self, local: &mut Local, shared: &Read, bytes: usize) {
+        let read =
+            Read { after: self.after.merge(&shared.after), max_bytes: self.max_bytes, ..shared.clone() };
+        local.counters.oversized_reads += 1;
+        local.reply(self.ticket, Reply::TooLarge { read: Box::new(read), bytes });
+    }
 }

@@ -1,0 +1,64 @@
+//! The memory that one HTTP request has set aside for its answer.
+
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex};
+
+use axum::body::{Body, HttpBody};
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use axum::response::Response;
+use cartwheel_protocol::{Found, Read};
+
+use super::extract;
+use crate::limits::{ALLOWANCE_BYTES, Client, MemoryPermit, ReplyMemory, memory_to_read, read_within_budget};
+use crate::store::{self, Failure, Store};
+
+/// A handler whose answer may be large takes one of these, and reserves before it fetches anything. The memory
+/// stays reserved until the client has taken the answer.
+#[derive(Clone)]
+pub struct Reservation {
+    client: Arc<Client>,
+    permit: Arc<Mutex<Option<MemoryPermit>>>,
+}
+
+impl Reservation {
+    pub(super) fn new(client: &Arc<Client>) -> Self {
+        Self { client: client.clone(), permit: Arc::default() }
+    }
+
+    /// Waits for the memory to fetch and show rows of so many bytes. What was reserved before is given back
+    /// first, so the caller must have dropped whatever that covered.
+    pub async fn reserve_for_rows(&self, bytes: usize) {
+        self.replace(None);
+        self.replace(Some(self.client.reserve(memory_to_read(bytes)).await));
+    }
+
+    pub(super) async fn read(&self, store: &Store, read: Read) -> Result<Found, Failure> {
+        let (outcome, permit) = read_within_budget(&store.handle, &self.client, read, None).await;
+        self.replace(permit);
+        store::found(outcome)
+    }
+
+    /// Turns the reservation into a charge for the answer as it really is.
+    pub(super) async fn cover(self, response: Response) -> Response {
+        let permit = self.replace(None);
+        if response.body().size_hint().lower() <= ALLOWANCE_BYTES as u64 {
+            return response;
+        }
+        let (head, body) = response.into_parts();
+        let permit = permit.unwrap_or_else(|| MemoryPermit::empty(&self.client));
+        Response::from_parts(head, Body::from(permit.cover(extract::body(body).await)))
+    }
+
+    fn replace(&self, permit: Option<MemoryPermit>) -> Option<MemoryPermit> {
+        std::mem::replace(&mut self.permit.lock().unwrap(), permit)
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for Reservation {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        Ok(parts.extensions.remove().expect("the connection gives every request one"))
+    }
+}

@@ -1,0 +1,101 @@
+//! How full each bound is, and how often it has been met.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::{Limits, Pool};
+use crate::auth::Credentials;
+
+/// Why a client was turned away or held back.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Rejection {
+    TooManyConnections,
+    StrangerEvicted,
+    TlsHandshake,
+    SlowClient,
+    HoldingMemory,
+    TooLarge,
+    BadFrame,
+    BuffersFull,
+    Unauthenticated,
+    Forbidden,
+    ForeignOrigin,
+    Abandoned,
+    SentBeforePause,
+}
+
+const REJECTIONS: [&str; 13] = [
+    "too_many_connections",
+    "stranger_evicted",
+    "tls_handshake",
+    "slow_client",
+    "holding_memory",
+    "too_large",
+    "bad_frame",
+    "buffers_full",
+    "unauthenticated",
+    "forbidden",
+    "foreign_origin",
+    "abandoned",
+    "sent_before_pause",
+];
+
+/// A count for each [`Rejection`].
+#[derive(Default)]
+pub struct Rejections([AtomicU64; REJECTIONS.len()]);
+
+impl Rejections {
+    pub fn count(&self, rejection: Rejection) {
+        self.0[rejection as usize].fetch_add(1, Relaxed);
+    }
+}
+
+/// The listeners' figures, for the metrics and the status.
+#[derive(Clone)]
+pub struct Meters {
+    pub(crate) limits: Arc<Limits>,
+    pub(crate) credentials: Credentials,
+}
+
+/// The figures at one moment.
+#[derive(Debug, Clone)]
+pub struct Reading {
+    /// Those that have shown a token, or need none.
+    pub http_connections: usize,
+    pub redis_connections: usize,
+    /// The most that there may be to both listeners together.
+    pub max_connections: usize,
+    pub unauthenticated_connections: usize,
+    pub unauthenticated_bytes: usize,
+    pub pools: Vec<PoolReading>,
+    /// How often a client was turned away, or held back, for each reason.
+    pub rejected: Vec<(&'static str, u64)>,
+    pub tokens_file_fault: Option<String>,
+}
+
+/// One part of the memory budget.
+#[derive(Debug, Clone)]
+pub struct PoolReading {
+    pub name: &'static str,
+    pub capacity_bytes: usize,
+    pub used_bytes: usize,
+    pub waiting: usize,
+}
+
+impl Meters {
+    pub fn read(&self) -> Reading {
+        let counts = self.limits.connections.counts();
+        let rejected = self.limits.rejections.0.iter().map(|count| count.load(Relaxed));
+        Reading {
+            http_connections: counts.http,
+            redis_connections: counts.redis,
+            max_connections: self.limits.connections.capacity.authenticated(),
+            unauthenticated_connections: counts.strangers,
+            unauthenticated_bytes: counts.strangers_bytes,
+            pools: Pool::ALL.map(|pool| self.limits.budget.read(pool)).into(),
+            rejected: REJECTIONS.into_iter().zip(rejected).collect(),
+            tokens_file_fault: self.credentials.tokens_file_fault(),
+        }
+    }
+}

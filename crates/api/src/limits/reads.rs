@@ -1,0 +1,130 @@
+//! Reserving memory for a read before it is made.
+//!
+//! Every read says how large a row it has memory for. Nearly all rows are small, and fit a connection's
+//! allowance. The coordinator ends the read of a larger one at the first copy that it meets, and says how large
+//! that was. The memory is then reserved, and the read made again.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use cartwheel_protocol::{Read, Reply, Request};
+use cartwheel_ring::{Key, Space};
+use cartwheel_runtime::{Handle, Stopped};
+
+use super::{Client, MemoryPermit, Pool};
+
+/// Any read may find this much: a cart of some 300 ordinary lines.
+pub const SMALL_ROW_BYTES: usize = 8 << 10;
+/// While memory is plentiful, an object of unknown size is given room for this much.
+const OBJECT_GUESS_BYTES: usize = 64 << 10;
+const HINTS: usize = 4096;
+
+/// A row is held encoded and decoded, and then as a reply.
+pub const fn memory_to_read(row_bytes: usize) -> usize {
+    row_bytes.saturating_mul(3)
+}
+
+/// The sizes of large rows that were read lately, so that a busy one is not read twice each time.
+pub struct SizeHints(Box<[AtomicU64]>);
+
+impl Default for SizeHints {
+    fn default() -> Self {
+        Self((0..HINTS).map(|_| AtomicU64::default()).collect())
+    }
+}
+
+impl SizeHints {
+    /// A hint is the upper half of the key's hash, and then a size.
+    const SIZE: u64 = u32::MAX as u64;
+
+    /// Whether a read of this key is likely to fit the allowance.
+    pub fn expects_small(&self, key: &Key) -> bool {
+        key.space() == Space::Cart && self.get(key).is_none()
+    }
+
+    fn get(&self, key: &Key) -> Option<usize> {
+        let hint = self.slot(key).load(Relaxed);
+        let size = (hint & Self::SIZE) as usize;
+        (hint ^ key.table_hash() <= Self::SIZE && size > SMALL_ROW_BYTES).then_some(size)
+    }
+
+    fn set(&self, key: &Key, bytes: usize) {
+        if bytes > SMALL_ROW_BYTES || self.get(key).is_some() {
+            self.slot(key).store((key.table_hash() & !Self::SIZE) | Self::SIZE.min(bytes as u64), Relaxed);
+        }
+    }
+
+    fn slot(&self, key: &Key) -> &AtomicU64 {
+        &self.0[key.table_hash() as usize % HINTS]
+    }
+}
+
+/// Where a request gets the memory for a large reply.
+pub trait ReplyMemory {
+    fn client(&self) -> &Arc<Client>;
+
+    /// Returns once the reply could be sent as soon as it was ready. Only then may the request hold the
+    /// pool of replies: behind another that waits for the pool, it would hold it for ever.
+    fn wait_until_first(&self) -> impl Future<Output = ()> + Send;
+
+    /// The caller must hold no other permit for a reply.
+    fn reserve(&self, bytes: usize) -> impl Future<Output = MemoryPermit> + Send
+    where
+        Self: Sync,
+    {
+        async move {
+            if let Some(permit) = MemoryPermit::try_spare(self.client(), bytes) {
+                return permit;
+            }
+            self.wait_until_first().await;
+            MemoryPermit::reserve(self.client(), Pool::Replies, bytes).await
+        }
+    }
+}
+
+/// An HTTP connection has one request at a time.
+impl ReplyMemory for Arc<Client> {
+    fn client(&self) -> &Arc<Client> {
+        self
+    }
+
+    async fn wait_until_first(&self) {}
+}
+
+/// Makes a read, for which the caller has set aside the memory for a small row. `known_bytes` is the size that
+/// an earlier attempt met. Keep the permit for as long as the reply, or anything made of it, is in memory.
+pub async fn read_within_budget(
+    handle: &Handle,
+    memory: &(impl ReplyMemory + Sync),
+    mut read: Read,
+    mut known_bytes: Option<usize>,
+) -> (Result<Reply, Stopped>, Option<MemoryPermit>) {
+    let hints = &memory.client().limits.size_hints;
+    known_bytes = known_bytes.or_else(|| hints.get(&read.key));
+    loop {
+        let mut permit = None;
+        read.max_bytes = SMALL_ROW_BYTES;
+        if let Some(bytes) = known_bytes {
+            // Room to grow, so that the read of a busy row ends.
+            read.max_bytes = bytes + bytes / 8;
+            permit = Some(Box::pin(memory.reserve(memory_to_read(read.max_bytes))).await);
+        } else if read.key.space() == Space::Object {
+            permit = MemoryPermit::try_spare(memory.client(), memory_to_read(OBJECT_GUESS_BYTES));
+            read.max_bytes = if permit.is_some() { OBJECT_GUESS_BYTES } else { SMALL_ROW_BYTES };
+        }
+        let key = permit.as_ref().map(|_| read.key.clone());
+        match handle.call(Request::Read(read)).await {
+            Ok(Reply::TooLarge { read: again, bytes }) => {
+                read = *again;
+                known_bytes = Some(bytes);
+            }
+            outcome => {
+                if let (Ok(Reply::Found(found)), Some(key)) = (&outcome, key) {
+                    hints.set(&key, found.bytes());
+                }
+                return (outcome, permit);
+            }
+        }
+    }
+}

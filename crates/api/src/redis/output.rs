@@ -1,0 +1,92 @@
+//! The replies that a client has yet to take.
+
+use std::collections::VecDeque;
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use super::reply::{Protocol, Reply};
+use crate::limits::{MemoryPermit, Pool};
+use crate::listener::Stream;
+
+/// An idle connection keeps a buffer of this size.
+const KEPT_BYTES: usize = 16 << 10;
+
+/// A buffer of replies, with the permits of the large ones.
+pub struct Output {
+    /// Replies are written straight into this.
+    pub buffer: Reply,
+    /// How much of the buffer has been sent. It is removed once it is half, so no byte is moved often.
+    sent: usize,
+    covers: VecDeque<Cover>,
+}
+
+/// A permit that is kept until the buffer is free of everything before `end`.
+struct Cover {
+    permit: MemoryPermit,
+    end: usize,
+}
+
+/// What came of an attempt to send.
+pub struct Sent {
+    pub any: bool,
+    pub all: bool,
+}
+
+impl Output {
+    pub fn new() -> Self {
+        Self { buffer: Reply::new(Protocol::Resp2), sent: 0, covers: VecDeque::new() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.buffer.bytes.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.buffer.bytes.is_empty()
+    }
+
+    /// The bytes that have no permit of their own.
+    pub fn uncovered_bytes(&self) -> usize {
+        self.len().saturating_sub(self.covers.iter().map(|cover| cover.permit.bytes()).sum())
+    }
+
+    pub fn holds(&self, pool: Pool) -> bool {
+        self.covers.iter().any(|cover| cover.permit.pool() == pool)
+    }
+
+    /// The last reply has so many bytes, and its permit stays with it if that is many.
+    pub fn cover_last(&mut self, bytes: usize, mut permit: MemoryPermit) {
+        if bytes > KEPT_BYTES {
+            permit.resize(bytes);
+            self.covers.push_back(Cover { permit, end: self.len() });
+        }
+    }
+
+    pub fn send(&mut self, stream: &mut dyn Stream, cx: &mut Context) -> io::Result<Sent> {
+        let before = self.sent;
+        while self.sent < self.len() {
+            match Pin::new(&mut *stream).poll_write(cx, &self.buffer.bytes[self.sent..])? {
+                Poll::Ready(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Poll::Ready(length) => self.sent += length,
+                Poll::Pending => break,
+            }
+        }
+        let any = self.sent > before;
+        if any && self.sent >= self.len() / 2 {
+            self.remove_sent();
+        }
+        Ok(Sent { any, all: self.is_empty() && Pin::new(stream).poll_flush(cx)?.is_ready() })
+    }
+
+    fn remove_sent(&mut self) {
+        let sent = std::mem::take(&mut self.sent);
+        self.buffer.bytes.drain(..sent);
+        self.buffer.bytes.shrink_to(KEPT_BYTES.max(self.len()));
+        self.covers.retain_mut(|Cover { permit, end }| {
+            *end = end.saturating_sub(sent);
+            permit.resize(permit.bytes().min(*end));
+            *end > 0
+        });
+    }
+}

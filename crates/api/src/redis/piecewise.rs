@@ -1,0 +1,45 @@
+//! `HMGET`'s reply, made as fast as the client takes it.
+//!
+//! Any other reply is about as large as its row. This one can name a field of a mebibyte a thousand times.
+
+use std::task::Poll;
+
+use cartwheel_causal::Field;
+use cartwheel_protocol::Found;
+
+use super::hashes::put_value;
+use super::reply::Reply;
+use crate::limits::SMALL_ROW_BYTES;
+
+/// The fields that have yet to be written.
+pub struct Piecewise {
+    found: Found,
+    fields: std::vec::IntoIter<Field>,
+}
+
+impl Piecewise {
+    /// Writes as much as was reserved for, which is nearly always everything, and returns the rest.
+    pub fn begin(found: Found, fields: Vec<Field>, output: &mut Reply) -> Option<Self> {
+        output.array(fields.len());
+        let mut rest = Self { found, fields: fields.into_iter() };
+        rest.fill(output, output.bytes.len() + rest.piece_bytes()).is_pending().then_some(rest)
+    }
+
+    /// Writes more, if the client has taken most of what it was sent.
+    pub fn advance(&mut self, output: &mut Reply) -> Poll<()> {
+        self.fill(output, self.piece_bytes())
+    }
+
+    fn piece_bytes(&self) -> usize {
+        self.found.bytes().max(SMALL_ROW_BYTES)
+    }
+
+    fn fill(&mut self, output: &mut Reply, until: usize) -> Poll<()> {
+        while output.bytes.len() < until
+            && let Some(field) = self.fields.next()
+        {
+            put_value(output, self.found.decoded.line(&field).as_ref());
+        }
+        if self.fields.len() == 0 { Poll::Ready(()) } else { Poll::Pending }
+    }
+}

@@ -1,0 +1,34 @@
+//! Commands that wait for their connection to tell them something.
+
+use std::collections::BTreeMap;
+use std::task::Waker;
+
+use smallvec::SmallVec;
+
+/// A command's position among all those of its connection.
+pub type Sequence = u64;
+
+/// The wakers of each waiting command. One that names several keys has several.
+#[derive(Default)]
+pub struct Waiters(BTreeMap<Sequence, SmallVec<[Waker; 1]>>);
+
+impl Waiters {
+    pub fn add(&mut self, command: Sequence, waker: &Waker) {
+        let wakers = self.0.entry(command).or_default();
+        if !wakers.iter().any(|known| known.will_wake(waker)) {
+            wakers.push(waker.clone());
+        }
+    }
+
+    pub fn first(&self) -> Option<Sequence> {
+        self.0.keys().next().copied()
+    }
+
+    pub fn wake(&mut self, command: Sequence) {
+        self.0.remove(&command).into_iter().flatten().for_each(Waker::wake);
+    }
+
+    pub fn wake_all(&mut self) {
+        std::mem::take(&mut self.0).into_values().flatten().for_each(Waker::wake);
+    }
+}
