@@ -11,7 +11,8 @@
 //!
 //! 1. Padding of the largest size is sent, then a small question: "how much padding came?" If all of it
 //!    did, the doubt was chance.
-//! 2. Otherwise padding of every size in [`SIZES`] is sent, then the question again. That answer is the limit.
+//! 2. Otherwise padding of every size in [`SIZES`] is sent, then the question again. That answer is the limit,
+//!    unless something larger has been reported meanwhile.
 //!
 //! A question without an answer proves nothing, since the peer may be down. It is repeated, at length by stream.
 //!
@@ -103,6 +104,8 @@ struct Check {
     began: Duration,
     /// When the first answer came, and so the second step began.
     first_answer: Option<Duration>,
+    /// The largest report since then. Under heavy loss, ordinary datagrams show what the padding fails to.
+    reported: usize,
     /// Since the last answer.
     questions: u32,
     next_question: Duration,
@@ -154,6 +157,9 @@ impl Path {
     pub fn received(&mut self, bytes: usize, report: usize) {
         self.unreported = self.unreported.max(bytes);
         self.doubt.take_if(|doubt| doubt.bytes <= report);
+        if let Some(check) = &mut self.check {
+            check.reported = check.reported.max(report);
+        }
     }
 
     /// Something else has gone wrong on the path, so it is to be checked, and its round trip measured.
@@ -164,7 +170,8 @@ impl Path {
     /// Sends the probes that are due. Call it whenever anything is sent to the peer: an idle path needs none.
     pub fn poll(&mut self, now: Duration, mut send: impl FnMut(Probe, Carrier)) {
         if self.check.is_none() && self.needs_check(now) {
-            self.check = Some(Check { began: now, first_answer: None, questions: 0, next_question: now });
+            self.check =
+                Some(Check { began: now, first_answer: None, reported: 0, questions: 0, next_question: now });
         }
         let Some(check) = self.check.as_mut().filter(|check| now >= check.next_question) else { return };
         let sizes = match check.first_answer {
@@ -226,12 +233,12 @@ impl Path {
         self.round_trip = now.saturating_sub(asked);
         let was_every_size_tried = check.first_answer.is_some_and(|first_answer| asked >= first_answer);
         if bytes >= LARGEST || was_every_size_tried {
-            self.limit = bytes.min(LARGEST);
+            self.limit = bytes.max(check.reported).min(LARGEST);
             self.checked = Some(now);
             self.check = None;
             self.doubt = None;
         } else if check.first_answer.is_none() {
-            *check = Check { began, first_answer: Some(now), questions: 0, next_question: now };
+            *check = Check { began, first_answer: Some(now), reported: 0, questions: 0, next_question: now };
         }
     }
 }

@@ -112,3 +112,19 @@ fn a_silent_peer_is_seldom_asked_and_keeps_its_limit() {
     pair.talk(8, LARGEST, SMALL);
     assert_eq!(pair.limits(), [LARGEST; 2]);
 }
+
+/// Otherwise a node that is too busy to read its socket would be sent everything by stream, where nothing is dropped.
+#[test]
+fn a_path_that_loses_all_the_padding_keeps_the_size_that_is_reported() {
+    let mut path = Path::default();
+    let mut questions = Vec::new();
+    path.distrust(Duration::ZERO);
+    path.poll(Duration::ZERO, |probe, _| questions.push(probe));
+    for seconds in 1..=2 {
+        let Some(Probe::Question { check, asked }) = questions.pop() else { panic!("nothing was asked") };
+        path.received(SMALL, 900);
+        let answer = Probe::Answer { check, asked, bytes: 0 };
+        path.probed(Duration::from_secs(seconds), answer, Carrier::Stream, |probe, _| questions.push(probe));
+    }
+    assert_eq!(path.limit(), 900);
+}

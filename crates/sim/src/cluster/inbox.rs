@@ -7,40 +7,72 @@ use cartwheel_protocol::Time;
 
 use super::{Cluster, Event, Host};
 
-/// A datagram that finds this many events waiting is dropped, as from a socket's buffer. All else waits.
-const MAX_WAITING: usize = 256;
+/// A datagram that finds this many waiting is dropped, as from a socket's buffer. All else waits.
+const MAX_DATAGRAMS: usize = 128;
 
+/// The events that are waiting for one node.
 #[derive(Default)]
 pub struct Inbox {
     pub busy_until: Time,
-    waiting: VecDeque<Event>,
+    /// Indexed by [`Source`]. The node takes from each in turn, as the server's loop does.
+    queues: [VecDeque<Event>; 3],
+    last_turn: usize,
+    waiting: usize,
     /// The [`Event::Free`] that is on the agenda, if any. Others that turn up are stale.
     free_at: Option<Time>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    Datagrams,
+    Streams,
+    /// Timers, the disk and clients.
+    Machine,
+}
+
 impl Inbox {
     pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+        self.waiting == 0
+    }
+
+    /// Says whether there was room.
+    fn push(&mut self, event: Event) -> bool {
+        let source = match &event {
+            Event::Arrival(arrival) if arrival.carrier == Carrier::Datagram => Source::Datagrams,
+            Event::Arrival(_) => Source::Streams,
+            _ => Source::Machine,
+        };
+        let queue = &mut self.queues[source as usize];
+        let has_room = source != Source::Datagrams || queue.len() < MAX_DATAGRAMS;
+        if has_room {
+            queue.push_back(event);
+            self.waiting += 1;
+        }
+        has_room
+    }
+
+    fn pop(&mut self) -> Option<Event> {
+        let mut turns = (1..=self.queues.len()).map(|step| (self.last_turn + step) % self.queues.len());
+        self.last_turn = turns.find(|turn| !self.queues[*turn].is_empty())?;
+        self.waiting -= 1;
+        self.queues[self.last_turn].pop_front()
     }
 }
 
 impl Cluster {
-    /// Gives the event back if the node can take it now.
+    /// Gives an event that the node can take now, if there is one.
     pub(super) fn wait_if_busy(&mut self, host: Host, event: Event) -> Option<Event> {
         let inbox = &mut self.machines[host].process.as_mut()?.inbox;
         let is_free = inbox.busy_until <= self.now;
-        match event {
-            Event::Free if inbox.free_at.take_if(|at| *at <= self.now).is_some() && is_free => {
-                return inbox.waiting.pop_front();
-            }
-            Event::Free => {}
-            _ if is_free && inbox.waiting.is_empty() => return Some(event),
-            Event::Arrival(arrival)
-                if arrival.carrier == Carrier::Datagram && inbox.waiting.len() >= MAX_WAITING =>
-            {
-                self.faults.count("datagram dropped from a full inbox");
-            }
-            _ => inbox.waiting.push_back(event),
+        if let Event::Free = event {
+            let is_current = inbox.free_at.take_if(|at| *at <= self.now).is_some();
+            return if is_current && is_free { inbox.pop() } else { None };
+        }
+        if is_free && inbox.waiting == 0 {
+            return Some(event);
+        }
+        if !inbox.push(event) {
+            self.faults.count("datagram dropped from a full inbox");
         }
         None
     }
@@ -49,7 +81,7 @@ impl Cluster {
     pub(super) fn plan_next_event(&mut self, host: Host) {
         let Some(process) = &mut self.machines[host].process else { return };
         let inbox = &mut process.inbox;
-        if !inbox.waiting.is_empty() && inbox.free_at.is_none() {
+        if inbox.waiting > 0 && inbox.free_at.is_none() {
             let at = inbox.busy_until.max(self.now);
             inbox.free_at = Some(at);
             self.agenda.schedule(at, (host, Event::Free));
