@@ -94,13 +94,19 @@ impl Ledger {
         copy.unwrap_or_default()
     }
 
-    /// The rows on a disk that are not as they were.
-    pub fn changes(&self, host: Host, disk: &dyn Disk) -> Vec<(Key, Row)> {
+    /// The rows on a disk that are not as they were. Only the `touched` entries can have changed, if those are known.
+    pub fn changes(&self, host: Host, disk: &dyn Disk, touched: Option<&[Bytes]>) -> Vec<(Key, Row)> {
         let change = |(key, account): (&Key, &Account)| {
             let row = self.read(disk, key).row;
             account.rows.get(&host).map_or(!row.is_empty(), |old| *old != row).then(|| (key.clone(), row))
         };
-        self.accounts.iter().filter_map(change).collect()
+        // Every entry that holds a part of a row has the row's key in its own.
+        let names =
+            |entry: &Bytes, key: &[u8]| entry.windows(key.len()).any(|part| part[0] == key[0] && part == key);
+        let is_touched = |key: &Key| {
+            touched.is_none_or(|entries| entries.iter().any(|entry| names(entry, key.as_bytes())))
+        };
+        self.accounts.iter().filter(|(key, _)| is_touched(key)).filter_map(change).collect()
     }
 
     /// A node has changed a row on its disk. If it let rows go, `owners` is how many it had handed them to.
@@ -151,7 +157,7 @@ impl Ledger {
 
     /// A fault has replaced a disk.
     pub fn disk_lost(&mut self, host: Host, disk: &dyn Disk) {
-        for (key, after) in self.changes(host, disk) {
+        for (key, after) in self.changes(host, disk, None) {
             let account = self.accounts.get_mut(&key).expect("only known keys change");
             let before = account.rows.insert(host, after.clone()).unwrap_or_default();
             account.losses.push((before, after));

@@ -6,6 +6,10 @@ use std::time::{Duration, Instant};
 use cartwheel_sim::{cores, explore, measure, search};
 use clap::Parser;
 
+/// With the system's, an eighth of a search is spent allocating.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 #[command(name = "scripts/simulate", about = "Runs Cartwheel's nodes in simulated clusters")]
 enum Command {

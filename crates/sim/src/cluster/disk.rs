@@ -21,6 +21,8 @@ struct State {
     in_flight: Option<InFlight>,
     is_unreadable: bool,
     is_salvaged: bool,
+    /// The keys that batches have named since [`VirtualDisk::take_touched`]. None if any may have changed.
+    touched: Option<Vec<Bytes>>,
 }
 
 enum InFlight {
@@ -37,10 +39,21 @@ impl VirtualDisk {
     pub fn begin(&self, batch: Batch, shows_early: bool) {
         let state = &mut *self.state();
         assert!(state.in_flight.is_none(), "two batches are in flight");
+        for edit in &batch.edits {
+            match (edit, &mut state.touched) {
+                (Edit::Put { key, .. } | Edit::Delete { key }, Some(touched)) => touched.push(key.clone()),
+                _ => state.touched = None,
+            }
+        }
         state.in_flight = Some(match shows_early {
             true => InFlight::Showing(apply(&mut state.entries, batch)),
             false => InFlight::Hidden(batch),
         });
+    }
+
+    /// The keys of the entries that may have changed since this was last called. None if any may have.
+    pub fn take_touched(&self) -> Option<Vec<Bytes>> {
+        self.state().touched.replace(Vec::new())
     }
 
     pub fn is_writing(&self) -> bool {

@@ -234,7 +234,9 @@ impl Cluster {
     /// Shows the ledger a disk that has just changed, and has no batch in flight.
     pub(super) fn observe(&mut self, host: Host) {
         let owners = self.machines[host].handed_to.this_batch.take();
-        for (key, row) in self.machines[host].disk.look(|disk| self.ledger.changes(host, disk)) {
+        let disk = &self.machines[host].disk;
+        let touched = disk.take_touched();
+        for (key, row) in disk.look(|disk| self.ledger.changes(host, disk, touched.as_deref())) {
             trace!(self, "{} has {key:?} on disk as {row:?}", self.name(host));
             if self.now < self.machines[host].unaware_until {
                 self.ledger.stored_unaware(host, &key, row);

@@ -31,6 +31,10 @@ impl Cluster {
             self.faults.count("settled with slowness unhealed");
         }
         self.settle();
+        for host in self.hosts().filter(|host| self.node(*host).is_some()) {
+            let unseen = self.machines[host].disk.look(|disk| self.ledger.changes(host, disk, None));
+            assert!(unseen.is_empty(), "the ledger missed changes to {}'s disk: {unseen:?}", self.name(host));
+        }
         self.history.copies.clear();
         for key in self.ledger.keys() {
             let owners = self.owners(&key);
