@@ -293,7 +293,7 @@ impl Local {
         if hold.is_waiting() {
             return Err(StoreUnavailable);
         }
-        self.store.forget_misses();
+        self.store.begin_run();
         let outcome = step(self);
         if outcome.is_err() {
             self.store.hold_misses(hold, self.now);

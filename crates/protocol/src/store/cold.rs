@@ -8,15 +8,15 @@
 //! A step runs inside [`Local::attempt`](crate::local::Local::attempt), which turns its misses into reads for
 //! the driver and gives them to the step's [`Hold`]. Two things make that sound:
 //!
-//! - **Progress.** What was read stays here for as long as a hold names it, whatever any cache evicts. So each
-//!   run of a step has all that its earlier runs missed.
+//! - **Progress.** What was read stays here for as long as a hold names it, whatever any cache evicts. A hold
+//!   keeps all that its step's last run used or missed, so the next run gets further or holds more.
 //! - **Freshness.** A read may be made before a batch reaches the disk, and used after that batch has left the
 //!   write buffer. So every batch is laid over every read as it leaves.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,8 +27,8 @@ use crate::timing::cold_reads::{LONGEST_QUEUE, SLOW};
 
 /// The driver has at most this many reads of each urgency. The rest wait here, where they can be dropped.
 const MAX_WITH_DRIVER: usize = 128;
-/// With this much read and not yet used, no new step may wait.
-const MAX_HELD_BYTES: usize = 64 << 20;
+/// With this much read and not yet used, no new request may wait. By [`Urgency`], so that clients always have some.
+const MAX_HELD_BYTES: [usize; 2] = [64 << 20, 32 << 20];
 /// A range is read in parts, each twice the last, since few scans go far and some go very far.
 const FIRST_PART_BYTES: usize = 16 << 10;
 const MAX_DOUBLINGS: u32 = 6;
@@ -38,13 +38,19 @@ const MAX_CHANGED_BYTES: usize = 1 << 20;
 /// `None` deletes.
 pub(super) type Changes = BTreeMap<Bytes, Option<Bytes>>;
 
-/// Set when a read no longer has to be waited for. Its reference count says whether anyone holds the read.
-type Done = Arc<AtomicBool>;
+/// What a hold knows of a read. Its reference count says whether anyone holds that read.
+#[derive(Default)]
+struct Handle {
+    /// The read no longer has to be waited for.
+    is_done: AtomicBool,
+    /// The number of the last run, of any step, that used it.
+    last_used: AtomicU64,
+}
 
 /// The reads that one step has missed. They are kept until the step succeeds, or this is dropped.
 pub(crate) struct Hold {
     urgency: Urgency,
-    reads: Vec<Done>,
+    reads: Vec<Arc<Handle>>,
 }
 
 impl Hold {
@@ -59,7 +65,7 @@ impl Hold {
     /// Whether the step would only miss again.
     pub fn is_waiting(&self) -> bool {
         // The latest are the likeliest.
-        self.reads.iter().rev().any(|done| !done.load(Relaxed))
+        self.reads.iter().rev().any(|read| !read.is_done.load(Relaxed))
     }
 
     /// Whether the step has missed, and can now be run again.
@@ -88,7 +94,7 @@ enum Stage {
 /// What is known of one target.
 pub(super) struct ColdRead {
     stage: Stage,
-    done: Done,
+    handle: Arc<Handle>,
     enough_bytes: usize,
     /// What was found, under every change that has become durable since it was asked for.
     entries: Changes,
@@ -115,6 +121,8 @@ struct Backlog {
 #[derive(Default)]
 pub(super) struct ColdReads {
     reads: BTreeMap<Target, ColdRead>,
+    /// Counts the runs of all steps.
+    run: u64,
     missed: Vec<Miss>,
     /// A coordinator that finds its own row cold asks itself for it at once, and the disk need not say so twice.
     last_missed: Option<Bytes>,
@@ -140,7 +148,9 @@ impl ColdReads {
         if self.reads.is_empty() {
             return None;
         }
-        self.reads.get(&target()).filter(|read| read.stage == Stage::Loaded)
+        let read = self.reads.get(&target()).filter(|read| read.stage == Stage::Loaded)?;
+        read.handle.last_used.store(self.run, Relaxed);
+        Some(read)
     }
 
     pub fn miss_entry(&mut self, key: &[u8]) {
@@ -159,16 +169,19 @@ impl ColdReads {
         self.missed.push(Miss { target: range(from, until), enough_bytes });
     }
 
-    /// Nobody is going to wait for them.
-    pub fn forget_misses(&mut self) {
+    /// Nobody is going to wait for what was missed before.
+    pub fn begin_run(&mut self) {
+        self.run += 1;
         self.missed.clear();
     }
 
     /// Asks for all that has been missed. Steps that miss the same thing share a read.
     pub fn hold_misses(&mut self, hold: &mut Hold, now: Time) {
+        // A step that works through a long list is done with the rest, and may not succeed for hours.
+        hold.reads.retain(|read| read.last_used.load(Relaxed) == self.run);
         for Miss { target, enough_bytes } in self.missed.drain(..) {
             let read = self.reads.entry(target.clone()).or_insert_with(|| ColdRead::new(enough_bytes));
-            hold.reads.push(read.done.clone());
+            hold.reads.push(read.handle.clone());
             if read.stage == Stage::Queued {
                 self.backlogs[hold.urgency as usize].queued.push_back(Asked { target, since: now });
             }
@@ -212,7 +225,7 @@ impl ColdReads {
         }
         read.rest = read.rest.take().into_iter().chain(rest).min();
         read.stage = Stage::Loaded;
-        read.done.store(true, Relaxed);
+        read.handle.is_done.store(true, Relaxed);
     }
 
     /// Takes in a batch that is leaving the write buffer.
@@ -230,7 +243,7 @@ impl ColdReads {
     /// Drops the reads that nobody holds.
     pub fn sweep(&mut self) {
         self.last_missed = None;
-        self.reads.retain(|_, read| Arc::strong_count(&read.done) > 1);
+        self.reads.retain(|_, read| Arc::strong_count(&read.handle) > 1);
         self.held_bytes = self.reads.values().map(|read| read.loaded_bytes + read.changed_bytes).sum();
     }
 
@@ -247,7 +260,7 @@ impl ColdReads {
     /// A queue that is bounded only by its length can be so slow that all who reach its front have given up.
     pub fn has_room(&self, urgency: Urgency, now: Time) -> bool {
         let queued = &self.backlogs[urgency as usize].queued;
-        self.held_bytes < MAX_HELD_BYTES && !has_waited(queued.front(), LONGEST_QUEUE, now)
+        self.held_bytes < MAX_HELD_BYTES[urgency as usize] && !has_waited(queued.front(), LONGEST_QUEUE, now)
     }
 }
 
@@ -255,7 +268,7 @@ impl ColdRead {
     fn new(enough_bytes: usize) -> Self {
         Self {
             stage: Stage::Queued,
-            done: Done::default(),
+            handle: Arc::default(),
             enough_bytes,
             entries: Changes::new(),
             rest: None,
@@ -302,7 +315,7 @@ impl ColdRead {
 /// Whoever was waiting for a read that will never come must try again.
 impl Drop for ColdRead {
     fn drop(&mut self) {
-        self.done.store(true, Relaxed);
+        self.handle.is_done.store(true, Relaxed);
     }
 }
 
@@ -324,4 +337,86 @@ fn has_waited(asked: Option<&Asked>, limit: Duration, now: Time) -> bool {
 /// Makes all the reads even after one has failed, so that the cold ones are waited for together.
 pub(crate) fn read_all<T, E>(reads: impl Iterator<Item = Result<T, E>>) -> Result<Vec<T>, E> {
     reads.collect::<Vec<_>>().into_iter().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn finish(cold: &mut ColdReads, id: u64, found: &[&'static str], rest: Option<&'static str>) {
+        let found = found.iter().map(|key| (Bytes::from(*key), Bytes::from("old"))).collect();
+        let target = cold.take_back(id).unwrap();
+        cold.load(id, &target, Entries { found, rest: rest.map(Bytes::from) });
+    }
+
+    /// Has a step miss `a..z`, and gives that read to the driver.
+    fn ask_for_range(cold: &mut ColdReads, id: u64) -> Hold {
+        let mut hold = Hold::new(Urgency::Background);
+        cold.miss_part(b"a", b"z", 0);
+        cold.hold_misses(&mut hold, Time::default());
+        cold.take_read(id).unwrap();
+        hold
+    }
+
+    /// The loaded part of `a..z`: its keys with the lengths of their values, and where the rest begins.
+    fn shown(cold: &ColdReads) -> String {
+        let mut words = Vec::new();
+        let rest = cold.part(b"a", b"z").unwrap().scan(&mut |key, value| {
+            words.push(format!("{}={}", key.escape_ascii(), value.len()));
+            ControlFlow::Continue(())
+        });
+        words.extend(rest.continue_value().map(|rest| format!("{}..", rest.escape_ascii())));
+        words.join(" ")
+    }
+
+    fn changes(entries: &[(&'static str, Option<usize>)]) -> Changes {
+        entries.iter().map(|(key, length)| (Bytes::from(*key), length.map(|it| vec![0; it].into()))).collect()
+    }
+
+    #[test]
+    fn a_range_shows_the_batches_that_ended_before_and_after_it_was_read() {
+        let mut cold = ColdReads::default();
+        let _hold = ask_for_range(&mut cold, 1);
+        cold.overlay(&changes(&[("b", None), ("c", Some(1)), ("x", Some(1)), ("z", Some(1))]), &[]);
+        finish(&mut cold, 1, &["b", "c", "d", "e"], Some("f"));
+        cold.overlay(&changes(&[("a", Some(2)), ("d", None)]), &[]);
+        assert_eq!(shown(&cold), "a=2 c=1 e=3 f..");
+    }
+
+    #[test]
+    fn a_range_that_changes_too_much_gives_up_its_end() {
+        let mut cold = ColdReads::default();
+        let _hold = ask_for_range(&mut cold, 1);
+        cold.overlay(&changes(&[("b", Some(MAX_CHANGED_BYTES)), ("d", Some(1))]), &[]);
+        finish(&mut cold, 1, &["c", "d", "e"], None);
+        assert_eq!(shown(&cold), "b=1048576 c=3 d..");
+    }
+
+    #[test]
+    fn a_read_from_before_its_range_was_dropped_is_never_used() {
+        let mut cold = ColdReads::default();
+        let first = ask_for_range(&mut cold, 1);
+        cold.overlay(&Changes::new(), &[("b".into(), "c".into())]);
+        assert!(first.is_ready());
+        let second = ask_for_range(&mut cold, 2);
+        finish(&mut cold, 1, &["b"], None);
+        assert!(second.is_waiting());
+        finish(&mut cold, 2, &[], None);
+        assert_eq!(shown(&cold), "");
+    }
+
+    #[test]
+    fn a_step_that_works_through_a_list_holds_only_what_it_is_at() {
+        let (mut cold, mut hold) = (ColdReads::default(), Hold::new(Urgency::Background));
+        for item in 1..100_u8 {
+            cold.begin_run();
+            assert_eq!(cold.entry(&[item - 1]).is_some(), item > 1);
+            cold.miss_entry(&[item]);
+            cold.hold_misses(&mut hold, Time::default());
+            cold.take_read(item.into()).unwrap();
+            finish(&mut cold, item.into(), &[], None);
+            cold.sweep();
+        }
+        assert_eq!(cold.len(), 2);
+    }
 }

@@ -276,8 +276,8 @@ impl Store {
             .inspect(|error| self.needs_audit |= matches!(error, DiskError::Damaged(_)))
     }
 
-    pub fn forget_misses(&mut self) {
-        self.staging.cold.forget_misses();
+    pub fn begin_run(&mut self) {
+        self.staging.cold.begin_run();
     }
 
     pub fn hold_misses(&mut self, hold: &mut Hold, now: Time) {
