@@ -1,7 +1,7 @@
 //! Commands that are one request to the node, as nearly all are, and the shapes of their replies.
 
 use cartwheel_causal::{Field, Line, Value};
-use cartwheel_protocol::{self as node, Found, Request};
+use cartwheel_protocol::{self as node, Found, Request, Saved};
 use cartwheel_ring::{Key, Space};
 use cartwheel_runtime::Stopped;
 
@@ -44,18 +44,19 @@ impl Shape {
                 let (token, context) = store.receipt(key, &saved);
                 reply.array(3).flag(saved.degraded).bulk(token).optional(context);
             }
-            Self::Quantity(item) => {
-                let known = store::saved(outcome)?.known.unwrap_or_default();
-                // An add needs no read, so it is kept even beside a value that is no number.
-                let number = |line: Line| match line.value() {
-                    Value::Number(number) => number,
-                    Value::Bytes(_) => line.added.try_into().unwrap_or(i64::MAX),
-                };
-                reply.integer(known.line(item).map_or(0, number));
-            }
+            Self::Quantity(field) => _ = reply.integer(quantity_after_add(&store::saved(outcome)?, field)),
         }
         Ok(())
     }
+}
+
+/// What `HINCRBY` answers with. An add needs no read, so it is kept even beside a value that is no number.
+pub fn quantity_after_add(saved: &Saved, field: &[u8]) -> i64 {
+    let number = |line: Line| match line.value() {
+        Value::Number(number) => number,
+        Value::Bytes(_) => line.added.try_into().unwrap_or(i64::MAX),
+    };
+    saved.known.as_ref().and_then(|known| known.line(field)).map_or(0, number)
 }
 
 fn contents(key: &Key, found: &Found, store: &Store, reply: &mut Reply) {

@@ -4,6 +4,7 @@ use super::ask::Ask;
 use super::cluster::Question;
 use super::hashes::{self, HashCommand};
 use super::reply::Reply;
+use super::transaction::Batch;
 use super::{own, quote, syntax};
 use crate::auth::Role;
 use crate::check::{Checker, Wrong};
@@ -30,6 +31,7 @@ pub enum Work {
     },
     /// `DEL` or `EXISTS` of several keys.
     Sum(Vec<HashCommand>),
+    Transaction(Batch),
     Cluster(Question),
 }
 

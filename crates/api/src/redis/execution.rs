@@ -50,7 +50,7 @@ pub struct Execution<'a> {
 /// A cart that was read, and the memory that was reserved for it if it is large.
 pub struct Snapshot {
     pub found: Found,
-    _permit: Option<MemoryPermit>,
+    pub permit: Option<MemoryPermit>,
 }
 
 impl Execution<'_> {
@@ -64,8 +64,13 @@ impl Execution<'_> {
     }
 
     pub async fn read(&self, read: Read) -> Result<Snapshot, Failure> {
-        let (outcome, permit) = self.fetch(read, None).await;
-        Ok(Snapshot { found: store::found(outcome)?, _permit: permit })
+        self.read_expecting(read, None).await
+    }
+
+    /// Reserves for a row of so many bytes, whatever its size.
+    pub async fn read_expecting(&self, read: Read, bytes: Option<usize>) -> Result<Snapshot, Failure> {
+        let (outcome, permit) = self.fetch(read, bytes).await;
+        Ok(Snapshot { found: store::found(outcome)?, permit })
     }
 
     /// Makes a write whose context is the snapshot's. If it `replaces` anything there, it waits for proof that

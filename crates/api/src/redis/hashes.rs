@@ -23,10 +23,11 @@ use crate::store::Failure;
 /// A command that reads a cart, may write it, and answers with a number.
 pub struct HashCommand {
     pub key: Key,
-    action: Action,
+    pub action: Action,
 }
 
-enum Action {
+/// What such a command does.
+pub enum Action {
     Exists,
     Lower { item: Field, by: u32 },
     Set(Vec<Change>),
@@ -60,8 +61,7 @@ impl HashCommand {
         let snapshot = execution.read(Read::of(self.key.clone())).await?;
         let cart = &*snapshot.found.decoded;
         let (changes, number) = self.action.plan(cart)?;
-        let makes_a_cart = changes.iter().any(|change| matches!(change, Change::Set { .. }));
-        if makes_a_cart || !(changes.is_empty() || cart.is_empty()) {
+        if needs_writing(&changes, cart) {
             let context = Some(Context::of(cart));
             let replaces = replaces_anything(&changes, cart);
             let write = Write { context, ..Write::of(self.key, Edit::Cart(changes)) };
@@ -98,6 +98,12 @@ impl Action {
         };
         Ok((changes, number))
     }
+}
+
+/// Only changes that take away from a key that has never been written are left unwritten.
+pub fn needs_writing(changes: &[Change], cart: &Row) -> bool {
+    let makes_a_cart = changes.iter().any(|change| matches!(change, Change::Set { .. } | Change::Add { .. }));
+    makes_a_cart || !(changes.is_empty() || cart.is_empty())
 }
 
 /// Whether the changes, made with the cart's own context, would remove or replace a line of it.
@@ -158,11 +164,7 @@ impl View {
 }
 
 pub fn put_value(reply: &mut Reply, line: Option<&Line>) {
-    match line.map(Line::value) {
-        Some(Value::Number(number)) => reply.bulk(itoa::Buffer::new().format(number)),
-        Some(Value::Bytes(bytes)) => reply.bulk(bytes),
-        None => reply.optional(None::<&[u8]>),
-    };
+    reply.value(line.map(Line::value));
 }
 
 fn show(key: &[u8], view: View) -> Parsed {

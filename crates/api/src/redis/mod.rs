@@ -12,6 +12,7 @@ mod ask;
 mod cluster;
 mod commands;
 mod connection;
+mod draft;
 mod execution;
 mod frame;
 mod hashes;

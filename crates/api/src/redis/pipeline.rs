@@ -214,6 +214,15 @@ impl<'a> Pipeline<'a> {
                     (answered(outcome.map(show), reply), None)
                 })
             }
+            Work::Transaction(batch) => {
+                let turn = self.key_order.take(&batch.key, batch.access());
+                self.run(execution, b'*', async move {
+                    match batch.run(execution, turn, &mut reply).await {
+                        Ok(permit) => (Place::Answered(reply), permit),
+                        Err(failure) => (answered(Err(failure), reply), None),
+                    }
+                })
+            }
             Work::Cluster(question) => self.run(execution, b'*', async move {
                 let permit = execution.reserve(MAP_GUESS_BYTES).await;
                 let outcome = question.run(execution.environment.store, &mut reply).await;

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 
+use cartwheel_causal::Value;
 use cartwheel_protocol::Refusal;
 
 use crate::store::Failure;
@@ -48,6 +49,15 @@ impl Reply {
             (Some(bytes), _) => self.bulk(bytes),
             (None, Protocol::Resp2) => self.line(b'$', b"-1"),
             (None, Protocol::Resp3) => self.line(b'_', b""),
+        }
+    }
+
+    /// What a field shows, or nil.
+    pub fn value(&mut self, value: Option<Value>) -> &mut Self {
+        match value {
+            Some(Value::Number(number)) => self.bulk(itoa::Buffer::new().format(number)),
+            Some(Value::Bytes(bytes)) => self.bulk(bytes),
+            None => self.optional(None::<&[u8]>),
         }
     }
 

@@ -45,6 +45,7 @@ impl<'a> RequestMemory<'a> {
         if self.waiting.is_none()
             && (permit.bytes() >= MAX_REQUEST_BYTES || permit.try_grow_into_spare(bytes))
         {
+            permit.resize(permit.bytes().max(bytes));
             return Poll::Ready(());
         }
         let reserve = || MemoryPermit::reserve(self.client, Pool::Requests, MAX_REQUEST_BYTES).boxed();

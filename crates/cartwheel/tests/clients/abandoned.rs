@@ -20,6 +20,8 @@ const TIMEOUT: Duration = Duration::from_millis(700);
 const COMMANDS: [&str; 5] =
     ["DEL KEY", "HDEL KEY mug", "HSET KEY mug 1", "HINCRBY KEY mug -9", "DEL none KEY"];
 
+const TRANSACTION: &str = "MULTI\r\nHDEL KEY mug\r\nHSET KEY pen 1\r\nEXEC";
+
 fn elsewhere(cluster: &Cluster) -> Result<Redis> {
     Redis::connect(cluster.node(OTHERS[0]).redis_addr)
 }
@@ -50,7 +52,8 @@ fn a_command_that_lay_through_a_pause_spares_what_was_added_since() -> Result<()
     let mut cluster = three_nodes()?;
     let mut cases = Vec::new();
     for stage in [Stage::Reading, Stage::InTheSocket, Stage::InTheBacklog] {
-        for (command, closes) in COMMANDS.into_iter().flat_map(|command| [(command, true), (command, false)])
+        for (command, closes) in
+            COMMANDS.into_iter().chain([TRANSACTION]).flat_map(|command| [(command, true), (command, false)])
         {
             let (mut client, key) = (redis(&cluster)?, format!("{stage:?}{}", cases.len()));
             client.call(&format!("HINCRBY {key} mug 1"))?;
@@ -83,7 +86,8 @@ fn a_command_that_lay_through_a_pause_spares_what_was_added_since() -> Result<()
     cluster.resume(NODE)?;
 
     for (stage, command, _, key, client) in &mut cases {
-        let reply = client.receive()?.to_string();
+        let replies = command.lines().map(|_| client.receive()).collect::<Result<Vec<_>>>()?;
+        let reply = replies.last().unwrap().to_string();
         // A read that had begun may end with what it found before the pause, and remove just that.
         ensure!(
             reply.contains("nothing was written") || *stage == Stage::Reading,

@@ -89,6 +89,50 @@ fn random_pipelines_get_the_same_replies() -> Result<()> {
     Ok(())
 }
 
+/// Within a transaction nothing overlaps, so more of the commands can be compared.
+#[test]
+fn random_transactions_on_one_key_get_the_same_replies() -> Result<()> {
+    let cluster = three_nodes()?;
+    let ((_server, mut real), mut ours) = (real_redis(&cluster)?, redis(&cluster)?);
+    let seed = rand::random();
+    let mut random = StdRng::seed_from_u64(seed);
+    for round in 0..300 {
+        let hello = format!("HELLO {}", 2 + round % 2);
+        real.call(&hello).and(ours.call(&hello))?;
+        let mut commands: Vec<_> = (0..round % 8).map(|_| command_for_a_transaction(&mut random)).collect();
+        commands.push("HGETALL k".into());
+        let [expected, got] = [&mut real, &mut ours].map(|redis| {
+            let (last, queued) = commands.split_last().unwrap();
+            let all = [&["MULTI".into()], queued, &["EXEC".into(), last.clone()]].concat();
+            let replies = redis.pipeline(&all).unwrap();
+            let [.., executed, last] = &replies[..] else { unreachable!() };
+            let replies = commands.iter().zip(executed.parts().iter().chain([last]));
+            replies.map(|(command, reply)| essence(command, reply.clone())).collect::<Vec<_>>()
+        });
+        assert_eq!(got, expected, "seed {seed}: {commands:?}");
+    }
+    Ok(())
+}
+
+/// Adds go only to fields that hold numbers: with no read, an add cannot tell.
+fn command_for_a_transaction(random: &mut StdRng) -> String {
+    let [x, y] = [(); 2].map(|()| *["mug", "pen", "note"].choose(random).unwrap());
+    let counter = *["mug", "pen"].choose(random).unwrap();
+    let n = random.random_range(1..5);
+    match random.random_range(0..16) {
+        0..4 => format!("HINCRBY k {counter} {n}"),
+        4 | 5 => format!("HINCRBY k {x} -{n}"),
+        6 => format!("HSET k {x} {n} {y} 0"),
+        7 => format!("HMSET k note blue {counter} -{n}"),
+        8 => format!("HDEL k {x} {y}"),
+        9 => "DEL k".into(),
+        10 => format!("HGET k {x}"),
+        11 => format!("HMGET k {x} {y}"),
+        12 => format!("HEXISTS k {x}"),
+        _ => format!("{} k", ["HGETALL", "HKEYS", "HVALS", "HLEN", "EXISTS"].choose(random).unwrap()),
+    }
+}
+
 /// Each row is a row of the table in `docs/clients.md`.
 #[test]
 fn the_known_differences_are_as_documented() -> Result<()> {
@@ -103,7 +147,7 @@ fn the_known_differences_are_as_documented() -> Result<()> {
         (&["HSET e pen 1 mug 1", "HKEYS e"], "[pen mug]", "[mug pen]"),
         (&["HSET f mug 1", "EXPIRE f 60"], ":1", "-ERR"),
         (&[&long_item], ":1", "-ERR"),
-        (&["MULTI", "HSET h mug 1", "EXEC", "HLEN h"], ":1", ":0"),
+        (&["MULTI", "HSET h mug 1", "HSET i mug 1", "EXEC", "HLEN h"], ":1", ":0"),
     ] {
         assert_eq!(real.pipeline(commands)?.pop().unwrap().to_string(), theirs);
         assert_has(ours.pipeline(commands)?.pop().unwrap(), mine);
