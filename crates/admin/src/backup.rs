@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 use crate::Admin;
 use crate::api::Backup;
 
+/// Holds what all the copies of one backup have in common, which names a cluster that is restored from them.
+pub const BACKUP_ID_FILE: &str = "backup-id";
+
 /// An order is repeated to see how far it has got. The number tells that from a later backup of the
 /// same name, which must not be answered with the old copy.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,7 +43,7 @@ impl Admin {
                 let admin = self.clone();
                 tokio::spawn(async move {
                     let failed = |error| Backup::Failed { reason: format!("{error:#}") };
-                    let state = admin.save(&attempt.name).await.unwrap_or_else(failed);
+                    let state = admin.save(&attempt).await.unwrap_or_else(failed);
                     tracing::info!(name = attempt.name, ?state, "backup finished");
                     *admin.latest_backup.lock().unwrap() = Some((attempt, state));
                 });
@@ -49,12 +52,18 @@ impl Admin {
         }
     }
 
-    async fn save(&self, name: &str) -> anyhow::Result<Backup> {
-        let path = std::path::absolute(self.backup_dir.join(name).join(&self.name))?;
+    async fn save(&self, attempt: &Attempt) -> anyhow::Result<Backup> {
+        let path = std::path::absolute(self.backup_dir.join(&attempt.name).join(&self.name))?;
         let (storage, target) = (self.handle.storage().clone(), path.clone());
+        let id = format!("{:x}", attempt.number);
+        let fill = move |draft: &Path| {
+            storage.backup(draft)?;
+            fs::write(draft.join(BACKUP_ID_FILE), id)?;
+            File::open(draft.join(BACKUP_ID_FILE))?.sync_all()?;
+            Ok(File::open(draft)?.sync_all()?)
+        };
         tokio::task::spawn_blocking(move || {
-            create_whole(&target, |draft| Ok(storage.backup(draft)?))
-                .with_context(|| format!("cannot write {}", target.display()))
+            create_whole(&target, fill).with_context(|| format!("cannot write {}", target.display()))
         })
         .await??;
         let rows_released = self.handle.with_node(|node, _| node.counters().rows_released).await?;

@@ -27,7 +27,7 @@ use tracing_appender::non_blocking::ErrorCounter;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub use backup::create_whole;
+pub use backup::{BACKUP_ID_FILE, create_whole};
 
 #[derive(Debug, Clone, clap::Args)]
 #[group(id = "admin")]

@@ -8,7 +8,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use cartwheel_admin::api::{self, Node, Outcomes};
-use cartwheel_admin::create_whole;
+use cartwheel_admin::{BACKUP_ID_FILE, create_whole};
+use cartwheel_storage::{mark_restored, restored_as};
 
 use crate::client::{Connection, encode};
 use crate::text::table;
@@ -81,6 +82,12 @@ pub struct Restore {
     /// The data directory to make. It must be missing or empty
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
+    /// A name for the new cluster, the same on every machine [default: the backup's own id]
+    #[arg(long = "as", value_name = "NAME")]
+    name: Option<String>,
+    /// Make no new cluster: the node will call its old peers, and take its name over from any process that has it
+    #[arg(long, conflicts_with = "name")]
+    same_cluster: bool,
 }
 
 impl Restore {
@@ -92,10 +99,38 @@ impl Restore {
             "{backup} is not a finished backup of one node; give the directory that is named after the node"
         );
         cartwheel_storage::check_format(&self.backup)?;
-        create_whole(&std::path::absolute(&self.data_dir)?, |draft| Ok(copy_synced(&self.backup, draft)?))
+        let name = (!self.same_cluster).then(|| self.name_of_new_cluster()).transpose()?;
+        let fill = |draft: &Path| {
+            copy_synced(&self.backup, draft)?;
+            _ = fs::remove_file(draft.join(BACKUP_ID_FILE));
+            Ok(name.iter().try_for_each(|name| mark_restored(draft, name))?)
+        };
+        create_whole(&std::path::absolute(&self.data_dir)?, fill)
             .with_context(|| format!("cannot restore to {data_dir}"))?;
-        say!("Restored {data_dir}. Start the node on it, with the name and the cluster file that it had.");
+        match name {
+            Some(name) => say!(
+                "Restored {data_dir} as a node of a NEW cluster, {name}, which never talks to the old one.\n\
+                 Start it with its old name, the old cluster file, and other restored nodes as seeds. It writes the new\n\
+                 cluster's file, with secrets of its own, to {data_dir}/cluster.toml: use that from then on.\n\
+                 To put a node back into the cluster that it came from, restore with --same-cluster instead."
+            ),
+            None => say!(
+                "Restored {data_dir}. Start the node on it, with the name and the cluster file that it had."
+            ),
+        }
         Ok(())
+    }
+
+    fn name_of_new_cluster(&self) -> Result<String> {
+        // A plain copy of a data directory has no id.
+        let id = || fs::read_to_string(self.backup.join(BACKUP_ID_FILE)).unwrap_or_else(|_| "copy".into());
+        let name = self.name.clone().unwrap_or_else(id);
+        cartwheel_runtime::check_name("the new cluster's name", &name).map_err(anyhow::Error::msg)?;
+        ensure!(
+            restored_as(&self.backup).as_ref() != Some(&name),
+            "the backup is of a cluster that was itself restored as {name}; choose another name with --as"
+        );
+        Ok(name)
     }
 }
 

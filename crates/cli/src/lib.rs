@@ -45,7 +45,7 @@ pub enum Command {
     Pacing(repair::Pace),
     /// Have every node copy its data, while it serves
     Backup(backup::Backup),
-    /// Make a data directory from one node's backup
+    /// Make a data directory from one node's backup, as part of a new cluster
     Restore(backup::Restore),
 }
 

@@ -81,6 +81,25 @@ impl Node {
     }
 }
 
+/// A process whose name has been given to another.
+pub struct Replaced {
+    process: Option<Process>,
+    /// What a supervisor would start it again with.
+    pub command: Vec<String>,
+    pub client: Client,
+    pub log: PathBuf,
+}
+
+impl Replaced {
+    pub fn resume(&self) -> Result<()> {
+        self.process.as_ref().context("it was not running")?.signal(Signal::CONT)
+    }
+
+    pub fn exit_status(&mut self) -> Result<ExitStatus> {
+        self.process.as_mut().context("it was not running")?.0.try_wait()?.context("it is still running")
+    }
+}
+
 /// Dropping it kills the nodes and deletes their files. Naming a node that does not exist panics.
 pub struct Cluster {
     pub(crate) spec: Spec,
@@ -329,6 +348,30 @@ impl Cluster {
         words.extend(seeds.iter().map(|seed| format!("--seed={}", self.node(seed).peer_addr)));
         words.extend(spec.node_args.clone());
         words
+    }
+
+    /// Gives a node's name to a new machine, with new addresses and an empty disk, and starts it. The old process
+    /// is left as it is, and is returned.
+    pub fn replace(&mut self, name: &str) -> Result<Replaced> {
+        let command = self.command(name);
+        let client = self.client(name);
+        self.note_disk_lost(name, 0);
+        let node = self.node_mut(name);
+        let (process, log) = (node.process.take(), node.log.clone());
+        node.paused = false;
+        node.data_dir.add_extension("new");
+        node.log.add_extension("new");
+        self.move_node(name);
+        self.restart(name)?;
+        Ok(Replaced { process, command, client, log })
+    }
+
+    /// Gives a node that is stopped new addresses, as Kubernetes does.
+    pub fn move_node(&mut self, name: &str) {
+        let node = self.node_mut(name);
+        for addr in [&mut node.peer_addr, &mut node.http_addr, &mut node.redis_addr] {
+            addr.set_port(addr.port() + 3);
+        }
     }
 
     /// SIGSTOP.

@@ -35,7 +35,7 @@ mod shopper;
 
 pub use client::{Answer, Client};
 pub use clock::{now, wait_for};
-pub use cluster::{Cluster, Node, Spec};
+pub use cluster::{Cluster, Node, Replaced, Spec};
 pub use disks::{Damage, OldDisk};
 pub use http::Failure;
 pub use links::Links;

@@ -9,6 +9,7 @@ use std::time::UNIX_EPOCH;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use cartwheel_ring::{ClusterHasher, Domain, Layout, SLOTS};
+use cartwheel_storage::RESTORED_AS;
 use serde::Deserialize;
 
 const MAX_PARTITIONS: usize = SLOTS as usize;
@@ -24,6 +25,8 @@ const FROM_FORMAT_1: &str = "it has no hash_key, so it is from Cartwheel 0.1, wh
 #[serde(deny_unknown_fields)]
 pub struct ClusterFile {
     pub id: String,
+    /// Set in a cluster that began as a copy of the one with this id, and is nothing to it.
+    pub restored_as: Option<String>,
     /// In seconds since 1970.
     #[serde(default)]
     pub created: u64,
@@ -65,6 +68,7 @@ impl ClusterFile {
         let quorum = datacenters.len().min(2);
         Self {
             id: format!("{:016x}", rand::random::<u64>()),
+            restored_as: None,
             created: unix_seconds(),
             secret: Secret::generate(),
             next_secret: None,
@@ -76,6 +80,28 @@ impl ClusterFile {
             partitions: MAX_PARTITIONS,
             r: quorum,
             w: quorum,
+        }
+    }
+
+    /// The file of the cluster that was restored from this one's backup under `name`.
+    ///
+    /// Each machine works it out by itself, so its secrets are derived and not drawn. They tell nothing of the
+    /// original's. The hash key stays because the data is laid out by it, and the context key so that shoppers'
+    /// contexts outlive a disaster. Those stay exact, since neither cluster issues a dot that the other did.
+    pub fn into_restored(self, name: &str) -> Self {
+        if self.restored_as.as_deref() == Some(name) {
+            return self;
+        }
+        let derive = |secret: &Secret| {
+            let mut hasher = blake3::Hasher::new_derive_key("cartwheel 2027 restored cluster");
+            Secret(hasher.update(&secret.0).update(name.as_bytes()).finalize().into())
+        };
+        Self {
+            restored_as: Some(name.to_owned()),
+            secret: derive(&self.secret),
+            next_secret: self.next_secret.as_ref().map(derive),
+            old_secret: self.old_secret.as_ref().map(derive),
+            ..self
         }
     }
 
@@ -128,9 +154,11 @@ impl ClusterFile {
     pub fn identity(&self) -> String {
         let Self { id, datacenters, replicas_per_dc, partitions, .. } = self;
         let fingerprint = self.hasher().hash64(Domain::Fingerprint, [id.as_bytes()]);
+        let restored =
+            self.restored_as.as_ref().map(|name| format!("{RESTORED_AS}{name}")).unwrap_or_default();
         format!(
             "{id} with {partitions} partitions and {replicas_per_dc} replica(s) in each of {}, \
-             and the hash key whose fingerprint is {fingerprint:016x}",
+             and the hash key whose fingerprint is {fingerprint:016x}{restored}",
             datacenters.join("+")
         )
     }
@@ -147,6 +175,7 @@ impl ClusterFile {
             false => Err(format!("{what} must be from 1 to {most}, not {value}")),
         };
         check_name("id", &self.id)?;
+        self.restored_as.iter().try_for_each(|name| check_name("restored_as", name))?;
         within("the number of data centers", self.datacenters.len(), MAX_DATACENTERS)?;
         for (index, dc) in self.datacenters.iter().enumerate() {
             check_name("a data center's name", dc)?;
@@ -187,11 +216,14 @@ impl ClusterFile {
             line("old_secret", self.old_secret.as_ref()),
         ];
         let secrets: String = secrets.into_iter().flatten().collect();
+        let restored_as =
+            self.restored_as.as_ref().map(|name| format!("restored_as = {name:?}\n")).unwrap_or_default();
         let context_key = self.context_key.reveal();
         let hash_key = self.hash_key.reveal();
         format!(
             "# A Cartwheel cluster. Give every node a copy, and nobody else: it holds the keys.\n\
              id = {id:?}\n\
+             {restored_as}\
              created = {created}\n\n\
              # Nodes prove this to each other. Change it with `cartwheel secret`.\n\
              {secrets}\n\

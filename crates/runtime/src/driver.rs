@@ -96,7 +96,7 @@ impl Driver {
             cartwheel_ring::set_table_key(rand::random()).map_err(io::Error::other)?;
         }
         let addr = settings.me.peer_addr.parse().map_err(io::Error::other)?;
-        settings.cluster_id = cluster.id.clone();
+        settings.cluster_id = cluster.identity();
         settings.seeds = seeds.len();
         settings.expects_new_cluster = founding_note.is_some();
         let admission = Admission::new(settings.max_in_flight);

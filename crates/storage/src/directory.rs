@@ -79,6 +79,25 @@ pub fn check_format(root: &Path) -> Result<(), OpenError> {
     }
 }
 
+/// What ends the identity of a cluster that was restored from another's backup, before that cluster's name.
+pub const RESTORED_AS: &str = ", restored as ";
+
+/// The name of the restored cluster that a data directory belongs to, if it belongs to one.
+pub fn restored_as(root: &Path) -> Option<String> {
+    let label = Label::read(root).ok()??;
+    label.cluster.split_once(RESTORED_AS).map(|(_, name)| name.to_owned())
+}
+
+/// Makes a fresh copy of a data directory that of a new cluster, which the cluster it came from will refuse.
+pub fn mark_restored(root: &Path, name: &str) -> io::Result<()> {
+    let old = Label::read(root)?.ok_or_else(|| io::Error::other("its identity file is damaged"))?;
+    let origin = old.cluster.split_once(RESTORED_AS).map_or(&old.cluster[..], |(origin, _)| origin);
+    let cluster = format!("{origin}{RESTORED_AS}{name}");
+    let new = Label { format: old.format.clone(), cluster, node: old.node.clone() };
+    fs::rename(root.join(old.folder()), root.join(new.folder()))?;
+    new.write(root)
+}
+
 /// A data directory that this process has locked and found to be its own.
 pub struct Directory {
     root: PathBuf,

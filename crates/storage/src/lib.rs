@@ -19,7 +19,7 @@ mod storage;
 mod table_file;
 mod tables;
 
-pub use directory::{Identity, OpenError, check_format};
+pub use directory::{Identity, OpenError, RESTORED_AS, check_format, mark_restored, restored_as};
 pub use engine::{Options, Stats};
 pub use scrub::Scrubbed;
 pub use storage::{BackupError, Storage};

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use cartwheel_api::Listeners;
 use cartwheel_ring::Member;
 use cartwheel_runtime::{ClusterFile, Departure, Driver, FoundingNote, Handle, Parts, Rhythm, Sockets};
-use cartwheel_storage::{Identity, Storage};
+use cartwheel_storage::{Identity, Storage, restored_as};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -28,7 +28,7 @@ const FOUNDING_REMINDER: Duration = Duration::from_secs(15);
 
 pub fn run(args: Args) -> Result<()> {
     let log = logging::start(&args);
-    let cluster = ClusterFile::load(&args.cluster)?;
+    let cluster = load_cluster_file(&args)?;
     let (name, dc, known) = (&args.name, &args.dc, cluster.datacenters.join(", "));
     ensure!(
         cluster.datacenters.contains(dc),
@@ -76,6 +76,23 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
+/// A restored data directory is a new cluster's, even if it is given the file of the cluster that it came from.
+fn load_cluster_file(args: &Args) -> Result<ClusterFile> {
+    let given = ClusterFile::load(&args.cluster)?;
+    let Some(name) = restored_as(&args.data_dir).filter(|name| given.restored_as.as_ref() != Some(name))
+    else {
+        return Ok(given);
+    };
+    let restored = given.into_restored(&name);
+    let path = args.data_dir.join("cluster.toml");
+    restored.replace(&path)?;
+    tracing::warn!(
+        file = %path.display(),
+        "this data directory was restored as a new cluster, which never talks to the old one; give its nodes this file"
+    );
+    Ok(restored)
+}
+
 /// How a node's loop ended.
 #[derive(Debug, PartialEq, Eq)]
 enum Ending {
@@ -83,7 +100,7 @@ enum Ending {
     Stopped,
     /// It found while serving that another process has its name. Its disk has yet to be handed over.
     Replaced,
-    /// It was no member when it started.
+    /// It was no member when it started, or has found that it was removed.
     NoMember(Departure),
 }
 
@@ -126,7 +143,11 @@ async fn serve(args: &Args, parts: Parts, listeners: Option<Listeners>, log: &Lo
     );
     driver.run_until(tokio::spawn(listeners.serve(handle, admin))).await??;
     driver.run_until(sleep(LINGER)).await;
-    Ok(if driver.departure() == Some(Departure::Replaced) { Ending::Replaced } else { Ending::Stopped })
+    Ok(match driver.departure() {
+        Some(Departure::Replaced) => Ending::Replaced,
+        Some(Departure::Removed) => Ending::NoMember(Departure::Removed),
+        Some(Departure::Left) | None => Ending::Stopped,
+    })
 }
 
 async fn stop_on(mut signal: Signal, handle: Handle) {
@@ -139,7 +160,11 @@ async fn reload_secrets_on(mut signal: Signal, path: PathBuf, handle: Handle) {
     while signal.recv().await.is_some() {
         let path = path.clone();
         let Ok(loaded) = spawn_blocking(move || ClusterFile::load(&path)).await else { return };
-        match loaded {
+        let as_restored = |file: ClusterFile| match &handle.cluster().restored_as {
+            Some(name) => file.into_restored(name),
+            None => file,
+        };
+        match loaded.map(as_restored) {
             Ok(file) if file.identity() == handle.cluster().identity() => {
                 handle.peers().set_secrets(&file.secrets());
                 tracing::info!(secrets = file.secrets().len(), "read the cluster's secrets again");

@@ -94,3 +94,64 @@ fn an_old_copy_is_never_passed_off_as_a_new_one_of_the_same_name() -> Result<()>
     assert!(copy.join("east-1/identity").is_file());
     Ok(())
 }
+
+/// The drill of a hurried operator: new addresses and seeds, but the old cluster file.
+#[test]
+fn a_restored_copy_is_a_new_cluster_and_never_touches_the_old_one() -> Result<()> {
+    let vault = tempfile::tempdir()?;
+    let node_args = vec![format!("--backup-dir={}", vault.path().display())];
+    let mut production = Cluster::start(Spec { node_args, ..spec(1) })?;
+    production.client("east-1").add("ada?w=3", "mug", 1)?.json()?;
+    cartwheel(&production, "backup drill").text()?;
+    let members = production.client("east-1").get("/v1/admin/status")?.json()?["members"].clone();
+
+    let mut drill = Cluster::plan(spec(1))?;
+    fs::copy(production.cluster_file(), drill.cluster_file())?;
+    for node in drill.nodes() {
+        let mut restore = cartwheel(&production, "restore --data-dir");
+        expect_in(
+            &restore.arg(&node.data_dir).arg(vault.path().join("drill").join(&node.name)).text()?,
+            "NEW cluster",
+        );
+    }
+    drill.restart_all(&drill.names())?;
+    drill.settle()?;
+    drill.client("west-1").add("ada?w=3", "test", 1)?.json()?;
+
+    // With the file that its nodes wrote, the new cluster grows like any other.
+    fs::copy(drill.node("east-1").data_dir.join("cluster.toml"), drill.cluster_file())?;
+    let joiner = drill.join("east")?;
+    drill.settle()?;
+    assert_eq!(drill.client(&joiner).cart("ada?strict=true")?.json()?["items"], json!({"mug": 1, "test": 1}));
+
+    production.settle()?;
+    assert_eq!(production.client("east-1").cart("ada?r=3&strict=true")?.json()?["items"], json!({"mug": 1}));
+    let addresses = |members: &Value| {
+        members.as_array().map(|all| Vec::from_iter(all.iter().map(|it| it["peer_addr"].clone())))
+    };
+    let now = production.client("east-1").get("/v1/admin/status")?.json()?;
+    assert_eq!(addresses(&now["members"]), addresses(&members));
+    for node in production.nodes() {
+        let log = fs::read_to_string(&node.log)?;
+        assert!(!log.contains("another cluster file"), "a copy called {}:\n{log}", node.name);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_can_be_restored_into_the_cluster_that_it_came_from() -> Result<()> {
+    let vault = tempfile::tempdir()?;
+    let node_args = vec![format!("--backup-dir={}", vault.path().display())];
+    let mut cluster = Cluster::start(Spec { node_args, ..spec(1) })?;
+    cartwheel(&cluster, "backup nightly").text()?;
+    cluster.client("east-1").add("ada?w=3", "mug", 1)?.json()?;
+    cluster.kill("west-1")?;
+    let data_dir = cluster.node("west-1").data_dir.clone();
+    fs::remove_dir_all(&data_dir)?;
+    let mut restore = cartwheel(&cluster, "restore --same-cluster --data-dir");
+    restore.arg(data_dir).arg(vault.path().join("nightly/west-1")).text()?;
+    cluster.restart("west-1")?;
+    cluster.settle()?;
+    assert_eq!(cluster.client("west-1").cart("ada?r=3&strict=true")?.json()?["items"], json!({"mug": 1}));
+    Ok(())
+}

@@ -1,0 +1,97 @@
+//! A name is one process's at a time, and a node that has gone stays gone.
+
+use std::process::Command;
+
+use anyhow::Result;
+use cartwheel_harness::{Cluster, wait_for};
+use serde_json::json;
+
+use crate::{each_cart, expect_on_all_owners, keys, spec};
+
+/// Runs a node that must refuse to serve, and say why.
+fn expect_to_stay_out(command: &[String], why: &str) -> Result<()> {
+    let output = Command::new("timeout").arg("120").args(command).output()?;
+    let said = String::from_utf8(output.stderr)?;
+    assert!(
+        output.status.code() == Some(3) && said.contains(why),
+        "it ended with {}:\n{said}",
+        output.status
+    );
+    Ok(())
+}
+
+#[test]
+fn a_replaced_node_that_wakes_shows_nothing_stale_hands_over_and_stays_out() -> Result<()> {
+    let mut cluster = Cluster::start(spec(1))?;
+    let mut client = cluster.client("central-1");
+    keys(30).try_for_each(|key| client.add(&format!("{key}?w=3"), "mug", 1)?.json().map(drop))?;
+    cluster.cut_off(&["east-1"])?;
+    cluster.client("east-1").add("alone?w=1", "pen", 1)?.json()?;
+    // It must wake able to reach the others, and yet not have told them of the pen.
+    cluster.kill_all(&["central-1", "west-1"])?;
+    cluster.heal()?;
+    cluster.pause("east-1")?;
+    cluster.restart_all(&["central-1", "west-1"])?;
+    let mut original = cluster.replace("east-1")?;
+    cluster.settle()?;
+    let mut client = cluster.client("central-1");
+    assert_eq!(client.cart("alone?r=3")?.json()?["items"], json!({}));
+    for key in keys(30) {
+        let context = client.cart(&key)?.json()?["context"].take();
+        client.change(&key, &context, json!({"op": "clear"}))?.json()?;
+    }
+
+    original.resume()?;
+    for key in keys(30) {
+        if let Some(read) = original.client.cart(&format!("{key}?r=1")).ok().and_then(|it| it.json().ok()) {
+            assert_eq!(read["items"], json!({}));
+        }
+    }
+    assert_eq!(
+        wait_for("the original to exit", spec(1).patience, || original.exit_status())?.code(),
+        Some(3)
+    );
+    expect_to_stay_out(&original.command, "has been replaced")?;
+    cluster.settle()?;
+    expect_on_all_owners(&mut cluster, each_cart(["alone".to_owned()], json!({"pen": 1})))?;
+    expect_on_all_owners(&mut cluster, each_cart(keys(30), json!({})))
+}
+
+#[test]
+fn a_node_keeps_its_name_at_new_addresses_on_its_own_an_old_or_an_empty_disk() -> Result<()> {
+    let mut cluster = Cluster::start(spec(1))?;
+    cluster.kill("west-1")?;
+    let old = cluster.copy_disk("west-1")?;
+    for (round, disk) in ["own", "old", "empty"].into_iter().enumerate() {
+        match disk {
+            "old" => cluster.roll_back(&old)?,
+            "empty" => cluster.wipe("west-1")?,
+            _ => {}
+        }
+        cluster.move_node("west-1");
+        cluster.restart("west-1")?;
+        cluster.settle()?;
+        cluster.client("west-1").add("ada?w=3", "mug", 1)?.json()?;
+        let read = cluster.client("east-1").cart("ada?r=3&strict=true")?.json()?;
+        assert_eq!(read["items"], json!({"mug": round + 1}), "on its {disk} disk");
+        cluster.kill("west-1")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_that_has_left_or_been_removed_stays_out_when_it_is_started_again() -> Result<()> {
+    let mut cluster = Cluster::start(spec(2))?;
+    let [leaver, removed] = ["east-2", "west-2"].map(|name| cluster.command(name));
+    cluster.leave("east-2")?;
+    cluster.settle()?;
+    expect_to_stay_out(&leaver, "has left the cluster")?;
+
+    cluster.kill("west-2")?;
+    cluster.remove("west-2")?;
+    cluster.settle()?;
+    for _ in 0..2 {
+        expect_to_stay_out(&removed, "has been removed")?;
+    }
+    cluster.settle()
+}
