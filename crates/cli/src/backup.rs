@@ -85,7 +85,7 @@ pub struct Restore {
     /// A name for the new cluster, the same on every machine [default: the backup's own id]
     #[arg(long = "as", value_name = "NAME")]
     name: Option<String>,
-    /// Make no new cluster: the node will call its old peers, and take its name over from any process that has it
+    /// Make no new cluster: the node will call its old peers, and a process that still runs on this disk loses its name
     #[arg(long, conflicts_with = "name")]
     same_cluster: bool,
 }

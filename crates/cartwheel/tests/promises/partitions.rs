@@ -64,10 +64,14 @@ fn the_small_side_of_a_split_says_that_it_is_degraded() -> Result<()> {
     assert_eq!(west.cart("cart?strict=true")?.status, 503);
     assert_eq!(east.cart("cart?strict=true")?.json()?["items"], json!({"old": 1, "east": 1}));
 
-    // One owner is a quorum of one, until a token shows that it is behind.
+    // One owner is a quorum of one only while another vouches that it has not been removed.
     let after = format!("cart?r=1&after={}", token.as_str().unwrap_or_default());
-    assert_eq!(west.cart("cart?r=1")?.json()?["degraded"], false);
     assert_eq!(west.cart(&after)?.json()?["degraded"], true);
+    assert_eq!(east.cart("cart?r=1")?.json()?["degraded"], false);
+    cluster.wait_for("the word of the other owners to run out", |_| {
+        ensure!(west.cart("cart?r=1")?.json()?["degraded"] == true, "not degraded");
+        Ok(())
+    })?;
     cluster.heal()?;
     cluster.wait_for("the token to be honoured", |_| {
         let read = west.cart(&after)?.json()?;

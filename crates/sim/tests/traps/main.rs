@@ -11,6 +11,7 @@ mod contexts;
 mod convoys;
 mod deadlines;
 mod dots;
+mod fences;
 mod handoff;
 mod hot_carts;
 mod large_partitions;
@@ -21,6 +22,7 @@ mod pages;
 mod quorums;
 mod reads;
 mod retries;
+mod reverts;
 
 use cartwheel_protocol::Traffic;
 use cartwheel_ring::{Key, Member, Members, NodeId, Ring};

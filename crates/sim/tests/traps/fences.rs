@@ -1,0 +1,184 @@
+//! A node that has been replaced, removed or copied, or has left, is still running, or is started again.
+
+use cartwheel_checker::{Read, Write};
+use cartwheel_protocol::Traffic;
+use cartwheel_ring::NodeId;
+use cartwheel_sim::{Cluster, Host, add, cart, millis, remove, seconds};
+
+use crate::{may_bring_rows, neighbours, nine, three};
+
+fn run_until_settled(cluster: &mut Cluster, host: Host) {
+    assert!(cluster.run_until(seconds(30), |cluster| cluster.node(host).unwrap().status().settled));
+}
+
+fn address_of(cluster: &Cluster, name: &str, at: Host) -> String {
+    cluster.node(at).unwrap().members().get(NodeId::of(name)).unwrap().peer_addr.clone()
+}
+
+#[test]
+fn a_replaced_node_that_wakes_shows_nothing_stale_and_gives_up_its_name() {
+    let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
+    cluster.save(b, &key, Write { w: 3, ..add("mug", 1) });
+    cluster.pause(a);
+    let successor = cluster.replace(a);
+    run_until_settled(&mut cluster, successor);
+    cluster.hold(move |packet| [a, c].contains(&packet.to) && may_bring_rows(packet));
+    let seen = cluster.read(b, &key);
+    cluster.save(b, &key, remove(seen, "mug"));
+    cluster.cut(&[b, successor], &[a]);
+    cluster.resume(a);
+    assert_ne!(cluster.shows(a, &key), "1 mug");
+    cluster.finish();
+    assert!(cluster.node(a).is_none());
+    assert_eq!(address_of(&cluster, "a1", b), address_of(&cluster, "a1", successor));
+}
+
+#[test]
+fn a_replaced_node_makes_no_quorum_for_a_coordinator_that_has_not_heard() {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = nine(&key);
+    let [unaware, _] = neighbours(&cluster, b);
+    cluster.save(c, &key, Write { w: 3, ..add("mug", 1) });
+    cluster.hold(move |packet| {
+        let is_of_pair = |host| host == a || host == unaware;
+        let is_news = packet.traffic == Traffic::Gossip && is_of_pair(packet.to);
+        is_news || (packet.to == b && matches!(packet.kind, "store" | "mend" | "fetched" | "give"))
+    });
+    cluster.replace(a);
+    cluster.run_for(seconds(5));
+    let seen = cluster.read(c, &key);
+    let removal = cluster.save(c, &key, remove(seen, "mug"));
+    assert_eq!(cluster.says(removal), "saved");
+    assert_ne!(cluster.shows(unaware, &key), "1 mug");
+    cluster.finish();
+}
+
+#[test]
+fn peers_take_nothing_from_a_node_that_they_know_to_be_replaced() {
+    let (key, (mut cluster, [a, ..])) = (cart("k"), three());
+    cluster.hold(move |packet| packet.to == a);
+    let successor = cluster.replace(a);
+    run_until_settled(&mut cluster, successor);
+    cluster.begin(a, &key, add("mug", 1));
+    cluster.run_for(seconds(1));
+    assert_eq!(cluster.holders(&key), [a]);
+    cluster.finish();
+}
+
+#[test]
+fn a_replaced_node_hands_over_what_only_it_holds_however_often_it_is_started() {
+    let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
+    cluster.isolate(&[a]);
+    cluster.save(a, &key, Write { w: 1, ..add("mug", 1) });
+    cluster.crash(a);
+    let successor = cluster.replace(a);
+    run_until_settled(&mut cluster, successor);
+    let address = address_of(&cluster, "a1", b);
+    cluster.mend_all();
+    for lifetime in [20, 60, 200] {
+        cluster.start(a);
+        cluster.run_for(millis(lifetime));
+        cluster.crash(a);
+    }
+    cluster.finish();
+    assert_eq!(cluster.shows(b, &key), "1 mug");
+
+    let changes = cluster.counters().get("member_changes");
+    cluster.start_leaver_again(a);
+    cluster.finish();
+    assert_eq!((address_of(&cluster, "a1", b), cluster.counters().get("member_changes")), (address, changes));
+}
+
+#[test]
+fn a_replaced_node_that_cannot_read_its_disk_does_not_pass_for_a_new_one() {
+    let (mut cluster, [a, ..]) = three();
+    cluster.crash(a);
+    let successor = cluster.replace(a);
+    run_until_settled(&mut cluster, successor);
+    cluster.fail_reads(a);
+    cluster.start(a);
+    cluster.run_for(seconds(3));
+    cluster.finish();
+}
+
+/// The first owner of a key hears nothing any more, and is removed.
+fn remove_while_running(story: impl Fn(&mut Cluster, [Host; 3])) {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = nine(&key);
+    cluster.save(a, &key, Write { w: 3, ..add("mug", 1) });
+    cluster.shows(a, &key);
+    cluster.hold(move |packet| packet.to == a);
+    assert!(cluster.remove_alive(a, b));
+    cluster.run_for(millis(300));
+    let successor = cluster.owners_at(b, &key)[0];
+    run_until_settled(&mut cluster, successor);
+    story(&mut cluster, [a, b, c]);
+    cluster.finish();
+}
+
+#[test]
+fn a_removed_node_that_is_cut_off_stops_voting_before_its_successor_starts() {
+    remove_while_running(|cluster, [a, b, _]| {
+        let key = cart("k");
+        let write = cluster.save(b, &key, Write { w: 3, ..add("pen", 1) });
+        assert_eq!(cluster.says(write), "saved");
+        let read = cluster.read_with(a, &key, Read { r: 1, ..Read::default() });
+        assert_eq!(cluster.says(read), "1 mug (degraded)");
+    });
+}
+
+#[test]
+fn a_write_that_only_a_removed_node_confirms_is_degraded() {
+    remove_while_running(|cluster, [a, ..]| {
+        let write = cluster.save(a, &cart("k"), Write { w: 1, ..add("pen", 1) });
+        assert_eq!(cluster.says(write), "saved (degraded)");
+    });
+}
+
+#[test]
+fn owners_do_not_vouch_for_a_removed_node_that_has_only_missed_the_gossip() {
+    let key = cart("k");
+    let (mut cluster, [a, b, _]) = nine(&key);
+    cluster.hold(move |packet| packet.to == a && packet.traffic == Traffic::Gossip);
+    assert!(cluster.remove_alive(a, b));
+    cluster.run_for(seconds(4));
+    cluster.save(b, &key, Write { w: 3, ..add("mug", 1) });
+    // Its own requests are still answered.
+    (0..2).for_each(|_| _ = cluster.save(a, &crate::beside(&key, 1), Write { w: 3, ..add("pen", 1) }));
+    let read = cluster.read_with(a, &key, Read { r: 1, ..Read::default() });
+    assert!(cluster.says(read).ends_with("(degraded)"));
+    cluster.finish();
+}
+
+#[test]
+fn one_owner_in_touch_with_the_others_is_a_quorum_of_one() {
+    let (key, (mut cluster, [a, ..])) = (cart("k"), three());
+    cluster.run_for(seconds(1));
+    cluster.save(a, &key, Write { w: 3, ..add("mug", 1) });
+    let began = cluster.now();
+    let write = cluster.save(a, &key, Write { w: 1, ..add("mug", 1) });
+    let read = cluster.read_with(a, &key, Read { r: 1, ..Read::default() });
+    assert_eq!([write, read].map(|id| cluster.says(id)), ["saved", "2 mug"]);
+    assert!(cluster.now() - began < millis(12), "something crossed a link");
+}
+
+#[test]
+fn a_node_that_has_left_stays_out_on_its_own_disk_and_may_join_on_an_empty_one() {
+    let (mut cluster, [a, b, _]) = nine(&cart("k"));
+    let is_listed = |cluster: &Cluster| cluster.node(b).unwrap().status().members.len() == 9;
+    cluster.leave(a, b);
+    cluster.settle();
+    cluster.start_leaver_again(a);
+    cluster.settle();
+    assert!(cluster.node(a).is_none() && !is_listed(&cluster));
+    cluster.rejoin(a);
+    cluster.finish();
+    assert!(is_listed(&cluster));
+}
+
+#[test]
+fn a_restored_copy_calls_no_member_of_the_cluster_that_it_came_from() {
+    let (mut cluster, [a, ..]) = three();
+    let backup = cluster.snapshot(a);
+    cluster.restore_elsewhere(a, backup);
+}

@@ -1,0 +1,195 @@
+//! A machine is paused, or put back to a snapshot, and must tell which.
+
+use cartwheel_checker::{Read, Write};
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, Revert, add, cart, millis, remove, seconds};
+
+use crate::{may_bring_rows, three};
+
+const A: Host = 0;
+const B: Host = 1;
+const C: Host = 2;
+
+/// Three nodes, of which A has issued a dot for `key`. Calling it again gives the snapshot to go back to.
+fn at_snapshot(key: &Key) -> Cluster {
+    let (mut cluster, _) = three();
+    cluster.save(A, key, Write { w: 3, ..add("pen", 1) });
+    cluster.run_for(seconds(1));
+    assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
+    cluster
+}
+
+fn read_of(r: u8) -> Read {
+    Read { r, ..Read::default() }
+}
+
+#[test]
+fn a_reverted_node_issues_no_dot_twice_and_refuses_nothing() {
+    // The second is too short to be more than a hiccup, but the peers object.
+    for absence in [seconds(3), millis(600)] {
+        let key = cart("k");
+        let mut cluster = at_snapshot(&key);
+        cluster.save(A, &key, add("mug", 1));
+        cluster.run_for(absence);
+        cluster.revert(A, at_snapshot(&key), Revert::ClockRunsOn);
+        cluster.save(A, &key, add("tv", 1));
+        cluster.finish();
+        assert_eq!(cluster.shows(B, &key), "1 mug, 1 pen, 1 tv");
+    }
+}
+
+#[test]
+fn a_node_that_was_reverted_after_running_unheard_takes_new_actors_all_the_same() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key);
+    cluster.isolate(&[A]);
+    cluster.save(A, &key, Write { w: 1, ..add("mug", 1) });
+    let seen = cluster.read_with(A, &key, read_of(1));
+    cluster.run_for(seconds(3));
+    cluster.mend_all();
+    cluster.revert(A, at_snapshot(&key), Revert::ClockRunsOn);
+    cluster.save(A, &key, add("mug", 1));
+    cluster.save(B, &key, remove(seen, "mug"));
+    assert_eq!(cluster.shows(B, &key), "1 mug, 1 pen");
+}
+
+/// Only B heard from A after the snapshot. `silence` sees to it that B cannot say so.
+fn revert_with_one_witness(before: impl Fn(&mut Cluster), silence: impl Fn(&mut Cluster)) {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key);
+    cluster.cut(&[A], &[C]);
+    before(&mut cluster);
+    cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+    let write = cluster.save(B, &key, add("mug", 1));
+    assert_eq!(cluster.says(write), "saved");
+    cluster.run_for(seconds(3));
+    silence(&mut cluster);
+    cluster.mend_all();
+    cluster.hold(|packet| packet.from == B && (may_bring_rows(packet) || packet.kind == "found"));
+    cluster.revert(A, at_snapshot(&key), Revert::ClockRunsOn);
+    assert_ne!(cluster.shows(A, &key), "1 pen");
+    cluster.finish();
+}
+
+#[test]
+fn a_reverted_node_does_not_vote_from_its_old_copy() {
+    revert_with_one_witness(|_| {}, |_| {});
+}
+
+#[test]
+fn a_node_that_wakes_does_not_vote_while_a_member_is_silent() {
+    revert_with_one_witness(|_| {}, |cluster| cluster.crash(B));
+}
+
+#[test]
+fn a_node_that_wakes_does_not_vote_on_the_word_of_a_member_that_has_restarted() {
+    revert_with_one_witness(|_| {}, |cluster| cluster.restart(B));
+}
+
+/// As when an upgrade is undone. The process in the snapshot really did say nothing more.
+#[test]
+fn a_node_that_is_reverted_to_before_a_restart_does_not_vote_from_its_old_copy() {
+    let restart = |cluster: &mut Cluster| {
+        cluster.restart(A);
+        cluster.mend_all();
+        cluster.settle();
+    };
+    revert_with_one_witness(restart, |_| {});
+}
+
+#[test]
+fn a_write_that_is_under_way_in_a_snapshot_is_not_made_again() {
+    let key = cart("k");
+    let at_snapshot = || {
+        let mut cluster = at_snapshot(&key);
+        // The later ones wait for the first, and so have no dots yet.
+        cluster.hold(|packet| packet.kind == "store");
+        (0..8).for_each(|_| _ = cluster.begin(A, &key, add("mug", 1)));
+        assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
+        cluster
+    };
+    let mut cluster = at_snapshot();
+    cluster.release();
+    cluster.run_for(seconds(3));
+    cluster.revert(A, at_snapshot(), Revert::ClockRunsOn);
+    cluster.run_for(seconds(3));
+    cluster.finish();
+    assert_eq!(cluster.shows(B, &key), "8 mug, 1 pen");
+}
+
+/// A runs on for so long, is reverted with its clock, and at once takes a burst of writes.
+fn revert_unseen(absence: std::time::Duration, burst: usize) {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key);
+    cluster.save(A, &key, Write { w: 3, ..add("mug", 1) });
+    cluster.save(A, &key, Write { w: 3, ..add("mug", 1) });
+    cluster.run_for(absence);
+    cluster.revert(A, at_snapshot(&key), Revert::ClockGoesBack);
+    for other in 0..burst {
+        cluster.begin(A, &cart(&other.to_string()), add("tv", 1));
+    }
+    let write = Write { idempotency_key: Some(1), ..add("tv", 1) };
+    let first = cluster.begin(A, &key, write.clone());
+    cluster.begin(A, &key, add("hat", 1));
+    let strict = cluster.read_with(A, &key, Read { strict: true, ..read_of(1) });
+    assert_eq!([first, strict].map(|id| cluster.says(id)), ["refused", "refused"]);
+    cluster.save(A, &key, write);
+    cluster.finish();
+    assert_eq!(cluster.shows(B, &key), "2 mug, 1 pen, 1 tv");
+}
+
+#[test]
+fn peers_refuse_a_node_that_cannot_see_that_it_was_reverted() {
+    revert_unseen(seconds(10), 0);
+}
+
+#[test]
+fn they_refuse_it_even_once_it_has_used_up_the_numbers_of_its_lost_past() {
+    revert_unseen(millis(10), 30);
+}
+
+#[test]
+fn a_hiccup_costs_no_actor_and_no_vote_even_with_a_member_down() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key);
+    cluster.crash(C);
+    for _ in 0..10 {
+        cluster.pause(A);
+        cluster.run_for(millis(1500));
+        cluster.resume(A);
+        let woke = cluster.now();
+        let write = cluster.save(A, &key, add("pen", 1));
+        assert_eq!(cluster.says(write), "saved");
+        assert!(cluster.now() - woke < millis(50));
+    }
+    assert_eq!(cluster.stored(B, &key).run_count(), 1);
+    cluster.finish();
+}
+
+#[test]
+fn a_long_pause_costs_a_round_trip_when_every_member_answers() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key);
+    cluster.pause(A);
+    cluster.run_for(seconds(10));
+    cluster.resume(A);
+    let woke = cluster.now();
+    let read = cluster.read_with(A, &key, Read { strict: true, ..read_of(3) });
+    assert_eq!(cluster.says(read), "1 pen");
+    assert!(cluster.now() - woke < millis(60));
+}
+
+#[test]
+fn a_node_that_wakes_cut_off_takes_writes() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = crate::nine(&key);
+    let [beside, _] = crate::neighbours(&cluster, a);
+    cluster.pause(a);
+    cluster.run_for(seconds(10));
+    cluster.isolate(&[a, beside]);
+    cluster.resume(a);
+    let woke = cluster.now();
+    cluster.save(a, &key, add("mug", 1));
+    assert!(cluster.now() - woke < seconds(2));
+    cluster.finish();
+}
