@@ -1,5 +1,7 @@
 # Applying a retried write once
 
+> Superseded on 2027-01-04 by [twins.md](twins.md). Claims were removed in d5ffe36.
+
 **Problem.** A retry must end up as the same delta as the first attempt, through the crash or pause of any one node. The
 design names two traps: the first attempt may be hidden on the crashed coordinator's disk alone, and twins cannot be
 reconciled after shoppers have seen them.

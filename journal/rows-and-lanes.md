@@ -1,5 +1,7 @@
 # Rows as runs, and lanes instead of blocks
 
+> What this says about `set` and lowering was superseded on 2027-01-04 by [assignments.md](assignments.md).
+
 ## One list, not two sets
 
 The starting design keeps a row as two sets of ranges, *live* and *seen*, and merges by "what both hold live, and what one

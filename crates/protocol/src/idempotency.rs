@@ -19,6 +19,9 @@
 //! Records are no part of a row or of a Merkle tree. A hot cart would grow with every write, and replicas
 //! would revive each other's records as they expired.
 
+#[cfg(test)]
+mod model;
+
 use cartwheel_causal::{Allocation, Row};
 use cartwheel_ring::{ClusterHasher, Domain, Key};
 use serde::{Deserialize, Serialize};

@@ -46,6 +46,9 @@ pub struct Read {
     pub r: Option<usize>,
     /// Refuse rather than give a degraded answer.
     pub strict: bool,
+    /// Rather than refuse, answer from whatever copies can be reached, however old, or from none. Such an answer
+    /// is good only for its context: a write that must not be refused can at least replace what those copies hold.
+    pub or_any_copy: bool,
     /// The tokens of writes that the answer must include, merged; empty for none.
     pub after: Row,
     /// Where an object's page starts: [`Dot::FIRST`], or an earlier page's `next`.
@@ -56,7 +59,15 @@ pub struct Read {
 
 impl Read {
     pub fn of(key: Key) -> Self {
-        Self { key, r: None, strict: false, after: Row::default(), page: Dot::FIRST, max_bytes: usize::MAX }
+        Self {
+            key,
+            r: None,
+            strict: false,
+            or_any_copy: false,
+            after: Row::default(),
+            page: Dot::FIRST,
+            max_bytes: usize::MAX,
+        }
     }
 }
 

@@ -35,8 +35,8 @@ pub(crate) struct Claimant {
 }
 
 impl Claimant {
-    /// `cart-7.east` and `cart-7.west` are **twins**: a name's own data center, as its last part, does not
-    /// count toward its place. Twins own the same partitions, so a node's requests go to one peer
+    /// `cart-7.east` and `cart-7.west` are **mirrors**: a name's own data center, as its last part, does not
+    /// count toward its place. Mirrors own the same partitions, so a node's requests go to one peer
     /// in each data center and share packets, where they would otherwise be scattered over a hundred.
     pub fn new(id: NodeId, member: &Member) -> Self {
         let stem = member.name.strip_suffix(&member.dc).filter(|stem| stem.ends_with('.'));

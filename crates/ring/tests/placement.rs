@@ -69,11 +69,11 @@ fn owners_are_distinct_members_spread_over_the_data_centers() {
 }
 
 #[test]
-fn twins_share_their_partitions_and_one_that_is_missing_parts_few_others() {
+fn mirrors_share_their_partitions_and_one_that_is_missing_parts_few_others() {
     let datacenters = ["east", "west"];
     let layout = layout(&datacenters, 1);
-    let twin = |dc: &'static str, number| Member::new(&format!("cart-{number}.{dc}"), dc);
-    let mut members: Members = datacenters.iter().flat_map(|dc| (0..200).map(|n| twin(dc, n))).collect();
+    let mirror = |dc: &'static str, number| Member::new(&format!("cart-{number}.{dc}"), dc);
+    let mut members: Members = datacenters.iter().flat_map(|dc| (0..200).map(|n| mirror(dc, n))).collect();
     let parted = |members: &Members| {
         let ring = Ring::new(&layout, members);
         let stem = |owner: NodeId| members.get(owner).unwrap().name.split('.').next();
@@ -84,7 +84,7 @@ fn twins_share_their_partitions_and_one_that_is_missing_parts_few_others() {
             .count()
     };
     assert_eq!(parted(&members), 0);
-    members.merge(Arc::new(Member { phase: Phase::Leaving, ..twin("west", 7) }));
+    members.merge(Arc::new(Member { phase: Phase::Leaving, ..mirror("west", 7) }));
     assert!((1..2 * usize::from(SLOTS) / 200).contains(&parted(&members)));
 }
 

@@ -58,7 +58,9 @@ impl HashCommand {
 
     pub async fn run(self, execution: Execution<'_>, turn: Turn) -> Result<i64, Failure> {
         turn.come().await;
-        let snapshot = execution.read(Read::of(self.key.clone())).await?;
+        // An `HSET` means something without a read, so it is not refused for want of one.
+        let read = Read { or_any_copy: matches!(self.action, Action::Set(_)), ..Read::of(self.key.clone()) };
+        let snapshot = execution.read(read).await?;
         let cart = &*snapshot.found.decoded;
         let (changes, number) = self.action.plan(cart)?;
         if needs_writing(&changes, cart) {

@@ -138,8 +138,8 @@ fn over_the_redis_protocol() -> Result<()> {
     for (command, advice) in [
         ("HGETALL", "wrong number of arguments"),
         ("HSET k mug 1 pen", "wrong number of arguments"),
-        ("HSET k mug 1 pen many", "whole number from 0"),
-        ("HSET k mug -1", "whole number from 0"),
+        (&format!("HSET k mug 1 pen {}", "x".repeat((1 << 20) + 1)), "at most 1048576 bytes"),
+        ("CART.WRITE k SET mug -1", "whole number from 0"),
         ("HINCRBY k mug 1000001", "out of range"),
         ("HINCRBY k mug -9223372036854775808", "out of range"),
         (&format!("HINCRBY k {long} 1"), "at most 1024 bytes"),

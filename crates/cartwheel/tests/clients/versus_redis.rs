@@ -21,14 +21,14 @@ fn real_redis(cluster: &Cluster) -> Result<(Program, Redis)> {
     Ok((server, wait_for("Redis", 5 * PATIENCE, || Redis::connect(address))?))
 }
 
-/// Commands that stay clear of the known differences. `HSET` gives more than `HINCRBY` will take away,
-/// and only what has just been set is lowered.
+/// Commands that stay clear of the known differences. Nothing is added to `note`, which holds any bytes.
 fn random_commands(random: &mut StdRng) -> Vec<String> {
     let mut pick = |choices: &[&'static str]| *choices.choose(random).unwrap();
     let [key, other] = [(); 2].map(|()| pick(&["a", "b", "c", "{a}é"]));
     let [x, y, z] = [(); 3].map(|()| pick(&["mug", "pen", "tea", "thé", "", "\0"]));
+    let text = pick(&["blue", "", "007", "-0", "1.5", "\0é", "9223372036854775808", "-9223372036854775808"]);
     let (n, m) = (random.random_range(1..10), random.random_range(10..=1_000_000));
-    match random.random_range(0..20) {
+    match random.random_range(0..23) {
         // The read between keeps two adds from overlapping.
         0..4 => vec![format!("HINCRBY {key} {x} {m}"), format!("HLEN {key}")],
         4 => vec![format!("HSET {key} {x} {n} {y} {m} {z} {n}")],
@@ -48,6 +48,13 @@ fn random_commands(random: &mut StdRng) -> Vec<String> {
         15 => vec![format!("HVALS {key}")],
         16 => vec![format!("HGET {key}"), format!("HSET {key} {x} 1 {y}"), format!("HLEN {key} {x}")],
         17 => ["+1", "01", "1.0", "-0", ""].map(|step| format!("HINCRBY {key} {x} {step}")).into(),
+        18 => vec![format!("HSET {key} note {text} {x} 0")],
+        19 => vec![
+            format!("HINCRBY {key} {x} -{n}"),
+            format!("HINCRBY {key} note -1"),
+            format!("HGET {key} note"),
+        ],
+        20 => vec![format!("HSET {key} {x} -{m}")],
         _ => vec![format!("HGETALL {key}")],
     }
 }
@@ -140,10 +147,8 @@ fn the_known_differences_are_as_documented() -> Result<()> {
     let ((_server, mut real), mut ours) = (real_redis(&cluster)?, redis(&cluster)?);
     let long_item = format!("HSET g {} 1", "x".repeat(1025));
     for (commands, theirs, mine) in [
-        (&["HSET a mug blue"][..], ":1", "-ERR"),
+        (&["HSET a mug blue", "HINCRBY a mug 1"][..], "-ERR hash value is not an integer", ":1"),
         (&["HINCRBY b mug 1000001"], ":1000001", "-ERR"),
-        (&["HSET c mug 0", "HGETALL c"], "[mug 0]", "[]"),
-        (&["HSET d mug 1", "HINCRBY d mug -3"], ":-2", ":0"),
         (&["HSET e pen 1 mug 1", "HKEYS e"], "[pen mug]", "[mug pen]"),
         (&["HSET f mug 1", "EXPIRE f 60"], ":1", "-ERR"),
         (&[&long_item], ":1", "-ERR"),

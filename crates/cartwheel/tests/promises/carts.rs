@@ -18,9 +18,12 @@ fn changes_take_exactly_what_their_context_saw() -> Result<()> {
     let cases = [
         ("adds-sum", add.clone(), add.clone(), 5),
         ("remove-beside-add", json!({"op": "remove", "item": "mug"}), add.clone(), 1),
-        ("clear-beside-add", json!({"op": "clear"}), add, 1),
+        ("clear-beside-add", json!({"op": "clear"}), add.clone(), 1),
+        ("set-beside-add", set(5), add, 6),
+        ("set-beside-remove", set(2), json!({"op": "remove", "item": "mug"}), 2),
+        ("larger-set-shows", set(5), set(2), 5),
         ("both-lower", set(2), set(2), 2),
-        ("both-raise", set(4), set(4), 5),
+        ("both-raise", set(4), set(4), 4),
     ];
     for (key, on_phone, on_laptop, left) in cases {
         phone.add(key, "mug", 3)?.json()?;
@@ -29,6 +32,8 @@ fn changes_take_exactly_what_their_context_saw() -> Result<()> {
         phone.change(key, &first["context"], on_phone)?.json()?;
         assert_eq!(phone.cart(key)?.json()?["items"], json!({"mug": left}), "{key}");
     }
+    let listed = json!({"mug": {"values": [{"text": "2"}, {"text": "5"}], "added": 0}});
+    assert_eq!(phone.cart("larger-set-shows")?.json()?["concurrent"], listed);
     Ok(())
 }
 

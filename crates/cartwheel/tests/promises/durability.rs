@@ -78,7 +78,7 @@ fn a_coordinator_finds_the_one_other_live_node_among_sixty() -> Result<()> {
 }
 
 #[test]
-fn a_redis_add_needs_no_owner_and_a_redis_remove_does() -> Result<()> {
+fn a_redis_add_or_set_needs_no_owner_and_a_redis_remove_does() -> Result<()> {
     let mut cluster = Cluster::start(spec(2))?;
     let owners = cluster.owners("carts/cart")?;
     cluster.kill_all(&owners)?;
@@ -91,9 +91,10 @@ fn a_redis_add_needs_no_owner_and_a_redis_remove_does() -> Result<()> {
         Ok(reply)
     };
     assert_eq!(ask("HINCRBY cart mug 2")?, ":2\r\n");
+    assert_eq!([ask("HSET cart pen 5")?, ask("HSET cart pen 2")?], [":1\r\n", ":0\r\n"]);
     assert!(ask("HDEL cart mug")?.starts_with("-UNAVAILABLE"));
     cluster.restart_all(&owners)?;
-    expect_on_all_owners(&mut cluster, each_cart(["cart".into()], json!({"mug": 2})))
+    expect_on_all_owners(&mut cluster, each_cart(["cart".into()], json!({"mug": 2, "pen": 2})))
 }
 
 #[test]

@@ -36,6 +36,26 @@ fn attempts_that_race_through_every_node_apply_once() -> Result<()> {
 }
 
 #[test]
+fn a_retry_across_a_split_counts_once_and_undoes_no_removal() -> Result<()> {
+    let mut cluster = Cluster::start(spec(2))?;
+    let (mut east, mut west) = (cluster.client("east-1"), cluster.client("west-1"));
+    cluster.cut_off(&["west-1", "west-2"])?;
+    for key in ["kept", "removed"] {
+        add_once(&mut east, key, "id", 1)?.json()?;
+    }
+    let seen = east.cart("removed")?.json()?;
+    east.change("removed", &seen["context"], json!({"op": "clear"}))?.json()?;
+    for key in ["kept", "removed"] {
+        add_once(&mut west, key, "id", 1)?.json()?;
+    }
+    cluster.heal()?;
+    cluster.settle()?;
+    assert_eq!(west.cart("kept")?.json()?["items"], json!({"mug": 1}));
+    assert_eq!(west.cart("removed")?.json()?["items"], json!({}));
+    Ok(())
+}
+
+#[test]
 fn a_retry_applies_once_through_a_crash() -> Result<()> {
     retry_through(|cluster, node| {
         cluster.kill(node)?;

@@ -64,6 +64,8 @@ pub(super) struct Reading {
     own: Option<Digest>,
     /// The merge of their rows.
     merged: Option<Arc<Row>>,
+    /// The merge of the copies that are not fit to answer, if the read will make do with any.
+    unfit: Row,
     /// The size of a page that was beyond the read's `max_bytes`, and so was neither decoded nor kept.
     pub too_large: Option<usize>,
     /// Whether an owner has voted that another owner has lately taken for a member.
@@ -88,6 +90,7 @@ impl Reading {
             copies,
             own: None,
             merged: None,
+            unfit: Row::default(),
             too_large: None,
             has_vouched_vote: false,
         };
@@ -150,6 +153,10 @@ impl Reading {
             local.liveness.found_catching_up(from, local.now);
         }
         let copy = match page {
+            Some(page) if fitness == Fitness::Unfit && fits => {
+                self.unfit = self.unfit.merge(&Row::decode(&page.row).unwrap_or_default());
+                return;
+            }
             _ if fitness == Fitness::Unfit || !fits => return,
             None if self.own.is_some() => 0,
             None => return,
@@ -216,6 +223,10 @@ impl Reading {
         let may_reply = |asked: &Asked| !asked.has_replied && local.may_yet_answer(asked.node);
         let is_patient = is_hopeful || has_asked_more || self.asked.iter().any(may_reply);
         if !is_patient && elapsed >= FITNESS_PATIENCE {
+            if self.read.or_any_copy {
+                self.merged = Some(Arc::new(self.unfit.merge(&self.merged.take().unwrap_or_default())));
+                return Some(Ok(self.finish(local, repairs, true)));
+            }
             let refusal = if self.copies.is_empty() { Refusal::Unavailable } else { Refusal::OnlyDegraded };
             return Some(Err(refusal));
         }
@@ -275,12 +286,17 @@ impl Reading {
         }
     }
 
-    /// When every owner of a partition is new at once, only those they took over from can answer.
+    /// When every owner of a partition is new at once, only those they took over from can answer. The same
+    /// nodes are its first fallbacks.
     fn ask_previous_owners(&mut self, local: &mut Local) -> bool {
         let (partition, ring) = (local.partition_of(&self.read.key), local.view.ring());
         let depth = local.settings.layout.replicas_per_dc + PREVIOUS_OWNERS_ASKED;
         let likely = (0..local.settings.layout.datacenters.len())
             .flat_map(|dc| ring.preference_list(dc, partition).take(depth));
+        // This node may have been a fallback of last resort.
+        let likely = likely
+            .filter(|node| !self.read.or_any_copy || *node != local.me)
+            .chain(self.read.or_any_copy.then_some(local.me));
         let is_unasked = |node: &NodeId| self.asked.iter().all(|asked| asked.node != *node);
         let nodes: Vec<_> = likely.filter(is_unasked).filter(|node| !local.is_suspect(*node)).collect();
         for node in &nodes {
@@ -342,7 +358,7 @@ impl Reading {
             page: self.read.page,
             known_dead: self.known_dead.clone(),
             have: self.own,
-            even_unfit: false,
+            even_unfit: self.read.or_any_copy,
         }
     }
 

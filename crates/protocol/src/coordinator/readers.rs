@@ -21,6 +21,7 @@ pub(super) struct Question {
     key: Key,
     r: Option<usize>,
     strict: bool,
+    or_any_copy: bool,
     page: Dot,
     /// Empty but in a second attempt: see [`Readers::ask_past_dead_versions`].
     known_dead: Row,
@@ -39,8 +40,8 @@ pub(super) struct Readers {
 
 impl Readers {
     pub fn join(local: &Local, convoys: &mut ReadConvoys, ticket: Ticket, read: Read) {
-        let Read { key, r, strict, after, page, max_bytes } = read;
-        let question = Question { key, r, strict, page, known_dead: Row::default() };
+        let Read { key, r, strict, or_any_copy, after, page, max_bytes } = read;
+        let question = Question { key, r, strict, or_any_copy, page, known_dead: Row::default() };
         convoys.join(local.now, question, Reader { ticket, after, max_bytes }, 0);
     }
 
@@ -50,10 +51,10 @@ impl Readers {
             [only] => take(&mut only.after),
             _ => Row::default(),
         };
-        let Question { key, r, strict, page, known_dead } = convoy.route.clone();
+        let Question { key, r, strict, or_any_copy, page, known_dead } = convoy.route.clone();
         // The readers share one copy of the row, so one that has memory for the row has it for all.
         let max_bytes = convoy.riders.iter().map(|reader| reader.max_bytes).max().unwrap_or_default();
-        let read = Read { key, r, strict, after, page, max_bytes };
+        let read = Read { key, r, strict, or_any_copy, after, page, max_bytes };
         Self { convoy, reading: Reading::new(local, id, read, known_dead) }
     }
 

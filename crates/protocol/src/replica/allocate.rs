@@ -10,7 +10,7 @@ use super::issuer::{Issued, Requester};
 use crate::Map;
 use crate::idempotency::IdempotencyRecord;
 use crate::local::{Local, ReplyTo};
-use crate::message::{Grant, Id, ReplicaResponse, Wanted};
+use crate::message::{Decline, Grant, Id, ReplicaResponse, Wanted};
 use crate::store::{StoreUnavailable, read_all};
 
 /// Where one write's dots come from.
@@ -31,6 +31,10 @@ pub(super) fn allocate(
     writes: &[Wanted],
     with_dead: bool,
 ) -> Result<(), StoreUnavailable> {
+    if writes.iter().flat_map(|write| &write.needs).any(|need| need.dots == 0) {
+        super::send_decline(local, from, id, Decline::Malformed);
+        return Ok(());
+    }
     let requester = (from.node != local.me).then_some(Requester { coordinator: from.node, id });
     let (row, records, is_blind) = match look_up(local, key, writes) {
         Ok((row, records)) => (row, records, false),

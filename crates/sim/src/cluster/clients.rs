@@ -157,6 +157,7 @@ impl Cluster {
                     key: key.clone(),
                     r: Some(read.r.into()),
                     strict: read.strict,
+                    or_any_copy: false,
                     after,
                     page,
                     max_bytes: self.clients.max_read_bytes.unwrap_or(usize::MAX),

@@ -1,0 +1,212 @@
+//! Every way in which two twins can reach three owners and a fallback, with one removal and one mishap.
+//!
+//! From each state the cluster heals: every undelivered record reaches every owner, and all rows merge. The
+//! cart must then have one mug, or none if a shopper removed either twin. Repair is taken at its least helpful:
+//! dots outlive any wipe, and an alias spreads only at the end. Each rule is then dropped in turn, and must be
+//! missed.
+
+use std::collections::{HashSet, VecDeque};
+
+use cartwheel_causal::{Allocation, Lane, Row, Span};
+
+use super::{Holders, is_safe};
+
+const OWNERS: usize = 3;
+/// The last node is the fallback.
+const NODES: usize = OWNERS + 1;
+const ATTEMPTS: [usize; 2] = [0, 1];
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Rule {
+    TwinsAreAliasesAndNeitherIsKilled,
+    UnsafeRecordsAreDelivered,
+    AMajorityNeedsLongMemories,
+    RecordsWithTwinsAreDeliveredAnyway,
+    APreviousOwnerHandsOnItsRecords,
+    RecordsGoToDiskBeforeDots,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Node {
+    has_record: [bool; 2],
+    must_deliver: [bool; 2],
+    has_short_memory: bool,
+}
+
+/// What an attempt's coordinator has heard.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+struct Attempt {
+    /// From each node that has confirmed it, whether that node had a long memory.
+    reports: [Option<bool>; NODES],
+    has_twin: bool,
+    is_visible: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+struct World {
+    nodes: [Node; NODES],
+    attempts: [Attempt; 2],
+    removed: Option<usize>,
+    mishaps: u8,
+    /// Every disk that had some attempt's record has been destroyed, so nothing is promised.
+    is_excused: bool,
+}
+
+impl World {
+    fn successors(&self, holds: impl Fn(Rule) -> bool) -> Vec<Self> {
+        let mut all = Vec::new();
+        let mut step = |change: &dyn Fn(&mut Self)| {
+            all.push(*self);
+            change(all.last_mut().unwrap());
+        };
+        for attempt in ATTEMPTS {
+            for node in (0..NODES).filter(|node| self.attempts[attempt].reports[*node].is_none()) {
+                step(&|world| world.store(attempt, node));
+            }
+            if self.may_relieve(attempt, &holds) {
+                step(&|world| world.relieve(attempt));
+            }
+            for node in (0..NODES).filter(|node| self.nodes[*node].must_deliver[attempt]) {
+                (0..OWNERS).for_each(|owner| step(&|world| world.nodes[owner].has_record[attempt] = true));
+                if self.nodes[..OWNERS].iter().all(|owner| owner.has_record[attempt]) {
+                    step(&|world| world.nodes[node].must_deliver[attempt] = false);
+                }
+            }
+            if self.attempts[attempt].is_visible && self.removed.is_none() {
+                step(&|world| world.removed = Some(attempt));
+            }
+            if !holds(Rule::RecordsGoToDiskBeforeDots) {
+                step(&|world| world.attempts[attempt].is_visible = true);
+            }
+        }
+        if self.mishaps == 0 {
+            (0..NODES).for_each(|node| step(&|world| world.wipe(node)));
+            step(&|world| world.replace_every_owner(holds(Rule::APreviousOwnerHandsOnItsRecords)));
+        }
+        all
+    }
+
+    /// Which owner is which makes no difference.
+    fn with_owners_in_order(mut self) -> Self {
+        let mut owners: [_; OWNERS] = std::array::from_fn(|owner| {
+            (self.nodes[owner], self.attempts.map(|attempt| attempt.reports[owner]))
+        });
+        owners.sort_unstable();
+        for (owner, (node, reports)) in owners.into_iter().enumerate() {
+            self.nodes[owner] = node;
+            ATTEMPTS.into_iter().for_each(|attempt| self.attempts[attempt].reports[owner] = reports[attempt]);
+        }
+        self
+    }
+
+    fn store(&mut self, attempt: usize, node: usize) {
+        let replica = &mut self.nodes[node];
+        replica.has_record[attempt] = true;
+        replica.must_deliver[attempt] = true;
+        let attempt = &mut self.attempts[attempt];
+        attempt.reports[node] = Some(!replica.has_short_memory);
+        attempt.has_twin |= replica.has_record == [true; 2];
+        attempt.is_visible = true;
+    }
+
+    fn may_relieve(&self, attempt: usize, holds: impl Fn(Rule) -> bool) -> bool {
+        let Attempt { reports, has_twin, .. } = self.attempts[attempt];
+        let reports = || reports[..OWNERS].iter().flatten();
+        let is_long = |is_long: &&bool| **is_long || !holds(Rule::AMajorityNeedsLongMemories);
+        let holders =
+            Holders { owners: reports().count(), with_long_memory: reports().filter(is_long).count() };
+        let is_safe = is_safe(holders, OWNERS) || !holds(Rule::UnsafeRecordsAreDelivered);
+        is_safe && !(has_twin && holds(Rule::RecordsWithTwinsAreDeliveredAnyway))
+    }
+
+    fn relieve(&mut self, attempt: usize) {
+        for (node, report) in self.nodes.iter_mut().zip(self.attempts[attempt].reports) {
+            node.must_deliver[attempt] &= report.is_none();
+        }
+    }
+
+    fn wipe(&mut self, node: usize) {
+        let lost =
+            std::mem::replace(&mut self.nodes[node], Node { has_short_memory: true, ..Node::default() });
+        // A delivery that had only begun is no second disk: its sender alone would have finished it.
+        let is_stored_elsewhere = |attempt: usize| {
+            (0..NODES).any(|other| other != node && self.attempts[attempt].reports[other].is_some())
+        };
+        self.is_excused |=
+            ATTEMPTS.iter().any(|attempt| lost.has_record[*attempt] && !is_stored_elsewhere(*attempt));
+        self.mishaps += 1;
+    }
+
+    /// The fallback stands for the previous owners too. Their reports count no longer, being of another ring.
+    fn replace_every_owner(&mut self, hands_on: bool) {
+        for owner in 0..OWNERS {
+            let previous =
+                std::mem::replace(&mut self.nodes[owner], Node { has_short_memory: true, ..Node::default() });
+            for attempt in ATTEMPTS {
+                let must_deliver =
+                    previous.must_deliver[attempt] || (hands_on && previous.has_record[attempt]);
+                self.nodes[OWNERS].must_deliver[attempt] |= must_deliver;
+                self.attempts[attempt].reports = [None; NODES];
+            }
+        }
+        self.mishaps += 1;
+    }
+
+    fn mugs_after_healing(&self, holds: impl Fn(Rule) -> bool) -> u64 {
+        let is_delivered = |attempt: usize| self.nodes.iter().any(|node| node.must_deliver[attempt]);
+        let knows_both = |owner: &Node| ATTEMPTS.iter().all(|it| owner.has_record[*it] || is_delivered(*it));
+        let allocations = ATTEMPTS.map(|attempt| Allocation {
+            spans: [Span { lane: Lane(attempt as u64), start: 0, end: 1 }].into(),
+            ..Allocation::default()
+        });
+        let span = |attempt: usize| allocations[attempt].spans[0];
+
+        let visible = ATTEMPTS.into_iter().filter(|attempt| self.attempts[*attempt].is_visible);
+        let mut rows = Vec::from_iter(visible.map(|attempt| Row::live(b"mug", span(attempt))));
+        rows.extend(self.removed.map(|attempt| Row::killing([span(attempt)])));
+        if self.nodes[..OWNERS].iter().any(knows_both) {
+            rows.push(match holds(Rule::TwinsAreAliasesAndNeitherIsKilled) {
+                true => Row::aliasing(&[&allocations[0].spans, &allocations[1].spans]),
+                false => Row::killing([span(1)]),
+            });
+        }
+        Row::merge_all(&mut rows).quantity(b"mug")
+    }
+}
+
+/// How many states there are, unless the cart comes out wrong in one.
+fn explore(dropped: Option<Rule>) -> Option<usize> {
+    let holds = |rule| Some(rule) != dropped;
+    let mut unexplored = VecDeque::from([World::default()]);
+    let mut seen = HashSet::new();
+    while let Some(world) = unexplored.pop_front() {
+        let is_added = world.attempts.iter().any(|attempt| attempt.is_visible);
+        if world.mugs_after_healing(holds) != u64::from(is_added && world.removed.is_none()) {
+            return None;
+        }
+        let successors = world.successors(holds).into_iter().map(World::with_owners_in_order);
+        unexplored.extend(successors.filter(|next| !next.is_excused && seen.insert(*next)));
+    }
+    Some(seen.len())
+}
+
+#[test]
+fn twins_count_once_in_every_state() {
+    let states = explore(None).expect("no state is wrong");
+    println!("{states} states");
+    assert!(states > 100_000);
+}
+
+#[test]
+fn each_rule_is_needed() {
+    for rule in [
+        Rule::TwinsAreAliasesAndNeitherIsKilled,
+        Rule::UnsafeRecordsAreDelivered,
+        Rule::AMajorityNeedsLongMemories,
+        Rule::RecordsWithTwinsAreDeliveredAnyway,
+        Rule::APreviousOwnerHandsOnItsRecords,
+        Rule::RecordsGoToDiskBeforeDots,
+    ] {
+        assert_eq!(explore(Some(rule)), None, "{rule:?} makes no difference");
+    }
+}
