@@ -91,6 +91,8 @@ struct Peer {
     last_replied: Time,
     /// When its own last ping came.
     pinged_us: Time,
+    /// When it was first heard from after a silence. Its replies may be a slow round trip behind that.
+    reappeared: Option<Time>,
     /// Of the last ping that it answered, however long that took.
     last_round_trip: Duration,
     probed: Time,
@@ -121,6 +123,7 @@ impl FailureDetector {
             unanswered: 0,
             last_replied: Time::default(),
             pinged_us: Time::default(),
+            reappeared: None,
             last_round_trip: Duration::ZERO,
             probed: Time::default(),
             is_counted_unreachable: false,
@@ -136,11 +139,16 @@ impl FailureDetector {
             peer.is_lagging |= peer.silent_since.is_some_and(|since| now - since > LONG_SILENCE);
             (peer.silent_since, peer.unanswered, peer.is_counted_unreachable) = (None, 0, false);
             peer.last_replied = now;
+            peer.reappeared = None;
         }
     }
 
     pub fn pinged_by(&mut self, node: NodeId, now: Time) {
         if let Some(peer) = self.peers.get_mut(&node) {
+            // Once only, or a peer that pings seldom over a link that is cut one way would be waited for without end.
+            if peer.silent_since.is_some_and(|since| now - since.max(peer.pinged_us) > UNREACHABLE_SILENCE) {
+                peer.reappeared.get_or_insert(now);
+            }
             peer.pinged_us = now;
         }
     }
@@ -240,7 +248,7 @@ impl FailureDetector {
             let Some(since) = peer.silent_since.filter(|_| !peer.is_reachable(now)) else { return true };
             let explained = 2 * peer.last_round_trip;
             now - since.max(peer.pinged_us) < GIVE_UP_SILENCE + explained
-                && now - since < GIVE_UP_UNANSWERED + explained
+                && now - peer.reappeared.unwrap_or(since) < GIVE_UP_UNANSWERED + explained
         })
     }
 

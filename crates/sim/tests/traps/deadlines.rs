@@ -238,3 +238,14 @@ fn a_retry_that_meets_its_twin_among_hung_disks_is_answered_in_time_all_the_same
     assert!(attempts.into_iter().all(|attempt| cluster.says(attempt) == "saved (degraded)"));
     cluster.finish();
 }
+
+#[test]
+fn nodes_that_come_back_behind_a_slow_uplink_are_waited_for_again() {
+    let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
+    cluster.isolate(&[a]);
+    cluster.run_for(seconds(20));
+    cluster.slow_link(&[a], &[b, c], delayed(5000));
+    cluster.mend_all();
+    cluster.save(a, &key, add("mug", 1));
+    cluster.finish();
+}
