@@ -1,6 +1,10 @@
 //! The small print: when the faults let the store refuse a write, be late with it or lose it.
 
-use crate::{Fault, FaultKind, History, Setup, Time};
+use crate::{Fault, FaultKind, History, SECOND, Setup, Time};
+
+/// A node that comes back behind a slow link cannot be told from one that is still away, until a round trip has
+/// been made. This is the longest round trip that the store promises to put up with at a stroke.
+pub const SLOWEST_NEWS: Time = 8_800 * (SECOND / 1000);
 
 pub(crate) struct Excuses<'h> {
     setup: &'h Setup,
@@ -72,7 +76,13 @@ impl<'h> Excuses<'h> {
 
     /// P2: the nodes that a coordinator could reach and that could write, however slowly, all the while.
     pub fn reachable(&self, coordinator: &String, start: Time, end: Time) -> Vec<&'h str> {
-        self.unhindered(coordinator, start, end, |kind| !kind.is_slowness())
+        let is_break = |kind: &FaultKind| !kind.is_slowness();
+        let known = self.unhindered(coordinator, start.saturating_sub(SLOWEST_NEWS), end, is_break);
+        let near =
+            self.unhindered(coordinator, start, end, |kind| matches!(kind, FaultKind::SlowLink { .. }));
+        let mut nodes = self.unhindered(coordinator, start, end, is_break);
+        nodes.retain(|node| known.contains(node) || near.contains(node));
+        nodes
     }
 
     /// Those of them that had no reason to be late.

@@ -36,6 +36,7 @@ mod verdict;
 use foldhash::HashMap;
 
 use excuses::Excuses;
+pub use excuses::SLOWEST_NEWS;
 pub use record::*;
 use replay::Replay;
 use story::Story;

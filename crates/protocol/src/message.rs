@@ -66,6 +66,7 @@ impl Message {
             Body::Request(ReplicaRequest::Store(_)) => "store",
             Body::Request(ReplicaRequest::Confirm { .. }) => "confirm",
             Body::Request(ReplicaRequest::Probe { .. }) => "probe",
+            Body::Request(ReplicaRequest::Knock) => "knock",
             Body::Request(ReplicaRequest::Missed { .. }) => "missed",
             Body::Request(ReplicaRequest::Mend(_)) => "mend",
             Body::Request(ReplicaRequest::Backfill(_)) => "backfill",
@@ -73,6 +74,7 @@ impl Message {
             Body::Response(ReplicaResponse::Allocated { .. }) => "allocated",
             Body::Response(ReplicaResponse::Stored { .. }) => "stored",
             Body::Response(ReplicaResponse::Confirmed { .. }) => "confirmed",
+            Body::Response(ReplicaResponse::Knocked) => "knocked",
             Body::Response(ReplicaResponse::Probed { .. }) => "probed",
             Body::Response(ReplicaResponse::AlreadySent { .. }) => "already sent",
             Body::Response(ReplicaResponse::Declined { .. }) => "declined",
@@ -212,6 +214,8 @@ pub(crate) enum ReplicaRequest {
         stamp: Stamp,
         extra_batch: bool,
     },
+    /// A ping that is answered on the stream that it came by.
+    Knock,
     /// A row to merge, with no reply.
     Mend(Parcel),
     /// "Mend me: my copy of this key is full of gaps."
@@ -297,6 +301,7 @@ pub(crate) enum ReplicaResponse {
         id: Id,
         acknowledgement: Acknowledgement,
     },
+    Knocked,
     Probed {
         stamp: Stamp,
         can_write: bool,

@@ -187,6 +187,8 @@ pub(crate) mod detector {
     pub const EARLY_PROBE_INTERVAL: Duration = millis(20);
     pub const SUSPECT_PROBE_INTERVAL: Duration = millis(90);
     pub const UNREACHABLE_PROBE_INTERVAL: Duration = millis(400);
+    /// How soon, and how often, a silent peer that a request needs is also tried by stream.
+    pub const STREAM_PROBE_INTERVAL: Duration = millis(1000);
 
     // Each verdict is reached only after a probe has had the chance to prevent it.
     const _: () =

@@ -82,7 +82,7 @@ impl Coordinator {
         let from = replier.node;
         self.replicas.observe(local, from, &answer);
         match answer {
-            ReplicaResponse::Probed { .. } => {}
+            ReplicaResponse::Probed { .. } | ReplicaResponse::Knocked => {}
             ReplicaResponse::AlreadySent { id, copy } => {
                 if let Some(readers) = self.reads.get_mut(&id) {
                     readers.reading.already_sent(local, from, copy);

@@ -16,7 +16,7 @@ use super::hedging::POSTPONEMENT;
 use super::read_repair::ReadRepairs;
 use crate::backoff::Backoff;
 use crate::local::{Local, ReplyTo};
-use crate::membership::Wait;
+use crate::membership::{Wait, probe};
 use crate::message::{Id, ReplicaRequest};
 use crate::replica::{Age, Fitness};
 use crate::store::{Digest, Page, PageStart, Parcel};
@@ -331,6 +331,9 @@ impl Reading {
                 let pause = Backoff { first: local.liveness.patience(node, Wait::Network), doublings: 4 }
                     .pause(asked.tries)
                     .min(LONGEST_RESEND_PAUSE);
+                if local.is_suspect(node) {
+                    probe(local, node);
+                }
                 (asked.tries, asked.due, asked.is_awaited) = (asked.tries + 1, local.now + pause, true);
                 local.ask(node, Traffic::Hedge, self.question());
             }

@@ -18,7 +18,8 @@ use cartwheel_ring::NodeId;
 use crate::time::millis;
 use crate::timing::detector::{
     EARLY_PROBE_INTERVAL, GIVE_UP_SILENCE, GIVE_UP_UNANSWERED, LONG_SILENCE, LONGEST_ROUND_TRIP,
-    PROMPTNESS_LIFE, SHORT_SILENCE, SUSPECT_PROBE_INTERVAL, UNREACHABLE_PROBE_INTERVAL, UNREACHABLE_SILENCE,
+    PROMPTNESS_LIFE, SHORT_SILENCE, STREAM_PROBE_INTERVAL, SUSPECT_PROBE_INTERVAL,
+    UNREACHABLE_PROBE_INTERVAL, UNREACHABLE_SILENCE,
 };
 use crate::{Map, Time};
 
@@ -96,6 +97,7 @@ struct Peer {
     /// Of the last ping that it answered, however long that took.
     last_round_trip: Duration,
     probed: Time,
+    probed_by_stream: Time,
     is_counted_unreachable: bool,
     is_lagging: bool,
     /// Until then it is not expected to vote.
@@ -126,6 +128,7 @@ impl FailureDetector {
             reappeared: None,
             last_round_trip: Duration::ZERO,
             probed: Time::default(),
+            probed_by_stream: Time::default(),
             is_counted_unreachable: false,
             is_lagging: false,
             catching_up_until: Time::default(),
@@ -264,6 +267,19 @@ impl FailureDetector {
                 && now - peer.probed >= EARLY_PROBE_INTERVAL
         };
         self.peers.get_mut(&node).filter(is_due).map(|peer| peer.probed = now).is_some()
+    }
+
+    /// Whether a peer that is on its way to being given up on is due a probe by stream, which is then taken as sent.
+    pub fn take_stream_probe(&mut self, node: NodeId, now: Time) -> bool {
+        if self.silence(node, now) < STREAM_PROBE_INTERVAL || !self.may_yet_answer(node, now) {
+            return false;
+        }
+        let Some(peer) = self.peers.get_mut(&node) else { return false };
+        let is_due = now - peer.probed_by_stream >= STREAM_PROBE_INTERVAL;
+        if is_due {
+            peer.probed_by_stream = now;
+        }
+        is_due
     }
 
     pub fn is_awaited(&self, node: NodeId) -> bool {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use cartwheel_ring::{BUCKETS, Member, NodeId, Phase};
 
 use crate::local::{Local, ReplyTo};
-use crate::message::{Body, GossipMessage, Greeting, WakeMessage};
+use crate::message::{Body, GossipMessage, Greeting, ReplicaRequest, WakeMessage};
 use crate::store::Digest;
 use crate::time::millis;
 use crate::{Destination, Message, Output, Time, Traffic, WrongMember};
@@ -283,7 +283,12 @@ impl Gossip {
 
 /// Pings a node that is late with a write, unless that was just done. A pong needs no disk, so it tells a
 /// slow sync from a dead node before the write is degraded for nothing.
+///
+/// A link that streams keep full may drop every datagram. So a peer that stays silent is also asked by stream.
 pub(crate) fn probe(local: &mut Local, node: NodeId) {
+    if local.liveness.take_stream_probe(node, local.now) {
+        local.ask(node, Traffic::Ordered, ReplicaRequest::Knock);
+    }
     if local.liveness.take_probe(node, local.now) {
         ping(local, node);
     }

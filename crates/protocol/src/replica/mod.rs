@@ -72,6 +72,10 @@ impl Replica {
                 answer_probe(local, from.by_datagram(), stamp, extra_batch);
                 Ok(())
             }
+            ReplicaRequest::Knock => {
+                local.answer(from, ReplicaResponse::Knocked);
+                Ok(())
+            }
             ReplicaRequest::RecordsSafe { write } => {
                 local.store.strike_off(Origin { coordinator: from.node, write });
                 Ok(())

@@ -6,7 +6,8 @@
 //! A node is reachable if it is running with a disk that works, and nothing is cut between it and the
 //! coordinator. It is healthy if, besides, neither it nor the link is slow. Everyday weather and a small MTU
 //! are healthy. No time is allowed for getting over an earlier fault, and the coordinator's disk need not work.
-//! The one allowance is for gossip: a node counts only if the coordinator listed it when the write came.
+//! The two allowances are for news that cannot have arrived. A node counts only if the coordinator listed its address when
+//! the write came. And one that was really out of reach, and is back behind a slow link, counts after a round trip.
 
 use std::time::Duration;
 
@@ -19,9 +20,6 @@ use crate::seconds;
 
 const DEADLINE: Duration = seconds(2);
 const LARGEST_ORDINARY_VALUE: usize = 16 << 10;
-
-/// Until the write path keeps these promises.
-static IS_ENFORCED: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("P2").is_some());
 
 /// A write that its coordinator has yet to answer.
 pub(super) struct Obligation {
@@ -50,11 +48,12 @@ impl Cluster {
         request: &Request,
     ) -> Option<Obligation> {
         let Request::Write(write) = request else { return None };
-        let members = self.node(coordinator).filter(|_| self.shape.audit && *IS_ENFORCED)?.members();
+        let members = self.node(coordinator).filter(|_| self.shape.audit)?.members();
         let is_listed = |host: &Host| {
+            let address = &self.machines[*host].member.peer_addr;
             let record = members.get(self.machines[*host].member.id());
             self.standing(*host) == Standing::Member
-                && record.is_some_and(|record| record.phase == Phase::Active)
+                && record.is_some_and(|record| record.phase == Phase::Active && record.peer_addr == *address)
         };
         Some(Obligation {
             id,
@@ -74,7 +73,10 @@ impl Cluster {
         if let Some(Reply::Refused(refusal)) = reply
             && !matches!(refusal, Refusal::IdempotencyKeyReused)
         {
-            let reachable = self.in_reach(write, began, self.stamp, Condition::Reachable);
+            let mut reachable = self.in_reach(write, began, self.stamp, Condition::Reachable);
+            let lately = began.saturating_sub(history::SLOWEST_NEWS);
+            let known = self.in_reach(write, lately, self.stamp, Condition::Reachable);
+            reachable.retain(|host| known.contains(host) || !self.is_behind_slow_link(write, *host, began));
             assert!(
                 reachable.len() < w,
                 "write #{id}, w={w}, was refused though {:?} were reachable",
@@ -93,6 +95,18 @@ impl Cluster {
         if took > DEADLINE && matches!(reply, Some(Reply::Saved(_))) {
             self.faults.count("write saved after over 2 s, for want of healthy nodes");
         }
+    }
+
+    fn is_behind_slow_link(&self, write: &Obligation, host: Host, since: history::Time) -> bool {
+        let ends = [write.coordinator, host].map(|end| self.name(end).to_owned());
+        let lies_between = |fault: &Fault| match &fault.kind {
+            FaultKind::SlowLink { from, to } => {
+                (from.contains(&ends[0]) && to.contains(&ends[1]))
+                    || (from.contains(&ends[1]) && to.contains(&ends[0]))
+            }
+            _ => false,
+        };
+        self.history.faults.iter().any(|fault| fault.end >= since && lies_between(fault))
     }
 
     /// The nodes that were in that condition all the time from `start` to `end`.

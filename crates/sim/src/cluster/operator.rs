@@ -31,6 +31,13 @@ impl Cluster {
         self.hosts.insert(member.id(), host);
         self.addresses.insert(member.peer_addr.clone(), host);
         self.history.setup.nodes.push(label.clone());
+        // A storm is on a newcomer's links too.
+        if let Some((_, fault)) = self.network.storm
+            && let FaultKind::Cut { from, to } = &mut self.history.faults[fault].kind
+        {
+            from.push(label.clone());
+            to.push(label.clone());
+        }
         let down = Some(self.begin_fault(FaultKind::Down(label.clone())));
         self.begin_fault(FaultKind::Joining(label.clone()));
         let ahead = any_duration(&mut self.rng, millis(1), seconds(1 << 24));

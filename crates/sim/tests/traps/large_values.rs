@@ -142,3 +142,12 @@ fn a_large_keyed_put_is_sent_once_to_slow_disks() {
     assert_eq!(sent.get(), 2);
     cluster.finish();
 }
+
+#[test]
+fn a_link_so_full_of_streams_that_no_ping_passes_causes_no_refusal() {
+    let (mut cluster, [a, ..]) = three();
+    let bottleneck = Some(Bottleneck { bytes_per_second: 200_000, queue: millis(1) });
+    cluster.slow_links_of(&[a], SlowLink { bottleneck, ..SlowLink::default() });
+    cluster.save(a, &object("k"), put(None, "large"));
+    cluster.finish();
+}
