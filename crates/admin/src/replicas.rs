@@ -44,19 +44,22 @@ pub(crate) async fn cart_replicas(
     CartKey(key): CartKey,
     Query(Scope { local }): Query<Scope>,
     reservation: Reservation,
-) -> Result<Json<CartReplicas>, Problem> {
+) -> Result<Response, Problem> {
     let copies = match local {
         true => within_budget(&reservation, 1, |max_bytes| admin.own_copy(key.clone(), max_bytes)).await?,
         false => admin.copies_within_budget(&key, &reservation).await?,
     };
     let signer = Signer::new(admin.handle.cluster().context_key.0);
-    let replica = |(owner, copy): (Owner, Option<Copy>)| CartReplica {
+    let replica = move |(owner, copy): (Owner, Option<Copy>)| CartReplica {
         owner,
         items: copy.as_ref().map(|copy| items(&copy.first)),
         context_bytes: copy
             .map(|copy| signer.sign_context(key.as_bytes(), &Context::of(&copy.first.decoded)).len()),
     };
-    Ok(Json(CartReplicas { replicas: copies.into_iter().map(replica).collect() }))
+    crate::off_thread(|| {
+        Json(CartReplicas { replicas: copies.into_iter().map(replica).collect() }).into_response()
+    })
+    .await
 }
 
 /// Each owner's own copy of an object, with no merge and no repair
@@ -92,7 +95,7 @@ impl Copy {
     }
 
     fn with(mut self, page: Found) -> Self {
-        self.bytes += (page.row.len() + page.values.iter().map(Bytes::len).sum::<usize>()) as u64;
+        self.bytes += page.bytes() as u64;
         self.values.extend(page.values);
         self.next = page.next;
         self

@@ -40,6 +40,8 @@ pub struct Need {
     pub field: Field,
     /// One for an assignment, or else the units added.
     pub dots: u32,
+    /// The size of an assignment's value, by which the issuer tells whether the row has room for it.
+    pub value_bytes: u32,
 }
 
 /// All that can differ between two attempts at one write. Given the same, they make the same delta.
@@ -104,9 +106,16 @@ impl Plan {
 
     pub fn needs(&self) -> impl Iterator<Item = Need> {
         self.effects.iter().flat_map(|Effect { field, assigned, added, .. }| {
-            let counts = [u32::from(assigned.is_some()), *added].into_iter().filter(|dots| *dots > 0);
-            counts.map(|dots| Need { field: field.clone(), dots })
+            let need = |dots, value_bytes| Need { field: field.clone(), dots, value_bytes };
+            let assignment =
+                assigned.as_ref().map(|value| need(1, value.len().try_into().unwrap_or(u32::MAX)));
+            assignment.into_iter().chain((*added > 0).then(|| need(*added, 0)))
         })
+    }
+
+    /// The fields that it names, in order.
+    pub fn fields(&self) -> impl Iterator<Item = &Field> {
+        self.effects.iter().map(|effect| &effect.field)
     }
 
     /// About how many bytes of fields and values its delta will have.

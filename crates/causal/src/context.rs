@@ -92,7 +92,8 @@ pub(crate) enum Fate {
     Assigned,
 }
 
-fn short_name(field: &[u8]) -> Cow<'_, [u8]> {
+/// A field's name if that is short, and otherwise its hash.
+pub fn short_name(field: &[u8]) -> Cow<'_, [u8]> {
     match field.len() {
         ..HASHED_FIELD_BYTES => field.into(),
         _ => blake3::hash(field).as_bytes()[..HASHED_FIELD_BYTES].to_vec().into(),

@@ -45,8 +45,9 @@ pub(crate) struct Label<'a> {
     assignment: &'a [u8],
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) enum Kind {
+/// What a label says of its dots.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Kind {
     Units = 0,
     Assignment = 1,
     Superseded = 2,

@@ -17,6 +17,7 @@
 //!
 //! - `row`, `labels`: the merge, and what live dots stand for.
 //! - `aliases`: the dots of two attempts at one write, which count once.
+//! - `detached`: the dots of a large cart, whose labels are kept apart from its row.
 //! - `line`: what a reader is shown. `context`: what a writer has seen.
 //! - `change`: from a client's changes to a delta. `lanes`: which dots a delta should get.
 //! - `encoding`, `outlines`, `signing`: rows as bytes.
@@ -24,6 +25,7 @@
 mod aliases;
 mod change;
 mod context;
+mod detached;
 mod dot;
 mod encoding;
 mod labels;
@@ -34,10 +36,11 @@ mod row;
 mod signing;
 
 pub use change::{Allocation, Change, Need, Plan};
-pub use context::Context;
+pub use context::{Context, short_name};
+pub use detached::{LabelSet, LabelledRun};
 pub use dot::{Actor, Dot, Lane, Span};
 pub use encoding::Malformed;
-pub use labels::{Assignment, Field, Timestamp};
+pub use labels::{Assignment, Field, Kind, Timestamp};
 pub use line::{Line, Value, whole_number};
 pub use outlines::Outlines;
 pub use row::Row;

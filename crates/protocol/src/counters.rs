@@ -34,6 +34,12 @@ counters! {
     shared_reads,
     /// Reads that found more than their client had set memory aside for, and were made again
     oversized_reads,
+    /// Times that the fields of a large cart were fetched for one or more reads
+    gathers,
+    /// Bytes of fields and values fetched for those reads
+    gathered_label_bytes,
+    /// Reads of a large cart begun again because a replica fell silent midway
+    reads_restarted,
     /// Writes that were stored in one delta with another to the same key
     shared_writes,
     /// Messages sent again, or to another replica, because a reply was late
@@ -94,6 +100,10 @@ counters! {
     rows_scanned,
     /// Bytes of the rows fetched
     fetched_bytes,
+    /// Bytes of large carts' fields and values fetched for catching up, moves and repair
+    pulled_label_bytes,
+    /// Entries of large carts deleted after their fields were removed or handed off
+    labels_swept,
     /// Fetched rows that changed this node's copy
     rows_mended,
     /// Comparisons of Merkle trees finished for repair

@@ -16,8 +16,10 @@ use smallvec::SmallVec;
 use crate::background::Steps;
 use crate::idempotency::{IdempotencyRecord, KeyedRequest, RecordReport, Twins};
 use crate::identity::Envelope;
-use crate::replica::{Age, Fitness, Standing};
-use crate::store::{Cursor, Description, Digest, HashRange, Lens, Page, Parcel, Position, Print};
+use crate::replica::{Age, Fitness, ReportWanted, Standing};
+use crate::store::{
+    Cursor, Description, Digest, HashRange, LabelsLoad, LabelsWanted, Lens, Page, Parcel, Position, Print,
+};
 use crate::{Time, Traffic};
 
 pub const WIRE_VERSION: u8 = 2;
@@ -68,7 +70,11 @@ impl Message {
             Body::Request(ReplicaRequest::Probe { .. }) => "probe",
             Body::Request(ReplicaRequest::Knock) => "knock",
             Body::Request(ReplicaRequest::Missed { .. }) => "missed",
-            Body::Request(ReplicaRequest::Mend(_)) => "mend",
+            Body::Request(ReplicaRequest::Mend { .. }) => "mend",
+            Body::Request(ReplicaRequest::Labels { .. }) => "labels",
+            Body::Response(ReplicaResponse::Labelled { .. }) => "labelled",
+            Body::Background(RepairMessage::PullLabels { .. }) => "pull",
+            Body::Background(RepairMessage::PulledLabels { .. }) => "pulled",
             Body::Request(ReplicaRequest::Backfill(_)) => "backfill",
             Body::Response(ReplicaResponse::Found { .. }) => "found",
             Body::Response(ReplicaResponse::Allocated { .. }) => "allocated",
@@ -216,10 +222,18 @@ pub(crate) enum ReplicaRequest {
     },
     /// A ping that is answered on the stream that it came by.
     Knock,
-    /// A row to merge, with no reply.
-    Mend(Parcel),
+    /// A row to merge, with no reply. If it is stripped, `holder` has labels for it.
+    Mend {
+        parcel: Parcel,
+        holder: NodeId,
+    },
     /// "Mend me: my copy of this key is full of gaps."
     Backfill(Key),
+    /// For a read that has found a stripped row.
+    Labels {
+        id: Id,
+        wanted: LabelsWanted,
+    },
 }
 
 impl ReplicaRequest {
@@ -240,8 +254,7 @@ pub(crate) struct StoreRequest {
     pub id: Id,
     pub stamp: Stamp,
     pub delta: Parcel,
-    /// If given, the reply brings the replica's row unless it has this hash.
-    pub report: Option<Digest>,
+    pub report: Option<ReportWanted>,
     /// One for each write in the delta that may be retried.
     pub records: Vec<IdempotencyRecord>,
     /// The replica's note to itself of what it found among the records, while they go to its disk.
@@ -310,6 +323,10 @@ pub(crate) enum ReplicaResponse {
     Declined {
         id: Id,
         reason: Decline,
+    },
+    Labelled {
+        id: Id,
+        load: LabelsLoad,
     },
 }
 
@@ -451,6 +468,15 @@ pub(crate) enum RepairMessage {
         partition: Partition,
         verdict: Verdict,
     },
+    /// For a stripped row that a sync, a handoff or a read repair has brought.
+    PullLabels {
+        id: Id,
+        wanted: LabelsWanted,
+    },
+    PulledLabels {
+        id: Id,
+        load: LabelsLoad,
+    },
     /// "Echo this behind every reply that you owe me." `run` and `sent` are the sender's own.
     Marker {
         run: Id,
@@ -483,6 +509,7 @@ impl RepairMessage {
                 | Self::Described { .. }
                 | Self::Fetched { .. }
                 | Self::Handed { .. }
+                | Self::PulledLabels { .. }
                 | Self::Echo { .. }
                 | Self::Delivered { .. }
         )
@@ -510,7 +537,7 @@ pub(crate) enum HandoffStep {
 pub(crate) enum Verdict {
     /// What was given is on the owner's disk.
     Kept,
-    /// Out of credit: ask again soon.
+    /// Out of credit, or still fetching the labels for what was given: ask again soon.
     Busy,
     /// Not an owner by the same ring, or not yet fit to take this on.
     NotReady,

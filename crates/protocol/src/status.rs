@@ -51,6 +51,10 @@ pub struct Status {
     pub cached_bytes: usize,
     /// Keys with dots that this node has issued, and that its own row does not show.
     pub outstanding_keys: usize,
+    /// Large carts whose fields are being fetched for catching up, a move or repair.
+    pub carts_being_pulled: usize,
+    /// Large carts with removed fields that have yet to be deleted from the disk.
+    pub carts_to_sweep: usize,
     /// Writes whose idempotency records are not yet known to be safe on the owners.
     pub unconfirmed_records: usize,
     /// Partitions with idempotency records that this node must deliver, whether their owners are in reach or not.
@@ -106,6 +110,8 @@ pub(crate) fn of(
         unsynced_bytes: local.store.unsynced_bytes(),
         cached_bytes: local.store.cached_bytes(),
         outstanding_keys: local.issuer.outstanding_keys(),
+        carts_being_pulled: local.awaited_rows.len(),
+        carts_to_sweep: local.store.carts_to_sweep(),
         unconfirmed_records: local.store.awaiting().len(),
         undelivered_partitions: local.store.overdue().len(),
     };

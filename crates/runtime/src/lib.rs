@@ -15,6 +15,7 @@ mod handle;
 pub mod meter;
 mod readers;
 mod rhythm;
+mod workers;
 
 pub use cartwheel_protocol::{Departure, PauseEpoch};
 pub use cartwheel_transport::{Control, Dropped, Link, Sent, Sockets, Traffic, WrongLink};

@@ -27,7 +27,7 @@ pub fn rows(input: &[u8]) {
     let field = a.lines().next().map_or(Field::new(), |line| line.field.into());
     a.lines().for_each(|line| _ = line.value());
     let actor = a.live_spans().next().map_or(Actor::from_random(0), |span| span.lane.actor());
-    let needs = [Need { field: field.clone(), dots: 1 }];
+    let needs = [Need { field: field.clone(), dots: 1, value_bytes: 0 }];
     let Some(spans) = a.next_dots(actor, &[&needs[0]]) else { return };
     let allocation = Allocation { spans, ..Allocation::default() };
     assert!(allocation.meets(&needs));

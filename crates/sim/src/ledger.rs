@@ -91,7 +91,10 @@ impl Ledger {
     pub fn read(&self, disk: &dyn Disk, key: &Key) -> StoredCopy {
         let copy = StoredCopy::read(disk, &self.layout, key);
         assert!(copy.is_ok() || !self.audits, "a node stored what cannot be read");
-        copy.unwrap_or_default()
+        let copy = copy.unwrap_or_default();
+        let is_sound = !copy.has_lost_labels || disk.is_salvaged();
+        assert!(is_sound || !self.audits, "a dot of {key:?} is live on a disk that does not have its label");
+        copy
     }
 
     /// The rows on a disk that are not as they were. Only the `touched` entries can have changed, if those are known.

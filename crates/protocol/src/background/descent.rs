@@ -13,7 +13,7 @@ use super::pacer::cost;
 use super::pending_request::{PendingRequest, likely_reply_bytes};
 use super::serve::{MAX_NAMED, MAX_SCANNED};
 use crate::Traffic;
-use crate::local::Local;
+use crate::local::{Kept, Local};
 use crate::message::{Id, RepairMessage};
 use crate::store::{
     Cursor, Description, Digest, Entry, HashRange, Hold, Lens, Parcel, Print, StoreUnavailable, read_all,
@@ -47,10 +47,17 @@ pub(super) struct Descent {
     scan_cost: i64,
     /// What is left of the last reply, because this node's own rows were cold.
     uncompared: Vec<(HashRange, Description)>,
-    unmerged: Vec<(Parcel, Row)>,
+    unmerged: Vec<Unmerged>,
     /// How many rows the peer scanned for the last reply, until that is paid for.
     peer_scanned: Option<u64>,
     hold: Hold,
+}
+
+/// A row that has been fetched, and is waiting for the device or for its labels.
+struct Unmerged {
+    parcel: Parcel,
+    row: Row,
+    is_pull_begun: bool,
 }
 
 /// The rows in a stretch, except those with these digests.
@@ -106,6 +113,7 @@ impl Descent {
             fetching,
             waiting: None,
             scan_cost: 0,
+
             uncompared: Vec::new(),
             unmerged: Vec::new(),
             peer_scanned: None,
@@ -126,8 +134,10 @@ impl Descent {
         let taken_in =
             local.attempt(&mut hold, |local| self.compare_described(local).and(self.merge_fetched(local)));
         self.hold = hold;
-        if taken_in.is_err() {
-            return Step::UnderWay;
+        match taken_in {
+            Ok(Step::Finished) => {}
+            Ok(step) => return step,
+            Err(StoreUnavailable) => return Step::UnderWay,
         }
         if let Some((pending, _)) = &mut self.waiting {
             return if pending.advance(local).is_ok() { Step::UnderWay } else { Step::Abandoned };
@@ -213,7 +223,7 @@ impl Descent {
                 local.counters.fetched_bytes += bytes as u64;
                 for parcel in parcels {
                     let Some(row) = parcel.open() else { return Step::Abandoned };
-                    self.unmerged.push((parcel, row));
+                    self.unmerged.push(Unmerged { parcel, row, is_pull_begun: false });
                 }
                 self.fetching.0.retain(|Wanted { stretch, .. }| {
                     resume
@@ -252,14 +262,27 @@ impl Descent {
         Ok(())
     }
 
-    fn merge_fetched(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
-        self.unmerged.retain(|(parcel, row)| {
-            let Ok(merged) = local.keep(parcel, row) else { return true };
-            local.counters.rows_fetched += 1;
-            local.counters.rows_mended += u64::from(merged.changed);
-            false
+    /// Finished once every row that was fetched has been merged.
+    fn merge_fetched(&mut self, local: &mut Local) -> Result<Step, StoreUnavailable> {
+        let mut outcome = Ok(Step::UnderWay);
+        self.unmerged.retain_mut(|Unmerged { parcel, row, is_pull_begun }| {
+            if row.lacks_labels() && local.awaited_rows.contains(&parcel.key) {
+                return true;
+            }
+            match local.keep_copy(self.peer, parcel, row) {
+                Ok(Kept::Now { changed }) => {
+                    local.counters.rows_fetched += 1;
+                    local.counters.rows_mended += u64::from(changed);
+                    return false;
+                }
+                // The peer's pull came to nothing: it has gone, or lost the row.
+                Ok(_) if *is_pull_begun => outcome = Ok(Step::Abandoned),
+                Ok(kept) => *is_pull_begun = kept == Kept::AfterPull,
+                Err(error) => outcome = Err(error),
+            }
+            true
         });
-        if self.unmerged.is_empty() { Ok(()) } else { Err(StoreUnavailable) }
+        if self.unmerged.is_empty() { Ok(Step::Finished) } else { outcome }
     }
 
     fn described(

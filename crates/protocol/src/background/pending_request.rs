@@ -156,6 +156,7 @@ pub(super) fn likely_reply_bytes(request: &RepairMessage) -> i64 {
         RepairMessage::Fetch { stretches, most_bytes, .. } => {
             stretches.iter().map(rows_in).sum::<usize>().min(*most_bytes)
         }
+        RepairMessage::PullLabels { wanted, .. } => wanted.room,
         RepairMessage::Compare { groups, .. } => DESCRIPTION_BYTES / 2 * groups.len(),
         RepairMessage::Describe { branches, .. } => DESCRIPTION_BYTES * branches.len(),
         RepairMessage::Hand { step: HandoffStep::Survey { stretches, .. }, .. } => {

@@ -12,6 +12,7 @@ use cartwheel_causal::{Dot, Row};
 use cartwheel_ring::{NodeId, Owners, Space};
 use smallvec::SmallVec;
 
+use super::gather::HeldCopy;
 use super::hedging::POSTPONEMENT;
 use super::read_repair::ReadRepairs;
 use crate::backoff::Backoff;
@@ -45,6 +46,8 @@ struct Asked {
     fitness: Fitness,
     /// Which of the read's copies it holds.
     copy: Option<usize>,
+    /// That one, and any that it held when it was asked before.
+    copies_sent: SmallVec<[usize; 1]>,
     /// It has held that copy since then, on the driver's clock.
     changed_at: Time,
 }
@@ -64,8 +67,9 @@ pub(super) struct Reading {
     own: Option<Digest>,
     /// The merge of their rows.
     merged: Option<Arc<Row>>,
-    /// The merge of the copies that are not fit to answer, if the read will make do with any.
-    unfit: Row,
+    /// The copies that are not fit to answer, if the read will make do with any.
+    unfit: Vec<HeldCopy>,
+    has_used_unfit: bool,
     /// The size of a page that was beyond the read's `max_bytes`, and so was neither decoded nor kept.
     pub too_large: Option<usize>,
     /// Whether an owner has voted that another owner has lately taken for a member.
@@ -90,7 +94,8 @@ impl Reading {
             copies,
             own: None,
             merged: None,
-            unfit: Row::default(),
+            unfit: Vec::new(),
+            has_used_unfit: false,
             too_large: None,
             has_vouched_vote: false,
         };
@@ -116,6 +121,7 @@ impl Reading {
                 has_replied: true,
                 fitness,
                 copy: Some(0),
+                copies_sent: SmallVec::from_elem(0, 1),
                 changed_at: local.change_times.of(&reading.read.key),
             });
             reading.own = Some(local.store.digest_of(&reading.read.key, &page.row));
@@ -154,7 +160,8 @@ impl Reading {
         }
         let copy = match page {
             Some(page) if fitness == Fitness::Unfit && fits => {
-                self.unfit = self.unfit.merge(&Row::decode(&page.row).unwrap_or_default());
+                let row = Arc::new(Row::decode(&page.row).unwrap_or_default());
+                self.unfit.push(HeldCopy { holder: from, row });
                 return;
             }
             _ if fitness == Fitness::Unfit || !fits => return,
@@ -176,6 +183,9 @@ impl Reading {
         let agrees = owners == self.owners.digest();
         asked.fitness = asked.fitness.max(if agrees { fitness } else { Fitness::Answers });
         asked.copy = Some(copy);
+        if !asked.copies_sent.contains(&copy) {
+            asked.copies_sent.push(copy);
+        }
         asked.changed_at = age.before(local.real_now);
     }
 
@@ -224,7 +234,10 @@ impl Reading {
         let is_patient = is_hopeful || has_asked_more || self.asked.iter().any(may_reply);
         if !is_patient && elapsed >= FITNESS_PATIENCE {
             if self.read.or_any_copy {
-                self.merged = Some(Arc::new(self.unfit.merge(&self.merged.take().unwrap_or_default())));
+                let merged = self.merged.take().unwrap_or_default();
+                self.merged =
+                    Some(self.unfit.iter().fold(merged, |merged, copy| Arc::new(merged.merge(&copy.row))));
+                self.has_used_unfit = true;
                 return Some(Ok(self.finish(local, repairs, true)));
             }
             let refusal = if self.copies.is_empty() { Refusal::Unavailable } else { Refusal::OnlyDegraded };
@@ -318,6 +331,7 @@ impl Reading {
             has_replied: false,
             fitness: Fitness::Unfit,
             copy: None,
+            copies_sent: SmallVec::new(),
             changed_at: local.real_now,
         });
     }
@@ -365,6 +379,17 @@ impl Reading {
         }
     }
 
+    /// Each copy of a large cart, with each replica that sent it.
+    pub fn held_copies(&self) -> Vec<HeldCopy> {
+        let mut held = if self.has_used_unfit { self.unfit.clone() } else { Vec::new() };
+        for (copy, page) in self.copies.iter().enumerate() {
+            let Ok(row) = Row::decode(&page.row).map(Arc::new) else { continue };
+            let holders = self.asked.iter().filter(|asked| asked.copies_sent.contains(&copy));
+            held.extend(holders.map(|asked| HeldCopy { holder: asked.node, row: row.clone() }));
+        }
+        held
+    }
+
     /// By when each of the copies existed on some replica.
     fn changed_at(&self, now: Time) -> Time {
         let first_held = |copy| {
@@ -396,7 +421,10 @@ impl Reading {
             let is_behind = |asked: &&Asked| asked.copy.is_some_and(|copy| self.copies[copy].row != whole);
             let behind = self.asked.iter().filter(is_behind).map(|asked| asked.node);
             let parcel = Parcel { key: self.read.key.clone(), row: found.row.clone(), values };
-            repairs.schedule(local, parcel, behind.filter(|node| self.owners.contains(node)));
+            let copies = if found.decoded.lacks_labels() { self.held_copies() } else { Vec::new() };
+            let holder =
+                copies.iter().max_by_key(|copy| copy.row.weight()).map_or(local.me, |copy| copy.holder);
+            repairs.schedule(local, parcel, holder, behind.filter(|node| self.owners.contains(node)));
         }
 
         // Against the farthest of those asked at the start: it cannot have been quicker than that.
@@ -436,7 +464,15 @@ pub(super) fn answer(
 ) -> (Found, Vec<(Dot, Bytes)>) {
     if read.key.space() == Space::Cart {
         return (
-            Found { row: encoded, decoded: whole, values: Vec::new(), next: None, degraded, changed_at },
+            Found {
+                row: encoded,
+                decoded: whole,
+                values: Vec::new(),
+                next: None,
+                degraded,
+                changed_at,
+                pieces: None,
+            },
             Vec::new(),
         );
     }
@@ -466,6 +502,7 @@ pub(super) fn answer(
             next,
             degraded,
             changed_at,
+            pieces: None,
         },
         values,
     )

@@ -23,15 +23,28 @@ const DELAY_PER_MEMBER: Duration = millis(3);
 const MAX_WAITING: usize = 4096;
 const MAX_WAITING_BYTES: usize = 16 << 20;
 
+struct Repair {
+    due: Time,
+    parcel: Parcel,
+    /// Who has the labels, if the row is stripped.
+    holder: NodeId,
+}
+
 #[derive(Default)]
 pub(super) struct ReadRepairs {
-    due: VecDeque<(Time, Parcel)>,
+    due: VecDeque<Repair>,
     behind: Map<Key, SmallVec<[NodeId; 2]>>,
     bytes: usize,
 }
 
 impl ReadRepairs {
-    pub fn schedule(&mut self, local: &mut Local, merged: Parcel, behind: impl Iterator<Item = NodeId>) {
+    pub fn schedule(
+        &mut self,
+        local: &mut Local,
+        merged: Parcel,
+        holder: NodeId,
+        behind: impl Iterator<Item = NodeId>,
+    ) {
         if self.behind.contains_key(&merged.key) {
             return;
         }
@@ -42,15 +55,17 @@ impl ReadRepairs {
         self.bytes += merged.bytes();
         self.behind.insert(merged.key.clone(), behind.collect());
         let delay = DELAY.max(DELAY_PER_MEMBER * local.view.present().len() as u32);
-        self.due.push_back((local.now + delay, merged));
+        self.due.push_back(Repair { due: local.now + delay, parcel: merged, holder });
     }
 
     pub fn send_due(&mut self, local: &mut Local) {
-        while let Some((_, parcel)) = self.due.pop_front_if(|(due, _)| *due <= local.now) {
+        while let Some(Repair { parcel, holder, .. }) =
+            self.due.pop_front_if(|repair| repair.due <= local.now)
+        {
             self.bytes -= parcel.bytes();
             for node in self.behind.remove(&parcel.key).unwrap_or_default() {
                 local.counters.read_repairs += 1;
-                local.send(node, Traffic::Request, ReplicaRequest::Mend(parcel.clone()));
+                local.send(node, Traffic::Request, ReplicaRequest::Mend { parcel: parcel.clone(), holder });
             }
         }
     }

@@ -1,17 +1,22 @@
 //! The clients who share one read.
 
 use std::mem::take;
+use std::sync::Arc;
 
 use cartwheel_causal::{Dot, Row};
 use cartwheel_ring::Key;
 
 use super::Progress;
 use super::convoy::{Convoy, Convoys};
+use super::gatherings::{Gatherings, Waiter};
 use super::read::Reading;
 use super::read_repair::ReadRepairs;
 use crate::local::Local;
 use crate::message::Id;
-use crate::{Read, Reply, Ticket};
+use crate::{Found, Part, Read, Refusal, Reply, Ticket};
+
+/// Enough to lose every owner in turn.
+const MAX_RESTARTS: u8 = 8;
 
 pub(super) type ReadConvoys = Convoys<Question, Reader>;
 
@@ -27,10 +32,76 @@ pub(super) struct Question {
     known_dead: Row,
 }
 
+impl Question {
+    fn read(&self, after: Row, max_bytes: usize, part: Part) -> Read {
+        Read {
+            key: self.key.clone(),
+            r: self.r,
+            strict: self.strict,
+            or_any_copy: self.or_any_copy,
+            after,
+            page: self.page,
+            max_bytes,
+            part,
+        }
+    }
+}
+
+/// One client's part in a read.
 pub(super) struct Reader {
     ticket: Ticket,
     after: Row,
-    max_bytes: usize,
+    pub max_bytes: usize,
+    pub part: Part,
+    /// How often a replica has been lost while the labels of a large cart were being fetched for it.
+    restarts: u8,
+}
+
+impl Reader {
+    pub fn answer(self, local: &mut Local, question: &Question, found: Found) {
+        if found.bytes() > self.max_bytes {
+            return self.turn_back(local, question, found.bytes());
+        }
+        local.counters.reads += 1;
+        local.counters.degraded_reads += u64::from(found.degraded);
+        local.reply(self.ticket, Reply::Found(found));
+    }
+
+    /// Gives the reader its read back, to be made again with more memory.
+    pub fn turn_back(self, local: &mut Local, question: &Question, bytes: usize) {
+        let Self { ticket, after, max_bytes, part, .. } = self;
+        local.counters.oversized_reads += 1;
+        local.reply(ticket, Reply::TooLarge { read: Box::new(question.read(after, max_bytes, part)), bytes });
+    }
+
+    fn refuse(self, local: &mut Local, refusal: Refusal) {
+        local.counters.refused_reads += 1;
+        local.reply(self.ticket, Reply::Refused(refusal));
+    }
+
+    /// After the replica that had the labels for `stripped` was lost.
+    pub fn start_again(
+        mut self,
+        local: &mut Local,
+        convoys: &mut ReadConvoys,
+        question: Question,
+        stripped: Found,
+    ) {
+        if self.restarts == MAX_RESTARTS && question.or_any_copy {
+            let decoded = Arc::new(Row::clone(&stripped.decoded).labelled());
+            return self.answer(
+                local,
+                &question,
+                Found { row: decoded.encode().into(), decoded, degraded: true, ..stripped },
+            );
+        }
+        if self.restarts == MAX_RESTARTS {
+            return self.refuse(local, Refusal::Unavailable);
+        }
+        self.restarts += 1;
+        local.counters.reads_restarted += 1;
+        convoys.join(local.now, question, self, 0);
+    }
 }
 
 pub(super) struct Readers {
@@ -40,9 +111,9 @@ pub(super) struct Readers {
 
 impl Readers {
     pub fn join(local: &Local, convoys: &mut ReadConvoys, ticket: Ticket, read: Read) {
-        let Read { key, r, strict, or_any_copy, after, page, max_bytes } = read;
+        let Read { key, r, strict, or_any_copy, after, page, max_bytes, part } = read;
         let question = Question { key, r, strict, or_any_copy, page, known_dead: Row::default() };
-        convoys.join(local.now, question, Reader { ticket, after, max_bytes }, 0);
+        convoys.join(local.now, question, Reader { ticket, after, max_bytes, part, restarts: 0 }, 0);
     }
 
     /// A shared read waits for nobody's token, since one that cannot be met would degrade it for all.
@@ -51,10 +122,10 @@ impl Readers {
             [only] => take(&mut only.after),
             _ => Row::default(),
         };
-        let Question { key, r, strict, or_any_copy, page, known_dead } = convoy.route.clone();
+        let known_dead = convoy.route.known_dead.clone();
         // The readers share one copy of the row, so one that has memory for the row has it for all.
         let max_bytes = convoy.riders.iter().map(|reader| reader.max_bytes).max().unwrap_or_default();
-        let read = Read { key, r, strict, or_any_copy, after, page, max_bytes };
+        let read = convoy.route.read(after, max_bytes, Part::Dots);
         Self { convoy, reading: Reading::new(local, id, read, known_dead) }
     }
 
@@ -63,16 +134,18 @@ impl Readers {
         local: &mut Local,
         convoys: &mut ReadConvoys,
         repairs: &mut ReadRepairs,
+        gatherings: &mut Gatherings,
     ) -> Progress {
         if let Some(bytes) = self.reading.too_large {
-            convoys.arrived(local.now, &self.convoy);
+            self.arrive(local, convoys);
             for reader in self.convoy.riders.drain(..) {
-                reader.turn_back(local, &self.reading.read, bytes);
+                reader.turn_back(local, &self.convoy.route, bytes);
             }
             return Progress::Done;
         }
         let Some(outcome) = self.reading.advance(local, repairs) else { return Progress::UnderWay };
-        convoys.arrived(local.now, &self.convoy);
+        self.arrive(local, convoys);
+        let is_shared = self.convoy.riders.len() > 1;
         if let Ok(found) = &outcome
             && found.values.is_empty()
             && found.next.is_some()
@@ -82,26 +155,33 @@ impl Readers {
         }
         let count = self.convoy.riders.len();
         local.counters.shared_reads += count as u64 - 1;
+        let mut waiters = Vec::new();
         for (reader, outcome) in self.convoy.riders.drain(..).zip(std::iter::repeat_n(outcome, count)) {
             match outcome {
-                Ok(found) if found.bytes() > reader.max_bytes => {
-                    reader.turn_back(local, &self.reading.read, found.bytes())
-                }
-                Ok(found) if !reader.after.is_empty() && !found.decoded.covers(&reader.after) => {
+                Ok(found)
+                    if is_shared && !reader.after.is_empty() && !found.decoded.covers(&reader.after) =>
+                {
                     convoys.send_alone(local.now, self.convoy.route.clone(), reader)
                 }
-                Ok(found) => {
-                    local.counters.reads += 1;
-                    local.counters.degraded_reads += u64::from(found.degraded);
-                    local.reply(reader.ticket, Reply::Found(found));
+                Ok(found) if found.decoded.lacks_labels() && reader.part != Part::Dots => {
+                    waiters.push(Waiter { reader, question: self.convoy.route.clone(), found })
                 }
-                Err(refusal) => {
-                    local.counters.refused_reads += 1;
-                    local.reply(reader.ticket, Reply::Refused(refusal));
-                }
+                Ok(found) => reader.answer(local, &self.convoy.route, found),
+                Err(refusal) => reader.refuse(local, refusal),
             }
         }
+        if !waiters.is_empty() {
+            gatherings.join(local, &self.convoy.route.key, &self.reading.held_copies(), waiters);
+        }
         Progress::Done
+    }
+
+    /// A lone reader gets its tokens back, in case it has to read again.
+    fn arrive(&mut self, local: &Local, convoys: &mut ReadConvoys) {
+        convoys.arrived(local.now, &self.convoy);
+        if let [only] = &mut *self.convoy.riders {
+            only.after = take(&mut self.reading.read.after);
+        }
     }
 
     /// Ends the read if it has stalled and all of its clients have gone.
@@ -125,22 +205,9 @@ impl Readers {
     /// live one lies beyond it. A client would take an empty page for a deleted object, so the replicas are asked
     /// again, and told what to pass over. Each attempt knows of at least a page more than the one before.
     fn ask_past_dead_versions(&mut self, local: &Local, convoys: &mut ReadConvoys, known_dead: Row) {
-        if let [only] = &mut *self.convoy.riders {
-            only.after = take(&mut self.reading.read.after);
-        }
         let question = Question { known_dead, ..self.convoy.route.clone() };
         for reader in self.convoy.riders.drain(..) {
             convoys.join(local.now, question.clone(), reader, 0);
         }
-    }
-}
-
-impl Reader {
-    /// Gives the reader its read back. `shared` is the read that was made, which has a lone reader's tokens.
-    fn turn_back(self, local: &mut Local, shared: &Read, bytes: usize) {
-        let read =
-            Read { after: self.after.merge(&shared.after), max_bytes: self.max_bytes, ..shared.clone() };
-        local.counters.oversized_reads += 1;
-        local.reply(self.ticket, Reply::TooLarge { read: Box::new(read), bytes });
     }
 }

@@ -163,6 +163,16 @@ fn keyed_request(local: &Local, write: &Write) -> Option<KeyedRequest> {
     })
 }
 
+/// The fields that the writers who want a report add to.
+pub(super) fn fields_to_report(writers: &[Writer]) -> SmallVec<[Field; 1]> {
+    let reporting = writers.iter().filter(|writer| writer.report);
+    let mut fields: SmallVec<[Field; 1]> =
+        reporting.flat_map(|writer| writer.plan.fields()).cloned().collect();
+    fields.sort_unstable();
+    fields.dedup();
+    fields
+}
+
 /// Merges the deltas of writers who all have their dots.
 pub(super) fn pack(key: &Key, writers: &[Writer]) -> Packed {
     let delta =

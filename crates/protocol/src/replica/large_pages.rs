@@ -30,21 +30,21 @@ struct Sent {
 }
 
 impl LargePages {
-    /// Sends the reply to a read.
+    /// Sends the reply to a read, or to its request for labels.
     pub fn reply(&mut self, local: &mut Local, to: ReplyTo, found: ReplicaResponse) {
-        match &found {
-            ReplicaResponse::Found { id, page: Some(page), .. } if page.bytes() >= LARGE_PAGE_BYTES => {
-                let traffic = Size::of(page.bytes()).traffic();
-                if self.sent.len() < MAX_REMEMBERED {
-                    self.sent.insert(
-                        (to.node, *id),
-                        Sent { copy: local.new_id(), traffic, last_asked: local.now },
-                    );
-                }
-                local.send(to.node, traffic, found);
-            }
-            _ => local.answer(to, found),
+        let (id, bytes) = match &found {
+            ReplicaResponse::Found { id, page: Some(page), .. } => (*id, page.bytes()),
+            ReplicaResponse::Labelled { id, load } => (*id, load.bytes()),
+            _ => return local.answer(to, found),
+        };
+        if bytes < LARGE_PAGE_BYTES {
+            return local.answer(to, found);
         }
+        let traffic = Size::of(bytes).traffic();
+        if self.sent.len() < MAX_REMEMBERED {
+            self.sent.insert((to.node, id), Sent { copy: local.new_id(), traffic, last_asked: local.now });
+        }
+        local.send(to.node, traffic, found);
     }
 
     pub fn was_sent(&self, to: ReplyTo, read: Id) -> bool {

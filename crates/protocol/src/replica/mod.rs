@@ -4,17 +4,19 @@ mod allocate;
 mod change_times;
 mod issuer;
 mod large_pages;
+mod report;
 mod standing;
 
 use std::time::Duration;
 
-use cartwheel_causal::Dot;
+use cartwheel_causal::{Dot, Row};
 use cartwheel_ring::{Key, Partition};
 
 pub(crate) use self::change_times::{Age, ChangeTimes};
 pub(crate) use self::issuer::Issuer;
 use self::issuer::Requester;
 use self::large_pages::LargePages;
+pub(crate) use self::report::{ReportWanted, report};
 pub(crate) use self::standing::{Fitness, Standing, Standings, Tenure};
 use crate::idempotency::RecordReport;
 use crate::local::{Local, ReplyTo};
@@ -47,13 +49,20 @@ impl Replica {
         request: &ReplicaRequest,
     ) -> Result<(), StoreUnavailable> {
         match *request {
-            ReplicaRequest::Read { id, .. } if self.large_pages.was_sent(from, id) => {
+            ReplicaRequest::Read { id, .. } | ReplicaRequest::Labels { id, .. }
+                if self.large_pages.was_sent(from, id) =>
+            {
                 self.large_pages.answer_repeat(local, from, id);
                 Ok(())
             }
             ReplicaRequest::Read { id, ref key, page, ref known_dead, have, even_unfit } => {
                 let found = read(local, id, key, PageStart { from: page, known_dead }, have, even_unfit)?;
                 self.large_pages.reply(local, from, found);
+                Ok(())
+            }
+            ReplicaRequest::Labels { id, ref wanted } => {
+                let load = local.store.load_labels(wanted)?;
+                self.large_pages.reply(local, from, ReplicaResponse::Labelled { id, load });
                 Ok(())
             }
             ReplicaRequest::Missed { id, copy } => {
@@ -86,15 +95,15 @@ impl Replica {
                     u64::from(local.issuer.take_back(requester, local.now));
                 Ok(())
             }
-            ReplicaRequest::Mend(ref parcel) => {
+            ReplicaRequest::Mend { ref parcel, holder } => {
                 if let Some(row) = parcel.open().filter(|_| local.can_write()) {
-                    local.keep(parcel, &row)?;
+                    local.keep_copy(holder, parcel, &row)?;
                 }
                 Ok(())
             }
             ReplicaRequest::Backfill(ref key) => {
                 let (parcel, _) = local.store.parcel(key, Dot::FIRST)?;
-                local.answer(from, ReplicaRequest::Mend(parcel));
+                local.answer(from, ReplicaRequest::Mend { parcel, holder: local.me });
                 Ok(())
             }
         }
@@ -112,8 +121,10 @@ impl Replica {
         from: ReplyTo,
         request: &StoreRequest,
     ) -> Result<(), StoreUnavailable> {
-        let StoreRequest { id, stamp, ref delta, report, ref records, ref twins } = *request;
-        let Some(row) = delta.open().filter(|_| records.iter().all(|record| record.key == delta.key)) else {
+        let StoreRequest { id, stamp, ref delta, ref report, ref records, ref twins } = *request;
+        let is_sound =
+            |row: &Row| !row.lacks_labels() && records.iter().all(|record| record.key == delta.key);
+        let Some(row) = delta.open().filter(is_sound) else {
             send_decline(local, from, id, Decline::Malformed);
             return Ok(());
         };
@@ -123,18 +134,16 @@ impl Replica {
         if !records.is_empty() {
             return store_records_first(local, from, request);
         }
+        let news = report.as_ref().map(|report| report.news(local, &delta.key, &row)).transpose()?.flatten();
         let merged = local.keep(delta, &row)?;
         let (key, partition) = (&delta.key, local.partition_of(&delta.key));
         local.counters.hints_stored += u64::from(!local.standings.of(partition).is_owner);
 
         let acknowledgement = acknowledge(local, stamp, partition);
-        let is_news = report.is_some_and(|known| known != local.store.digest_of(key, &merged.encoded));
+
         let has_long_memory = local.now - local.last_caught_up >= LONG_MEMORY;
         let records = twins.clone().map(|twins| RecordReport { has_long_memory, twins });
-        local.reply_when_durable(
-            from,
-            ReplicaResponse::Stored { id, acknowledgement, row: is_news.then_some(merged.encoded), records },
-        );
+        local.reply_when_durable(from, ReplicaResponse::Stored { id, acknowledgement, row: news, records });
         if merged.row.run_count() > MAX_GAPS && merged.row.gaps() > MAX_GAPS {
             self.backfill(local, key);
         }
@@ -166,8 +175,13 @@ fn store_records_first(
     let twins = local.keep_records(partition, &request.records)?;
     let origin = Origin { coordinator: from.node, write: request.id };
     local.store.log_undelivered(partition, &request.records, Some(origin), local.now);
-    let rest =
-        StoreRequest { delta: request.delta.clone(), records: Vec::new(), twins: Some(twins), ..*request };
+    let rest = StoreRequest {
+        delta: request.delta.clone(),
+        report: request.report.clone(),
+        records: Vec::new(),
+        twins: Some(twins),
+        ..*request
+    };
     local.resume_when_durable(from, ReplicaRequest::Store(rest), request.delta.bytes());
     Ok(())
 }

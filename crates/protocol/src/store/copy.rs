@@ -3,18 +3,21 @@
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use cartwheel_causal::{Dot, Row, Span};
+use cartwheel_causal::{Dot, LabelSet, Row, Span};
 use cartwheel_disk::{Disk, DiskError, Visitor};
 use cartwheel_ring::{Key, Layout, Partition, Space};
 
+use super::labels::decode_label;
 use super::layout;
 
 #[derive(Debug, Clone, Default)]
 pub struct StoredCopy {
-    /// Empty if the key is unknown. It has not seen any version whose value the disk has lost.
+    /// Empty if the key is unknown. It has not seen any version whose value the disk has lost, or dot whose label.
     pub row: Row,
     /// An object's live versions, in order. Twins are one version.
     pub values: Vec<Bytes>,
+    /// Whether the stored row has a dot whose label is not on the disk.
+    pub has_lost_labels: bool,
 }
 
 impl StoredCopy {
@@ -23,7 +26,8 @@ impl StoredCopy {
         let encoded = disk.get(&layout::row(cluster, key))?.unwrap_or_default();
         let row = Row::decode(&encoded).map_err(|error| DiskError::Damaged(error.to_string()))?;
         if key.space() == Space::Cart {
-            return Ok(Self { row, values: Vec::new() });
+            let row = with_labels(disk, key, row)?;
+            return Ok(Self { has_lost_labels: row.lacks_labels(), row: row.labelled(), values: Vec::new() });
         }
         let row = with_values(&row, partition, key, |from, until, visit| disk.scan(from, until, visit))?;
         let value = |dot| disk.get(&layout::value(partition, key, dot)).transpose();
@@ -34,8 +38,23 @@ impl StoredCopy {
                 .filter_map(value)
                 .collect::<Result<_, _>>()?,
             row,
+            has_lost_labels: false,
         })
     }
+}
+
+/// A cart's row with those of its labels that are on the disk.
+fn with_labels(disk: &dyn Disk, key: &Key, row: Row) -> Result<Row, DiskError> {
+    if !row.lacks_labels() {
+        return Ok(row);
+    }
+    let mut labels = Vec::new();
+    let [from, until] = layout::labels_of(key);
+    disk.scan(&from, &until, &mut |_, stored| {
+        labels.extend(decode_label(stored).map(|(_, label)| label));
+        ControlFlow::Continue(())
+    })?;
+    Ok(row.with_labels(&LabelSet::of(labels)))
 }
 
 /// An object's row, less the versions whose values are not on the disk. It goes by the values that are

@@ -12,11 +12,14 @@ mod cold;
 mod copy;
 mod decoded;
 mod idempotency;
+mod labels;
 mod layout;
+mod load_size;
 mod parcel;
 mod recovery;
 mod staging;
 mod survey;
+mod sweep;
 mod tree;
 mod undelivered;
 
@@ -30,6 +33,8 @@ use cartwheel_ring::{Key, Layout, Member, Partition, Space};
 pub use self::bulk::StoredCarts;
 pub(crate) use self::cold::{Hold, read_all};
 pub use self::copy::StoredCopy;
+pub(crate) use self::labels::{LabelsLoad, LabelsWanted};
+pub(crate) use self::load_size::LoadSize;
 pub(crate) use self::parcel::{Cursor, LOAD_BYTES, Page, PageStart, Parcel};
 pub use self::recovery::{Recovered, Recovery};
 pub(crate) use self::staging::StoreUnavailable;
@@ -41,6 +46,7 @@ use self::{
     decoded::Decoded,
     idempotency::DiskAge,
     staging::WriteBuffer,
+    sweep::SpareLabels,
     tree::MerkleTrees,
     undelivered::Undelivered,
 };
@@ -57,6 +63,7 @@ pub(crate) struct Store {
     cache: Cache,
     decoded: Decoded,
     trees: MerkleTrees,
+    spare: SpareLabels,
     age: DiskAge,
     undelivered: Undelivered,
     /// Damage was met, and may be of a kind that the disk's own checksums do not see.
@@ -71,7 +78,6 @@ pub(crate) struct Store {
 /// A copy, after a merge.
 pub(crate) struct Merged {
     pub row: Arc<Row>,
-    pub encoded: Bytes,
     pub changed: bool,
 }
 
@@ -83,6 +89,7 @@ impl Store {
             cache: Cache::new(cache_bytes),
             decoded: Decoded::default(),
             trees: MerkleTrees::new(layout.partitions),
+            spare: SpareLabels::default(),
             age: DiskAge::default(),
             undelivered: Undelivered::default(),
             needs_audit: false,
@@ -96,6 +103,7 @@ impl Store {
     /// Forgets everything that was not synced. Says whether there was a disk to let go of.
     pub fn close(&mut self) -> bool {
         self.cache.clear();
+        self.spare = SpareLabels::default();
         self.unstored_trees = 0;
         self.undelivered = Undelivered::default();
         self.trees = MerkleTrees::new(self.layout.partitions);
@@ -152,22 +160,28 @@ impl Store {
         self.decoded.get(key, stored).map_err(|_| self.staging.damaged("a stored row cannot be decoded"))
     }
 
-    /// `incoming` is the parcel's row, as [`Parcel::open`] gave it.
+    /// `incoming` is the parcel's row, as [`Parcel::open`] gave it, and the store must
+    /// [have its labels](Self::has_labels_for).
     pub fn merge(&mut self, parcel: &Parcel, incoming: &Row) -> Result<Merged, StoreUnavailable> {
         let key = &parcel.key;
         let before = self.encoded_row(key)?;
         let old = self.decode(key, &before)?;
-        let row = Arc::new(old.merge(incoming));
+        let row = match incoming.has_detached_dots() {
+            true => Arc::new(old.merge(&incoming.stripped())),
+            false => Arc::new(old.merge(incoming)),
+        };
         if row == old {
-            return Ok(Merged { row, encoded: before, changed: false });
+            return Ok(Merged { row, changed: false });
         }
         if key.space() == Space::Object {
             self.replace_values(parcel, &old, &row);
+        } else if row.has_detached_dots() {
+            self.replace_labels(key, incoming, &old, &row)?;
         }
         let encoded = Bytes::from(row.encode());
         self.decoded.put(key, &encoded, &row);
-        self.replace(key, &before, encoded.clone());
-        Ok(Merged { row, encoded, changed: true })
+        self.replace(key, &before, encoded);
+        Ok(Merged { row, changed: true })
     }
 
     /// Drops a row, if it still has this digest. Returns the row that was dropped.
@@ -180,11 +194,21 @@ impl Store {
         if self.staging.awaits_next_batch(&entry) || self.digest_of(key, &before) != digest {
             return Ok(None);
         }
-        self.discard(key).map(Some)
+        let row = self.remove(key)?;
+        self.suspect_garbage(key, &row.missing_labels());
+        Ok(Some(row))
     }
 
     /// Drops a row, whatever it holds, and returns it.
     pub fn discard(&mut self, key: &Key) -> Result<Arc<Row>, StoreUnavailable> {
+        let row = self.remove(key)?;
+        if row.has_detached_dots() {
+            self.discard_labels(key);
+        }
+        Ok(row)
+    }
+
+    fn remove(&mut self, key: &Key) -> Result<Arc<Row>, StoreUnavailable> {
         let before = self.encoded_row(key)?;
         let row = self.decode(key, &before)?;
         if key.space() == Space::Object {

@@ -23,10 +23,6 @@ const LIKELY_RANGE_BYTES: usize = 2 << 10;
 
 /// Background transfers go in loads of about this size, each a millisecond or two of work.
 pub(crate) const LOAD_BYTES: usize = 48 << 10;
-/// A cart goes whole, so that a write's changes arrive together, unless it is so large that it might not fit
-/// in a message. Then it too goes in pages, of this many live runs: no more than that size, names and all.
-const WHOLE_CART_BYTES: usize = 16 << 20;
-const CART_PAGE_RUNS: usize = 16_000;
 
 /// Something to merge into a key's row: a write's delta, a hint, or a replica's copy.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -46,7 +42,8 @@ impl Parcel {
     pub fn open(&self) -> Option<Row> {
         let row = Row::decode(&self.row).ok()?;
         let is_complete = self.key.space() == Space::Cart
-            || row.live_dots(Dot::FIRST).eq(self.values.iter().map(|(dot, _)| *dot));
+            || (!row.has_detached_dots()
+                && row.live_dots(Dot::FIRST).eq(self.values.iter().map(|(dot, _)| *dot)));
         is_complete.then_some(row)
     }
 
@@ -84,10 +81,6 @@ pub(crate) struct PageStart<'a> {
 pub(crate) struct Cursor {
     pub key: Key,
     dot: Dot,
-}
-
-fn is_paged(key: &Key, row: &[u8]) -> bool {
-    key.space() == Space::Object || row.len() > WHOLE_CART_BYTES
 }
 
 impl Store {
@@ -128,13 +121,9 @@ impl Store {
     /// A key's row from one dot on, as much as fits in a load, and where the rest begins.
     pub fn parcel(&mut self, key: &Key, from: Dot) -> Result<(Parcel, Option<Dot>), StoreUnavailable> {
         let start = PageStart { from, known_dead: &Row::default() };
-        let Page { mut row, values, mut until } = self.page_of_size(key, start, LOAD_BYTES)?;
-        if is_paged(key, &row) {
+        let Page { mut row, values, until } = self.page_of_size(key, start, LOAD_BYTES)?;
+        if key.space() == Space::Object {
             let whole = self.decode(key, &row)?;
-            if key.space() == Space::Cart {
-                let mut rest = whole.live_spans().filter_map(|span| span.within(from, None));
-                until = rest.nth(CART_PAGE_RUNS).map(|span| span.first());
-            }
             row = whole.page(from, until).encode().into();
         }
         Ok((Parcel { key: key.clone(), row, values }, until))
@@ -185,7 +174,7 @@ impl Store {
                     return load.finish(Some(Cursor { key: parcel.key, dot }));
                 }
                 let mut rest = None;
-                if is_paged(&parcel.key, &parcel.row) {
+                if parcel.key.space() == Space::Object {
                     let Ok(paged) = self.parcel(&parcel.key, dot) else {
                         load.miss(LIKELY_RANGE_BYTES);
                         continue;

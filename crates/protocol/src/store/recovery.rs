@@ -88,6 +88,7 @@ impl Store {
         let is_salvaged = is_salvaged || self.staging.get(layout::AUDITING)?.is_some();
         self.restore_age()?;
         self.restore_undelivered()?;
+        self.restore_suspects()?;
 
         let mut members = Members::default();
         self.staging.scan_all(layout::MEMBERS, |_, record| {
@@ -119,16 +120,17 @@ impl Store {
     }
 
     /// Grows the trees again from the rows that survived, and has each object forget the versions
-    /// whose values did not. Forgetting is safe: an unseen dot is fetched again, never taken for dead.
+    /// whose values did not, and each large cart the dots whose labels did not.
+    /// Forgetting is safe: an unseen dot is fetched again, never taken for dead.
     /// Returns how many rows had to be changed.
     fn audit(&mut self) -> Result<u64, StoreUnavailable> {
         for tag in [layout::LEAVES, layout::TENURES] {
             self.staging.drop_range(vec![tag].into(), vec![tag + 1].into());
         }
-        let (mut unreadable, mut objects) = (Vec::new(), Vec::new());
+        let (mut unreadable, mut objects, mut large_carts) = (Vec::new(), Vec::new(), Vec::new());
         self.staging.scan_all(layout::ROWS, |entry, row| {
-            let Some(key) = layout::key_of_row(entry).filter(|_| !row.is_empty() && Row::decode(row).is_ok())
-            else {
+            let decoded = Row::decode(row).ok().filter(|decoded| !decoded.is_empty());
+            let Some((key, decoded)) = layout::key_of_row(entry).zip(decoded) else {
                 unreadable.push(Bytes::copy_from_slice(entry));
                 return Some(());
             };
@@ -136,6 +138,8 @@ impl Store {
             self.trees.regrow(self.layout.partition_of(&key), self.layout.position_of(&key), digest);
             if key.space() == Space::Object {
                 objects.push(key);
+            } else if decoded.lacks_labels() {
+                large_carts.push(key);
             }
             Some(())
         })?;
@@ -146,6 +150,9 @@ impl Store {
         }
         for key in objects {
             changed += u64::from(self.forget_missing_versions(&key)?);
+        }
+        for key in large_carts {
+            changed += u64::from(self.forget_missing_labels(&key)?);
         }
         self.unstored_trees = self.layout.partitions;
         self.store_more_trees();
@@ -162,6 +169,16 @@ impl Store {
         (left..self.unstored_trees).for_each(|partition| self.trees.touch(Partition(partition)));
         self.unstored_trees = left;
         self.staging.set(Bytes::from_static(layout::AUDITING), (left > 0).then(|| Bytes::from_static(&[1])));
+    }
+
+    fn forget_missing_labels(&mut self, key: &Key) -> Result<bool, StoreUnavailable> {
+        let before = self.encoded_row(key)?;
+        let row = self.decode(key, &before)?;
+        let lost = self.audit_labels(key, &row)?;
+        if !lost.is_empty() {
+            self.replace(key, &before, row.forgetting(&lost).encode().into());
+        }
+        Ok(!lost.is_empty())
     }
 
     fn forget_missing_versions(&mut self, key: &Key) -> Result<bool, StoreUnavailable> {

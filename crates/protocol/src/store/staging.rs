@@ -29,6 +29,25 @@ impl Changes {
     fn is_empty(&self) -> bool {
         self.entries.is_empty() && self.dropped_ranges.is_empty()
     }
+
+    /// The latest change to each entry in a range, in order, of these and some older ones.
+    fn over<'a>(
+        &'a self,
+        older: Option<&'a Self>,
+        from: &[u8],
+        until: &[u8],
+    ) -> impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)> + use<'a> {
+        let range = (Bound::Included(from), Bound::Excluded(until));
+        let mut newer = self.entries.range::<[u8], _>(range).peekable();
+        let mut older =
+            older.map(|older| older.entries.range::<[u8], _>(range)).into_iter().flatten().peekable();
+        std::iter::from_fn(move || {
+            let least = [newer.peek(), older.peek()].into_iter().flatten().map(|(key, _)| *key).min()?;
+            let [newer, older] =
+                [newer.next_if(|(key, _)| *key == least), older.next_if(|(key, _)| *key == least)];
+            newer.or(older).map(|(key, value)| (&key[..], value.as_deref()))
+        })
+    }
 }
 
 #[derive(Default)]
@@ -119,26 +138,45 @@ impl WriteBuffer {
             let latest = change.map_or(Some(stored), |(_, value)| value.as_deref());
             latest.map_or(ControlFlow::Continue(()), |value| visit(key, value))
         };
-        if self.may_wait {
-            return disk.scan(from, until, &mut visit_latest).map_err(|error| self.failed(error));
-        }
+        let scanned = scan_stored(disk, &mut self.cold, self.may_wait, from, until, &mut visit_latest);
+        scanned.map_err(|error| self.unavailable(error))
+    }
 
-        let mut rest = Cow::Borrowed(from);
-        let mut parts = 0;
-        while let Some(part) = self.cold.part(&rest, until) {
-            match part.scan(&mut visit_latest) {
-                ControlFlow::Continue(next) if **next < *until => rest = Cow::Owned(next.to_vec()),
-                _ => return Ok(()),
+    /// As [`Self::scan`], but also shows the entries that have yet to reach the disk.
+    pub fn scan_latest(
+        &mut self,
+        from: &[u8],
+        until: &[u8],
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), StoreUnavailable> {
+        let disk = self.disk.as_deref().filter(|_| self.failure.is_none()).ok_or(StoreUnavailable)?;
+        let mut staged = self.filling.over(self.in_flight.as_ref(), from, until).peekable();
+        let mut show = |key: &[u8], value: Option<&[u8]>| {
+            value.map_or(ControlFlow::Continue(()), |value| visit(key, value))
+        };
+        let mut show_through = |key: &[u8], stored: &[u8]| {
+            while let Some((earlier, value)) = staged.next_if(|(earlier, _)| *earlier < key) {
+                show(earlier, value)?;
             }
-            parts += 1;
+            show(key, staged.next_if(|(same, _)| *same == key).map_or(Some(stored), |(_, value)| value))
+        };
+        let mut flow = ControlFlow::Continue(());
+        let scanned = scan_stored(disk, &mut self.cold, self.may_wait, from, until, &mut |key, stored| {
+            flow = show_through(key, stored);
+            flow
+        });
+        if scanned.is_ok() && flow.is_continue() {
+            _ = staged.try_for_each(|(key, value)| show(key, value));
         }
-        disk.try_scan(&rest, until, &mut visit_latest).map_err(|error| match error {
+        drop(staged);
+        scanned.map_err(|error| self.unavailable(error))
+    }
+
+    fn unavailable(&mut self, error: TryError) -> StoreUnavailable {
+        match error {
             TryError::Disk(error) => self.failed(error),
-            TryError::WouldWait => {
-                self.cold.miss_part(&rest, until, parts);
-                StoreUnavailable
-            }
-        })
+            TryError::WouldWait => StoreUnavailable,
+        }
     }
 
     pub fn read_finished(&mut self, FinishedRead { id, outcome }: FinishedRead) {
@@ -177,6 +215,20 @@ impl WriteBuffer {
     pub fn drop_range(&mut self, from: Bytes, until: Bytes) {
         if self.is_open() {
             self.filling.dropped_ranges.push((from, until));
+        }
+    }
+
+    /// Whether an entry is in a range that has been dropped, and may still be read as it was.
+    pub fn is_being_dropped(&self, key: &[u8]) -> bool {
+        let mut ranges =
+            self.in_flight.iter().chain([&self.filling]).flat_map(|changes| &changes.dropped_ranges);
+        ranges.any(|(from, until)| **from <= *key && *key < **until)
+    }
+
+    /// Takes a range's changes out of the next batch.
+    pub fn forget_changes(&mut self, from: &Bytes, until: &Bytes) {
+        for (key, value) in self.filling.entries.extract_if(from.clone()..until.clone(), |_, _| true) {
+            self.filling.bytes -= key.len() + value.map_or(0, |value| value.len());
         }
     }
 
@@ -221,4 +273,32 @@ impl WriteBuffer {
     pub fn unsynced_bytes(&self) -> usize {
         self.filling.bytes + self.in_flight.as_ref().map_or(0, |changes| changes.bytes)
     }
+}
+
+/// Scans the disk and the cold reads that have been made of it, and notes a miss.
+fn scan_stored(
+    disk: &dyn Disk,
+    cold: &mut ColdReads,
+    may_wait: bool,
+    from: &[u8],
+    until: &[u8],
+    visit: &mut Visitor<'_>,
+) -> Result<(), TryError> {
+    if may_wait {
+        return Ok(disk.scan(from, until, visit)?);
+    }
+    let mut rest = Cow::Borrowed(from);
+    let mut parts = 0;
+    while let Some(part) = cold.part(&rest, until) {
+        match part.scan(visit) {
+            ControlFlow::Continue(next) if **next < *until => rest = Cow::Owned(next.to_vec()),
+            _ => return Ok(()),
+        }
+        parts += 1;
+    }
+    let scanned = disk.try_scan(&rest, until, visit);
+    if matches!(scanned, Err(TryError::WouldWait)) {
+        cold.miss_part(&rest, until, parts);
+    }
+    scanned
 }

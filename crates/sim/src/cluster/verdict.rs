@@ -110,6 +110,11 @@ impl Cluster {
         self.owners_at(first.expect("some member is running"), key)
     }
 
+    /// The size of each entry that a machine has synced, key and value together.
+    pub fn entry_sizes(&self, host: Host) -> Vec<usize> {
+        self.machines[host].disk.synced().iter().map(|(key, value)| key.len() + value.len()).collect()
+    }
+
     /// What a machine has synced of a key.
     pub fn stored(&self, host: Host, key: &Key) -> Row {
         self.ledger.row(host, key)

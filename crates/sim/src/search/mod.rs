@@ -105,7 +105,9 @@ impl World {
     /// A cluster, with all that is to happen to it planned.
     fn new(seed: u64, trace: bool) -> Self {
         let mut rng = Rng::with_seed(seed);
-        let shape = Shape { trace, ..any_shape(&mut rng) };
+        // In half of the runs nearly every cart is large, and is read and repaired a few fields at a time.
+        let row_bytes = [64 << 10, 0, 64 << 10, 8, 64 << 10, 100][seed as usize % 6];
+        let shape = Shape { trace, row_bytes, ..any_shape(&mut rng) };
         if trace {
             println!("seed {seed}: {shape:?}");
         }

@@ -14,6 +14,7 @@ mod dots;
 mod fences;
 mod handoff;
 mod hot_carts;
+mod large_carts;
 mod large_partitions;
 mod large_values;
 mod link_cap;
@@ -21,6 +22,7 @@ mod membership;
 mod pages;
 mod quorums;
 mod reads;
+mod reports;
 mod retries;
 mod reverts;
 

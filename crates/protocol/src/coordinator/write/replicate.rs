@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cartwheel_causal::Row;
+use cartwheel_causal::{Field, Row};
+use smallvec::SmallVec;
 
 use super::Replicas;
 use super::fanout::{Fanout, Order};
@@ -13,7 +14,8 @@ use crate::coordinator::writers::Packed;
 use crate::idempotency::IdempotencyRecord;
 use crate::local::Local;
 use crate::message::{Id, ReplicaRequest, StoreRequest};
-use crate::store::{Digest, Parcel};
+use crate::replica::{ReportWanted, report};
+use crate::store::Parcel;
 
 /// One delta on its way to the replicas.
 pub(super) struct Storing {
@@ -21,8 +23,8 @@ pub(super) struct Storing {
     parcel: Parcel,
     records: Vec<IdempotencyRecord>,
     pub fanout: Fanout,
-    /// What the replicas know of the row, with the digest that spares them from saying the same.
-    report: Option<(Row, Digest)>,
+    /// What the replicas know of the fields to report, with the digest that spares them from saying the same.
+    report: Option<(Row, ReportWanted)>,
 }
 
 impl Storing {
@@ -33,14 +35,16 @@ impl Storing {
         arrived: Time,
         Packed { parcel, delta, records }: Packed,
         w: usize,
-        report: bool,
+        reported: SmallVec<[Field; 1]>,
     ) -> Self {
         let (key, partition) = (&parcel.key, local.partition_of(&parcel.key));
-        let report = report.then(|| {
-            let own = local.standings.of(partition).is_owner.then(|| local.store.row(key).ok()).flatten();
-            let known = own.unwrap_or_default().merge(&delta);
-            let digest = local.store.digest_of(key, &known.encode());
-            (known, digest)
+        let report = (!reported.is_empty()).then(|| {
+            // If its own copy cannot be read just now, the replicas' reports will do.
+            let own = report(local, key, &reported, &delta).ok().flatten();
+            let known = own.unwrap_or_else(|| delta.only_fields(reported.iter().map(|field| &field[..])));
+            let wanted =
+                ReportWanted { fields: reported, known: local.store.digest_of(key, &known.encode()) };
+            (known, wanted)
         });
         let bytes = parcel.bytes() + records.iter().map(IdempotencyRecord::bytes).sum::<usize>();
         let fanout = Fanout::new(local, Order { write: id, partition, w, bytes, arrived });
@@ -55,13 +59,13 @@ impl Storing {
     }
 
     pub fn advance(&mut self, local: &mut Local, replicas: &mut Replicas) -> Tally {
-        let report = self.report.as_ref().map(|(_, digest)| *digest);
+        let report = self.report.as_ref().map(|(_, wanted)| wanted);
         self.fanout.advance(local, replicas, |stamp| {
             ReplicaRequest::Store(StoreRequest {
                 id: self.id,
                 stamp,
                 delta: self.parcel.clone(),
-                report,
+                report: report.cloned(),
                 records: self.records.clone(),
                 twins: None,
             })

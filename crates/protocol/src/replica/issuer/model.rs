@@ -85,13 +85,20 @@ impl World {
 
     fn allocate(&mut self, key: &Key, index: usize) {
         let (field, count) = NEEDS[index];
-        let need = Need { field: field.into(), dots: count };
+        let need = Need { field: field.into(), dots: count, value_bytes: 0 };
         let grants = self.issuer.repeat(requester(index), key).unwrap_or_else(|| {
             // Only a mishap calls for a new actor, so this draws a different one each time that it matters.
             let rng = &mut fastrand::Rng::with_seed(self.mishaps);
             // The last request comes when whatever has been returned is stale.
             let now = Time::default() + SPARE_LIFE * u32::from(index == 2);
-            let Issued { spans, void } = self.issuer.issue(PARTITION, key, &self.row, &[&need], now, rng);
+            let Issued { spans, void } = self.issuer.issue(
+                PARTITION,
+                key,
+                OwnCopy { stored: &self.row, named: &self.row, row_bytes: usize::MAX },
+                &[&need],
+                now,
+                rng,
+            );
             self.void = self.void.merge(&void);
             self.row = self.row.merge(&void);
             let new = vec![(need, spans[0])];

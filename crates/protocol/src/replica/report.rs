@@ -1,0 +1,53 @@
+//! What a replica tells a writer of the fields that it added to, for `HINCRBY` to answer with.
+//!
+//! That answer is a read, so only a replica that is fit to answer reads has a say in it. An old disk would
+//! otherwise report units that were deleted long ago.
+
+use bytes::Bytes;
+use cartwheel_causal::{Field, Row};
+use cartwheel_ring::Key;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::Fitness;
+use crate::local::Local;
+use crate::store::{Digest, StoreUnavailable};
+
+/// Asks for a report with the confirmation of a write.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct ReportWanted {
+    pub fields: SmallVec<[Field; 1]>,
+    /// The digest of the report that the coordinator has already, and need not be sent.
+    pub known: Digest,
+}
+
+/// What this node's copy has of some fields, with `delta` merged in. `None` if it is not fit to say.
+pub(crate) fn report(
+    local: &mut Local,
+    key: &Key,
+    fields: &[Field],
+    delta: &Row,
+) -> Result<Option<Row>, StoreUnavailable> {
+    if local.standings.of(local.partition_of(key)).fitness == Fitness::Unfit {
+        return Ok(None);
+    }
+    let mut row = local.store.row(key)?;
+    if row.lacks_labels() {
+        row = local.store.with_fields(key, &row, fields)?.into();
+    }
+    let only_fields = |row: &Row| row.only_fields(fields.iter().map(|field| &field[..]));
+    Ok(Some(only_fields(&row).merge(&only_fields(delta))))
+}
+
+impl ReportWanted {
+    /// The report to send, unless it would tell the coordinator nothing.
+    pub(super) fn news(
+        &self,
+        local: &mut Local,
+        key: &Key,
+        delta: &Row,
+    ) -> Result<Option<Bytes>, StoreUnavailable> {
+        let encoded = report(local, key, &self.fields, delta)?.map(|report| Bytes::from(report.encode()));
+        Ok(encoded.filter(|encoded| local.store.digest_of(key, encoded) != self.known))
+    }
+}
