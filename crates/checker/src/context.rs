@@ -9,8 +9,6 @@ use crate::story::{LineId, Step, Value};
 /// What a client holds after a read, or after a write with a context.
 #[derive(Clone, Default)]
 pub(crate) struct Context {
-    /// When the client got it. It has heard of no removal that started later.
-    pub at: Time,
     pub lines: BTreeMap<LineId, Sight>,
 }
 
@@ -49,7 +47,10 @@ pub(crate) struct Effect {
     /// The version of the line that it replaces, if that is known.
     pub version: Option<u32>,
     /// The value that it leaves on the line.
-    pub assigns: Option<Value>,
+    pub assignment: Option<AssignmentId>,
+    /// Whether what it ends can reach a replica without it, in a later write to another line. That is so
+    /// for a removal, and not for a set.
+    pub may_be_passed_on: bool,
     /// Wherever it has arrived, these assignments are dead.
     pub replaces: Vec<AssignmentId>,
 }
@@ -59,6 +60,8 @@ pub(crate) struct Effect {
 pub(crate) struct NetChange {
     /// Whether it takes out what its context saw.
     pub replaces: bool,
+    /// Whether it does so by a removal, even if a set follows.
+    pub removes: bool,
     pub assigns: Option<Value>,
     pub adds: u64,
 }
@@ -66,16 +69,19 @@ pub(crate) struct NetChange {
 impl Context {
     pub fn net_changes(&self, steps: &[Step]) -> BTreeMap<LineId, NetChange> {
         let mut changes: BTreeMap<LineId, NetChange> = BTreeMap::new();
-        let replacing = |assigns| NetChange { replaces: true, assigns, adds: 0 };
+        let removal = || NetChange { replaces: true, removes: true, assigns: None, adds: 0 };
         for &step in steps {
             match step {
                 Step::Add(line, units) => changes.entry(line).or_default().adds += units,
-                Step::Set(line, value) => _ = changes.insert(line, replacing(Some(value))),
-                Step::Remove(line) => _ = changes.insert(line, replacing(None)),
+                Step::Set(line, value) => {
+                    let change = changes.entry(line).or_default();
+                    *change = NetChange { replaces: true, assigns: Some(value), adds: 0, ..*change };
+                }
+                Step::Remove(line) => _ = changes.insert(line, removal()),
                 Step::Clear => {
-                    changes.values_mut().for_each(|change| *change = replacing(None));
+                    changes.values_mut().for_each(|change| *change = removal());
                     let held = self.lines.iter().filter(|(_, sight)| sight.may_hold_anything());
-                    changes.extend(held.map(|(&line, _)| (line, replacing(None))));
+                    changes.extend(held.map(|(&line, _)| (line, removal())));
                 }
             }
         }

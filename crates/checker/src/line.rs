@@ -87,7 +87,7 @@ impl Owed {
 impl Line {
     /// Counts a write in, and leaves in `sight` the line as its updated context has it.
     pub fn start(&mut self, write: WriteId, at: Time, change: &NetChange, sight: &mut Sight) -> Effect {
-        let mut effect = Effect { adds: change.adds, assigns: change.assigns, ..Effect::default() };
+        let mut effect = Effect { adds: change.adds, may_be_passed_on: change.removes, ..Effect::default() };
         if change.replaces {
             (effect.removes, effect.reaches) = (std::mem::take(&mut sight.live), sight.reaches);
             (effect.buries, effect.version) = (sight.seen, sight.version);
@@ -108,6 +108,7 @@ impl Line {
             self.assignments.push(Assignment { write, value, original, threats: Vec::new() });
             self.largest_value = self.largest_value.max(value.number().unwrap_or(0));
             self.has_other_values |= !value.is_quantity();
+            effect.assignment = Some(original);
             sight.may_hold.push(original);
             sight.has_seen.push(original);
         }
@@ -125,15 +126,10 @@ impl Line {
         effect
     }
 
-    /// The assignment that the latest write or retry made.
-    pub fn latest_assignment(&self) -> AssignmentId {
-        self.assignments.len() - 1
-    }
-
     /// Counts in the copy of an assignment that a retry may make.
     pub fn copy(&mut self, original: AssignmentId) -> AssignmentId {
         self.assignments.push(Assignment { threats: Vec::new(), ..self.assignments[original] });
-        self.latest_assignment()
+        self.assignments.len() - 1
     }
 
     pub fn owed(&self, level: &Level) -> Owed {

@@ -43,9 +43,6 @@ impl Shown<'_> {
 pub(crate) trait Evidence {
     /// Whether the read must reflect the write.
     fn is_reflected(&self, write: WriteId) -> bool;
-    /// Whether the write can only have arrived whole. Once another write's context may have seen
-    /// it, that write may replace it, or carry its removals to a replica that lacks its value.
-    fn is_whole(&self, write: WriteId) -> bool;
     fn effect(&self, write: WriteId) -> &Effect;
     /// How many units are surely dead, if that is over `beyond`, for a reason that `Due` lacks.
     fn buried(&self, beyond: u64) -> u64;
@@ -199,9 +196,12 @@ impl<E: Evidence> Judge<'_, E> {
     /// None if some assignment must be live that would then have shown.
     fn suppose(&self, live: Vec<AssignmentId>, value: u64) -> Option<Hypothesis> {
         let evidence = self.evidence;
+        // A set arrives whole. Unless something may have replaced it, it shows or has removed nothing.
         let is_absent = |write| {
-            evidence.is_whole(write)
-                && evidence.effect(write).assigns.is_some_and(|it| !self.admits(it, value))
+            let effect = evidence.effect(write);
+            effect.assignment.filter(|_| !effect.may_be_passed_on).is_some_and(|id| {
+                !self.admits(self.line.assignment(id).value, value) && self.line.threats(id) == Some(&[])
+            })
         };
         let is_missed = |&id: &AssignmentId| {
             !self.admits(self.line.assignment(id).value, value) && self.is_certain(id, is_absent)

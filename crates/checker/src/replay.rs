@@ -42,7 +42,6 @@ pub(crate) struct Findings {
 struct Progress {
     /// In order of line.
     effects: Vec<(LineId, Effect)>,
-    assignments: Vec<(LineId, AssignmentId)>,
     retries: Vec<RetryProgress>,
     /// Each time it was confirmed more strongly than before.
     saves: Vec<(Time, Strength)>,
@@ -90,8 +89,6 @@ pub(crate) struct Replay<'s> {
     hideable: BTreeSet<LineId>,
     writes: Vec<Progress>,
     started_views: HashMap<ViewId, BTreeMap<LineId, Owed>>,
-    /// When the latest context was taken, of those that started writes carry.
-    latest_context: Time,
     wanted: HashMap<Source, Wanted>,
     /// When each line was last shown in full, and whether it has been reported.
     last_shown: Vec<Time>,
@@ -116,7 +113,6 @@ impl<'s> Replay<'s> {
             hideable: hideable_lines(story),
             writes: story.writes.iter().map(|_| Progress::default()).collect(),
             started_views: HashMap::default(),
-            latest_context: 0,
             wanted: wanted_contexts(story),
             last_shown: vec![0; lines],
             reported: HashSet::default(),
@@ -169,14 +165,11 @@ impl<'s> Replay<'s> {
         if let Some(until) = edit.reads_until {
             context = self.unknown_context(until);
         }
-        self.latest_context = self.latest_context.max(context.at);
         for (line, change) in context.net_changes(&edit.steps) {
             let effect =
                 self.lines[line].start(write, edit.start, &change, context.lines.entry(line).or_default());
-            if effect.assigns.is_some() {
-                let assignment = self.lines[line].latest_assignment();
+            if let Some(assignment) = effect.assignment {
                 self.levels.iter_mut().for_each(|level| _ = level[line].standing.insert(assignment));
-                self.writes[write].assignments.push((line, assignment));
             }
             if self.is_ever_saved(write) {
                 self.eventual[line].include(&effect);
@@ -186,7 +179,7 @@ impl<'s> Replay<'s> {
         }
         for save in &edit.saves {
             if let Some(wanted) = self.wanted.get_mut(&Source::Updated(write, save.at)) {
-                wanted.context = Context { at: save.at, ..context.clone() };
+                wanted.context = context.clone();
                 wanted.parents = vec![write];
             }
         }
@@ -203,16 +196,15 @@ impl<'s> Replay<'s> {
             }
         }
         let sight = |(line, added): (LineId, u64)| (line, self.lines[line].unknown_sight(until, added));
-        Context { at: until, lines: added.into_iter().map(sight).collect() }
+        Context { lines: added.into_iter().map(sight).collect() }
     }
 
     fn start_retry(&mut self, write: WriteId) {
         let progress = &mut self.writes[write];
-        for (line, effect) in &progress.effects {
-            self.lines[*line].units.start_retry(effect.adds);
-        }
         let mut retry = RetryProgress::default();
-        for &(line, original) in &progress.assignments {
+        for &(line, Effect { adds, assignment, .. }) in &progress.effects {
+            self.lines[line].units.start_retry(adds);
+            let Some(original) = assignment else { continue };
             let copy = self.lines[line].copy(original);
             self.levels.iter_mut().for_each(|level| _ = level[line].standing.insert(copy));
             retry.assignments.push((line, copy));
@@ -330,7 +322,7 @@ impl<'s> Replay<'s> {
         }
 
         if let Some(wanted) = self.wanted.get_mut(&Source::View(id)) {
-            wanted.context = Context { at: view.end, lines: sights };
+            wanted.context = Context { lines: sights };
             wanted.parents = witnessed;
             // A page need not cover what its tokens named.
             wanted.parents.retain(|write| !view.after.contains(write));
@@ -481,10 +473,6 @@ struct ViewEvidence<'a> {
 impl Evidence for ViewEvidence<'_> {
     fn is_reflected(&self, write: WriteId) -> bool {
         self.replay.is_due(write, self.view) || self.witnessed.binary_search(&write).is_ok()
-    }
-
-    fn is_whole(&self, write: WriteId) -> bool {
-        self.replay.story.writes[write].start >= self.replay.latest_context
     }
 
     fn effect(&self, write: WriteId) -> &Effect {

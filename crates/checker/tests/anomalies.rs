@@ -361,6 +361,12 @@ fn a_set_under_way_applies_whole_or_not_at_all() {
     let first = s.send(Some(context), &[set("mug", 5)], Outcome::Unanswered);
     assert_eq!(s.mugs_allowed(), [3, 5]);
     assert_eq!(s.if_read("mug=4"), [Miscounted]);
+    let vanishes = s.with(|s| {
+        let context = s.read("mug=5");
+        s.edit(context, add("pen", 1));
+        s.read("pen");
+    });
+    assert_eq!(vanishes, [LostWrite], "a write to another line brings no half of it");
     s.history.operations[first as usize].outcome = SAVED;
     s.send(Some(first), &[set("mug", 2)], Outcome::Unanswered);
     assert_eq!(s.mugs_allowed(), [2, 5]);
@@ -631,16 +637,16 @@ fn no_answer_comes_from_a_disk_that_lacks_what_every_owner_had() {
 
 #[test]
 fn an_abandoned_del_takes_nothing_that_was_added_well_after() {
-    for change in [Clear, remove("mug"), assign("mug", "9")] {
+    for (change, leaves) in [(Clear, 0), (remove("mug"), 0), (assign("mug", "1"), 1)] {
         let mut s = cart();
         s.history.setup.hang_up = SECOND;
         s.blind(add("mug", 1));
         let write = Write { w: 2, reads_first: true, changes: vec![change], ..Write::default() };
         s.push(Request::Write(write), Outcome::Unanswered);
         s.blind(add("mug", 2));
-        assert_eq!(s.mugs_allowed()[0], 0);
+        assert_eq!(s.mugs_allowed()[0], leaves);
         s.blind(add("mug", 4));
-        assert_eq!(s.mugs_allowed()[0], 4);
+        assert_eq!(s.mugs_allowed()[0], leaves + 4);
         assert_eq!(s.if_left(&[""]), [ReplacedUnseen]);
     }
 }

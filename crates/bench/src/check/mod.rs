@@ -164,8 +164,6 @@ pub struct Ledger {
     slots: Box<[Slot]>,
     now: Tick,
     reads: Reads,
-    /// When the latest context was taken that an edit has carried.
-    latest_context: Tick,
     pub own_add: Option<OwnAdd>,
 }
 
@@ -203,7 +201,6 @@ impl Ledger {
     pub fn send(&mut self, effects: &[Effect]) -> Tick {
         let now = self.tick();
         for effect in effects {
-            self.latest_context = self.latest_context.max(effect.replaces.map_or(0, |seen| seen.ended));
             self.slots[usize::from(effect.slot)].send(effect, now, self.reads.older_from);
         }
         now
@@ -258,12 +255,7 @@ impl Ledger {
             let in_slot = rest.split_off_mut(..count).unwrap_or_default();
             let proven = if complete { owed.slots[index] } else { Proven::default() };
             let spare = if owed.is_audit() { 0 } else { slot.spare };
-            let question = Question {
-                owed: complete.then_some(owed),
-                proven,
-                spare,
-                latest_context: self.latest_context,
-            };
+            let question = Question { owed: complete.then_some(owed), proven, spare };
             exact &= slot.judge(in_slot, &question).map_err(|why| format!("{cart}, slot {index}: {why}"))?;
             if keep_view {
                 views.push(SlotView { at_least: proven, at_most: slot.sent, spare });

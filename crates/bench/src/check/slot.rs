@@ -95,9 +95,6 @@ pub struct Question<'a> {
     pub proven: Proven,
     /// How many units it may show a second time.
     pub spare: u32,
-    /// When the latest context was taken that an edit has carried. A set that was sent later arrives
-    /// whole or not at all, since no other write can replace it or pass its removals on.
-    pub latest_context: Tick,
 }
 
 /// The values that the sets of one item may contribute, before its units are considered.
@@ -209,9 +206,8 @@ impl Slot {
         let others_least: u32 = others().map(|other| other.least).sum();
         let others_greatest: u32 = others().map(|other| other.greatest).sum();
         let candidates = || assignments.candidates(owed).filter(|it| it.item == values.item);
-        let whole_set =
-            assignments.last_set.filter(|set| set.item == values.item && set.sent > question.latest_context);
-        let least_without_it = whole_set.map_or(0, |set| {
+        let last_set = assignments.last_set.filter(|set| set.item == values.item);
+        let least_without_it = last_set.map_or(0, |set| {
             candidates().filter(|it| it.is_certain(owed, set.sent)).map(|it| it.value).max().unwrap_or(0)
         });
 
@@ -221,7 +217,7 @@ impl Slot {
         for largest in candidates().map(Some).chain([None]) {
             let (value, leaves_dead) = largest.map_or((0, 0), |it| (it.value, it.leaves_dead));
             // A set with a larger value would show, so it has not arrived, and has removed nothing.
-            let (least, dead_at_most) = match whole_set.filter(|set| set.value > value) {
+            let (least, dead_at_most) = match last_set.filter(|set| set.value > value) {
                 Some(absent) => (least_without_it, absent.dead_before),
                 None => (values.least, self.dead_at_most),
             };

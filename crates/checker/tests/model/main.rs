@@ -30,6 +30,7 @@ flaws! {
     SetKeepsWhatItSaw,
     LosingSetIsDropped,
     SetIsADifference,
+    SetArrivesWithoutItsValue,
     ConcurrentSetsAreNotListed,
     EarliestValueIsShown,
     ZeroIsNotStored,

@@ -17,6 +17,8 @@ pub struct Entry {
 pub struct Row {
     pub live: BTreeMap<u64, Entry>,
     pub dead: BTreeSet<u64>,
+    /// Those of the dead that only a set has ended, with its field.
+    pub superseded: BTreeMap<u64, String>,
     /// Pairs of attempts at one write, whose entries count once and die together.
     pub aliases: BTreeSet<(u64, u64)>,
     /// A flawed store's aliases, which only hide.
@@ -29,13 +31,31 @@ pub const ENTRIES_PER_ATTEMPT: u64 = 100;
 impl Row {
     pub fn merge(&mut self, other: &Row) {
         self.live.extend(other.live.clone());
+        let removed = &self.removed() | &other.removed();
         self.dead.extend(&other.dead);
+        self.superseded.extend(other.superseded.clone());
         self.aliases.extend(&other.aliases);
         self.hiders.extend(&other.hiders);
-        let twins = self.dead.iter().filter(|_| !self.aliases.is_empty());
-        let twins: Vec<u64> = twins.flat_map(|&unit| twins_of(unit, &self.aliases)).collect();
-        self.dead.extend(twins);
+        for unit in self.dead.clone().into_iter().filter(|_| !self.aliases.is_empty()) {
+            let twins = twins_of(unit, &self.aliases);
+            if let Some(field) = self.superseded.get(&unit).cloned() {
+                self.superseded.extend(twins.iter().map(|&twin| (twin, field.clone())));
+            }
+            self.dead.extend(twins);
+        }
+        self.superseded
+            .retain(|&unit, _| !twins_of(unit, &self.aliases).iter().any(|it| removed.contains(it)));
         self.live.retain(|unit, _| !self.dead.contains(unit));
+    }
+
+    pub fn removed(&self) -> BTreeSet<u64> {
+        self.dead.iter().filter(|unit| !self.superseded.contains_key(unit)).copied().collect()
+    }
+
+    /// What a write ends when it replaces one field, or all of them.
+    pub fn seen(&self, field: Option<&str>) -> BTreeSet<u64> {
+        let superseded = self.superseded.iter().filter(|(_, name)| field.is_none_or(|field| field == *name));
+        superseded.map(|(&unit, _)| unit).chain(self.units(field)).collect()
     }
 
     /// Keeps one of each pair of twins, and none of those whose twin was shown already.

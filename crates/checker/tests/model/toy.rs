@@ -172,7 +172,10 @@ impl Toy {
     }
 
     fn start_stock_write(&mut self) {
-        let change = self.pick_change(Some(&self.owners[0].clone()));
+        let change = match self.pick_change(Some(&self.owners[0].clone())) {
+            Change::Remove(_) if self.rng.random() => Change::Clear,
+            change => change,
+        };
         if matches!(change, Change::Add(..)) {
             let changes = vec![Change::Add("mug".into(), 1)];
             let idempotency_key = Some(self.tick());
@@ -200,7 +203,7 @@ impl Toy {
     }
 
     fn resume_abandoned_write(&mut self) {
-        let Some(id) = self.abandoned.pop() else { return };
+        let Some(id) = self.abandoned.pop_if(|_| self.rng.random_bool(0.3)) else { return };
         let is_late = self.counter + 1 >= self.history.operations[id].end + HANG_UP;
         if !is_late || self.flaw == Some(Flaw::AbandonedWriteReadsLate) {
             let parcel = self.read_and_work_out(id);
@@ -299,8 +302,10 @@ impl Toy {
         let mut numbers = attempt * ENTRIES_PER_ATTEMPT..;
         let mut view = context.clone().unwrap_or_default();
         let mut delta = Row::default();
-        if self.flaw != Some(Flaw::ForgetsAncestors) {
-            delta.dead = view.dead.clone();
+        match self.flaw {
+            Some(Flaw::ForgetsAncestors) => view.superseded.clear(),
+            Some(Flaw::SetArrivesWithoutItsValue) => delta.dead = view.dead.clone(),
+            _ => delta.dead = view.removed(),
         }
         if self.flaw == Some(Flaw::ReplacesUnseen) && context.is_some() {
             view.merge(&self.owners[0]);
@@ -310,15 +315,15 @@ impl Toy {
             let (name, added, assigned) = match change {
                 Change::Add(item, units) => (&item[..], *units, None),
                 Change::Set(item, 0) | Change::Remove(item) => {
-                    step.dead.extend(view.units(Some(item)));
+                    step.dead.extend(view.seen(Some(item)));
                     ("", 0, None)
                 }
                 Change::Assign(item, value) if value == "0" && self.flaw == Some(Flaw::ZeroIsNotStored) => {
-                    step.dead.extend(view.units(Some(item)));
+                    step.dead.extend(view.seen(Some(item)));
                     ("", 0, None)
                 }
                 Change::Assign(item, value) => {
-                    step.dead.extend(view.units(Some(item)));
+                    step.dead.extend(view.seen(Some(item)));
                     (&item[..], 0, Some(value.clone()))
                 }
                 Change::Set(item, value) if self.flaw == Some(Flaw::SetIsADifference) => {
@@ -328,19 +333,22 @@ impl Toy {
                 }
                 Change::Set(item, value) => {
                     if self.flaw != Some(Flaw::SetKeepsWhatItSaw) {
-                        step.dead.extend(view.units(Some(item)));
+                        step.dead.extend(view.seen(Some(item)));
                     }
                     (&item[..], 0, Some(value.to_string()))
                 }
                 Change::Clear | Change::Delete => {
-                    step.dead.extend(view.units(None));
+                    step.dead.extend(view.seen(None));
                     ("", 0, None)
                 }
                 Change::Put(value) => {
-                    step.dead.extend(view.units(None));
+                    step.dead.extend(view.seen(None));
                     (&value[..], 1, None)
                 }
             };
+            if assigned.is_some() {
+                step.superseded = step.dead.iter().map(|&unit| (unit, name.into())).collect();
+            }
             let entries = (0..added).map(|_| None).chain(assigned.map(Some));
             let entries = entries.map(|assigned| Entry { name: name.into(), assigned });
             step.live.extend(entries.zip(&mut numbers).map(|(entry, number)| (number, entry)));
@@ -430,7 +438,8 @@ impl Toy {
             self.hints.push(Parcel { row: row.clone(), record });
         }
         if let Some(mut updated) = updated {
-            updated.merge(&Row { live: BTreeMap::new(), ..self.owners[self.rng.random_range(0..3)].clone() });
+            updated
+                .merge(&Row { dead: self.owners[self.rng.random_range(0..3)].removed(), ..Row::default() });
             self.contexts.push((id as u64, updated));
         }
         if write.reads_first {
@@ -458,7 +467,7 @@ impl Toy {
             self.old_disk = self.owners[from].clone();
         }
         if self.flaw == Some(Flaw::DropsTombstones) {
-            self.owners[to].dead.clear();
+            (self.owners[to].dead, self.owners[to].superseded) = Default::default();
         }
         if self.flights.is_empty() && self.rng.random_bool(self.trouble) {
             return self.wipe(&[to, from]);
