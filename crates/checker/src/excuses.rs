@@ -120,7 +120,7 @@ impl<'h> Excuses<'h> {
                     }
                     continue;
                 }
-                FaultKind::Joining(_) | FaultKind::Leaving(_) => continue,
+                FaultKind::Joining(_) | FaultKind::Leaving(_) | FaultKind::Replaced(_) => continue,
             };
             if absent == coordinator {
                 return Vec::new();
@@ -133,18 +133,17 @@ impl<'h> Excuses<'h> {
     /// Whether two quorums of a key's owners, so far apart, may have no disk in common whatever their size.
     pub fn may_owners_change(&self, start: Time, end: Time) -> bool {
         self.faults.iter().any(|fault| {
-            matches!(fault.kind, FaultKind::DiskLost { .. } | FaultKind::Joining(_) | FaultKind::Leaving(_))
+            (fault.kind.changes_owners() || matches!(fault.kind, FaultKind::DiskLost { .. }))
                 && fault.start <= end
                 && fault.end.saturating_add(self.setup.recovery) >= start
         })
     }
 
     /// When a node that catches up with just one other owner may come to lack what all of them had at `since`:
-    /// that owner may be new, or have lost its disk too.
+    /// that owner may be new, or have lost its disk too. Or a former owner, cut off, may answer from its own copy.
     pub fn may_mislead_catching_up_at(&self, since: Time) -> Option<Time> {
         let ring_changes = self.faults.iter().filter(|fault| {
-            matches!(fault.kind, FaultKind::Joining(_) | FaultKind::Leaving(_))
-                && fault.end.saturating_add(self.setup.recovery) >= since
+            fault.kind.changes_owners() && fault.end.saturating_add(self.setup.recovery) >= since
         });
         let mut losses = self.losses.iter().filter(|loss| loss.at >= since);
         let second_loss = losses.next().and_then(|first| losses.find(|loss| loss.node != first.node));

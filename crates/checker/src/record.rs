@@ -232,9 +232,16 @@ pub enum FaultKind {
     Joining(String),
     /// Asked to leave, or removed, at `start`; forgotten by all at `end`.
     Leaving(String),
+    /// Its name went to a new machine at `start`, and the old one may have run on until `end`, unaware. Record
+    /// the loss of its disk as well.
+    Replaced(String),
 }
 
 impl FaultKind {
+    pub(crate) fn changes_owners(&self) -> bool {
+        matches!(self, Self::Joining(_) | Self::Leaving(_) | Self::Replaced(_))
+    }
+
     pub(crate) fn is_slowness(&self) -> bool {
         matches!(self, Self::Slow(_) | Self::SlowDisk(_) | Self::SlowLink { .. })
     }

@@ -636,6 +636,40 @@ fn no_answer_comes_from_a_disk_that_lacks_what_every_owner_had() {
 }
 
 #[test]
+fn a_replaced_node_that_is_cut_off_may_answer_from_its_own_copy_if_it_says_so() {
+    let mut s = cart();
+    s.lose_disk("a", 0);
+    s.blind(add("mug", 1));
+    s.history.repaired.push(s.now() - 1);
+    let stale = |degraded| move |s: &mut Script| _ = (s.ask(quorum(), "", degraded, false), s.read("mug"));
+    assert_eq!(s.with(stale(true)), [StaleRead]);
+    s.history.faults.push(Fault { start: 0, end: Time::MAX, kind: FaultKind::Replaced("a".into()) });
+    assert_eq!(s.with(stale(true)), []);
+    assert_eq!(s.with(stale(false)), [StaleRead]);
+}
+
+#[test]
+fn a_node_that_is_back_counts_as_reachable_once_news_of_it_can_have_come() {
+    for (is_behind_a_slow_link, wait, found) in
+        [(false, 1, &[WronglyRefused][..]), (true, 1, &[]), (true, 9, &[WronglyRefused])]
+    {
+        let mut s = cart();
+        let (from, to) = (names("a"), names("b c d"));
+        s.history.faults.push(Fault {
+            start: 0,
+            end: SECOND,
+            kind: FaultKind::Cut { from: from.clone(), to: to.clone() },
+        });
+        if is_behind_a_slow_link {
+            s.fault(FaultKind::SlowLink { from, to });
+        }
+        s.wait(wait);
+        s.send(None, &[add("mug", 1)], Outcome::Refused);
+        assert_eq!(s.found(), found);
+    }
+}
+
+#[test]
 fn an_abandoned_del_takes_nothing_that_was_added_well_after() {
     for (change, leaves) in [(Clear, 0), (remove("mug"), 0), (assign("mug", "1"), 1)] {
         let mut s = cart();

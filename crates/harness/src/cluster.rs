@@ -356,6 +356,7 @@ impl Cluster {
         let command = self.command(name);
         let client = self.client(name);
         self.note_disk_lost(name, 0);
+        self.begin(FaultKind::Replaced(name.into()));
         let node = self.node_mut(name);
         let (process, log) = (node.process.take(), node.log.clone());
         node.paused = false;

@@ -76,8 +76,8 @@ struct CheckArgs {
     /// What was done to the cluster, a line each: START END KIND NODE,... [NODE,...]
     ///
     /// Times are as from `date +%s.%N`, and should err on the wide side. KIND is down, paused,
-    /// slow, slow-disk, disk-failing, disk-lost, joining or leaving; or cut or slow-link, with two lists of
-    /// nodes. A machine that was replaced, or reverted to a snapshot, has lost its disk.
+    /// slow, slow-disk, disk-failing, disk-lost, joining, leaving or replaced; or cut or slow-link, with two lists of
+    /// nodes. A machine that was reverted to a snapshot has lost its disk.
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
     /// Seconds to wait for the cluster to settle, and again for its owners to agree
@@ -199,7 +199,7 @@ fn parse_fault(line: &str, known: &[String]) -> Result<(Stretch, Vec<FaultKind>)
         Ok(names)
     };
     let (start, end, name, nodes) = (time(word()?)?, time(word()?)?, word()?, list(word()?)?);
-    let each = |kind: fn(String) -> FaultKind| nodes.iter().cloned().map(kind).collect();
+    let each = |kind: fn(String) -> FaultKind| Vec::from_iter(nodes.iter().cloned().map(kind));
     let kinds = match name {
         "down" => each(FaultKind::Down),
         "paused" => each(FaultKind::Paused),
@@ -208,6 +208,9 @@ fn parse_fault(line: &str, known: &[String]) -> Result<(Stretch, Vec<FaultKind>)
         "slow-disk" => each(FaultKind::SlowDisk),
         "slow-link" => vec![FaultKind::SlowLink { from: nodes.clone(), to: list(word()?)? }],
         "disk-lost" => each(|node| FaultKind::DiskLost { node, since: 0 }),
+        "replaced" => {
+            [each(FaultKind::Replaced), each(|node| FaultKind::DiskLost { node, since: 0 })].concat()
+        }
         "joining" => each(FaultKind::Joining),
         "leaving" => each(FaultKind::Leaving),
         "cut" => vec![FaultKind::Cut { from: nodes.clone(), to: list(word()?)? }],

@@ -147,7 +147,7 @@ impl Cluster {
                         });
                     }
                 }
-                FaultKind::Joining(_) => {}
+                FaultKind::Joining(_) | FaultKind::Replaced(_) => {}
             }
         }
         hosts

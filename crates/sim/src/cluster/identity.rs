@@ -66,6 +66,7 @@ impl Cluster {
         self.give_up_disk(host, "replacement");
         self.machines[host].standing = Standing::Replaced;
         self.begin_fault(FaultKind::Down(self.name(host).into()));
+        self.begin_fault(FaultKind::Replaced(self.name(host).into()));
         let successor = self.add_machine_as(self.dc(host), Some(host));
         self.start(successor);
         successor
