@@ -51,3 +51,5 @@
 | Reads that had to go around new homes counted as late, and so held the move that would end that at its slowest. | Logging each late read in a burst of churn | They are not counted |
 | A node paused while two homes were down, and woke after they were back, still taking them for dead. It gave up a retry's claim at once and stored it on stand-ins with new dots: units counted twice, through the pause of one node. | Simulator, 1 seed in 1,000,000 | After a long pause every peer's silence starts again |
 | A replica that was behind filled its page with versions that the others had deleted. The merged page ended where that one did, so a live object read as no versions, with a `next`. | Cutting off one owner of an object with large siblings | The coordinator asks again, and names the dead versions to pass over. The ledger rejects any such page |
+| One chosen item name left a cart's digest unchanged, and hid a saved write from repair for good. Chosen keys cancelled in the tree, and shared a bucket in every table. | An attack on XXH3, run against real nodes | [Keyed hashes](keyed-hashes.md) |
+| A slow disk froze its whole node when the data was cold, so its clients' writes went unanswered with every other node healthy. A log that nobody read did the same. | Holding a disk to 40 reads a second | [A read that needs the device is an event](cold-reads.md) |

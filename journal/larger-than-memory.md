@@ -27,6 +27,8 @@ only with that batch. The leaves now go in 1,024 batches, under a mark of their 
 
 ## Scans on a cold disk
 
+*Superseded by [cold reads](cold-reads.md): nothing is read ahead any more.*
+
 A chore of a few hundred bytes can ask for 64 cold scans, on the node's one thread. While the disk is slow, two other threads
 now make them first. The asker does so as it sends, so the round trip hides its own.
 
@@ -52,8 +54,7 @@ still refused when others were merely slow ([bugs.md](bugs.md)).
   loading a partition's leaves when they are first needed, would take that away.
 - Voting takes a minute after a ten-second outage, because most partitions then differ, and 64 are synced at a time, each in
   several round trips. We did not separate that from the pacer's share.
-- The audit after a salvage reads every row on the node's thread, and lists every object's key in memory.
-- Objects' values, receipts and the sender's side of a handoff are not read ahead.
+- The audit after a salvage lists every object's key in memory.
 - Indexes and filters stay in memory: by our estimate 300 MB here, so 2 GiB will not do for much more than 80 GB.
 
 **Wrong guess.** We expected trouble from the page cache being charged to the limit, and from compaction. Neither gave any.

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use cartwheel_ring::Key;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Time;
 
@@ -43,9 +42,9 @@ impl ChangeTimes {
     }
 }
 
-/// The hash needs no key. A client that chooses colliding keys gains no more than one that writes to many.
+/// Keyed, so that no client can aim at the slot of another's cart.
 fn slot_of(key: &Key) -> usize {
-    xxh3_64(key.as_bytes()) as usize % SLOTS
+    key.table_hash() as usize % SLOTS
 }
 
 impl Age {
