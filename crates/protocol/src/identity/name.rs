@@ -52,7 +52,7 @@ pub(crate) struct Name {
 /// The grounds on which a process may take its name from a later incarnation.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Grounds {
-    /// Starting on an empty disk is how an operator replaces a node.
+    /// Starting on an empty disk is how an operator replaces a node. It works once.
     NewDisk,
     /// The later incarnation used this very disk, which has been rolled back and started somewhere new.
     Moved,
@@ -65,7 +65,7 @@ fn may_take_over(name: &Name, listed: &Member) -> Option<Grounds> {
     let is_same_term = (mine.generation, mine.term) == (theirs.generation, theirs.term);
     let is_same_disk = mine.disk == theirs.disk;
     let is_tie = is_same_term && (!is_same_disk || mine.revision == theirs.revision);
-    if name.is_newcomer || mine.term == 0 {
+    if mine.term == 0 {
         Some(Grounds::NewDisk)
     } else if is_same_disk && name.has_moved {
         Some(Grounds::Moved)
@@ -144,7 +144,7 @@ impl Name {
         }
     }
 
-    /// The cluster knows this process. From now on a removal keeps it out, and a later process replaces it.
+    /// The cluster knows this process. From now on a removal keeps it out.
     pub fn mark_known(&mut self) {
         self.is_newcomer = false;
         if !self.is_unread {

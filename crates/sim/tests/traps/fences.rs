@@ -41,7 +41,7 @@ fn a_replaced_node_makes_no_quorum_for_a_coordinator_that_has_not_heard() {
     cluster.save(c, &key, Write { w: 3, ..add("mug", 1) });
     cluster.hold(move |packet| {
         let is_of_pair = |host| host == a || host == unaware;
-        let is_news = packet.traffic == Traffic::Gossip && is_of_pair(packet.to);
+        let is_news = packet.traffic == Traffic::Gossip && is_of_pair(packet.to) && !is_of_pair(packet.from);
         is_news || (packet.to == b && matches!(packet.kind, "store" | "mend" | "fetched" | "give"))
     });
     cluster.replace(a);
@@ -49,7 +49,8 @@ fn a_replaced_node_makes_no_quorum_for_a_coordinator_that_has_not_heard() {
     let seen = cluster.read(c, &key);
     let removal = cluster.save(c, &key, remove(seen, "mug"));
     assert_eq!(cluster.says(removal), "saved");
-    assert_ne!(cluster.shows(unaware, &key), "1 mug");
+    let read = cluster.read_with(unaware, &key, Read { r: 2, strict: true, ..Read::default() });
+    assert_ne!(cluster.says(read), "1 mug");
     cluster.finish();
 }
 
@@ -101,6 +102,26 @@ fn a_replaced_node_that_cannot_read_its_disk_does_not_pass_for_a_new_one() {
     cluster.finish();
 }
 
+/// Found by random search.
+#[test]
+fn a_replacement_that_is_paused_as_it_starts_does_not_take_the_name_back_from_its_own() {
+    let (mut cluster, [a, b, _]) = three();
+    cluster.crash(a);
+    let second = cluster.replace(a);
+    let term = |cluster: &Cluster| {
+        cluster.node(b).unwrap().members().get(NodeId::of("a1")).unwrap().incarnation.term
+    };
+    // It never hears that the cluster has heard of it.
+    cluster.hold(move |packet| packet.to == second && matches!(packet.kind, "ping" | "pong"));
+    assert!(cluster.run_until(seconds(5), |cluster| term(cluster) == 2));
+    cluster.pause(second);
+    cluster.take_held();
+    let third = cluster.replace(second);
+    run_until_settled(&mut cluster, third);
+    cluster.take_held();
+    cluster.finish();
+}
+
 /// The first owner of a key hears nothing any more, and is removed.
 fn remove_while_running(story: impl Fn(&mut Cluster, [Host; 3])) {
     let key = cart("k");
@@ -139,14 +160,14 @@ fn a_write_that_only_a_removed_node_confirms_is_degraded() {
 fn owners_do_not_vouch_for_a_removed_node_that_has_only_missed_the_gossip() {
     let key = cart("k");
     let (mut cluster, [a, b, _]) = nine(&key);
-    cluster.hold(move |packet| packet.to == a && packet.traffic == Traffic::Gossip);
+    cluster.hold(move |packet| packet.to == a && packet.kind == "records");
     assert!(cluster.remove_alive(a, b));
     cluster.run_for(seconds(4));
     cluster.save(b, &key, Write { w: 3, ..add("mug", 1) });
-    // Its own requests are still answered.
-    (0..2).for_each(|_| _ = cluster.save(a, &crate::beside(&key, 1), Write { w: 3, ..add("pen", 1) }));
+    // Its pings are still answered, and so are its requests.
+    (0..2).for_each(|_| _ = cluster.read_with(a, &crate::beside(&key, 1), Read { r: 3, ..Read::default() }));
     let read = cluster.read_with(a, &key, Read { r: 1, ..Read::default() });
-    assert!(cluster.says(read).ends_with("(degraded)"));
+    assert_eq!(cluster.says(read), "1 mug (degraded)");
     cluster.finish();
 }
 

@@ -100,21 +100,22 @@ fn a_node_that_is_reverted_to_before_a_restart_does_not_vote_from_its_old_copy()
 #[test]
 fn a_write_that_is_under_way_in_a_snapshot_is_not_made_again() {
     let key = cart("k");
+    let (cluster, [owner, ..]) = crate::nine(&key);
+    let [coordinator, _] = crate::neighbours(&cluster, owner);
     let at_snapshot = || {
-        let mut cluster = at_snapshot(&key);
-        // The later ones wait for the first, and so have no dots yet.
-        cluster.hold(|packet| packet.kind == "store");
-        (0..8).for_each(|_| _ = cluster.begin(A, &key, add("mug", 1)));
-        assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
+        let (mut cluster, _) = crate::nine(&key);
+        cluster.hold(|packet| packet.kind == "allocate");
+        cluster.begin(coordinator, &key, add("mug", 1));
+        assert!(cluster.run_until(millis(5), |cluster| cluster.can_snapshot_machine(coordinator)));
         cluster
     };
     let mut cluster = at_snapshot();
     cluster.release();
+    cluster.run_for(seconds(5));
+    cluster.revert(coordinator, at_snapshot(), Revert::ClockRunsOn);
     cluster.run_for(seconds(3));
-    cluster.revert(A, at_snapshot(), Revert::ClockRunsOn);
-    cluster.run_for(seconds(3));
+    assert_eq!(cluster.shows(owner, &key), "1 mug");
     cluster.finish();
-    assert_eq!(cluster.shows(B, &key), "8 mug, 1 pen");
 }
 
 /// A runs on for so long, is reverted with its clock, and at once takes a burst of writes.
