@@ -218,6 +218,11 @@ impl Local {
         }
     }
 
+    /// Whether the disk is readable, and holds nothing that is another node's to keep.
+    pub fn has_handed_everything_over(&self) -> bool {
+        self.store.is_open() && self.standings.strays().is_empty() && self.store.has_handed_on_all_records()
+    }
+
     /// The record that tells peers who this process is.
     pub fn own_record(&self) -> Arc<Member> {
         self.view.members().get(self.me).expect("a node lists itself").clone()

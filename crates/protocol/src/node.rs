@@ -69,7 +69,7 @@ impl Node {
             held: Vec::new(),
         };
         // A supervisor may start a replaced node for ever. Only a disk with rows on it is worth a new name.
-        if node.local.is_executor && node.local.store.is_open() && node.local.standings.strays().is_empty() {
+        if node.local.is_executor && node.local.has_handed_everything_over() {
             node.gate = Gate::Closed;
             node.local.outputs.push_back(Output::Left);
         }

@@ -24,7 +24,12 @@ fn two_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
         "disk rolled back",
         "fsync failed",
         "join under an old name",
+        "leaver started again",
+        "machine reverted",
+        "machine reverted, clock and all",
         "removal",
+        "removal of a running node",
+        "replacement",
         "unsynced batch lost",
     ] {
         assert!(report.runs_reaching(rare) >= 10, "the search no longer reaches {rare}\n{report}");

@@ -20,7 +20,6 @@ use self::writers::{WriteConvoys, Writer};
 use self::{inspect::Inspection, read_repair::ReadRepairs, write::Replicas, write::Writing};
 use crate::local::{Local, ReplyTo};
 use crate::message::{Id, ReplicaRequest, ReplicaResponse};
-use crate::replica::Fitness;
 use crate::{Map, Read, Request, Ticket, Traffic};
 
 /// Whether a request still needs its coordinator.
@@ -104,7 +103,9 @@ impl Coordinator {
             }
             ReplicaResponse::Found { id, owners, fitness, is_vouched_for, age, page } => {
                 if let Some(readers) = self.reads.get_mut(&id) {
-                    readers.reading.has_vouched_vote |= is_vouched_for && fitness == Fitness::Votes;
+                    if is_vouched_for {
+                        readers.reading.note_vouched(owners, fitness);
+                    }
                     readers.reading.found(local, replier, owners, fitness, age, page);
                     if readers.advance(local, &mut self.read_convoys, &mut self.repairs, &mut self.gatherings)
                         == Progress::Done

@@ -73,7 +73,7 @@ pub(super) struct Reading {
     /// The size of a page that was beyond the read's `max_bytes`, and so was neither decoded nor kept.
     pub too_large: Option<usize>,
     /// Whether an owner has voted that another owner has lately taken for a member.
-    pub has_vouched_vote: bool,
+    has_vouched_vote: bool,
 }
 
 impl Reading {
@@ -256,6 +256,11 @@ impl Reading {
             self.look_again_nearby(local);
         }
         None
+    }
+
+    /// A reply has come from a replica that another owner has lately taken for a member.
+    pub fn note_vouched(&mut self, owners: u32, fitness: Fitness) {
+        self.has_vouched_vote |= fitness == Fitness::Votes && owners == self.owners.digest();
     }
 
     /// An owner that is cut off cannot know that it has been removed or replaced. In a quorum of two the other

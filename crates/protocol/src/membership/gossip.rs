@@ -243,9 +243,7 @@ impl Gossip {
 
     fn consider_leaving(&mut self, local: &mut Local) {
         let phase = local.phase();
-        let has_handed_over =
-            || local.standings.strays().is_empty() && local.store.has_handed_on_all_records();
-        if phase == Phase::Active || !local.store.is_open() || !has_handed_over() {
+        if phase == Phase::Active || !local.has_handed_everything_over() {
             return;
         }
         if phase == Phase::Leaving {
