@@ -63,8 +63,9 @@ Where rows are cached, nothing changed: 27,311 instructions an operation before,
 - That with wake-ups shared, the trip would be nearly free. Reads go over a turn's worth at a time, and a thread wakes another only if it
   leaves work behind, so there is just one more switch for every sixteen reads. The cost is the second lookup and the parking.
 - That keeping single rows out of RocksDB's cache would be cheaper, as it was before. It took 81,760 instructions, since fewer neighbours were found there.
-- That a step could keep all it had ever missed. One that works through a long list never succeeds until the end, and would have held
-  every page of it. It now keeps what its last run used.
+- That a hold could tell by itself what it no longer needs. A step that works through a long list would hold every page of it, so in
+  8f058e5 a hold kept only what its last run had used, with an argument that this must end. It did not: a run finds a row in the cache,
+  its hold lets that row go, and loading the next row evicts it. About one seed in 120 never settled. Now such a step says when it has finished an item.
 
 ## What is left
 

@@ -220,6 +220,7 @@ impl Deliveries {
             return Ok(());
         }
         local.pacer.spend(cost::SCANNED * chunk.records.len() as i64);
+        local.store.mark_progress();
         local.counters.records_delivered += chunk.records.len() as u64;
         let owners = local.view.ring().owners(partition).digest();
         let request = PendingRequest::send(local, owner, |id| RepairMessage::Deliver {
@@ -253,6 +254,7 @@ impl Deliveries {
             let (partition, logged) =
                 (*partition, local.store.log_for_successors(*partition, next, local.now)?);
             local.pacer.spend(cost::SCANNED * logged.records.len() as i64);
+            local.store.mark_progress();
             self.bequest = match logged.next {
                 Some(next) => Some(Bequest { partition, next }),
                 None => given_up(local)

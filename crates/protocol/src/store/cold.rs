@@ -8,15 +8,16 @@
 //! A step runs inside [`Local::attempt`](crate::local::Local::attempt), which turns its misses into reads for
 //! the driver and gives them to the step's [`Hold`]. Two things make that sound:
 //!
-//! - **Progress.** What was read stays here for as long as a hold names it, whatever any cache evicts. A hold
-//!   keeps all that its step's last run used or missed, so the next run gets further or holds more.
+//! - **Progress.** What was read stays here for as long as a hold names it, whatever any cache evicts. So each
+//!   run of a step has all that its earlier runs missed. A step that works through a long list says when it has
+//!   finished an item for good, and only then is anything let go.
 //! - **Freshness.** A read may be made before a batch reaches the disk, and used after that batch has left the
 //!   write buffer. So every batch is laid over every read as it leaves.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -38,19 +39,13 @@ const MAX_CHANGED_BYTES: usize = 1 << 20;
 /// `None` deletes.
 pub(super) type Changes = BTreeMap<Bytes, Option<Bytes>>;
 
-/// What a hold knows of a read. Its reference count says whether anyone holds that read.
-#[derive(Default)]
-struct Handle {
-    /// The read no longer has to be waited for.
-    is_done: AtomicBool,
-    /// The number of the last run, of any step, that used it.
-    last_used: AtomicU64,
-}
+/// Set when a read no longer has to be waited for. Its reference count says whether anyone holds the read.
+type Done = Arc<AtomicBool>;
 
 /// The reads that one step has missed. They are kept until the step succeeds, or this is dropped.
 pub(crate) struct Hold {
     urgency: Urgency,
-    reads: Vec<Arc<Handle>>,
+    reads: Vec<Done>,
 }
 
 impl Hold {
@@ -65,7 +60,7 @@ impl Hold {
     /// Whether the step would only miss again.
     pub fn is_waiting(&self) -> bool {
         // The latest are the likeliest.
-        self.reads.iter().rev().any(|read| !read.is_done.load(Relaxed))
+        self.reads.iter().rev().any(|done| !done.load(Relaxed))
     }
 
     /// Whether the step has missed, and can now be run again.
@@ -94,7 +89,7 @@ enum Stage {
 /// What is known of one target.
 pub(super) struct ColdRead {
     stage: Stage,
-    handle: Arc<Handle>,
+    done: Done,
     enough_bytes: usize,
     /// What was found, under every change that has become durable since it was asked for.
     entries: Changes,
@@ -121,8 +116,8 @@ struct Backlog {
 #[derive(Default)]
 pub(super) struct ColdReads {
     reads: BTreeMap<Target, ColdRead>,
-    /// Counts the runs of all steps.
-    run: u64,
+    /// See [`Self::mark_progress`].
+    has_advanced: bool,
     missed: Vec<Miss>,
     /// A coordinator that finds its own row cold asks itself for it at once, and the disk need not say so twice.
     last_missed: Option<Bytes>,
@@ -148,9 +143,7 @@ impl ColdReads {
         if self.reads.is_empty() {
             return None;
         }
-        let read = self.reads.get(&target()).filter(|read| read.stage == Stage::Loaded)?;
-        read.handle.last_used.store(self.run, Relaxed);
-        Some(read)
+        self.reads.get(&target()).filter(|read| read.stage == Stage::Loaded)
     }
 
     pub fn miss_entry(&mut self, key: &[u8]) {
@@ -171,17 +164,23 @@ impl ColdReads {
 
     /// Nobody is going to wait for what was missed before.
     pub fn begin_run(&mut self) {
-        self.run += 1;
         self.missed.clear();
+        self.has_advanced = false;
+    }
+
+    /// The present step will never again do what it has done so far.
+    pub fn mark_progress(&mut self) {
+        self.has_advanced = true;
     }
 
     /// Asks for all that has been missed. Steps that miss the same thing share a read.
     pub fn hold_misses(&mut self, hold: &mut Hold, now: Time) {
-        // A step that works through a long list is done with the rest, and may not succeed for hours.
-        hold.reads.retain(|read| read.last_used.load(Relaxed) == self.run);
+        if self.has_advanced {
+            hold.release();
+        }
         for Miss { target, enough_bytes } in self.missed.drain(..) {
             let read = self.reads.entry(target.clone()).or_insert_with(|| ColdRead::new(enough_bytes));
-            hold.reads.push(read.handle.clone());
+            hold.reads.push(read.done.clone());
             if read.stage == Stage::Queued {
                 self.backlogs[hold.urgency as usize].queued.push_back(Asked { target, since: now });
             }
@@ -225,7 +224,7 @@ impl ColdReads {
         }
         read.rest = read.rest.take().into_iter().chain(rest).min();
         read.stage = Stage::Loaded;
-        read.handle.is_done.store(true, Relaxed);
+        read.done.store(true, Relaxed);
     }
 
     /// Takes in a batch that is leaving the write buffer.
@@ -243,7 +242,7 @@ impl ColdReads {
     /// Drops the reads that nobody holds.
     pub fn sweep(&mut self) {
         self.last_missed = None;
-        self.reads.retain(|_, read| Arc::strong_count(&read.handle) > 1);
+        self.reads.retain(|_, read| Arc::strong_count(&read.done) > 1);
         self.held_bytes = self.reads.values().map(|read| read.loaded_bytes + read.changed_bytes).sum();
     }
 
@@ -268,7 +267,7 @@ impl ColdRead {
     fn new(enough_bytes: usize) -> Self {
         Self {
             stage: Stage::Queued,
-            handle: Arc::default(),
+            done: Done::default(),
             enough_bytes,
             entries: Changes::new(),
             rest: None,
@@ -315,7 +314,7 @@ impl ColdRead {
 /// Whoever was waiting for a read that will never come must try again.
 impl Drop for ColdRead {
     fn drop(&mut self) {
-        self.handle.is_done.store(true, Relaxed);
+        self.done.store(true, Relaxed);
     }
 }
 
@@ -411,12 +410,28 @@ mod tests {
         for item in 1..100_u8 {
             cold.begin_run();
             assert_eq!(cold.entry(&[item - 1]).is_some(), item > 1);
+            cold.mark_progress();
             cold.miss_entry(&[item]);
             cold.hold_misses(&mut hold, Time::default());
             cold.take_read(item.into()).unwrap();
             finish(&mut cold, item.into(), &[], None);
             cold.sweep();
         }
-        assert_eq!(cold.len(), 2);
+        assert_eq!(cold.len(), 1);
+    }
+
+    /// The second run may find the first entry in a cache or in the write buffer, and the third may not.
+    #[test]
+    fn a_read_stays_held_through_a_run_that_did_not_need_it() {
+        let (mut cold, mut hold) = (ColdReads::default(), Hold::new(Urgency::Background));
+        for item in 1..=2_u8 {
+            cold.begin_run();
+            cold.miss_entry(&[item]);
+            cold.hold_misses(&mut hold, Time::default());
+            cold.take_read(item.into()).unwrap();
+            finish(&mut cold, item.into(), &[], None);
+            cold.sweep();
+        }
+        assert!(cold.entry(&[1]).is_some());
     }
 }

@@ -304,6 +304,11 @@ impl Store {
         self.staging.cold.begin_run();
     }
 
+    /// For a step that works through a list, and has finished an item for good: its hold need not keep what it has read.
+    pub fn mark_progress(&mut self) {
+        self.staging.cold.mark_progress();
+    }
+
     pub fn hold_misses(&mut self, hold: &mut Hold, now: Time) {
         self.staging.cold.hold_misses(hold, now);
     }
