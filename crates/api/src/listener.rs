@@ -179,15 +179,15 @@ impl Listener {
                 Some(_) = connections.join_next() => continue,
                 accepted = listener.accept() => accepted,
             };
-            let socket = match accepted {
-                Ok((socket, _)) => socket,
+            let (socket, from) = match accepted {
+                Ok(accepted) => accepted,
                 Err(error) => {
                     tracing::warn!("cannot accept a client on {}: {error}", self.address);
                     sleep(Duration::from_millis(200)).await;
                     continue;
                 }
             };
-            let Ok(slot) = shared.limits.accept(protocol, shared.credentials.has_tokens()) else {
+            let Ok(slot) = shared.limits.accept(protocol, from.ip(), shared.credentials.has_tokens()) else {
                 if shared.credentials.tls().is_none() {
                     let _ = SockRef::from(&socket).send(full.as_bytes());
                 }

@@ -40,7 +40,7 @@ impl Role {
 }
 
 /// The hash of what a client presented. Comparing two takes the same time however much they share.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Proof(blake3::Hash);
 
 impl Proof {

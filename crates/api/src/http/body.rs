@@ -14,8 +14,8 @@ use crate::limits::{ALLOWANCE_BYTES, Client, MemoryPermit, Pool, Rejection, Wait
 
 /// A body is held as it came, and as the write that is made of it.
 const COPIES: usize = 2;
-/// This much fits a connection's allowance.
-const SMALL_BODY_BYTES: usize = ALLOWANCE_BYTES / COPIES;
+/// This much fits a connection's allowance, beside the request's head.
+const SMALL_BODY_BYTES: usize = ALLOWANCE_BYTES / 2 / COPIES;
 
 /// Keep the permit for as long as the bytes, or anything made of them, are in use.
 pub async fn read_body(

@@ -215,6 +215,10 @@ impl AsyncRead for Watched<'_> {
             ready!(Pin::new(&mut (&mut *this.stream).take(READ_BYTES)).poll_read(cx, into))?;
         } else {
             into.put_slice(&this.unread.split_to(this.unread.len().min(into.remaining())));
+            if this.unread.is_empty() {
+                // Even empty, it keeps its buffer.
+                this.unread = Bytes::new();
+            }
         }
         if !this.is_in_handler() {
             this.client.timer.set(WaitingOn::Client);

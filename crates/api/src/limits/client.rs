@@ -1,6 +1,8 @@
 //! One connection, as the limits see it.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, IoSlice};
+use std::net::IpAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,6 +12,7 @@ use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
+use super::fair_queue::Source;
 use super::idle::{IdleTimer, Look};
 use super::{Limits, Pool, TooManyConnections};
 use crate::auth::Proof;
@@ -23,18 +26,22 @@ pub struct Client {
     pub(super) is_stranger: AtomicBool,
     /// What it has drawn from each pool.
     pub(super) held: [AtomicUsize; Pool::ALL.len()],
+    address: IpAddr,
+    source: AtomicU64,
     bytes_read: AtomicU64,
     bytes_written: AtomicU64,
 }
 
 impl Client {
-    pub(super) fn new(limits: Arc<Limits>, id: u64, is_stranger: bool) -> Self {
+    pub(super) fn new(limits: Arc<Limits>, id: u64, address: IpAddr, is_stranger: bool) -> Self {
         Self {
             limits,
             timer: IdleTimer::default(),
             id,
             is_stranger: is_stranger.into(),
             held: Default::default(),
+            address,
+            source: source_of(address, None).into(),
             bytes_read: 0.into(),
             bytes_written: 0.into(),
         }
@@ -51,7 +58,15 @@ impl Client {
 
     /// The client has shown a token that works, so its connection no longer counts as a stranger's.
     pub fn authenticate(&self, proof: Option<Proof>) -> Result<(), TooManyConnections> {
-        if self.is_stranger() { self.limits.authenticate(self.id, proof) } else { Ok(()) }
+        if !self.is_stranger() {
+            return Ok(());
+        }
+        self.source.store(source_of(self.address, proof), Relaxed);
+        self.limits.authenticate(self.id, proof)
+    }
+
+    pub(super) fn source(&self) -> Source {
+        Source(self.source.load(Relaxed))
     }
 
     /// From the socket, so with TLS before decryption.
@@ -69,6 +84,12 @@ impl Client {
             wanted_bytes: shortages.iter().map(|pool| self.held(*pool)).sum(),
         }
     }
+}
+
+fn source_of(address: IpAddr, proof: Option<Proof>) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    (address, proof).hash(&mut hasher);
+    hasher.finish()
 }
 
 /// A connection's place in the table, which is given up when dropped.

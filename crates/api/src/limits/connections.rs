@@ -6,6 +6,7 @@
 //! of their own, and nothing that they do touches a connection that has authenticated.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -171,6 +172,7 @@ impl Limits {
     pub fn accept(
         self: &Arc<Self>,
         protocol: Protocol,
+        address: IpAddr,
         is_stranger: bool,
     ) -> Result<Slot, TooManyConnections> {
         let mut table = self.table();
@@ -178,7 +180,7 @@ impl Limits {
             self.ensure_place(&table, protocol)?;
         }
         table.ids_issued += 1;
-        let client = Arc::new(Client::new(self.clone(), table.ids_issued, is_stranger));
+        let client = Arc::new(Client::new(self.clone(), table.ids_issued, address, is_stranger));
         let standing = if is_stranger { NEW_STRANGER } else { Standing::Authenticated(None) };
         table.insert(Entry { client: client.clone(), protocol, standing, task: None });
         self.evict_strangers(&mut table);
@@ -289,7 +291,7 @@ pub(super) mod tests {
     }
 
     pub fn accept(limits: &Arc<Limits>, is_stranger: bool) -> Slot {
-        limits.accept(Protocol::Http, is_stranger).unwrap()
+        limits.accept(Protocol::Http, [127, 0, 0, 1].into(), is_stranger).unwrap()
     }
 
     fn is_open(slot: &Slot) -> bool {

@@ -10,7 +10,6 @@
 //! A request asks for all that it needs of a pool at once. One that needs more than the pool has gets the pool
 //! to itself. A client that is slow with memory that others wait for is cut off: see `idle`.
 
-use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -19,6 +18,7 @@ use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 
+use super::fair_queue::{FairQueue, Source, Ticket};
 use super::{Client, PoolReading, Rejection};
 
 /// What a connection may hold without drawing on a pool. The limit on connections bounds these.
@@ -48,60 +48,36 @@ struct PoolState {
     used: AtomicUsize,
     /// Since the last look, a connection that holds little was denied more.
     was_short: AtomicBool,
-    queue: Mutex<Queue>,
-}
-
-/// Those who wait for a pool. The oldest and the newest are served in turn: nobody waits for ever, and a
-/// newcomer does not wait for a thousand stalled connections to be given their memory and cut off one by one.
-#[derive(Default)]
-struct Queue {
-    waiters: BTreeMap<u64, Waker>,
-    tickets_issued: u64,
-    is_turn_of_newest: bool,
-}
-
-impl Queue {
-    fn next(&self) -> Option<(&u64, &Waker)> {
-        if self.is_turn_of_newest { self.waiters.last_key_value() } else { self.waiters.first_key_value() }
-    }
-
-    fn wake_next(&self) {
-        if let Some((_, waker)) = self.next() {
-            waker.wake_by_ref();
-        }
-    }
+    queue: Mutex<FairQueue<Waker>>,
 }
 
 /// A place in a pool's queue, which is given up when dropped.
 struct Waiter<'a> {
     pool: &'a PoolState,
-    ticket: u64,
+    ticket: Ticket,
 }
 
 impl<'a> Waiter<'a> {
-    fn new(pool: &'a PoolState) -> Self {
-        let mut queue = pool.queue.lock().unwrap();
-        queue.tickets_issued += 1;
-        Self { pool, ticket: queue.tickets_issued }
+    fn new(pool: &'a PoolState, source: Source, bytes: usize) -> Self {
+        Self { pool, ticket: pool.queue.lock().unwrap().join(source, bytes, Waker::noop().clone()) }
     }
 
-    fn poll_turn(&self, cx: &mut Context, bytes: usize) -> Poll<()> {
+    fn poll_turn(&self, cx: &mut Context) -> Poll<()> {
         let mut queue = self.pool.queue.lock().unwrap();
-        queue.waiters.insert(self.ticket, cx.waker().clone());
         let is_next = queue.next().is_some_and(|(ticket, _)| *ticket == self.ticket);
-        if !(is_next && self.pool.has_room_for(bytes)) {
-            return Poll::Pending;
+        if is_next && self.pool.has_room_for(self.ticket.bytes) {
+            queue.pass_turn(self.ticket);
+            return Poll::Ready(());
         }
-        queue.is_turn_of_newest = !queue.is_turn_of_newest;
-        Poll::Ready(())
+        queue.get_mut(self.ticket).expect("it leaves only when dropped").clone_from(cx.waker());
+        Poll::Pending
     }
 }
 
 impl Drop for Waiter<'_> {
     fn drop(&mut self) {
-        let mut queue = self.pool.queue.lock().unwrap();
-        queue.waiters.remove(&self.ticket);
-        queue.wake_next();
+        self.pool.queue.lock().unwrap().leave(self.ticket);
+        self.pool.wake_next();
     }
 }
 
@@ -116,7 +92,13 @@ impl PoolState {
     }
 
     fn waiting(&self) -> usize {
-        self.queue.lock().unwrap().waiters.len()
+        self.queue.lock().unwrap().len()
+    }
+
+    fn wake_next(&self) {
+        if let Some((_, waker)) = self.queue.lock().unwrap().next() {
+            waker.wake_by_ref();
+        }
     }
 }
 
@@ -175,8 +157,8 @@ impl MemoryPermit {
         let state = client.limits.budget.pool(pool);
         if state.waiting() > 0 || !state.has_room_for(bytes) {
             client.limits.count(Rejection::BuffersFull);
-            let waiter = Waiter::new(state);
-            poll_fn(|cx| waiter.poll_turn(cx, bytes)).await;
+            let waiter = Waiter::new(state, client.source(), bytes);
+            poll_fn(|cx| waiter.poll_turn(cx)).await;
         }
         permit.resize(bytes);
         permit
@@ -238,7 +220,7 @@ impl MemoryPermit {
         self.state().used.fetch_add(change, Relaxed);
         self.client.held[self.pool as usize].fetch_add(change, Relaxed);
         if bytes < self.bytes {
-            self.state().queue.lock().unwrap().wake_next();
+            self.state().wake_next();
         }
         self.bytes = bytes;
     }
@@ -279,7 +261,7 @@ mod tests {
     const MIB: usize = 1 << 20;
 
     #[test]
-    fn waiters_are_served_from_both_ends_and_one_too_large_is_served_alone() {
+    fn waiters_are_served_in_turn_and_one_too_large_is_served_alone() {
         let limits = limits();
         let slot = accept(&limits, false);
         let reserve = |bytes| Box::pin(MemoryPermit::reserve(&slot.client, Pool::Replies, bytes));

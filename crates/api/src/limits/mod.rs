@@ -11,6 +11,7 @@
 
 mod client;
 mod connections;
+mod fair_queue;
 mod idle;
 mod memory;
 mod meters;

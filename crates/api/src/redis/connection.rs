@@ -165,7 +165,11 @@ impl Connection<'_> {
                 self.request_memory.poll_reserve(cx, self.session.queued_bytes() + self.needed + READ_BYTES)
             );
         }
-        let room = READ_BYTES.max(self.needed - self.input.len());
+        // The buffer grows only for a command that has a permit.
+        let room = match self.needed > READ_BYTES {
+            true => READ_BYTES.max(self.needed - self.input.len()),
+            false => READ_BYTES - self.input.len(),
+        };
         self.input.reserve(room);
         let start = self.environment.client.bytes_read();
         let Poll::Ready(length) = pin!(self.stream.read_buf(&mut (&mut self.input).limit(room))).poll(cx)?

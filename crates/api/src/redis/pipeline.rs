@@ -30,7 +30,7 @@ use super::piecewise::Piecewise;
 use super::reply::{Protocol, Reply};
 use super::waiters::Sequence;
 use crate::limits::{MemoryPermit, Pool, ReplyMemory, SMALL_ROW_BYTES, memory_to_read};
-use crate::store::Failure;
+use crate::store::{Failure, Store};
 
 /// What a command takes while it is under way, apart from its words and the row that it reads.
 const COMMAND_BYTES: usize = 2048;
@@ -301,34 +301,43 @@ impl<'a> Pipeline<'a> {
         cx: &mut Context,
         output: &mut Output,
     ) -> Poll<Result<(), BrokenPromise>> {
-        let outcome = match &mut self.places[at].place {
-            Place::Running(_) => return Poll::Pending,
-            Place::Answered(_) | Place::Fetched(_) => None,
-            Place::Asked { pending, .. } => Some(ready!(pending.poll_unpin(cx))),
-        };
-        if let Some(outcome @ Ok(node::Reply::TooLarge { .. })) = outcome {
-            self.take_outcome(at, outcome);
-            self.repeat_large_reads(cx);
-            return Poll::Pending;
-        }
-
-        let mut queued = self.places.remove(at).expect("it was just polled");
+        let store = self.environment.store;
+        let number = self.number_of(self.places[at].sequence);
+        let Queued { place, protocol, .. } = &mut self.places[at];
         let start = output.len();
-        if let Some(number) = self.number_of(queued.sequence) {
-            output.buffer.array(2).integer(number);
-        }
-        output.buffer.protocol = queued.protocol;
-        let rest = match (&mut queued.place, outcome) {
-            (Place::Asked { shape, .. }, Some(outcome)) => self.render(shape, outcome, output),
-            (Place::Fetched(fetched), _) => {
-                self.render(&mut fetched.shape, std::mem::replace(&mut fetched.outcome, Err(Stopped)), output)
+        let reply = &mut output.buffer;
+        let begin = |reply: &mut Reply| {
+            reply.protocol = *protocol;
+            number.iter().for_each(|number| _ = reply.array(2).integer(*number));
+        };
+        let rest = match place {
+            Place::Running(_) => return Poll::Pending,
+            Place::Asked { pending, shape, .. } => {
+                let outcome = ready!(pending.poll_unpin(cx));
+                if matches!(outcome, Ok(node::Reply::TooLarge { .. })) {
+                    self.take_outcome(at, outcome);
+                    self.repeat_large_reads(cx);
+                    return Poll::Pending;
+                }
+                begin(reply);
+                render(shape, outcome, store, reply)
             }
-            (Place::Answered(reply), _) => {
-                output.buffer.bytes.append(&mut reply.bytes);
+            Place::Fetched(fetched) => {
+                begin(reply);
+                render(
+                    &mut fetched.shape,
+                    std::mem::replace(&mut fetched.outcome, Err(Stopped)),
+                    store,
+                    reply,
+                )
+            }
+            Place::Answered(answer) => {
+                begin(reply);
+                reply.bytes.append(&mut answer.bytes);
                 None
             }
-            (Place::Asked { .. } | Place::Running(_), _) => unreachable!("it is ready"),
         };
+        let mut queued = self.places.remove(at).expect("it was just polled");
         if let Some(Begun::Promised(byte)) = self.begun {
             self.begun = None;
             if output.buffer.bytes.remove(start) != byte {
@@ -336,30 +345,10 @@ impl<'a> Pipeline<'a> {
             }
         }
         match rest {
-            Some(rest) => self.begun = Some(Begun::Piecewise(Box::new((rest, queued)))),
-            None => self.release(queued, output.len() - start, output),
+            Some(rest) => self.begun = Some(Begun::Piecewise(Box::new((*rest, queued)))),
+            None => self.release(&mut queued, output.len() - start, output),
         }
         Poll::Ready(Ok(()))
-    }
-
-    /// Writes a reply. Of one that may be far larger than its row, it writes some and returns the rest.
-    fn render(
-        &self,
-        shape: &mut Shape,
-        outcome: Result<node::Reply, Stopped>,
-        output: &mut Output,
-    ) -> Option<Piecewise> {
-        match (shape, outcome) {
-            (Shape::View(View::Some(fields)), Ok(node::Reply::Found(found))) => {
-                Piecewise::begin(found, std::mem::take(fields), &mut output.buffer)
-            }
-            (shape, outcome) => {
-                if let Err(failure) = shape.fill(outcome, self.environment.store, &mut output.buffer) {
-                    output.buffer.failure(&failure);
-                }
-                None
-            }
-        }
     }
 
     /// Ready once no reply is partly made.
@@ -367,16 +356,16 @@ impl<'a> Pipeline<'a> {
         let Some(Begun::Piecewise(begun)) = &mut self.begun else { return Poll::Ready(()) };
         ready!(begun.0.advance(&mut output.buffer));
         // The row's permit is kept until the last piece has gone too.
-        if let Some(Begun::Piecewise(begun)) = self.begun.take() {
-            self.release(begun.1, output.len(), output);
+        if let Some(Begun::Piecewise(mut begun)) = self.begun.take() {
+            self.release(&mut begun.1, output.len(), output);
         }
         Poll::Ready(())
     }
 
     /// A command's reply is in the output, and takes so many bytes there.
-    fn release(&mut self, queued: Queued, reply_bytes: usize, output: &mut Output) {
+    fn release(&mut self, queued: &mut Queued, reply_bytes: usize, output: &mut Output) {
         self.bytes -= queued.bytes;
-        if let Some(permit) = queued.permits.and_then(|permits| permits.reply.or(permits.request)) {
+        if let Some(permit) = queued.permits.take().and_then(|permits| permits.reply.or(permits.request)) {
             output.cover_last(reply_bytes, permit);
         }
     }
@@ -479,6 +468,25 @@ impl<'a> Pipeline<'a> {
         self.running.push(Box::pin(work.map(move |(place, permit)| Finished { sequence, place, permit })));
         Place::Running(marker)
     }
+}
+
+/// Writes a reply. Of one that may be far larger than its row, it writes some and returns the rest.
+#[inline]
+fn render(
+    shape: &mut Shape,
+    outcome: Result<node::Reply, Stopped>,
+    store: &Store,
+    reply: &mut Reply,
+) -> Option<Box<Piecewise>> {
+    if let Shape::View(View::Some(fields)) = shape
+        && let Ok(node::Reply::Found(found)) = outcome
+    {
+        return Piecewise::begin(found, std::mem::take(fields), reply).map(Box::new);
+    }
+    if let Err(failure) = shape.fill(outcome, store, reply) {
+        reply.failure(&failure);
+    }
+    None
 }
 
 fn answered(outcome: Result<(), Failure>, mut reply: Reply) -> Place {

@@ -162,6 +162,7 @@ impl<'a> Session<'a> {
     }
 
     /// Parses a command. If the client may not give it, writes the reply instead.
+    #[inline(always)] // A command is large, and would be copied out.
     fn check(&mut self, name: &[u8], args: Args, reply: &mut Reply) -> Result<Option<Command>, Wrong> {
         let Some(spec) = Spec::find(name) else { return self.unknown(name) };
         let role = self.role();

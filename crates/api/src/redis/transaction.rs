@@ -12,7 +12,7 @@ use super::ask::{Ask, Shape, quantity_after_add};
 use super::commands::{Command, Work};
 use super::draft::{Draft, ReplyTooLarge, Step};
 use super::execution::Execution;
-use super::hashes::{HashCommand, needs_writing, replaces_anything};
+use super::hashes::{Action, HashCommand, needs_writing, replaces_anything};
 use super::key_order::{Access, Turn};
 use super::reply::Reply;
 use super::syntax;
@@ -164,8 +164,11 @@ impl Batch {
         }
     }
 
+    /// Adds and `HSET`s mean something without a read, so they are not refused for want of one.
     fn read(&self) -> Read {
-        Read::of(self.key.clone())
+        let is_blind =
+            |step: &Step| matches!(step, Step::Add { .. } | Step::Act { action: Action::Set(_), .. });
+        Read { or_any_copy: self.steps.iter().all(is_blind), ..Read::of(self.key.clone()) }
     }
 
     /// Each add is answered with the final quantity, less the adds that follow it.
