@@ -74,13 +74,17 @@ impl Client {
         self.bytes_read.load(Relaxed)
     }
 
+    pub fn bytes_written(&self) -> u64 {
+        self.bytes_written.load(Relaxed)
+    }
+
     pub(super) fn held(&self, pool: Pool) -> usize {
         self.held[pool as usize].load(Relaxed)
     }
 
     pub(super) fn look(&self, shortages: &[Pool]) -> Look {
         Look {
-            bytes_moved: self.bytes_read() + self.bytes_written.load(Relaxed),
+            bytes_moved: self.bytes_read() + self.bytes_written(),
             wanted_bytes: shortages.iter().map(|pool| self.held(*pool)).sum(),
         }
     }

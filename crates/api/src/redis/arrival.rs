@@ -39,6 +39,10 @@ impl Arrivals {
         Self { is_drained: true, ..Self::default() }
     }
 
+    pub fn last_read_at(&self) -> Time {
+        self.last_read_at
+    }
+
     pub fn found_nothing(&mut self) {
         self.is_drained = true;
     }

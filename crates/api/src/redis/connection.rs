@@ -117,6 +117,9 @@ impl Connection<'_> {
         }
         let has_gathered = self.pipeline.gather(cx, &mut self.output)?;
         let awaits_acknowledgement = has_futures && self.seek_proof(cx)?;
+        if has_gathered {
+            self.environment.presence.note_reply(self.arrivals.last_read_at());
+        }
         let sent = self.output.send(self.stream, cx)?;
         if self.pipeline.has_futures() {
             self.pipeline.announce_first(&self.output);

@@ -13,6 +13,7 @@ mod cluster;
 mod commands;
 mod connection;
 mod draft;
+mod evidence;
 mod execution;
 mod frame;
 mod hashes;

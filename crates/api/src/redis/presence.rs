@@ -6,10 +6,8 @@
 //!
 //! So between its read and its write, a command must show that **the client was still there after the row last
 //! changed**. The write may then take any time, since it removes only what the read found. The read says when
-//! the row last changed. The client was there:
-//!
-//! - when its last segment came, if the connection is open and nothing can be hiding a FIN;
-//! - when it was sent a byte that it acknowledged, since a closed socket answers with a reset.
+//! the row last changed, and `evidence` says when the client was there. If that is not late enough, the node sends
+//! it a byte, and waits for the acknowledgement.
 //!
 //! If no earlier reply is on its way, that byte is the first of the command's own reply. This tells `echo DEL |
 //! nc`, which has only finished sending, from a client that has gone, and waits for one that is cut off.
@@ -21,19 +19,18 @@ use std::future::poll_fn;
 use std::os::fd::RawFd;
 use std::sync::Mutex;
 use std::task::Poll;
-use std::time::Duration;
 
 use cartwheel_protocol::{Pause, Time};
 use cartwheel_runtime::{Handle, clock};
 
-use super::tcp_state::{Link, TcpState};
+use super::evidence::{Evidence, LEAST_PATIENCE};
+use super::tcp_state::{Link, TcpState, acknowledge_at_once};
 use super::waiters::{Sequence, Waiters};
 use crate::limits::{Client, Rejection};
 use crate::store::Failure;
 
-/// A client whose connection is open is taken to wait at least this long after it was last heard. Otherwise every
-/// command on a busy cart would cost a round trip to its client.
-const LEAST_PATIENCE: Duration = Duration::from_millis(200);
+/// A client that answers so many nudges with more input is sent a byte instead.
+const MAX_NUDGES: u32 = 2;
 /// With this much unread, the client may have more that it could not send, and a FIN behind that.
 const BACKLOG_BYTES: u64 = 16 << 10;
 
@@ -48,42 +45,6 @@ impl Replacement {
     fn is_overtaken_during(self, pause: Option<Pause>) -> bool {
         pause.is_some_and(|pause| pause.ended > self.sent_at)
             && self.row_changed_at > self.sent_at + LEAST_PATIENCE
-    }
-}
-
-/// What has been seen of a client.
-#[derive(Debug, Default)]
-struct Evidence {
-    present_at: Time,
-    /// An acknowledgement of any byte beyond so many shows that the client was there at that time.
-    mark: Option<Mark>,
-}
-
-#[derive(Debug, Clone, Copy)]
-struct Mark {
-    at: Time,
-    bytes_sent: u64,
-}
-
-impl Evidence {
-    /// Gives the time up to which changes to a row are known to be from before the client gave up.
-    fn observe(&mut self, tcp: &TcpState, is_backlogged: bool) -> Time {
-        if let Some(mark) = self.mark.take_if(|mark| tcp.bytes_acknowledged > mark.bytes_sent) {
-            self.present_at = self.present_at.max(mark.at);
-        }
-        if self.mark.is_none_or(|mark| mark.bytes_sent == tcp.bytes_sent) {
-            self.mark = Some(Mark { at: tcp.at, bytes_sent: tcp.bytes_sent });
-        }
-        // A socket that is closed with replies unread sends a reset, which waits behind nothing.
-        let would_show_a_close = match tcp.link {
-            Link::Open => !is_backlogged || tcp.is_window_closed(),
-            Link::HalfClosed => tcp.is_window_closed(),
-            Link::Reset => false,
-        };
-        if would_show_a_close {
-            self.present_at = self.present_at.max(tcp.last_heard_at);
-        }
-        if tcp.link == Link::Open { self.present_at + LEAST_PATIENCE } else { self.present_at }
     }
 }
 
@@ -116,6 +77,8 @@ struct State {
     waiters: Waiters,
     /// The earliest change that any of the waiters has to account for.
     awaited: Option<Time>,
+    /// Since the waiters were last woken.
+    nudges: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -148,6 +111,11 @@ impl<'a> Presence<'a> {
         .await
     }
 
+    /// Call before replies are written, with any time that has passed.
+    pub fn note_reply(&self, at: Time) {
+        self.state.lock().unwrap().evidence.note_reply(at, self.client.bytes_written());
+    }
+
     /// Call before the commands are polled. `has_filled_buffer` if the last read took all that it had room for.
     pub fn begin_round(&self, has_filled_buffer: bool) {
         let mut state = self.state.lock().unwrap();
@@ -162,10 +130,19 @@ impl<'a> Presence<'a> {
         let Observation { tcp, safe_until } = self.observe(state);
         if state.awaited.take_if(|awaited| *awaited <= safe_until).is_some() {
             state.waiters.wake_all();
+            state.nudges = 0;
             return Need::Nothing;
+        }
+        if tcp.link == Link::Open && state.evidence.needs_nudge(&tcp) {
+            acknowledge_at_once(self.socket);
+            state.evidence.note_nudge(clock::now(), &tcp);
+            state.nudges += 1;
         }
         match tcp.link {
             Link::Reset => Need::Close,
+            Link::Open if state.nudges <= MAX_NUDGES && !state.evidence.is_settled(&tcp) => {
+                Need::Acknowledgement
+            }
             _ if tcp.is_quiet() => Need::Probe(first),
             _ => Need::Acknowledgement,
         }
@@ -195,49 +172,6 @@ mod tests {
 
     fn at(millis: u64) -> Time {
         Time::from_micros(millis * 1000)
-    }
-
-    /// At 5,000 ms, of a client last heard at 1,000 that has acknowledged all of 10 bytes.
-    fn tcp(link: Link) -> TcpState {
-        TcpState {
-            at: at(5000),
-            link,
-            last_data_at: at(1000),
-            last_heard_at: at(1000),
-            bytes_received: 0,
-            bytes_sent: 10,
-            bytes_acknowledged: 10,
-            is_in_flight: false,
-            has_unsent: false,
-        }
-    }
-
-    #[test]
-    fn being_heard_counts_only_where_a_close_would_have_shown() {
-        for (link, is_backlogged, is_window_closed, safe_until) in [
-            (Link::Open, false, false, 1200),
-            (Link::Open, true, false, 200),
-            (Link::Open, true, true, 1200),
-            (Link::HalfClosed, false, false, 0),
-            (Link::HalfClosed, false, true, 1000),
-            (Link::Reset, false, true, 0),
-        ] {
-            let tcp = TcpState { has_unsent: is_window_closed, ..tcp(link) };
-            assert_eq!(Evidence::default().observe(&tcp, is_backlogged), at(safe_until), "{tcp:?}");
-        }
-    }
-
-    #[test]
-    fn an_acknowledgement_vouches_for_the_time_before_its_byte_was_sent() {
-        let mut evidence = Evidence::default();
-        let mut observe = |millis, bytes_sent, bytes_acknowledged| {
-            let tcp = TcpState { at: at(millis), bytes_sent, bytes_acknowledged, ..tcp(Link::HalfClosed) };
-            evidence.observe(&tcp, false)
-        };
-        assert_eq!(observe(5000, 10, 5), at(0));
-        assert_eq!(observe(6000, 10, 10), at(0), "those bytes may have been sent long ago");
-        assert_eq!(observe(7000, 11, 10), at(0));
-        assert_eq!(observe(8000, 11, 11), at(6000));
     }
 
     #[test]

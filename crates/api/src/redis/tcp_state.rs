@@ -1,10 +1,11 @@
 //! What the kernel knows of a connection's other end. It goes on learning while the process is paused.
 
-use std::os::fd::RawFd;
+use std::os::fd::{BorrowedFd, RawFd};
 use std::time::Duration;
 
 use cartwheel_protocol::Time;
 use cartwheel_runtime::clock;
+use socket2::SockRef;
 
 /// Linux's numbers for two of TCP's states.
 const ESTABLISHED: u8 = 1;
@@ -34,6 +35,7 @@ pub struct TcpState {
     pub bytes_acknowledged: u64,
     pub is_in_flight: bool,
     pub has_unsent: bool,
+    pub least_round_trip: Duration,
 }
 
 impl TcpState {
@@ -62,6 +64,7 @@ impl TcpState {
             bytes_acknowledged: info.tcpi_bytes_acked,
             is_in_flight: info.tcpi_unacked > 0,
             has_unsent: info.tcpi_notsent_bytes > 0,
+            least_round_trip: Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into()),
         }
     }
 
@@ -74,6 +77,14 @@ impl TcpState {
     pub fn is_window_closed(&self) -> bool {
         !self.is_in_flight && self.has_unsent
     }
+}
+
+/// Has the kernel acknowledge now what it has received. It would otherwise wait for a reply to go with.
+#[allow(unsafe_code)]
+pub fn acknowledge_at_once(socket: RawFd) {
+    // SAFETY: a connection's task keeps its socket open for as long as it uses the number.
+    let socket = unsafe { BorrowedFd::borrow_raw(socket) };
+    let _ = SockRef::from(&socket).set_tcp_quickack(true);
 }
 
 /// No library that we use wraps this option. Fields that an older kernel lacks stay zero.

@@ -1,8 +1,10 @@
 //! A command that reads and then writes destroys nothing that was saved after its client gave up, and is not
 //! refused to a client that waits.
 
+use std::env;
 use std::io::Read;
 use std::net::Shutdown;
+use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -172,6 +174,41 @@ fn a_command_on_a_slow_node_waits_for_a_client_that_is_cut_off() -> Result<()> {
     drop(gone);
     wait_for_rejections(&mut cluster, "abandoned", 1)?;
     assert_eq!(shopper.say("HLEN gone")?, ":4");
+    Ok(())
+}
+
+/// The client's kernel sends the command again when the network is back, but keeps the FIN until the command is
+/// acknowledged. The test runs itself again in a network of its own, which it can break.
+#[test]
+fn a_command_that_the_network_held_up_is_not_taken_for_a_fresh_one() -> Result<()> {
+    const NAME: &str = "abandoned::a_command_that_the_network_held_up_is_not_taken_for_a_fresh_one";
+    const INSIDE: &str = "TEST_HAS_ITS_OWN_NETWORK";
+    let run = |command: &mut Command| {
+        let output = command.output()?;
+        ensure!(output.status.success(), "{output:?}");
+        Ok(())
+    };
+    if env::var_os(INSIDE).is_none() {
+        let mut unshare = Command::new("unshare");
+        unshare.args(["--map-root-user", "--net"]).arg(env::current_exe()?).args(["--exact", NAME]);
+        return run(unshare.env(INSIDE, "1"));
+    }
+    run(Command::new("ip").args(["link", "set", "lo", "up"]))?;
+    let mut cluster = one_node(&[])?;
+    let mut client = redis(&cluster)?;
+    client.call("HINCRBY k mug 1")?;
+
+    let port = client.0.get_ref().local_addr()?.port();
+    let chain = "add table ip cut; add chain ip cut in { type filter hook input priority 0; }";
+    run(Command::new("nft").arg(format!("{chain}; add rule ip cut in tcp sport {port} drop")))?;
+    send(&mut client, "DEL KEY", "k")?;
+    sleep(TIMEOUT);
+    drop(client);
+    redis(&cluster)?.call("HINCRBY k mug 50")?;
+    run(Command::new("nft").arg("flush ruleset"))?;
+
+    wait_for_rejections(&mut cluster, "abandoned", 1)?;
+    assert_eq!(redis(&cluster)?.say("HGET k mug")?, "51");
     Ok(())
 }
 

@@ -397,6 +397,9 @@ impl Reading {
 
     /// By when each of the copies existed on some replica.
     fn changed_at(&self, now: Time) -> Time {
+        if !self.unfit.is_empty() {
+            return now;
+        }
         let first_held = |copy| {
             let holders = self.asked.iter().filter(|asked| asked.copy == Some(copy));
             // A replica that was asked twice may have left its first copy with no holder.
