@@ -4,7 +4,7 @@ use cartwheel_checker::Write;
 use cartwheel_protocol::Traffic;
 use cartwheel_sim::{add, cart, millis, remove, seconds, set};
 
-use crate::{nine, three};
+use crate::{neighbours, nine, three};
 
 #[test]
 fn adds_to_many_lines_through_many_coordinators_extend_a_few_runs() {
@@ -56,22 +56,25 @@ fn retries_cost_a_hot_cart_nothing() {
 
 #[test]
 fn nor_does_a_coordinator_that_is_cut_off_from_the_owners() {
-    let key = cart("k");
-    let (mut cluster, owners) = nine(&key);
-    let coordinator = cluster.strangers(&key)[0];
-    cluster.cut(&[coordinator], &owners);
-    let mut sizes = Vec::new();
-    for _ in 0..3 {
-        for _ in 0..20 {
-            cluster.save(coordinator, &key, add("mug", 1));
-            cluster.run_for(millis(500));
+    // One of these is the key's first fallback, and the other gets its dots from that one.
+    for neighbour in 0..2 {
+        let key = cart("k");
+        let (mut cluster, owners) = nine(&key);
+        let coordinator = neighbours(&cluster, owners[0])[neighbour];
+        cluster.cut(&[coordinator], &owners);
+        let mut sizes = Vec::new();
+        for _ in 0..3 {
+            for _ in 0..20 {
+                cluster.save(coordinator, &key, add("mug", 1));
+                cluster.run_for(millis(500));
+            }
+            let seen = cluster.read(owners[0], &key);
+            cluster.save(owners[0], &key, remove(seen, "mug"));
+            sizes.push(cluster.stored(owners[0], &key).run_count());
         }
-        let seen = cluster.read(owners[0], &key);
-        cluster.save(owners[0], &key, remove(seen, "mug"));
-        sizes.push(cluster.stored(owners[0], &key).run_count());
+        cluster.finish();
+        assert!(sizes[0] <= 2 && sizes[2] == sizes[0], "{sizes:?} runs");
     }
-    cluster.finish();
-    assert!(sizes[0] <= 2 && sizes[2] == sizes[0], "{sizes:?} runs");
 }
 
 #[test]

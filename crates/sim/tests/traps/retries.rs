@@ -4,7 +4,7 @@ use cartwheel_checker::{Read, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, object, put, remove, seconds, set};
 
-use crate::{cart_bound_for, neighbours, nine, three};
+use crate::{cart_bound_for, may_bring_rows, neighbours, nine, three};
 
 fn add_once(item: &str) -> Write {
     Write { idempotency_key: Some(1), ..add(item, 1) }
@@ -141,12 +141,10 @@ fn twin_puts_are_one_version() {
 #[test]
 fn a_retry_saves_its_alias_before_it_is_answered() {
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
-    let first_cut = cluster.cut(&[a], &[c]);
-    cluster.hold(|packet| packet.kind == "deliver");
+    cluster.hold(move |packet| packet.from != b && packet.to != b && may_bring_rows(packet));
     cluster.save(a, &key, add_once("mug"));
     cluster.save(c, &key, add_once("mug"));
     cluster.pause(b);
-    cluster.mend(first_cut);
     assert_eq!(cluster.shows(c, &key), "1 mug");
     cluster.finish();
 }
