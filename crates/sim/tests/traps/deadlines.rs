@@ -221,11 +221,10 @@ fn a_malformed_delta_is_not_sent_again_and_is_not_taken_for_a_slow_disk() {
 }
 
 #[test]
-fn a_retry_that_meets_its_twin_among_hung_disks_is_answered_in_time_all_the_same() {
-    let key = cart("k");
-    let (mut cluster, owners) = nine(&key);
-    let strangers = cluster.strangers(&key);
-    let (first, second) = (strangers[0], strangers[5]);
+fn a_retry_that_meets_its_twin_among_hung_disks_does_not_search_for_fallbacks_twice() {
+    let (key, mut cluster) = (cart("k"), Cluster::settled(Shape { nodes_per_dc: 20, ..Shape::default() }, 0));
+    let (owners, strangers) = (cluster.owners(&key), cluster.strangers(&key));
+    let (first, second) = (strangers[0], strangers[strangers.len() - 1]);
     cluster.hosts().filter(|host| ![first, second].contains(host)).for_each(|host| cluster.hang_disk(host));
     // Neither attempt can get the other's dots from an issuer.
     cluster.hold(move |packet| {
@@ -233,8 +232,8 @@ fn a_retry_that_meets_its_twin_among_hung_disks_is_answered_in_time_all_the_same
     });
     let attempts = [first, second]
         .map(|host| cluster.begin(host, &key, Write { idempotency_key: Some(1), ..add("mug", 1) }));
-    cluster.run_for(millis(1300));
-    assert!(cluster.counters().get("twins_stored_again") > 0);
+    assert!(cluster.run_until(seconds(2), |cluster| cluster.counters().get("twins_stored_again") > 0));
+    cluster.run_for(millis(300));
     assert!(attempts.into_iter().all(|attempt| cluster.says(attempt) == "saved (degraded)"));
     cluster.finish();
 }
@@ -248,4 +247,30 @@ fn nodes_that_come_back_behind_a_slow_uplink_are_waited_for_again() {
     cluster.mend_all();
     cluster.save(a, &key, add("mug", 1));
     cluster.finish();
+}
+
+#[test]
+fn an_owner_back_on_an_old_disk_does_not_vote_while_its_acknowledgement_may_count() {
+    for wait in [1000, 1500, 1800] {
+        let key = cart("k");
+        let (mut cluster, [a, b, c]) = nine(&key);
+        let ([coordinator, _], old) = (neighbours(&cluster, c), cluster.snapshot(a));
+        cluster.hang_disk(coordinator);
+        cluster.hold(move |packet| packet.kind == "store" && packet.to != a);
+        let write = cluster.begin(coordinator, &key, add("mug", 1));
+        cluster.run_for(millis(50));
+        assert_eq!(cluster.holders(&key), [a]);
+        let late = cluster.take_held().into_iter().find(|packet| packet.to == b).unwrap();
+
+        cluster.roll_back(old);
+        cluster.start(a);
+        cluster.run_for(millis(wait));
+        cluster.deliver(late);
+        cluster.run_for(millis(50));
+        assert_eq!(cluster.says(write), "saved");
+
+        cluster.isolate(&[b]);
+        assert_ne!(cluster.shows(c, &key), "nothing", "after {wait} ms");
+        cluster.finish();
+    }
 }

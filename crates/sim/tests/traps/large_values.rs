@@ -145,9 +145,20 @@ fn a_large_keyed_put_is_sent_once_to_slow_disks() {
 
 #[test]
 fn a_link_so_full_of_streams_that_no_ping_passes_causes_no_refusal() {
-    let (mut cluster, [a, ..]) = three();
-    let bottleneck = Some(Bottleneck { bytes_per_second: 200_000, queue: millis(1) });
-    cluster.slow_links_of(&[a], SlowLink { bottleneck, ..SlowLink::default() });
-    cluster.save(a, &object("k"), put(None, "large"));
-    cluster.finish();
+    for seed in 0..8 {
+        let mut cluster = Cluster::settled(Shape::default(), seed);
+        let bottleneck = Some(Bottleneck { bytes_per_second: 17_000, queue: millis(30) });
+        cluster.slow_links_of(&[0, 3, 6], SlowLink { bottleneck, ..SlowLink::default() });
+        let mut writes = Vec::new();
+        for host in cluster.hosts() {
+            writes.push(cluster.begin(
+                host,
+                &object(&format!("{host}")),
+                Write { w: 4, ..put(None, "large") },
+            ));
+            cluster.run_for(millis(500));
+        }
+        cluster.run_for(seconds(15));
+        assert!(writes.into_iter().all(|write| cluster.says(write) != "refused"), "seed {seed}");
+    }
 }
