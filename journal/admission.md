@@ -1,5 +1,7 @@
 # Keeping the queue at the door
 
+*The limit still works as told here. [deadlines.md](deadlines.md#the-door) narrows what counts as a sign of overload.*
+
 **Problem.** A node took on up to 4,096 requests, however slowly the cluster finished them. At 2,000 a second that is two
 seconds inside, where a request is asked for again, is sent to stand-ins, and at last outlives its acknowledgements. All of that
 is more load. A hot cart on starved nodes collapsed this way.

@@ -53,3 +53,9 @@
 | A replica that was behind filled its page with versions that the others had deleted. The merged page ended where that one did, so a live object read as no versions, with a `next`. | Cutting off one owner of an object with large siblings | The coordinator asks again, and names the dead versions to pass over. The ledger rejects any such page |
 | One chosen item name left a cart's digest unchanged, and hid a saved write from repair for good. Chosen keys cancelled in the tree, and shared a bucket in every table. | An attack on XXH3, run against real nodes | [Keyed hashes](keyed-hashes.md) |
 | A slow disk froze its whole node when the data was cold, so its clients' writes went unanswered with every other node healthy. A log that nobody read did the same. | Holding a disk to 40 reads a second | [A read that needs the device is an event](cold-reads.md) |
+| The wait for an owner grew with its estimate, past the two seconds after which the write began again. Links or disks that slowed by degrees so blocked writes, with healthy fallbacks beside them. The sixth bug of its kind. | Delaying an uplink in two steps; now also by random search | [Fixed deadlines, and nothing starts over](deadlines.md) |
+| Large values were sent again into streams that still held them: 150 of 200 puts refused on a 100 Mbit/s link with no fault. Large pages were too. | Limiting the links of real nodes | [A window for each stream](send-windows.md) |
+| A malformed delta was answered like a slow disk, and so was sent again and again. | Reading the code | Three reasons to decline, each with its counter |
+| With no time limit on reads, one that awaited a member that had left waited for ever: a forgotten peer is never a suspect. | Simulator, within 135 seeds | Only members are waited for |
+| "I have no disk", seconds old when it arrived over a slow link, refused a write after that disk was mended. | Simulator, 1 seed in 2,500 | It counts only in answer to a request made since the write began |
+| A link that streams kept full dropped every ping, and the nodes behind it were given up on. | Simulator, 1 seed in 24,000 | A silent peer that a request needs is also asked by stream |

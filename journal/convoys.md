@@ -70,7 +70,7 @@ Both were found by reading the code, and each now has a story that fails without
 - A write was refused if fewer than W *of the nodes it had asked* were reachable. But it asks no stand-in that is slow to reply.
   In a data center that was cut off, with both neighbours slow, that left one. Now members not yet asked count too.
 - Acknowledgements count only for two seconds. If all came later than that, the write was refused after 15 s. Now late ones keep
-  it alive, for up to 200 rounds.
+  it alive, for up to 200 rounds. *(Superseded by [deadlines.md](deadlines.md): there are no rounds. A convoy now gathers for 300 ms at most.)*
 
 ## Twice saturation
 

@@ -1,5 +1,7 @@
 # Failure detection is first-hand
 
+*What decides a refusal, and how a write searches for fallbacks, is superseded by [deadlines.md](deadlines.md).*
+
 **Problem.** The limits are judged on the worst 10 s window, where 1% is 100 ms of traffic. So when a data center is cut off,
 its coordinators must stop waiting for the others within about 100 ms. SWIM with wide-area settings suspects for over a minute,
 and a version tuned to be quick declares healthy nodes dead when the observer is the one that is overloaded.

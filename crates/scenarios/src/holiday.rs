@@ -96,7 +96,8 @@ pub fn run(Args { fault, load, stage }: &Args) -> Result<()> {
         let sent = |sample: &Sample| LINKS.iter().map(|link| sample.sent_between(*link, &label)).sum::<f64>();
         format!("{:.1} {traffic}", (sent(&last) - sent(&first)) / report.tally.counts.measured as f64)
     };
-    let traffic = ["request", "hedge", "background", "gossip"].map(per_operation).join(", ");
+    let traffic =
+        ["request", "hedge", "ordered", "bulk", "background", "gossip"].map(per_operation).join(", ");
     println!("bytes between data centers for each operation: {traffic}");
     println!(
         "largest node: {:.0} MiB resident\n\n{report}",

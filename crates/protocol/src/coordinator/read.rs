@@ -231,7 +231,10 @@ impl Reading {
         let has_asked_more = !is_hopeful && self.copies.is_empty() && self.ask_previous_owners(local);
         // A suspect is worth waiting for, when the alternative is a refusal: it may only be slow.
         let may_reply = |asked: &Asked| !asked.has_replied && local.may_yet_answer(asked.node);
-        let is_patient = is_hopeful || has_asked_more || self.asked.iter().any(may_reply);
+        // A read that will make do with any copy has a write waiting behind it, and that is promised in time.
+        let is_out_of_time = self.read.or_any_copy && elapsed >= DEGRADE_AFTER;
+        let is_patient =
+            is_hopeful || has_asked_more || (!is_out_of_time && self.asked.iter().any(may_reply));
         if !is_patient && elapsed >= FITNESS_PATIENCE {
             if self.read.or_any_copy {
                 let merged = self.merged.take().unwrap_or_default();

@@ -26,6 +26,7 @@ pub(super) struct Clients {
     /// Operations that have ended since this was last emptied.
     ended: Vec<OperationId>,
     max_read_bytes: Option<usize>,
+    take_any_copy: bool,
 }
 
 #[derive(Default)]
@@ -100,6 +101,11 @@ impl Cluster {
     /// From now on, a read that finds more than this ends as if it had not been sent.
     pub fn limit_reads(&mut self, max_bytes: Option<usize>) {
         self.clients.max_read_bytes = max_bytes;
+    }
+
+    /// From now on reads make do with any copy, as the one before an `HSET` does. The history cannot express that.
+    pub fn read_any_copy(&mut self) {
+        self.clients.take_any_copy = true;
     }
 
     /// The client stops waiting. The node does not know.
@@ -191,7 +197,7 @@ impl Cluster {
                     key: key.clone(),
                     r: Some(read.r.into()),
                     strict: read.strict,
-                    or_any_copy: false,
+                    or_any_copy: self.clients.take_any_copy,
                     after,
                     page,
                     part: self.part_to_read(key),

@@ -274,3 +274,30 @@ fn an_owner_back_on_an_old_disk_does_not_vote_while_its_acknowledgement_may_coun
         cluster.finish();
     }
 }
+
+#[test]
+fn the_read_before_a_redis_set_leaves_time_for_the_write_when_every_owner_falls_silent() {
+    let key = cart("k");
+    let (mut cluster, owners) = nine(&key);
+    let (coordinator, began) = (cluster.strangers(&key)[0], cluster.now());
+    owners.into_iter().for_each(|owner| cluster.crash(owner));
+    cluster.read_any_copy();
+    assert_eq!(cluster.shows(coordinator, &key), "nothing (degraded)");
+    cluster.save(coordinator, &key, add("mug", 1));
+    assert!(cluster.now() - began < seconds(2));
+}
+
+#[test]
+fn late_news_of_a_disk_that_has_been_mended_since_refuses_nothing() {
+    let (mut cluster, [a, _, c]) = three();
+    let on_all = Write { w: 3, ..add("mug", 1) };
+    cluster.slow_link(&[c], &[a], delayed(4000));
+    cluster.hold(|packet| packet.kind == "declined");
+    cluster.fill_disk(c);
+    cluster.begin(a, &cart("earlier"), on_all.clone());
+    cluster.run_for(seconds(5));
+    cluster.mend_disk(c);
+    cluster.run_for(seconds(1));
+    cluster.save(a, &cart("k"), on_all);
+    cluster.finish();
+}
