@@ -133,6 +133,7 @@ impl Store {
         while room > 0 && self.has_room() {
             let Some(key) = self.next_to_sweep().cloned() else { break };
             *deleted += self.sweep_cart(&key, &mut room)?;
+            self.mark_progress();
             room = room.saturating_sub(ENTRY_COST);
         }
         Ok(())
