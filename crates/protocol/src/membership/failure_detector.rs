@@ -100,6 +100,8 @@ struct Peer {
     probed_by_stream: Time,
     is_counted_unreachable: bool,
     is_lagging: bool,
+    /// Since when it has been silent or lagging at every beat.
+    troubled_since: Option<Time>,
     /// Until then it is not expected to vote.
     catching_up_until: Time,
 }
@@ -131,6 +133,7 @@ impl FailureDetector {
             probed_by_stream: Time::default(),
             is_counted_unreachable: false,
             is_lagging: false,
+            troubled_since: None,
             catching_up_until: Time::default(),
         });
         peer.silent_since.get_or_insert(now);
@@ -300,8 +303,8 @@ impl FailureDetector {
             if !is_reachable && !std::mem::replace(&mut peer.is_counted_unreachable, true) {
                 newly_unreachable += 1;
             }
-            let interval = if is_reachable { SUSPECT_PROBE_INTERVAL } else { UNREACHABLE_PROBE_INTERVAL };
-            if (is_silent || peer.is_lagging) && now - peer.probed >= interval {
+            peer.troubled_since = (is_silent || peer.is_lagging).then(|| peer.troubled_since.unwrap_or(now));
+            if peer.probe_interval(now).is_some_and(|interval| now - peer.probed >= interval) {
                 due.push((!is_silent, peer.probed, *id));
             }
         }
@@ -315,6 +318,15 @@ impl FailureDetector {
 }
 
 impl Peer {
+    /// None if it is well. The longer its trouble lasts, and the longer its pongs take, the less it is pinged:
+    /// or the pings themselves would keep a thin link full, or a starved node busy, for ever.
+    fn probe_interval(&self, now: Time) -> Option<Duration> {
+        let shortest =
+            if self.is_reachable(now) { SUSPECT_PROBE_INTERVAL } else { UNREACHABLE_PROBE_INTERVAL };
+        let longest = UNREACHABLE_PROBE_INTERVAL.max(self.last_round_trip / 2);
+        Some(((now - self.troubled_since?) / 16).clamp(shortest, longest))
+    }
+
     fn is_reachable(&self, now: Time) -> bool {
         // A busy prober may not have got round to it, and one lost ping is not a death.
         self.silent_since.is_none_or(|since| now - since < UNREACHABLE_SILENCE || self.unanswered < 3)

@@ -96,5 +96,6 @@ impl Cluster {
             + machine.cpu.per_kib.as_nanos() as u64 * bytes as u64 / 1024;
         process.inbox.busy_until =
             Time::from_micros(process.inbox.busy_until.max(self.now).as_micros() + nanos / 1000);
+        machine.longest_event = machine.longest_event.max(process.inbox.busy_until - self.now);
     }
 }

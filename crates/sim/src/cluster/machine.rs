@@ -31,6 +31,8 @@ pub struct Machine {
     /// While set, no fsync ends.
     pub is_hung: bool,
     pub cpu: Cpu,
+    /// The longest that it has been busy at a stretch with this processor.
+    pub longest_event: Duration,
     /// By the other end's host.
     pub routes: Vec<Route>,
     /// While set, no batch can be synced.

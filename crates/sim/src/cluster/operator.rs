@@ -55,6 +55,7 @@ impl Cluster {
             fsync_ends: self.now,
             is_hung: false,
             cpu: self.shape.cpu,
+            longest_event: Duration::ZERO,
             routes: Vec::new(),
             is_full: false,
             mount: 0,

@@ -8,7 +8,10 @@ use cartwheel_protocol::Time;
 
 use super::links::Impairment;
 use super::{Cluster, Host};
-use crate::millis;
+use crate::{millis, seconds};
+
+/// After a pause of this length, a node checks that it is still who it was.
+const LONG_PAUSE: Duration = seconds(2);
 
 /// What is wrong with the way from some hosts to others. The default is nothing.
 #[derive(Debug, Clone, Copy, Default)]
@@ -123,11 +126,22 @@ impl Cluster {
         let machine = &mut self.machines[host];
         let Some(fault) = machine.starving.take() else { return };
         machine.cpu = self.shape.cpu;
+        machine.longest_event = Duration::ZERO;
         // The event in hand takes as long as it was going to.
         let busy =
             machine.process.as_ref().map_or(Duration::ZERO, |process| process.inbox.busy_until - self.now);
         trace!(self, "{} IS NO LONGER STARVED", self.name(host));
         self.history.faults[fault].end = self.stamp() + busy.as_nanos() as u64;
+    }
+
+    /// A node that takes seconds over one event is not slow but paused, again and again. It cannot tell that from
+    /// being put back to a snapshot, so it rightly distrusts what it knew, and that is a fault to be healed.
+    pub(super) fn mend_cpus_that_pause(&mut self) {
+        for host in self.hosts() {
+            if self.machines[host].longest_event >= LONG_PAUSE {
+                self.mend_cpu(host);
+            }
+        }
     }
 
     pub(super) fn mend_slowness(&mut self) {

@@ -88,6 +88,7 @@ impl Cluster {
         while let Err(why) = self.check_settled() {
             assert!(self.now < deadline, "the cluster never settles: {why}");
             self.repeat_orders();
+            self.mend_cpus_that_pause();
             self.run_for(LOOK_EVERY.max((self.now - began) / 16));
         }
         self.note_joins();
