@@ -31,6 +31,14 @@ fn two_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
         "removal of a running node",
         "replacement",
         "unsynced batch lost",
+        "background_requests_lost",
+        "datagram dropped from a full inbox",
+        "datagram dropped from a full link",
+        "datagram limit lowered",
+        "disk hangs",
+        "links delayed by degrees",
+        "settled with slowness unhealed",
+        "write saved after over 2 s, for want of healthy nodes",
     ] {
         assert!(report.runs_reaching(rare) >= 10, "the search no longer reaches {rare}\n{report}");
     }

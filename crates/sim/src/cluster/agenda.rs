@@ -30,6 +30,11 @@ impl<T> Agenda<T> {
         self.order.push(Reverse((at, self.scheduled, slot)));
     }
 
+    /// How many things have ever been scheduled.
+    pub fn scheduled(&self) -> u64 {
+        self.scheduled
+    }
+
     pub fn next_time(&self) -> Option<Time> {
         self.order.peek().map(|Reverse((at, ..))| *at)
     }

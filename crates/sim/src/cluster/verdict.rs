@@ -15,6 +15,8 @@ use crate::{millis, seconds};
 const PATIENCE: Duration = seconds(120);
 /// At a hundred bytes a second, or eight seconds a step, even so little takes a while.
 const SLOW_PATIENCE: Duration = seconds(3600);
+/// So that a livelock is not simulated for the whole of that hour.
+const SLOW_EVENTS: u64 = 10_000_000;
 const LOOK_EVERY: Duration = millis(200);
 
 impl Cluster {
@@ -84,9 +86,14 @@ impl Cluster {
     /// Runs until every key is on exactly its owners, which agree, and no node has anything left to do.
     pub fn settle(&mut self) {
         let began = self.now;
+        let last_event =
+            if self.is_anything_slow() { self.agenda.scheduled() + SLOW_EVENTS } else { u64::MAX };
         let deadline = began + if self.is_anything_slow() { SLOW_PATIENCE } else { PATIENCE };
         while let Err(why) = self.check_settled() {
-            assert!(self.now < deadline, "the cluster never settles: {why}");
+            assert!(
+                self.now < deadline && self.agenda.scheduled() < last_event,
+                "the cluster never settles: {why}"
+            );
             self.repeat_orders();
             self.mend_cpus_that_pause();
             self.run_for(LOOK_EVERY.max((self.now - began) / 16));

@@ -58,7 +58,7 @@ pub fn run(seed: u64, trace: bool) -> Run {
     }
 
     let mut cluster = world.cluster;
-    let coverage = if std::env::var_os("P5").is_some() { cluster.finish_slowly() } else { cluster.finish() };
+    let coverage = cluster.finish_slowly();
     let (faults, counters) = (cluster.faults().clone(), cluster.counters());
     Run {
         faults,

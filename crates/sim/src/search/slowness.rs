@@ -15,8 +15,10 @@ impl World {
     }
 
     pub(super) fn throttle_links(&mut self, host: Host) {
+        // Or a few values of a mebibyte, sharing the link with twenty streams, would need more than the hour allowed.
+        let scale = if self.shoppers.has_large_values() { 32 } else { 1 };
         let bottleneck = Bottleneck {
-            bytes_per_second: any_number(&mut self.rng, 16_000, 1_000_000),
+            bytes_per_second: scale * any_number(&mut self.rng, 16_000, 1_000_000),
             queue: any_duration(&mut self.rng, millis(20), seconds(2)),
         };
         self.impair(

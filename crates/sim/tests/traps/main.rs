@@ -25,6 +25,8 @@ mod reads;
 mod reports;
 mod retries;
 mod reverts;
+mod slow_background;
+mod small_mtu;
 
 use cartwheel_protocol::Traffic;
 use cartwheel_ring::{Key, Member, Members, NodeId, Ring};

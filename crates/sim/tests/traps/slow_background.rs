@@ -1,0 +1,171 @@
+//! Catching up, repair and handoff make headway on any link or disk that works at all, and send nothing twice.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use cartwheel_protocol::Traffic;
+use cartwheel_sim::{Bottleneck, Cluster, DiskSpeed, Host, SlowLink, add, cart, object, put, seconds};
+
+use crate::{neighbours, nine, three};
+
+/// A value of a mebibyte takes 21 seconds.
+const THIN: SlowLink = SlowLink {
+    delay: seconds(0),
+    creep: seconds(0),
+    bottleneck: None,
+    stream_bytes_per_second: Some(50_000),
+    largest_datagram: None,
+};
+
+/// Counts the background messages from one host to another that carry such a value.
+fn count_large(cluster: &mut Cluster, from: Host, to: Host) -> Rc<Cell<u32>> {
+    let count = Rc::new(Cell::new(0));
+    let counted = count.clone();
+    cluster.tamper(move |packet| {
+        let is_large = packet.traffic == Traffic::Background && packet.bytes.len() > 1 << 20;
+        counted.set(counted.get() + u32::from(is_large && (packet.from, packet.to) == (from, to)));
+    });
+    count
+}
+
+fn is_catching_up(cluster: &Cluster, host: Host) -> bool {
+    cluster.node(host).unwrap().status().catching_up > 0
+}
+
+#[test]
+fn a_reply_that_takes_twenty_seconds_is_asked_for_once_and_used() {
+    let (mut cluster, [a, b, c]) = three();
+    cluster.save(a, &object("photo"), put(None, "large1"));
+    cluster.settle();
+    cluster.wipe(c);
+    cluster.slow_link(&[a, b], &[c], THIN);
+    let sent = count_large(&mut cluster, a, c);
+    cluster.start(c);
+    cluster.run_for(seconds(40));
+    assert!(!is_catching_up(&cluster, c));
+    assert_eq!((sent.get(), cluster.counters().get("syncs_abandoned")), (1, 0));
+    cluster.finish_slowly();
+}
+
+#[test]
+fn a_hint_that_takes_twenty_seconds_is_sent_once() {
+    let key = object("photo");
+    let (mut cluster, [a, b, c]) = nine(&key);
+    let cuts = cluster.isolate(&[c]);
+    cluster.save(a, &key, put(None, "large1"));
+    cluster.run_for(seconds(5));
+    let fallback = cluster.holders(&key).into_iter().find(|holder| ![a, b].contains(holder)).unwrap();
+
+    // Repair from the other owners is slower still, so the hint is what brings the value.
+    cluster.slow_link(&[fallback], &[c], THIN);
+    cluster.slow_link(&[a, b], &[c], SlowLink { stream_bytes_per_second: Some(5000), ..THIN });
+    let sent = count_large(&mut cluster, fallback, c);
+    cuts.into_iter().for_each(|cut| cluster.mend(cut));
+    cluster.run_for(seconds(40));
+    assert_eq!((cluster.holders(&key).len(), sent.get()), (3, 1));
+    assert!(!cluster.stored(c, &key).is_empty());
+    cluster.finish();
+}
+
+#[test]
+fn background_work_ends_over_round_trips_of_twenty_seconds_and_fsyncs_of_twelve() {
+    let key = cart("ada");
+    let (mut cluster, [a, b, c]) = nine(&key);
+    cluster.crash(c);
+    cluster.save(a, &key, add("mug", 1));
+    cluster.run_for(seconds(3));
+    for owner in [a, c] {
+        cluster.slow_links_of(&[owner], SlowLink { delay: seconds(10), ..SlowLink::default() });
+    }
+    cluster.limp_disk(b, DiskSpeed { fsync: seconds(12), is_steady: true, ..DiskSpeed::default() });
+    cluster.finish_slowly();
+}
+
+#[test]
+fn a_reply_that_is_really_lost_is_asked_for_again() {
+    let (mut cluster, [a, _, c]) = three();
+    cluster.save(a, &cart("ada"), add("mug", 1));
+    cluster.wipe(c);
+    cluster.hold(|packet| packet.kind == "fetched");
+    cluster.start(c);
+    assert!(cluster.run_until(seconds(5), |cluster| !cluster.held().is_empty()));
+    cluster.take_held();
+    cluster.release();
+    cluster.run_for(seconds(5));
+    assert!(!is_catching_up(&cluster, c));
+    assert_eq!(cluster.counters().get("background_requests_lost"), 1);
+    cluster.finish();
+}
+
+#[test]
+fn a_reply_that_waits_for_a_slow_disk_is_not_taken_for_lost() {
+    let key = cart("ada");
+    for is_reading in [false, true] {
+        let (mut cluster, [a, _, c]) = three();
+        cluster.save(a, &key, add("mug", 1));
+        cluster.settle();
+        cluster.wipe(c);
+        if is_reading {
+            cluster.hang_reads(a);
+        } else {
+            cluster.hang_disk(a);
+            cluster.begin(a, &key, add("pen", 1));
+        }
+        cluster.start(c);
+        cluster.run_for(seconds(20));
+        assert!(cluster.counters().get("markers_sent") > 0);
+        assert_eq!(cluster.counters().get("background_requests_lost"), 0);
+        cluster.finish();
+    }
+}
+
+#[test]
+fn a_stalled_peer_keeps_no_partition_from_being_fetched_from_another() {
+    let key = cart("ada");
+    let (mut cluster, [a, _, c]) = three();
+    cluster.save(a, &key, add("mug", 1));
+    cluster.wipe(c);
+    cluster.hold(|packet| packet.kind == "fetched");
+    cluster.start(c);
+    assert!(cluster.run_until(seconds(5), |cluster| !cluster.held().is_empty()));
+
+    // Its stream has stopped for good, and it goes on answering pings.
+    let stalled = cluster.held()[0].from;
+    cluster.hold(move |packet| packet.from == stalled && packet.traffic == Traffic::Background);
+    cluster.run_for(seconds(12));
+    assert!(!cluster.stored(c, &key).is_empty());
+    cluster.finish();
+}
+
+#[test]
+fn an_owner_whose_disk_hangs_keeps_no_hint_from_the_others() {
+    let key = cart("ada");
+    let (mut cluster, [a, b, c]) = nine(&key);
+    let [coordinator, _] = neighbours(&cluster, a);
+    cluster.hang_disk(b);
+    cluster.begin(b, &cart("{ada}2"), add("pen", 1));
+    cluster.run_for(seconds(3));
+    cluster.hold(move |packet| packet.kind == "store" && [a, c].contains(&packet.to));
+    cluster.save(coordinator, &key, add("mug", 1));
+    cluster.run_for(seconds(25));
+    assert!(!cluster.stored(a, &key).is_empty() && !cluster.stored(c, &key).is_empty());
+    cluster.finish();
+}
+
+#[test]
+fn pings_do_not_keep_a_thin_link_full() {
+    let (mut cluster, [a, ..]) = nine(&cart("ada"));
+    let side = [[a].as_slice(), &neighbours(&cluster, a)].concat();
+    let bottleneck = |bytes_per_second| Some(Bottleneck { bytes_per_second, queue: seconds(1) });
+    let choke =
+        cluster.slow_links_of(&side, SlowLink { bottleneck: bottleneck(1000), ..SlowLink::default() });
+    cluster.slow_links_of(&side, SlowLink { bottleneck: bottleneck(24_000), ..SlowLink::default() });
+    cluster.run_for(seconds(5));
+    choke.into_iter().for_each(|fault| cluster.mend_link(fault));
+    cluster.run_for(seconds(40));
+
+    let dropped = cluster.faults().get("datagram dropped from a full link");
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.faults().get("datagram dropped from a full link"), dropped);
+    cluster.finish_slowly();
+}

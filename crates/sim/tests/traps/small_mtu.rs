@@ -1,0 +1,47 @@
+//! A path that drops large datagrams, and says nothing, loses no size of message for ever.
+
+use cartwheel_sim::{Cluster, SlowLink, add, cart, seconds};
+
+use crate::three;
+
+fn narrow_every_path(cluster: &mut Cluster, largest_datagram: usize) -> usize {
+    let all: Vec<_> = cluster.hosts().collect();
+    cluster.slow_link(
+        &all,
+        &all,
+        SlowLink { largest_datagram: Some(largest_datagram), ..SlowLink::default() },
+    )
+}
+
+/// The simulator holds each write to two seconds, since a small MTU is no excuse.
+#[test]
+fn writes_and_reads_of_every_size_cross_a_narrow_path() {
+    for largest_datagram in [1252, 972, 548, 260] {
+        let (mut cluster, [a, b, _]) = three();
+        narrow_every_path(&mut cluster, largest_datagram);
+        for length in (100..1300).step_by(50) {
+            let (key, item) = (cart(&length.to_string()), "x".repeat(length / 2));
+            let mut write = add(&item, 1);
+            write.changes.extend(add(&item.to_uppercase(), 1).changes);
+            cluster.save(a, &key, write);
+            assert!(cluster.shows(b, &key).ends_with(&item));
+        }
+        assert!(cluster.datagram_limit(a, b) <= largest_datagram);
+        cluster.finish_slowly();
+    }
+}
+
+#[test]
+fn a_cluster_works_where_no_datagram_passes_and_goes_back_to_them() {
+    let (mut cluster, [a, b, c]) = three();
+    let fault = narrow_every_path(&mut cluster, 0);
+    cluster.restart(c);
+    cluster.run_for(seconds(20));
+    cluster.save(c, &cart("ada"), add("mug", 1));
+    assert_eq!(cluster.shows(a, &cart("ada")), "1 mug");
+
+    cluster.mend_link(fault);
+    cluster.run_for(seconds(15));
+    assert_eq!(cluster.datagram_limit(a, b), 1400);
+    cluster.finish();
+}
