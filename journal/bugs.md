@@ -59,3 +59,9 @@
 | With no time limit on reads, one that awaited a member that had left waited for ever: a forgotten peer is never a suspect. | Simulator, within 135 seeds | Only members are waited for |
 | "I have no disk", seconds old when it arrived over a slow link, refused a write after that disk was mended. | Simulator, 1 seed in 2,500 | It counts only in answer to a request made since the write began |
 | A link that streams kept full dropped every ping, and the nodes behind it were given up on. | Simulator, 1 seed in 24,000 | A silent peer that a request needs is also asked by stream |
+| A `DEL` that its client had abandoned ran when its node woke, with a fresh read, and destroyed adds saved since. | Pausing a node under a Redis client | [It shows that the client is there](abandoned-commands.md) before it writes |
+| The first fix took a `DEL` that the network had held up for a fresh one: the client's kernel keeps the FIN until the command is acknowledged. | Attacking the fix with a firewall rule: 20 carts of 20 | The node acknowledges, and waits a round trip |
+| `MULTI`, `HINCRBY`, `DISCARD`, sent one at a time, applied the write. | Typing it | [Transactions are real](transactions.md) |
+| 13.5 KB of pipelined reads took a node to 3 GiB: replies were charged a guess. | Pipelining reads of a 2 MB cart | [A read is reserved for first](client-memory.md) |
+| Idle health checks took every connection, and unfinished headers the whole budget, with no token. | Trying it | [Strangers have their own](strangers.md) |
+| An emptied, mistyped or readable tokens file left revoked tokens working, with no alert. | Deleting the last token | [The file fails closed](tokens-file.md) |

@@ -1,5 +1,8 @@
 # Bounding clients, and keeping web pages out
 
+*Memory and Slow clients are superseded by [client-memory.md](client-memory.md) and [strangers.md](strangers.md), and what a wrong file
+does by [tokens-file.md](tokens-file.md).*
+
 None of these choices was raced against its rivals. They were settled by what fails.
 
 **Memory.** A limit for each connection is no bound: 10,000 connections that may each send 8 MiB. So each gets 64 KiB, which

@@ -45,7 +45,7 @@ It cost `HSET` 14%, because we had sent it through the code for a `DEL` of many 
 
 ## Where we would not pretend to be Redis
 
-- **`MULTI`.** An error alone is not enough: redis-py sends the whole transaction before it reads, so its writes would run
+- **`MULTI`** (superseded by [transactions.md](transactions.md))**.** An error alone is not enough: redis-py sends the whole transaction before it reads, so its writes would run
   while the program was told that it had failed. Writes that arrive with a `MULTI` are refused too. To refuse everything
   until `EXEC` would have left a client that gave up at the first error with a dead connection.
 - **Lowering below zero** leaves zero. An error would punish a shopper for pressing minus on a line that her other device had removed.
