@@ -62,4 +62,14 @@ The last is the allowance that each connection has so that ordinary requests nev
 
 Instructions of the node's thread for one operation, on one node, with five lines a cart (callgrind, dev profile; runs differ by about 1%).
 
-COSTS
+| | Before the API's change | After | The limit and the row's age in the protocol, measured apart |
+|---|---|---|---|
+| `HGETALL`, 64 deep | 19,100 | 19,800 | +320 |
+| `CART.GET`, 64 deep | 26,600 | 27,200 | +270 |
+| `HGETALL`, one at a time | 35,200 | 35,300 | -160 |
+| `HINCRBY`, 64 deep | 54,900 | 55,500 | +330 |
+| `HSET`, 64 deep | 86,800 | 90,600 | +460 |
+| HTTP read | 37,900 | 38,600 | +340 |
+| HTTP add | 62,600 | 62,100 | +310 |
+
+So up to 5% in all, with [the check for abandoned commands](abandoned-commands.md), on a node that has no peers to talk to. For a read it is spread thin.

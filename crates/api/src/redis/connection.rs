@@ -109,6 +109,7 @@ impl From<BrokenPromise> for io::Error {
 
 impl Connection<'_> {
     fn go_round(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.request_memory.take_turn(cx);
         let is_waiting = self.read(cx)?.is_pending();
         let has_started = self.start_commands(cx);
         let has_futures = self.pipeline.has_futures();

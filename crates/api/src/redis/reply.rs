@@ -53,6 +53,7 @@ impl Reply {
     }
 
     /// What a field shows, or nil.
+    #[inline]
     pub fn value(&mut self, value: Option<Value>) -> &mut Self {
         match value {
             Some(Value::Number(number)) => self.bulk(itoa::Buffer::new().format(number)),

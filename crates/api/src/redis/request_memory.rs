@@ -32,6 +32,14 @@ impl<'a> RequestMemory<'a> {
         self.waiting.is_some()
     }
 
+    /// Call in every round. Nobody passes the request whose turn it is, so it must take its turn even if its
+    /// connection has since stopped for another reason.
+    pub fn take_turn(&mut self, cx: &mut Context) {
+        if self.is_waiting() {
+            let _ = self.poll_grow(cx, 0);
+        }
+    }
+
     /// Ready once the request may take so many bytes.
     #[inline]
     pub fn poll_reserve(&mut self, cx: &mut Context, bytes: usize) -> Poll<()> {
