@@ -15,7 +15,7 @@ Only the last of these was built; the others fail on paper.
 | Decode contexts and model the dots | Exact, but it would share the store's causality code and its mistakes. |
 | One request in flight for each cart | Exact, but the hottest cart would get 70 operations a second instead of 7,000. |
 | A new item name for every add | Exact, but then no add ever lands on a busy line, which is the case the design is built for. |
-| **Count units from both sides** | Chosen: eight counters a slot. Exact when nothing raced, a range otherwise. |
+| **Count units from both sides** | Chosen: a few counters a slot. Exact when nothing raced, a range otherwise. |
 
 `crates/bench/src/check` explains the counters. Its tests run the real workload against a naive store, with requests
 served and answered in random order: a right store always passes, with refusals, resends and degraded answers too, and
@@ -51,5 +51,52 @@ that it reports.
 ## Failing over
 
 A node is given up when a connection breaks or after 2 s of silence, which is Jedis's timeout. Its requests are sent again
-elsewhere, timed from when they were first due, and reported apart. A resent write may apply twice, and the check allows
-for that even with `--idempotency-keys`, since the promise does; "applies once" is the history checker's to test.
+elsewhere, timed from when they were first due, and reported apart. A resent write with no key may apply twice, and the
+check allows for that.
+
+## Sets that replace, and retries that count once
+
+2027-01-04. **A slot keeps its counters for added units, and beside them a short list of the values that sets have left. A keyed resend
+may show twice in a read, and must count once in the audit.** This supersedes the figures under "Checking".
+
+A set used to be so many units more or fewer, which counters could follow. Now concurrent sets show their largest, and counting them
+would let 5 and 5 pass as 10. So each value is kept until a saved edit has surely seen it, and is tried as the largest, as
+[the history checker](history-checker.md#sets) does. That leaves one entry for a line that has been set, and none for the others. A slot
+with over 64 gives up on its values for good, and keeps checking its units: the bound on memory matters more here.
+
+The generator cannot tell when a retry's attempts have met, so its reads allow the second copy to the end. The audit does not, and waits
+up to `--audit-patience` for it to go. `bench/scenario hot-cart --idempotency-keys` demands one number for the lines that are only added to.
+
+The same workload and seed against the naive store, 400,000 operations on 5,000 carts. "Trouble" makes 2% of answers degraded, 2% refused
+and 2% resent. In the last rows one read in fifty was changed by one unit.
+
+| | Before (`71258fb`) | After |
+|---|--:|--:|
+| Reads with one right answer | 64.7% | 76.6% |
+| Audited carts with one right answer | 99.2% | 99.9% |
+| ... with trouble | 74.0% | 76.1% |
+| ... with trouble and keys | 74.3% | 81.6% |
+| Changed reads caught | 90% | 95% |
+| ... with trouble | 52% | 55% |
+| ... on the hot cart | 54% | 59% |
+| Instructions to choose and check an operation (callgrind, test profile) | 3,280 | 4,740 |
+
+Reads are exact more often because a set now wipes the slate: it leaves one known value, whatever doubt there was about the units that it saw.
+
+| Flaw | Wrong reads of about 28,000, before | After |
+|---|--:|--:|
+| An edit removes what its context never saw | 18,763 | 18,261 |
+| Loses a write | 9,234 | 9,196 |
+| Applies a write twice | 8,966 | 9,244 |
+| Serves another cart | 274 | 274 |
+| Reads an old copy | 207 | 214 |
+| Revives a unit | 58 | 153 |
+| A set swallows concurrent adds | | 13,315 |
+| Sets add up | | 12,522 |
+| The smallest set wins | | 12,262 |
+| The latest set wins | | 9,399 |
+| A set only removes | | 352 |
+| A keyed retry doubles (wrong carts in the audit, of 2,000) | allowed | 226 |
+| A twin survives the removal of the other (likewise) | allowed | 6 |
+
+The first three mostly count how often a spoilt hot cart is read again. The store differs between the columns, as its sets do.

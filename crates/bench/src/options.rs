@@ -55,7 +55,7 @@ pub struct Load {
     #[arg(long, default_value_t = 10, value_parser = at_least(1u64))]
     pub window: u64,
 
-    /// Carts over all shards. Checking takes about 300 bytes for each.
+    /// Carts over all shards. Checking takes about 400 bytes for each, and 150 more for each line that is set.
     #[arg(long, default_value_t = 100_000, value_parser = at_least(1u64))]
     pub carts: u64,
 

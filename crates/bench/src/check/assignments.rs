@@ -86,7 +86,6 @@ pub struct LastSet {
 #[derive(Clone, Default)]
 pub struct Assignments {
     standing: Vec<Assignment>,
-    pub largest_value: u32,
     pub has_forgotten: bool,
     pub last_set: Option<LastSet>,
 }
@@ -97,13 +96,21 @@ impl Assignments {
             self.standing.remove(0);
             self.has_forgotten = true;
         }
-        self.largest_value = self.largest_value.max(assignment.value);
+        // Most slots hold one, and there are millions of slots.
+        self.standing.reserve_exact(1);
         self.standing.push(assignment);
     }
 
     /// Drops what no read begun from `tick` on may show.
     pub fn drop_replaced_by(&mut self, tick: Tick) {
         self.standing.retain(|it| !it.replaced.is_firm_by(tick));
+        if self.standing.len() == 1 {
+            self.standing.shrink_to_fit();
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.standing.is_empty() && !self.has_forgotten
     }
 
     /// Those that a complete read may show.

@@ -129,7 +129,7 @@ impl View {
     }
 }
 
-/// Counts a cart's reads in flight, in two batches, to know a moment by which none had begun.
+/// Counts a cart's reads in flight, in two batches, to know a moment before which none of them began.
 #[derive(Default)]
 struct Reads {
     older: u32,
@@ -139,6 +139,10 @@ struct Reads {
 }
 
 impl Reads {
+    fn oldest(&self) -> Option<Tick> {
+        (self.older + self.newer > 0).then_some(self.older_from)
+    }
+
     fn end(&mut self, began: Tick, now: Tick) {
         *(if began < self.newer_from { &mut self.older } else { &mut self.newer }) -= 1;
         if self.older == 0 {
@@ -201,7 +205,7 @@ impl Ledger {
     pub fn send(&mut self, effects: &[Effect]) -> Tick {
         let now = self.tick();
         for effect in effects {
-            self.slots[usize::from(effect.slot)].send(effect, now, self.reads.older_from);
+            self.slots[usize::from(effect.slot)].send(effect, now);
         }
         now
     }
@@ -214,8 +218,11 @@ impl Ledger {
 
     /// `sent` is what `send` returned for the first attempt.
     pub fn confirm(&mut self, effects: &[Effect], sent: Tick, degraded: bool) {
-        let firm = (!degraded).then_some(self.tick());
-        effects.iter().for_each(|effect| self.slots[usize::from(effect.slot)].confirm(effect, sent, firm));
+        let now = self.tick();
+        let (firm, oldest_read) = ((!degraded).then_some(now), self.reads.oldest().unwrap_or(now));
+        for effect in effects {
+            self.slots[usize::from(effect.slot)].confirm(effect, sent, firm, oldest_read);
+        }
     }
 
     pub fn begin_read(&mut self) -> Owed {

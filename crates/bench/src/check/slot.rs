@@ -84,7 +84,8 @@ pub struct Slot {
     pub firm: Proven,
     /// By all saved writes.
     pub saved: Proven,
-    /// Most slots of most carts are never set.
+    /// The largest value ever set.
+    largest_value: u32,
     assignments: Option<Box<Assignments>>,
 }
 
@@ -123,18 +124,17 @@ impl Slot {
         self.sent <= self.dead_at_most && !is_set
     }
 
-    /// Reads in flight began at `oldest_read` or later.
-    pub fn send(&mut self, effect: &Effect, now: Tick, oldest_read: Tick) {
+    pub fn send(&mut self, effect: &Effect, now: Tick) {
         let dead_before = self.dead_at_most;
         self.sent += effect.adds;
         self.exposed = self.exposed.max(effect.exposes);
         self.dead_at_most = self.exposed.min(self.dead_at_most + effect.kills_at_most);
         if let (Some(seen), Some(assignments)) = (&effect.replaces, &mut self.assignments) {
-            assignments.drop_replaced_by(oldest_read);
             assignments.threaten(seen, now);
             assignments.last_set = None;
         }
         if let Some((item, value)) = effect.sets {
+            self.largest_value = self.largest_value.max(value);
             let assignments = self.assignments.get_or_insert_default();
             assignments.insert(Assignment::new(item, value, now, effect.leaves_dead));
             assignments.last_set = Some(LastSet { item, value, sent: now, dead_before });
@@ -144,15 +144,15 @@ impl Slot {
     /// A keyed retry removes nothing that its first attempt does not.
     pub fn send_again(&mut self, effect: &Effect, now: Tick) {
         self.spare += effect.adds;
-        if let (Some((item, value)), Some(assignments)) = (effect.sets, &mut self.assignments) {
+        if let Some((item, value)) = effect.sets {
             let mut copy = Assignment::new(item, value, now, effect.leaves_dead);
             copy.is_copy = true;
-            assignments.insert(copy);
+            self.assignments.get_or_insert_default().insert(copy);
         }
     }
 
-    /// `firm` is the present, unless the write was degraded.
-    pub fn confirm(&mut self, effect: &Effect, sent: Tick, firm: Option<Tick>) {
+    /// `firm` is the present, unless the write was degraded. No read in flight began before `oldest_read`.
+    pub fn confirm(&mut self, effect: &Effect, sent: Tick, firm: Option<Tick>, oldest_read: Tick) {
         self.saved.confirm(effect);
         if firm.is_some() {
             self.firm.confirm(effect);
@@ -160,6 +160,8 @@ impl Slot {
         if let (Some(seen), Some(assignments)) = (&effect.replaces, &mut self.assignments) {
             assignments.replace(seen, firm);
             assignments.confirm(sent, firm);
+            assignments.drop_replaced_by(oldest_read);
+            self.assignments.take_if(|it| it.is_empty());
         }
     }
 
@@ -176,14 +178,15 @@ impl Slot {
                     return items.iter().map(judge).try_fold(true, |all, exact| Ok(all & exact?));
                 }
             }
-            (Some(assignments), _) => {
+            (None, Some(_)) => {}
+            _ if self.largest_value == 0 => {}
+            _ => {
                 is_listed = false;
                 for line in lines {
-                    line.greatest_value = line.quantity.min(assignments.largest_value);
+                    line.greatest_value = line.quantity.min(self.largest_value);
                     unlisted_values += line.greatest_value;
                 }
             }
-            (None, _) => {}
         }
         let units = self.units(question.proven);
         let (floor, ceiling) = (*units.start(), units.end() + question.spare + unlisted_values);
