@@ -163,6 +163,9 @@ checker catch what the new one missed.
 
 "A `set` needs its add to have arrived" (26 before) is gone with the sets that carried units.
 
+On real processes, version 0.1 fails a one-minute run of pauses and splits with 65 anomalies, 60 doubles and 5 revivals, on carts that nobody sets and on objects. The new store passed three runs of 800,000 operations in all, two of them
+through every trouble.
+
 ## Wrong guesses
 
 - **That half a set had to be allowed.** A write repeats the dead dots of its context. So an add to one line could carry an unconfirmed
