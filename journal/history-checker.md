@@ -109,6 +109,8 @@ of every disk that may hold an attempt's record: one if it was never confirmed, 
 
 ## Is it as strict as before?
 
+The toy store now has sets, listings, twins and Redis's commands, and 400,000 of its histories raised no alarm (`SEEDS=400000`).
+
 The two contracts agree about adds, removes, clears and objects. So both checkers judged the same 20,000 histories of those from the toy
 store, and the same again with one quantity of one read changed by one:
 
