@@ -65,3 +65,5 @@
 | 13.5 KB of pipelined reads took a node to 3 GiB: replies were charged a guess. | Pipelining reads of a 2 MB cart | [A read is reserved for first](client-memory.md) |
 | Idle health checks took every connection, and unfinished headers the whole budget, with no token. | Trying it | [Strangers have their own](strangers.md) |
 | An emptied, mistyped or readable tokens file left revoked tokens working, with no alert. | Deleting the last token | [The file fails closed](tokens-file.md) |
+| Every write to a cart decoded, merged, hashed and stored all of it on the node's thread. A dozen clients adding to one of 50 MB had other carts' writes refused. At 7 MB its own context was too large to send back. | Growing one cart while using others | [Large carts](large-carts.md) |
+| `HINCRBY` answered from any replica that confirmed it, so a node on an old disk that refused `HGET` reported 40 deleted units. | Rolling back a disk behind a cut | Only a replica fit to answer reads reports, and only the field in question |

@@ -113,6 +113,11 @@ impl Plan {
         })
     }
 
+    /// Whether it removes what was seen of every field that it does not name.
+    pub fn clears(&self) -> bool {
+        self.clears
+    }
+
     /// The fields that it names, in order.
     pub fn fields(&self) -> impl Iterator<Item = &Field> {
         self.effects.iter().map(|effect| &effect.field)

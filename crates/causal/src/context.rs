@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 
 use crate::labels::{Label, Labels};
 use crate::row::{DEAD, Run, State};
-use crate::{Malformed, Row};
+use crate::{Malformed, Plan, Row};
 
 /// A field of this length or more is known by a hash of this length, so that a cart's context does not
 /// repeat its long names, and no shorter name can pass for a hash.
@@ -45,6 +45,22 @@ impl Context {
     #[must_use]
     pub fn updated(&self, news: &Row) -> Self {
         Self(self.0.merge(&Self::of(news).0))
+    }
+
+    /// A context with which `plan` makes the same delta, and that names no field but the plan's. [Merged](Self::merge)
+    /// with this one after the write, it gives the same updated context too.
+    #[must_use]
+    pub fn narrowed_to(&self, plan: &Plan) -> Self {
+        let names: Vec<_> = plan.fields().map(|field| short_name(field)).collect();
+        let named = self.0.only_fields(names.iter().map(|name| &name[..]));
+        let others = plan.clears().then(|| self.ending(std::iter::empty(), true).without(&named));
+        Self(named.merge(&others.unwrap_or_default()))
+    }
+
+    /// What a client has seen who has both contexts.
+    #[must_use]
+    pub fn merge(&self, other: &Self) -> Self {
+        Self(self.0.merge(&other.0))
     }
 
     /// Every dot that was seen, live or dead.

@@ -214,6 +214,11 @@ impl Found {
         }
     }
 
+    /// Whether it came in pieces. Work on all of such a cart is not for the node's thread.
+    pub fn is_large(&self) -> bool {
+        self.pieces.is_some()
+    }
+
     /// What [`Read::max_bytes`] limits.
     pub fn bytes(&self) -> usize {
         self.pieces.as_ref().map_or(self.row.len(), |pieces| pieces.bytes())

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Request, State};
+use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
@@ -19,7 +20,7 @@ use utoipa::ToSchema;
 
 use super::extract::{self, CartKey, IDEMPOTENCY_KEY, Query};
 use super::parameters::{KeyPath, ReadQuery, WriteHeaders, WriteQuery};
-use super::{Problem, Receipt, Reservation, save};
+use super::{Problem, Receipt, Reservation, large_body, save};
 use crate::check::{self, Checker, Wrong};
 use crate::listener::Shared;
 use crate::store::Store;
@@ -131,7 +132,7 @@ pub async fn read_cart(
 ) -> Result<Response, Problem> {
     let store = &shared.store;
     let found = reservation.read(store, query.read(&store.checker, key.clone())?).await?;
-    Ok(Json(Cart::new(store, &key, &found)).into_response())
+    Ok(store.work_on(found, move |store, found| Json(Cart::new(store, &key, &found)).into_response()).await?)
 }
 
 /// Change a cart
@@ -147,11 +148,18 @@ pub async fn write_cart(
     CartKey(key): CartKey,
     query: Query,
     request: Request,
-) -> Result<Json<Receipt>, Problem> {
+) -> Result<Response, Problem> {
     let (head, body) = request.into_parts();
     let idempotency_key = extract::header(&head.headers, IDEMPOTENCY_KEY)?;
     let body = extract::body(body).await;
-    save(&shared, decode_write(&shared.store.checker, key, &body, query.w, idempotency_key)?).await
+    if body.len() > large_body::LARGE_BODY_BYTES {
+        let receipt =
+            large_body::save(&shared.store, key, body, query.w, idempotency_key.map(Vec::from)).await?;
+        return Ok(([(CONTENT_TYPE, "application/json")], receipt).into_response());
+    }
+    Ok(save(&shared, decode_write(&shared.store.checker, key, &body, query.w, idempotency_key)?)
+        .await?
+        .into_response())
 }
 
 pub fn decode_write(

@@ -1,10 +1,10 @@
 //! The budget for the requests and replies of authenticated clients.
 //!
-//! Every connection has a small allowance, so ordinary requests never wait. More comes from three pools, and
+//! Every connection has a small allowance, so ordinary requests never wait. More comes from four pools, and
 //! the order in which they may be waited for rules out deadlock:
 //!
 //! ```text
-//! Common ──▶ Requests ──▶ Replies        whoever holds one waits only for those to its right
+//! Common ──▶ Requests ──▶ Replies ──▶ Huge        whoever holds one waits only for those to its right
 //! ```
 //!
 //! A request asks for all that it needs of a pool at once. One that needs more than the pool has gets the pool
@@ -23,6 +23,8 @@ use super::{Client, PoolReading, Rejection};
 
 /// What a connection may hold without drawing on a pool. The limit on connections bounds these.
 pub const ALLOWANCE_BYTES: usize = 32 << 10;
+/// More than any request or reply needs, unless it is about a very large cart.
+const HUGE_BYTES: usize = 32 << 20;
 
 /// A part of the budget.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -33,14 +35,16 @@ pub enum Pool {
     Requests,
     /// A quarter: large replies, from before they are read until the client has taken them.
     Replies,
+    /// Beyond the budget: one very large cart at a time, or its context, so that those wait only for each other.
+    Huge,
 }
 
 impl Pool {
-    pub const ALL: [Self; 3] = [Self::Common, Self::Requests, Self::Replies];
+    pub const ALL: [Self; 4] = [Self::Common, Self::Requests, Self::Replies, Self::Huge];
 }
 
 /// The pools.
-pub struct Budget([PoolState; 3]);
+pub struct Budget([PoolState; Pool::ALL.len()]);
 
 struct PoolState {
     name: &'static str,
@@ -105,7 +109,12 @@ impl PoolState {
 impl Budget {
     pub fn new(bytes: usize) -> Self {
         let common = PoolState::new("common", bytes / 2);
-        Self([common, PoolState::new("requests", bytes / 4), PoolState::new("replies", bytes / 4)])
+        Self([
+            common,
+            PoolState::new("requests", bytes / 4),
+            PoolState::new("replies", bytes / 4),
+            PoolState::new("huge", 0),
+        ])
     }
 
     fn pool(&self, pool: Pool) -> &PoolState {
@@ -153,6 +162,11 @@ impl MemoryPermit {
         if let Some(permit) = Self::try_spare(client, bytes) {
             return permit;
         }
+        let pool = if bytes > HUGE_BYTES.max(client.limits.budget.pool(pool).capacity / 2) {
+            Pool::Huge
+        } else {
+            pool
+        };
         let mut permit = Self { client: client.clone(), pool, bytes: 0 };
         let state = client.limits.budget.pool(pool);
         if state.waiting() > 0 || !state.has_room_for(bytes) {

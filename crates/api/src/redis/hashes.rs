@@ -84,7 +84,7 @@ pub fn add(write: Write, item: &[u8]) -> Ask {
 
 impl Action {
     /// What it must read.
-    fn part(&self) -> Part {
+    pub fn part(&self) -> Part {
         match self {
             Self::Exists | Self::Clear => Part::Dots,
             Self::Lower { item, .. } => Part::Fields([item.clone()].into()),
@@ -150,7 +150,7 @@ fn item_of(change: &Change) -> Option<&Field> {
 
 impl View {
     /// What it must read.
-    fn part(&self) -> Part {
+    pub fn part(&self) -> Part {
         match self {
             Self::All | Self::Fields | Self::Values | Self::Length => Part::Whole,
             Self::Has(field) | Self::One(field) | Self::Number(field) => Part::Fields([field.clone()].into()),

@@ -4,6 +4,7 @@ mod abandoned;
 mod bad_input;
 mod bounds;
 mod http;
+mod large_carts;
 mod redis;
 mod resp;
 mod security;
