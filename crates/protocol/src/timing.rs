@@ -279,7 +279,7 @@ pub(crate) mod large_carts {
     pub const PAUSE_BETWEEN_OWN_LOADS: Duration = millis(1);
     /// Every load costs both ends a few walks over the stripped row, which has many runs if the cart is full of holes. A
     /// pause of this much for each run keeps that to a small share of their threads.
-    pub const PAUSE_PER_RUN: Duration = Duration::from_nanos(500);
+    pub const PAUSE_PER_RUN: Duration = Duration::from_nanos(200);
     /// A read that has had no load in this long turns to another holder of the same copy, if it has one.
     pub const ASK_ANOTHER_HOLDER_AFTER: Duration = millis(1000);
     /// After this long it starts again, though the holder answers other messages.

@@ -4,9 +4,9 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, IoSlice};
 use std::net::IpAddr;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -26,6 +26,8 @@ pub struct Client {
     pub(super) is_stranger: AtomicBool,
     /// What it has drawn from each pool.
     pub(super) held: [AtomicUsize; Pool::ALL.len()],
+    /// When it first waited for each, as the number of its ticket.
+    pub(super) first_tickets: [OnceLock<u64>; Pool::ALL.len()],
     address: IpAddr,
     source: AtomicU64,
     bytes_read: AtomicU64,
@@ -40,6 +42,7 @@ impl Client {
             id,
             is_stranger: is_stranger.into(),
             held: Default::default(),
+            first_tickets: Default::default(),
             address,
             source: source_of(address, None).into(),
             bytes_read: 0.into(),

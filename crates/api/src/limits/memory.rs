@@ -13,7 +13,7 @@
 use std::future::poll_fn;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
@@ -62,8 +62,15 @@ struct Waiter<'a> {
 }
 
 impl<'a> Waiter<'a> {
-    fn new(pool: &'a PoolState, source: Source, bytes: usize) -> Self {
-        Self { pool, ticket: pool.queue.lock().unwrap().join(source, bytes, Waker::noop().clone()) }
+    fn new(pool: &'a PoolState, source: Source, first_number: &OnceLock<u64>, bytes: usize) -> Self {
+        let ticket = pool.queue.lock().unwrap().join(
+            source,
+            first_number.get().copied(),
+            bytes,
+            Waker::noop().clone(),
+        );
+        _ = first_number.set(ticket.first_number);
+        Self { pool, ticket }
     }
 
     fn poll_turn(&self, cx: &mut Context) -> Poll<()> {
@@ -171,7 +178,7 @@ impl MemoryPermit {
         let state = client.limits.budget.pool(pool);
         if state.waiting() > 0 || !state.has_room_for(bytes) {
             client.limits.count(Rejection::BuffersFull);
-            let waiter = Waiter::new(state, client.source(), bytes);
+            let waiter = Waiter::new(state, client.source(), &client.first_tickets[pool as usize], bytes);
             poll_fn(|cx| waiter.poll_turn(cx)).await;
         }
         permit.resize(bytes);

@@ -20,7 +20,7 @@ use crate::timing::large_carts::{
 use crate::{Pieces, Time, Traffic};
 
 /// The most, and the least, that the size of a cart is guessed to be, for each byte of it that has come.
-const GUESS_FACTORS: std::ops::RangeInclusive<f64> = 1.5..=16.0;
+const GUESS_FACTORS: std::ops::RangeInclusive<f64> = 1.5..=64.0;
 
 /// A stripped row, and the node that it came from.
 #[derive(Clone)]
@@ -105,7 +105,8 @@ impl Gather {
             None => {
                 // A request to itself is answered within the event, which would then last until the cart's end.
                 let pause = if copy.holder == local.me { PAUSE_BETWEEN_OWN_LOADS } else { Duration::ZERO };
-                self.not_before = local.now + pause.max(PAUSE_PER_RUN * copy.row.run_count() as u32);
+                let runs = copy.row.missing_labels().run_count();
+                self.not_before = local.now + pause.max(PAUSE_PER_RUN * runs as u32);
             }
         }
     }

@@ -10,8 +10,10 @@ use cartwheel_causal::{Malformed, Row};
 use cartwheel_ring::Key;
 
 const SLOTS: usize = 512;
-/// Longer rows are not kept, which bounds the memory.
 const MAX_ROW_BYTES: usize = 16 << 10;
+/// Longer rows have only these few slots, which bounds the memory. A large cart's is wanted again for every load.
+const LONG_ROW_SLOTS: usize = 4;
+const MAX_LONG_ROW_BYTES: usize = 4 << 20;
 
 pub(super) struct Decoded {
     slots: Vec<Option<(Bytes, Arc<Row>)>>,
@@ -19,13 +21,13 @@ pub(super) struct Decoded {
 
 impl Default for Decoded {
     fn default() -> Self {
-        Self { slots: vec![None; SLOTS] }
+        Self { slots: vec![None; SLOTS + LONG_ROW_SLOTS] }
     }
 }
 
 impl Decoded {
     pub fn get(&mut self, key: &Key, encoded: &Bytes) -> Result<Arc<Row>, Malformed> {
-        if let Some((bytes, row)) = &self.slots[key.table_hash() as usize % SLOTS]
+        if let Some((bytes, row)) = &self.slots[slot_of(key, encoded)]
             && std::ptr::eq(&**bytes, &**encoded)
         {
             return Ok(row.clone());
@@ -36,8 +38,13 @@ impl Decoded {
     }
 
     pub fn put(&mut self, key: &Key, encoded: &Bytes, row: &Arc<Row>) {
-        if encoded.len() <= MAX_ROW_BYTES {
-            self.slots[key.table_hash() as usize % SLOTS] = Some((encoded.clone(), row.clone()));
+        if encoded.len() <= MAX_LONG_ROW_BYTES {
+            self.slots[slot_of(key, encoded)] = Some((encoded.clone(), row.clone()));
         }
     }
+}
+
+fn slot_of(key: &Key, encoded: &[u8]) -> usize {
+    let hash = key.table_hash() as usize;
+    if encoded.len() <= MAX_ROW_BYTES { hash % SLOTS } else { SLOTS + hash % LONG_ROW_SLOTS }
 }

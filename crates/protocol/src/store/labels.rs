@@ -19,10 +19,12 @@ use serde::{Deserialize, Serialize};
 use super::{Store, StoreUnavailable, layout, read_all};
 
 /// Finding and decoding an entry takes as long as copying this many bytes, and a seek as this many.
-pub(super) const ENTRY_COST: usize = 256;
+pub(super) const ENTRY_COST: usize = 128;
 const SEEK_COST: usize = 2 << 10;
 /// A scan reads through a gap of this many unwanted dots, and seeks past a wider one.
 const NARROW_GAP: u64 = 16;
+/// A scan for this many dots is likely to read many entries.
+const LONG_SCAN_DOTS: u64 = 256;
 /// A load that has made this many seeks ends at the first that is cold. Otherwise it would make them all again for each.
 const SEEKS_WORTH_SENDING: usize = 8;
 /// No load is larger than this and one label, whatever a peer asks for.
@@ -197,11 +199,17 @@ impl Store {
     ) -> Result<(), StoreUnavailable> {
         let ending_at = |end| Indexed { span: Span { end, ..from }, kind }.on_disk(key);
         let mut is_sound = true;
-        self.staging.scan_latest(&ending_at(from.start + 1), &ending_at(u64::MAX), &mut |_, stored| {
-            let label = decode_label(stored);
-            is_sound = label.is_some();
-            label.map_or(ControlFlow::Break(()), |(entry, label)| visit(entry, label))
-        })?;
+        let is_long = from.units() >= LONG_SCAN_DOTS;
+        self.staging.scan_latest(
+            &ending_at(from.start + 1),
+            &ending_at(u64::MAX),
+            is_long,
+            &mut |_, stored| {
+                let label = decode_label(stored);
+                is_sound = label.is_some();
+                label.map_or(ControlFlow::Break(()), |(entry, label)| visit(entry, label))
+            },
+        )?;
         if is_sound { Ok(()) } else { Err(self.staging.damaged("a stored label cannot be decoded")) }
     }
 

@@ -12,6 +12,9 @@ use cartwheel_disk::{Batch, Disk, DiskError, Edit, FinishedRead, TryError, Visit
 
 use super::cold::ColdReads;
 
+/// A scan that is known to be long counts as having been through this many parts, each twice the last.
+const LONG_SCAN_HEAD_START: u32 = 3;
+
 /// A read was [cold](super::cold), or the disk has failed. In that case the node will be told why when the
 /// present event ends.
 #[derive(Debug, Clone, Copy)]
@@ -138,15 +141,17 @@ impl WriteBuffer {
             let latest = change.map_or(Some(stored), |(_, value)| value.as_deref());
             latest.map_or(ControlFlow::Continue(()), |value| visit(key, value))
         };
-        let scanned = scan_stored(disk, &mut self.cold, self.may_wait, from, until, &mut visit_latest);
+        let scanned = scan_stored(disk, &mut self.cold, self.may_wait, 0, from, until, &mut visit_latest);
         scanned.map_err(|error| self.unavailable(error))
     }
 
-    /// As [`Self::scan`], but also shows the entries that have yet to reach the disk.
+    /// As [`Self::scan`], but also shows the entries that have yet to reach the disk. If it `is_long` and cold, it
+    /// reads far ahead from the start.
     pub fn scan_latest(
         &mut self,
         from: &[u8],
         until: &[u8],
+        is_long: bool,
         visit: &mut Visitor<'_>,
     ) -> Result<(), StoreUnavailable> {
         let disk = self.disk.as_deref().filter(|_| self.failure.is_none()).ok_or(StoreUnavailable)?;
@@ -161,10 +166,12 @@ impl WriteBuffer {
             show(key, staged.next_if(|(same, _)| *same == key).map_or(Some(stored), |(_, value)| value))
         };
         let mut flow = ControlFlow::Continue(());
-        let scanned = scan_stored(disk, &mut self.cold, self.may_wait, from, until, &mut |key, stored| {
-            flow = show_through(key, stored);
-            flow
-        });
+        let head_start = if is_long { LONG_SCAN_HEAD_START } else { 0 };
+        let scanned =
+            scan_stored(disk, &mut self.cold, self.may_wait, head_start, from, until, &mut |key, stored| {
+                flow = show_through(key, stored);
+                flow
+            });
         if scanned.is_ok() && flow.is_continue() {
             _ = staged.try_for_each(|(key, value)| show(key, value));
         }
@@ -280,6 +287,7 @@ fn scan_stored(
     disk: &dyn Disk,
     cold: &mut ColdReads,
     may_wait: bool,
+    head_start: u32,
     from: &[u8],
     until: &[u8],
     visit: &mut Visitor<'_>,
@@ -288,7 +296,7 @@ fn scan_stored(
         return Ok(disk.scan(from, until, visit)?);
     }
     let mut rest = Cow::Borrowed(from);
-    let mut parts = 0;
+    let mut parts = head_start;
     while let Some(part) = cold.part(&rest, until) {
         match part.scan(visit) {
             ControlFlow::Continue(next) if **next < *until => rest = Cow::Owned(next.to_vec()),

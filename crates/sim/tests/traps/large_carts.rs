@@ -121,7 +121,11 @@ fn a_cleared_cart_gives_its_disk_space_back_even_if_the_node_restarts() {
     assert!(disk_bytes(&cluster, 0) > ITEMS * NAME_BYTES);
     let seen = read_whole(&mut cluster, 0, &key);
     cluster.save(0, &key, Write { w: 3, ..clear(seen) });
-    cluster.restart(0);
+    assert!(
+        disk_bytes(&cluster, 2) > ITEMS * NAME_BYTES / 4,
+        "the sweep has left nothing for after the restart"
+    );
+    cluster.restart(2);
     cluster.run_for(seconds(5));
     for host in cluster.hosts() {
         assert!(disk_bytes(&cluster, host) < empty + ROW_BYTES);

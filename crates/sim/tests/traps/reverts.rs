@@ -2,7 +2,7 @@
 
 use cartwheel_checker::{Read, Write};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Revert, add, cart, millis, remove, seconds};
+use cartwheel_sim::{Cluster, Host, Revert, Shape, add, cart, millis, remove, seconds};
 
 use crate::{may_bring_rows, three};
 
@@ -147,6 +147,28 @@ fn peers_refuse_a_node_that_cannot_see_that_it_was_reverted() {
 #[test]
 fn they_refuse_it_even_once_it_has_used_up_the_numbers_of_its_lost_past() {
     revert_unseen(millis(10), 30);
+}
+
+/// The dot that was issued twice is detached, so its wrong label lies beside the row that is discarded.
+#[test]
+fn a_reverted_node_keeps_no_label_for_a_dot_that_it_issued_twice() {
+    let key = cart("k");
+    let at_snapshot = || {
+        let mut cluster = Cluster::settled(Shape { nodes_per_dc: 1, row_bytes: 0, ..Shape::default() }, 0);
+        cluster.save(A, &key, Write { w: 3, ..add("pen", 1) });
+        cluster.run_for(seconds(1));
+        assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
+        cluster
+    };
+    let mut cluster = at_snapshot();
+    cluster.save(A, &key, Write { w: 3, ..add("mug", 2) });
+    cluster.run_for(seconds(10));
+    cluster.revert(A, at_snapshot(), Revert::ClockGoesBack);
+
+    let write = cluster.begin(A, &key, add("tv", 1));
+    cluster.wait(write);
+    cluster.finish();
+    assert_eq!(cluster.shows(A, &key), "2 mug, 1 pen");
 }
 
 #[test]
