@@ -291,7 +291,11 @@ impl<'a> Pipeline<'a> {
         command.checked_sub(self.numbered_from?)
     }
 
-    fn take_finished(&mut self, Finished { sequence, place, permit }: Finished) {
+    fn take_finished(&mut self, Finished { sequence, place, mut permit }: Finished) {
+        // The row that it was made from is gone.
+        if let (Place::Rendered(bytes), Some(permit)) = (&place, &mut permit) {
+            permit.resize(bytes.len());
+        }
         let at = self.places.binary_search_by_key(&sequence, |queued| queued.sequence);
         let queued = &mut self.places[at.expect("a command keeps its place while it runs")];
         queued.place = place;
