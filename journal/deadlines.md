@@ -63,7 +63,7 @@ no clock, and takes one round trip however long that is. A node with another dis
 ## Slow or unreachable
 
 No wait can tell a cut from a link that has just become a minute long. And a node that is really cut off should refuse before stock clients resend, at two
-seconds. So the verdict is on the *peer*, and is reached once: after 4.8 s of nothing at all, or 8.8 s if its own pings still arrive, plus twice its last round
+seconds. So the verdict is on the *peer*, and is reached once: after 4.8 s of nothing at all, or 8.8 s if its own messages still arrive, plus twice its last round
 trip. Writes are then refused at 1.8 s each. Probes go on throughout, so a link of any length delivers a steady flow of replies once the first has come.
 Only a jump shows as silence.
 
@@ -91,6 +91,7 @@ its reply carry a time, and the reply its disk's life, some 18 bytes a copy.
 ## Wrong guesses
 
 - That a request could be refused on any recent "I have no disk". Over a slow link it was news of a disk since mended.
+- That a peer's pings were sign of life enough. One that had just restarted on a starved processor sent only requests, and was given up on (1 seed in 16,000).
 - That pings always get through. A thin link that streams keep full drops them all, so a needed peer is also asked by stream.
 - That a retry's second round could join the next convoy like any write. It then gathered, waited for the same late owners, and searched again.
 

@@ -297,6 +297,8 @@ impl Node {
         let local = &mut self.local;
         if body.is_reply() {
             local.liveness.replied(from.node, local.now);
+        } else {
+            local.liveness.heard_from(from.node, local.now);
         }
         if let Some(urgency) = body.urgency() {
             return self.admit(Waiting { from, body, hold: Hold::new(urgency) });

@@ -176,7 +176,7 @@ pub(crate) mod detector {
     /// Requests are refused for want of a peer only when it has answered nothing for this long, beyond twice its last
     /// round trip. A link that becomes slower by more than this at a stroke cannot be told from one that is cut.
     pub const GIVE_UP_SILENCE: Duration = millis(4800);
-    /// Or for this long, if its own pings still arrive. Then the link is cut one way, or is slow one way.
+    /// Or for this long, if its own requests still arrive. Then the link is cut one way, or is slow one way.
     pub const GIVE_UP_UNANSWERED: Duration = millis(8800);
     /// A peer that has not replied for this long is not known to be prompt.
     pub const PROMPTNESS_LIFE: Duration = millis(10_000);

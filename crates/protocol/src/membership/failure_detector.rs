@@ -90,8 +90,8 @@ struct Peer {
     silent_since: Option<Time>,
     unanswered: u32,
     last_replied: Time,
-    /// When its own last ping came.
-    pinged_us: Time,
+    /// When its own last request or ping came.
+    last_heard: Time,
     /// When it was first heard from after a silence. Its replies may be a slow round trip behind that.
     reappeared: Option<Time>,
     /// Of the last ping that it answered, however long that took.
@@ -126,7 +126,7 @@ impl FailureDetector {
             silent_since: None,
             unanswered: 0,
             last_replied: Time::default(),
-            pinged_us: Time::default(),
+            last_heard: Time::default(),
             reappeared: None,
             last_round_trip: Duration::ZERO,
             probed: Time::default(),
@@ -149,13 +149,14 @@ impl FailureDetector {
         }
     }
 
-    pub fn pinged_by(&mut self, node: NodeId, now: Time) {
+    /// A message that is no reply shows that the peer is alive, though not that it can be reached.
+    pub fn heard_from(&mut self, node: NodeId, now: Time) {
         if let Some(peer) = self.peers.get_mut(&node) {
-            // Once only, or a peer that pings seldom over a link that is cut one way would be waited for without end.
-            if peer.silent_since.is_some_and(|since| now - since.max(peer.pinged_us) > UNREACHABLE_SILENCE) {
+            // Once only, or a peer that is heard seldom over a link that is cut one way would be waited for without end.
+            if peer.silent_since.is_some_and(|since| now - since.max(peer.last_heard) > UNREACHABLE_SILENCE) {
                 peer.reappeared.get_or_insert(now);
             }
-            peer.pinged_us = now;
+            peer.last_heard = now;
         }
     }
 
@@ -253,7 +254,7 @@ impl FailureDetector {
         self.peers.get(&node).is_none_or(|peer| {
             let Some(since) = peer.silent_since.filter(|_| !peer.is_reachable(now)) else { return true };
             let explained = 2 * peer.last_round_trip;
-            now - since.max(peer.pinged_us) < GIVE_UP_SILENCE + explained
+            now - since.max(peer.last_heard) < GIVE_UP_SILENCE + explained
                 && now - peer.reappeared.unwrap_or(since) < GIVE_UP_UNANSWERED + explained
         })
     }

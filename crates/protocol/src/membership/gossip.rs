@@ -103,7 +103,6 @@ impl Gossip {
     pub fn receive(&mut self, local: &mut Local, from: NodeId, message: GossipMessage) {
         match message {
             GossipMessage::Ping(theirs) => {
-                local.liveness.pinged_by(from, local.now);
                 self.greeted(local, from, &theirs);
                 let pong = GossipMessage::Pong(greeting(local, theirs.sent, theirs.seed));
                 if theirs.sender.phase.is_gone() {
