@@ -92,7 +92,11 @@ fn check_outcome(operation: &Operation, setup: &Setup, excuses: &Excuses, verdic
         (Request::Write(write), outcome @ (Outcome::Refused | Outcome::Unanswered)) => {
             coverage.unconfirmed_writes += 1;
             let waited = operation.end.saturating_sub(operation.start);
-            if write.reads_first || *outcome == Outcome::Unanswered && waited < setup.patience {
+            // A set may wait for its read, but is saved even if that fails. A removal means nothing without one.
+            let removes = |change: &Change| !matches!(change, Change::Assign(..) | Change::Add(..));
+            let is_up_to_its_read =
+                write.reads_first && (*outcome == Outcome::Unanswered || write.changes.iter().any(removes));
+            if is_up_to_its_read || *outcome == Outcome::Unanswered && waited < setup.patience {
                 return;
             }
             let Operation { coordinator, start, end, .. } = operation;

@@ -130,7 +130,7 @@ pub struct Write {
     /// The read that returned the context, or the write that returned it updated.
     pub context: Option<OperationId>,
     /// The store makes its own read for a context, as for Redis's `DEL`, `HDEL` and `HSET`. Such a write has
-    /// no `context` and no idempotency key, and may be refused because the read is.
+    /// no `context` and no idempotency key, and if it removes it may be refused because the read is.
     #[serde(default)]
     pub reads_first: bool,
     pub idempotency_key: Option<u64>,

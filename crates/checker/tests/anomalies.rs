@@ -686,6 +686,16 @@ fn an_abandoned_del_takes_nothing_that_was_added_well_after() {
 }
 
 #[test]
+fn a_failed_read_excuses_a_refused_del_and_no_refused_hset() {
+    for (change, found) in [(Clear, &[][..]), (remove("mug"), &[]), (assign("mug", "9"), &[WronglyRefused])] {
+        let mut s = cart();
+        let write = Write { w: 2, reads_first: true, changes: vec![change], ..Write::default() };
+        s.push(Request::Write(write), Outcome::Refused);
+        assert_eq!(s.found(), found);
+    }
+}
+
+#[test]
 fn a_page_with_more_after_it_is_never_empty() {
     let mut s = object();
     s.blind(put("v1"));

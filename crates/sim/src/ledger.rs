@@ -41,6 +41,8 @@ struct Account {
     /// Every dot that some disk has held live, as if it still were.
     ever_live: Row,
     idempotency_keys: BTreeSet<Bytes>,
+    /// Those that were sent more than once.
+    retried_keys: BTreeSet<Bytes>,
     /// The fields in which a write that was sent more than once made something.
     retried_fields: BTreeSet<Field>,
     confirmed: Vec<Confirmed>,
@@ -225,6 +227,7 @@ impl Ledger {
         }
         let write = Confirmed { id, token, fresh, idempotency_key, w, degraded: saved.degraded };
         account.check_copies(&key, &write);
+        account.check_spared(&key, &write, &account.anywhere.ended().without(&account.contexts));
         account.confirmed.push(write);
     }
 
@@ -265,7 +268,10 @@ impl Account {
         if let Some(context) = &write.context {
             self.contexts = self.contexts.merge(&context.dots());
         }
-        if write.idempotency_key.clone().is_some_and(|key| !self.idempotency_keys.insert(key)) {
+        if let Some(key) = &write.idempotency_key
+            && !self.idempotency_keys.insert(key.clone())
+        {
+            self.retried_keys.insert(key.clone());
             match &write.edit {
                 Edit::Cart(changes) => {
                     self.retried_fields.extend(Plan::of(changes.clone()).needs().map(|need| need.field))
@@ -278,7 +284,8 @@ impl Account {
 
     /// A dot that no write ever used may be declared dead, and a twin ends when its alias does.
     fn check_endings(&mut self, key: &Key, row: &Row) {
-        if self.anywhere.covers(row) {
+        // A dot may have been ended on one disk before it was live on any.
+        if self.anywhere.covers(row) && self.ever_live.covers(&row.without(&row.ended())) {
             return;
         }
         self.ever_live = self.ever_live.merge(&row.without(&row.ended()));
@@ -287,6 +294,20 @@ impl Account {
         assert!(
             killed.lines().all(|line| self.retried_fields.contains(line.field)),
             "dots of {key:?} have ended that no context held: {killed:?}"
+        );
+        if !killed.is_empty() {
+            self.confirmed.iter().for_each(|write| self.check_spared(key, write, &killed));
+        }
+    }
+
+    /// A write that was sent once has no twin, whatever else was retried in its field. `unexplained` are dots that
+    /// have ended though no context held them.
+    fn check_spared(&self, key: &Key, write: &Confirmed, unexplained: &Row) {
+        let may_have_twin = write.idempotency_key.as_ref().is_some_and(|key| self.retried_keys.contains(key));
+        assert!(
+            may_have_twin || write.fresh.without(unexplained) == write.fresh,
+            "dots of {key:?} have ended that no context held, and write #{} has no twin",
+            write.id
         );
     }
 
@@ -319,4 +340,45 @@ impl Account {
 fn live_in_both(row: &Row, other: &Row) -> Row {
     let live = row.without(&row.ended()).without(&other.ended());
     live.without(&live.without(other))
+}
+
+#[cfg(test)]
+mod tests {
+    use cartwheel_causal::{Lane, Span};
+
+    use super::*;
+    use crate::cart;
+
+    const MUG: Span = Span { lane: Lane(1), start: 0, end: 1 };
+
+    fn store(account: &mut Account, row: &Row) {
+        account.check_endings(&cart("k"), row);
+        account.anywhere = account.anywhere.merge(row);
+    }
+
+    #[test]
+    #[should_panic = "has no twin"]
+    fn a_retry_in_a_field_excuses_the_end_of_no_other_write_there() {
+        let (mut account, mug) = (Account::default(), Row::live(b"mug", MUG));
+        account.retried_fields.insert(Field::from_slice(b"mug"));
+        store(&mut account, &mug);
+        let (token, fresh) = (mug.nameless(), mug.nameless());
+        account.confirmed.push(Confirmed {
+            id: 0,
+            token,
+            fresh,
+            idempotency_key: None,
+            w: 2,
+            degraded: false,
+        });
+        store(&mut account, &Row::killing([MUG]));
+    }
+
+    #[test]
+    #[should_panic = "no context held"]
+    fn a_dot_that_is_declared_dead_must_not_be_on_its_way() {
+        let mut account = Account::default();
+        store(&mut account, &Row::killing([MUG]));
+        store(&mut account, &Row::live(b"mug", MUG));
+    }
 }
