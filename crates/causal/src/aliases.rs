@@ -13,7 +13,7 @@
 //! alias   = units count (lane start)*                     at least two, in order
 //! ```
 
-use std::collections::BTreeMap;
+use std::borrow::Borrow;
 
 use smallvec::SmallVec;
 
@@ -44,21 +44,30 @@ impl Aliases {
         if other.is_empty() || self == other {
             return self.clone();
         }
-        Self::joining(self.0.iter().chain(&other.0).cloned())
+        Self::joining(self.0.iter().chain(&other.0))
     }
 
     /// Makes one alias of any that have a span in common.
-    fn joining(parts: impl Iterator<Item = Alias>) -> Self {
-        let mut aliases = Vec::<Alias>::new();
-        let mut places = BTreeMap::<Span, usize>::new();
-        for mut alias in parts {
-            let touching: SmallVec<[usize; 2]> =
-                alias.iter().filter_map(|span| places.get(span).copied()).collect();
-            touching.into_iter().for_each(|place| alias.append(&mut aliases[place]));
-            alias.sort_unstable();
-            alias.dedup();
-            places.extend(alias.iter().map(|span| (*span, aliases.len())));
-            aliases.push(alias);
+    fn joining(parts: impl Iterator<Item = impl Borrow<Alias>>) -> Self {
+        let mut members = Vec::<(Span, usize)>::new();
+        let mut groups = Groups::default();
+        for alias in parts {
+            let part = groups.add();
+            members.extend(alias.borrow().iter().map(|span| (*span, part)));
+        }
+        // A stable sort is quick on what is mostly in order already.
+        members.sort_by_key(|(span, _)| *span);
+        members.dedup_by(|(span, part), (kept_span, kept_part)| {
+            let is_repeat = span == kept_span;
+            if is_repeat {
+                groups.unite(*part, *kept_part);
+            }
+            is_repeat
+        });
+
+        let mut aliases = vec![Alias::new(); groups.leaders.len()];
+        for (span, part) in members {
+            aliases[groups.leader_of(part)].push(span);
         }
         aliases.retain(|alias| alias.len() > 1);
         aliases.sort_unstable();
@@ -92,8 +101,35 @@ impl Aliases {
         }
         let is_sound = !aliases.is_empty()
             && aliases.0.iter().flatten().all(|span| span.is_valid())
-            && aliases == Self::joining(aliases.0.iter().cloned());
+            && aliases == Self::joining(aliases.0.iter());
         if is_sound { Ok(aliases) } else { Err(Malformed) }
+    }
+}
+
+/// Numbered things, in groups that can only grow together: a union-find.
+#[derive(Default)]
+struct Groups {
+    /// For each, another of its group that is nearer the leader, or itself if it leads.
+    leaders: Vec<usize>,
+}
+
+impl Groups {
+    fn add(&mut self) -> usize {
+        self.leaders.push(self.leaders.len());
+        self.leaders.len() - 1
+    }
+
+    fn leader_of(&mut self, mut member: usize) -> usize {
+        while self.leaders[member] != member {
+            self.leaders[member] = self.leaders[self.leaders[member]];
+            member = self.leaders[member];
+        }
+        member
+    }
+
+    fn unite(&mut self, one: usize, other: usize) {
+        let (one, other) = (self.leader_of(one), self.leader_of(other));
+        self.leaders[one.max(other)] = one.min(other);
     }
 }
 
@@ -105,7 +141,7 @@ impl Row {
             let spans = attempts.iter().filter_map(|spans| spans.get(need).copied());
             spans
                 .filter(|span| span.is_valid() && model.is_valid() && span.units() == model.units())
-                .collect()
+                .collect::<Alias>()
         };
         Self { aliases: Aliases::joining(first.iter().enumerate().map(alias)), ..Self::default() }
     }

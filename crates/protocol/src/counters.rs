@@ -72,7 +72,7 @@ counters! {
     actors_retired,
     /// Retries that took over the dots of an earlier attempt
     retries_recognised,
-    /// Times that this node found two attempts at one write with different dots, and made them count once
+    /// Times that this node changed a row so that attempts with different dots count once, however many it found together
     twins_aliased,
     /// Writes stored a second time, with the aliases of their twins
     twins_stored_again,

@@ -1,6 +1,7 @@
 //! The state that all of a node's roles share, and the ways they reach the outside.
 
-use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use cartwheel_causal::Row;
@@ -8,7 +9,7 @@ use cartwheel_ring::{Key, Member, NodeId, Owners, Partition, Phase};
 
 use crate::background::{AwaitedRows, Links, Markers, Pacer};
 use crate::coordinator::HedgeBudget;
-use crate::idempotency::{IdempotencyRecord, Twins};
+use crate::idempotency::{IdempotencyId, IdempotencyRecord, Twins};
 use crate::identity::{Contacts, Name, StoredName, Written};
 use crate::membership::{FailureDetector, View};
 use crate::message::{Body, Id};
@@ -359,15 +360,33 @@ impl Local {
             // So that any that are cold are waited for together.
             read_all(records.iter().map(|record| self.store.records(partition, record.request.id)))?;
         }
+        // Twins may come together, and then each must meet the others before any is stored.
+        let mut attempts = Map::<IdempotencyId, Vec<IdempotencyRecord>>::default();
+        let mut aliases_by_key = BTreeMap::<&Key, Vec<Row>>::new();
+        let mut known_before_each = Vec::with_capacity(records.len());
         let mut twins = Vec::new();
         for record in records {
-            let known = self.store.records(partition, record.request.id)?;
-            let aliases = record.aliases_with(&known);
+            let known = match attempts.entry(record.request.id) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(unknown) => unknown.insert(self.store.records(partition, record.request.id)?),
+            };
+            let aliases = record.aliases_with(known);
             if !aliases.is_empty() {
-                let merged = self.keep_bare(&record.key, &aliases)?;
-                self.counters.twins_aliased += u64::from(merged.changed);
+                aliases_by_key.entry(&record.key).or_default().push(aliases.clone());
                 twins.push(Twins { request: record.request, aliases });
             }
+            known_before_each.push(known.clone());
+            if !known.contains(record) {
+                known.push(record.clone());
+            }
+        }
+        read_all(aliases_by_key.keys().map(|key| self.store.row(key)))?;
+        // One merge for each key: one for each record would cost a hot cart the square of its twins.
+        for (key, mut aliases) in aliases_by_key {
+            let merged = self.keep_bare(key, &Row::merge_all(&mut aliases))?;
+            self.counters.twins_aliased += u64::from(merged.changed);
+        }
+        for (record, known) in records.iter().zip(known_before_each) {
             self.store.put_record(partition, record, known, self.standings.of(partition).is_owner);
         }
         Ok(twins)

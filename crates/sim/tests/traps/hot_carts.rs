@@ -77,6 +77,30 @@ fn nor_does_a_coordinator_that_is_cut_off_from_the_owners() {
     }
 }
 
+/// Each merge walks all of the row's aliases, so a merge for each twin would cost their square.
+#[test]
+fn twins_that_come_together_are_merged_together() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    let [second, third] = neighbours(&cluster, c);
+    cluster.isolate(&[c, second, third]);
+    for number in 0..300 {
+        for side in [a, c] {
+            cluster.begin(side, &key, Write { idempotency_key: Some(number), ..add("mug", 1) });
+        }
+    }
+    cluster.run_for(seconds(10));
+    cluster.finish();
+    assert_eq!(cluster.shows(a, &key), "300 mug");
+    let merges = cluster.counters().get("twins_aliased");
+    assert!((1..30).contains(&merges), "{merges} merges");
+
+    let seen = cluster.read(a, &key);
+    cluster.save(a, &key, set(seen, "mug", 300));
+    cluster.finish();
+    assert_eq!(cluster.stored(a, &key).aliased_spans().count(), 0);
+}
+
 #[test]
 fn a_copy_that_gets_half_the_writes_asks_for_the_whole_row() {
     let (key, (mut cluster, [a, _, c])) = (cart("k"), three());
