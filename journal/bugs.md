@@ -67,3 +67,5 @@
 | An emptied, mistyped or readable tokens file left revoked tokens working, with no alert. | Deleting the last token | [The file fails closed](tokens-file.md) |
 | Every write to a cart decoded, merged, hashed and stored all of it on the node's thread. A dozen clients adding to one of 50 MB had other carts' writes refused. At 7 MB its own context was too large to send back. | Growing one cart while using others | [Large carts](large-carts.md) |
 | `HINCRBY` answered from any replica that confirmed it, so a node on an old disk that refused `HGET` reported 40 deleted units. | Rolling back a disk behind a cut | Only a replica fit to answer reads reports, and only the field in question |
+| An attempt waited minutes at a paused node while its retry was saved on two owners, one of which was then wiped. The wiped one vouched for having met no twin, and the item was doubled for good. | Reading the code, then a story | An owner vouches only once it has been ready for longer than an outage ([twins](twins.md)) |
+| After a split, a replica merged a hot cart's row once for each twin, and each merge sorted all of its aliases. | A story with thousands of twins | One merge for each key in a message |

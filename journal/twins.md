@@ -45,8 +45,10 @@ A keyed write is now one round trip instead of two, and six messages between thr
 
 - **A majority is not enough after a wipe.** The first attempt is on A and B; B is wiped and catches up on rows; the retry is on B and C. Both
   are "on a majority", and they never meet. Fetching three hours of records at every restart would be far too much. Instead an owner counts toward
-  a majority only after three minutes of being ready, which is longer than a retry can be late. Until then all N are needed, or the record is
-  delivered.
+  a majority only after 65 minutes of being ready, which is longer than an attempt can be late. Until then all N are needed, or the record is
+  delivered. We first chose three minutes, from the two that a client may wait. But an attempt can sit in a paused node's socket for the whole
+  hour, and looks new when the node wakes; a story with such a pause doubled the item for good. The price is that an outage within an hour
+  of another owner's restart has that partition's records replayed.
 - **Owners change.** Going from three nodes to six gives one partition in eight all new owners. So an owner that gives up a partition delivers
   all its records.
 - **Dots must not be seen before their record is on disk.** Otherwise a reader removes the item, a power cut erases the only record, and the
@@ -61,8 +63,13 @@ rule but one also has a story and a planted bug in the simulator; that records w
 
 - A record is kept for 190 to 380 minutes, at about 90 bytes before compression. A node whose 10,000 stores a second all had keys would hold
   10 to 20 GB of them. That is arithmetic, not a measurement.
+- **Twins do make a row grow**, by 23 bytes each, until their line is set or removed. That takes no fault: a client that races each add through
+  two data centers makes a twin of each, and 1,500 such adds left a row of two runs and 34,663 bytes. Aliases that paired dots one by one could
+  be joined where they touch, which would cure that case and not the one where attempts arrive in different orders. That is not built.
+- The twins in one message are merged into their row together. One merge each cost the square of their number.
 - Rows and records travel apart. After a split, a read can bring one twin's dots to a replica before its record has been delivered, and shows
-  both until it is. Records go before any other background work, and a node that owes some is not `settled`.
+  both until it is. Records go before any other background work, and a node that owes some is not `settled`. An owner
+  does not count those whose coordinator it is still waiting for, up to three seconds, since under load there are always some.
 - "The same key on another write" was always a 422. Now it is one only if the first has reached the issuer. Otherwise both are applied, once each.
 
 ## Two other ways in which a row grew with its writes

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use cartwheel_ring::{Layout, Member};
 
+use crate::timing::retries::LONG_MEMORY;
+
 #[derive(Debug, Clone)]
 pub struct Settings {
     /// Its name, its data center (one of the layout's) and its addresses.
@@ -28,6 +30,9 @@ pub struct Settings {
     pub max_in_flight: usize,
     /// How often each pair of replicas compares its Merkle trees.
     pub repair_interval: Duration,
+    /// How long an owner must have been ready, to count toward a majority for an idempotency record. Only a simulation,
+    /// whose outages are short, may lower it.
+    pub long_memory: Duration,
     pub pacing: Pacing,
 }
 
@@ -46,6 +51,7 @@ impl Settings {
             row_bytes: 64 << 10,
             max_in_flight: 4096,
             repair_interval: Duration::from_secs(10),
+            long_memory: LONG_MEMORY,
             pacing: Pacing::default(),
         }
     }

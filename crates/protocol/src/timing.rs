@@ -225,8 +225,9 @@ pub(crate) mod retries {
     pub const AGEING_STEP: Duration = Duration::from_mins(1);
     /// An attempt that took longer than this leaves its records to be delivered, wherever they are.
     pub const LONGEST_SAFE_ATTEMPT: Duration = Duration::from_secs(30);
-    /// An owner that has been ready for this long was so when any twin of a prompt attempt began.
-    pub const LONG_MEMORY: Duration = Duration::from_mins(3);
+    /// An owner that has been ready for this long was so when any twin of a prompt attempt began. The attempt may
+    /// have spent a whole outage on its way to its coordinator, or in the socket of one that was paused.
+    pub const LONG_MEMORY: Duration = Duration::from_mins(65);
     /// How long a replica waits to hear that a write's records are safe, before it delivers them itself.
     pub const CONFIRMATION_WAIT: Duration = millis(3000);
     /// An owner that turned records down is left alone for this long.
@@ -234,7 +235,10 @@ pub(crate) mod retries {
     /// How long returned dots wait for a write that needs the very same.
     pub const SPARE_LIFE: Duration = millis(1000);
 
-    const _: () = assert!(is_rising(&[RETRY_WINDOW.saturating_add(LONGEST_SAFE_ATTEMPT), LONG_MEMORY]));
+    const _: () = assert!(is_rising(&[
+        RETRY_WINDOW.saturating_add(LONGEST_OUTAGE).saturating_add(LONGEST_SAFE_ATTEMPT),
+        LONG_MEMORY
+    ]));
     const _: () = assert!(is_rising(&[
         RETRY_WINDOW.saturating_add(LONGEST_OUTAGE).saturating_add(TIME_TO_AGREE),
         RECORD_LIFE

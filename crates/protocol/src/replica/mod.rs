@@ -25,7 +25,6 @@ use crate::message::{
 };
 use crate::store::{Digest, Origin, PageStart, StoreUnavailable};
 use crate::time::millis;
-use crate::timing::retries::LONG_MEMORY;
 use crate::{Map, Time, Traffic};
 
 /// A copy with more gaps than writes in flight explain is missing a share of a hot key's writes, as a
@@ -141,7 +140,7 @@ impl Replica {
 
         let acknowledgement = acknowledge(local, stamp, partition);
 
-        let has_long_memory = local.now - local.last_caught_up >= LONG_MEMORY;
+        let has_long_memory = local.now - local.last_caught_up >= local.settings.long_memory;
         let records = twins.clone().map(|twins| RecordReport { has_long_memory, twins });
         local.reply_when_durable(from, ReplicaResponse::Stored { id, acknowledgement, row: news, records });
         if merged.row.run_count() > MAX_GAPS && merged.row.gaps() > MAX_GAPS {

@@ -72,6 +72,8 @@ pub struct Shape {
     /// How many of a hundred reads that miss the cache have to go to the device.
     pub percent_cold: u8,
     pub repair_interval: Duration,
+    /// In place of the nodes' own, which is over an hour. It must outlast any fault by two and a half minutes.
+    pub long_memory: Option<Duration>,
     pub pacing: Pacing,
     /// Of a healthy machine.
     pub cpu: Cpu,
@@ -96,6 +98,7 @@ impl Default for Shape {
             row_bytes: 64 << 10,
             percent_cold: 0,
             repair_interval: seconds(10),
+            long_memory: None,
             pacing: Pacing::default(),
             cpu: Cpu::default(),
             audit: true,
@@ -287,6 +290,7 @@ impl Cluster {
             repair_interval,
             pacing,
             expects_new_cluster,
+            long_memory: self.shape.long_memory.unwrap_or(usual.long_memory),
             ..usual
         }
     }

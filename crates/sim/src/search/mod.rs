@@ -24,6 +24,9 @@ use shoppers::Shoppers;
 use crate::cluster::Agenda;
 use crate::{Cluster, Cpu, Shape, Tally, Weather, any_duration, millis, seconds};
 
+/// Enough for faults that last seconds.
+const LONG_MEMORY: Duration = seconds(180);
+
 /// What one seed reached.
 pub struct Run {
     pub faults: Tally,
@@ -107,7 +110,7 @@ impl World {
         let mut rng = Rng::with_seed(seed);
         // In half of the runs nearly every cart is large, and is read and repaired a few fields at a time.
         let row_bytes = [64 << 10, 0, 64 << 10, 8, 64 << 10, 100][seed as usize % 6];
-        let shape = Shape { trace, row_bytes, ..any_shape(&mut rng) };
+        let shape = Shape { trace, row_bytes, long_memory: Some(LONG_MEMORY), ..any_shape(&mut rng) };
         if trace {
             println!("seed {seed}: {shape:?}");
         }
@@ -118,7 +121,7 @@ impl World {
             cluster.settle();
             // Until its owners have long memories, a majority of them is not enough for an idempotency record.
             if rng.u8(..48) == 0 {
-                cluster.run_for(seconds(181));
+                cluster.run_for(LONG_MEMORY + seconds(1));
             }
         }
         // A revert that shows no pause is caught only by peers that have heard from the node since its snapshot, and

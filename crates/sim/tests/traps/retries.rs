@@ -165,7 +165,7 @@ fn no_reader_sees_an_attempt_whose_only_record_a_crash_can_erase() {
 #[test]
 fn a_wiped_owner_does_not_vouch_for_having_met_no_twin() {
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
-    cluster.run_for(seconds(200));
+    cluster.run_for(seconds(70 * 60));
     cluster.hold(move |packet| packet.to == c && packet.kind == "store");
     cluster.save(a, &key, add_once("mug"));
     cluster.run_for(seconds(5));
@@ -178,6 +178,34 @@ fn a_wiped_owner_does_not_vouch_for_having_met_no_twin() {
 
     cluster.crash(a);
     cluster.save(c, &key, add_once("mug"));
+    cluster.run_for(seconds(5));
+    cluster.finish();
+    assert_eq!(cluster.shows(b, &key), "1 mug");
+}
+
+/// The attempts are sent seconds apart, but the owner has been back for a long time when it gets the first.
+#[test]
+fn nor_does_it_for_an_attempt_that_waited_most_of_an_hour_at_a_paused_node() {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = nine(&key);
+    let [paused, _] = neighbours(&cluster, a);
+    cluster.run_for(seconds(70 * 60));
+    cluster.pause(paused);
+    let first = cluster.begin(paused, &key, add_once("mug"));
+    cluster.run_for(seconds(5));
+    cluster.hold(move |packet| packet.to == c && packet.kind == "store");
+    cluster.save(a, &key, add_once("mug"));
+    cluster.run_for(seconds(5));
+    cluster.take_held();
+    cluster.release();
+    assert_eq!(cluster.counters().get("records_delivered"), 0, "a majority was enough");
+    cluster.wipe(b);
+    cluster.start(b);
+
+    cluster.run_for(seconds(58 * 60));
+    cluster.crash(a);
+    cluster.resume(paused);
+    cluster.wait(first);
     cluster.run_for(seconds(5));
     cluster.finish();
     assert_eq!(cluster.shows(b, &key), "1 mug");
