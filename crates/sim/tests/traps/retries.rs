@@ -105,6 +105,8 @@ fn whichever_twin_a_shopper_saw_her_edit_replaces_both() {
             let seen = cluster.read(owners[side], &key);
             cluster.finish();
             cluster.save(owners[1], &key, set(seen, "mug", quantity));
+            // Nor does a third attempt undo the edit.
+            cluster.save(owners[2], &key, add_once("mug"));
             cluster.finish();
             assert_eq!(cluster.shows(owners[1], &key), result);
         }
