@@ -64,7 +64,7 @@ impl Message {
             Body::Request(ReplicaRequest::Read { .. }) => "read",
             Body::Request(ReplicaRequest::Allocate { .. }) => "allocate",
             Body::Request(ReplicaRequest::Return { .. }) => "return",
-            Body::Request(ReplicaRequest::RecordsSafe { .. }) => "records-safe",
+            Body::Request(ReplicaRequest::RecordsVerdict { .. }) => "records-verdict",
             Body::Request(ReplicaRequest::Store(_)) => "store",
             Body::Request(ReplicaRequest::Confirm { .. }) => "confirm",
             Body::Request(ReplicaRequest::Probe { .. }) => "probe",
@@ -203,9 +203,10 @@ pub(crate) enum ReplicaRequest {
     Return {
         allocation: Id,
     },
-    /// "You need not deliver the idempotency records of this write."
-    RecordsSafe {
+    /// Whether the idempotency records of this write are safe, or the replica must deliver them.
+    RecordsVerdict {
         write: Id,
+        are_safe: bool,
     },
     Store(StoreRequest),
     /// "Which disk have you now?", to a node that acknowledged a delta some time ago.

@@ -125,6 +125,7 @@ impl RecordDelivery {
         };
         let is_fallback = |partition| !local.standings.of(partition).is_owner;
         given_up(local).next().is_some()
+            || local.store.has_unsafe_records()
             || local.store.awaiting().any(is_fallback)
             || local.store.overdue().iter().any(is_any_owed)
     }

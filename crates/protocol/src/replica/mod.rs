@@ -84,8 +84,8 @@ impl Replica {
                 local.answer(from, ReplicaResponse::Knocked);
                 Ok(())
             }
-            ReplicaRequest::RecordsSafe { write } => {
-                local.store.strike_off(Origin { coordinator: from.node, write });
+            ReplicaRequest::RecordsVerdict { write, are_safe } => {
+                local.store.take_verdict(Origin { coordinator: from.node, write }, are_safe);
                 Ok(())
             }
             ReplicaRequest::Return { allocation } => {

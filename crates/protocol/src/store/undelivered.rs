@@ -130,10 +130,11 @@ impl Store {
         log.origins.extend(origin.map(|origin| (origin, sequence)));
     }
 
-    /// The coordinator of a write has said that its records are safe.
-    pub fn strike_off(&mut self, origin: Origin) {
+    /// The coordinator of a write has said whether its records are safe. If not, there is no more to wait for.
+    pub fn take_verdict(&mut self, origin: Origin, are_safe: bool) {
         let log = &mut self.undelivered;
         if let Some(sequence) = log.origins.remove(&origin)
+            && are_safe
             && let Some(partition) = log.awaiting.remove(&sequence)
         {
             self.drop_undelivered(partition, sequence);
@@ -144,7 +145,7 @@ impl Store {
     pub fn strike_off_all_of(&mut self, coordinator: NodeId) {
         let origins = self.undelivered.origins.keys().copied();
         for origin in Vec::from_iter(origins.filter(|origin| origin.coordinator == coordinator)) {
-            self.strike_off(origin);
+            self.take_verdict(origin, true);
         }
     }
 
@@ -157,7 +158,8 @@ impl Store {
         let log = &mut self.undelivered;
         while let Some(oldest) = log.queue.front() {
             let has_waited = now - oldest.since >= CONFIRMATION_WAIT || log.queue.len() > MAX_AWAITING;
-            let may_be_confirmed = oldest.origin.is_some() && !has_waited;
+            let may_be_confirmed =
+                oldest.origin.is_some_and(|origin| log.origins.contains_key(&origin)) && !has_waited;
             if log.awaiting.contains_key(&oldest.sequence)
                 && (may_be_confirmed || !self.staging.is_durable(oldest.batch))
             {
@@ -179,6 +181,11 @@ impl Store {
     /// The partition of each entry that is waiting for word from its coordinator.
     pub fn awaiting(&self) -> impl ExactSizeIterator<Item = Partition> {
         self.undelivered.awaiting.values().copied()
+    }
+
+    /// Whether some entry that is not overdue yet is sure to become so.
+    pub fn has_unsafe_records(&self) -> bool {
+        self.undelivered.awaiting.len() > self.undelivered.origins.len()
     }
 
     /// Every owner has all of a partition's entries before `end`.

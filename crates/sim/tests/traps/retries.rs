@@ -126,6 +126,16 @@ fn a_retry_across_a_split_does_not_undo_a_removal() {
 }
 
 #[test]
+fn an_owner_that_alone_has_a_record_is_not_settled() {
+    let (key, (mut cluster, [a, ..])) = (cart("k"), three());
+    cluster.hold(|packet| matches!(packet.kind, "store" | "deliver"));
+    cluster.save(a, &key, Write { w: 1, ..add_once("mug") });
+    cluster.run_for(millis(1600));
+    assert!(!cluster.node(a).unwrap().status().settled);
+    cluster.finish();
+}
+
+#[test]
 fn twin_puts_are_one_version() {
     let key = object("k");
     let (mut cluster, [a, b, c]) = split(&key);

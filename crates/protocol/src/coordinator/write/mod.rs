@@ -198,10 +198,14 @@ impl Writing {
                 let has_lingered = self.answered.is_some_and(|answered| local.now - answered >= LINGER);
                 if has_lingered || sloppy_quorum::is_finished(&tally) {
                     storing.fanout.call_off(replicas);
-                    for &node in
-                        self.records.relieved(local.settings.layout.replicas(), self.began, local.real_now)
-                    {
-                        local.send(node, Traffic::Request, ReplicaRequest::RecordsSafe { write: self.id });
+                    let are_safe =
+                        self.records.are_safe(local.settings.layout.replicas(), self.began, local.real_now);
+                    for &node in self.records.reporters() {
+                        local.send(
+                            node,
+                            Traffic::Request,
+                            ReplicaRequest::RecordsVerdict { write: self.id, are_safe },
+                        );
                     }
                     return Progress::Done;
                 }

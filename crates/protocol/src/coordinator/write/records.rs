@@ -34,12 +34,16 @@ impl RecordTally {
         twins.fold(Row::default(), |all, twins| all.merge(&twins.aliases))
     }
 
-    /// The nodes that may be told that they need not deliver the records. `asked` is when the first client did.
+    /// The nodes that are waiting to hear whether they must deliver the records.
+    pub fn reporters(&self) -> &[NodeId] {
+        &self.reporters
+    }
+
+    /// Whether they need not. `asked` is when the first client did.
     ///
     /// Records with twins are delivered all the same: their aliases may be on one disk alone.
-    pub fn relieved(&self, replicas: usize, asked: Time, now: Time) -> &[NodeId] {
+    pub fn are_safe(&self, replicas: usize, asked: Time, now: Time) -> bool {
         let is_prompt = now - asked <= LONGEST_SAFE_ATTEMPT;
-        let is_safe = is_prompt && self.twins.is_empty() && idempotency::is_safe(self.holders, replicas);
-        if is_safe { &self.reporters } else { &[] }
+        is_prompt && self.twins.is_empty() && idempotency::is_safe(self.holders, replicas)
     }
 }
