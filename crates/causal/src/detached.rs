@@ -166,8 +166,11 @@ impl Row {
     /// The row with those of its missing labels that are among `labels`. No dot changes its stage.
     #[must_use]
     pub fn with_labels(&self, labels: &LabelSet) -> Self {
+        if labels.is_empty() {
+            return self.clone();
+        }
         let LabelSet { live, superseded } = labels.within(&self.missing_labels());
-        self.replacing(&superseded).replacing(&live)
+        self.replacing(&live.merge(&superseded))
     }
 
     /// The row as if it had never seen the dots that have these labels.

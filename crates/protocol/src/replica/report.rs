@@ -31,12 +31,9 @@ pub(crate) fn report(
     if local.standings.of(local.partition_of(key)).fitness == Fitness::Unfit {
         return Ok(None);
     }
-    let mut row = local.store.row(key)?;
-    if row.lacks_labels() {
-        row = local.store.with_fields(key, &row, fields)?.into();
-    }
-    let only_fields = |row: &Row| row.only_fields(fields.iter().map(|field| &field[..]));
-    Ok(Some(only_fields(&row).merge(&only_fields(delta))))
+    let row = local.store.row(key)?;
+    let stored = local.store.only_fields(key, &row, fields)?;
+    Ok(Some(stored.merge(&delta.only_fields(fields.iter().map(|field| &field[..])))))
 }
 
 impl ReportWanted {

@@ -94,11 +94,16 @@ impl Store {
         Ok(LabelsLoad { labels, row: is_complete.then(|| Row::clone(&row)) })
     }
 
-    /// A stored row with all the labels of some fields.
-    pub fn with_fields(&mut self, key: &Key, row: &Row, fields: &[Field]) -> Result<Row, StoreUnavailable> {
-        let mut load = Load::with_room(usize::MAX);
-        self.load_by_field(key, fields, &row.missing_labels(), &mut load)?;
-        Ok(row.with_labels(&LabelSet::of(load.runs)))
+    /// [`Row::only_fields`] of a stored row, with all the labels of those fields.
+    pub fn only_fields(&mut self, key: &Key, row: &Row, fields: &[Field]) -> Result<Row, StoreUnavailable> {
+        let attached = row.only_fields(fields.iter().map(|field| &field[..]));
+        if !row.lacks_labels() {
+            return Ok(attached);
+        }
+        let (missing, mut load) = (row.missing_labels(), Load::with_room(usize::MAX));
+        self.load_by_field(key, fields, &missing, &mut load)?;
+        let LabelSet { live, superseded } = LabelSet::of(load.runs).within(&missing);
+        Ok(attached.merge(&live.merge(&superseded)))
     }
 
     /// A stored row that says which dots are those of some fields, and so how busy they are. No value is read.

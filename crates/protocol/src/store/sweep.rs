@@ -14,6 +14,7 @@ use super::{Store, StoreUnavailable, layout};
 
 /// One step of the sweep reads about this many bytes of labels.
 const STEP_BYTES: usize = 64 << 10;
+const ROOM_PER_RUN: usize = 4;
 
 /// For each of some carts, which labels are on the disk beyond those that its row calls for.
 #[derive(Default)]
@@ -29,7 +30,7 @@ struct Search<'a> {
     key: &'a Key,
     needed: LabelSet,
     garbage: Vec<(Field, Indexed)>,
-    room: &'a mut usize,
+    room: usize,
 }
 
 impl Store {
@@ -142,11 +143,15 @@ impl Store {
     fn sweep_cart(&mut self, key: &Key, room: &mut usize) -> Result<usize, StoreUnavailable> {
         let needed = self.row(key)?.missing_labels();
         let suspects = self.spare.suspects[key].without(&needed);
-        let mut search = Search { key, needed, garbage: Vec::new(), room };
+        // A step walks both, so in a cart that is full of holes it does as much again to be worth that.
+        let extra_room = ROOM_PER_RUN * (needed.run_count() + suspects.run_count());
+        let mut search = Search { key, needed, garbage: Vec::new(), room: *room + extra_room };
         let rest = LabelSet {
             live: self.find_garbage(&mut search, Kind::Units, &suspects.live)?,
             superseded: self.find_garbage(&mut search, Kind::Superseded, &suspects.superseded)?,
         };
+
+        *room = search.room.min(*room);
 
         let mut indexes = self.indexes(key, search.garbage.iter().map(|(field, _)| &field[..]))?;
         for (field, entry) in &search.garbage {
@@ -154,7 +159,11 @@ impl Store {
             indexes.entry(field.clone()).or_default().retain(|other| other != entry);
         }
         self.put_indexes(key, indexes);
-        self.set_suspects(key, rest);
+        // Progress is not written down, as the note may be long. Looking again after a restart does no harm.
+        match rest.is_empty() {
+            true => self.set_suspects(key, rest),
+            false => _ = self.spare.suspects.insert(key.clone(), rest),
+        }
         Ok(search.garbage.len())
     }
 
@@ -162,23 +171,23 @@ impl Store {
     fn find_garbage(&mut self, search: &mut Search, kind: Kind, dots: &Row) -> Result<Row, StoreUnavailable> {
         let Search { key, needed, garbage, room } = search;
         for span in dots.spans() {
-            if **room == 0 {
+            if *room == 0 {
                 return Ok(dots.starting_at(span.first()));
             }
             let mut rest = None;
             self.scan_labels(key, kind, span, |found, label| {
-                **room = room.saturating_sub(label.label_bytes().max(ENTRY_COST));
+                *room = room.saturating_sub(label.label_bytes().max(ENTRY_COST));
                 if found.span.start < span.end && !needed.touches(kind, found.span) {
                     garbage.extend(label.detached_runs().map(|run| (run.field().into(), found)));
                 }
                 let has_more = found.span.end < span.end;
-                rest = (has_more && **room == 0).then_some(found.span.bound());
-                if has_more && **room > 0 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+                rest = (has_more && *room == 0).then_some(found.span.bound());
+                if has_more && *room > 0 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
             })?;
             if let Some(rest) = rest {
                 return Ok(dots.starting_at(rest));
             }
-            **room = room.saturating_sub(4 * ENTRY_COST);
+            *room = room.saturating_sub(4 * ENTRY_COST);
         }
         Ok(Row::default())
     }
