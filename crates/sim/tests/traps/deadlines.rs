@@ -301,3 +301,19 @@ fn late_news_of_a_disk_that_has_been_mended_since_refuses_nothing() {
     cluster.save(a, &cart("k"), on_all);
     cluster.finish();
 }
+
+#[test]
+fn a_peers_requests_are_as_good_a_sign_of_life_as_its_pings() {
+    let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
+    cluster.slow_link(&[a], &[b, c], delayed(7000));
+    cluster.hold(move |packet| packet.to == a && packet.kind != "store" && packet.kind != "stored");
+    let write = cluster.begin(a, &key, add("mug", 1));
+    for _ in 0..8 {
+        cluster.begin(b, &cart("other"), Write { w: 3, ..add("pen", 1) });
+        cluster.run_for(seconds(1));
+    }
+    cluster.release();
+    cluster.wait(write);
+    assert_eq!(cluster.says(write), "saved");
+    cluster.finish();
+}
