@@ -26,6 +26,8 @@ pub(crate) struct Line {
     /// Whether it has been set to anything but a quantity.
     pub has_other_values: bool,
     assignments: Vec<Assignment>,
+    /// Every value that it has been set to.
+    values: BTreeSet<Value>,
     /// The assignments before this one may have been replaced by writes not among their `threats`.
     threatened_before: AssignmentId,
 }
@@ -106,6 +108,7 @@ impl Line {
                 self.threatened_before = original + 1;
             }
             self.assignments.push(Assignment { write, value, original, threats: Vec::new() });
+            self.values.insert(value);
             self.largest_value = self.largest_value.max(value.number().unwrap_or(0));
             self.has_other_values |= !value.is_quantity();
             effect.assignment = Some(original);
@@ -162,7 +165,7 @@ impl Line {
     }
 
     pub fn was_ever_set_to(&self, value: Value) -> bool {
-        self.assignments.iter().any(|it| it.value == value)
+        self.values.contains(&value)
     }
 
     pub fn is_copy(&self, id: AssignmentId) -> bool {

@@ -147,6 +147,11 @@ impl<E: Evidence> Judge<'_, E> {
 
     /// Not every assignment that may be live can be tried.
     fn read_loosely(&self) -> Reading {
+        if let Shown::Everything { values, .. } = self.shown
+            && let Some(&value) = values.iter().find(|value| !self.line.was_ever_set_to(**value))
+        {
+            return Reading { unexpected: Some(value), ..self.conclude_little() };
+        }
         let (units, due) = (&self.line.units, &self.owed.due);
         let fewest = units.fewest(due, |write| self.evidence.is_reflected(write), |_| false);
         let most = units.most(due) + self.spare;

@@ -589,6 +589,17 @@ fn a_native_read_lists_every_concurrent_set_and_shows_the_largest() {
 }
 
 #[test]
+fn a_value_from_nowhere_is_noticed_among_too_many_sets_to_follow() {
+    let mut s = cart();
+    let empty = s.read("");
+    for _ in 0..70 {
+        s.send(Some(empty), &[set("f", 5)], Outcome::Unanswered);
+    }
+    assert_eq!(s.if_listed("5", "5 5", 0), []);
+    assert_eq!(s.if_listed("9", "5 9", 0), [NeverWritten]);
+}
+
+#[test]
 fn other_values_show_the_latest_and_keep_the_adds_beside_them() {
     let mut s = cart();
     s.history.setup.clock_error = Some(0);
