@@ -75,3 +75,9 @@ A long context therefore begins with its own length, signed. A server that finds
   field of a million, each request for that cart handles a row of 2 MB. Cutting the row itself up would bring back all the trouble of segments.
 - **One field** is handled whole by `HINCRBY`'s report, however many concurrent values it has. The field with the empty name is never detached.
 - A Redis command has room for 8 MiB of context. `HSET`, `HDEL` and `DEL` need none.
+
+## Open: half a write, after every copy is damaged
+
+Salvage forgets each detached dot whose label it lost, and keeps the rest of the row. Any sound replica then supplies what was forgotten. But if the disks of all of
+a large cart's replicas are damaged, part of a write may be lost for good while the rest is still shown. The search found this once (seed 107751, at `b1bd6d2`), and
+the checker does not excuse it. Dropping the row instead would keep writes whole, but would lose the whole cart whenever each replica has lost any one label.
