@@ -69,3 +69,7 @@
 | `HINCRBY` answered from any replica that confirmed it, so a node on an old disk that refused `HGET` reported 40 deleted units. | Rolling back a disk behind a cut | Only a replica fit to answer reads reports, and only the field in question |
 | An attempt waited minutes at a paused node while its retry was saved on two owners, one of which was then wiped. The wiped one vouched for having met no twin, and the item was doubled for good. | Reading the code, then a story | An owner vouches only once it has been ready for longer than an outage ([twins](twins.md)) |
 | After a split, a replica merged a hot cart's row once for each twin, and each merge sorted all of its aliases. | A story with thousands of twins | One merge for each key in a message |
+| A machine put back to a snapshot issued its dots again, and saved writes were lost with every disk alive. It used GCM nonces twice too. | Reverting a real process's memory and files | Peers echo what they have heard, and a node that wakes asks before it acts ([incarnations](incarnations.md)) |
+| A node that was replaced while paused woke and voted beside its successor: cleared carts came back in strict reads. A removed node that was cut off went on voting too. | Following the runbook on a node that was not dead | Quorums are of processes, not names, and a quorum of one needs another owner's recent word |
+| A node that had left joined again when its supervisor started it. | Starting it | Only an empty disk joins under a name that has gone |
+| Copies restored for a drill joined production and took over its names. | A drill | [A restore makes a new cluster](restoring.md) |

@@ -17,7 +17,7 @@ spreads as fast as gossip, yet nobody can be talked into it, and there are no in
 
 **A node's own pauses.** A node that wakes from SIGSTOP finds every timer expired. Instead of forgiving that in each timer, all of
 them run on a clock that stands still while the node is late for its tick. The age of an acknowledgement is the one thing timed on
-the real clock.
+the real clock. *(A node that wakes now also [checks with its peers](incarnations.md) before it acts.)*
 
 **Slow is not silent.** A write widens its search only past nodes that reply to *nothing*. Were it to widen past slow ones, an
 overloaded cluster would answer with twice the work.

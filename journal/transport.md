@@ -41,7 +41,7 @@ the secret, a random salt in its header, and both ends' names. What we gave up:
 - A node that has restarted takes a replayed datagram for a late duplicate. The protocols take any number of those, but a
   replayed gossip datagram can point replies at a peer's former address until that peer next gossips.
 - Datagrams have no congestion control. [Admission](admission.md) bounds what is in flight, and bulk stays on TCP.
-- The construction is ours, from BLAKE3, X25519 and AES-GCM, and no cryptographer has reviewed it.
+- The construction is ours, from BLAKE3, X25519 and AES-GCM (since [made SIV](incarnations.md#reverts)), and no cryptographer has reviewed it.
 
 We first planned to rotate the secret in two steps, with peers agreeing on one that both have. With no handshake there is
 nowhere to agree, so it takes three: `add`, `use`, `retire`.
