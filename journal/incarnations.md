@@ -45,7 +45,8 @@ So there are three cases.
 knows. Issued again, that dot is killed by the client's context. Nothing can tell this from a pause, so a long pause always costs new actors.
 
 **Wrong guess: that numbers are enough.** If the lost past was short, a burst of writes uses up its numbers and the next is accepted.
-But the sender's *echo* has gone back too, and a higher number with a lower echo cannot happen otherwise. Nor are numbers enough
+But the sender's *echo* has gone back too, and a higher number with a lower echo cannot happen otherwise. Each message
+also repeats the last echo that came, so a node that has been cut off finds out even if a peer speaks first. Nor are numbers enough
 when the snapshot is from before a restart, as when an upgrade is undone: that process really said nothing more. So a peer also says
 whether it has heard from another life of the node meanwhile.
 
@@ -82,7 +83,7 @@ starts again under a name of its own, as a removed member, and leaves by the usu
 
 ## Cost
 
-An envelope is 15 to 19 bytes. A long pause costs a question to each member, asked at most three times, and one actor in each row that the
+An envelope is 16 to 22 bytes. A long pause costs a question to each member, asked at most three times, and one actor in each row that the
 node then writes.
 
 ## In the simulator

@@ -90,7 +90,7 @@ impl Dismiss {
         self.run("remove", "has been removed", |name, overview, preview| {
             warn(match is_up(overview, name) {
                 true => format!("{name} is running. `cartwheel leave {name}` would hand its data over first."),
-                false => format!("Make sure that {name} is stopped. Cut off, it would go on answering reads."),
+                false => format!("Make sure that {name} is stopped. Cut off, it would go on giving degraded answers."),
             });
             let (r, w) = (overview.shape.r, overview.shape.w);
             warn(format!(

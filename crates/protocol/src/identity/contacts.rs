@@ -61,6 +61,8 @@ impl Envelope {
 struct Echo {
     life: Life,
     number: u64,
+    /// The echo that came with that number: the highest of the sender's own that the receiver had had by then.
+    had_heard: u64,
     /// The sender lists the receiver as a member, and has caught up since it started, so its list is not old.
     vouches: bool,
 }
@@ -71,7 +73,7 @@ pub(crate) enum Judgement {
     New,
     /// The number has come before. Either the network repeated the message, or the sender has been reverted.
     Repeated,
-    /// The sender has had a number that this process has yet to send.
+    /// The sender has had a message that this process has yet to send.
     ReceiverWasReverted,
 }
 
@@ -159,7 +161,7 @@ impl Contacts {
 
     /// An envelope that changes nothing in what the receiver has heard.
     pub fn unnumbered_envelope(&self, me: Incarnation, to: NodeId, vouches: bool) -> Envelope {
-        let echo = self.peers.get(&to).and_then(|contact| contact.echo(vouches));
+        let echo = self.peers.get(&to).and_then(|contact| contact.echo(self.life, vouches));
         Envelope { echo, ..self.bare_envelope(me) }
     }
 
@@ -169,16 +171,19 @@ impl Contacts {
         contact.sent.highest += 1;
         let number = contact.sent.highest;
         contact.sent.sample.get_or_insert(Sample { number, at: now });
-        Envelope { number, echo: contact.echo(vouches), ..bare }
+        Envelope { number, echo: contact.echo(bare.life, vouches), ..bare }
     }
 
     /// Takes note of an envelope that has come.
     pub fn open(&mut self, from: NodeId, envelope: &Envelope, now: Time) -> Judgement {
         let life = self.life;
         let Some(contact) = self.contact(from) else { return Judgement::New };
-        let is_new = contact.heard_from(envelope.life).take(envelope, now);
+        let heard = contact.heard_from(envelope.life);
+        let had_heard = heard.highest;
+        let is_new = heard.take(envelope, now);
         if let Some(echo) = envelope.echo.filter(|echo| echo.life == life) {
-            if echo.number > contact.sent.highest {
+            // A node that has been cut off since its revert may have used up the numbers, but has heard nothing.
+            if echo.number > contact.sent.highest || echo.had_heard > had_heard {
                 return Judgement::ReceiverWasReverted;
             }
             if let Some(sample) = contact.sent.sample.take_if(|sample| sample.number <= echo.number) {
@@ -213,10 +218,14 @@ impl Contacts {
 }
 
 impl Contact {
-    fn echo(&self, vouches: bool) -> Option<Echo> {
+    fn echo(&self, own: Life, vouches: bool) -> Option<Echo> {
         let heard = self.heard.first()?;
         let number = if heard.is_reverted { u64::MAX } else { heard.highest };
-        Some(Echo { life: heard.life, number, vouches })
+        let had_heard = heard
+            .last_echo
+            .filter(|echo| echo.life == own && !heard.is_reverted)
+            .map_or(0, |echo| echo.number);
+        Some(Echo { life: heard.life, number, had_heard, vouches })
     }
 
     fn heard_from(&mut self, life: Life) -> &mut Heard {

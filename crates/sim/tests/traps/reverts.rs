@@ -172,6 +172,23 @@ fn a_reverted_node_keeps_no_label_for_a_dot_that_it_issued_twice() {
 }
 
 #[test]
+fn a_node_that_was_cut_off_after_an_unseen_revert_finds_out_from_the_first_message_that_comes() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key);
+    (0..2).for_each(|_| _ = cluster.save(A, &key, Write { w: 3, ..add("mug", 1) }));
+    cluster.run_for(millis(50));
+    let [_, inward] = cluster.isolate(&[A]);
+    cluster.revert(A, at_snapshot(&key), Revert::ClockGoesBack);
+    cluster.run_for(seconds(20));
+    cluster.mend(inward);
+    cluster.run_for(seconds(2));
+    cluster.mend_all();
+    cluster.save(A, &key, add("tv", 1));
+    cluster.finish();
+    assert_eq!(cluster.shows(B, &key), "2 mug, 1 pen, 1 tv");
+}
+
+#[test]
 fn a_hiccup_costs_no_actor_and_no_vote_even_with_a_member_down() {
     let key = cart("k");
     let mut cluster = at_snapshot(&key);
