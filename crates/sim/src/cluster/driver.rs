@@ -138,7 +138,10 @@ impl Cluster {
         let process = self.machines[from].process.as_ref().expect("it is running");
         let sender = process.node.id();
         let (host, receiver) = match to {
-            Destination::Seed(seed) => (process.seeds.get(seed), None),
+            // A seed is a host name, which follows a replacement.
+            Destination::Seed(seed) => {
+                (self.hosts.get(&self.machines[process.seeds[seed]].member.id()), None)
+            }
             Destination::Process(record) => (self.addresses.get(&record.peer_addr), None),
             Destination::Member(id) => {
                 assert_ne!(id, sender, "a node addressed itself");
