@@ -40,6 +40,10 @@ We first served the oldest and the newest in turn (`ccd772e`), guessing that the
 trickle in from another pool's queue: behind 500 unread `HMGET`s, two of nine probes had no answer within their timeout. Now sources (a token at an address)
 take turns, and within one the oldest, newest and smallest do (`369f972`). All nine were answered, from the attacker's own token and address.
 
+A third flaw showed as a test that timed out on two cores. Stalled clients kept the spare part of the common pool, which nobody waits for, so they were never
+cut off, and a read of 60 KB queued behind reads of 2 MB that each had the pool of replies to themselves. A request of middling size now goes on trying for spare memory while
+it waits, and that counts as a shortage.
+
 ## What it holds against
 
 One node, with the default budget. After each attack, nine probes on new connections: small and large reads and writes through both

@@ -17,6 +17,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
+use tokio::sync::Notify;
 
 use super::fair_queue::{FairQueue, Source, Ticket};
 use super::{Client, PoolReading, Rejection};
@@ -25,6 +26,9 @@ use super::{Client, PoolReading, Rejection};
 pub const ALLOWANCE_BYTES: usize = 32 << 10;
 /// More than any request or reply needs, unless it is about a very large cart.
 const HUGE_BYTES: usize = 32 << 20;
+
+/// Spare memory is only for things of which so many would fit in the common pool.
+const SPARE_SHARES: usize = 16;
 
 /// A part of the budget.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -44,7 +48,11 @@ impl Pool {
 }
 
 /// The pools.
-pub struct Budget([PoolState; Pool::ALL.len()]);
+pub struct Budget {
+    pools: [PoolState; Pool::ALL.len()],
+    /// Tells those who wait to see whether there is spare memory again.
+    second_chance: Notify,
+}
 
 struct PoolState {
     name: &'static str,
@@ -116,16 +124,21 @@ impl PoolState {
 impl Budget {
     pub fn new(bytes: usize) -> Self {
         let common = PoolState::new("common", bytes / 2);
-        Self([
+        let pools = [
             common,
             PoolState::new("requests", bytes / 4),
             PoolState::new("replies", bytes / 4),
             PoolState::new("huge", 0),
-        ])
+        ];
+        Self { pools, second_chance: Notify::new() }
     }
 
     fn pool(&self, pool: Pool) -> &PoolState {
-        &self.0[pool as usize]
+        &self.pools[pool as usize]
+    }
+
+    pub fn offer_spare_memory(&self) {
+        self.second_chance.notify_waiters();
     }
 
     /// The pools that somebody has been short of since the last call.
@@ -178,8 +191,23 @@ impl MemoryPermit {
         let state = client.limits.budget.pool(pool);
         if state.waiting() > 0 || !state.has_room_for(bytes) {
             client.limits.count(Rejection::BuffersFull);
+            // The pool may be taken for long by one huge thing after another, so what is of middling size
+            // goes on trying for spare memory, and has those who are slow with that cut off.
+            let budget = &client.limits.budget;
+            let common = budget.pool(Pool::Common);
+            let might_be_spare = bytes <= common.capacity / SPARE_SHARES;
             let waiter = Waiter::new(state, client.source(), &client.first_tickets[pool as usize], bytes);
-            poll_fn(|cx| waiter.poll_turn(cx)).await;
+            loop {
+                tokio::select! {
+                    biased;
+                    () = poll_fn(|cx| waiter.poll_turn(cx)) => break,
+                    () = budget.second_chance.notified(), if might_be_spare => {}
+                }
+                if let Some(permit) = Self::try_spare(client, bytes) {
+                    return permit;
+                }
+                common.was_short.store(true, Relaxed);
+            }
         }
         permit.resize(bytes);
         permit
@@ -217,7 +245,7 @@ impl MemoryPermit {
     /// Grows a common permit to `bytes`, for one large thing. Those leave half of the pool to pipelines.
     pub fn try_grow_into_spare(&mut self, bytes: usize) -> bool {
         let capacity = self.state().capacity;
-        bytes <= capacity / 16 && self.try_grow_within(bytes, capacity / 2)
+        bytes <= capacity / SPARE_SHARES && self.try_grow_within(bytes, capacity / 2)
     }
 
     fn try_grow_within(&mut self, bytes: usize, ceiling: usize) -> bool {
@@ -289,7 +317,7 @@ mod tests {
         let mut holder = reserve(40 * MIB).now_or_never();
         let mut waiters = [1000, 40, 40, 40, 40].map(|mib| Some(reserve(mib * MIB)));
         assert!(waiters.iter_mut().flatten().all(|waiter| waiter.now_or_never().is_none()));
-        assert_eq!(limits.budget.take_shortages(), [Pool::Replies]);
+        assert_eq!(limits.budget.take_shortages(), [Pool::Huge]);
         waiters[1] = None;
 
         for expected in [0, 4, 2, 3] {
@@ -298,8 +326,28 @@ mod tests {
             assert!(waiters.iter_mut().flatten().all(|waiter| waiter.now_or_never().is_none()));
         }
         drop(holder.unwrap());
-        assert_eq!(limits.budget.read(Pool::Replies).used_bytes, 0);
+        assert_eq!(limits.budget.read(Pool::Huge).used_bytes, 0);
         assert_eq!(limits.budget.take_shortages(), []);
+    }
+
+    #[test]
+    fn one_of_middling_size_does_not_wait_for_large_ones_while_slow_clients_keep_the_spare_memory() {
+        let limits = limits();
+        let slots = [(); 3].map(|()| accept(&limits, false));
+        let fill = |index: usize| {
+            std::iter::from_fn(|| MemoryPermit::try_spare(&slots[index].client, MIB)).collect()
+        };
+        let spare: [Vec<_>; 2] = [0, 1].map(fill);
+        let reserve = |bytes| Box::pin(MemoryPermit::reserve(&slots[2].client, Pool::Replies, bytes));
+        let _large = [(); 2].map(|()| reserve(32 * MIB).now_or_never().unwrap());
+        let mut middling = reserve(MIB);
+        for _ in 0..2 {
+            assert!((&mut middling).now_or_never().is_none());
+            limits.budget.offer_spare_memory();
+        }
+        assert_eq!(limits.budget.take_shortages(), [Pool::Common, Pool::Replies]);
+        drop(spare);
+        assert_eq!(middling.now_or_never().map(|permit| permit.pool()), Some(Pool::Common));
     }
 
     #[test]

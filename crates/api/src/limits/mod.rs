@@ -60,6 +60,9 @@ impl Limits {
         loop {
             tokio::time::sleep(idle::LOOK_INTERVAL).await;
             self.look_at_connections(credentials);
+            // Those that were closed give back their memory when their tasks are dropped.
+            tokio::task::yield_now().await;
+            self.budget.offer_spare_memory();
         }
     }
 }
