@@ -83,8 +83,9 @@ pub struct Path {
     check: Option<Check>,
     /// When the last check ended.
     checked: Option<Duration>,
-    /// The largest datagram from the peer that has yet to be reported.
+    /// The largest datagram from the peer that has yet to be reported, and the largest reported only once.
     unreported: usize,
+    reported_once: usize,
     /// The peer's latest check, and the largest padding that has come of it.
     peers_check: Duration,
     peers_padding: usize,
@@ -120,6 +121,7 @@ impl Default for Path {
             check: None,
             checked: None,
             unreported: 0,
+            reported_once: 0,
             peers_check: Duration::ZERO,
             peers_padding: 0,
         }
@@ -137,9 +139,11 @@ impl Path {
         self.round_trip
     }
 
-    /// The report for the next datagram to carry.
+    /// The report for the next datagram to carry. Each size is reported twice, so that one lost report starts no check.
     pub fn take_report(&mut self) -> usize {
-        std::mem::take(&mut self.unreported)
+        let report = self.unreported.max(self.reported_once);
+        self.reported_once = std::mem::take(&mut self.unreported);
+        report
     }
 
     /// A datagram that is no probe has been sent.

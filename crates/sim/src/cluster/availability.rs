@@ -19,7 +19,7 @@ use super::{Cluster, Host, Standing};
 use crate::seconds;
 
 const DEADLINE: Duration = seconds(2);
-const LARGEST_ORDINARY_VALUE: usize = 16 << 10;
+const LARGEST_ORDINARY_VALUE: usize = 64 << 10;
 
 /// A write that its coordinator has yet to answer.
 pub(super) struct Obligation {

@@ -167,6 +167,7 @@ impl Cluster {
 
     fn send_probes(&mut self, from: Host, to: Host, probes: Vec<(Probe, Carrier)>) {
         for (probe, carrier) in probes {
+            self.faults.count("probe of a path's MTU");
             match carrier {
                 Carrier::Datagram => self.send_datagram(from, to, Cargo::Probe(probe), 0),
                 Carrier::Stream => self.send_on_stream(from, to, Traffic::Gossip, Cargo::Probe(probe)),

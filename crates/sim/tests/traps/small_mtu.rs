@@ -1,6 +1,9 @@
 //! A path that drops large datagrams, and says nothing, loses no size of message for ever.
 
-use cartwheel_sim::{Cluster, SlowLink, add, cart, seconds};
+use std::cell::Cell;
+use std::rc::Rc;
+
+use cartwheel_sim::{Cluster, Shape, SlowLink, Weather, add, cart, millis, seconds};
 
 use crate::three;
 
@@ -44,4 +47,28 @@ fn a_cluster_works_where_no_datagram_passes_and_goes_back_to_them() {
     cluster.run_for(seconds(15));
     assert_eq!(cluster.datagram_limit(a, b), 1400);
     cluster.finish();
+}
+
+#[test]
+fn paths_that_only_lose_a_packet_in_a_thousand_are_seldom_probed() {
+    for (nodes_per_dc, gap) in [(3, millis(2)), (3, millis(50)), (20, millis(2))] {
+        let mut cluster =
+            Cluster::settled(Shape { nodes_per_dc, partitions: 64, audit: false, ..Shape::default() }, 0);
+        cluster.set_weather(Weather { loss: 0.001, ..Weather::default() });
+        let messages = Rc::new(Cell::new(0));
+        let counted = messages.clone();
+        cluster.tamper(move |_| counted.set(counted.get() + 1));
+        let before = cluster.faults().get("probe of a path's MTU");
+        for number in 0..3000 {
+            let item = "x".repeat(1 + number * 37 % 300);
+            cluster.begin(number % cluster.hosts().len(), &cart(&(number % 101).to_string()), add(&item, 1));
+            cluster.run_for(gap);
+        }
+        let probes = cluster.faults().get("probe of a path's MTU") - before;
+        println!(
+            "{nodes_per_dc} nodes a data center, a write every {gap:?}: {probes} probes, {} messages",
+            messages.get()
+        );
+        assert!(probes * 100 < messages.get());
+    }
 }
