@@ -77,5 +77,5 @@ again, which costs only the first moments after waking.
 
 ## What it cannot see
 
-Computing takes no time, so overload, pacing and hedge budgets are hardly reached. The transport, the storage engine and the
+*Superseded in part by [simulating slowness](simulating-slowness.md).* Computing takes no time, so overload, pacing and hedge budgets are hardly reached. The transport, the storage engine and the
 front doors are outside it. Clocks drift by 1% and jump forwards only, as the node is given a monotonic one.

@@ -1,5 +1,7 @@
 # Datagrams for requests, streams for bulk
 
+*What counts as small is now found for each path, and a stream's timeouts follow the round trip: see [path MTU](path-mtu.md).*
+
 **Problem.** An operation is about four messages of 30 to 300 bytes, and has 18 µs of CPU in all. With a data center out
 there is no third replica to hedge to, and one lost packet stalls everything behind it on a TCP connection. At 600 nodes each
 has some 140 busy peers, and gossips with all the rest.

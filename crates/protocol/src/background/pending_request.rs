@@ -4,6 +4,8 @@
 //! given up only when its peer is gone. One that is very late is **stalled**: it goes on waiting, but other work no
 //! longer waits for it.
 
+use std::time::Duration;
+
 use cartwheel_ring::NodeId;
 
 use super::links;
@@ -39,7 +41,7 @@ pub(super) struct PendingRequest {
     set_aside: i64,
 }
 
-/// The peer has been silent for long, has left the cluster, or has lost the use of its disk.
+/// The peer has been silent for long, or has lost the use of its disk.
 pub(super) struct PeerGone;
 
 impl PendingRequest {
@@ -90,9 +92,13 @@ impl PendingRequest {
     /// Whether it is overdue, and its peer shows no sign of working through what it has been asked.
     pub fn is_stalled(&self, local: &Local) -> bool {
         let is_overdue = self.is_in_flight && local.now >= self.due;
-        let has_waited_long =
-            || local.now - self.first_sent.max(local.markers.last_reply(self.peer)) >= STALLED_AFTER;
-        (is_overdue && local.is_suspect(self.peer)) || (self.tries > 0 && has_waited_long())
+        let is_in_doubt = || local.is_suspect(self.peer) || has_left(local, self.peer);
+        (is_overdue && is_in_doubt()) || (self.tries > 0 && self.waited(local) >= STALLED_AFTER)
+    }
+
+    /// Since it was sent, or since its peer answered another request.
+    fn waited(&self, local: &Local) -> Duration {
+        local.now - self.first_sent.max(local.markers.last_reply(self.peer))
     }
 
     /// Sends whatever is due: the request, or a marker to find out what became of it.
@@ -100,7 +106,9 @@ impl PendingRequest {
         if local.now < self.due {
             return Ok(());
         }
-        if is_gone(local, self.peer) {
+        // A node that is no longer a member is not pinged, but it may still be handing its rows over.
+        let has_exited = has_left(local, self.peer) && self.waited(local) >= GIVE_UP_SILENCE;
+        if has_exited || is_long_silent(local, self.peer) {
             return Err(PeerGone);
         }
         if self.is_in_flight {
@@ -139,11 +147,13 @@ impl PendingRequest {
     }
 }
 
-/// Whether nothing more is to be expected of a peer.
-pub(super) fn is_gone(local: &Local, peer: NodeId) -> bool {
-    let has_left = local.view.members().get(peer).is_none_or(|member| member.phase.is_gone());
-    let is_silent = local.liveness.silence(peer, local.now) >= GIVE_UP_SILENCE;
-    has_left || (is_silent && !local.liveness.may_yet_answer(peer, local.now))
+pub(super) fn has_left(local: &Local, peer: NodeId) -> bool {
+    local.view.members().get(peer).is_none_or(|member| member.phase.is_gone())
+}
+
+pub(super) fn is_long_silent(local: &Local, peer: NodeId) -> bool {
+    local.liveness.silence(peer, local.now) >= GIVE_UP_SILENCE
+        && !local.liveness.may_yet_answer(peer, local.now)
 }
 
 pub(super) fn likely_reply_bytes(request: &RepairMessage) -> i64 {

@@ -3,8 +3,9 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use cartwheel_checker::Write;
 use cartwheel_protocol::Traffic;
-use cartwheel_sim::{Bottleneck, Cluster, DiskSpeed, Host, SlowLink, add, cart, object, put, seconds};
+use cartwheel_sim::{Bottleneck, Cluster, DiskSpeed, Host, Shape, SlowLink, add, cart, object, put, seconds};
 
 use crate::{neighbours, nine, three};
 
@@ -168,4 +169,20 @@ fn pings_do_not_keep_a_thin_link_full() {
     cluster.run_for(seconds(10));
     assert_eq!(cluster.faults().get("datagram dropped from a full link"), dropped);
     cluster.finish_slowly();
+}
+
+/// The owners pull a large cart's fields from whoever hands it to them.
+#[test]
+fn a_removed_node_can_still_hand_a_large_cart_over_a_long_link() {
+    let key = cart("ada");
+    let mut cluster = Cluster::settled(Shape { row_bytes: 0, ..Shape::default() }, 0);
+    let [a, b, _] = cluster.owners(&key)[..] else { unreachable!() };
+    let cuts = cluster.isolate(&[a]);
+    cluster.save(a, &key, Write { w: 1, ..add("mug", 1) });
+    assert!(cluster.remove(a, b));
+    cluster.slow_links_of(&[a], SlowLink { delay: seconds(1), ..SlowLink::default() });
+    cuts.into_iter().for_each(|cut| cluster.mend(cut));
+    cluster.start(a);
+    cluster.finish_slowly();
+    assert_eq!(cluster.shows(b, &key), "1 mug");
 }

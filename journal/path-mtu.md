@@ -1,0 +1,43 @@
+# Path MTU, with no probes on a healthy path
+
+2027-01-04. **Each datagram reports the largest that has come the other way. A size that is sent and never reported starts a check by padded probes, and
+whatever exceeds the result goes by TCP.** The rule is the pure crate `mtu`, which the transport and the simulator both drive.
+
+## The problem
+
+Datagrams were up to 1,400 bytes on every path. Where larger packets vanished, pings passed and the cluster looked settled, but values that nearly filled a datagram
+could never be written. Small messages packed together, or padded for segmentation offload, met the same fate.
+
+## Options
+
+Only the last was built.
+
+| | Why not |
+|---|---|
+| A limit of 1,200, as QUIC begins with | A sixth more packets under load on every healthy path, and a smaller MTU is as broken as before |
+| Send every second try by stream | No state, but each such message pays a timeout for ever, and gossip has no second try |
+| Begin small and probe upwards (RFC 8899) | A node has 600 peers and little to say to most. Noticing a new black hole within a second takes 600 probes a second, more than its 430 packets of work |
+| **Begin large; probe only in doubt** | Two bytes a datagram |
+
+With no loss, requests and replies cause no probe at all. With one packet in a thousand lost, the simulator counts:
+
+| Nodes | A write every | Messages | Probes | When each size was reported once |
+|---|---|--:|--:|--:|
+| 9 | 2 ms | 20,490 | 78 | 111 |
+| 9 | 50 ms | 29,786 | 234 | 253 |
+| 60 | 2 ms | 26,158 | 246 | 324 |
+
+## Details that matter
+
+- Reports give exact sizes, padding included. With size classes, datagrams of 1,372 bytes that pass would vouch for those of 1,373 that do not.
+- A peer that answers no probe is probably down, so its limit stays. The question is then also put by stream, twice a second at most for the whole node. If
+  that is answered and no datagram has arrived, the limit is zero and the cluster runs on TCP alone.
+- The probes measure the round trip, and a stream's timeouts now follow it. They had been 3 s, which no handshake meets over a round trip of 1.5 s.
+  Simply doubling them after each failure would have made every healed cut wait for TCP's own backoff.
+- When offload is refused (`EIO`, `EMSGSIZE`, or `EINVAL` on older kernels), the datagram is sent again without it. Offload stays off only if that works, since a bad address is `EINVAL` too.
+
+## A wrong guess
+
+We took lost padding for a narrow path. In the simulator a starved node dropped datagrams from its full inbox, so its peers set their limits to zero and
+pinged it by stream, where nothing is dropped: its backlog grew to a quarter of an hour. Half of that was the simulator, whose inbox served streams
+first. The other half was real, and a check now keeps any size that ordinary traffic has been seen to carry.
