@@ -32,6 +32,7 @@ With no loss, requests and replies cause no probe at all. With one packet in a t
 - Reports give exact sizes, padding included. With size classes, datagrams of 1,372 bytes that pass would vouch for those of 1,373 that do not.
 - A peer that answers no probe is probably down, so its limit stays. The question is then also put by stream, twice a second at most for the whole node. If
   that is answered and no datagram has arrived, the limit is zero and the cluster runs on TCP alone.
+- Questions back off during a cut, and begin again at the first report after it. Without that, 1 seed in 30,000 held a write for 5 s.
 - The probes measure the round trip, and a stream's timeouts now follow it. They had been 3 s, which no handshake meets over a round trip of 1.5 s.
   Simply doubling them after each failure would have made every healed cut wait for TCP's own backoff.
 - When offload is refused (`EIO`, `EMSGSIZE`, or `EINVAL` on older kernels), the datagram is sent again without it. Offload stays off only if that works, since a bad address is `EINVAL` too.

@@ -109,6 +109,8 @@ struct Check {
     reported: usize,
     /// Since the last answer.
     questions: u32,
+    /// Since the peer last reported anything.
+    questions_into_silence: u32,
     next_question: Duration,
 }
 
@@ -161,8 +163,13 @@ impl Path {
     pub fn received(&mut self, bytes: usize, report: usize) {
         self.unreported = self.unreported.max(bytes);
         self.doubt.take_if(|doubt| doubt.bytes <= report);
-        if let Some(check) = &mut self.check {
+        if let Some(check) = self.check.as_mut().filter(|_| report > 0) {
             check.reported = check.reported.max(report);
+            // A cut has healed, and the check must not sit out the pause that it had backed off to.
+            if std::mem::take(&mut check.questions_into_silence) >= QUESTIONS_BY_DATAGRAM {
+                check.questions = 0;
+                check.next_question = Duration::ZERO;
+            }
         }
     }
 
@@ -174,8 +181,14 @@ impl Path {
     /// Sends the probes that are due. Call it whenever anything is sent to the peer: an idle path needs none.
     pub fn poll(&mut self, now: Duration, mut send: impl FnMut(Probe, Carrier)) {
         if self.check.is_none() && self.needs_check(now) {
-            self.check =
-                Some(Check { began: now, first_answer: None, reported: 0, questions: 0, next_question: now });
+            self.check = Some(Check {
+                began: now,
+                first_answer: None,
+                reported: 0,
+                questions: 0,
+                questions_into_silence: 0,
+                next_question: now,
+            });
         }
         let Some(check) = self.check.as_mut().filter(|check| now >= check.next_question) else { return };
         let sizes = match check.first_answer {
@@ -194,6 +207,7 @@ impl Path {
         }
         check.next_question = now + FIRST_REPEAT * (1 << check.questions.min(MAX_DOUBLINGS));
         check.questions = check.questions.saturating_add(1);
+        check.questions_into_silence = check.questions_into_silence.saturating_add(1);
     }
 
     /// A probe has arrived from the peer.
@@ -242,7 +256,14 @@ impl Path {
             self.check = None;
             self.doubt = None;
         } else if check.first_answer.is_none() {
-            *check = Check { began, first_answer: Some(now), reported: 0, questions: 0, next_question: now };
+            *check = Check {
+                began,
+                first_answer: Some(now),
+                reported: 0,
+                questions: 0,
+                questions_into_silence: 0,
+                next_question: now,
+            };
         }
     }
 }

@@ -128,3 +128,12 @@ fn a_path_that_loses_all_the_padding_keeps_the_size_that_is_reported() {
     }
     assert_eq!(path.limit(), 900);
 }
+
+#[test]
+fn a_narrow_path_is_found_as_soon_as_a_cut_heals() {
+    let mut pair = Pair { is_cut: true, ..Pair::new([548, LARGEST]) };
+    pair.talk(7, 1000, SMALL);
+    pair.is_cut = false;
+    assert!(pair.send(0, SMALL) && pair.send(1, SMALL));
+    assert!(pair.talk(1, 1000, SMALL));
+}
