@@ -493,7 +493,10 @@ impl Fanout {
     fn next_try(&self, local: &Local, replicas: &Replicas, target: &Target) -> Time {
         let Some(retries) = target.tries.checked_sub(1) else { return target.postponed };
         let usual = local.liveness.patience(target.node, Wait::NetworkAndDisk);
-        let mut pause = Backoff { first: usual, doublings: 6 }.pause(retries).min(RESEND_PAUSE);
+        // A node that is known to be sitting on other writes has probably not lost this one.
+        let is_behind = matches!(replicas.delays.of(target.node), Some(Delay::AtLeast(_)));
+        let skipped = if is_behind { 2 } else { 0 };
+        let mut pause = Backoff { first: usual, doublings: 6 }.pause(retries + skipped).min(RESEND_PAUSE);
         if pause == RESEND_PAUSE {
             if let Some(Delay::Took(delay)) = replicas.delays.of(target.node) {
                 pause = pause.max(delay + delay / 4);
