@@ -59,6 +59,13 @@ A keyed write is now one round trip instead of two, and six messages between thr
 any of its 363,338 states, and finds one when any of six rules is dropped. It was written after the code, not before, and found nothing new. Each
 rule but one also has a story and a planted bug in the simulator; that records with twins are delivered even when safe is held by the model alone.
 
+## A bug that took 320,000 seeds
+
+An object is read in pages, and twin versions may lie on different ones. The first rule was to show the lowest of them. Five seeds broke it in the
+same way: page 1 is read; the retry's twin arrives, and sorts into page 1; page 2 then hides the saved version as a duplicate of one that was never
+shown. Preferring the highest fails the other way round, when page 2's replicas lack it. No rule that sees only the row can be right, so the
+cursor now carries the twins of what has been shown (`causal/src/pages.rs`).
+
 ## What it costs, and what is left
 
 - A record is kept for 190 to 380 minutes, at about 90 bytes before compression. A node whose 10,000 stores a second all had keys would hold

@@ -10,7 +10,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use bytes::Bytes;
 use cartwheel_api::http::{CartKey, ObjectKey, Problem, Reservation, items};
-use cartwheel_causal::{Context, Dot, Signer};
+use cartwheel_causal::{Context, PageCursor, Signer};
 use cartwheel_protocol::{Found, Inspected, Reply, Request};
 use cartwheel_ring::{Key, NodeId};
 use cartwheel_runtime::Stopped;
@@ -86,7 +86,7 @@ struct Copy {
     first: Found,
     values: Vec<Bytes>,
     bytes: u64,
-    next: Option<Dot>,
+    next: Option<PageCursor>,
 }
 
 impl Copy {
@@ -141,12 +141,12 @@ impl Admin {
     }
 
     async fn copies(&self, key: Key, max_bytes: usize) -> Result<Copies, NotFetched> {
-        let first = self.inspect(&key, Dot::FIRST, max_bytes).await?;
+        let first = self.inspect(&key, PageCursor::FIRST, max_bytes).await?;
         let mut copies: Vec<_> =
             first.into_iter().map(|owner| (owner.node, owner.copy.map(Copy::new))).collect();
 
         // Owners that differ break their pages at different dots, so each follows its own trail.
-        let next_of = |copy: &Option<Copy>| copy.as_ref()?.next;
+        let next_of = |copy: &Option<Copy>| copy.as_ref()?.next.clone();
         while let Some(page) = copies.iter().filter_map(|(_, copy)| next_of(copy)).min() {
             if copies.iter().flat_map(|(_, copy)| copy).map(|copy| copy.bytes).sum::<u64>() > MAX_SHOWN_BYTES
             {
@@ -157,8 +157,8 @@ impl Admin {
             if let Some(bytes) = largest.filter(|bytes| *bytes > max_bytes) {
                 return Err(NotFetched::TooLarge(bytes));
             }
-            let mut pages = self.inspect(&key, page, max_bytes).await?;
-            for (node, copy) in copies.iter_mut().filter(|(_, copy)| next_of(copy) == Some(page)) {
+            let mut pages = self.inspect(&key, page.clone(), max_bytes).await?;
+            for (node, copy) in copies.iter_mut().filter(|(_, copy)| next_of(copy) == Some(page.clone())) {
                 let found =
                     pages.iter_mut().find(|owner| owner.node == *node).and_then(|owner| owner.copy.take());
                 *copy = copy.take().zip(found).map(|(copy, found)| copy.with(found));
@@ -180,14 +180,19 @@ impl Admin {
 
     async fn own_copy(&self, key: Key, max_bytes: usize) -> Result<Copies, NotFetched> {
         let mut own =
-            self.call(Request::Inspect { key, page: Dot::FIRST, is_local: true, max_bytes }).await?;
+            self.call(Request::Inspect { key, page: PageCursor::FIRST, is_local: true, max_bytes }).await?;
         let copy = own.pop().and_then(|own| own.copy).map(Copy::new);
         let owner =
             Owner { node: self.name.clone(), votes: None, bytes: copy.as_ref().map(|copy| copy.bytes) };
         Ok(vec![(owner, copy)])
     }
 
-    async fn inspect(&self, key: &Key, page: Dot, max_bytes: usize) -> Result<Vec<Inspected>, NotFetched> {
+    async fn inspect(
+        &self,
+        key: &Key,
+        page: PageCursor,
+        max_bytes: usize,
+    ) -> Result<Vec<Inspected>, NotFetched> {
         self.call(Request::Inspect { key: key.clone(), page, is_local: false, max_bytes }).await
     }
 

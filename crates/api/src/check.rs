@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 pub use cartwheel_causal::whole_number as integer;
-use cartwheel_causal::{BadSignature, Change, Dot, Field, Row, Signer};
+use cartwheel_causal::{BadSignature, Change, Dot, Field, PageCursor, Row, Signer};
 use cartwheel_protocol::{Edit, Write};
 use cartwheel_ring::{Key, WrongKeyLength};
 
@@ -11,6 +11,7 @@ pub const MAX_VALUE_BYTES: usize = 1 << 20;
 pub const MAX_CHANGES: usize = 1000;
 pub const MAX_QUANTITY: u32 = 1_000_000;
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
+const DOT_DIGITS: usize = 32;
 pub const MAX_TOKENS: usize = 256;
 /// A JSON body or a Redis command: room for the context of a very large cart.
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;
@@ -144,13 +145,21 @@ fn at_least(least: u32, quantity: Option<i64>) -> Result<u32, Wrong> {
     quantity.filter(|quantity| (least..=MAX_QUANTITY).contains(quantity)).ok_or(Wrong::Quantity { least })
 }
 
-/// Where a page starts. Any dot will do, so it needs no signature.
-pub fn encode_page(start: Dot) -> String {
-    format!("{:032x}", u128::from_be_bytes(start.to_bytes()))
+/// Where a page starts. Any dots will do, so it needs no signature.
+pub fn encode_page(cursor: &PageCursor) -> String {
+    let dots = std::iter::once(&cursor.from).chain(&cursor.shown_twins);
+    dots.map(|dot| format!("{:0DOT_DIGITS$x}", u128::from_be_bytes(dot.to_bytes()))).collect()
 }
 
-pub fn decode_page(text: &[u8]) -> Result<Dot, Wrong> {
-    let digits = str::from_utf8(text).ok().filter(|digits| digits.len() == 32);
-    let number = digits.and_then(|digits| u128::from_str_radix(digits, 16).ok()).ok_or(Wrong::Page)?;
-    Ok(Dot::from_bytes(number.to_be_bytes()))
+pub fn decode_page(text: &[u8]) -> Result<PageCursor, Wrong> {
+    let dot = |digits: &[u8; DOT_DIGITS]| {
+        let number = str::from_utf8(digits).ok().and_then(|digits| u128::from_str_radix(digits, 16).ok());
+        number.map(|number| Dot::from_bytes(number.to_be_bytes())).ok_or(Wrong::Page)
+    };
+    match text.as_chunks() {
+        ([from, twins @ ..], []) if twins.len() <= PageCursor::MAX_TWINS => {
+            Ok(PageCursor { from: dot(from)?, shown_twins: twins.iter().map(dot).collect::<Result<_, _>>()? })
+        }
+        _ => Err(Wrong::Page),
+    }
 }

@@ -34,6 +34,10 @@ impl Aliases {
         self.0.is_empty()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &[Span]> {
+        self.0.iter().map(|alias| &alias[..])
+    }
+
     /// How many spans are another's duplicate. It rises with every merge that adds to them.
     pub fn duplicates(&self) -> usize {
         self.0.iter().map(|alias| alias.len() - 1).sum()
@@ -158,8 +162,7 @@ impl Row {
             .flat_map(move |alias| alias.iter().copied().filter(is_live).skip(counted(alias)))
     }
 
-    /// This row as if it had not seen its duplicates. A page of an object is cut from that, since a context
-    /// that held a duplicate would kill a version that is shown on another page.
+    /// This row as if it had not seen its duplicates.
     #[must_use]
     pub fn without_duplicates(&self) -> Self {
         Self { aliases: self.aliases.clone(), ..self.without(&Self::killing(self.duplicate_spans())) }

@@ -18,7 +18,7 @@
 //! - `row`, `labels`: the merge, and what live dots stand for.
 //! - `aliases`: the dots of two attempts at one write, which count once.
 //! - `detached`: the dots of a large cart, whose labels are kept apart from its row.
-//! - `line`: what a reader is shown. `context`: what a writer has seen.
+//! - `line`: what a reader is shown. `pages`: the same, for objects. `context`: what a writer has seen.
 //! - `change`: from a client's changes to a delta. `lanes`: which dots a delta should get.
 //! - `encoding`, `outlines`, `signing`: rows as bytes.
 
@@ -32,6 +32,7 @@ mod labels;
 mod lanes;
 mod line;
 mod outlines;
+mod pages;
 mod row;
 mod signing;
 
@@ -43,5 +44,6 @@ pub use encoding::Malformed;
 pub use labels::{Assignment, Field, Kind, Timestamp};
 pub use line::{Line, Value, whole_number};
 pub use outlines::Outlines;
+pub use pages::PageCursor;
 pub use row::Row;
 pub use signing::{BadSignature, Signer};

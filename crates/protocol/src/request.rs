@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cartwheel_causal::{Change, Context, Dot, Field, Row, Timestamp};
+use cartwheel_causal::{Change, Context, Field, PageCursor, Row, Timestamp};
 use cartwheel_ring::{Key, NodeId};
 use serde::Serialize;
 use smallvec::SmallVec;
@@ -24,7 +24,7 @@ pub enum Request {
     /// Each owner's own copy, fit to answer or not, with no merge and no repair.
     Inspect {
         key: Key,
-        page: Dot,
+        page: PageCursor,
         /// Only this node's copy, whether it is an owner or not.
         is_local: bool,
         /// As [`Read::max_bytes`], for each copy.
@@ -52,8 +52,8 @@ pub struct Read {
     pub or_any_copy: bool,
     /// The tokens of writes that the answer must include, merged; empty for none.
     pub after: Row,
-    /// Where an object's page starts: [`Dot::FIRST`], or an earlier page's `next`.
-    pub page: Dot,
+    /// Where an object's page starts: [`PageCursor::FIRST`], or an earlier page's `next`.
+    pub page: PageCursor,
     /// The largest copy that the client has memory for. A larger one ends the read with [`Reply::TooLarge`].
     pub max_bytes: usize,
     pub part: Part,
@@ -78,7 +78,7 @@ impl Read {
             strict: false,
             or_any_copy: false,
             after: Row::default(),
-            page: Dot::FIRST,
+            page: PageCursor::FIRST,
             max_bytes: usize::MAX,
             part: Part::Whole,
         }
@@ -185,7 +185,7 @@ pub struct Found {
     pub decoded: Arc<Row>,
     /// An object's versions on this page.
     pub values: Vec<Bytes>,
-    pub next: Option<Dot>,
+    pub next: Option<PageCursor>,
     pub degraded: bool,
     /// Every write in the row had been made by then, on the driver's clock.
     pub changed_at: Time,

@@ -235,13 +235,17 @@ impl Ledger {
         let account = &self.accounts[&read.key];
         let row = Row::decode(&found.row).expect("a read returned what is not a row");
         assert_eq!(row, *found.decoded);
-        let is_whole = read.page == Dot::FIRST && found.next.is_none();
+        let is_whole = read.page.from == Dot::FIRST && found.next.is_none();
         let shows = |token: &Row| match read.key.space() {
             Space::Cart => row.covers(token),
             Space::Object => {
                 // A page leaves out the duplicates among twins.
                 let left_out = Row::killing(row.aliased_spans()).without(&row);
-                let token = if is_whole { token.clone() } else { token.page(read.page, found.next) };
+                let token = if is_whole {
+                    token.clone()
+                } else {
+                    token.page(read.page.from, found.next.as_ref().map(|next| next.from))
+                };
                 row.merge(&token.without(&token.without(&left_out))).covers(&token)
             }
         };

@@ -7,7 +7,7 @@ use axum::extract::FromRequestParts;
 use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use bytes::Bytes;
-use cartwheel_causal::Dot;
+use cartwheel_causal::PageCursor;
 use cartwheel_protocol::Read;
 use cartwheel_ring::{Key, Space};
 
@@ -52,7 +52,7 @@ pub struct Query {
     pub w: Option<usize>,
     strict: Option<bool>,
     after: Vec<String>,
-    page: Option<Dot>,
+    page: Option<PageCursor>,
 }
 
 impl Query {
@@ -91,7 +91,7 @@ impl Query {
         if self.page.is_some() && key.space() == Space::Cart {
             return Err(Wrong::Syntax("a cart has no pages; leave out page".into()));
         }
-        let (after, page) = (checker.after(&key, &self.after)?, self.page.unwrap_or(Dot::FIRST));
+        let (after, page) = (checker.after(&key, &self.after)?, self.page.unwrap_or(PageCursor::FIRST));
         Ok(Read { r: self.r, strict: self.strict == Some(true), after, page, ..Read::of(key) })
     }
 }

@@ -68,7 +68,7 @@ pub async fn read_object(
         versions: versions(&found),
         context: store.context(&key, &found),
         degraded: found.degraded,
-        next: found.next.map(encode_page),
+        next: found.next.as_ref().map(encode_page),
     };
     Ok(Json(page))
 }

@@ -74,7 +74,7 @@ fn contents(key: &Key, found: &Found, store: &Store, reply: &mut Reply) {
             }
         }
         Space::Object => {
-            reply.array(4).flag(found.degraded).bulk(context).optional(found.next.map(encode_page));
+            reply.array(4).flag(found.degraded).bulk(context).optional(found.next.as_ref().map(encode_page));
             reply.array(found.values.len());
             found.values.iter().for_each(|value| _ = reply.bulk(value));
         }

@@ -131,7 +131,7 @@ impl Inspection {
     fn ask(&mut self, local: &mut Local, traffic: Traffic) {
         self.next_ask = local.now + ASK_EVERY;
         for node in &self.awaited {
-            let (key, page) = (self.read.key.clone(), self.read.page);
+            let (key, page) = (self.read.key.clone(), self.read.page.from);
             local.ask(
                 *node,
                 traffic,

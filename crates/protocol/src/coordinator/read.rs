@@ -99,7 +99,7 @@ impl Reading {
             too_large: None,
             has_vouched_vote: false,
         };
-        let start = PageStart { from: reading.read.page, known_dead: &reading.known_dead };
+        let start = PageStart { from: reading.read.page.from, known_dead: &reading.known_dead };
         // A copy that is cold is asked for later, like any other owner's.
         if standing.is_owner
             && standing.fitness > Fitness::Unfit
@@ -380,7 +380,7 @@ impl Reading {
         ReplicaRequest::Read {
             id: self.id,
             key: self.read.key.clone(),
-            page: self.read.page,
+            page: self.read.page.from,
             known_dead: self.known_dead.clone(),
             have: self.own,
             even_unfit: self.read.or_any_copy,
@@ -487,7 +487,7 @@ pub(super) fn answer(
             Vec::new(),
         );
     }
-    let whole = whole.without_duplicates();
+    let whole = whole.versions_left(&read.page);
     let value_of = |dot: Dot| {
         copies.iter().find_map(|copy| {
             Some(&copy.values[copy.values.binary_search_by_key(&dot, |(dot, _)| *dot).ok()?])
@@ -495,7 +495,7 @@ pub(super) fn answer(
     };
     let end = copies.iter().filter_map(|copy| copy.until).min();
     let (mut values, mut next) = (Vec::new(), None);
-    for dot in whole.live_dots(read.page) {
+    for dot in whole.live_dots(read.page.from) {
         match value_of(dot).filter(|_| end.is_none_or(|end| dot < end)) {
             Some(version) => values.push(version.clone()),
             None => {
@@ -504,13 +504,14 @@ pub(super) fn answer(
             }
         }
     }
-    let (page, bare) = (whole.page(read.page, next), values.iter().map(|(_, value)| value.clone()).collect());
+    let (page, bare) =
+        (whole.page(read.page.from, next), values.iter().map(|(_, value)| value.clone()).collect());
     (
         Found {
             row: page.encode().into(),
             decoded: Arc::new(page),
             values: bare,
-            next,
+            next: next.map(|until| whole.cursor_after(&read.page, until)),
             degraded,
             changed_at,
             pieces: None,

@@ -3,7 +3,7 @@
 use std::mem::take;
 use std::sync::Arc;
 
-use cartwheel_causal::{Dot, Row};
+use cartwheel_causal::{PageCursor, Row};
 use cartwheel_ring::Key;
 
 use super::Progress;
@@ -27,7 +27,7 @@ pub(super) struct Question {
     r: Option<usize>,
     strict: bool,
     or_any_copy: bool,
-    page: Dot,
+    page: PageCursor,
     /// Empty but in a second attempt: see [`Readers::ask_past_dead_versions`].
     known_dead: Row,
 }
@@ -40,7 +40,7 @@ impl Question {
             strict: self.strict,
             or_any_copy: self.or_any_copy,
             after,
-            page: self.page,
+            page: self.page.clone(),
             max_bytes,
             part,
         }

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use cartwheel_causal::{self as causal, Context, Dot, Field, Line, Row, Signer, Timestamp, Value};
+use cartwheel_causal::{self as causal, Context, Field, Line, PageCursor, Row, Signer, Timestamp, Value};
 use cartwheel_checker::{
     self as history, Change, Concurrent, Contents, Listing, Operation, OperationId, Outcome,
 };
@@ -38,7 +38,7 @@ struct Call {
     is_replayed: bool,
     context: Option<String>,
     token: Option<String>,
-    next_page: Option<Dot>,
+    next_page: Option<PageCursor>,
     /// For a read that named its fields, how many those were.
     fields_named: Option<usize>,
 
@@ -192,7 +192,7 @@ impl Cluster {
                     after =
                         after.merge(&signer.verify_token(key.as_bytes(), &signed(&call(*id).token)).ok()?);
                 }
-                let page = read.page.and_then(|id| call(id).next_page).unwrap_or(Dot::FIRST);
+                let page = read.page.and_then(|id| call(id).next_page.clone()).unwrap_or(PageCursor::FIRST);
                 Request::Read(Read {
                     key: key.clone(),
                     r: Some(read.r.into()),
@@ -235,7 +235,7 @@ impl Cluster {
         let outcome = match &reply {
             Reply::Found(found) => {
                 (call.context, call.next_page) =
-                    (Some(signer.sign_context(key, &Context::of(&found.decoded))), found.next);
+                    (Some(signer.sign_context(key, &Context::of(&found.decoded))), found.next.clone());
                 call.changed_at = self.machines[host].clock.reaches(found.changed_at);
                 let contents = contents(asked.key(), found);
                 let listing = listing(asked.key(), &found.decoded);

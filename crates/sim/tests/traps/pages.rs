@@ -1,8 +1,8 @@
-//! An object's page is empty only if no version is live from there on.
+//! An object's page is empty only if no version is live from there on, and the pages show each version once.
 
-use cartwheel_checker::{Change, OperationId, Read, Write};
+use cartwheel_checker::{Change, OperationId, Outcome, Read, Write};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, object, put};
+use cartwheel_sim::{Cluster, Host, Shape, object, put};
 
 use crate::{may_bring_rows, three};
 
@@ -39,4 +39,35 @@ fn a_read_that_asks_past_dead_versions_keeps_its_token() {
     let read = cluster.read_with(lagging, &key, Read { r: 1, after: vec![delete], ..Read::default() });
     assert_eq!(cluster.says(read), "1 large7");
     cluster.finish();
+}
+
+/// Found by random search. The retry's twin may sort before a page that has been read, or after.
+#[test]
+fn a_version_is_shown_once_wherever_its_twin_turns_up_and_whenever() {
+    for seed in 0..12 {
+        let shape = Shape { nodes_per_dc: 1, partitions: 1, ..Shape::default() };
+        let (key, mut cluster) = (object("k"), Cluster::settled(shape, seed));
+        let [a, b, c] = [0, 1, 2];
+        let keyed = Write { idempotency_key: Some(1), ..put(None, "v") };
+        for name in ["large1", "large2"] {
+            cluster.save(a, &key, Write { w: 3, ..put(None, name) });
+        }
+        let cut = cluster.cut(&[c], &[a]);
+        cluster.hold(move |packet| packet.to == c && may_bring_rows(packet));
+        cluster.save(a, &key, keyed.clone());
+        let early_page = cluster.read(b, &key);
+        cluster.save(c, &key, Write { w: 1, ..keyed });
+        cluster.mend(cut);
+        cluster.finish();
+
+        let late_page = cluster.read(b, &key);
+        for mut page in [early_page, late_page] {
+            let mut shown = cluster.says(page);
+            while let Some(Outcome::Shown { more: true, .. }) = cluster.outcome(page) {
+                page = cluster.read_with(b, &key, Read { r: 2, page: Some(page), ..Read::default() });
+                shown += &cluster.says(page);
+            }
+            assert_eq!(shown.matches("1 v").count(), 1, "seed {seed}: {shown}");
+        }
+    }
 }

@@ -1,0 +1,45 @@
+//! Reading an object's versions a page at a time, when some are twins.
+//!
+//! Twins are one version, and may lie on different pages. The pages are not one snapshot, so a later page cannot
+//! tell from the row whether an earlier one showed a twin: that one may have arrived in between. The cursor says.
+
+use crate::{Dot, Row, Span};
+
+/// Where a page begins.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PageCursor {
+    pub from: Dot,
+    /// The dots from there on whose twins have been shown. Any beyond [`Self::MAX_TWINS`] are shown again.
+    pub shown_twins: Vec<Dot>,
+}
+
+impl PageCursor {
+    pub const FIRST: Self = Self { from: Dot::FIRST, shown_twins: Vec::new() };
+    pub const MAX_TWINS: usize = 128;
+}
+
+impl Row {
+    /// The versions that are left to show. It has not seen the others, since a context that held one would kill
+    /// a version that is shown on another page.
+    #[must_use]
+    pub fn versions_left(&self, cursor: &PageCursor) -> Self {
+        let span =
+            |dot: &Dot| Span { lane: dot.lane, start: dot.counter, end: dot.counter.saturating_add(1) };
+        let shown = Self::killing(cursor.shown_twins.iter().map(span).filter(|span| span.is_valid()));
+        // One that has since ended stays, because a page keeps all that is dead.
+        let left = self.page(cursor.from, None).without(&shown.without(&self.dead()));
+        Self { aliases: self.aliases.clone(), ..left }.without_duplicates()
+    }
+
+    /// Where the next page begins, if this one began at `cursor` and ends before `until`. This row must be
+    /// what was [left](Self::versions_left) then.
+    pub fn cursor_after(&self, cursor: &PageCursor, until: Dot) -> PageCursor {
+        let is_shown = |span: &Span| span.first() < until && self.state_within(*span).is_some();
+        let twins = self.aliases.iter().filter(|alias| alias.iter().any(is_shown)).flatten();
+        let shown_twins = cursor.shown_twins.iter().copied().chain(twins.map(|span| span.first()));
+        PageCursor {
+            from: until,
+            shown_twins: shown_twins.filter(|dot| *dot >= until).take(PageCursor::MAX_TWINS).collect(),
+        }
+    }
+}
