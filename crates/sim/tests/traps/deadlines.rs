@@ -317,3 +317,11 @@ fn a_peers_requests_are_as_good_a_sign_of_life_as_its_pings() {
     assert_eq!(cluster.says(write), "saved");
     cluster.finish();
 }
+
+#[test]
+fn a_delta_that_no_datagram_delivers_to_a_prompt_node_goes_by_stream() {
+    let (key, (mut cluster, [a, ..])) = (cart("k"), three());
+    cluster.hold(|packet| packet.kind == "store" && packet.traffic != cartwheel_protocol::Traffic::Ordered);
+    save_in_time(&mut cluster, a, &key);
+    cluster.finish();
+}

@@ -474,6 +474,10 @@ impl Fanout {
                 self.wake = self.wake.min(target.postponed);
                 return;
             }
+            // A node that answers later, smaller requests promptly may be behind a path that drops this one.
+            let is_swallowed = local.now - target.asked >= STORING.deadline
+                && replicas.delays.of(target.node).is_some_and(Delay::is_prompt);
+            let traffic = if is_swallowed && !is_first { Traffic::Ordered } else { traffic };
             local.ask(target.node, traffic, store(Stamp { sent: local.now, size: Size::Small }));
         } else if replicas.windows.holds(stream, write) || !local.may_yet_answer(target.node) {
             target.postponed = local.now + POSTPONEMENT;
