@@ -20,7 +20,7 @@ Killing one is a trap. A shopper who saw only that one may be removing it at tha
 was a second trap, that a `set` killed part of an add, and [assignments](assignments.md) removed it. So both twins stay, and the row says that
 they are **aliases**: they count once, and end together. An alias is dropped once they have ended.
 
-An alias costs about 25 bytes while its line is neither set nor removed. So twins must be rare, and they are: the issuer gives a retry the first
+An alias costs a few bytes while its line is neither set nor removed. So twins must be rare, and they are: the issuer gives a retry the first
 attempt's dots if it has the record, and the nearest owner nearly always does.
 
 ## How the records meet
@@ -70,13 +70,19 @@ cursor now carries the twins of what has been shown (`causal/src/pages.rs`).
 
 - A record is kept for 190 to 380 minutes, at about 90 bytes before compression. A node whose 10,000 stores a second all had keys would hold
   10 to 20 GB of them. That is arithmetic, not a measurement.
-- **Twins do make a row grow**, by 23 bytes each, until their line is set or removed. That takes no fault: a client that races each add through
-  two data centers makes a twin of each, and 1,500 such adds left a row of two runs and 34,663 bytes. Aliases that paired dots one by one could
-  be joined where they touch, which would cure that case and not the one where attempts arrive in different orders. That is not built.
+- **Twins do make a row grow, and that is a miss.** It takes no fault: a client that races each add through two data centers makes a twin of each,
+  and 1,500 such adds to one line left a row of 34,663 bytes. Coding each alias against the one before brought that to 3 bytes a twin. It lasts
+  until the line is set or removed, and never reaches a context. We see no way to nothing. A context is exact at any age, so one that saw any one
+  twin must still end its partner, and when attempts arrive in different orders the pairing is that much information. Folding old twins into fresh
+  units would revive them for a shopper who is removing them. What would work is one issuer for all of a key's keyed writes, which costs two data
+  centers of three a second round trip on every one, and still fails in a split.
 - The twins in one message are merged into their row together. One merge each cost the square of their number.
 - Rows and records travel apart. After a split, a read can bring one twin's dots to a replica before its record has been delivered, and shows
   both until it is. Records go before any other background work, and a node that owes some is not `settled`. An owner
-  does not count those whose coordinator it is still waiting for, up to three seconds, since under load there are always some.
+  does not count those whose coordinator has yet to say whether they are safe, since under load there are always some. That is three seconds at
+  most, if the coordinator has died.
+- An undelivered record expires with the rest. Until then the log grows with every keyed write that is not safe, as hints do.
+- An owner that gives up a partition sends hours of its records to all N owners. Only the new one needs them; that is not built.
 - "The same key on another write" was always a 422. Now it is one only if the first has reached the issuer. Otherwise both are applied, once each.
 
 ## Two other ways in which a row grew with its writes

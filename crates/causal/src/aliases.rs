@@ -10,8 +10,12 @@
 //!
 //! ```text
 //! aliases = count alias*                                  in order
-//! alias   = units count (lane start)*                     at least two, in order
+//! alias   = (units << 1) count (lane start)*              at least two, in order
+//!         | (units << 1 | 1) step*                        in the lanes of the alias before
 //! ```
+//!
+//! A step is how far a span starts from where that one's ended, zigzag coded. A line's twins are mostly in the
+//! same two lanes, so each takes three or four bytes.
 
 use std::borrow::Borrow;
 
@@ -80,13 +84,20 @@ impl Aliases {
 
     pub fn encode(&self, out: &mut Vec<u8>) {
         put(out, self.0.len() as u64);
+        let mut last: &[Span] = &[];
         for alias in &self.0 {
-            put(out, alias[0].units());
-            put(out, alias.len() as u64);
-            for span in alias {
-                put(out, span.lane.0);
-                put(out, span.start);
+            let has_same_lanes = alias.iter().map(|span| span.lane).eq(last.iter().map(|span| span.lane));
+            put(out, alias[0].units() << 1 | u64::from(has_same_lanes));
+            if has_same_lanes {
+                alias.iter().zip(last).for_each(|(span, last)| put(out, zigzag(last.end, span.start)));
+            } else {
+                put(out, alias.len() as u64);
+                for span in alias {
+                    put(out, span.lane.0);
+                    put(out, span.start);
+                }
             }
+            last = alias;
         }
     }
 
@@ -94,12 +105,21 @@ impl Aliases {
     pub fn decode(bytes: &mut &[u8]) -> Result<Self, Malformed> {
         let mut aliases = Self::default();
         for _ in 0..take(bytes)? {
-            let units = take(bytes)?;
+            let head = take(bytes)?;
+            let span = |lane, start: u64| Span { lane, start, end: start.saturating_add(head >> 1) };
+            let last = aliases.0.last().map_or(&[][..], |last| last);
             let mut alias = Alias::new();
-            for _ in 0..take(bytes)? {
-                let lane = Lane(take(bytes)?);
-                let start = take(bytes)?;
-                alias.push(Span { lane, start, end: start.saturating_add(units) });
+            if head & 1 == 1 {
+                for last in last {
+                    alias.push(span(last.lane, unzigzag(last.end, take(bytes)?)));
+                }
+            } else {
+                for _ in 0..take(bytes)? {
+                    alias.push(span(Lane(take(bytes)?), take(bytes)?));
+                }
+                if alias.iter().map(|span| span.lane).eq(last.iter().map(|span| span.lane)) {
+                    return Err(Malformed);
+                }
             }
             aliases.0.push(alias);
         }
@@ -108,6 +128,15 @@ impl Aliases {
             && aliases == Self::joining(aliases.0.iter());
         if is_sound { Ok(aliases) } else { Err(Malformed) }
     }
+}
+
+/// The step from one counter to another, small whichever way it goes.
+fn zigzag(from: u64, to: u64) -> u64 {
+    if to >= from { (to - from) << 1 } else { ((from - to) << 1) - 1 }
+}
+
+fn unzigzag(from: u64, step: u64) -> u64 {
+    if step & 1 == 0 { from.wrapping_add(step >> 1) } else { from.wrapping_sub(step.div_ceil(2)) }
 }
 
 /// Numbered things, in groups that can only grow together: a union-find.

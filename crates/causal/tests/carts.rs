@@ -267,3 +267,23 @@ fn more_busy_lines_than_get_lanes_easily_stop_growing_too() {
     let peaks = hot_cart(|random, _| add(&format!("item-{:011}", random % 40), 1));
     assert_eq!(peaks[1].1, peaks[3].1);
 }
+
+/// A client races every add through two data centers, where they arrive in somewhat different orders.
+#[test]
+fn a_twin_costs_its_row_three_bytes_until_its_line_is_replaced() {
+    let mut cart = Cart::default();
+    let mut attempts = |actor| {
+        let deltas = (0..1500).map(|_| cart.write(actor, &Row::default(), &[add("mug", 1)]));
+        Vec::from_iter(deltas.map(|delta| Vec::from_iter(delta.live_spans())))
+    };
+    let (east, mut west) = (attempts(1), attempts(2));
+    west.chunks_mut(10).for_each(<[_]>::reverse);
+    let mut aliases = Vec::from_iter(east.iter().zip(&west).map(|(a, b)| Row::aliasing(&[a, b])));
+    cart.row = cart.row.merge(&Row::merge_all(&mut aliases));
+    assert_eq!(cart.row.quantity(b"mug"), 1500);
+    assert_eq!(Row::decode(&cart.row.encode()).as_ref(), Ok(&cart.row));
+    assert!(cart.row.encode().len() < 3 * 1500 + 100 && Context::of(&cart.row).encode().len() < 40);
+
+    cart.write(1, &cart.row.clone(), &[set("mug", 1)]);
+    assert!(cart.row.encode().len() < 50);
+}

@@ -78,6 +78,8 @@ counters! {
     twins_stored_again,
     /// Idempotency records sent to an owner in the background
     records_delivered,
+    /// Idempotency records given up on, because an owner was away for longer than they are kept
+    records_expired,
     /// Deltas kept for partitions that this node does not own
     hints_stored,
     /// Requests turned away because too much was waiting for the disk

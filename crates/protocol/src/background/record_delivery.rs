@@ -1,7 +1,8 @@
 //! Delivering overdue idempotency records to every owner of their partition.
 //!
 //! Each owner is sent the partition's log in order, at its own pace, so one that is away holds up no other.
-//! An entry is dropped once all have it on disk. As in a handoff, only a node that takes itself for an owner
+//! An entry is dropped once all have it on disk, or it has
+//! expired. As in a handoff, only a node that takes itself for an owner
 //! under the same ring accepts records, and any change of ring starts the count again.
 
 use std::collections::BTreeMap;
@@ -207,6 +208,14 @@ impl Deliveries {
         let from = self.cursor(route);
         if from >= until {
             self.advance(local, route, &[], from);
+            return Ok(());
+        }
+        let expired_before = local.store.expired_before().min(until);
+        if from < expired_before && !self.shipments.contains_key(&route) {
+            let chunk = local.store.undelivered_chunk(partition, from, expired_before)?;
+            local.pacer.spend(cost::SCANNED * chunk.records.len() as i64);
+            local.counters.records_expired += chunk.records.len() as u64;
+            self.advance(local, route, &chunk.entries, chunk.end);
             return Ok(());
         }
         if self.shipments.contains_key(&route)

@@ -9,7 +9,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use cartwheel_ring::Partition;
 
-use super::{Store, StoreUnavailable, layout};
+use super::{Sequence, Store, StoreUnavailable, layout};
 use crate::Time;
 use crate::idempotency::{IdempotencyId, IdempotencyRecord};
 use crate::timing::retries::{AGEING_STEP, RECORD_LIFE};
@@ -23,6 +23,8 @@ const STEPS_PER_GENERATION: u32 = RECORD_LIFE.as_secs().div_ceil(AGEING_STEP.as_
 pub(super) struct DiskAge {
     /// Stored at every step, so that a node that restarts often still lets old records go.
     steps: u32,
+    /// Where the log of undelivered records stood when the oldest generation that is kept began, and the current.
+    log_marks: [Sequence; 2],
     /// `None` until the first beat after the disk is opened.
     step_began: Option<Time>,
 }
@@ -47,8 +49,12 @@ pub(crate) struct RecordPage {
 impl Store {
     pub(super) fn restore_age(&mut self) -> Result<(), StoreUnavailable> {
         let stored = self.staging.get(layout::AGE)?;
-        let steps = stored.and_then(|bytes| bytes.first_chunk().copied()).map_or(0, u32::from_be_bytes);
-        self.age = DiskAge { steps, step_began: None };
+        let (steps, log_marks) = match stored {
+            Some(stored) => postcard::from_bytes(&stored)
+                .map_err(|_| self.staging.damaged("the disk's age cannot be decoded"))?,
+            None => Default::default(),
+        };
+        self.age = DiskAge { steps, log_marks, step_began: None };
         Ok(())
     }
 
@@ -134,11 +140,20 @@ impl Store {
         if now - *self.age.step_began.get_or_insert(now) < AGEING_STEP {
             return;
         }
-        self.age = DiskAge { steps: self.age.steps.saturating_add(1), step_began: Some(now) };
-        self.staging.set(Bytes::from_static(layout::AGE), Some(self.age.steps.to_be_bytes().to_vec().into()));
+        self.age.steps = self.age.steps.saturating_add(1);
+        self.age.step_began = Some(now);
         if self.age.steps.is_multiple_of(STEPS_PER_GENERATION) {
             self.staging.drop_range(layout::records_from(0), layout::records_from(self.age.generation() - 1));
+            self.age.log_marks = [self.age.log_marks[1], self.undelivered.next];
         }
+        let stored = postcard::to_stdvec(&(self.age.steps, self.age.log_marks))
+            .expect("numbers can be written to memory");
+        self.staging.set(Bytes::from_static(layout::AGE), Some(stored.into()));
+    }
+
+    /// The undelivered entries before this are older than any record that is kept, so no owner needs them now.
+    pub fn expired_before(&self) -> Sequence {
+        self.age.log_marks[0]
     }
 }
 

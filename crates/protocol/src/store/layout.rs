@@ -4,7 +4,7 @@
 //! 'a'                                          1, until the leaves that an audit grew are all stored
 //! 'd' length:2 space:1 name stage:1 dot:16     the label of a run of detached dots, by the dot after its last
 //! 'f'                                          1, once the cluster is known to be founded
-//! 'g'                                          the disk's age in steps (u32), which tells the generation
+//! 'g'                                          the disk's age, which tells the generation of idempotency records
 //! 'h' partition:2                              in what role this node has held idempotency records there
 //! 'i' generation:4 partition:2 id:16           the records under one idempotency key
 //! 'l' partition:2 leaf:1                       a Merkle leaf: digest:8 rows:4

@@ -1,6 +1,6 @@
 //! The idempotency records that this node must see to their owners.
 //!
-//! They form a log on disk, in order for each partition, and an entry never expires. Nearly every entry is
+//! They form a log on disk, in order for each partition, where an entry lasts no longer than its records do. Nearly every entry is
 //! struck off a moment after it is made, when its coordinator says that the records are safe. One that is
 //! not becomes **overdue**, and is delivered in the background. After a restart all that is left is overdue.
 
@@ -9,6 +9,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use cartwheel_ring::{NodeId, Partition};
+use serde::{Deserialize, Serialize};
 
 use super::idempotency::{RecordPage, encode};
 use super::{Store, StoreUnavailable, layout};
@@ -23,7 +24,7 @@ const MAX_AWAITING: usize = 1 << 16;
 const CHUNK_RECORDS: usize = 256;
 
 /// An entry's place in the log.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Sequence(pub(super) u64);
 
 /// The write that brought an entry's records.
@@ -53,7 +54,7 @@ struct Awaiting {
 /// What is known of the log without reading it.
 #[derive(Default)]
 pub(super) struct Undelivered {
-    next: Sequence,
+    pub next: Sequence,
     holdings: BTreeMap<Partition, Holding>,
     /// Oldest first, with those that have been struck off still among them.
     queue: VecDeque<Awaiting>,

@@ -257,6 +257,19 @@ fn a_key_is_remembered_for_three_hours_through_restarts_and_then_forgotten() {
 }
 
 #[test]
+fn records_for_an_owner_that_stays_away_do_not_pile_up_for_ever() {
+    let shape = Shape { nodes_per_dc: 1, partitions: 1, ..Shape::default() };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    cluster.crash(2);
+    cluster.save(0, &key, add_once("mug"));
+    for (hours, undelivered) in [(3, 1), (4, 0)] {
+        cluster.run_for(seconds(hours * 3600));
+        assert_eq!(cluster.node(0).unwrap().status().undelivered_partitions, undelivered);
+    }
+    cluster.finish();
+}
+
+#[test]
 fn a_key_used_for_another_request_is_rejected() {
     let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
     cluster.save(a, &key, add_once("mug"));
