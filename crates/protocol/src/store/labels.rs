@@ -251,7 +251,7 @@ impl Store {
         for old in indexes.values_mut().flat_map(|index| index.extract_if(.., is_garbage)) {
             self.staging.set(old.on_disk(key), None);
         }
-        for run in labels.runs() {
+        for mut run in labels.runs() {
             let index = indexes.get_mut(run.field()).expect("each field's index was read");
             let mut new = Indexed { span: run.span, kind: run.kind() };
             // A busy line's writes extend one entry, as they would one run of a row.
@@ -259,9 +259,8 @@ impl Store {
                 self.staging.set(old.on_disk(key), None);
             }
             index.push(new);
-            let label =
-                if new.kind == Kind::Assignment { run.to_row() } else { new.without_value(run.field()) };
-            self.staging.set(new.on_disk(key), Some(label.encode().into()));
+            run.span = new.span;
+            self.staging.set(new.on_disk(key), Some(run.to_row().encode().into()));
         }
         self.put_indexes(key, indexes);
         Ok(())
@@ -320,10 +319,14 @@ impl Indexed {
         LabelledRun::without_value(field, self.kind, self.span).to_row()
     }
 
-    /// Takes in an entry of the same field that it repeats, or that it touches and says the same as. Says whether it did.
+    /// Takes in an entry of the same field that says the same, if they touch or overlap. Says whether it did.
+    ///
+    /// Entries must never overlap, since each is known by its end. Two sets of one value in one millisecond are one run,
+    /// which may come whole or in parts. The index has no values, but assignments that share a dot have the same.
     fn absorb(&mut self, other: Self) -> bool {
         let touches = self.span.first() <= other.span.bound() && other.span.first() <= self.span.bound();
-        let joins = (self.kind == other.kind && self.kind != Kind::Assignment && touches) || *self == other;
+        let overlaps = self.span.first() < other.span.bound() && other.span.first() < self.span.bound();
+        let joins = self.kind == other.kind && (overlaps || (self.kind != Kind::Assignment && touches));
         if joins {
             self.span.start = self.span.start.min(other.span.start);
             self.span.end = self.span.end.max(other.span.end);

@@ -3,11 +3,11 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use cartwheel_checker::{Change, OperationId, Outcome, Read, Write};
+use cartwheel_checker::{Change, OperationId, Outcome, Read, Request, Write};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, remove, seconds, set};
+use cartwheel_sim::{Cluster, Host, Packet, Shape, add, cart, millis, remove, seconds, set};
 
-use crate::may_bring_rows;
+use crate::{may_bring_rows, neighbours};
 
 /// A row takes ten of these names, and a load about forty.
 const ROW_BYTES: usize = 3000;
@@ -41,7 +41,7 @@ fn fill(cluster: &mut Cluster, through: Host, key: &Key) {
 fn begin_whole_read(cluster: &mut Cluster, through: Host, key: &Key, r: u8) -> OperationId {
     let other = cart("other");
     while !cluster.read(through, &other).is_multiple_of(3) {}
-    cluster.submit(through, key, cartwheel_checker::Request::Read(Read { r, ..Read::default() }))
+    cluster.submit(through, key, Request::Read(Read { r, ..Read::default() }))
 }
 
 fn read_whole(cluster: &mut Cluster, through: Host, key: &Key) -> OperationId {
@@ -283,4 +283,36 @@ fn labels_lost_to_damage_are_fetched_again() {
         assert!(cluster.operation(added).reported > Some(1));
     }
     assert!(cluster.counters().get("rows_salvaged") > 0);
+}
+
+#[test]
+fn equal_sets_that_are_pulled_as_one_run_keep_their_label_when_one_comes_again() {
+    for late in 0..2 {
+        // A row takes no name, and a load two.
+        let shape = Shape { row_bytes: NAME_BYTES / 3, ..Shape::default() };
+        let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+        let [a, b, behind] = cluster.owners(&key).try_into().unwrap();
+        let coordinators = neighbours(&cluster, a);
+        let seen = read_whole(&mut cluster, a, &key);
+        cluster.hold(move |packet| ![a, b].contains(&packet.to) && matches!(packet.kind, "store" | "pulled"));
+        // Of one value at one instant, so that their labels are the same.
+        let sets =
+            coordinators.map(|host| cluster.submit(host, &key, Request::Write(set(seen, &name(9), 5))));
+        sets.into_iter().for_each(|write| _ = cluster.wait(write));
+        let is_late = |packet: &Packet| packet.from == coordinators[late] && packet.to == behind;
+        let late_store = cluster.take_held().into_iter().find(is_late).unwrap();
+        cluster.save(a, &key, adding(0..3));
+        assert_eq!(cluster.stored(a, &key).detached_runs().next().unwrap().span.units(), 2);
+
+        let is_load = |packet: &Packet| packet.kind == "pulled";
+        assert!(cluster.run_until(seconds(60), |cluster| cluster.held().iter().any(is_load)));
+        let first_load = cluster.take_held().into_iter().find(is_load).unwrap();
+        for packet in [first_load, late_store] {
+            cluster.deliver(packet);
+            cluster.run_for(millis(100));
+        }
+        cluster.hold(|packet| packet.kind == "store");
+        cluster.run_for(seconds(30));
+        cluster.finish();
+    }
 }
