@@ -79,6 +79,7 @@
 | A removed node could not hand a large cart over a long link: the owners gave up on it as soon as its reply was overdue. | Simulator, 2 seeds in 10,000 | It gets 30 s, like any other |
 | Under a low cap, nodes saved up for whole loads and spent them together: 4% over the cap in five seconds. | The cap's story, once streams kept their order | A load is at most half a second of the node's share |
 | Two sets of one value in one millisecond are one run. A replica that had pulled that run's label, and was then sent the second set, wrote the shorter label over it. | Simulator, 2 seeds in 320,000 | Label entries that overlap are joined, assignments too |
+| A salvaged large cart showed half a write, and gave it to other replicas. | Simulator, 9 seeds in 320,000 | [The row is set aside](lost-labels.md) until its lost labels are found |
 | A path with a small MTU lost mid-sized messages for ever, while its pings passed. | Dropping large packets between real nodes | [Path MTU](path-mtu.md) |
 | No stream could be dialled over a round trip of 1.5 s or more, and no large frame could cross a link under 0.8 Mbit/s. | Reading the code | Timeouts follow the round trip, and only a frame that stops is dropped |
 | A path with a small MTU swallowed one write's datagrams for seconds before the transport noticed. | Simulator, 1 seed in 20,000 | A late delta goes by stream to a node that answers later probes promptly |

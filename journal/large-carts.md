@@ -76,8 +76,7 @@ A long context therefore begins with its own length, signed. A server that finds
 - **One field** is handled whole by `HINCRBY`'s report, however many concurrent values it has. The field with the empty name is never detached.
 - A Redis command has room for 8 MiB of context. `HSET`, `HDEL` and `DEL` need none.
 
-## Open: half a write, after every copy is damaged
+## Half a write, after damage
 
-Salvage forgets each detached dot whose label it lost, and keeps the rest of the row. Any sound replica then supplies what was forgotten. But if the disks of all of
-a large cart's replicas are damaged, part of a write may be lost for good while the rest is still shown. The search found this once (seed 107751, at `b1bd6d2`), and
-the checker does not excuse it. Dropping the row instead would keep writes whole, but would lose the whole cart whenever each replica has lost any one label.
+Salvage at first forgot each detached dot whose label it had lost, and kept the rest of the row. That showed half a write, and one damaged disk was enough.
+[Such a row is now set aside](lost-labels.md).

@@ -142,6 +142,8 @@ counters! {
     disk_failures,
     /// Rows dropped or trimmed while checking a salvaged disk
     rows_salvaged,
+    /// Salvaged large carts that were kept without some lines, because no whole copy brought them
+    carts_kept_in_part,
     /// Rows found in memory
     cache_hits,
     /// Rows looked for on disk

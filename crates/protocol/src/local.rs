@@ -221,7 +221,10 @@ impl Local {
 
     /// Whether the disk is readable, and holds nothing that is another node's to keep.
     pub fn has_handed_everything_over(&self) -> bool {
-        self.store.is_open() && self.standings.strays().is_empty() && self.store.has_handed_on_all_records()
+        self.store.is_open()
+            && self.standings.strays().is_empty()
+            && self.store.has_handed_on_all_records()
+            && self.store.carts_set_aside() == 0
     }
 
     /// The record that tells peers who this process is.

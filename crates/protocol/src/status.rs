@@ -129,7 +129,8 @@ pub(crate) fn of(
             status.hints += rows;
         }
     }
-    let unfinished = status.catching_up + status.moving_out + status.hinted_partitions;
+    let unfinished =
+        status.catching_up + status.moving_out + status.hinted_partitions + local.store.carts_set_aside();
     status.settled =
         status.founded && status.disk_works && unfinished == 0 && !background.owes_records(local);
     status

@@ -290,6 +290,9 @@ pub(crate) mod large_carts {
     pub const GIVE_UP_AFTER: Duration = millis(20_000);
     /// The labels from a pull that was cut short are kept this long for the next, which need not fetch them again.
     pub const KEEP_UNUSED_LABELS: Duration = millis(120_000);
+    /// How long a node that has caught up, with every member in reach, waits for labels that damage took from it. Hints
+    /// are handed over well within that.
+    pub const AWAIT_LOST_LABELS: Duration = millis(30_000);
 
     const _: () = assert!(is_rising(&[PAUSE_BETWEEN_OWN_LOADS, ASK_ANOTHER_HOLDER_AFTER, GIVE_UP_AFTER]));
 }

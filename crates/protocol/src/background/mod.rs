@@ -18,6 +18,7 @@ mod pacer;
 mod pending_request;
 mod pulls;
 mod record_delivery;
+mod remnants;
 mod repair;
 mod serve;
 mod steps;
@@ -28,6 +29,7 @@ use self::{
     handoffs::Handoffs,
     pulls::{Pulls, Sweep},
     record_delivery::RecordDelivery,
+    remnants::Remnants,
     repair::Repair,
     syncs::Syncs,
 };
@@ -48,6 +50,7 @@ pub(crate) struct Background {
     handoffs: Handoffs,
     pulls: Pulls,
     sweep: Sweep,
+    remnants: Remnants,
     records: RecordDelivery,
 }
 
@@ -62,6 +65,7 @@ impl Background {
             self.repair.beat(local, &mut self.syncs);
             self.handoffs.beat(local);
             self.records.beat(local);
+            self.remnants.beat(local);
         }
     }
 

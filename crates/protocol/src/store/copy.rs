@@ -12,7 +12,8 @@ use super::layout;
 
 #[derive(Debug, Clone, Default)]
 pub struct StoredCopy {
-    /// Empty if the key is unknown. It has not seen any version whose value the disk has lost, or dot whose label.
+    /// Empty if the key is unknown. It has not seen any version whose value the disk has lost, and is empty
+    /// too if the disk has lost any of its labels.
     pub row: Row,
     /// An object's live versions, in order. Twins are one version.
     pub values: Vec<Bytes>,
@@ -27,7 +28,10 @@ impl StoredCopy {
         let row = Row::decode(&encoded).map_err(|error| DiskError::Damaged(error.to_string()))?;
         if key.space() == Space::Cart {
             let row = with_labels(disk, key, row)?;
-            return Ok(Self { has_lost_labels: row.lacks_labels(), row: row.labelled(), values: Vec::new() });
+            return Ok(match row.lacks_labels() {
+                true => Self { has_lost_labels: true, ..Self::default() },
+                false => Self { row, ..Self::default() },
+            });
         }
         let row = with_values(&row, partition, key, |from, until, visit| disk.scan(from, until, visit))?;
         let value = |dot| disk.get(&layout::value(partition, key, dot)).transpose();

@@ -274,7 +274,7 @@ impl Store {
         }
     }
 
-    /// Which labels a salvaged row has lost. The index is mended for the rest.
+    /// Which of a cart's labels a salvage has left. The index is mended for them.
     pub(super) fn audit_labels(&mut self, key: &Key, row: &Row) -> Result<LabelSet, StoreUnavailable> {
         let mut found = Vec::new();
         let [from, until] = layout::labels_of(key);
@@ -293,9 +293,8 @@ impl Store {
             }
         }
         let found = LabelSet::of(found.iter().map(|(_, entry)| entry.without_value(b"")));
-        let missing = row.missing_labels();
-        self.suspect_garbage(key, &found.without(&missing));
-        Ok(missing.without(&found))
+        self.suspect_garbage(key, &found.without(&row.missing_labels()));
+        Ok(found)
     }
 }
 

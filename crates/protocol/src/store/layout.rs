@@ -12,6 +12,7 @@
 //! 'n'                                          the sequence number of the next 'u' (u64)
 //! 'o'                                          the incarnation that last used this disk
 //! 'r' partition:2 position:4 space:1 name      a row
+//! 's' space:1 name                             a row that lost labels and is set aside, and which labels survive
 //! 't' partition:2                              this node's tenure of the partition
 //! 'u' partition:2 sequence:8                   idempotency records that are yet to be delivered
 //! 'v' partition:2 length:2 space:1 name dot:16 the value of one object version
@@ -42,6 +43,7 @@ pub const MEMBERS: u8 = b'm';
 pub const NEXT_SEQUENCE: &[u8] = b"n";
 pub const NAME: &[u8] = b"o";
 pub const ROWS: u8 = b'r';
+pub const SET_ASIDE: u8 = b's';
 pub const TENURES: u8 = b't';
 pub const UNDELIVERED: u8 = b'u';
 pub const VALUES: u8 = b'v';
@@ -108,6 +110,10 @@ fn beside(tag: u8, key: &Key, rest: &[u8]) -> Bytes {
 
 pub fn garbage(key: &Key) -> Bytes {
     join(GARBAGE, &[key.as_bytes()])
+}
+
+pub fn set_aside(key: &Key) -> Bytes {
+    join(SET_ASIDE, &[key.as_bytes()])
 }
 
 pub fn leaf(partition: Partition, leaf: u8) -> Bytes {

@@ -17,6 +17,7 @@ mod layout;
 mod load_size;
 mod parcel;
 mod recovery;
+mod set_aside;
 mod staging;
 mod survey;
 mod sweep;
@@ -37,6 +38,7 @@ pub(crate) use self::labels::{LabelsLoad, LabelsWanted};
 pub(crate) use self::load_size::LoadSize;
 pub(crate) use self::parcel::{Cursor, LOAD_BYTES, Page, PageStart, Parcel};
 pub use self::recovery::{Recovered, Recovery};
+pub(crate) use self::set_aside::Remnant;
 pub(crate) use self::staging::StoreUnavailable;
 pub(crate) use self::survey::{Description, Entry};
 pub(crate) use self::tree::{Digest, HashRange, Lens, Position, Print};
@@ -45,6 +47,7 @@ use self::{
     cache::{Cache, Cached},
     decoded::Decoded,
     idempotency::DiskAge,
+    set_aside::SurvivingLabels,
     staging::WriteBuffer,
     sweep::SpareLabels,
     tree::MerkleTrees,
@@ -64,6 +67,7 @@ pub(crate) struct Store {
     decoded: Decoded,
     trees: MerkleTrees,
     spare: SpareLabels,
+    set_aside: SurvivingLabels,
     age: DiskAge,
     undelivered: Undelivered,
     /// Damage was met, and may be of a kind that the disk's own checksums do not see.
@@ -90,6 +94,7 @@ impl Store {
             decoded: Decoded::default(),
             trees: MerkleTrees::new(layout.partitions),
             spare: SpareLabels::default(),
+            set_aside: SurvivingLabels::new(),
             age: DiskAge::default(),
             undelivered: Undelivered::default(),
             needs_audit: false,
@@ -104,6 +109,7 @@ impl Store {
     pub fn close(&mut self) -> bool {
         self.cache.clear();
         self.spare = SpareLabels::default();
+        self.set_aside.clear();
         self.unstored_trees = 0;
         self.undelivered = Undelivered::default();
         self.trees = MerkleTrees::new(self.layout.partitions);

@@ -1,5 +1,6 @@
 //! Opening a disk, and making sense of a salvaged one.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -89,6 +90,7 @@ impl Store {
         self.restore_age()?;
         self.restore_undelivered()?;
         self.restore_suspects()?;
+        self.restore_set_aside()?;
 
         let mut members = Members::default();
         self.staging.scan_all(layout::MEMBERS, |_, record| {
@@ -120,14 +122,15 @@ impl Store {
     }
 
     /// Grows the trees again from the rows that survived, and has each object forget the versions
-    /// whose values did not, and each large cart the dots whose labels did not.
+    /// whose values did not, and sets aside each large cart whose labels did not.
     /// Forgetting is safe: an unseen dot is fetched again, never taken for dead.
     /// Returns how many rows had to be changed.
     fn audit(&mut self) -> Result<u64, StoreUnavailable> {
         for tag in [layout::LEAVES, layout::TENURES] {
             self.staging.drop_range(vec![tag].into(), vec![tag + 1].into());
         }
-        let (mut unreadable, mut objects, mut large_carts) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut unreadable, mut objects) = (Vec::new(), Vec::new());
+        let mut large_carts = BTreeSet::from_iter(self.set_aside.keys().cloned());
         self.staging.scan_all(layout::ROWS, |entry, row| {
             let decoded = Row::decode(row).ok().filter(|decoded| !decoded.is_empty());
             let Some((key, decoded)) = layout::key_of_row(entry).zip(decoded) else {
@@ -139,7 +142,7 @@ impl Store {
             if key.space() == Space::Object {
                 objects.push(key);
             } else if decoded.lacks_labels() {
-                large_carts.push(key);
+                large_carts.insert(key);
             }
             Some(())
         })?;
@@ -152,7 +155,7 @@ impl Store {
             changed += u64::from(self.forget_missing_versions(&key)?);
         }
         for key in large_carts {
-            changed += u64::from(self.forget_missing_labels(&key)?);
+            changed += u64::from(self.audit_large_cart(&key)?);
         }
         self.unstored_trees = self.layout.partitions;
         self.store_more_trees();
@@ -169,16 +172,6 @@ impl Store {
         (left..self.unstored_trees).for_each(|partition| self.trees.touch(Partition(partition)));
         self.unstored_trees = left;
         self.staging.set(Bytes::from_static(layout::AUDITING), (left > 0).then(|| Bytes::from_static(&[1])));
-    }
-
-    fn forget_missing_labels(&mut self, key: &Key) -> Result<bool, StoreUnavailable> {
-        let before = self.encoded_row(key)?;
-        let row = self.decode(key, &before)?;
-        let lost = self.audit_labels(key, &row)?;
-        if !lost.is_empty() {
-            self.replace(key, &before, row.forgetting(&lost).encode().into());
-        }
-        Ok(!lost.is_empty())
     }
 
     fn forget_missing_versions(&mut self, key: &Key) -> Result<bool, StoreUnavailable> {

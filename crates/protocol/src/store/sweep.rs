@@ -46,10 +46,16 @@ impl Store {
         Ok(())
     }
 
-    /// The labels that the row has no further use for or has already, and those that have arrived ahead of it.
+    /// The labels that the row has no further use for or has already, and those that are kept for a row to come.
     pub fn labels_not_needed(&mut self, key: &Key) -> Result<LabelSet, StoreUnavailable> {
         let passed = self.row(key)?.labels_passed();
-        Ok(self.spare.arrived.get(key).map(|arrived| passed.union(arrived)).unwrap_or(passed))
+        let kept = self.spare.arrived.get(key).into_iter().chain(self.set_aside.get(key));
+        Ok(kept.fold(passed, |all, kept| all.union(kept)))
+    }
+
+    /// Whether some of a cart's labels are kept for a row other than the stored one.
+    fn has_row_to_come(&self, key: &Key) -> bool {
+        self.spare.arrived.contains_key(key) || self.set_aside.contains_key(key)
     }
 
     /// Whether the stored row would have all its labels on the disk after `incoming` was merged into it.
@@ -73,7 +79,7 @@ impl Store {
         new: &Row,
     ) -> Result<(), StoreUnavailable> {
         let [before, after] = [old, new].map(Row::missing_labels);
-        let needed = (!self.spare.arrived.contains_key(key)).then_some(&after);
+        let needed = (!self.has_row_to_come(key)).then_some(&after);
         self.put_labels(key, &incoming.detached_labels().within(&after).without(&before), needed)?;
         self.suspect_garbage(key, &before.without(&after));
         Ok(())
@@ -83,6 +89,7 @@ impl Store {
     /// These may be wrong for their dots. The cart takes no new labels until the batch is durable.
     pub(super) fn discard_labels(&mut self, key: &Key) {
         self.spare.arrived.remove(key);
+        self.drop_remnant(key);
         self.set_suspects(key, LabelSet::default());
         for [from, until] in [layout::labels_of(key), layout::field_indexes_of(key)] {
             self.staging.forget_changes(&from, &until);
@@ -120,7 +127,7 @@ impl Store {
     }
 
     fn next_to_sweep(&self) -> Option<&Key> {
-        self.spare.suspects.keys().find(|key| !self.spare.arrived.contains_key(key))
+        self.spare.suspects.keys().find(|key| !self.has_row_to_come(key))
     }
 
     /// How many carts have labels that are waiting for the sweep.

@@ -316,3 +316,53 @@ fn equal_sets_that_are_pulled_as_one_run_keep_their_label_when_one_comes_again()
         cluster.finish();
     }
 }
+
+#[test]
+fn a_cart_that_has_lost_labels_is_not_shown_in_part_while_a_node_that_has_them_is_away() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    let [damaged, whole, behind] = [0, 1, 2];
+    let empty = cluster.snapshot(damaged);
+    cluster.crash(behind);
+    cluster.hold(move |packet| packet.to == behind && packet.kind == "store");
+    cluster.save(damaged, &key, adding(0..100));
+    cluster.crash(whole);
+    cluster.damage(&empty, 0.03);
+    cluster.start(behind);
+    let is_torn = |cluster: &Cluster| {
+        [damaged, behind].iter().any(|host| (1..100).contains(&cluster.stored(*host, &key).lines().count()))
+    };
+    assert!(!cluster.run_until(seconds(100), is_torn));
+    assert_eq!(cluster.counters().get("rows_salvaged"), 1);
+    assert!(cluster.stored(behind, &key).is_empty(), "the write reached it after all");
+
+    cluster.finish();
+    assert_eq!(cluster.stored(damaged, &key).lines().count(), 100);
+    assert_eq!(cluster.counters().get("carts_kept_in_part"), 0);
+}
+
+#[test]
+fn a_cart_whose_every_copy_has_lost_labels_comes_back_with_all_that_any_of_them_kept() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    let empty = Vec::from_iter(cluster.hosts().map(|host| cluster.snapshot(host)));
+    fill(&mut cluster, 0, &key);
+    empty.iter().for_each(|disk| cluster.damage(disk, 0.01));
+    cluster.run_for(seconds(10));
+    assert!(cluster.hosts().all(|host| cluster.stored(host, &key).is_empty()));
+    cluster.restart(0);
+    cluster.finish();
+    assert_eq!(cluster.stored(0, &key).lines().count(), ITEMS);
+}
+
+#[test]
+fn a_cart_whose_only_copy_has_lost_labels_comes_back_without_those_lines() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    let empty = cluster.snapshot(0);
+    cluster.isolate(&[0]);
+    cluster.save(0, &key, Write { w: 1, ..adding(0..100) });
+    cluster.damage(&empty, 0.03);
+    cluster.run_for(seconds(10));
+    cluster.restart(0);
+    cluster.finish();
+    assert!((90..100).contains(&cluster.stored(1, &key).lines().count()));
+    assert_eq!(cluster.counters().get("carts_kept_in_part"), 1);
+}
