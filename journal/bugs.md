@@ -83,3 +83,4 @@
 | A path with a small MTU lost mid-sized messages for ever, while its pings passed. | Dropping large packets between real nodes | [Path MTU](path-mtu.md) |
 | No stream could be dialled over a round trip of 1.5 s or more, and no large frame could cross a link under 0.8 Mbit/s. | Reading the code | Timeouts follow the round trip, and only a frame that stops is dropped |
 | A path with a small MTU swallowed one write's datagrams for seconds before the transport noticed. | Simulator, 1 seed in 20,000 | A late delta goes by stream to a node that answers later probes promptly |
+| A replaced node that woke after every machine that it knew had been replaced too never found out, and never handed its writes over. | Simulator, 5 seeds in 320,000 | Members go on pinging its last address ([incarnations](incarnations.md)) |

@@ -81,6 +81,20 @@ up, which is when nodes are most likely removed alive. Random search then showed
 **What only the fenced disk holds** is handed over. Peers refuse the old name and send their replies to its new holder, so the process
 starts again under a name of its own, as a removed member, and leaves by the usual way. That needed no new protocol.
 
+**Found by random search**, in 5 of 320,000 seeds: a replaced node woke after every other machine had been replaced too. Every address
+that it knew was dead, so it never found out, and kept the writes that only it held.
+
+| Option | Why not |
+|---|---|
+| Require seeds to be host names that follow a replacement | The simulator assumed this for a while. But `--seed` takes plain addresses too |
+| The successor remembers its predecessor's address, and calls | The successor may be restarted or replaced first. Nor has a removed node any one successor |
+| **Keep the old address in the member list, and have any member ping it** | Chosen. It is stored and spread already, and outlives every process |
+
+The address goes into a record of its own, as a removed member (`membership/absentees.rs`). Only a new disk at a new address makes one, so
+nodes that move at every restart do not lengthen the list. A dead address gets about three pings in ten seconds from the whole cluster, for good,
+and no member sends more than one. What remains is a process that nobody can find: one that is itself started at a new address, with no live
+seed, after all the members that it knew have gone.
+
 ## Cost
 
 An envelope is 16 to 22 bytes. A long pause costs a question to each member, asked at most three times, and one actor in each row that the

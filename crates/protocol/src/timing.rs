@@ -270,6 +270,8 @@ pub(crate) mod identity {
     pub const VOUCH_LIFE: Duration = millis(1500);
     /// A node has refused a removed or replaced process for this long before it helps a successor to vote.
     pub const FENCE_DELAY: Duration = millis(1700);
+    /// How often a member may ping the address of a process that was removed or replaced in its absence.
+    pub const CALL_ON_ABSENTEES: Duration = millis(10_000);
 
     const _: () = assert!(is_rising(&[HICCUP, CHECK_AGAIN_AFTER, CHECK_PATIENCE, PAUSE, LONG_PAUSE]));
     const _: () = assert!(VOUCH_LIFE.as_secs_f64() * CLOCK_RATE_SLACK < FENCE_DELAY.as_secs_f64());

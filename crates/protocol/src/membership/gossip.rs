@@ -10,10 +10,12 @@ use std::time::Duration;
 
 use cartwheel_ring::{BUCKETS, Member, NodeId, Phase};
 
+use super::absentees;
 use crate::local::{Local, ReplyTo};
 use crate::message::{Body, GossipMessage, Greeting, ReplicaRequest, WakeMessage};
 use crate::store::Digest;
 use crate::time::millis;
+use crate::timing::identity::CALL_ON_ABSENTEES;
 use crate::{Destination, Message, Output, Time, Traffic, WrongMember};
 
 const PING_INTERVAL: Duration = millis(300);
@@ -46,6 +48,7 @@ pub(crate) struct Gossip {
     changed: Time,
     next_ping: Time,
     next_seed_ping: Time,
+    next_call: Time,
     checks_left: usize,
     /// Whether an active member has been seen to hold the same list, since it last changed. A leaving
     /// one might exit before it had told anybody.
@@ -62,6 +65,7 @@ impl Gossip {
             changed: Time::default(),
             next_ping: local.now,
             next_seed_ping: local.now,
+            next_call: local.now + CALL_ON_ABSENTEES,
             checks_left: CHECKS_PER_BEAT,
             is_echoed: false,
             has_left: false,
@@ -97,6 +101,20 @@ impl Gossip {
                 let (to, message) = (Destination::Seed(seed), Message::new(ping));
                 local.outputs.push_back(Output::Send { to, traffic: Traffic::Gossip, message });
             }
+        }
+        self.call_on_absentee(local);
+    }
+
+    fn call_on_absentee(&mut self, local: &mut Local) {
+        if local.now < self.next_call || local.phase() != Phase::Active {
+            return;
+        }
+        self.next_call = local.now + CALL_ON_ABSENTEES;
+        if let Some(absentee) = absentees::choose(local.view.members(), &mut local.rng) {
+            // By address alone, since the process there may go by another name than the record's.
+            let ping = GossipMessage::Ping(greeting(local, local.now, None));
+            let (to, message) = (Destination::Process(absentee), Message::new(ping));
+            local.outputs.push_back(Output::Send { to, traffic: Traffic::Gossip, message });
         }
     }
 
@@ -193,12 +211,12 @@ impl Gossip {
     }
 
     fn accept(&mut self, local: &mut Local, records: Vec<Arc<Member>>) {
-        let news = local.accept(records);
+        let news = local.accept(with_replaced(local, records));
         if news.len() <= MAX_RUMOUR {
             self.rumour.extend(news);
         }
         let correction = local.reconcile_name();
-        self.rumour.extend(local.accept(correction));
+        self.rumour.extend(local.accept(with_replaced(local, Vec::from_iter(correction))));
         (self.changed, self.is_echoed) = (local.now, false);
     }
 
@@ -276,6 +294,16 @@ impl Gossip {
         self.spread_rumour(local);
         local.send(id, Traffic::Gossip, GossipMessage::Records { records, wanted: 0 });
     }
+}
+
+/// Adds a record for each process that `records` replace, while the member list has room.
+fn with_replaced(local: &Local, mut records: Vec<Arc<Member>>) -> Vec<Arc<Member>> {
+    let room = MAX_MEMBERS.saturating_sub(local.view.len() + records.len());
+    let replaced_by =
+        |news: &Arc<Member>| absentees::record_of_replaced(local.view.members().get(news.id())?, news);
+    let replaced = Vec::from_iter(records.iter().filter_map(replaced_by).take(room).map(Arc::new));
+    records.extend(replaced);
+    records
 }
 
 /// Pings a node that is late with a write, unless that was just done. A pong needs no disk, so it tells a

@@ -3,6 +3,7 @@
 //! The two are kept apart. The first is a list that every node comes to agree on, and decides the ring.
 //! The second is each node's own experience, and only decides whom it asks first.
 
+mod absentees;
 mod failure_detector;
 mod gossip;
 mod roll;

@@ -138,7 +138,9 @@ impl Cluster {
         let process = self.machines[from].process.as_ref().expect("it is running");
         let sender = process.node.id();
         let (host, receiver) = match to {
-            // A seed is a host name, which follows a replacement.
+            Destination::Seed(seed) if process.node.status().founded => (process.seeds.get(seed), None),
+            // Nobody can call on a newcomer that nobody has heard of. So its seeds are host names, which follow a
+            // replacement, as its operator would have to see to.
             Destination::Seed(seed) => {
                 (self.hosts.get(&self.machines[process.seeds[seed]].member.id()), None)
             }

@@ -154,11 +154,16 @@ impl Cluster {
         settings.me.peer_addr = "elsewhere".into();
         let disk = Box::new(VirtualDisk::holding(entries, is_salvaged));
         let mut node = Node::new(settings, disk, self.rng.u64(..), Time::default());
-        while node.next_tick() < Time::default() + seconds(3) {
+        while node.next_tick() < Time::default() + seconds(12) {
             node.tick(node.next_tick());
             while let Some(output) = node.poll_output() {
-                let Output::Send { to: Destination::Member(id), .. } = output else { continue };
-                let address = &node.members().get(id).expect("it is listed").peer_addr;
+                let address = match &output {
+                    Output::Send { to: Destination::Member(id), .. } => {
+                        &node.members().get(*id).expect("it is listed").peer_addr
+                    }
+                    Output::Send { to: Destination::Process(record), .. } => &record.peer_addr,
+                    _ => continue,
+                };
                 assert!(!self.addresses.contains_key(address), "a restored copy called {address}");
             }
         }

@@ -122,6 +122,40 @@ fn a_replacement_that_is_paused_as_it_starts_does_not_take_the_name_back_from_it
     cluster.finish();
 }
 
+/// While `absentee` sleeps with the only copy of a write, every other machine is replaced, twice, and exits. So it
+/// knows no live address, and no live process was there when it was given up.
+fn sleep_through_two_generations(mut cluster: Cluster, absentee: Host, give_up: impl Fn(&mut Cluster)) {
+    let key = cart("k");
+    cluster.isolate(&[absentee]);
+    cluster.save(absentee, &key, Write { w: 1, ..add("mug", 1) });
+    cluster.pause(absentee);
+    give_up(&mut cluster);
+    for _ in 0..2 {
+        cluster.run_for(seconds(5));
+        let running = cluster.hosts().filter(|host| *host != absentee && cluster.node(*host).is_some());
+        for host in Vec::from_iter(running) {
+            let successor = cluster.replace(host);
+            run_until_settled(&mut cluster, successor);
+            assert!(cluster.run_until(seconds(30), |cluster| cluster.node(host).is_none()));
+        }
+    }
+    cluster.finish();
+    assert_eq!(cluster.shows(cluster.owners(&key)[0], &key), "1 mug");
+}
+
+/// Found by random search.
+#[test]
+fn a_replaced_node_that_knows_no_live_address_is_called_on() {
+    let (cluster, [a, ..]) = three();
+    sleep_through_two_generations(cluster, a, |cluster| _ = cluster.replace(a));
+}
+
+#[test]
+fn so_is_a_removed_one() {
+    let (cluster, [a, b, _]) = nine(&cart("k"));
+    sleep_through_two_generations(cluster, a, |cluster| assert!(cluster.remove_alive(a, b)));
+}
+
 /// The first owner of a key hears nothing any more, and is removed.
 fn remove_while_running(story: impl Fn(&mut Cluster, [Host; 3])) {
     let key = cart("k");
