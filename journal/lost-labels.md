@@ -31,7 +31,8 @@ missing and add it again, but she cannot rebuild a cart. Until then she sees the
 If several copies were set aside, each comes back and they merge, so a line is lost only if all of them lost it.
 
 The 30 s are a judgement, not a proof. A hint that takes longer than that to cross a very slow link may arrive after half of its write has been shown, and then
-completes it. A member that is dead keeps the wait going until it is removed. The node is not `settled` meanwhile, and `carts_kept_in_part` counts the carts
+completes it. They are added up, and only a member that has been given up on stops the count: at first any unreachable member began it again, and behind
+thin links it never ended. A member that is dead keeps the wait going until it is removed. The node is not `settled` meanwhile, and `carts_kept_in_part` counts the carts
 that came back short.
 
 ## What the checker excuses

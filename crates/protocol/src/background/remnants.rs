@@ -4,6 +4,8 @@
 //! member is in reach, no whole copy has them. The cart then comes back without those dots: a shopper would rather
 //! have it less a few lines than not at all.
 
+use std::time::Duration;
+
 use cartwheel_disk::Urgency;
 use cartwheel_ring::Key;
 
@@ -16,26 +18,29 @@ use crate::timing::large_carts::AWAIT_LOST_LABELS;
 pub(super) struct Remnants {
     /// The last that was looked at.
     cursor: Option<Key>,
-    /// Since when nothing has kept lost labels from coming.
-    unhindered_since: Option<Time>,
+    /// For how long, in all, nothing has kept lost labels from coming.
+    waited: Duration,
+    last_beat: Option<Time>,
     hold: Hold,
 }
 
 impl Default for Remnants {
     fn default() -> Self {
-        Self { cursor: None, unhindered_since: None, hold: Hold::new(Urgency::Background) }
+        Self { cursor: None, waited: Duration::ZERO, last_beat: None, hold: Hold::new(Urgency::Background) }
     }
 }
 
 impl Remnants {
     pub fn beat(&mut self, local: &mut Local) {
         let Some(key) = local.store.next_set_aside(self.cursor.as_ref()).cloned() else { return };
+        // Behind a slow link some member is often unreachable for a moment, so only one that is given up on counts.
         let is_hindered = !local.view.founded
             || !local.standings.catching_up().is_empty()
-            || local.liveness.unreachable(local.now).any(|node| local.view.is_present(node));
-        self.unhindered_since = (!is_hindered).then(|| self.unhindered_since.unwrap_or(local.now));
-        let gives_up = self.unhindered_since.is_some_and(|since| local.now - since >= AWAIT_LOST_LABELS)
-            && !local.awaited_rows.contains(&key);
+            || local.view.present().iter().any(|node| !local.may_yet_answer(*node));
+        if let Some(last_beat) = self.last_beat.replace(local.now).filter(|_| !is_hindered) {
+            self.waited += local.now - last_beat;
+        }
+        let gives_up = self.waited >= AWAIT_LOST_LABELS && !local.awaited_rows.contains(&key);
         if local.store.has_room()
             && local.attempt(&mut self.hold, |local| bring_back(local, &key, gives_up)).is_ok()
         {

@@ -366,3 +366,20 @@ fn a_cart_whose_only_copy_has_lost_labels_comes_back_without_those_lines() {
     assert!((90..100).contains(&cluster.stored(1, &key).lines().count()));
     assert_eq!(cluster.counters().get("carts_kept_in_part"), 1);
 }
+
+#[test]
+fn a_member_that_keeps_dropping_out_does_not_keep_a_salvaged_cart_aside_for_ever() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    let empty = cluster.snapshot(0);
+    cluster.hold(|packet| packet.kind == "store");
+    cluster.save(0, &key, Write { w: 1, ..adding(0..100) });
+    cluster.damage(&empty, 0.03);
+    for _ in 0..6 {
+        cluster.run_for(seconds(10));
+        cluster.isolate(&[2]);
+        cluster.run_for(seconds(5));
+        cluster.mend_all();
+    }
+    assert_eq!(cluster.counters().get("carts_kept_in_part"), 1);
+    cluster.finish();
+}
