@@ -47,6 +47,14 @@ const REST: Duration = Duration::from_millis(500);
 const RECHECK: Duration = Duration::from_secs(10);
 const LONG_ROUND_TRIP: Duration = Duration::from_millis(500);
 
+/// Whether to drop a message that goes by stream only because its path is narrow, when that stream has had a
+/// queue for `backlogged`. Its sender takes it for a datagram and sends it again and again, so on a slow stream the
+/// copies would pile up faster than they leave. A full link drops datagrams, and so must this.
+pub fn must_shed(datagram_bytes: usize, backlogged: Duration) -> bool {
+    const LONGEST_BACKLOG: Duration = Duration::from_secs(1);
+    datagram_bytes <= LARGEST && backlogged >= LONGEST_BACKLOG
+}
+
 /// What the two ends of a path say to each other. `check` is the time at which the check began.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Probe {

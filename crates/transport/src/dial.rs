@@ -71,6 +71,10 @@ impl Outgoing {
         Self { frames, queued_bytes: Arc::default(), has_timed_out, control }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.queued_bytes.load(Relaxed) == 0
+    }
+
     /// Whether the stream has timed out since this was last called.
     pub fn take_timeout(&self) -> bool {
         self.has_timed_out.swap(false, Relaxed)

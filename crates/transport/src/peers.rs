@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 use std::{io, mem};
 
-use cartwheel_mtu::{Carrier, Probe};
+use cartwheel_mtu::{Carrier, Probe, must_shed};
 use foldhash::HashMap;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -155,7 +155,8 @@ impl Peers {
 
         let (lane, bytes) = (traffic as usize, MAX_LENGTH_BYTES + message.len());
         let room = route.datagram_room();
-        if !traffic.needs_stream() && parcel::opening_bytes(traffic, &self.card) + bytes <= room {
+        let alone = parcel::opening_bytes(traffic, &self.card) + bytes;
+        if !traffic.needs_stream() && alone <= room {
             if route.lanes[lane].datagram.len() + bytes > room {
                 self.outlet.dispatch_datagram(Instant::now(), route, traffic);
             }
@@ -165,6 +166,8 @@ impl Peers {
                 parcel::begin(datagram, traffic, &self.card);
             }
             parcel::append(datagram, message);
+        } else if !traffic.needs_stream() && must_shed(SEAL_BYTES + alone, route.lanes[lane].backlogged()) {
+            self.outlet.origin.control.count_dropped(Dropped::QueueFull);
         } else {
             let frame = &mut route.lanes[lane].frame;
             if frame.is_empty() {

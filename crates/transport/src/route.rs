@@ -107,6 +107,16 @@ pub(crate) struct Lane {
     pub frame: Vec<u8>,
     pub flow: Option<Flow>,
     stream: Option<(Outgoing, Instant)>,
+    /// When a frame was last given to the stream with none waiting.
+    last_empty: Option<Instant>,
+}
+
+impl Lane {
+    /// How long its stream has had a queue.
+    pub fn backlogged(&self) -> Duration {
+        let has_queue = self.stream.as_ref().is_some_and(|(stream, _)| !stream.is_empty());
+        self.last_empty.filter(|_| has_queue).map_or(Duration::ZERO, |since| since.elapsed())
+    }
 }
 
 impl Route {
@@ -149,13 +159,17 @@ impl Route {
                 );
             }
             Packed::Frame(frame) => {
-                let (stream, last_used) = self.lanes[traffic as usize].stream.get_or_insert_with(|| {
+                let lane = &mut self.lanes[traffic as usize];
+                let (stream, last_used) = lane.stream.get_or_insert_with(|| {
                     let (from, to, control) = (origin.ip, self.card.addr, origin.control.clone());
                     let dial =
                         Dial { from, to, root: origin.root, me: origin.me, receiver: self.receiver, control };
                     (Outgoing::start(dial), now)
                 });
                 *last_used = now;
+                if stream.is_empty() {
+                    lane.last_empty = Some(now);
+                }
                 // Perhaps the path has grown longer than the stream was prepared to wait.
                 if stream.take_timeout() {
                     self.path.distrust(now - origin.started);

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cartwheel_mtu::{Carrier, Path, Probe};
+use cartwheel_mtu::{Carrier, Path, Probe, must_shed};
 use cartwheel_protocol::{Time, Traffic};
 
 use super::links::Dropped;
@@ -78,6 +78,7 @@ struct Stream {
     /// When the window that is under way will have been sent. Any other [`Event::WindowSent`] is stale.
     window_ends: Option<Time>,
     last_arrival: Time,
+    last_empty: Time,
 }
 
 impl Cluster {
@@ -90,13 +91,14 @@ impl Cluster {
         let Packet { from, to, traffic, .. } = packet;
         let cargo = Cargo::Message(packet);
         let now = self.now - Time::default();
+        let may_be_datagram = matches!(traffic, Traffic::Gossip | Traffic::Request | Traffic::Hedge);
         let path = &mut self.route(from, to).path;
-        if matches!(traffic, Traffic::Gossip | Traffic::Request | Traffic::Hedge)
-            && cargo.bytes() <= path.limit()
-        {
+        if may_be_datagram && cargo.bytes() <= path.limit() {
             let report = path.take_report();
             path.sent(now, cargo.bytes());
             self.send_datagram(from, to, cargo, report);
+        } else if may_be_datagram && must_shed(cargo.bytes(), self.backlogged(from, to, traffic)) {
+            self.lose(from, to, &cargo, "stream behind");
         } else {
             self.send_on_stream(from, to, traffic, cargo);
         }
@@ -159,10 +161,18 @@ impl Cluster {
                 sent_bytes: 0,
                 window_ends: None,
                 last_arrival: Time::default(),
+                last_empty: Time::default(),
             });
             streams.len() - 1
         });
         &mut streams[index]
+    }
+
+    /// How long a stream has had a queue.
+    fn backlogged(&mut self, from: Host, to: Host, traffic: Traffic) -> Duration {
+        let now = self.now;
+        let stream = self.stream(from, to, traffic);
+        if stream.queue.is_empty() { Duration::ZERO } else { now - stream.last_empty }
     }
 
     fn send_probes(&mut self, from: Host, to: Host, probes: Vec<(Probe, Carrier)>) {
@@ -211,7 +221,11 @@ impl Cluster {
         if self.network.is_cut(from, to) {
             return self.lose(from, to, &cargo, "cut");
         }
+        let now = self.now;
         let stream = self.stream(from, to, traffic);
+        if stream.queue.is_empty() {
+            stream.last_empty = now;
+        }
         if stream.queued_bytes > MAX_QUEUED_BYTES {
             self.faults.count("message dropped from a full stream");
             return self.lose(from, to, &cargo, "stream full");

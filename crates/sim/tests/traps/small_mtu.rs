@@ -72,3 +72,24 @@ fn paths_that_only_lose_a_packet_in_a_thousand_are_seldom_probed() {
         assert!(probes * 100 < messages.get());
     }
 }
+
+#[test]
+fn second_tries_do_not_pile_up_on_a_slow_stream() {
+    let (mut cluster, [a, b, c]) = three();
+    let link =
+        SlowLink { largest_datagram: Some(260), stream_bytes_per_second: Some(100), ..SlowLink::default() };
+    cluster.slow_link(&[a], &[b, c], link);
+    let write = |number: u32| add(&format!("{number}{}", "x".repeat(400)), 1);
+    let writes: Vec<_> =
+        (0..6).map(|number| cluster.begin(a, &cart(&number.to_string()), write(number))).collect();
+    assert!(
+        cluster.run_until(seconds(600), |cluster| writes.iter().all(|id| cluster.outcome(*id).is_some()))
+    );
+
+    // The copies of the first second take four minutes. After that none is still arriving, to be acknowledged.
+    cluster.run_for(seconds(300));
+    cluster.hold(|packet| packet.kind == "stored");
+    cluster.run_for(seconds(30));
+    assert_eq!(cluster.held().len(), 0);
+    cluster.finish();
+}
