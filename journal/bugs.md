@@ -84,3 +84,4 @@
 | No stream could be dialled over a round trip of 1.5 s or more, and no large frame could cross a link under 0.8 Mbit/s. | Reading the code | Timeouts follow the round trip, and only a frame that stops is dropped |
 | A path with a small MTU swallowed one write's datagrams for seconds before the transport noticed. | Simulator, 1 seed in 20,000 | A late delta goes by stream to a node that answers later probes promptly |
 | A replaced node that woke after every machine that it knew had been replaced too never found out, and never handed its writes over. | Simulator, 5 seeds in 320,000 | Members go on pinging its last address ([incarnations](incarnations.md)) |
+| A stream kept for life the timeout that it was dialled with. If its link was slow then, it sat out TCP's backoff after every later cut, and writes too large for a datagram waited for it. | [A second recorder](fault-runs.md#a-second-recorder-2027-01-04), on real nodes | The timeout follows the round trip, frame by frame |

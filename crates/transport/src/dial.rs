@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -49,7 +50,7 @@ pub(crate) struct Outgoing {
 struct Queued {
     frame: Vec<u8>,
     bytes: usize,
-    /// For the stream, if it has to be dialled for this frame.
+    /// For the stream, from this frame on.
     patience: Duration,
     totals: [Arc<AtomicUsize>; 2],
 }
@@ -113,8 +114,14 @@ impl Dial {
     async fn deliver(&self, first: Queued, queue: &mut mpsc::UnboundedReceiver<Queued>) -> io::Result<()> {
         let (mut stream, mut session) = timeout(first.patience, self.connect(first.patience)).await??;
         let _counted = self.control.count_stream();
+        let mut patience = first.patience;
         let mut next = Some(first);
         while let Some(mut queued) = next {
+            // A stream outlives the slowness that it was dialled in, and must not wait out a later cut.
+            if queued.patience != patience {
+                patience = queued.patience;
+                set_patience(&stream, patience)?;
+            }
             session.seal(&mut queued.frame);
             stream.write_all(&queued.frame).await?;
             drop(queued);
@@ -138,7 +145,7 @@ impl Dial {
             setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
             socket.bind(SocketAddr::new(self.from, 0))?;
         }
-        setsockopt(&socket, sockopt::TcpUserTimeout, &(patience.as_millis() as u32))?;
+        set_patience(&socket, patience)?;
         let mut stream = socket.connect(self.to).await?;
         // On loopback, dialling a dead node's port can be given that very port, and would then hold it.
         if stream.local_addr()? == self.to {
@@ -148,5 +155,39 @@ impl Dial {
         stream.set_nodelay(true)?;
         let session = handshake::dial(&mut stream, &self.root, self.me, self.receiver).await?;
         Ok((stream, session))
+    }
+}
+
+/// Has the kernel fail the stream once sent bytes have gone unacknowledged for this long.
+fn set_patience(socket: &impl AsFd, patience: Duration) -> io::Result<()> {
+    Ok(setsockopt(socket, sockopt::TcpUserTimeout, &(patience.as_millis() as u32))?)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_stream_dialled_over_a_slow_path_loses_its_patience_when_the_path_mends() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let to = listener.local_addr().unwrap();
+        let (root, control) = (Root::new("shop", &[1; 32]), Control::new("shop", &[[1; 32]], &[]));
+        let outgoing = Outgoing::start(Dial { from: to.ip(), to, root, me: 1, receiver: 2, control });
+        outgoing.push(vec![0; 100], LONGEST_PATIENCE).unwrap();
+        let (mut far_end, _) = listener.accept().await.unwrap();
+        handshake::answer(&mut far_end, &[root], 2).await.unwrap();
+
+        // The far end reads no more, so this frame stalls as it would in a cut.
+        outgoing.push(vec![0; MAX_QUEUED_BYTES], Duration::ZERO).unwrap();
+        let gives_up = async {
+            while !outgoing.take_timeout() {
+                sleep(REDIAL_AFTER).await;
+            }
+        };
+        timeout(LONGEST_PATIENCE / 4, gives_up)
+            .await
+            .expect("it keeps the patience that it was dialled with");
     }
 }
