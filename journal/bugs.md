@@ -73,6 +73,7 @@
 | A node that was replaced while paused woke and voted beside its successor: cleared carts came back in strict reads. A removed node that was cut off went on voting too. | Following the runbook on a node that was not dead | Quorums are of processes, not names, and a quorum of one needs another owner's recent word |
 | A node that had left joined again when its supervisor started it. | Starting it | Only an empty disk joins under a name that has gone |
 | Copies restored for a drill joined production and took over its names. | A drill | [A restore makes a new cluster](restoring.md) |
+| Backups that were copied into place, and not restored, took the names of all three live nodes, which then stopped for good. | A drill that skipped `cartwheel restore` | A node refuses a directory that holds a backup's id |
 | A background reply that took over nine seconds was thrown away and asked for again, so a node behind a slow link never caught up, and kept the link full. | One 15 MB cart at 10 Mbit/s; now 1 seed in 70 | [Markers](markers.md) |
 | A handoff began only when no owner was a suspect. Behind long links that moment never came. | Simulator, 2 seeds in 3,000 | After 8 s it begins with any owners that have not been given up on |
 | A peer that lagged was pinged every 90 ms. The pings alone kept a thin link full, and so kept it lagging. | Simulator, 2 seeds in 10,000 | The longer it lags, the less it is pinged |

@@ -6,10 +6,11 @@ mod no_member;
 pub mod settings;
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use cartwheel_admin::BACKUP_ID_FILE;
 use cartwheel_api::Listeners;
 use cartwheel_ring::Member;
 use cartwheel_runtime::{ClusterFile, Departure, Driver, FoundingNote, Handle, Parts, Rhythm, Sockets};
@@ -28,6 +29,7 @@ const FOUNDING_REMINDER: Duration = Duration::from_secs(15);
 
 pub fn run(args: Args) -> Result<()> {
     let log = logging::start(&args);
+    ensure_no_backup(&args.data_dir)?;
     let cluster = load_cluster_file(&args)?;
     let (name, dc, known) = (&args.name, &args.dc, cluster.datacenters.join(", "));
     ensure!(
@@ -73,6 +75,17 @@ pub fn run(args: Args) -> Result<()> {
         return Err(NoMember { name: name.clone(), departure }.into());
     }
     tracing::info!("stopped");
+    Ok(())
+}
+
+/// A backup knows its node's name and peers. Started as it is, it would call them and take the name.
+fn ensure_no_backup(data_dir: &Path) -> Result<()> {
+    ensure!(
+        !data_dir.join(BACKUP_ID_FILE).exists(),
+        "{} is a backup, and would take its node's place in the cluster that it came from: make a data \
+         directory of it with `cartwheel restore`",
+        data_dir.display()
+    );
     Ok(())
 }
 

@@ -138,6 +138,22 @@ fn a_restored_copy_is_a_new_cluster_and_never_touches_the_old_one() -> Result<()
     Ok(())
 }
 
+/// A backup looks like a data directory, so an operator may only move it into place.
+#[test]
+fn a_backup_that_was_not_restored_does_not_start() -> Result<()> {
+    let production = Cluster::start(Spec { datacenters: vec!["east".into()], ..spec(1) })?;
+    cartwheel(&production, "backup drill").text()?;
+
+    let backup = production.node("east-1").data_dir.join("backups/drill/east-1");
+    let mut node = cartwheel(
+        &production,
+        "node --name east-1 --dc east --peer-addr 127.0.0.1:0 --http-addr 127.0.0.1:0 --stop-with-stdin",
+    );
+    node.arg("--cluster").arg(production.cluster_file()).arg("--data-dir").arg(backup);
+    expect_in(&node.complaint()?, "cartwheel restore");
+    Ok(())
+}
+
 #[test]
 fn a_node_can_be_restored_into_the_cluster_that_it_came_from() -> Result<()> {
     let vault = tempfile::tempdir()?;
