@@ -306,8 +306,11 @@ impl Shopper {
         request: Request,
         send: impl FnOnce(&mut Client) -> Result<Answer, Failure>,
     ) -> (OperationId, Option<Value>) {
-        let is_impatient =
-            matches!(&request, Request::Write(write) if write.idempotency_key.is_some() || write.reads_first);
+        let is_impatient = match &request {
+            Request::Write(write) if write.reads_first => self.rng.random_bool(0.5),
+            Request::Write(write) => write.idempotency_key.is_some(),
+            Request::Read(_) => false,
+        };
         let addr =
             if door == Door::Redis { target.redis_addr.expect("a Redis address") } else { target.addr };
         let client = self.clients.entry(addr).or_insert_with(|| Client::new(addr));

@@ -58,11 +58,17 @@ fn the_small_side_of_a_split_says_that_it_is_degraded() -> Result<()> {
 
     cluster.cut_off(&cluster.names_in("west"))?;
     let token = east.add("cart", "east", 1)?.json()?["token"].take();
-    assert_eq!(west.add("cart", "west", 1)?.json()?["degraded"], true);
+    let lonely = west.add("cart", "west", 1)?.json()?;
+    assert_eq!(lonely["degraded"], true);
     let read = west.cart("cart")?.json()?;
     assert_eq!((&read["items"], &read["degraded"]), (&json!({"old": 1, "west": 1}), &json!(true)));
     assert_eq!(west.cart("cart?strict=true")?.status, 503);
     assert_eq!(east.cart("cart?strict=true")?.json()?["items"], json!({"old": 1, "east": 1}));
+
+    // The large side has its quorum, until a token shows that it is behind.
+    let behind = format!("cart?after={}", lonely["token"].as_str().unwrap_or_default());
+    assert_eq!(east.cart(&behind)?.json()?["degraded"], true);
+    assert_eq!(east.cart(&format!("{behind}&strict=true"))?.status, 503);
 
     // One owner is a quorum of one only while another vouches that it has not been removed.
     let after = format!("cart?r=1&after={}", token.as_str().unwrap_or_default());

@@ -4,7 +4,7 @@ use cartwheel_checker::{OperationId, Read, Request, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, DiskSpeed, Host, Shape, SlowLink, add, cart, millis, seconds};
 
-use crate::{neighbours, nine, three};
+use crate::{may_bring_rows, neighbours, nine, three};
 
 fn steady(fsync_millis: u64) -> DiskSpeed {
     DiskSpeed { fsync: millis(fsync_millis), is_steady: true, ..DiskSpeed::default() }
@@ -262,9 +262,11 @@ fn an_owner_back_on_an_old_disk_does_not_vote_while_its_acknowledgement_may_coun
         assert_eq!(cluster.holders(&key), [a]);
         let late = cluster.take_held().into_iter().find(|packet| packet.to == b).unwrap();
 
+        cluster.hold(move |packet| packet.from == coordinator && may_bring_rows(packet));
         cluster.roll_back(old);
         cluster.start(a);
         cluster.run_for(millis(wait));
+        assert_eq!(cluster.holders(&key), [], "the write is on no disk, though one acknowledged it");
         cluster.deliver(late);
         cluster.run_for(millis(50));
         assert_eq!(cluster.says(write), "saved");

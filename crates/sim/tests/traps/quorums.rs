@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use cartwheel_checker::Read;
+use cartwheel_checker::{Read, Write};
 use cartwheel_protocol::Traffic;
 use cartwheel_sim::{Cluster, Packet, Shape, Weather, add, cart, millis, object, put, seconds};
 
@@ -105,6 +105,19 @@ fn a_read_that_cannot_see_its_token_says_so() {
     let lenient = cluster.read_with(c, &key, read.clone());
     let strict = cluster.read_with(c, &key, Read { strict: true, ..read });
     assert_eq!([cluster.says(lenient), cluster.says(strict)], ["nothing (degraded)", "refused"]);
+    cluster.finish();
+}
+
+/// Here the read has its votes, so the token is all that is wrong.
+#[test]
+fn so_does_a_read_that_has_its_quorum() {
+    let (key, (mut cluster, [a, _, c])) = (cart("k"), three());
+    cluster.isolate(&[c]);
+    let write = cluster.save(c, &key, Write { w: 1, ..add("mug", 1) });
+    let read = Read { after: vec![write], ..Read::default() };
+    let reads = [Read::default(), read.clone(), Read { strict: true, ..read }];
+    let reads = reads.map(|read| cluster.read_with(a, &key, read));
+    assert_eq!(reads.map(|read| cluster.says(read)), ["nothing", "nothing (degraded)", "refused"]);
     cluster.finish();
 }
 

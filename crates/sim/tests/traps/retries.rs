@@ -54,8 +54,10 @@ fn a_node_that_wakes_from_a_pause_asks_the_owners_that_were_down_before_it() {
 
     let paused = cluster.begin(a, &key, add_once("mug"));
     cluster.save(b, &key, add_once("mug"));
+    cluster.hold(move |packet| packet.from == a && packet.kind == "store" && ![b, c].contains(&packet.to));
     cluster.resume(a);
     cluster.wait(paused);
+    assert!(cluster.held().is_empty(), "it turned to a fallback");
     cluster.finish();
     assert_eq!(cluster.shows(b, &key), "1 mug, 1 pen");
 }
