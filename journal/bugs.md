@@ -78,6 +78,7 @@
 | A handoff began only when no owner was a suspect. Behind long links that moment never came. | Simulator, 2 seeds in 3,000 | After 8 s it begins with any owners that have not been given up on |
 | A peer that lagged was pinged every 90 ms. The pings alone kept a thin link full, and so kept it lagging. | Simulator, 2 seeds in 10,000 | The longer it lags, the less it is pinged |
 | A removed node could not hand a large cart over a long link: the owners gave up on it as soon as its reply was overdue. | Simulator, 2 seeds in 10,000 | It gets 30 s, like any other |
+| Nor over a link so thin that one reply took more than those 30 s: the owners asked again for ever. | Reading that fix | They ping it, and wait for as long as it answers |
 | Under a low cap, nodes saved up for whole loads and spent them together: 4% over the cap in five seconds. | The cap's story, once streams kept their order | A load is at most half a second of the node's share |
 | Two sets of one value in one millisecond are one run. A replica that had pulled that run's label, and was then sent the second set, wrote the shorter label over it. | Simulator, 2 seeds in 320,000 | Label entries that overlap are joined, assignments too |
 | A salvaged large cart showed half a write, and gave it to other replicas. | Simulator, 9 seeds in 320,000 | [The row is set aside](lost-labels.md) until its lost labels are found |

@@ -106,8 +106,9 @@ impl PendingRequest {
         if local.now < self.due {
             return Ok(());
         }
-        // A node that is no longer a member is not pinged, but it may still be handing its rows over.
-        let has_exited = has_left(local, self.peer) && self.waited(local) >= GIVE_UP_SILENCE;
+        // The failure detector does not follow a node that is no longer a member, which may yet be handing its rows over.
+        let is_unheard = || local.real_now - local.contacts.last_heard(self.peer) >= GIVE_UP_SILENCE;
+        let has_exited = has_left(local, self.peer) && is_unheard() && self.waited(local) >= GIVE_UP_SILENCE;
         if has_exited || is_long_silent(local, self.peer) {
             return Err(PeerGone);
         }

@@ -341,7 +341,7 @@ fn found(local: &mut Local) {
     }
 }
 
-pub(super) fn ping(local: &mut Local, node: NodeId) {
+pub(crate) fn ping(local: &mut Local, node: NodeId) {
     let ping = GossipMessage::Ping(greeting(local, local.now, None));
     local.ask(node, Traffic::Gossip, ping);
 }
