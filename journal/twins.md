@@ -49,6 +49,10 @@ A keyed write is now one round trip instead of two, and six messages between thr
   delivered. We first chose three minutes, from the two that a client may wait. But an attempt can sit in a paused node's socket for the whole
   hour, and looks new when the node wakes; a story with such a pause doubled the item for good. The price is that an outage within an hour
   of another owner's restart has that partition's records replayed.
+  A new cluster paid that price too, for its whole first hour: a data center's rejoin sent 4.2 to 4.5 times what had changed, against a target of
+  3. We blamed the deliveries to owners that had the records already, but those are over before the rejoin. The cure is that a node which finds a
+  partition empty when it catches up can have forgotten nothing (2.55). That holds only if a majority's reports come within two seconds of each
+  other, like acknowledgements, so later ones do not count.
 - **Owners change.** Going from three nodes to six gives one partition in eight all new owners. So an owner that gives up a partition delivers
   all its records.
 - **Dots must not be seen before their record is on disk.** Otherwise a reader removes the item, a power cut erases the only record, and the

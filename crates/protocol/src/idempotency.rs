@@ -80,8 +80,8 @@ pub(crate) struct Twins {
 /// What a replica says about a delta's records, when it confirms the delta.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct RecordReport {
-    /// Whether it has been a ready owner since before any twin can have begun. One that has not may have had
-    /// a twin's record, and lost it with its disk, or never been sent it.
+    /// Whether it has been a ready owner since before any twin can have begun, or since before the partition's first
+    /// write. One that has not may have had a twin's record, and lost it with its disk, or never been sent it.
     pub has_long_memory: bool,
     pub twins: Vec<Twins>,
 }

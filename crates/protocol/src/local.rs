@@ -67,8 +67,9 @@ pub(crate) struct Local {
     /// Changes whenever the disk is opened or dropped. Nothing learnt about it outlives that.
     pub run: Id,
     pub run_began: Time,
-    /// When some partition last finished catching up.
-    pub last_caught_up: Time,
+    /// When the node last finished catching up on a partition that had been written to. Catching up brings rows and
+    /// no idempotency records, so it may lack any record from before then.
+    pub memory_begins: Option<Time>,
 
     pub name: Name,
     /// Set in a process that only hands over the disk of one that was replaced.
@@ -117,7 +118,7 @@ impl Local {
             real_now: now,
             run: Id(0),
             run_began: now,
-            last_caught_up: now,
+            memory_begins: None,
             name: Name::unread(&settings.me),
             is_executor: false,
             contacts: Contacts::new(&mut rng, now),

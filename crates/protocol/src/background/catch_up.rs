@@ -237,7 +237,9 @@ impl CatchUp {
         };
         *counter += 1;
         local.standings.may_vote(partition, &mut local.store);
-        local.last_caught_up = local.now;
+        if local.store.row_count(partition) > 0 {
+            local.memory_begins = Some(local.now);
+        }
         self.progress.remove(&partition);
     }
 }

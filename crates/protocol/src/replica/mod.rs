@@ -140,7 +140,8 @@ impl Replica {
 
         let acknowledgement = acknowledge(local, stamp, partition);
 
-        let has_long_memory = local.now - local.last_caught_up >= local.settings.long_memory;
+        let has_long_memory = local.standings.of(partition).fitness == Fitness::Votes
+            && local.memory_begins.is_none_or(|begins| local.now - begins >= local.settings.long_memory);
         let records = twins.clone().map(|twins| RecordReport { has_long_memory, twins });
         local.reply_when_durable(from, ReplicaResponse::Stored { id, acknowledgement, row: news, records });
         if merged.row.run_count() > MAX_GAPS && merged.row.gaps() > MAX_GAPS {

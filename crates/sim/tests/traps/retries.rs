@@ -197,6 +197,46 @@ fn a_wiped_owner_does_not_vouch_for_having_met_no_twin() {
     assert_eq!(cluster.shows(b, &key), "1 mug");
 }
 
+#[test]
+fn an_owner_since_before_the_first_write_has_nothing_to_remember() {
+    let (key, (mut cluster, [a, _, c])) = (cart("k"), three());
+    cluster.crash(c);
+    cluster.save(a, &key, add_once("mug"));
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.counters().get("records_delivered"), 0);
+}
+
+/// The owner on an old disk finds the partition empty, because the first attempt has yet to reach any other.
+#[test]
+fn two_reports_that_are_seconds_apart_are_no_majority() {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = nine(&key);
+    let [coordinator, _] = neighbours(&cluster, b);
+    cluster.hang_disk(coordinator);
+    let before = cluster.snapshot(a);
+    cluster.hold(move |packet| packet.to != a && packet.kind == "store");
+    let first = cluster.begin(coordinator, &key, add_once("mug"));
+    cluster.run_for(millis(100));
+    cluster.hold(|packet| packet.kind == "store");
+    cluster.roll_back(before);
+    cluster.start(a);
+    cluster.run_for(seconds(8));
+    let late = cluster.take_held().into_iter().find(|packet| packet.to == b).unwrap();
+    cluster.deliver(late);
+    cluster.hold(move |packet| [a, c].contains(&packet.to) && packet.kind == "store");
+    cluster.wait(first);
+    cluster.run_for(seconds(10));
+    cluster.take_held();
+
+    cluster.hold(move |packet| ![a, c].contains(&packet.to) && packet.kind == "store");
+    cluster.save(c, &key, add_once("mug"));
+    cluster.run_for(seconds(10));
+    cluster.take_held();
+    cluster.release();
+    cluster.finish();
+    assert_eq!(cluster.shows(a, &key), "1 mug");
+}
+
 /// The attempts are sent seconds apart, but the owner has been back for a long time when it gets the first.
 #[test]
 fn nor_does_it_for_an_attempt_that_waited_most_of_an_hour_at_a_paused_node() {
@@ -262,6 +302,11 @@ fn a_key_is_remembered_for_three_hours_through_restarts_and_then_forgotten() {
 fn records_for_an_owner_that_stays_away_do_not_pile_up_for_ever() {
     let shape = Shape { nodes_per_dc: 1, partitions: 1, ..Shape::default() };
     let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    // An owner that has just restarted makes no majority.
+    cluster.save(0, &key, add("pen", 1));
+    cluster.crash(1);
+    cluster.start(1);
+    cluster.settle();
     cluster.crash(2);
     cluster.save(0, &key, add_once("mug"));
     for (hours, undelivered) in [(3, 1), (4, 0)] {

@@ -137,7 +137,8 @@ impl Writing {
             (Stage::Leasing(leasing), ReplicaResponse::Declined { .. }) => leasing.declined(from),
             (Stage::Storing(storing), ReplicaResponse::Stored { acknowledgement, row, records, .. }) => {
                 if let Some(report) = records {
-                    self.records.add(from, storing.fanout.is_from_owner(from, acknowledgement), report);
+                    let is_owner = storing.fanout.is_from_owner(from, acknowledgement);
+                    self.records.add(from, is_owner, local.real_now - self.began, report);
                 }
                 storing.fanout.stored(local, from, acknowledgement);
                 storing.reported(row);

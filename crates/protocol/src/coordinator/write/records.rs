@@ -1,11 +1,14 @@
 //! What a coordinator makes of the replicas' reports on a delta's idempotency records.
 
+use std::time::Duration;
+
 use cartwheel_causal::Row;
 use cartwheel_ring::NodeId;
 use smallvec::SmallVec;
 
 use crate::Time;
 use crate::idempotency::{self, Holders, KeyedRequest, RecordReport, Twins};
+use crate::timing::ACKNOWLEDGEMENT_LIFE;
 use crate::timing::retries::LONGEST_SAFE_ATTEMPT;
 
 /// The reports so far.
@@ -18,12 +21,14 @@ pub(super) struct RecordTally {
 }
 
 impl RecordTally {
-    /// `is_owner`: whether the replica confirmed as an owner, by the coordinator's own ring.
-    pub fn add(&mut self, from: NodeId, is_owner: bool, report: RecordReport) {
+    /// `is_owner`: whether the replica confirmed as an owner, by the coordinator's own ring. `took`: since the write began.
+    pub fn add(&mut self, from: NodeId, is_owner: bool, took: Duration, report: RecordReport) {
         if !self.reporters.contains(&from) {
             self.reporters.push(from);
             self.holders.owners += usize::from(is_owner);
-            self.holders.with_long_memory += usize::from(is_owner && report.has_long_memory);
+            // An earlier reporter may since have lost its disk, caught up from this one, and found nothing to remember.
+            let is_prompt = took <= ACKNOWLEDGEMENT_LIFE;
+            self.holders.with_long_memory += usize::from(is_owner && is_prompt && report.has_long_memory);
             self.twins.extend(report.twins);
         }
     }
