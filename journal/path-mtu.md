@@ -21,11 +21,13 @@ Only the last was built.
 
 With no loss, requests and replies cause no probe at all. With one packet in a thousand lost, the simulator counts:
 
-| Nodes | A write every | Messages | Probes | When each size was reported once |
-|---|---|--:|--:|--:|
-| 9 | 2 ms | 20,490 | 78 | 111 |
-| 9 | 50 ms | 29,786 | 234 | 253 |
-| 60 | 2 ms | 26,158 | 246 | 324 |
+| Nodes | A write every | Messages | Probes | When two overdue reports started a check, not three | And each size was reported once |
+|---|---|--:|--:|--:|--:|
+| 9 | 2 ms | 20,490 | 0 | 78 | 111 |
+| 9 | 50 ms | 29,786 | 6 | 234 | 253 |
+| 60 | 2 ms | 26,158 | 36 | 246 | 324 |
+
+The 246 was luck: four other seeds gave 304 to 395, which is over one probe in a hundred messages.
 
 ## Details that matter
 

@@ -32,8 +32,9 @@ pub const SIZES: [usize; 4] = [LARGEST, 1232, 548, 256];
 /// A report is overdue after a round trip, within these bounds.
 const SOONEST_REPORT: Duration = Duration::from_millis(50);
 const LATEST_REPORT: Duration = Duration::from_millis(250);
-/// One overdue report is ordinary: a response is reported only when the peer next has something to say.
-const OVERDUE_REPORTS: u32 = 2;
+/// Two overdue reports are ordinary: a response is reported only when the peer next has something to say, and
+/// in a large cluster a message that needs no answer may come before the next one that does.
+const OVERDUE_REPORTS: u32 = 3;
 
 /// A question is repeated after this long, and then after twice as long each time.
 const FIRST_REPEAT: Duration = Duration::from_millis(200);
