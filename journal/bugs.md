@@ -87,3 +87,6 @@
 | A path with a small MTU swallowed one write's datagrams for seconds before the transport noticed. | Simulator, 1 seed in 20,000 | A late delta goes by stream to a node that answers later probes promptly |
 | A replaced node that woke after every machine that it knew had been replaced too never found out, and never handed its writes over. | Simulator, 5 seeds in 320,000 | Members go on pinging its last address ([incarnations](incarnations.md)) |
 | A stream kept for life the timeout that it was dialled with. If its link was slow then, it sat out TCP's backoff after every later cut, and writes too large for a datagram waited for it. | [A second recorder](fault-runs.md#a-second-recorder-2027-01-04), on real nodes | The timeout follows the round trip, frame by frame |
+| A replaced node took its name back: its disk had never noted its term, or its successor had been given the same term by an old list. | Simulator, 4 seeds in 320,000 | An incarnation names the disks before it, and a disk that has caught up yields a tie ([incarnations](incarnations.md)) |
+| A node that had left and joined again took itself for replaced when its disk was rolled back to between the two. | Simulator, 3 seeds in 320,000 | The address decides, as for any old disk |
+| A node reverted to before it knew any member took that for everyone's word, and later dropped a saved write as tainted. | Simulator, 1 seed | Only members with the same list can clear a long pause |

@@ -53,6 +53,10 @@ whether it has heard from another life of the node meanwhile.
 **Found by random search**, in 5 of its first 2,000 seeds: the row was dropped, but the write's idempotency record stayed, and handed
 the same dots to the client's retry.
 
+**Wrong guess: that the node knows who "every member" is.** Reverted to before it had found its cluster, a node asked nobody, and called
+that proof. When a peer then objected, the node took its fresh writes for tainted, and dropped a saved one with them. An answer now
+carries the digest of the member list, and proves nothing unless that is the asker's.
+
 **Nonces.** No check can come before the first packet, and a kernel with no `vmgenid` repeats its random numbers too. So the transport
 uses AES-GCM-SIV, where a repeated nonce shows only that two packets were equal. It makes two passes over the bytes instead of one.
 
@@ -68,6 +72,17 @@ did cannot be running beside it. `identity/name.rs` has the rule, with a table.
 
 **Found by random search**, at seed 327: a replacement that was paused within a moment of starting, and replaced in turn, still
 took itself for new when it woke, and took the name back. An empty disk now takes a name once.
+
+**Found by a search of 320,000 seeds**, in which eight processes gave up a name that was rightly theirs:
+
+- *A slow disk had never noted its term*, so after its node was replaced it passed for a new one. Waiting for the disk before taking the
+  name would stop a node with a hung disk from coordinating. So an incarnation names the last three disks before it. A disk that took
+  no write at all is empty, and nothing can help that.
+- *A replacement heard first from the name's first holder*, took the term that the second had, and lost the tie. It now takes no term
+  from a namesake. Any node with an old list can cause such a tie, so a disk that has caught up now yields one: it cannot be the one
+  that had not heard. A wall clock would settle the rest, but we let it decide nothing except expiry.
+- *A node left, joined again, and was rolled back to when it had left.* The address decides here too. The process had shut its doors to
+  clients, so it starts again within itself, as a replaced one does.
 
 **Fencing needs no clock for a quorum of two.** The digest of a key's owners, which every reply carries, now covers the process behind each
 name. A successor votes only after an exchange with every other owner, so each of them disagrees with the old process from then on.

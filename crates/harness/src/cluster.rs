@@ -415,6 +415,14 @@ impl Cluster {
         Ok(name)
     }
 
+    /// Starts a node that has gone, under its old name and on an empty disk.
+    pub fn rejoin(&mut self, name: &str) -> Result<()> {
+        self.wipe(name)?;
+        self.node_mut(name).member = true;
+        self.begin(FaultKind::Joining(name.into()));
+        self.restart(name)
+    }
+
     /// Asks a node to leave. The next [`settle`](Self::settle) waits for it to exit with 0.
     pub fn leave(&mut self, name: &str) -> Result<()> {
         self.dismiss(name, "leave")

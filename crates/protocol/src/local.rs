@@ -184,7 +184,8 @@ impl Local {
             None => Name::new(me, self.rng.u32(..)),
             Some(last) if !last.is_replaced => {
                 let is_gone = self.view.members().get(self.me).is_some_and(|me| me.phase.is_gone());
-                Name::resumed(me, &last.record, is_gone)
+                let name = Name::resumed(me, &last.record, is_gone);
+                if last.is_established { name.established() } else { name }
             }
             Some(_) if is_starting => {
                 // Peers refuse the old name, and would send their replies to its new holder.
@@ -211,6 +212,14 @@ impl Local {
             self.store_name();
         }
         record
+    }
+
+    /// The node votes in every partition that it owns.
+    pub fn mark_caught_up(&mut self) {
+        if !self.name.has_caught_up() {
+            self.name.mark_caught_up();
+            self.store_name();
+        }
     }
 
     /// An executor leaves the disk saying that its process was replaced.

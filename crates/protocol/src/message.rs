@@ -156,7 +156,7 @@ pub(crate) enum WakeMessage {
     /// "I have been paused. What did you last hear from me?"
     Check { sender: Arc<Member>, woke: Time },
     /// `woke` is the check's. For as long as it `remembers`, the sender has followed only this life of the node.
-    Checked { woke: Time, remembers: Duration },
+    Checked { woke: Time, remembers: Duration, members: Digest },
     /// "I have had a request with that number before."
     Refused,
 }

@@ -35,6 +35,9 @@ pub enum Output {
     /// Another process has taken the node's name, and the node refuses everything. Start a new node on the same
     /// disk, with no clients: it will hand over what the disk holds, under a name of its own, and have `Left`.
     Replaced,
+    /// The disk said that the node had gone, but it is a copy from before the node joined again at this address.
+    /// The node refuses everything. Start a new node on the same disk, with clients.
+    Readmitted,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -342,6 +342,12 @@ impl Driver {
                     tracing::error!("another process has taken this node's name, so this one stops serving");
                     self.handle.stop();
                 }
+                Output::Readmitted => {
+                    tracing::warn!(
+                        "this data directory is from before the node joined again, so it starts as a member"
+                    );
+                    self.handle.stop();
+                }
                 Output::Left => {
                     tracing::info!("the node is out of the cluster, and has handed everything over");
                     self.handle.stop();

@@ -145,7 +145,13 @@ impl Ledger {
         let before = account.rows.get(&host).cloned().unwrap_or_default();
         let is_sound = live_in_both(&row, &account.anywhere) == live_in_both(&account.anywhere, &row);
         if is_sound && row.covers(&before) {
-            return self.stored(host, key, row, None);
+            // The first use of a dot may still be on its way from the lost past. So the row is held against
+            // other disks only if it spreads, or is kept.
+            let elsewhere = (account.anywhere.clone(), account.ever_live.clone());
+            self.stored(host, key, row, None);
+            let account = self.accounts.get_mut(key).expect("only known keys change");
+            (account.anywhere, account.ever_live) = elsewhere;
+            return;
         }
         account.rows.insert(host, row.clone());
         account.losses.push((before, row));

@@ -43,9 +43,13 @@ pub fn run(args: Args) -> Result<()> {
         format!("cannot listen for peers at {}; choose another --peer-addr", args.peer_addr)
     })?;
     let peer_addr = args.advertised_peer(sockets.addr())?;
-    let listeners = Listeners::bind(args.clients.clone())?;
-    let (http_addr, redis_addr) = listeners.advertised(peer_addr.ip());
-    let me = Member { peer_addr: peer_addr.to_string(), http_addr, redis_addr, ..Member::new(name, dc) };
+    let listen = || -> Result<(Listeners, Member)> {
+        let listeners = Listeners::bind(args.clients.clone())?;
+        let (http_addr, redis_addr) = listeners.advertised(peer_addr.ip());
+        let me = Member { peer_addr: peer_addr.to_string(), http_addr, redis_addr, ..Member::new(name, dc) };
+        Ok((listeners, me))
+    };
+    let (listeners, me) = listen()?;
     let identity = Identity { cluster_id: cluster.identity(), node_name: name.clone() };
     let storage = Storage::open(&args.data_dir, identity, args.storage())?;
     tracing::info!(name, dc, cluster = cluster.id, %peer_addr, version = env!("CARGO_PKG_VERSION"), "starting");
@@ -53,11 +57,10 @@ pub fn run(args: Args) -> Result<()> {
     let mut seeds = args.seed.clone();
     seeds.sort();
     seeds.dedup();
-    let settings = args.settings(&cluster, me);
     let bound_addr = sockets.addr();
-    let parts = |sockets| Parts {
+    let parts = |sockets, me: &Member| Parts {
         cluster: cluster.clone(),
-        settings: settings.clone(),
+        settings: args.settings(&cluster, me.clone()),
         seeds: seeds.clone(),
         founding_note: FoundingNote::if_unwritten(&args.cluster, &cluster),
         sockets,
@@ -65,11 +68,16 @@ pub fn run(args: Args) -> Result<()> {
         scrub: args.scrub(),
         rhythm: Rhythm::default(),
     };
-    let first = parts(sockets);
-    let mut ending = first.rhythm.runtime()?.block_on(serve(&args, first, Some(listeners), &log))?;
+    let run =
+        |parts: Parts, listeners| parts.rhythm.runtime()?.block_on(serve(&args, parts, listeners, &log));
+    let bind_again = || Sockets::bind(bound_addr).context("cannot listen for peers again");
+    let mut ending = run(parts(sockets, &me), Some(listeners))?;
+    if ending == Ending::Readmitted {
+        let (listeners, me) = listen()?;
+        ending = run(parts(bind_again()?, &me), Some(listeners))?;
+    }
     if ending == Ending::Replaced {
-        let second = parts(Sockets::bind(bound_addr).context("cannot listen for peers again")?);
-        ending = second.rhythm.runtime()?.block_on(serve(&args, second, None, &log))?;
+        ending = run(parts(bind_again()?, &me), None)?;
     }
     if let Ending::NoMember(departure) = ending {
         return Err(NoMember { name: name.clone(), departure }.into());
@@ -113,6 +121,8 @@ enum Ending {
     Stopped,
     /// It found while serving that another process has its name. Its disk has yet to be handed over.
     Replaced,
+    /// Its disk said that it was no member, but it has joined again since the disk was copied.
+    Readmitted,
     /// It was no member when it started, or has found that it was removed.
     NoMember(Departure),
 }
@@ -143,7 +153,11 @@ async fn serve(args: &Args, parts: Parts, listeners: Option<Listeners>, log: &Lo
             "this node is no member: it serves no clients, and exits once it has handed everything over"
         );
         driver.run_until(handle.stopping()).await;
-        return Ok(Ending::NoMember(departure));
+        return Ok(if driver.departure().is_none() {
+            Ending::Readmitted
+        } else {
+            Ending::NoMember(departure)
+        });
     }
     let listeners = listeners.context("the node was replaced, but its disk would not take note of that")?;
     let admin = cartwheel_admin::start(

@@ -80,6 +80,22 @@ fn a_node_keeps_its_name_at_new_addresses_on_its_own_an_old_or_an_empty_disk() -
 }
 
 #[test]
+fn a_node_that_has_joined_again_serves_on_a_disk_from_when_it_had_left() -> Result<()> {
+    let mut cluster = Cluster::start(spec(2))?;
+    cluster.leave("east-2")?;
+    cluster.settle()?;
+    let old = cluster.copy_disk("east-2")?;
+    cluster.rejoin("east-2")?;
+    cluster.settle()?;
+
+    cluster.kill("east-2")?;
+    cluster.roll_back(&old)?;
+    cluster.restart("east-2")?;
+    cluster.settle()?;
+    cluster.client("east-2").add("ada?w=3", "mug", 1)?.json().map(drop)
+}
+
+#[test]
 fn a_node_that_has_left_or_been_removed_stays_out_when_it_is_started_again() -> Result<()> {
     let mut cluster = Cluster::start(spec(2))?;
     let [leaver, removed] = ["east-2", "west-2"].map(|name| cluster.command(name));

@@ -14,7 +14,7 @@ use cartwheel_ring::{Key, NodeId};
 
 use crate::local::Local;
 use crate::message::WakeMessage;
-use crate::store::Hold;
+use crate::store::{Digest, Hold};
 use crate::timing::identity::{CHECK_AGAIN_AFTER, CHECK_PATIENCE, CLOCK_RATE_SLACK, LONG_PAUSE};
 use crate::{Time, Traffic};
 
@@ -29,7 +29,7 @@ pub(crate) enum Gate {
     AwaitingEntropy(Finding),
     /// These rows may hold dots that were issued twice, and must go before anything reads them.
     Discarding(Vec<Tainted>),
-    /// Another process has the name. The disk must say so before the driver is told.
+    /// The process has lost its name, or regained it. The disk must say so before the driver is told.
     Closing,
     Closed,
 }
@@ -61,6 +61,7 @@ pub(crate) enum Finding {
     /// No member heard from the node during a long pause.
     OnlyPaused,
     /// Some member did not answer, has itself restarted, or has meanwhile heard from another life of the node.
+    /// Or there may be members that the node does not know of, and so did not ask.
     Unsure,
     /// A peer has proved it. With `has_acted`, no pause had shown, and the node has been running on old state.
     Reverted { has_acted: bool },
@@ -75,6 +76,10 @@ pub(crate) struct WakeCheck {
     /// How many of those asked need not answer.
     spared: usize,
     has_forgetful_member: bool,
+    /// The member list from which `awaited` was taken.
+    members: Digest,
+    /// That list may lack members: the node had yet to find its cluster, or a member has another list.
+    is_list_in_doubt: bool,
     next_ask: Time,
 }
 
@@ -90,18 +95,28 @@ impl WakeCheck {
             awaited.truncate(ASKED_AFTER_SHORT_PAUSE);
             spared = awaited.len() / 2;
         }
-        Self { slept, woke, awaited, spared, has_forgetful_member: false, next_ask: woke }
+        Self {
+            slept,
+            woke,
+            awaited,
+            spared,
+            has_forgetful_member: false,
+            members: local.view.digest(),
+            is_list_in_doubt: !local.view.founded,
+            next_ask: woke,
+        }
     }
 
     /// Takes an answer whose envelope showed nothing wrong.
     pub fn answered(&mut self, from: NodeId, message: &WakeMessage) {
-        if let WakeMessage::Checked { woke, remembers } = *message
+        if let WakeMessage::Checked { woke, remembers, members } = *message
             && woke == self.woke
             && let Some(index) = self.awaited.iter().position(|node| *node == from)
         {
             self.awaited.swap_remove(index);
             let needed = (self.woke - self.slept + CHECK_PATIENCE).mul_f64(CLOCK_RATE_SLACK);
             self.has_forgetful_member |= remembers < needed;
+            self.is_list_in_doubt |= members != self.members;
         }
     }
 
@@ -111,7 +126,7 @@ impl WakeCheck {
         if is_answered || local.real_now - self.woke >= CHECK_PATIENCE {
             return Some(if self.woke - self.slept < LONG_PAUSE {
                 Finding::Hiccup
-            } else if is_answered && !self.has_forgetful_member {
+            } else if is_answered && !self.has_forgetful_member && !self.is_list_in_doubt {
                 Finding::OnlyPaused
             } else {
                 Finding::Unsure
@@ -139,5 +154,5 @@ impl WakeCheck {
 /// The answer that matters is the echo in the envelope.
 pub(crate) fn answer_check(local: &mut Local, to: NodeId, woke: Time) {
     let remembers = local.real_now - local.contacts.has_followed_since(to);
-    local.send(to, Traffic::Gossip, WakeMessage::Checked { woke, remembers });
+    local.send(to, Traffic::Gossip, WakeMessage::Checked { woke, remembers, members: local.view.digest() });
 }

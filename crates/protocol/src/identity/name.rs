@@ -29,6 +29,8 @@ pub(crate) struct StoredName {
     /// The record that the process last announced.
     pub record: Member,
     pub is_replaced: bool,
+    /// A process on this disk has caught up under the name.
+    pub is_established: bool,
     /// Another cluster's, if the disk was restored from a backup.
     pub cluster_id: String,
 }
@@ -45,6 +47,12 @@ pub(crate) struct Name {
     /// The disk was last used at another address, and the process has yet to catch up.
     has_moved: bool,
     has_caught_up: bool,
+    /// This process, or an earlier one on its disk, has caught up under the name.
+    is_established: bool,
+    /// The disk said at the start that the name had left or been removed.
+    was_gone: bool,
+    /// Even so, the name has joined again at this address: the disk is a copy from before that.
+    is_readmitted: bool,
     reclaims_left: u8,
     is_replaced: bool,
 }
@@ -56,7 +64,7 @@ enum Grounds {
     NewDisk,
     /// The later incarnation used this very disk, which has been rolled back and started somewhere new.
     Moved,
-    /// This process listens where the other did, or the other had not heard of this one.
+    /// This process listens where the other did, or has yet to establish itself and had not heard of the other.
     Reclaim,
 }
 
@@ -64,12 +72,19 @@ fn may_take_over(name: &Name, listed: &Member) -> Option<Grounds> {
     let (mine, theirs) = (name.record.incarnation, listed.incarnation);
     let is_same_term = (mine.generation, mine.term) == (theirs.generation, theirs.term);
     let is_same_disk = mine.disk == theirs.disk;
-    let is_tie = is_same_term && (!is_same_disk || mine.revision == theirs.revision);
-    if mine.term == 0 {
+    // Of two disks in one term, one was told of the name by a node with an old list. It was not one that has
+    // caught up, since that takes the word of every other owner.
+    let is_tie =
+        is_same_term && if is_same_disk { mine.revision == theirs.revision } else { !name.is_established };
+    let is_at_my_address = listed.peer_addr == name.record.peer_addr;
+    let may_reclaim =
+        if name.was_gone { is_at_my_address && !listed.phase.is_gone() } else { is_at_my_address || is_tie };
+    let is_succeeded = theirs.earlier_disks.contains(&mine.disk);
+    if mine.term == 0 && !is_succeeded {
         Some(Grounds::NewDisk)
     } else if is_same_disk && name.has_moved {
         Some(Grounds::Moved)
-    } else if name.reclaims_left > 0 && (is_tie || listed.peer_addr == name.record.peer_addr) {
+    } else if name.reclaims_left > 0 && may_reclaim {
         Some(Grounds::Reclaim)
     } else {
         None
@@ -85,6 +100,9 @@ impl Name {
             is_unread: false,
             has_moved: false,
             has_caught_up: false,
+            is_established: false,
+            was_gone: false,
+            is_readmitted: false,
             reclaims_left: MAX_RECLAIMS,
             is_replaced: false,
         }
@@ -108,11 +126,16 @@ impl Name {
         }
         Self {
             has_moved: !is_gone && me.peer_addr != last.peer_addr,
-            reclaims_left: if is_gone { 0 } else { MAX_RECLAIMS },
+            was_gone: is_gone,
             is_newcomer: false,
             record,
             ..Self::new(me, 0)
         }
+    }
+
+    /// For a process on a disk on which an earlier one has caught up.
+    pub fn established(self) -> Self {
+        Self { is_established: true, ..self }
     }
 
     pub fn incarnation(&self) -> Incarnation {
@@ -131,6 +154,11 @@ impl Name {
         self.is_replaced
     }
 
+    /// Whether the process was started as something that it has turned out not to be: a member, or no member.
+    pub fn must_start_again(&self) -> bool {
+        self.is_replaced || self.is_readmitted
+    }
+
     /// Whether the process has, at some time, voted in every partition that it owned.
     pub fn has_caught_up(&self) -> bool {
         self.has_caught_up
@@ -140,6 +168,7 @@ impl Name {
         StoredName {
             record: self.record.clone(),
             is_replaced: self.is_replaced,
+            is_established: self.is_established,
             cluster_id: cluster_id.into(),
         }
     }
@@ -155,6 +184,7 @@ impl Name {
     /// Every other owner of the process's partitions lists it, so no predecessor is left to hear of.
     pub fn mark_caught_up(&mut self) {
         self.has_caught_up = true;
+        self.is_established = true;
         self.has_moved = false;
     }
 
@@ -174,7 +204,8 @@ impl Name {
         }
         if self.is_newcomer && listed.phase.is_gone() {
             let generation = listed.incarnation.generation.saturating_add(1);
-            self.record.incarnation = Incarnation { generation, term: 1, ..self.record.incarnation };
+            let successor = listed.incarnation.succeeded_on(self.record.incarnation.disk);
+            self.record.incarnation = Incarnation { generation, term: 1, ..successor };
             return Some(self.announcement(Phase::Active));
         }
         if listed.is_later_than(&self.record) {
@@ -182,6 +213,7 @@ impl Name {
                 self.is_replaced = true;
                 return None;
             };
+            self.is_readmitted |= self.was_gone && !listed.phase.is_gone();
             self.reclaims_left -= u8::from(grounds == Grounds::Reclaim);
             self.record.incarnation = listed.incarnation.succeeded_on(self.record.incarnation.disk);
         }
@@ -200,7 +232,7 @@ mod tests {
     use super::*;
 
     fn record(address: &str, term: u32, disk: u32, revision: u32) -> Member {
-        let incarnation = Incarnation { generation: 0, term, disk, revision };
+        let incarnation = Incarnation { term, disk, revision, ..Incarnation::default() };
         Member { incarnation, peer_addr: address.into(), ..Member::new("east-1", "east") }
     }
 

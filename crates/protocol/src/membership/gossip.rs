@@ -77,7 +77,7 @@ impl Gossip {
         self.consider_founding(local);
         self.consider_leaving(local);
         if local.view.founded && local.store.is_open() && local.standings.catching_up().is_empty() {
-            local.name.mark_caught_up();
+            local.mark_caught_up();
         }
         self.spread_rumour(local);
         self.checks_left = CHECKS_PER_BEAT;
@@ -167,6 +167,11 @@ impl Gossip {
         if let Body::Gossip(GossipMessage::Ping(Greeting { sender, .. }))
         | Body::Wake(WakeMessage::Check { sender, .. }) = refused
         {
+            // A process that has yet to take its name must not take it from a namesake, which may itself have
+            // been replaced long ago. It would then tie with the holder.
+            if sender.id() == local.me && local.name.incarnation().term == 0 {
+                return;
+            }
             // The name may be this node's own, and then either process may be the later.
             self.learn(local, [sender.clone()]);
             tell_of_successor(local, sender);

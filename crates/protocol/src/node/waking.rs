@@ -141,7 +141,7 @@ impl Node {
 
     /// Moves the gate on, after an event.
     pub(super) fn advance_gate(&mut self) {
-        if self.local.name.is_replaced() && !matches!(self.gate, Gate::Closing | Gate::Closed) {
+        if self.local.name.must_start_again() && !matches!(self.gate, Gate::Closing | Gate::Closed) {
             self.refuse_requests_under_way();
             self.gate = Gate::Closing;
             self.release_held();
@@ -161,7 +161,8 @@ impl Node {
             }
             Gate::Closing if self.local.store.awaited_batch().is_none() => {
                 self.gate = Gate::Closed;
-                self.local.outputs.push_back(Output::Replaced);
+                let is_replaced = self.local.name.is_replaced();
+                self.local.outputs.push_back(if is_replaced { Output::Replaced } else { Output::Readmitted });
             }
             _ => {}
         }

@@ -47,6 +47,11 @@ impl StoredCopy {
     }
 }
 
+/// Whether the disk says which process used it last. A node takes one that does not for empty.
+pub fn has_stored_name(disk: &dyn Disk) -> Result<bool, DiskError> {
+    Ok(disk.get(layout::NAME)?.is_some())
+}
+
 /// A cart's row with those of its labels that are on the disk.
 fn with_labels(disk: &dyn Disk, key: &Key, row: Row) -> Result<Row, DiskError> {
     if !row.lacks_labels() {

@@ -33,7 +33,7 @@ use cartwheel_ring::{Key, Layout, Member, Partition, Space};
 
 pub use self::bulk::StoredCarts;
 pub(crate) use self::cold::{Hold, read_all};
-pub use self::copy::StoredCopy;
+pub use self::copy::{StoredCopy, has_stored_name};
 pub(crate) use self::labels::{LabelsLoad, LabelsWanted};
 pub(crate) use self::load_size::LoadSize;
 pub(crate) use self::parcel::{Cursor, LOAD_BYTES, Page, PageStart, Parcel};

@@ -91,6 +91,10 @@ impl VirtualDisk {
         Self::holding(entries, true)
     }
 
+    pub fn is_unreadable(&self) -> bool {
+        self.state().is_unreadable
+    }
+
     pub fn set_unreadable(&self, is_unreadable: bool) {
         self.state().is_unreadable = is_unreadable;
     }

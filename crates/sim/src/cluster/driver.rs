@@ -91,6 +91,7 @@ impl Cluster {
         self.charge(host, 1, 0);
         let mut has_left = false;
         let mut is_replaced = false;
+        let mut is_readmitted = false;
         while let Some(output) = self.node_mut(host).poll_output() {
             match output {
                 Output::Send { to, traffic, message } => self.send(host, to, traffic, &message),
@@ -100,6 +101,7 @@ impl Cluster {
                 Output::Founded => self.machines[host].has_founding_note = true,
                 Output::Left => has_left = true,
                 Output::Replaced => is_replaced = true,
+                Output::Readmitted => is_readmitted = true,
                 Output::NeedsEntropy => {
                     let seed = self.rng.u64(..);
                     self.node_mut(host).reseed(seed);
@@ -108,6 +110,10 @@ impl Cluster {
         }
         if is_replaced {
             self.hand_over_as_replaced(host);
+            return result;
+        }
+        if is_readmitted {
+            self.start_as_member_again(host);
             return result;
         }
         if has_left {

@@ -1,7 +1,7 @@
 //! Faults that make a process someone other than it thinks: reverts, replacements, returns and restores.
 
 use cartwheel_checker::FaultKind;
-use cartwheel_protocol::{Destination, Node, Output, Settings, Time};
+use cartwheel_protocol::{Destination, Node, Output, Settings, Time, has_stored_name};
 
 use super::disk::VirtualDisk;
 use super::inbox::Inbox;
@@ -115,6 +115,12 @@ impl Cluster {
             && members.all(|at| record(at) == record(host))
     }
 
+    /// Whether the disk says whose it is. To start a node on one that does not is to replace the name's holder.
+    pub(crate) fn has_name_on_disk(&self, host: Host) -> bool {
+        let durable = VirtualDisk::holding(self.machines[host].disk.synced(), false);
+        has_stored_name(&durable).expect("a copy is readable")
+    }
+
     /// Whether no later machine has been given this one's name.
     pub(crate) fn has_its_name(&self, host: Host) -> bool {
         self.hosts[&self.machines[host].member.id()] == host
@@ -132,11 +138,21 @@ impl Cluster {
         self.start(host);
     }
 
+    /// As the server does when a node finds that its name has joined again since its disk was copied.
+    pub(super) fn start_as_member_again(&mut self, host: Host) {
+        trace!(self, "{} FINDS THAT IT HAS JOINED AGAIN", self.name(host));
+        assert!(self.standing(host) != Standing::Left, "{} is a member again", self.name(host));
+        self.stop(host);
+        self.start(host);
+    }
+
     /// Starts a node that has exited on the disk that it left with, as a supervisor would.
     pub fn start_leaver_again(&mut self, host: Host) {
         assert_eq!(self.standing(host), Standing::Left);
         let Some(disk) = self.machines[host].last_disk.take() else { return };
         self.faults.count("leaver started again");
+        // Reads may have been failing when the node left, and have been mended since.
+        disk.set_unreadable(self.machines[host].disk.is_unreadable());
         self.machines[host].disk = disk;
         self.start(host);
         let is_out = self.node(host).is_none_or(|node| node.departure().is_some());

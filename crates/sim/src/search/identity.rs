@@ -66,7 +66,8 @@ impl World {
     /// The operator takes a node for dead that is only paused, cut off, or about to be started again.
     pub(super) fn replace(&mut self, host: Host) {
         let is_member = self.cluster.standing(host) == Standing::Member;
-        if !is_member || !self.cluster.is_known_to_all(host) || !self.may_lose_disk(host) {
+        let is_predecessor = self.cluster.is_known_to_all(host) && self.cluster.has_name_on_disk(host);
+        if !is_member || !is_predecessor || !self.may_lose_disk(host) {
             return;
         }
         let (side, _) = self.any_sides(host);

@@ -3,7 +3,7 @@
 use cartwheel_checker::{Read, Write};
 use cartwheel_protocol::Traffic;
 use cartwheel_ring::NodeId;
-use cartwheel_sim::{Cluster, Host, add, cart, millis, remove, seconds};
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, remove, seconds};
 
 use crate::{may_bring_rows, neighbours, nine, three};
 
@@ -156,6 +156,77 @@ fn so_is_a_removed_one() {
     sleep_through_two_generations(cluster, a, |cluster| assert!(cluster.remove_alive(a, b)));
 }
 
+/// Found by random search.
+#[test]
+fn a_replaced_node_whose_disk_never_noted_its_term_does_not_pass_for_a_new_one() {
+    let (mut cluster, [a, b, _]) = three();
+    cluster.isolate(&[a]);
+    cluster.wipe(a);
+    cluster.start(a);
+    cluster.run_for(millis(100));
+    cluster.hang_disk(a);
+    cluster.begin(a, &cart("k"), add("mug", 1));
+    cluster.run_for(millis(100));
+    cluster.mend_all();
+    cluster.run_for(seconds(2));
+    assert_eq!(cluster.node(b).unwrap().members().get(NodeId::of("a1")).unwrap().incarnation.term, 2);
+    cluster.crash(a);
+    let successor = cluster.replace(a);
+    run_until_settled(&mut cluster, successor);
+    cluster.finish();
+    assert_eq!(address_of(&cluster, "a1", b), address_of(&cluster, "a1", successor));
+}
+
+/// The name's first holder comes back just as its third starts, and is the first to speak to it.
+#[test]
+fn a_replacement_does_not_take_its_term_from_a_predecessor_that_was_itself_replaced() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::settled(Shape { nodes_per_dc: 1, ..Shape::default() }, seed);
+        let first = 0;
+        cluster.crash(first);
+        let second = cluster.replace(first);
+        cluster.run_for(millis(500));
+        cluster.isolate(&[second]);
+        let third = cluster.replace(second);
+        cluster.isolate(&[first, third]);
+        cluster.start(first);
+        cluster.run_for(millis(500));
+        cluster.finish();
+    }
+}
+
+/// A node that was removed unawares tells the name's third holder of the first, so the third ties with the second.
+#[test]
+fn a_node_that_has_caught_up_gives_way_to_a_replacement_that_never_heard_of_it() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::settled(Shape { nodes_per_dc: 2, ..Shape::default() }, seed);
+        let [first, witness, stale] = [0, 1, 4];
+        cluster.isolate(&[stale]);
+        assert!(cluster.remove_alive(stale, witness));
+        cluster.hold(move |packet| packet.to == stale || packet.from == stale);
+        cluster.crash(first);
+        let second = cluster.replace(first);
+        run_until_settled(&mut cluster, second);
+        cluster.run_for(seconds(1));
+        cluster.crash(second);
+        cluster.mend_all();
+        cluster.hold(move |packet| {
+            (packet.to > second || packet.to == stale) != (packet.from > second || packet.from == stale)
+        });
+        let third = cluster.replace(second);
+        // Now the third is among its seeds.
+        cluster.restart(stale);
+        let term = |cluster: &Cluster| {
+            cluster.node(third).unwrap().members().get(NodeId::of("a1")).unwrap().incarnation.term
+        };
+        assert!(cluster.run_until(seconds(30), |cluster| term(cluster) == 2));
+        cluster.take_held();
+        cluster.release();
+        run_until_settled(&mut cluster, third);
+        cluster.finish();
+    }
+}
+
 /// The first owner of a key hears nothing any more, and is removed.
 fn remove_while_running(story: impl Fn(&mut Cluster, [Host; 3])) {
     let key = cart("k");
@@ -229,6 +300,39 @@ fn a_node_that_has_left_stays_out_on_its_own_disk_and_may_join_on_an_empty_one()
     cluster.rejoin(a);
     cluster.finish();
     assert!(is_listed(&cluster));
+}
+
+/// Found by random search.
+#[test]
+fn a_node_that_has_joined_again_stays_a_member_on_a_disk_from_when_it_had_left() {
+    let (mut cluster, [a, b, _]) = nine(&cart("k"));
+    cluster.leave(a, b);
+    let mut backup = cluster.snapshot(a);
+    while cluster.node(a).is_some() {
+        backup = cluster.snapshot(a);
+        cluster.step(cluster.now() + seconds(1));
+    }
+    cluster.rejoin(a);
+    cluster.settle();
+    cluster.roll_back(backup);
+    cluster.start(a);
+    assert!(cluster.node(a).unwrap().departure().is_some(), "the backup is from too early");
+    cluster.finish();
+    assert_eq!(cluster.node(a).unwrap().departure(), None);
+}
+
+#[test]
+fn a_node_that_has_left_stays_out_while_it_cannot_read_its_disk() {
+    let (mut cluster, [a, b, _]) = nine(&cart("k"));
+    cluster.leave(a, b);
+    cluster.settle();
+    cluster.fail_reads(a);
+    cluster.start_leaver_again(a);
+    let is_listed = |cluster: &Cluster| cluster.node(b).unwrap().status().members.len() == 9;
+    assert!(!cluster.run_until(seconds(5), is_listed));
+    assert!(cluster.node(a).unwrap().departure().is_some());
+    cluster.finish();
+    assert!(cluster.node(a).is_none() && !is_listed(&cluster));
 }
 
 #[test]

@@ -97,6 +97,48 @@ fn a_node_that_is_reverted_to_before_a_restart_does_not_vote_from_its_old_copy()
     revert_with_one_witness(restart, |_| {});
 }
 
+/// Found by random search. The node asked every member that it knew of, which was nobody.
+#[test]
+fn a_node_that_is_reverted_to_before_it_found_its_cluster_keeps_the_writes_that_it_then_saves() {
+    let key = cart("k");
+    let at_snapshot = || {
+        let (mut cluster, _) = three();
+        cluster.isolate(&[A]);
+        cluster.wipe(A);
+        cluster.start(A);
+        cluster.run_for(millis(50));
+        assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
+        cluster
+    };
+    let mut cluster = at_snapshot();
+    cluster.mend_all();
+    cluster.run_for(seconds(5));
+    cluster.isolate(&[A]);
+    cluster.revert(A, at_snapshot(), Revert::ClockRunsOn);
+    cluster.save(A, &key, Write { w: 1, ..add("mug", 1) });
+    cluster.run_for(seconds(1));
+    cluster.begin(A, &key, add("pen", 1));
+    cluster.mend_all();
+    cluster.run_for(seconds(3));
+    cluster.finish();
+    assert!(cluster.shows(B, &key).contains("1 mug"));
+}
+
+#[test]
+fn a_node_that_wakes_does_not_vote_while_there_is_a_member_that_it_did_not_ask() {
+    let mut cluster = at_snapshot(&cart("k"));
+    cluster.pause(A);
+    cluster.hold(|packet| packet.to == A);
+    cluster.join(1);
+    cluster.run_for(seconds(5));
+    cluster.take_held();
+    cluster.release();
+    cluster.resume(A);
+    cluster.run_for(millis(100));
+    assert_eq!(cluster.counters().get("pauses_unconfirmed"), 1);
+    cluster.finish();
+}
+
 #[test]
 fn a_write_that_is_under_way_in_a_snapshot_is_not_made_again() {
     let key = cart("k");
@@ -147,6 +189,24 @@ fn peers_refuse_a_node_that_cannot_see_that_it_was_reverted() {
 #[test]
 fn they_refuse_it_even_once_it_has_used_up_the_numbers_of_its_lost_past() {
     revert_unseen(millis(10), 30);
+}
+
+/// Found by random search. The first use of the dot reaches a disk after the second has been dropped.
+#[test]
+fn a_write_from_the_lost_past_may_arrive_after_an_unseen_revert() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key);
+    cluster.run_for(seconds(3));
+    cluster.hold(|packet| packet.from == A && packet.kind == "store");
+    cluster.begin(A, &key, add("mug", 1));
+    assert!(cluster.run_until(millis(1), |cluster| cluster.held().len() == 2));
+    let from_lost_past = cluster.take_held();
+    cluster.revert(A, at_snapshot(&key), Revert::ClockGoesBack);
+    cluster.begin(A, &key, add("tv", 1));
+    cluster.run_for(seconds(2));
+    from_lost_past.into_iter().for_each(|packet| cluster.deliver(packet));
+    cluster.finish();
+    assert_eq!(cluster.shows(A, &key), "1 mug, 1 pen");
 }
 
 /// The dot that was issued twice is detached, so its wrong label lies beside the row that is discarded.
