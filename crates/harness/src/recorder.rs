@@ -50,11 +50,14 @@ pub struct Workload {
     /// The share of them that use the Redis protocol
     #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
     pub redis: f64,
+    /// Have them wait for every write that they will not send again, even a Redis command that reads first
+    #[arg(long)]
+    pub patient: bool,
 }
 
 impl Default for Workload {
     fn default() -> Self {
-        Self { shoppers: 27, rate: 400, seed: 1, rush: false, redis: 0.0 }
+        Self { shoppers: 27, rate: 400, seed: 1, rush: false, redis: 0.0, patient: false }
     }
 }
 

@@ -307,7 +307,9 @@ impl Shopper {
         send: impl FnOnce(&mut Client) -> Result<Answer, Failure>,
     ) -> (OperationId, Option<Value>) {
         let is_impatient = match &request {
-            Request::Write(write) if write.reads_first => self.rng.random_bool(0.5),
+            Request::Write(write) if write.reads_first => {
+                !self.shop.workload.patient && self.rng.random_bool(0.5)
+            }
             Request::Write(write) => write.idempotency_key.is_some(),
             Request::Read(_) => false,
         };

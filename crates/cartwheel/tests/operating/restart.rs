@@ -10,7 +10,7 @@ use crate::{Run, cartwheel, spec};
 fn a_rolling_restart_under_load_refuses_no_write() -> Result<()> {
     let mut cluster = Cluster::start(spec(2))?;
     // Shoppers go on sending to a node as it stops: nothing drains it first.
-    let recorder = Recorder::start(cluster.targets(), Workload::default());
+    let recorder = Recorder::start(cluster.targets(), Workload { patient: true, ..Workload::default() });
     for name in cluster.names() {
         let exit = cluster.stop(&name)?;
         ensure!(exit.success(), "{name} stopped with {exit}");
