@@ -43,6 +43,10 @@ first round in the handoff silently emptied two more stories. That is why the sc
 They also measure random search, and agree with the design's warning: in 5,000 seeds it finds 14 of the 22. It does not find
 the acknowledgement from before a wipe, which takes five events in order within two seconds.
 
+A narrow window needs a fault that is aimed at it. A read gathers a large cart's labels for only a few round trips, and faults at
+random times made one start again in 9 runs of 2,000. Now, in a fifth of the runs, the request for labels itself may kill or cut off
+the holder, or cut off the coordinator: 49 runs of 2,000.
+
 ## Wrong guesses
 
 - We expected the untested node to fail most seeds. It passed the first thousand; its bugs showed at 1 in 15,000 to 1 in

@@ -27,6 +27,7 @@ fn two_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
         "cold start of everything",
         "disk rolled back",
         "fsync failed",
+        "holder of labels lost",
         "join under an old name",
         "leaver started again",
         "machine reverted",

@@ -42,6 +42,7 @@ use links::Links;
 pub use machine::Host;
 use machine::Machine;
 pub(crate) use machine::Standing;
+pub(crate) use network::LabelsRequest;
 use network::Network;
 pub use network::{Packet, Weather};
 pub use slowness::{Bottleneck, Cpu, DiskSpeed, SlowLink};

@@ -141,7 +141,7 @@ impl World {
         let nemesis = if has_unseen_reverts {
             Nemesis::of_unseen_reverts()
         } else {
-            Nemesis::new(&mut rng, is_founded)
+            Nemesis::new(&mut rng, is_founded, seed.is_multiple_of(5))
         };
         let length = seconds(rng.u64(4..=16));
         let end = cluster.now() + length;
@@ -177,6 +177,9 @@ impl World {
                 if self.snapshots.is_reached() {
                     return;
                 }
+            }
+            if let Some(request) = self.cluster.take_labels_request() {
+                self.ambush_gather(request);
             }
             for id in self.cluster.take_ended() {
                 self.react(id);
