@@ -227,6 +227,7 @@ fn two_reports_that_are_seconds_apart_are_no_majority() {
     cluster.wait(first);
     cluster.run_for(seconds(10));
     cluster.take_held();
+    cluster.crash(coordinator);
 
     cluster.hold(move |packet| ![a, c].contains(&packet.to) && packet.kind == "store");
     cluster.save(c, &key, add_once("mug"));
