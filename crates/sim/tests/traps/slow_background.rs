@@ -187,10 +187,10 @@ fn a_removed_node_can_still_hand_a_large_cart_over_a_long_link() {
     assert_eq!(cluster.shows(b, &key), "1 mug");
 }
 
-/// One load of the cart's fields takes 40 seconds to cross.
+/// One load of the cart's fields takes 400 seconds to cross.
 #[test]
 fn a_removed_node_can_hand_a_large_cart_over_a_thin_link_too() {
-    let (key, item) = (cart("ada"), "m".repeat(4000));
+    let (key, item) = (cart("ada"), "m".repeat(40_000));
     let mut cluster = Cluster::settled(Shape { row_bytes: 0, ..Shape::default() }, 0);
     let [a, b, _] = cluster.owners(&key)[..] else { unreachable!() };
     let cuts = cluster.isolate(&[a]);
@@ -201,8 +201,10 @@ fn a_removed_node_can_hand_a_large_cart_over_a_thin_link_too() {
     cluster.start(a);
     cluster.run_for(seconds(5));
     // As in a large cluster, where its own pings seldom reach any one member.
-    cluster.hold(move |packet| packet.from == a && packet.kind == "ping");
-    assert!(cluster.run_until(seconds(300), |cluster| cluster.holders(&key).contains(&b)));
+    cluster.hold(move |packet| {
+        packet.from == a && packet.traffic != Traffic::Background && packet.kind != "pong"
+    });
+    assert!(cluster.run_until(seconds(500), |cluster| cluster.holders(&key).contains(&b)));
     cluster.finish_slowly();
     assert_eq!(cluster.shows(b, &key), format!("1 {item}"));
 }
