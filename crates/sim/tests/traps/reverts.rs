@@ -198,6 +198,10 @@ fn a_write_from_the_lost_past_may_arrive_after_an_unseen_revert() {
     let mut cluster = at_snapshot(&key);
     cluster.run_for(seconds(3));
     cluster.hold(|packet| packet.from == A && packet.kind == "store");
+    // With another fsync under way, the mug does not reach even A's own disk.
+    cluster.begin(A, &cart("other"), add("hat", 1));
+    assert!(cluster.run_until(millis(1), |cluster| cluster.held().len() == 2));
+    cluster.take_held();
     cluster.begin(A, &key, add("mug", 1));
     assert!(cluster.run_until(millis(1), |cluster| cluster.held().len() == 2));
     let from_lost_past = cluster.take_held();
