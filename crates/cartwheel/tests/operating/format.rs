@@ -43,7 +43,6 @@ fn format_1_is_refused_with_advice() -> Result<()> {
 }
 
 #[test]
-#[ignore = "format 2 is still changing; its folder is added when it is fixed"]
 fn every_later_format_is_still_understood() -> Result<()> {
     let mut folders: Vec<_> = fs::read_dir(formats())?.flatten().map(|entry| entry.path()).collect();
     folders.retain(|path| path.is_dir() && !path.ends_with("1"));
@@ -55,7 +54,7 @@ fn start_on(folder: &Path) -> Result<()> {
     let mut cluster = Cluster::plan(Spec { datacenters: vec!["east".into()], ..spec(1) })?;
     fs::copy(folder.join("cluster.toml"), cluster.cluster_file())?;
     fs::set_permissions(cluster.cluster_file(), fs::Permissions::from_mode(0o600))?;
-    cartwheel(&cluster, "restore --data-dir")
+    cartwheel(&cluster, "restore --same-cluster --data-dir")
         .arg(&cluster.node("east-1").data_dir)
         .arg(folder.join("east-1"))
         .text()?;
