@@ -1,6 +1,6 @@
 //! The small print: when the faults let the store refuse a write, be late with it or lose it.
 
-use crate::{Anomaly, AnomalyKind, Fault, FaultKind, History, SECOND, Setup, Time};
+use crate::{Anomaly, AnomalyKind, Fault, FaultKind, History, SECOND, Settled, Setup, Time};
 
 /// A node that comes back behind a slow link cannot be told from one that is still away, until a round trip has
 /// been made. This is the longest round trip that the store promises to put up with at a stroke.
@@ -12,7 +12,9 @@ pub(crate) struct Excuses<'h> {
     /// In order of time.
     losses: Vec<Loss<'h>>,
     repaired: Vec<Time>,
-    /// When the last operation started.
+    settled: &'h [Settled],
+    /// When the first and the last operation started.
+    first_start: Time,
     last_start: Time,
 }
 
@@ -33,8 +35,10 @@ impl<'h> Excuses<'h> {
         losses.sort_by_key(|loss| loss.at);
         let mut repaired = history.repaired.clone();
         repaired.sort_unstable();
-        let last_start = history.operations.iter().map(|operation| operation.start).max().unwrap_or(0);
-        Self { setup: &history.setup, faults: &history.faults, losses, repaired, last_start }
+        let starts = || history.operations.iter().map(|operation| operation.start);
+        let (first_start, last_start) = (starts().min().unwrap_or(0), starts().max().unwrap_or(0));
+        let History { setup, faults, settled, .. } = history;
+        Self { setup, faults, losses, repaired, settled, first_start, last_start }
     }
 
     pub fn first_loss_from(&self, start: Time) -> Option<Time> {
@@ -140,14 +144,23 @@ impl<'h> Excuses<'h> {
     }
 
     /// When a node that catches up with just one other owner may come to lack what all of them had at `since`:
-    /// that owner may be new, or have lost its disk too. Or a former owner, cut off, may answer from its own copy.
+    /// that owner may be new, or have lost its disk too. Or a former owner, cut off, may answer from its own copy,
+    /// which it keeps until it has handed it off.
     pub fn may_mislead_catching_up_at(&self, since: Time) -> Option<Time> {
         let ring_changes = self.faults.iter().filter(|fault| {
-            fault.kind.changes_owners() && fault.end.saturating_add(self.setup.recovery) >= since
+            fault.kind.changes_owners()
+                && (fault.end.saturating_add(self.setup.recovery) >= since
+                    || self.may_have_left_copies(fault, since))
         });
         let mut losses = self.losses.iter().filter(|loss| loss.at >= since);
         let second_loss = losses.next().and_then(|first| losses.find(|loss| loss.node != first.node));
         ring_changes.map(|fault| fault.start).chain(second_loss.map(|loss| loss.at)).min()
+    }
+
+    fn may_have_left_copies(&self, ring_change: &Fault, at: Time) -> bool {
+        let mut handed_off =
+            self.settled.iter().map(|settled| settled.from).chain(self.repaired.iter().copied());
+        ring_change.end >= self.first_start && !handed_off.any(|time| (ring_change.end..=at).contains(&time))
     }
 
     /// Whether anything was slow, down or cut off. A fault with no end lasts as long as the history.

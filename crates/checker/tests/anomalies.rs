@@ -647,6 +647,24 @@ fn no_answer_comes_from_a_disk_that_lacks_what_every_owner_had() {
 }
 
 #[test]
+fn a_former_owner_may_answer_from_its_own_copy_until_it_has_handed_it_off() {
+    let mut s = cart();
+    s.history.setup.recovery = 0;
+    s.read("");
+    let joined = s.now() - 1;
+    let saved = s.blind(add("mug", 1));
+    let Request::Write(write) = &mut s.history.operations[saved as usize].request else { unreachable!() };
+    write.w = s.history.setup.n;
+    let stale = |degraded| move |s: &mut Script| _ = (s.ask(quorum(), "", degraded, false), s.read("mug"));
+    assert_eq!(s.with(stale(true)), [StaleRead]);
+    s.history.faults.push(Fault { start: joined - 1, end: joined - 1, kind: FaultKind::Joining("d".into()) });
+    assert_eq!(s.with(stale(true)), []);
+    assert_eq!(s.with(stale(false)), [StaleRead]);
+    s.history.settled.push(Settled { from: joined, by: joined });
+    assert_eq!(s.with(stale(true)), [StaleRead]);
+}
+
+#[test]
 fn a_replaced_node_that_is_cut_off_may_answer_from_its_own_copy_if_it_says_so() {
     let mut s = cart();
     s.lose_disk("a", 0);
