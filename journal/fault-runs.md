@@ -85,3 +85,61 @@ Memory levels off after about ten seconds, and no run refused, lost or misreport
 first six runs. The last three came after [admission](admission.md) was changed, and ran at once, each on cores of its own, beside another
 benchmark; their memory is the last second's. One of the three still falls short. [It was mended later](convoys.md#twice-saturation).
 Three runs on bc8e6d5, on a rented machine of their own, kept 121, 108 and 104% of 90,000 to 102,000 operations a second, in at most 133 MiB.
+
+## A second recorder (2027-01-04)
+
+**It found no wrong answer in 748,000 operations, but some late or refused ones.** One cause of those is fixed.
+
+The simulator and the harness share a checker, and so its blind spots. So someone who had written none of the store wrote a second recorder and
+checker from the promises alone. They are a few hundred lines of Python, and were not kept. Every item, set value and object version is unique, so each
+must either stay or go. Half of the writes that can carry a key do, and are retried through other nodes: after timeouts, in a race, and up to 30 s after
+they were saved. A run loses at most one disk between two settlings, so no loss has an excuse. The faults come from outside the process: signals, firewall
+rules, `tc`, and preloaded libraries that slow fsync, step the wall clock, or keep the log's writes back until fsync so that `kill -9` acts as a power cut.
+Only delay uses the node's own links. Up to four faults overlap, and a probe discounts the machine's own stalls.
+
+It can fail. On 0.1, 20,784 operations gave 109 doubled items, 49 revived ones, 294 sightings of summed sets and 533 late keyed writes.
+
+*Late* means over 2 s with W healthy nodes in reach. Runs have six nodes unless they say otherwise, and each was made once.
+
+| Run | Commit | Faults | Operations | Late `HSET` | Other anomalies |
+|--:|---|---|--:|--:|---|
+| 1 | b1bd6d2 | Nine nodes. Creeping, thin, lossy and narrow links; one-way cuts, kills, bursts of pauses | 34,499 | 28 | |
+| 2 | 68c26d9 | Nine nodes. A removal; a paused node replaced and woken; cuts, pauses, slow disks | 56,630 | 2 | |
+| 3 | 68c26d9 | A cart of 20,000 lines; cuts, kills, pauses, slowness | 29,636 | 10 | |
+| 4 | 4d79423 | Wiped, old and replaced disks, among cuts, kills and pauses | 43,454 | 1 | |
+| 5 | 4d79423 | Three nodes. Removals, a restarted leaver, a restore drill | 47,000 | 0 | |
+| 6 | 4d79423 | Clock steps, no TCP, every link slow, limping processes | 26,127 | 2 | 10 `HSET`s refused |
+| 7 | 4d79423 | Three nodes. One is replaced or cloned while it runs on, cut off with another owner | 29,030 | 0 | |
+| 8 | 4d79423 | Likewise, or removed | 27,115 | 0 | |
+| 9 | 4d79423 | Faults of up to 75 s; a cart of 100,000 lines | 55,906 | 9 | |
+| 10 | 32f1406 | Power cuts, also of all nodes, among cuts and slow fsyncs | 38,577 | 6 | |
+| 11 | 32f1406 | A disk from before a wipe; leavers killed; clock steps | 36,596 | 1 | |
+| 12 | 32f1406 | Hung disks, cuts and slowness, beside 25,000 more operations a second | 27,870 | 20 | 80 late writes, 1 `HSET` refused |
+| 13 | 32f1406 | Three processes with one name; drills seeded with live nodes | 25,028 | 0 | |
+| 14 | 32f1406 | Partial cuts and slowness, beside 6,000 more a second | 32,266 | 6 | 3 late writes |
+| 15 | 32f1406 | Nine nodes, N=6, R=4, W=3. Leavers, wipes, a replacement | 32,298 | 0 | |
+| 16 | 32f1406 | A process put back to a snapshot | | | Void: the kernel's sockets were not put back, and hung it |
+| 17 | c614f04 | Most of the above, with equal sets sent twice | 39,061 | 28 | |
+| 18 | 74b543e and the fix | As 14 | 32,647 | 2 | |
+| 19 | The same | Most of the above, and no UDP | 32,853 | 1 | 1 `HSET` refused |
+| 20 | The same | As 8, and three processes with one name | 22,216 | 0 | |
+| 21 | dd3156f | Power cuts, wiped, old and replaced disks, clock steps, a drill | 37,594 | 0 | |
+| 22 | dd3156f | As 20, without the removal | 17,041 | 0 | |
+| 23 | dd3156f | Three nodes. Nine wiped or old disks in a row | 24,524 | 0 | |
+
+In all, 278,031 saved things had to stay and did, 127,491 had to go and did, and 148,756 reads had to be fresh and were. The owners agreed at the end of
+every run. `scripts/faults` had no anomaly either: 191,695 operations on 68c26d9, and 664,572 with `--rush --redis 0.33` on 32f1406.
+
+Two of the new checker's rules were wrong. It took strict reads that were refused during a catch-up for anomalies (146 in run 2), which nothing promises
+against. And it expected `HINCRBY` to report what it added, though another client had set the line meanwhile (3 in run 14).
+
+- **A stream kept the timeout that it was dialled with** (run 14; fixed in db5ce1c). One that was dialled over a slow link outlived a later cut, and
+  then sat out TCP's backoff. A 4 KB put just after a 7.5 s cut took over five seconds; now it takes no longer than any other. We first tried to
+  reproduce that with a cut alone, and failed: it takes slowness, and then a cut. A stream that stalls while its path still counts as slow can wait as before.
+- **`HSET` can be late**, by up to ten seconds. Its read settles for any copy after a second, but a large cart's labels are then fetched with no such
+  deadline, and the write has its own two seconds. Giving up sooner would have it lose to a larger value that it did not see. Not fixed.
+- **`HSET` is refused after a pause** of a second, if its key has changed meanwhile. A process that only limps, and a step of the wall clock, count as pauses.
+- **A backlog makes writes late** (run 12). Of the 80, 79 went through one node in the four seconds after four disks had hung for ten, and its reads were
+  as slow. That looks like the queue at the door, which overload allows, but we did not prove it.
+- **A pause during an outage stops strict reads.** With one data center down, a node that stands still for 2.5 s cannot prove that it was not reverted,
+  and does not vote while that data center stays down. Every strict read of its keys then fails, where 0.1 answered them. This came from a separate script.
