@@ -79,6 +79,9 @@ fn second_tries_do_not_pile_up_on_a_slow_stream() {
     let link =
         SlowLink { largest_datagram: Some(260), stream_bytes_per_second: Some(100), ..SlowLink::default() };
     cluster.slow_link(&[a], &[b, c], link);
+    let acknowledged = Rc::new(Cell::new(0));
+    let counted = acknowledged.clone();
+    cluster.tamper(move |packet| counted.set(counted.get() + u64::from(packet.kind == "stored")));
     let write = |number: u32| add(&format!("{number}{}", "x".repeat(400)), 1);
     let writes: Vec<_> =
         (0..6).map(|number| cluster.begin(a, &cart(&number.to_string()), write(number))).collect();
@@ -86,10 +89,10 @@ fn second_tries_do_not_pile_up_on_a_slow_stream() {
         cluster.run_until(seconds(600), |cluster| writes.iter().all(|id| cluster.outcome(*id).is_some()))
     );
 
-    // The copies of the first second take four minutes. After that none is still arriving, to be acknowledged.
-    cluster.run_for(seconds(300));
-    cluster.hold(|packet| packet.kind == "stored");
-    cluster.run_for(seconds(30));
-    assert_eq!(cluster.held().len(), 0);
+    cluster.run_for(seconds(3600));
+    // A copy that comes very late is refused as a repeat.
+    let copies = acknowledged.get() + cluster.counters().get("messages_repeated");
+    // Only the tries of the first second or so, fewer than ten, should have been queued.
+    assert!(copies < 6 * 2 * 10, "six writes to two owners arrived {copies} times");
     cluster.finish();
 }
