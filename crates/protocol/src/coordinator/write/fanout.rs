@@ -47,13 +47,24 @@ struct Target {
     allowance: Duration,
     tries: u32,
     last_tried: Time,
+    /// Whether a small delta has been sent to it by stream.
+    has_gone_by_stream: bool,
     /// No try before this.
     postponed: Time,
 }
 
 impl Target {
     fn new(node: NodeId, now: Time, allowance: Duration) -> Self {
-        Self { node, state: State::Awaited, asked: now, allowance, tries: 0, last_tried: now, postponed: now }
+        Self {
+            node,
+            state: State::Awaited,
+            asked: now,
+            allowance,
+            tries: 0,
+            last_tried: now,
+            has_gone_by_stream: false,
+            postponed: now,
+        }
     }
 
     fn holding(&self) -> Option<Holding> {
@@ -477,7 +488,10 @@ impl Fanout {
             // A node that answers later, smaller requests promptly may be behind a path that drops this one.
             let is_swallowed = local.now - target.asked >= STORING.deadline
                 && replicas.delays.of(target.node).is_some_and(Delay::is_prompt);
-            let traffic = if is_swallowed && !is_first { Traffic::Ordered } else { traffic };
+            // Once only: a stream drops nothing, so further copies would pile up on a slow one.
+            let goes_by_stream = is_swallowed && !is_first && !target.has_gone_by_stream;
+            target.has_gone_by_stream |= goes_by_stream;
+            let traffic = if goes_by_stream { Traffic::Ordered } else { traffic };
             local.ask(target.node, traffic, store(Stamp { sent: local.now, size: Size::Small }));
         } else if replicas.windows.holds(stream, write) || !local.may_yet_answer(target.node) {
             target.postponed = local.now + POSTPONEMENT;
