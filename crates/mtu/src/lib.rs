@@ -48,8 +48,8 @@ const REST: Duration = Duration::from_millis(500);
 const RECHECK: Duration = Duration::from_secs(10);
 const LONG_ROUND_TRIP: Duration = Duration::from_millis(500);
 
-/// Whether to drop a message that goes by stream only because its path is narrow, when that stream has had a
-/// queue for `backlogged`. Its sender takes it for a datagram and sends it again and again, so on a slow stream the
+/// Whether to drop a message that goes by stream only because its path is narrow, when others like it have been
+/// waiting there for `backlogged` without a break. Its sender takes it for a datagram and sends it again and again, so on a slow stream the
 /// copies would pile up faster than they leave. A full link drops datagrams, and so must this.
 pub fn must_shed(datagram_bytes: usize, backlogged: Duration) -> bool {
     const LONGEST_BACKLOG: Duration = Duration::from_secs(1);

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use cartwheel_mtu::{LARGEST, must_shed};
 use nix::sys::socket::{setsockopt, sockopt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::control::{Control, Dropped};
 use crate::handshake::{self, Session};
@@ -43,6 +44,11 @@ pub(crate) struct Outgoing {
     frames: mpsc::UnboundedSender<Queued>,
     queued_bytes: Arc<AtomicUsize>,
     has_timed_out: Arc<AtomicBool>,
+    /// All that has ever been queued, and how much of it came before the last message that might have been a datagram.
+    pushed_bytes: u64,
+    last_small_message: u64,
+    /// Since when such messages have been waiting without a break.
+    backlogged_since: Instant,
     control: Control,
 }
 
@@ -69,11 +75,28 @@ impl Outgoing {
         let control = dial.control.clone();
         let has_timed_out = Arc::<AtomicBool>::default();
         tokio::spawn(dial.run(queue, has_timed_out.clone()));
-        Self { frames, queued_bytes: Arc::default(), has_timed_out, control }
+        Self {
+            frames,
+            queued_bytes: Arc::default(),
+            has_timed_out,
+            pushed_bytes: 0,
+            last_small_message: 0,
+            backlogged_since: Instant::now(),
+            control,
+        }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.queued_bytes.load(Relaxed) == 0
+    /// Whether to take a message of a class that is meant for datagrams. One always gets in when the last has left.
+    pub fn admits(&mut self, datagram_bytes: usize) -> bool {
+        let queued = self.queued_bytes.load(Relaxed) as u64;
+        if queued == 0 || self.pushed_bytes - queued > self.last_small_message {
+            self.backlogged_since = Instant::now();
+        }
+        let admits = !must_shed(datagram_bytes, self.backlogged_since.elapsed());
+        if admits && datagram_bytes <= LARGEST {
+            self.last_small_message = self.pushed_bytes;
+        }
+        admits
     }
 
     /// Whether the stream has timed out since this was last called.
@@ -81,12 +104,13 @@ impl Outgoing {
         self.has_timed_out.swap(false, Relaxed)
     }
 
-    pub fn push(&self, frame: Vec<u8>, round_trip: Duration) -> Result<(), Dropped> {
+    pub fn push(&mut self, frame: Vec<u8>, round_trip: Duration) -> Result<(), Dropped> {
         let totals = [self.queued_bytes.clone(), self.control.queued_total()];
         if totals[0].load(Relaxed) > MAX_QUEUED_BYTES || totals[1].load(Relaxed) > MAX_QUEUED_BYTES_IN_ALL {
             return Err(Dropped::QueueFull);
         }
         let bytes = frame.capacity();
+        self.pushed_bytes += bytes as u64;
         for total in &totals {
             total.fetch_add(bytes, Relaxed);
         }
@@ -174,7 +198,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let to = listener.local_addr().unwrap();
         let (root, control) = (Root::new("shop", &[1; 32]), Control::new("shop", &[[1; 32]], &[]));
-        let outgoing = Outgoing::start(Dial { from: to.ip(), to, root, me: 1, receiver: 2, control });
+        let mut outgoing = Outgoing::start(Dial { from: to.ip(), to, root, me: 1, receiver: 2, control });
         outgoing.push(vec![0; 100], LONGEST_PATIENCE).unwrap();
         let (mut far_end, _) = listener.accept().await.unwrap();
         handshake::answer(&mut far_end, &[root], 2).await.unwrap();

@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 use std::{io, mem};
 
-use cartwheel_mtu::{Carrier, Probe, must_shed};
+use cartwheel_mtu::{Carrier, Probe};
 use foldhash::HashMap;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -166,7 +166,7 @@ impl Peers {
                 parcel::begin(datagram, traffic, &self.card);
             }
             parcel::append(datagram, message);
-        } else if !traffic.needs_stream() && must_shed(SEAL_BYTES + alone, route.lanes[lane].backlogged()) {
+        } else if !traffic.needs_stream() && !route.lanes[lane].admits(SEAL_BYTES + alone) {
             self.outlet.origin.control.count_dropped(Dropped::QueueFull);
         } else {
             let frame = &mut route.lanes[lane].frame;

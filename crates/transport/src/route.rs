@@ -107,15 +107,12 @@ pub(crate) struct Lane {
     pub frame: Vec<u8>,
     pub flow: Option<Flow>,
     stream: Option<(Outgoing, Instant)>,
-    /// When a frame was last given to the stream with none waiting.
-    last_empty: Option<Instant>,
 }
 
 impl Lane {
-    /// How long its stream has had a queue.
-    pub fn backlogged(&self) -> Duration {
-        let has_queue = self.stream.as_ref().is_some_and(|(stream, _)| !stream.is_empty());
-        self.last_empty.filter(|_| has_queue).map_or(Duration::ZERO, |since| since.elapsed())
+    /// Whether its stream takes a message that is too large for its path's datagrams.
+    pub fn admits(&mut self, datagram_bytes: usize) -> bool {
+        self.stream.as_mut().is_none_or(|(stream, _)| stream.admits(datagram_bytes))
     }
 }
 
@@ -167,9 +164,7 @@ impl Route {
                     (Outgoing::start(dial), now)
                 });
                 *last_used = now;
-                if stream.is_empty() {
-                    lane.last_empty = Some(now);
-                }
+
                 // Perhaps the path has grown longer than the stream was prepared to wait.
                 if stream.take_timeout() {
                     self.path.distrust(now - origin.started);

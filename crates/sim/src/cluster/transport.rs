@@ -78,7 +78,7 @@ struct Stream {
     /// When the window that is under way will have been sent. Any other [`Event::WindowSent`] is stale.
     window_ends: Option<Time>,
     last_arrival: Time,
-    last_empty: Time,
+    backlogged_since: Time,
 }
 
 impl Cluster {
@@ -161,18 +161,23 @@ impl Cluster {
                 sent_bytes: 0,
                 window_ends: None,
                 last_arrival: Time::default(),
-                last_empty: Time::default(),
+                backlogged_since: Time::default(),
             });
             streams.len() - 1
         });
         &mut streams[index]
     }
 
-    /// How long a stream has had a queue.
+    /// How long a stream has had messages waiting that a healthy path would carry as datagrams.
     fn backlogged(&mut self, from: Host, to: Host, traffic: Traffic) -> Duration {
         let now = self.now;
         let stream = self.stream(from, to, traffic);
-        if stream.queue.is_empty() { Duration::ZERO } else { now - stream.last_empty }
+        let is_small =
+            |cargo: &Cargo| matches!(cargo, Cargo::Message(_)) && cargo.bytes() <= cartwheel_mtu::LARGEST;
+        if !stream.queue.iter().any(is_small) {
+            stream.backlogged_since = now;
+        }
+        now - stream.backlogged_since
     }
 
     fn send_probes(&mut self, from: Host, to: Host, probes: Vec<(Probe, Carrier)>) {
@@ -221,11 +226,7 @@ impl Cluster {
         if self.network.is_cut(from, to) {
             return self.lose(from, to, &cargo, "cut");
         }
-        let now = self.now;
         let stream = self.stream(from, to, traffic);
-        if stream.queue.is_empty() {
-            stream.last_empty = now;
-        }
         if stream.queued_bytes > MAX_QUEUED_BYTES {
             self.faults.count("message dropped from a full stream");
             return self.lose(from, to, &cargo, "stream full");
