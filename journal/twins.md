@@ -41,7 +41,7 @@ delivers the record itself, which is what finds a first attempt that hid on one 
 
 A keyed write is now one round trip instead of two, and six messages between three owners instead of eight.
 
-## Three rules that the first sketch lacked
+## Four rules that the first sketch lacked
 
 - **A majority is not enough after a wipe.** The first attempt is on A and B; B is wiped and catches up on rows; the retry is on B and C. Both
   are "on a majority", and they never meet. Fetching three hours of records at every restart would be far too much. Instead an owner counts toward
@@ -53,6 +53,8 @@ A keyed write is now one round trip instead of two, and six messages between thr
   3. We blamed the deliveries to owners that had the records already, but those are over before the rejoin. The cure is that a node which finds a
   partition empty when it catches up can have forgotten nothing (2.55). That holds only if a majority's reports come within two seconds of each
   other, like acknowledgements, so later ones do not count.
+- **Nor is it enough for a write at W = 3.** One seed in 384,000 saved an add on two owners and a fallback, called its record safe, and wiped
+  both owners. The fallback handed on the dots, and not the record. A record is now safe only on W owners or more.
 - **Owners change.** Going from three nodes to six gives one partition in eight all new owners. So an owner that gives up a partition delivers
   all its records.
 - **Dots must not be seen before their record is on disk.** Otherwise a reader removes the item, a power cut erases the only record, and the

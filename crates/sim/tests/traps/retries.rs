@@ -206,6 +206,25 @@ fn an_owner_since_before_the_first_write_has_nothing_to_remember() {
     assert_eq!(cluster.counters().get("records_delivered"), 0);
 }
 
+#[test]
+fn the_record_of_a_write_at_w_3_outlives_two_disks() {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = nine(&key);
+    cluster.crash(a);
+    cluster.save(b, &key, Write { w: 3, ..add_once("mug") });
+    cluster.run_for(seconds(5));
+    for owner in [b, c] {
+        cluster.wipe(owner);
+    }
+    for owner in [a, b, c] {
+        cluster.start(owner);
+    }
+    cluster.settle();
+    cluster.save(a, &key, Write { w: 3, ..add_once("mug") });
+    cluster.finish();
+    assert_eq!(cluster.shows(a, &key), "1 mug");
+}
+
 /// The owner on an old disk finds the partition empty, because the first attempt has yet to reach any other.
 #[test]
 fn two_reports_that_are_seconds_apart_are_no_majority() {

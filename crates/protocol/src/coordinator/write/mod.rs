@@ -199,8 +199,12 @@ impl Writing {
                 let has_lingered = self.answered.is_some_and(|answered| local.now - answered >= LINGER);
                 if has_lingered || sloppy_quorum::is_finished(&tally) {
                     storing.fanout.call_off(replicas);
-                    let are_safe =
-                        self.records.are_safe(local.settings.layout.replicas(), self.began, local.real_now);
+                    let are_safe = self.records.are_safe(
+                        local.settings.layout.replicas(),
+                        tally.w,
+                        self.began,
+                        local.real_now,
+                    );
                     for &node in self.records.reporters() {
                         local.send(
                             node,
