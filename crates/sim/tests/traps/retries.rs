@@ -246,7 +246,8 @@ fn two_reports_that_are_seconds_apart_are_no_majority() {
     cluster.wait(first);
     cluster.run_for(seconds(10));
     cluster.take_held();
-    cluster.crash(coordinator);
+    // A crash might let the hung batch reach the disk, and the coordinator would then deliver the record.
+    cluster.wipe(coordinator);
 
     cluster.hold(move |packet| ![a, c].contains(&packet.to) && packet.kind == "store");
     cluster.save(c, &key, add_once("mug"));
