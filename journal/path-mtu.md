@@ -35,8 +35,8 @@ The 246 was luck: four other seeds gave 304 to 395, which is over one probe in a
 - A peer that answers no probe is probably down, so its limit stays. The question is then also put by stream, twice a second at most for the whole node. If
   that is answered and no datagram has arrived, the limit is zero and the cluster runs on TCP alone.
 - Questions back off during a cut, and begin again at the first report after it. Without that, 1 seed in 30,000 held a write for 5 s.
-- A message that goes by stream only because its path is narrow is dropped if others like it have been waiting there for a second. (At first *any* queue counted, and probes then kept every ping out.) Its sender takes it for a datagram and
-  repeats it, and in 1 of 32,000 seeds aimed at such paths the copies came faster than a slow stream carried them, so a write never ended.
+- A message that goes by stream only because it is too large for the path's datagrams is dropped if others like it have been waiting there for a second. (At first *any* queue counted, and probes then kept every ping out.) Its sender takes it for a datagram and
+  repeats it, and in 1 of 32,000 seeds aimed at such paths the copies came faster than a slow stream carried them, so a write never ended. Exempting messages over 1,400 bytes did the same to a read.
 - The probes measure the round trip, and a stream's timeouts now follow it. They had been 3 s, which no handshake meets over a round trip of 1.5 s.
   Simply doubling them after each failure would have made every healed cut wait for TCP's own backoff.
 - When offload is refused (`EIO`, `EMSGSIZE`, or `EINVAL` on older kernels), the datagram is sent again without it. Offload stays off only if that works, since a bad address is `EINVAL` too.

@@ -48,12 +48,12 @@ const REST: Duration = Duration::from_millis(500);
 const RECHECK: Duration = Duration::from_secs(10);
 const LONG_ROUND_TRIP: Duration = Duration::from_millis(500);
 
-/// Whether to drop a message that goes by stream only because its path is narrow, when others like it have been
-/// waiting there for `backlogged` without a break. Its sender takes it for a datagram and sends it again and again, so on a slow stream the
-/// copies would pile up faster than they leave. A full link drops datagrams, and so must this.
-pub fn must_shed(datagram_bytes: usize, backlogged: Duration) -> bool {
+/// Whether to drop a message that goes by stream only because it is too large for the path's datagrams, when others
+/// like it have been waiting there for `backlogged` without a break. Its sender repeats it until it is answered, so on
+/// a slow stream the copies would pile up faster than they leave. A full link drops datagrams, and so must this.
+pub fn must_shed(backlogged: Duration) -> bool {
     const LONGEST_BACKLOG: Duration = Duration::from_secs(1);
-    datagram_bytes <= LARGEST && backlogged >= LONGEST_BACKLOG
+    backlogged >= LONGEST_BACKLOG
 }
 
 /// What the two ends of a path say to each other. `check` is the time at which the check began.

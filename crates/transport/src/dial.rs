@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use cartwheel_mtu::{LARGEST, must_shed};
+use cartwheel_mtu::must_shed;
 use nix::sys::socket::{setsockopt, sockopt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
@@ -44,9 +44,9 @@ pub(crate) struct Outgoing {
     frames: mpsc::UnboundedSender<Queued>,
     queued_bytes: Arc<AtomicUsize>,
     has_timed_out: Arc<AtomicBool>,
-    /// All that has ever been queued, and how much of it came before the last message that might have been a datagram.
+    /// All that has ever been queued, and how much of it came before the last message to be [admitted](Self::admits).
     pushed_bytes: u64,
-    last_small_message: u64,
+    last_admitted: u64,
     /// Since when such messages have been waiting without a break.
     backlogged_since: Instant,
     control: Control,
@@ -80,21 +80,21 @@ impl Outgoing {
             queued_bytes: Arc::default(),
             has_timed_out,
             pushed_bytes: 0,
-            last_small_message: 0,
+            last_admitted: 0,
             backlogged_since: Instant::now(),
             control,
         }
     }
 
     /// Whether to take a message of a class that is meant for datagrams. One always gets in when the last has left.
-    pub fn admits(&mut self, datagram_bytes: usize) -> bool {
+    pub fn admits(&mut self) -> bool {
         let queued = self.queued_bytes.load(Relaxed) as u64;
-        if queued == 0 || self.pushed_bytes - queued > self.last_small_message {
+        if queued == 0 || self.pushed_bytes - queued > self.last_admitted {
             self.backlogged_since = Instant::now();
         }
-        let admits = !must_shed(datagram_bytes, self.backlogged_since.elapsed());
-        if admits && datagram_bytes <= LARGEST {
-            self.last_small_message = self.pushed_bytes;
+        let admits = !must_shed(self.backlogged_since.elapsed());
+        if admits {
+            self.last_admitted = self.pushed_bytes;
         }
         admits
     }

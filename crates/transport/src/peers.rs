@@ -166,7 +166,7 @@ impl Peers {
                 parcel::begin(datagram, traffic, &self.card);
             }
             parcel::append(datagram, message);
-        } else if !traffic.needs_stream() && !route.lanes[lane].admits(SEAL_BYTES + alone) {
+        } else if !traffic.needs_stream() && traffic != Traffic::Admin && !route.lanes[lane].admits() {
             self.outlet.origin.control.count_dropped(Dropped::QueueFull);
         } else {
             let frame = &mut route.lanes[lane].frame;

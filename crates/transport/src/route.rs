@@ -111,8 +111,8 @@ pub(crate) struct Lane {
 
 impl Lane {
     /// Whether its stream takes a message that is too large for its path's datagrams.
-    pub fn admits(&mut self, datagram_bytes: usize) -> bool {
-        self.stream.as_mut().is_none_or(|(stream, _)| stream.admits(datagram_bytes))
+    pub fn admits(&mut self) -> bool {
+        self.stream.as_mut().is_none_or(|(stream, _)| stream.admits())
     }
 }
 

@@ -97,7 +97,7 @@ impl Cluster {
             let report = path.take_report();
             path.sent(now, cargo.bytes());
             self.send_datagram(from, to, cargo, report);
-        } else if may_be_datagram && must_shed(cargo.bytes(), self.backlogged(from, to, traffic)) {
+        } else if may_be_datagram && must_shed(self.backlogged(from, to, traffic)) {
             self.lose(from, to, &cargo, "stream behind");
         } else {
             self.send_on_stream(from, to, traffic, cargo);
@@ -168,13 +168,11 @@ impl Cluster {
         &mut streams[index]
     }
 
-    /// How long a stream has had messages waiting that a healthy path would carry as datagrams.
+    /// How long a stream has had messages waiting, probes aside.
     fn backlogged(&mut self, from: Host, to: Host, traffic: Traffic) -> Duration {
         let now = self.now;
         let stream = self.stream(from, to, traffic);
-        let is_small =
-            |cargo: &Cargo| matches!(cargo, Cargo::Message(_)) && cargo.bytes() <= cartwheel_mtu::LARGEST;
-        if !stream.queue.iter().any(is_small) {
+        if !stream.queue.iter().any(|cargo| matches!(cargo, Cargo::Message(_))) {
             stream.backlogged_since = now;
         }
         now - stream.backlogged_since
