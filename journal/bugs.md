@@ -88,5 +88,8 @@
 | A replaced node that woke after every machine that it knew had been replaced too never found out, and never handed its writes over. | Simulator, 5 seeds in 320,000 | Members go on pinging its last address ([incarnations](incarnations.md)) |
 | A stream kept for life the timeout that it was dialled with. If its link was slow then, it sat out TCP's backoff after every later cut, and writes too large for a datagram waited for it. | [A second recorder](fault-runs.md#a-second-recorder-2027-01-04), on real nodes | The timeout follows the round trip, frame by frame |
 | A replaced node took its name back: its disk had never noted its term, or its successor had been given the same term by an old list. | Simulator, 4 seeds in 320,000 | An incarnation names the disks before it, and a disk that has caught up yields a tie ([incarnations](incarnations.md)) |
+| A replacement that every member listed, but that had not caught up, won a tie against its own successor. | Simulator, 1 seed | It yields once it has seen every member list it |
+| Two checks accused a node wrongly: of a stale page, when the cursor left out the twin of a version already shown; and of giving up its name, when it had been replaced and had then obeyed an order to leave. | Simulator, 2 seeds in 384,000 | The ledger notes which twins pages have shown. A name counts as taken whatever its old holder did next |
+| Two replaced owners that reached only each other gave a stale read. No message had come from anyone else, just as if the third owner had died, and then they must serve. | Simulator, 1 seed | None is possible. The [limit](../docs/promises.md#a-name-is-one-processs-at-a-time) was documented, and the simulator now allows that case alone |
 | A node that had left and joined again took itself for replaced when its disk was rolled back to between the two. | Simulator, 3 seeds in 320,000 | The address decides, as for any old disk |
 | A node reverted to before it knew any member took that for everyone's word, and later dropped a saved write as tainted. | Simulator, 1 seed | Only members with the same list can clear a long pause |

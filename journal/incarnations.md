@@ -80,7 +80,7 @@ took itself for new when it woke, and took the name back. An empty disk now take
   no write at all is empty, and nothing can help that.
 - *A replacement heard first from the name's first holder*, took the term that the second had, and lost the tie. It now takes no term
   from a namesake. Any node with an old list can cause such a tie, so a disk that has caught up now yields one: it cannot be the one
-  that had not heard. A wall clock would settle the rest, but we let it decide nothing except expiry.
+  that had not heard. So does a process that has seen every member list it, which a later search showed to be needed. A wall clock would settle the rest, but we let it decide nothing except expiry.
 - *A node left, joined again, and was rolled back to when it had left.* The address decides here too. The process had shut its doors to
   clients, so it starts again within itself, as a replaced one does.
 

@@ -202,6 +202,11 @@ impl Row {
         self.aliases.0.iter().flatten().copied()
     }
 
+    /// Each set of spans that count as one.
+    pub fn aliases(&self) -> impl Iterator<Item = &[Span]> {
+        self.aliases.iter()
+    }
+
     /// Ends the aliases of whatever has ended, in the same way.
     pub(crate) fn bury_aliases(mut self) -> Self {
         loop {

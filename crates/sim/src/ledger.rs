@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use cartwheel_causal::{Dot, Field, Plan, Row};
+use cartwheel_causal::{Dot, Field, Plan, Row, Span};
 use cartwheel_checker::{OperationId, Time};
 use cartwheel_disk::Disk;
 use cartwheel_protocol::{Edit, Found, Read, Reply, Request, Saved, StoredCopy, Write};
@@ -46,6 +46,8 @@ struct Account {
     /// The fields in which a write that was sent more than once made something.
     retried_fields: BTreeSet<Field>,
     confirmed: Vec<Confirmed>,
+    /// The dots whose twin some page has shown, and which a later page may therefore be told to leave out.
+    twins_of_shown: BTreeSet<Dot>,
     /// A disk's row before and after each fault that took something from it.
     losses: Vec<(Row, Row)>,
     /// When a copy first lost labels to damage.
@@ -76,6 +78,16 @@ pub struct Asked {
 impl Asked {
     pub fn key(&self) -> &Key {
         self.request.key()
+    }
+
+    /// How many votes it needs, if it is a read.
+    pub fn r(&self) -> Option<usize> {
+        if let Request::Read(read) = &self.request { read.r } else { None }
+    }
+
+    /// The read need show nothing but the writes whose tokens it sent.
+    pub fn excuse_staleness(&mut self) {
+        self.confirmed = 0;
     }
 }
 
@@ -209,6 +221,7 @@ impl Ledger {
                 if !found.degraded {
                     self.check_fresh(id, &read, asked.confirmed, found);
                 }
+                self.accounts.get_mut(&read.key).expect("it was asked for").note_page(found);
             }
             _ => {}
         }
@@ -261,8 +274,12 @@ impl Ledger {
         let shows = |token: &Row| match read.key.space() {
             Space::Cart => row.covers(token),
             Space::Object => {
-                // A page leaves out the duplicates among twins.
-                let left_out = Row::killing(row.aliased_spans()).without(&row);
+                // A page leaves out the duplicates among twins. Its replicas may not have the alias that an earlier
+                // page had, and then only the cursor knows of it.
+                let shown = read.page.shown_twins.iter().filter(|dot| account.twins_of_shown.contains(dot));
+                let shown =
+                    shown.map(|dot| Span { lane: dot.lane, start: dot.counter, end: dot.counter + 1 });
+                let left_out = Row::killing(row.aliased_spans().chain(shown)).without(&row);
                 let token = if is_whole {
                     token.clone()
                 } else {
@@ -290,6 +307,15 @@ impl Ledger {
 }
 
 impl Account {
+    fn note_page(&mut self, found: &Found) {
+        if found.next.is_none() {
+            return;
+        }
+        let is_shown = |span: &Span| found.decoded.live_dots(span.first()).next() == Some(span.first());
+        let twins = found.decoded.aliases().filter(|alias| alias.iter().any(is_shown)).flatten();
+        self.twins_of_shown.extend(twins.map(|span| span.first()));
+    }
+
     fn note_write(&mut self, write: &Write) {
         if let Some(context) = &write.context {
             self.contexts = self.contexts.merge(&context.dots());

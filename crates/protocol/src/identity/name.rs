@@ -29,7 +29,7 @@ pub(crate) struct StoredName {
     /// The record that the process last announced.
     pub record: Member,
     pub is_replaced: bool,
-    /// A process on this disk has caught up under the name.
+    /// A process on this disk has caught up under the name, or been listed by every member.
     pub is_established: bool,
     /// Another cluster's, if the disk was restored from a backup.
     pub cluster_id: String,
@@ -47,7 +47,7 @@ pub(crate) struct Name {
     /// The disk was last used at another address, and the process has yet to catch up.
     has_moved: bool,
     has_caught_up: bool,
-    /// This process, or an earlier one on its disk, has caught up under the name.
+    /// This process, or an earlier one on its disk, has caught up under the name or been listed by every member.
     is_established: bool,
     /// The disk said at the start that the name had left or been removed.
     was_gone: bool,
@@ -72,8 +72,8 @@ fn may_take_over(name: &Name, listed: &Member) -> Option<Grounds> {
     let (mine, theirs) = (name.record.incarnation, listed.incarnation);
     let is_same_term = (mine.generation, mine.term) == (theirs.generation, theirs.term);
     let is_same_disk = mine.disk == theirs.disk;
-    // Of two disks in one term, one was told of the name by a node with an old list. It was not one that has
-    // caught up, since that takes the word of every other owner.
+    // Of two disks in one term, one was told of the name by a node with an old list. It was not one that is
+    // established, since that takes the word of every other owner.
     let is_tie =
         is_same_term && if is_same_disk { mine.revision == theirs.revision } else { !name.is_established };
     let is_at_my_address = listed.peer_addr == name.record.peer_addr;
@@ -150,6 +150,10 @@ impl Name {
         self.is_unread
     }
 
+    pub fn is_established(&self) -> bool {
+        self.is_established
+    }
+
     pub fn is_replaced(&self) -> bool {
         self.is_replaced
     }
@@ -179,6 +183,11 @@ impl Name {
         if !self.is_unread {
             self.record.incarnation.term = self.record.incarnation.term.max(1);
         }
+    }
+
+    /// Every member lists this process, so a rival in its term came later.
+    pub fn mark_established(&mut self) {
+        self.is_established = true;
     }
 
     /// Every other owner of the process's partitions lists it, so no predecessor is left to hear of.

@@ -5,6 +5,7 @@
 //! nodes that differ trade only the buckets they differ in. So a quiet node sends the same few small
 //! messages whatever the size of the cluster.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,6 +54,8 @@ pub(crate) struct Gossip {
     /// Whether an active member has been seen to hold the same list, since it last changed. A leaving
     /// one might exit before it had told anybody.
     is_echoed: bool,
+    /// The members that have been seen to list this process, until that is all of them.
+    witnesses: BTreeSet<NodeId>,
     has_left: bool,
 }
 
@@ -68,6 +71,7 @@ impl Gossip {
             next_call: local.now + CALL_ON_ABSENTEES,
             checks_left: CHECKS_PER_BEAT,
             is_echoed: false,
+            witnesses: BTreeSet::new(),
             has_left: false,
         }
     }
@@ -193,8 +197,22 @@ impl Gossip {
         let agrees = theirs.members == local.view.digest();
         if agrees && from != local.me && theirs.founded {
             self.become_known(local);
+            self.note_witness(local, from, theirs);
         }
         agrees
+    }
+
+    /// Once every member has listed this process, none is left to tell it of a predecessor. That is seconds
+    /// before it has caught up, and it may be replaced in those.
+    fn note_witness(&mut self, local: &mut Local, from: NodeId, theirs: &Greeting) {
+        if local.name.is_established() || local.name.is_unread() || theirs.members != local.view.digest() {
+            return;
+        }
+        self.witnesses.insert(from);
+        if local.view.present().iter().all(|node| *node == local.me || self.witnesses.contains(node)) {
+            self.witnesses.clear();
+            local.name.mark_established();
+        }
     }
 
     fn learn(&mut self, local: &mut Local, records: impl IntoIterator<Item = Arc<Member>>) {

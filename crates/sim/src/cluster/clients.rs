@@ -27,6 +27,8 @@ pub(super) struct Clients {
     ended: Vec<OperationId>,
     max_read_bytes: Option<usize>,
     take_any_copy: bool,
+    /// The reads that a quorum of ousted owners answered, none of which could know.
+    pub ousted_reads: Vec<OperationId>,
 }
 
 #[derive(Default)]
@@ -230,7 +232,7 @@ impl Cluster {
         }
         self.discharge(id, Some(&reply));
         let call = &mut self.clients.calls[id as usize];
-        let (_, asked) = call.under_way.take().expect("a request was answered twice");
+        let (_, mut asked) = call.under_way.take().expect("a request was answered twice");
         let (signer, key) = (Signer::new(SIGNING_SECRET), asked.key().as_bytes());
         let outcome = match &reply {
             Reply::Found(found) => {
@@ -261,6 +263,10 @@ impl Cluster {
         // A field that was first written while the read was under way is missing from an answer that passes for whole.
         if call.fields_named.is_some_and(|named| named < self.fields_written(asked.key()).len()) {
             return self.give_up(id);
+        }
+        if asked.r().is_some_and(|r| self.is_in_ousted_quorum(host, asked.key(), r)) {
+            asked.excuse_staleness();
+            self.clients.ousted_reads.push(id);
         }
         self.ledger.answered(id, asked, &reply);
         self.conclude(id, outcome);

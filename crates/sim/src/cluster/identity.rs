@@ -2,6 +2,7 @@
 
 use cartwheel_checker::FaultKind;
 use cartwheel_protocol::{Destination, Node, Output, Settings, Time, has_stored_name};
+use cartwheel_ring::Key;
 
 use super::disk::VirtualDisk;
 use super::inbox::Inbox;
@@ -115,6 +116,21 @@ impl Cluster {
             && members.all(|at| record(at) == record(host))
     }
 
+    /// Whether `coordinator` and `r` owners in its list, and at least two, have all been replaced or removed, and
+    /// none has heard. They get the same messages as members would whose peers had died.
+    pub(super) fn is_in_ousted_quorum(&self, coordinator: Host, key: &Key, r: usize) -> bool {
+        let is_ousted_unawares = |host: Host| {
+            matches!(self.standing(host), Standing::Replaced | Standing::Returned)
+                && self.node(host).is_some_and(|node| node.departure().is_none())
+        };
+        let Some(node) = self.node(coordinator).filter(|_| is_ousted_unawares(coordinator)) else {
+            return false;
+        };
+        let owners = node.ring().owners(self.layout.partition_of(key));
+        let listed = owners.iter().filter_map(|id| self.addresses.get(&node.members().get(*id)?.peer_addr));
+        listed.filter(|host| is_ousted_unawares(**host)).count() >= r.max(2)
+    }
+
     /// Whether the disk says whose it is. To start a node on one that does not is to replace the name's holder.
     pub(crate) fn has_name_on_disk(&self, host: Host) -> bool {
         let durable = VirtualDisk::holding(self.machines[host].disk.synced(), false);
@@ -129,8 +145,10 @@ impl Cluster {
     /// As the server does when a node finds that it has been replaced.
     pub(super) fn hand_over_as_replaced(&mut self, host: Host) {
         trace!(self, "{} FINDS THAT IT IS REPLACED", self.name(host));
+        // A replaced node may obey an order to leave before it hears of its successor.
+        let is_out = matches!(self.standing(host), Standing::Replaced | Standing::Left);
         assert!(
-            self.standing(host) == Standing::Replaced || !self.shape.audit,
+            is_out && !self.has_its_name(host) || !self.shape.audit,
             "{} gave up a name that nobody had taken",
             self.name(host)
         );

@@ -195,9 +195,28 @@ fn a_replacement_does_not_take_its_term_from_a_predecessor_that_was_itself_repla
     }
 }
 
-/// A node that was removed unawares tells the name's third holder of the first, so the third ties with the second.
 #[test]
 fn a_node_that_has_caught_up_gives_way_to_a_replacement_that_never_heard_of_it() {
+    tie_with_a_replacement(|cluster, second| {
+        run_until_settled(cluster, second);
+        cluster.run_for(seconds(1));
+        cluster.crash(second);
+    });
+}
+
+/// Found by random search.
+#[test]
+fn so_does_one_that_every_member_has_listed() {
+    tie_with_a_replacement(|cluster, second| {
+        cluster.hold(move |packet| packet.to == second && packet.traffic != Traffic::Gossip);
+        cluster.run_for(seconds(10));
+        assert!(!cluster.node(second).unwrap().status().settled);
+        cluster.pause(second);
+    });
+}
+
+/// A node that was removed unawares tells the name's third holder of the first, so the third ties with the second.
+fn tie_with_a_replacement(live_and_stop: impl Fn(&mut Cluster, Host)) {
     for seed in 0..4 {
         let mut cluster = Cluster::settled(Shape { nodes_per_dc: 2, ..Shape::default() }, seed);
         let [first, witness, stale] = [0, 1, 4];
@@ -206,9 +225,7 @@ fn a_node_that_has_caught_up_gives_way_to_a_replacement_that_never_heard_of_it()
         cluster.hold(move |packet| packet.to == stale || packet.from == stale);
         cluster.crash(first);
         let second = cluster.replace(first);
-        run_until_settled(&mut cluster, second);
-        cluster.run_for(seconds(1));
-        cluster.crash(second);
+        live_and_stop(&mut cluster, second);
         cluster.mend_all();
         cluster.hold(move |packet| {
             (packet.to > second || packet.to == stale) != (packet.from > second || packet.from == stale)
@@ -225,6 +242,49 @@ fn a_node_that_has_caught_up_gives_way_to_a_replacement_that_never_heard_of_it()
         run_until_settled(&mut cluster, third);
         cluster.finish();
     }
+}
+
+/// Found by random search.
+#[test]
+fn a_replaced_node_that_has_left_under_its_old_name_stays_out_when_it_hears_of_its_successor() {
+    let (mut cluster, [a, b, _]) = nine(&cart("k"));
+    cluster.crash(a);
+    let successor = cluster.replace(a);
+    cluster.crash(successor);
+    assert!(cluster.leave(successor, b));
+    cluster.start(a);
+    assert!(cluster.run_until(seconds(30), |cluster| cluster.node(a).is_none()));
+    cluster.start(successor);
+    cluster.run_for(seconds(2));
+    cluster.start_leaver_again(a);
+    cluster.finish();
+    assert!(cluster.node(a).is_none());
+}
+
+/// Found by random search. Two replaced owners that reach only each other get the very messages that they would
+/// if the third had died, and must then serve. They are wrong until one of them hears from anybody else.
+#[test]
+fn two_replaced_owners_that_reach_only_each_other_are_a_quorum_until_they_hear() {
+    let answers = [false, true].map(|are_replaced| {
+        let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
+        cluster.save(b, &key, Write { w: 3, ..add("mug", 1) });
+        let is_old = move |host| host == a || host == c;
+        cluster.hold(move |packet| is_old(packet.to) != is_old(packet.from));
+        if are_replaced {
+            [a, c].into_iter().for_each(|host| _ = cluster.replace(host));
+        } else {
+            cluster.crash(b);
+        }
+        cluster.run_for(seconds(10));
+        if are_replaced {
+            let write = cluster.save(b, &key, Write { w: 3, ..add("pen", 1) });
+            assert_eq!(cluster.says(write), "saved");
+        }
+        let answer = cluster.shows(a, &key);
+        cluster.finish();
+        answer
+    });
+    assert_eq!(answers, ["1 mug", "1 mug"]);
 }
 
 /// The first owner of a key hears nothing any more, and is removed.

@@ -2,7 +2,7 @@
 
 use cartwheel_checker::{Change, OperationId, Outcome, Read, Write};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Shape, object, put};
+use cartwheel_sim::{Cluster, Host, Shape, millis, object, put};
 
 use crate::{may_bring_rows, three};
 
@@ -69,5 +69,32 @@ fn a_version_is_shown_once_wherever_its_twin_turns_up_and_whenever() {
             }
             assert_eq!(shown.matches("1 v").count(), 1, "seed {seed}: {shown}");
         }
+    }
+}
+
+/// Found by random search. The last page comes from replicas that have one twin, and no word of the other.
+#[test]
+fn nor_is_it_shown_again_by_replicas_that_have_not_heard_of_its_twin() {
+    for seed in 0..12 {
+        let shape = Shape { nodes_per_dc: 1, partitions: 1, ..Shape::default() };
+        let (key, mut cluster) = (object("k"), Cluster::settled(shape, seed));
+        let [a, b, c] = [0, 1, 2];
+        let keyed = Write { idempotency_key: Some(1), ..put(None, "v") };
+        for name in ["large1", "large2", "large3"] {
+            cluster.save(a, &key, Write { w: 3, ..put(None, name) });
+        }
+        cluster.hold(move |packet| packet.from == c);
+        cluster.save(c, &key, Write { w: 1, ..keyed.clone() });
+        cluster.save(a, &key, keyed);
+        cluster.run_for(millis(100));
+
+        let mut page = cluster.read_with(c, &key, Read { r: 1, ..Read::default() });
+        let mut shown = cluster.says(page);
+        while let Some(Outcome::Shown { more: true, .. }) = cluster.outcome(page) {
+            page = cluster.read_with(b, &key, Read { r: 2, page: Some(page), ..Read::default() });
+            shown += &cluster.says(page);
+        }
+        assert_eq!(shown.matches("1 v").count(), 1, "seed {seed}: {shown}");
+        cluster.finish();
     }
 }
