@@ -134,6 +134,8 @@ pub(crate) mod read {
     pub const DEGRADE_AFTER: Duration = millis(1000);
     /// The longest pause before a replica is asked again.
     pub const LONGEST_RESEND_PAUSE: Duration = millis(4000);
+    /// For how long a replica answers each repeat of a question with another copy of a middling page.
+    pub const COPY_PAGES_FOR: Duration = millis(1000);
     /// How long after it was last asked a replica remembers that it has sent a large page.
     pub const SENT_PAGE_MEMORY: Duration = millis(10_000);
     const _: () = assert!(is_rising(&[LONGEST_RESEND_PAUSE.saturating_mul(2), SENT_PAGE_MEMORY]));

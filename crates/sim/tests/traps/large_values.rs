@@ -130,6 +130,35 @@ fn a_large_page_is_sent_once_however_late_and_again_if_it_is_lost() {
 }
 
 #[test]
+fn copies_of_a_middling_page_do_not_pile_up_on_a_slow_stream() {
+    let mut cluster = Cluster::settled(Shape { nodes_per_dc: 2, ..Shape::default() }, 0);
+    let key = cart("ada");
+    for letter in ["x", "y", "z"] {
+        cluster.save(0, &key, add(&letter.repeat(600), 1));
+    }
+    cluster.settle();
+    let (owners, reader) = (cluster.owners(&key), cluster.strangers(&key)[0]);
+    let slow = SlowLink { stream_bytes_per_second: Some(100), ..SlowLink::default() };
+    let fault = cluster.slow_link(&owners, &[reader], slow);
+    let read = Request::Read(Read { r: 3, strict: true, ..Read::default() });
+    let (pages, notes) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(0)));
+    let counts = [("found", pages.clone()), ("already sent", notes.clone())];
+    cluster.tamper(move |packet| {
+        counts
+            .iter()
+            .filter(|(kind, _)| packet.kind == *kind)
+            .for_each(|(_, count)| count.set(count.get() + 1));
+    });
+    let reads: Vec<_> = (0..4).map(|_| cluster.submit(reader, &key, read.clone())).collect();
+    cluster.run_for(seconds(60));
+
+    let (pages, notes, questions) = (pages.get(), notes.get(), reads.len() * owners.len());
+    assert!(pages <= 12 * questions && notes <= 15 * questions, "{pages} pages, {notes} notes");
+    cluster.mend_link(fault);
+    cluster.finish();
+}
+
+#[test]
 fn a_large_keyed_put_is_sent_once_to_slow_disks() {
     let (mut cluster, owners) = three();
     owners.into_iter().for_each(|owner| {
