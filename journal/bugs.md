@@ -95,3 +95,7 @@
 | A node reverted to before it knew any member took that for everyone's word, and later dropped a saved write as tainted. | Simulator, 1 seed | Only members with the same list can clear a long pause |
 | A page too large for a datagram, but under 16 KiB, was sent again for every repeat of its question. On a slow stream the copies filled the queue, and a strict read never ended. | Simulator, 1 seed in 384,000 | After a second of repeats it is sent once more and then treated as large, and the notes that say so back off |
 | On a thin link that 24 nodes shared, questions about the path kept each gossip stream from ever being empty, so every ping and pong was shed and a hint was never let go. | Simulator, 23 seeds in 384,000 | Only messages of the kind that is shed count as a backlog, so one always gets in ([path MTU](path-mtu.md)) |
+| A starved coordinator gave up on peers behind a slow link while their replies waited in its own queue, and refused a write. | Simulator, seed 90782 | A silence is also explained by the last round trip to any peer, since that includes the node's own queue |
+| A write too large for a datagram waited 3.7 s in streams that were still stalled after their link had recovered. | Simulator, seed 248749 | If the node answers datagrams promptly, a delta that is needed goes once more, as a hedge, on another stream |
+| The simulator's own: a paused node that exited on waking had its clients' waiting requests passed to its next process, which answered requests that had ended. | Simulator, seed 109269 | They end with the process, as their connections would |
+| The simulator's own: a starved node that spent over 6 s on one event, and so answered nothing, counted as reachable. | Simulator, seed 259017 | One event of 4.8 s or more, the silence after which peers give up, is recorded as a pause |

@@ -176,7 +176,7 @@ pub(crate) mod detector {
     /// A peer that has ignored its probes for this long is unreachable.
     pub const UNREACHABLE_SILENCE: Duration = millis(2500);
     /// Requests are refused for want of a peer only when it has answered nothing for this long, beyond twice its last
-    /// round trip. A link that becomes slower by more than this at a stroke cannot be told from one that is cut.
+    /// round trip, or any peer's. A link that becomes slower by more than this at a stroke cannot be told from a cut.
     pub const GIVE_UP_SILENCE: Duration = millis(4800);
     /// Or for this long, if its own requests still arrive. Then the link is cut one way, or is slow one way.
     pub const GIVE_UP_UNANSWERED: Duration = millis(8800);

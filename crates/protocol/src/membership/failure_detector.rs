@@ -111,12 +111,15 @@ pub(crate) struct FailureDetector {
     peers: Map<NodeId, Peer>,
     /// One for each data center: the first guess for a peer there.
     links: Vec<Link>,
+    /// Of the last ping that any peer answered. All of that time may have passed in this node's own queue, and
+    /// the other peers' replies would then be waiting there too.
+    last_round_trip: Duration,
 }
 
 impl FailureDetector {
     pub fn new(datacenters: usize) -> Self {
         let link = Link { estimates: [Estimate::UNKNOWN; 2], distance: None };
-        Self { peers: Map::default(), links: vec![link; datacenters] }
+        Self { peers: Map::default(), links: vec![link; datacenters], last_round_trip: Duration::ZERO }
     }
 
     pub fn asked(&mut self, node: NodeId, dc: usize, now: Time) {
@@ -164,6 +167,7 @@ impl FailureDetector {
         self.timed(node, Wait::Network, took);
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.last_round_trip = took.min(LONGEST_ROUND_TRIP);
+            self.last_round_trip = peer.last_round_trip;
         }
     }
 
@@ -253,7 +257,7 @@ impl FailureDetector {
     pub fn may_yet_answer(&self, node: NodeId, now: Time) -> bool {
         self.peers.get(&node).is_none_or(|peer| {
             let Some(since) = peer.silent_since.filter(|_| !peer.is_reachable(now)) else { return true };
-            let explained = 2 * peer.last_round_trip;
+            let explained = 2 * peer.last_round_trip.max(self.last_round_trip);
             now - since.max(peer.last_heard) < GIVE_UP_SILENCE + explained
                 && now - peer.reappeared.unwrap_or(since) < GIVE_UP_UNANSWERED + explained
         })

@@ -141,6 +141,11 @@ impl Cluster {
         (0..self.clients.calls.len()).filter(|id| is_here(&self.clients.calls[*id])).collect()
     }
 
+    /// Whether the process that was given a request has neither answered it nor stopped.
+    pub(super) fn is_connected(&self, Ticket(id): Ticket) -> bool {
+        self.clients.calls[id as usize].under_way.is_some()
+    }
+
     pub(super) fn expect_second_answer(&mut self, id: usize) {
         self.clients.calls[id].is_replayed = true;
     }

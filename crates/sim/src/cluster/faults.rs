@@ -92,7 +92,12 @@ impl Cluster {
         };
         trace!(self, "{} RESUMES", self.name(host));
         self.end_fault(Some(pause.fault));
-        pause.waiting.into_iter().for_each(|event| self.handle(host, event));
+        for event in pause.waiting {
+            // The process may exit over one of these, and its clients' connections are not passed to the next.
+            if !matches!(event, Event::Request(ticket, _) if !self.is_connected(ticket)) {
+                self.handle(host, event);
+            }
+        }
     }
 
     /// Only forwards: nodes are given a monotonic clock, and never read the wall's.

@@ -1,14 +1,21 @@
 //! A node does one thing at a time, and each takes a while. What comes meanwhile waits here.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
+use cartwheel_checker::FaultKind;
 use cartwheel_mtu::Carrier;
 use cartwheel_protocol::Time;
 
 use super::{Cluster, Event, Host};
+use crate::millis;
 
 /// A datagram that finds this many waiting is dropped, as from a socket's buffer. All else waits.
 const MAX_DATAGRAMS: usize = 128;
+
+/// A node that spends this long on one event answers nothing for as long as its peers promise to wait. No peer can
+/// tell that from a pause, so the history has it as one.
+const LONGEST_SILENT_EVENT: Duration = millis(4800);
 
 /// The events that are waiting for one node.
 #[derive(Default)]
@@ -96,6 +103,11 @@ impl Cluster {
             + machine.cpu.per_kib.as_nanos() as u64 * bytes as u64 / 1024;
         process.inbox.busy_until =
             Time::from_micros(process.inbox.busy_until.max(self.now).as_micros() + nanos / 1000);
-        machine.longest_event = machine.longest_event.max(process.inbox.busy_until - self.now);
+        let busy = process.inbox.busy_until - self.now;
+        machine.longest_event = machine.longest_event.max(busy);
+        if busy >= LONGEST_SILENT_EVENT {
+            let fault = self.begin_fault(FaultKind::Paused(self.name(host).into()));
+            self.history.faults[fault].end = self.stamp() + busy.as_nanos() as u64;
+        }
     }
 }

@@ -1,8 +1,8 @@
 //! With W healthy nodes in reach a write is answered in two seconds. With W slow ones it is answered in the end.
 
-use cartwheel_checker::{OperationId, Read, Request, Write};
+use cartwheel_checker::{Change, OperationId, Read, Request, Write};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, DiskSpeed, Host, Shape, SlowLink, add, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Cpu, DiskSpeed, Host, Shape, SlowLink, add, cart, millis, seconds};
 
 use crate::{may_bring_rows, neighbours, nine, three};
 
@@ -325,5 +325,39 @@ fn a_delta_that_no_datagram_delivers_to_a_prompt_node_goes_by_stream() {
     let (key, (mut cluster, [a, ..])) = (cart("k"), three());
     cluster.hold(|packet| packet.kind == "store" && packet.traffic != cartwheel_protocol::Traffic::Ordered);
     save_in_time(&mut cluster, a, &key);
+    cluster.finish();
+}
+
+#[test]
+fn a_coordinator_does_not_give_up_on_a_peer_whose_replies_wait_in_its_own_queue() {
+    let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
+    cluster.starve(a, Cpu { per_event: millis(16), ..Cpu::default() });
+    cluster.slow_link(&[c], &[a], delayed(4000));
+    let write = cluster.begin(a, &key, Write { w: 3, ..add("mug", 1) });
+    for number in 0..150 {
+        cluster.begin(b, &cart(&number.to_string()), add("pen", 1));
+        cluster.run_for(millis(40));
+    }
+    cluster.mend_cpu(a);
+    cluster.wait(write);
+    assert_eq!(cluster.says(write), "saved");
+    cluster.finish();
+}
+
+#[test]
+fn a_stream_that_stays_stalled_after_its_link_has_recovered_holds_no_write_up() {
+    let (mut cluster, [a, b, c]) = three();
+    let many_items = |write: usize| Write {
+        changes: (0..100).map(|item| Change::Add(format!("item {item} of write {write}"), 1)).collect(),
+        ..add("mug", 1)
+    };
+    let slow = cluster.slow_link(&[a], &[b, c], delayed(4000));
+    cluster.begin(a, &cart("earlier"), many_items(0));
+    cluster.run_for(millis(50));
+    cluster.mend_link(slow);
+    cluster.run_for(millis(50));
+    let began = cluster.now();
+    cluster.save(a, &cart("k"), many_items(1));
+    assert!(cluster.now() - began < seconds(2));
     cluster.finish();
 }

@@ -401,3 +401,22 @@ fn a_restored_copy_calls_no_member_of_the_cluster_that_it_came_from() {
     let backup = cluster.snapshot(a);
     cluster.restore_elsewhere(a, backup);
 }
+
+#[test]
+fn a_request_that_waited_for_a_replaced_node_ends_with_its_process() {
+    let (key, (mut cluster, [a, ..])) = (cart("k"), three());
+    cluster.hold(move |packet| packet.to == a);
+    let successor = cluster.replace(a);
+    run_until_settled(&mut cluster, successor);
+    // With no disk to note the news on, the node exits the moment that it hears.
+    cluster.fill_disk(a);
+    cluster.begin(a, &key, add("mug", 1));
+    cluster.run_for(millis(100));
+    cluster.pause(a);
+    cluster.release();
+    cluster.run_for(millis(100));
+    let write = cluster.begin(a, &key, add("pen", 1));
+    cluster.resume(a);
+    assert_eq!(cluster.outcome(write), Some(&cartwheel_checker::Outcome::Unanswered));
+    cluster.finish();
+}

@@ -464,6 +464,7 @@ impl Fanout {
         let (Order { write, partition, bytes, .. }, stream) =
             (self.order, self.stream_to(self.targets[index].node));
         let due = self.next_try(local, replicas, &self.targets[index]);
+        let is_stuck = self.is_stuck_in_stream(local, replicas, &self.targets[index]);
         let target = &mut self.targets[index];
         if local.now < due {
             self.wake = self.wake.min(due);
@@ -493,6 +494,9 @@ impl Fanout {
             target.has_gone_by_stream |= goes_by_stream;
             let traffic = if goes_by_stream { Traffic::Ordered } else { traffic };
             local.ask(target.node, traffic, store(Stamp { sent: local.now, size: Size::Small }));
+        } else if is_stuck {
+            // The stamp is not the stream's, because the first copy still takes up room in its window.
+            local.ask(target.node, Traffic::Hedge, store(Stamp { sent: local.now, size: Size::Small }));
         } else if replicas.windows.holds(stream, write) || !local.may_yet_answer(target.node) {
             target.postponed = local.now + POSTPONEMENT;
             return;
@@ -504,6 +508,21 @@ impl Fanout {
         target.tries += 1;
         target.last_tried = local.now;
         self.wake = self.wake.min(self.next_try(local, replicas, &self.targets[index]));
+    }
+
+    /// Whether a delta that the write needs in time has been sent once, into a stream that has since delivered nothing
+    /// to a node that answers datagrams promptly. TCP can stall long after its link has recovered. Only deltas
+    /// in flight count, so the window bounds what one stall causes to be sent again.
+    fn is_stuck_in_stream(&self, local: &Local, replicas: &Replicas, target: &Target) -> bool {
+        let stream = self.stream_to(target.node);
+        self.size == Size::Medium
+            && target.tries == 1
+            && local.now - target.asked.max(replicas.windows.progressed(stream)) >= STORING.deadline
+            && local.now - self.order.arrived < ANSWER_WITHIN
+            && self.acknowledged().count() < self.order.w
+            && replicas.windows.holds(stream, self.order.write)
+            && !replicas.windows.is_waiting(stream, self.order.write)
+            && replicas.delays.of(target.node).is_some_and(Delay::is_prompt)
     }
 
     /// The pause doubles from the node's usual time, up to a fixed one. It is longer only for a node that has just been

@@ -7,6 +7,7 @@
 //!
 //! A loss is never guessed from a timer. While anything is overdue, a small probe is sent down the same stream.
 //! When that is answered, whatever went before it has been answered too, or is lost and may be sent again.
+//! A medium delta whose stream has stalled may meanwhile be hedged once, on another: see `fanout`.
 
 use std::collections::VecDeque;
 
