@@ -46,3 +46,20 @@ The 246 was luck: four other seeds gave 304 to 395, which is over one probe in a
 We took lost padding for a narrow path. In the simulator a starved node dropped datagrams from its full inbox, so its peers set their limits to zero and
 pinged it by stream, where nothing is dropped: its backlog grew to a quarter of an hour. Half of that was the simulator, whose inbox served streams
 first. The other half was real, and a check now keeps any size that ordinary traffic has been seen to carry.
+
+## Open: a thin link that many paths share stays full
+
+Put 12 of 24 nodes behind one link of 17 to 40 KB/s, and send 200 writes of 500 bytes at once. The full link drops the padding, the question is answered
+by stream, and the limits of all 144 paths fall. Pings then go by stream, every peer is lagging and so is pinged more, and the checks are repeated.
+The link is still full five simulated minutes later. The search's clusters do settle in this state, but slowly.
+
+| Tried | Probes a minute | Paths still narrow at 40 KB/s | At 17 to 24 KB/s |
+|---|--:|--:|--:|
+| Nothing | 21,000 to 34,000 | 144 | 144 |
+| No padding is repeated within two round trips | 14,000 to 24,000 | 144 | 144 |
+| That, and the rest between checks doubles to 80 s while answers are slow | about 2,000 | 144 | 144 |
+| The first, and a lagging peer is pinged ever more seldom, down to every 20 s | up to 17,000 | 0 | 129 to 144 |
+| All three | up to 2,000 | 0 | 43 to 137 |
+
+We had guessed that the probes were what kept the link full. With a tenth of them it stays full: the pings are enough. None of these was kept, since none
+cures the thinnest links and the last three delay the return to normal after a link mends. What is wanted is one budget for each node, for pings and probes together.
