@@ -97,6 +97,8 @@ struct Contact {
 #[derive(Default)]
 struct Sent {
     highest: u64,
+    /// Messages up to this number may have echoed a life of the peer that this node has since stopped remembering.
+    before_forgetting: u64,
     /// A message whose echo is awaited.
     sample: Option<Sample>,
     /// When the latest message was sent that the peer has vouched for.
@@ -183,7 +185,9 @@ impl Contacts {
         let is_new = heard.take(envelope, now);
         if let Some(echo) = envelope.echo.filter(|echo| echo.life == life) {
             // A node that has been cut off since its revert may have used up the numbers, but has heard nothing.
-            if echo.number > contact.sent.highest || echo.had_heard > had_heard {
+            // That proves nothing if the node forgot on purpose, to make room for the peer's later lives.
+            let should_remember = echo.number > contact.sent.before_forgetting;
+            if echo.number > contact.sent.highest || (should_remember && echo.had_heard > had_heard) {
                 return Judgement::ReceiverWasReverted;
             }
             if let Some(sample) = contact.sent.sample.take_if(|sample| sample.number <= echo.number) {
@@ -233,7 +237,10 @@ impl Contact {
             Some(0) => {}
             Some(index) => self.heard[..=index].rotate_right(1),
             None => {
-                self.heard.truncate(LIVES_REMEMBERED - 1);
+                if self.heard.len() == LIVES_REMEMBERED {
+                    self.heard.pop();
+                    self.sent.before_forgetting = self.sent.highest;
+                }
                 self.heard.insert(0, Heard::new(life));
             }
         }

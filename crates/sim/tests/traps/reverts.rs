@@ -252,6 +252,25 @@ fn a_node_that_was_cut_off_after_an_unseen_revert_finds_out_from_the_first_messa
     assert_eq!(cluster.shows(B, &key), "2 mug, 1 pen, 1 tv");
 }
 
+/// Found by random search. The message recalls what A had heard from a life of B that A no longer remembers.
+#[test]
+fn a_late_message_from_many_restarts_ago_is_no_proof_of_a_revert() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key);
+    cluster.hold(|packet| packet.from == B && packet.to == A);
+    cluster.save(B, &key, add("mug", 1));
+    let late = cluster.take_held();
+    assert!(!late.is_empty());
+    cluster.release();
+    for _ in 0..8 {
+        cluster.restart(B);
+        cluster.settle();
+    }
+    late.into_iter().for_each(|packet| cluster.deliver(packet));
+    cluster.finish();
+    assert_eq!(cluster.counters().get("reverts"), 0);
+}
+
 #[test]
 fn a_hiccup_costs_no_actor_and_no_vote_even_with_a_member_down() {
     let key = cart("k");
