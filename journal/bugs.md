@@ -100,3 +100,4 @@
 | The simulator's own: a paused node that exited on waking had its clients' waiting requests passed to its next process, which answered requests that had ended. | Simulator, seed 109269 | They end with the process, as their connections would |
 | The simulator's own: a starved node that spent over 6 s on one event, and so answered nothing, counted as reachable. | Simulator, seed 259017 | One event of 4.8 s or more, the silence after which peers give up, is recorded as a pause |
 | A late message from four restarts ago recalled what its receiver had since forgotten on purpose. The receiver took that for proof of a revert, and dropped rows. | Simulator, 3 seeds in 384,000 | Only what a node echoed after it last forgot a life counts against it |
+| A reverted node dropped the whole row of each write that it disowned, with any saved writes that only it had. | Reading the code, and those seeds | It forgets only the dots that the write issued or ended ([incarnations](incarnations.md#reverts)) |

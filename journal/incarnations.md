@@ -53,6 +53,14 @@ whether it has heard from another life of the node meanwhile.
 **Found by random search**, in 5 of its first 2,000 seeds: the row was dropped, but the write's idempotency record stayed, and handed
 the same dots to the client's retry.
 
+**Wrong guess: that a node about to catch up may drop a whole row.** The row can hold a write saved at `w=1`, or a hint, and dropping
+it lowers every other write's copies by one. Now only the disowned write's dots become unseen: those that it issued, and those that it
+ended, or a `set` would remove the old value everywhere and bring no new one. An old value that the write replaced cannot come back if
+no other disk had it.
+
+**Wrong guess: that a node remembers all that it has echoed.** It keeps four lives of each peer. A late message from a fifth recalled an
+echo that the node no longer knew, and passed for proof of a revert. Echoes sent before a life was last forgotten now prove nothing.
+
 **Wrong guess: that the node knows who "every member" is.** Reverted to before it had found its cluster, a node asked nobody, and called
 that proof. When a peer then objected, the node took its fresh writes for tainted, and dropped a saved one with them. An answer now
 carries the digest of the member list, and proves nothing unless that is the asker's.

@@ -197,6 +197,14 @@ impl Row {
         Self { aliases: self.aliases.clone(), ..self.without(&Self::killing(self.duplicate_spans())) }
     }
 
+    /// This row as if it had never heard of the dots that `other` has seen. The other dots keep their aliases.
+    #[must_use]
+    pub fn disowning(&self, other: &Self) -> Self {
+        let is_kept = |span: &Span| other.state_within(*span).is_none();
+        let kept = self.aliases.iter().map(|alias| alias.iter().copied().filter(is_kept).collect::<Alias>());
+        Self { aliases: Aliases::joining(kept), ..self.without(other) }.bury_aliases()
+    }
+
     /// Every span that has an alias, seen or not.
     pub fn aliased_spans(&self) -> impl Iterator<Item = Span> {
         self.aliases.0.iter().flatten().copied()

@@ -20,6 +20,7 @@ use self::writers::{WriteConvoys, Writer};
 use self::{inspect::Inspection, read_repair::ReadRepairs, write::Replicas, write::Writing};
 use crate::local::{Local, ReplyTo};
 use crate::message::{Id, ReplicaRequest, ReplicaResponse};
+use crate::store::Footprint;
 use crate::{Map, Read, Request, Ticket, Traffic};
 
 /// Whether a request still needs its coordinator.
@@ -206,6 +207,11 @@ impl Coordinator {
     /// No dots that were asked for before now will be returned: a past that was lost may have used them.
     pub fn forget_allocations(&mut self) {
         self.leases = Leases::default();
+    }
+
+    /// What the unanswered writes may have left on this node's own disk.
+    pub fn footprints(&self) -> impl Iterator<Item = Footprint> {
+        self.writes.values().flat_map(|writing| writing.footprints())
     }
 
     pub fn in_flight(&self) -> usize {

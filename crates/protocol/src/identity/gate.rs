@@ -14,7 +14,7 @@ use cartwheel_ring::{Key, NodeId};
 
 use crate::local::Local;
 use crate::message::WakeMessage;
-use crate::store::{Digest, Hold};
+use crate::store::{Digest, Footprint, Hold};
 use crate::timing::identity::{CHECK_AGAIN_AFTER, CHECK_PATIENCE, CLOCK_RATE_SLACK, LONG_PAUSE};
 use crate::{Time, Traffic};
 
@@ -27,7 +27,7 @@ pub(crate) enum Gate {
     Checking(WakeCheck),
     /// The node's random numbers may be ones that it has drawn before, so the driver must bring new ones.
     AwaitingEntropy(Finding),
-    /// These rows may hold dots that were issued twice, and must go before anything reads them.
+    /// These writes may have dots that were issued twice, and must go before anything reads their rows.
     Discarding(Vec<Tainted>),
     /// The process has lost its name, or regained it. The disk must say so before the driver is told.
     Closing,
@@ -40,15 +40,15 @@ impl Gate {
     }
 }
 
-/// Where a write that is under way may have left its dots on this node's own disk.
+/// Where a write that is under way may have left its idempotency record on this node's own disk.
 pub(crate) struct Written {
     pub key: Key,
     pub idempotency_key: Option<Bytes>,
 }
 
-/// A row that a reverted node wrote to before it found out.
+/// A write that a reverted node stored before it found out.
 pub(crate) struct Tainted {
-    pub key: Key,
+    pub footprint: Footprint,
     /// For reading the row, if it is not in memory.
     pub hold: Hold,
 }

@@ -152,8 +152,9 @@ impl Node {
                 None => self.next_tick = check.next_ask(),
             },
             Gate::Discarding(tainted) => {
-                tainted.retain_mut(|Tainted { key, hold }| {
-                    self.local.attempt(hold, |local| local.store.discard(key)).is_err() && hold.is_waiting()
+                tainted.retain_mut(|Tainted { footprint, hold }| {
+                    self.local.attempt(hold, |local| local.store.disown(footprint)).is_err()
+                        && hold.is_waiting()
                 });
                 if tainted.is_empty() {
                     self.open_gate();
@@ -207,21 +208,20 @@ impl Node {
     }
 
     /// Peers refused the writes that the node began on old state, but its own disk took them, with dots that may
-    /// have been issued before. Their idempotency records go now. Returns their rows, which must go too: that is
-    /// always safe for a node that is about to catch up.
+    /// have been issued before. Their idempotency records go now. Returns the writes, which must be taken out of
+    /// their rows too.
     fn disown_unconfirmed_writes(&mut self) -> Vec<Tainted> {
         let local = &mut self.local;
         local.store.strike_off_all_of(local.me);
-        let mut tainted = Vec::new();
         for Written { key, idempotency_key } in local.unanswered.values().flatten() {
             let layout = &local.settings.layout;
             if let Some(idempotency_key) = idempotency_key {
                 let id = IdempotencyId::new(&layout.hasher, key, idempotency_key);
                 local.store.discard_records(layout.partition_of(key), id);
             }
-            tainted.push(Tainted { key: key.clone(), hold: Hold::new(Urgency::Client) });
         }
-        tainted
+        let tainted = |footprint| Tainted { footprint, hold: Hold::new(Urgency::Client) };
+        self.coordinator.footprints().map(tainted).collect()
     }
 
     fn refuse_requests_under_way(&mut self) {

@@ -225,9 +225,6 @@ impl Store {
     ) -> Result<Indexes, StoreUnavailable> {
         let indexes = read_all(fields.map(|field| {
             let entry = layout::field_index(key, field);
-            if self.staging.is_being_dropped(&entry) {
-                return Err(StoreUnavailable);
-            }
             let stored = self.staging.get(&entry)?;
             let index = stored.map_or(Some(Vec::new()), |stored| decode_index(&stored));
             Ok((

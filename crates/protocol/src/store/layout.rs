@@ -99,11 +99,6 @@ pub fn field_index(key: &Key, field: &[u8]) -> Bytes {
     beside(FIELD_INDEXES, key, &short_name(field))
 }
 
-/// Likewise for its index. A field's name there has at most 24 bytes.
-pub fn field_indexes_of(key: &Key) -> [Bytes; 2] {
-    [&[][..], &[u8::MAX; 25]].map(|field| beside(FIELD_INDEXES, key, field))
-}
-
 fn beside(tag: u8, key: &Key, rest: &[u8]) -> Bytes {
     join(tag, &[&(key.as_bytes().len() as u16).to_be_bytes(), key.as_bytes(), rest])
 }

@@ -11,6 +11,7 @@ mod cache;
 mod cold;
 mod copy;
 mod decoded;
+mod disown;
 mod idempotency;
 mod labels;
 mod layout;
@@ -34,6 +35,7 @@ use cartwheel_ring::{Key, Layout, Member, Partition, Space};
 pub use self::bulk::StoredCarts;
 pub(crate) use self::cold::{Hold, read_all};
 pub use self::copy::{StoredCopy, has_stored_name};
+pub(crate) use self::disown::Footprint;
 pub(crate) use self::labels::{LabelsLoad, LabelsWanted};
 pub(crate) use self::load_size::LoadSize;
 pub(crate) use self::parcel::{Cursor, LOAD_BYTES, Page, PageStart, Parcel};
@@ -203,15 +205,6 @@ impl Store {
         let row = self.remove(key)?;
         self.suspect_garbage(key, &row.missing_labels());
         Ok(Some(row))
-    }
-
-    /// Drops a row, whatever it holds, and returns it.
-    pub fn discard(&mut self, key: &Key) -> Result<Arc<Row>, StoreUnavailable> {
-        let row = self.remove(key)?;
-        if row.has_detached_dots() {
-            self.discard_labels(key);
-        }
-        Ok(row)
     }
 
     fn remove(&mut self, key: &Key) -> Result<Arc<Row>, StoreUnavailable> {

@@ -225,20 +225,6 @@ impl WriteBuffer {
         }
     }
 
-    /// Whether an entry is in a range that has been dropped, and may still be read as it was.
-    pub fn is_being_dropped(&self, key: &[u8]) -> bool {
-        let mut ranges =
-            self.in_flight.iter().chain([&self.filling]).flat_map(|changes| &changes.dropped_ranges);
-        ranges.any(|(from, until)| **from <= *key && *key < **until)
-    }
-
-    /// Takes a range's changes out of the next batch.
-    pub fn forget_changes(&mut self, from: &Bytes, until: &Bytes) {
-        for (key, value) in self.filling.entries.extract_if(from.clone()..until.clone(), |_, _| true) {
-            self.filling.bytes -= key.len() + value.map_or(0, |value| value.len());
-        }
-    }
-
     pub fn awaits_next_batch(&self, key: &[u8]) -> bool {
         self.filling.entries.contains_key(key)
     }

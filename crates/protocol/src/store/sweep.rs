@@ -85,18 +85,6 @@ impl Store {
         Ok(())
     }
 
-    /// Deletes all of a cart's labels without waiting for the sweep, which would keep any whose dots came back meanwhile.
-    /// These may be wrong for their dots. The cart takes no new labels until the batch is durable.
-    pub(super) fn discard_labels(&mut self, key: &Key) {
-        self.spare.arrived.remove(key);
-        self.drop_remnant(key);
-        self.set_suspects(key, LabelSet::default());
-        for [from, until] in [layout::labels_of(key), layout::field_indexes_of(key)] {
-            self.staging.forget_changes(&from, &until);
-            self.staging.drop_range(from, until);
-        }
-    }
-
     pub(super) fn suspect_garbage(&mut self, key: &Key, labels: &LabelSet) {
         if !labels.is_empty() {
             let suspects = self.spare.suspects.get(key).map(|suspects| suspects.union(labels));

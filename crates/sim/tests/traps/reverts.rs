@@ -2,7 +2,7 @@
 
 use cartwheel_checker::{Read, Write};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Revert, Shape, add, cart, millis, remove, seconds};
+use cartwheel_sim::{Cluster, Host, Revert, Shape, add, cart, millis, remove, seconds, set};
 
 use crate::{may_bring_rows, three};
 
@@ -189,6 +189,45 @@ fn peers_refuse_a_node_that_cannot_see_that_it_was_reverted() {
 #[test]
 fn they_refuse_it_even_once_it_has_used_up_the_numbers_of_its_lost_past() {
     revert_unseen(millis(10), 30);
+}
+
+/// Only A's disk has the hat. With no room in the row, the hat's label shares an entry with the one that must go.
+#[test]
+fn a_reverted_node_keeps_the_saved_writes_beside_one_that_it_disowns() {
+    for row_bytes in [Shape::default().row_bytes, 0] {
+        let key = cart("k");
+        let at_snapshot = || {
+            let mut cluster = Cluster::settled(Shape { nodes_per_dc: 1, row_bytes, ..Shape::default() }, 0);
+            cluster.hold(|packet| packet.from == A && may_bring_rows(packet));
+            cluster.save(A, &key, Write { w: 1, ..add("hat", 1) });
+            assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
+            cluster
+        };
+        let mut cluster = at_snapshot();
+        cluster.run_for(seconds(3));
+        cluster.revert(A, at_snapshot(), Revert::ClockGoesBack);
+        let write = cluster.begin(A, &key, add("hat", 1));
+        cluster.wait(write);
+        assert_eq!(cluster.says(write), "refused");
+        cluster.take_held();
+        assert_eq!(cluster.holders(&key), [A]);
+        cluster.finish();
+        assert_eq!(cluster.shows(B, &key), "1 hat");
+    }
+}
+
+#[test]
+fn a_disowned_write_does_not_take_away_what_it_was_to_replace() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key);
+    let seen = cluster.read(B, &key);
+    cluster.run_for(seconds(10));
+    cluster.revert(A, at_snapshot(&key), Revert::ClockGoesBack);
+    let write = cluster.begin(A, &key, set(seen, "pen", 5));
+    cluster.wait(write);
+    assert_eq!(cluster.says(write), "refused");
+    cluster.finish();
+    assert_eq!(cluster.shows(B, &key), "1 pen");
 }
 
 /// Found by random search. The first use of the dot reaches a disk after the second has been dropped.

@@ -31,6 +31,7 @@ use super::convoy::Convoy;
 use super::writers::{self, Destination, WriteConvoys, Writer};
 use crate::local::Local;
 use crate::message::{Grant, Id, ReplicaRequest, ReplicaResponse, Size};
+use crate::store::Footprint;
 use crate::timing::write::LINGER;
 use crate::{Refusal, Reply, Ticket, Time, Traffic};
 
@@ -100,6 +101,13 @@ impl Writing {
 
     pub fn id(&self) -> Id {
         self.id
+    }
+
+    /// Of the writers that are being stored, and have had no answer.
+    pub fn footprints(&self) -> impl Iterator<Item = Footprint> {
+        let is_storing = matches!(self.stage, Stage::Storing(_));
+        let stored = self.convoy.riders.iter().filter(move |_| is_storing);
+        stored.map(|writer| writer.footprint(&self.convoy.route.key))
     }
 
     /// Gives each writer its dots, and begins to store them. Says whether the grants were of any use.
