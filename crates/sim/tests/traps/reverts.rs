@@ -252,7 +252,7 @@ fn a_write_from_the_lost_past_may_arrive_after_an_unseen_revert() {
     assert_eq!(cluster.shows(A, &key), "1 mug, 1 pen");
 }
 
-/// The dot that was issued twice is detached, so its wrong label lies beside the row that is discarded.
+/// The dot that was issued twice is detached, so its wrong label lies beside the row.
 #[test]
 fn a_reverted_node_keeps_no_label_for_a_dot_that_it_issued_twice() {
     let key = cart("k");
@@ -263,15 +263,18 @@ fn a_reverted_node_keeps_no_label_for_a_dot_that_it_issued_twice() {
         assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
         cluster
     };
-    let mut cluster = at_snapshot();
-    cluster.save(A, &key, Write { w: 3, ..add("mug", 2) });
-    cluster.run_for(seconds(10));
-    cluster.revert(A, at_snapshot(), Revert::ClockGoesBack);
+    // A second pen extends the entry of the first, which the sweep must keep.
+    for item in ["tv", "pen"] {
+        let mut cluster = at_snapshot();
+        cluster.save(A, &key, Write { w: 3, ..add("mug", 2) });
+        cluster.run_for(seconds(10));
+        cluster.revert(A, at_snapshot(), Revert::ClockGoesBack);
 
-    let write = cluster.begin(A, &key, add("tv", 1));
-    cluster.wait(write);
-    cluster.finish();
-    assert_eq!(cluster.shows(A, &key), "2 mug, 1 pen");
+        let write = cluster.begin(A, &key, add(item, 1));
+        cluster.wait(write);
+        cluster.finish();
+        assert_eq!(cluster.shows(A, &key), "2 mug, 1 pen");
+    }
 }
 
 #[test]
