@@ -92,6 +92,7 @@
 | Two checks accused a node wrongly: of a stale page, when the cursor left out the twin of a version already shown; and of giving up its name, when it had been replaced and had then obeyed an order to leave. | Simulator, 2 seeds in 384,000 | The ledger notes which twins pages have shown. A name counts as taken whatever its old holder did next |
 | Two replaced owners that reached only each other gave a stale read. No message had come from anyone else, just as if the third owner had died, and then they must serve. | Simulator, 1 seed | None is possible. The [limit](../docs/promises.md#a-name-is-one-processs-at-a-time) was documented, and the simulator now allows that case alone |
 | A node that had left and joined again took itself for replaced when its disk was rolled back to between the two. | Simulator, 3 seeds in 320,000 | The address decides, as for any old disk |
+| The record of a write at W = 3 was called safe on two owners. Both were wiped, a fallback handed on the dots, and the retry doubled the item. | Simulator, 1 seed in 384,000 | A record is safe only on W owners or more ([twins](twins.md)) |
 | A node reverted to before it knew any member took that for everyone's word, and later dropped a saved write as tainted. | Simulator, 1 seed | Only members with the same list can clear a long pause |
 | A page too large for a datagram, but under 16 KiB, was sent again for every repeat of its question. On a slow stream the copies filled the queue, and a strict read never ended. | Simulator, 1 seed in 384,000 | After a second of repeats it is sent once more and then treated as large, and the notes that say so back off |
 | On a thin link that 24 nodes shared, questions about the path kept each gossip stream from ever being empty, so every ping and pong was shed and a hint was never let go. | Simulator, 23 seeds in 384,000 | Only messages of the kind that is shed count as a backlog, so one always gets in ([path MTU](path-mtu.md)) |

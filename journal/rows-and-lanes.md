@@ -49,6 +49,21 @@ and opened more, up to 12 KB. Now only an actor's first 32 lanes come after two 
 
 The last is the price. We paid it because lines in real carts are removed, which clears their early runs, and lanes never are.
 
+**2027-01-04: a `set` no longer clears them.** It now [supersedes](assignments.md), so a line's early runs in lane 0 last until it is removed, and so
+does its hold on a lane. The short hot-cart scenario began to miss its 4,096 bytes in about half of its runs. Most of that row was lane 0, where
+each line had left ten runs for each actor, because the first 32 lanes were taken.
+
+| Runs before a lane | Easy lanes | Runs after those | Largest context in each run, bytes |
+|--:|--:|--:|---|
+| 2 | 32 | 10 | 3,715; 3,940; 3,984; 4,116; 4,139 |
+| 2 | 64 | 10 | 3,255; 3,480 |
+| 1 | 32 | 10 | 3,143; 3,323; 3,699; 3,835 |
+| 1 | 32 | 4 | 2,743, but passing lines ratchet again |
+| 1 | 48 | 6 | 2,834; 2,952; 3,050; 3,288 |
+| **1** | **56** | **10** | **2,592; 2,943; 2,960; 2,972** |
+
+The four steady carts of `tests/carts.rs` shrink too, by 3 to 34%. The price is that the 500 passing lines now leave 178 bytes, not 106.
+
 ## Actors are per partition
 
 The design has the issuer remember its counters after handing a row over, and take a new actor when that table is full.

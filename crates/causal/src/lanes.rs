@@ -14,11 +14,11 @@ use crate::labels::Labels;
 use crate::row::{DEAD, Run, State};
 use crate::{Actor, Need, Row, Span};
 
-/// A line with this many runs from one actor is busy.
-const BUSY_RUNS: u8 = 2;
+/// A line with this many runs from one actor is busy. Those in lane 0 last until it is removed, however it is set.
+const BUSY_RUNS: u8 = 1;
 /// A lane once opened costs the row a run for good. So beyond this many, a line must have shown that it is
 /// staying: a burst of short-lived ones would otherwise leave hundreds behind.
-const EASY_LANES: usize = 32;
+const EASY_LANES: usize = 56;
 const STAYING_RUNS: u8 = 10;
 /// The state of a line that the row does not have yet.
 const NEW: State = DEAD - 1;
