@@ -117,6 +117,7 @@ fn a_node_that_is_reverted_to_before_it_found_its_cluster_keeps_the_writes_that_
     cluster.revert(A, at_snapshot(), Revert::ClockRunsOn);
     cluster.save(A, &key, Write { w: 1, ..add("mug", 1) });
     cluster.run_for(seconds(1));
+    assert_eq!(cluster.counters().get("pauses_unconfirmed"), 1, "nobody has vouched for it");
     cluster.begin(A, &key, add("pen", 1));
     cluster.mend_all();
     cluster.run_for(seconds(3));
