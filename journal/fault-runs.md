@@ -1,7 +1,7 @@
 # Faults on real processes
 
 **The problem.** The simulator tries far more schedules than real processes can, but it has no real sockets, engine, HTTP or
-exit path. `crates/harness` covers those, and is only worth its time if its faults really land and its record can be trusted.
+exit path. `testing/harness` covers those, and is only worth its time if its faults really land and its record can be trusted.
 
 ## Choices
 

@@ -18,7 +18,7 @@ These were weighed on paper; only the last was built.
 | For shared items: at least the saved adds less all removals, at most all adds less the largest removal | Sound, but the two drift apart with every overlap, and after a few seconds anything passes. |
 | **Count units seen and dead, and let reads tighten the bounds** | Chosen. |
 
-An object's value is treated as a cart's line, so one piece of arithmetic (`crates/checker/src/line.rs`) serves
+An object's value is treated as a cart's line, so one piece of arithmetic (`testing/checker/src/line.rs`) serves
 both, and a unique item is merely the case where the bounds meet. Three things keep a shared line sharp:
 
 - A removal buries all that its context saw. That includes every add that was due for the read behind it, live
@@ -28,7 +28,7 @@ both, and a unique item is merely the case where the bounds meet. Three things k
 
 ## Is the checker right?
 
-`crates/checker/tests/model` runs it on a toy store that holds every unit in a set and takes every liberty
+`testing/checker/tests/model` runs it on a toy store that holds every unit in a set and takes every liberty
 the promises leave: unconfirmed writes that come and go, updated contexts that learn of other removals, pages,
 excused doubles, wiped disks. 600,000 histories raised no alarm (`SEEDS=600000`). Of 68 million quantities, 65%
 had only one right answer. Then eight flaws were put in the toy, one at a time:

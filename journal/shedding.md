@@ -7,7 +7,7 @@ shrinks to nothing. [docs/results/simulation.md](../docs/results/simulation.md) 
 dots and keeps the number H: older, and not live here, means dead.
 
 **Model.** For one old dot that is a single step, *stamping*, in which a copy that has not seen the dot takes it for dead.
-`crates/sim/tests/shedding.rs` searches every schedule of three homes, a stand-in with a late hint, and disks that are swapped, for one
+`testing/sim/tests/shedding.rs` searches every schedule of three homes, a stand-in with a late hint, and disks that are swapped, for one
 in which a home stamps while another node still holds a saved write.
 
 | A home may stamp when | Shortest loss |
