@@ -10,7 +10,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use cartwheel_api::PoolReading;
 use cartwheel_api::http::Problem;
-use cartwheel_protocol::Status;
+use cartwheel_protocol::{MessagesSent, Status};
 use cartwheel_runtime::Dropped;
 use cartwheel_runtime::meter::{LATENCY_BOUNDS_MICROS, Tallies};
 use rustix::process::{Resource, getrlimit};
@@ -24,6 +24,7 @@ use crate::{Admin, off_thread};
 pub(crate) async fn metrics(State(admin): State<Arc<Admin>>) -> Result<impl IntoResponse, Problem> {
     let (status, counters) = admin.handle.with_node(|node, _| (node.status(), node.counters())).await?;
     let tallies = admin.handle.with_meter(|meter, _| meter.since_start());
+    let messages_sent = admin.handle.messages_sent().await?;
     let text = off_thread(move || {
         let mut page = Page::default();
         page.identity(&admin, &status);
@@ -33,6 +34,7 @@ pub(crate) async fn metrics(State(admin): State<Arc<Admin>>) -> Result<impl Into
         }
         page.latencies(&tallies);
         page.clients(&admin);
+        page.messages(&messages_sent);
         page.peers(&admin);
         page.disk(&admin);
         page.process(&admin);
@@ -155,6 +157,17 @@ impl Page {
         self.counter("cartwheel_client_rejections_total", "Connections and requests turned away");
         for (reason, count) in reading.rejected {
             self.with(&[("reason", reason)], count);
+        }
+    }
+
+    fn messages(&mut self, messages_sent: &MessagesSent) {
+        self.counter("cartwheel_messages_sent_total", "Messages sent to peers, by kind");
+        for sent in messages_sent.iter() {
+            self.with(&[("kind", sent.kind)], sent.messages);
+        }
+        self.counter("cartwheel_messages_sent_bytes_total", "Bytes of those messages, without headers");
+        for sent in messages_sent.iter() {
+            self.with(&[("kind", sent.kind)], sent.bytes);
         }
     }
 

@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use crate::background::Steps;
 use crate::idempotency::{IdempotencyRecord, KeyedRequest, RecordReport, Twins};
 use crate::identity::Envelope;
+use crate::message_kinds::message_kinds;
 use crate::replica::{Age, Fitness, ReportWanted, Standing};
 use crate::store::{
     Cursor, Description, Digest, HashRange, LabelsLoad, LabelsWanted, Lens, Page, Parcel, Position, Print,
@@ -52,8 +53,8 @@ impl Message {
         }
     }
 
-    pub fn kind(&self) -> &'static str {
-        match &self.body {
+    message_kinds! {
+        match body {
             Body::Gossip(GossipMessage::Ping(_)) => "ping",
             Body::Gossip(GossipMessage::Pong(_)) => "pong",
             Body::Gossip(GossipMessage::Buckets(_)) => "buckets",

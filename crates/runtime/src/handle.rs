@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use cartwheel_protocol::{Node, Pause, PauseDetector, PauseEpoch, Reply, Request, Time};
+use cartwheel_protocol::{MessagesSent, Node, Pause, PauseDetector, PauseEpoch, Reply, Request, Time};
 use cartwheel_ring::NodeId;
 use cartwheel_storage::Storage;
 use cartwheel_transport::Control;
@@ -58,6 +58,7 @@ type Work = dyn FnOnce(&mut Node, Time) + Send;
 
 pub(crate) enum Errand {
     Run(Box<Work>),
+    ReadMessagesSent(oneshot::Sender<MessagesSent>),
     Send(Aside),
 }
 
@@ -155,6 +156,13 @@ impl Handle {
         let (reply, result) = oneshot::channel();
         let errand = Errand::Run(Box::new(|node, now| _ = reply.send(work(node, now))));
         self.0.errands.send(errand).await.map_err(|_| Stopped)?;
+        result.await.map_err(|_| Stopped)
+    }
+
+    /// What the node has sent to its peers so far, by kind of message.
+    pub async fn messages_sent(&self) -> Result<MessagesSent, Stopped> {
+        let (reply, result) = oneshot::channel();
+        self.0.errands.send(Errand::ReadMessagesSent(reply)).await.map_err(|_| Stopped)?;
         result.await.map_err(|_| Stopped)
     }
 

@@ -31,6 +31,18 @@ enum Command {
     },
     /// Run one seed, and print all that happens
     Replay { seed: u64 },
+    /// Print one hash of every message, disk batch, answer and counter in so many seeds
+    ///
+    /// A change that is only mechanical leaves it as it was. If it differs, narrow the seeds down with --from, and
+    /// compare the two replays.
+    Fingerprint {
+        seeds: u64,
+        /// The first seed
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        #[arg(long, default_value_t = cores())]
+        threads: usize,
+    },
     /// Try every way that the smallest leases and handoffs can go, with up to this many mishaps
     Explore {
         #[arg(default_value_t = 2)]
@@ -73,6 +85,12 @@ fn main() -> ExitCode {
         Command::Replay { seed } => {
             search::run(seed, true);
             println!("seed {seed} passed");
+        }
+        Command::Fingerprint { seeds, from, threads } => {
+            std::panic::set_hook(Box::new(|_| ()));
+            let report = search::search(from..from + seeds, threads, |_| false);
+            let failed: Vec<u64> = report.failures.iter().map(|failure| failure.seed).collect();
+            println!("{:016x} for seeds {from}..{}; failed: {failed:?}", report.fingerprint, from + seeds);
         }
         Command::Explore { departures, only, threads } => {
             for story in explore::STORIES.iter().filter(|story| story.name.contains(&only)) {

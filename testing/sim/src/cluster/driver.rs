@@ -5,7 +5,6 @@ use std::time::Duration;
 use cartwheel_disk::{Batch, Edit};
 use cartwheel_protocol::{Destination, Message, Node, Output, Time, Traffic};
 use cartwheel_ring::Partition;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Cluster, Event, Host, LabelsRequest, Packet, REOPEN_DELAY};
 
@@ -160,7 +159,8 @@ impl Cluster {
         let Some(&to) = host else { return };
         let mut bytes = Vec::with_capacity(128);
         message.encode(&mut bytes);
-        self.fingerprint = xxh3_64_with_seed(&bytes, self.fingerprint ^ self.now.as_micros());
+        self.fingerprint.add_message(self.now, from, to, traffic, &bytes);
+        self.messages_sent.count(message, bytes.len());
         self.gossip_bytes += if traffic == Traffic::Gossip { bytes.len() as u64 } else { 0 };
         self.charge(from, 0, bytes.len());
         let mut packet = Packet { from, to, sender, receiver, traffic, kind: message.kind(), bytes };
@@ -197,6 +197,7 @@ impl Cluster {
     fn begin_batch(&mut self, host: Host, batch: Batch) {
         let bytes =
             |edit: &Edit| if let Edit::Put { key, value } = edit { key.len() + value.len() } else { 0 };
+        self.fingerprint.add_batch(self.now, host, &batch);
         let ends = self.now + self.fsync_time(host, batch.edits.iter().map(bytes).sum());
         let machine = &mut self.machines[host];
         machine.handed_to.this_batch = machine.handed_to.next_batch.take();

@@ -16,6 +16,7 @@ mod cold_reads;
 mod disk;
 mod driver;
 mod faults;
+mod fingerprint;
 mod identity;
 mod inbox;
 mod links;
@@ -29,7 +30,7 @@ mod verdict;
 use std::time::Duration;
 
 use cartwheel_checker as history;
-use cartwheel_protocol::{Counters, Node, Pacing, Request, Settings, Ticket, Time, Traffic};
+use cartwheel_protocol::{Counters, MessagesSent, Node, Pacing, Request, Settings, Ticket, Time, Traffic};
 use cartwheel_ring::{ClusterHasher, Key, Layout, NodeId};
 use fastrand::Rng;
 use foldhash::HashMap;
@@ -154,7 +155,8 @@ pub struct Cluster {
     /// The counters of the nodes that have stopped.
     past_counters: Tally,
     gossip_bytes: u64,
-    fingerprint: u64,
+    messages_sent: MessagesSent,
+    fingerprint: fingerprint::Fingerprint,
 }
 
 const HASHER: ClusterHasher = ClusterHasher::new([7; 16]);
@@ -210,7 +212,8 @@ impl Cluster {
             faults: Tally::default(),
             past_counters: Tally::default(),
             gossip_bytes: 0,
-            fingerprint: 0,
+            messages_sent: MessagesSent::default(),
+            fingerprint: Default::default(),
         };
         for host in 0..cluster.shape.datacenters * cluster.shape.nodes_per_dc {
             cluster.add_machine(host % cluster.shape.datacenters);
@@ -273,9 +276,9 @@ impl Cluster {
         self.gossip_bytes
     }
 
-    /// A hash of every message and when it was sent: equal for two runs only if they were the same run.
-    pub fn fingerprint(&self) -> u64 {
-        self.fingerprint
+    /// What all the nodes that have run have sent.
+    pub fn messages_sent(&self) -> &MessagesSent {
+        &self.messages_sent
     }
 
     fn settings(&self, host: Host, seeds: usize) -> Settings {

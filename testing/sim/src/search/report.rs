@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use cartwheel_checker::Coverage;
 use cartwheel_protocol::Counters;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Run, run};
 
@@ -24,6 +25,9 @@ pub struct Failure {
 pub struct Report {
     pub seeds: u64,
     pub failures: Vec<Failure>,
+    /// One hash of everything observable in all the runs, whatever order they ended in. Of a run that failed, only
+    /// the seed counts.
+    pub fingerprint: u64,
     simulated: Duration,
     faults: Reach,
     counters: Reach,
@@ -42,6 +46,8 @@ pub fn search(seeds: Range<u64>, threads: usize, stop: impl Fn(&Report) -> bool 
             let result = catch_unwind(|| run(seed, false));
             let report = &mut *report.lock().expect("adding up does not panic");
             report.seeds += 1;
+            let fingerprint = result.as_ref().map_or(0, |run| run.fingerprint);
+            report.fingerprint ^= xxh3_64_with_seed(&fingerprint.to_le_bytes(), seed);
             match result {
                 Ok(run) => report.add(&run),
                 Err(panic) => report.failures.push(Failure { seed, why: reason(&*panic).into() }),
