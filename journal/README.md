@@ -1,74 +1,82 @@
 # The journal
 
-One entry for each key design decision: the problem, the options that were tried, why one was chosen, and what we guessed wrong.
+Each entry records one design decision: the problem, the options that were tried and their numbers, why one was chosen, and what we guessed wrong. The
+decision is at the top. When a design was built and lost, the entry names the commit that has it. Superseded entries are kept, and link to their successors.
+
+Read [the contract and the starting design](../docs/design.md) first, since the entries argue with them, and keep [the glossary](../docs/glossary.md) at hand.
+The entries are in reading order. If you have time for only five, read [rows and lanes](rows-and-lanes.md), [catching up](catching-up.md),
+[fixed deadlines](deadlines.md), [the simulator](simulation.md) and [600 nodes](fleet.md).
+
+Figures are given as *median (least–greatest)*. Many were taken on a busy shared machine, and the entry then says so: trust their ratios, not their absolute values.
+[The results page](../docs/results/README.md) has the careful measurements. File paths in an entry are those of its time.
 
 ## Carts and causality
 
-- [Rows as runs, and lanes instead of blocks](rows-and-lanes.md)
-- [What `set` means](assignments.md)
-- [A large cart keeps its dots in its row, and its fields beside it](large-carts.md)
-- [A cart that has lost labels is set aside until they are found](lost-labels.md)
-- [Applying a retried write once](idempotency.md)
-- [Retries find each other afterwards](twins.md)
-- [Old actors are not shed](shedding.md)
-- [Keyed hashes](keyed-hashes.md)
+- [Rows and lanes](rows-and-lanes.md): a row is one list of dot ranges, and a busy line gets its own counter, so a hot cart stays small.
+- [What `set` means](assignments.md): concurrent sets are all kept and the largest is shown, where they used to add up.
+- [Retries, by agreeing first](idempotency.md) (superseded): claiming dots on a majority cost a round trip, and doubled writes when no majority was in reach.
+- [Retries, by merging afterwards](twins.md): replicas that meet two attempts at one write make them count once.
+- [Old actors](shedding.md): forgetting old tombstones can lose or revive a write, so rows keep them.
+- [Keyed hashes](keyed-hashes.md): a chosen item name could hide a write from repair, so clients' bytes are hashed with SipHash under a secret key.
+- [Large carts](large-carts.md): carts of any size were served by storing their fields beside the row.
+- [Lost labels](lost-labels.md): a damaged large cart was set aside until its missing fields were fetched.
 
 ## Reads and writes
 
-- [Failure detection is first-hand](failure-detection.md)
-- [Deadlines, and nothing starts over](deadlines.md)
-- [A hot cart that falls behind](convoys.md)
-- [Keeping the queue at the door](admission.md)
-- [A window for each stream](send-windows.md)
-- [The slowest requests while machines fail](slow-requests.md)
+- [Failure detection](failure-detection.md) (partly superseded): each node judges its peers by its own unanswered requests, and gossip carries no verdicts.
+- [Admission](admission.md): a node limits its requests in flight only when they stay slow, which stopped a collapse under overload.
+- [Batching by key](convoys.md): requests for a hot cart share one read or one delta, which took it from 1,200 to 75,000 operations a second.
+- [Slow requests](slow-requests.md): sending datagrams twice on lossy links took read p99 from 64 to 37 ms, but a paused node's clients still miss the target.
+- [Fixed deadlines](deadlines.md): after six bugs in which slow nodes blocked writes, lateness now only brings in more nodes.
 
 ## Membership, catching up and repair
 
-- [Placement](placement.md)
-- [Catching up, through wipes and ring changes](catching-up.md)
-- [A process that is not who it was](incarnations.md)
-- [A restore makes a new cluster](restoring.md)
-- [What repair, moves and replay send](background-bytes.md)
-- [The link cap, and the pace](pacing.md)
-- [Markers: telling lost from late](markers.md)
+- [Placement](placement.md): consistent hashing with bounded loads keeps the fullest node within 1.16 times the mean.
+- [Catching up](catching-up.md): one stored bit for each partition decides when a restarted, wiped or new node may serve reads.
+- [Incarnations](incarnations.md): peers detect a process that was paused, put back to a snapshot or replaced.
+- [Restoring a backup](restoring.md): a restore makes a new cluster, after a drill took over production's node names.
+- [Background bytes](background-bytes.md): repair and hint replay send under three times the data that differs, down from four to six times.
+- [Pacing](pacing.md): whoever asks pays for the request and its reply, which made the cap on each link hold.
 
 ## The network
 
-- [Datagrams for requests, streams for bulk](transport.md)
-- [Path MTU, with no probes on a healthy path](path-mtu.md)
+- [Transport](transport.md): datagrams beat TCP for requests, with read p99 of 38 ms against 70 under packet loss.
+- [Path MTU](path-mtu.md): datagrams start large, and a path is probed only when they seem to vanish.
+- [Send windows](send-windows.md): large writes wait for room in each stream, where they used to be resent until they were refused.
+- [Markers](markers.md): a background request is resent only when it is proved lost, so a slow link no longer stops catching up.
 
 ## The disk
 
-- [The storage engine](storage-engine.md)
-- [Disk damage](disk-damage.md)
-- [Data larger than memory](larger-than-memory.md)
-- [A node never waits for its device](cold-reads.md)
+- [The storage engine](storage-engine.md): RocksDB behind our own log takes under half the CPU of plain RocksDB, and a third of fjall's, to rewrite a row.
+- [Disk damage](disk-damage.md): a node rebuilds its database from every block that is still readable.
+- [Data larger than memory](larger-than-memory.md): 20 GB on a node with 2 GiB showed two faults, both caused by the number of rows.
+- [Cold reads](cold-reads.md): a step that needs the disk is abandoned and run again, so a slow disk cannot freeze its node.
 
 ## Clients and operators
 
-- [Running a Redis pipeline](redis-pipelines.md)
-- [What stock clients are told, and when](stock-clients.md)
-- [MULTI is a transaction, on one key](transactions.md)
-- [A command that its client has given up on](abandoned-commands.md)
-- [A shortcut past hyper](http-shortcut.md)
-- [Bounding clients, and keeping web pages out](client-bounds.md)
-- [Reserving a reply before its size is known](client-memory.md)
-- [Strangers push out only each other](strangers.md)
-- [A wrong tokens file fails closed](tokens-file.md)
-- [Seeing and steering the whole cluster through any node](operating.md)
+- [Redis pipelines](redis-pipelines.md): commands run concurrently and stay in order for each key, and a queue beat futures by about a fifth.
+- [Stock Redis clients](stock-clients.md): pinging before giving out the cluster's map cut failover to about a second.
+- [Transactions](transactions.md): `MULTI` works on one key, after refusing it let discarded writes through.
+- [Abandoned commands](abandoned-commands.md): a Redis command had to prove that its client was still there before it removed anything.
+- [A fast path for HTTP](http-shortcut.md): plain requests bypass hyper, for 16 to 32% more throughput.
+- [First limits on clients](client-bounds.md) (mostly superseded): one memory budget, idle timeouts, and checks that keep web pages out.
+- [Memory for replies](client-memory.md): memory is reserved before a read, after 13.5 KB of requests took a node to 3 GiB.
+- [Unauthenticated connections](strangers.md): they have their own limits, and the oldest is closed first.
+- [The tokens file](tokens-file.md): a mistake in the file never keeps a revoked token working.
+- [Operating the cluster](operating.md): any node gathers the whole cluster's state on demand, and nothing is sent while nobody looks.
 
 ## Testing
 
-- [Simulating the real node](simulation.md)
-- [Simulating slowness](simulating-slowness.md)
-- [A history checker that knows no dots](history-checker.md)
-- [Faults on real processes](fault-runs.md)
-- [The load generator, and checking every answer](load-generator.md)
-- [Bugs found, and what found them](bugs.md)
+- [The simulator](simulation.md): the production protocol runs from a seed under two checkers, and planted bugs prove that the checks can fail.
+- [Simulating slowness](simulating-slowness.md): links, disks and processors got rates and queues, after a million clean runs had missed three real bugs.
+- [The history checker](history-checker.md): clients' answers are judged by bounds on each quantity, with no knowledge of the store's code.
+- [Faults on real processes](fault-runs.md): millions of recorded operations gave no wrong answer, though an independent recorder found late and refused ones.
+- [The load generator](load-generator.md): every benchmark answer is checked, in bounded memory.
+- [Bugs](bugs.md): every bug found, and the method that found it.
 
 ## Speed and scale
 
-- [From the first complete version to the last](baseline.md)
-- [Letting work gather](gathering.md)
-- [Six hundred nodes](fleet.md)
-- [What holding through slowness, identity and size cost](cost-of-correctness.md)
+- [Letting work gather](gathering.md): a busy node waits about a millisecond, so that packets and fsyncs are shared.
+- [From the baseline to version 0.1](baseline.md): fewer loop turns and fsyncs gained about 40%, and cheaper decoding gained nothing.
+- [600 nodes](fleet.md): pings and fallback searches multiplied into storms, and mirrored placement cut the packets.
+- [What the fixes cost](cost-of-correctness.md): the fixes after version 0.1 cost 22 to 24% of its speed, with no single cause.

@@ -1,34 +1,51 @@
-# Keeping the queue at the door
+# Limiting how many requests a node takes on
 
-*The limit still works as told here. [deadlines.md](deadlines.md#the-door) narrows what counts as a sign of overload.*
+*2027-01-04. Status: current. [Fixed deadlines](deadlines.md#admission) later narrowed what counts as a sign of
+overload.*
 
-**Problem.** A node took on up to 4,096 requests, however slowly the cluster finished them. At 2,000 a second that is two
-seconds inside, where a request is asked for again, is sent to stand-ins, and at last outlives its acknowledgements. All of that
-is more load. A hot cart on starved nodes collapsed this way.
+**Decision.** A node limits its requests in flight only when its successful requests stay slow. The limit is the number
+of requests that it has been finishing within two round trips plus 200 ms, and only recently started requests count
+against it. Further requests wait to be admitted, and none is refused.
 
-Our first suspect was the datagram socket overflowing. It was not: at 300,000 operations/s with a data center cut off, and again
-with three nodes on one core, nothing was dropped and no queue passed 0.7 MB of its 8.
+## The problem
 
-**Options.**
+A node took on up to 4,096 requests, however slowly the cluster was finishing them. At 2,000 a second, each request then
+spent two seconds inside the node. In that time it was resent, then sent to
+[fallbacks](../docs/glossary.md#replication), and finally started again because its acknowledgements had expired. All of
+that was extra load. A hot cart on nodes that were short of CPU collapsed in this way.
 
-- *A lower fixed limit.* The target's rate needs some 2,000 in flight during a failure, and a starved node needs 100.
-- *A limit from throughput alone.* Reads that wait seconds to be refused would then keep writes out, just when P2 matters.
-- **A limit that engages only when successful requests stay slow** (chosen), and counts only young requests. It is the number
-  that the node has been finishing within two round trips and an allowance for queueing.
+## Options
 
-The allowance was first 60 ms (`0910ad7`), and that was too eager. All runs alternated, on a machine with a load average of 60
-to 110. Goodput in thousands of operations a second; nothing was refused or wrong in any run.
+| Option | Verdict |
+|---|---|
+| A lower fixed limit | No one number works. The target rate needs about 2,000 requests in flight during a failure, and a starved node needs 100. |
+| A limit computed from throughput alone | During a failure, reads that wait seconds to be refused would fill the limit and keep writes out, just when writes must still be accepted. |
+| **A limit that engages only when successful requests stay slow** | Chosen. |
 
-| | No limit | 60 ms | No limit, later | **200 ms** |
+The allowance for queueing was 60 ms at first (`0910ad7`). We compared each allowance with no limit, in alternating runs
+on a shared machine with a load average of 60 to 110. Figures are the median and range of three runs, or both runs where
+there were two. Nothing was refused or wrong in any run.
+
+| | No limit | 60 ms | No limit, second series | **200 ms** |
 |---|---|---|---|---|
-| Nine nodes on one core, a hot cart, 40,000 in flight, one killed | 20.5, 20.6 | 21.2, 24.2 | 12.9, 7.6, 15.4 | 20.0, 20.9, 20.2 |
-| Hedge bytes for each of those operations | 619, 814 | 115, 107 | 1,037, 1,692, 1,222 | 301, 349, 322 |
-| `scripts/faults overload --seconds 8`, at twice saturation | 45, 55, 57 | 45, 45, 43 | 52, 56, 52 | 63, 52, 59 |
-| The same, as a share of that run's peak | 75, 94, 95% | 72, 126, 80% | 77, 81, 86% | 96, 82, 63% |
+| A hot cart on nine nodes sharing one core, with 40,000 requests in flight and one node killed: thousands of operations a second | 20.5–20.6 | 21.2–24.2 | 12.9 (7.6–15.4) | 20.2 (20.0–20.9) |
+| Bytes of hedged requests for each of those operations | 619–814 | 107–115 | 1,222 (1,037–1,692) | 322 (301–349) |
+| `scripts/faults overload --seconds 8`, at twice saturation: thousands of operations a second | 55 (45–57) | 45 (43–45) | 52 (52–56) | 59 (52–63) |
+| The same, as a share of that run's rate at saturation | 94% (75–95) | 80% (72–126) | 81% (77–86) | 82% (63–96) |
 
-At 60 ms, waiting for a shared core looked like a queue, and the limit fell below what the nodes could do. At 200 ms it stops
-the collapse, and we could measure no cost. It does not show that goodput stays above 80% of the peak: the peak itself ranged
-from 36,000 to 93,000.
+With 200 ms the limit stops the collapse, and we could measure no cost. These runs do not show that an overloaded
+cluster keeps 80% of its peak rate, because the peak itself ranged from 36,000 to 93,000 operations a second. [A later
+change](convoys.md#twice-saturation) achieved that.
 
-It cannot help where hundreds of coordinators each send a little to one overloaded home, as none goes below 64 in flight.
-`cartwheel_admission_limit` shows it at work.
+## Wrong guesses
+
+- **That the datagram socket was overflowing.** It was not. At 300,000 operations a second with a data center cut off,
+  and again with three nodes on one core, nothing was dropped, and no socket queue used more than 0.7 MB of its 8 MB.
+- **That 60 ms was enough allowance.** Time spent waiting for a shared core then looked like a queue, and the limit fell
+  below what the nodes could do.
+
+## What is left
+
+The limit never goes below 64 requests, so it cannot help when hundreds of coordinators each send a little to one
+overloaded owner. [Batching by key](convoys.md) addresses that. The metric `cartwheel_admission_limit` shows the current
+limit.

@@ -1,98 +1,131 @@
-# Deadlines, and nothing starts over
+# Fixed deadlines for a write, and no starting again
 
-2027-01-04. **A node is late after a fixed time, which nothing learnt about it can lengthen. Lateness only brings in more nodes. An acknowledgement
-never expires, and only silence refuses a write.** The rules are the pure functions of `coordinator/write/sloppy_quorum.rs`, and `timing.rs` adds the
-deadlines up at compile time. This replaces the two-second round, the limits of 15 s and 200 rounds, and the search by pings in
-[failure-detection.md](failure-detection.md).
+*2027-01-04. Status: current. It replaces the rules for refusing a write and finding fallbacks in [failure
+detection](failure-detection.md). Its probe of every member is [a known defect at 600
+nodes](../docs/known-defects.md#storms-at-600-nodes).*
+
+**Decision.** A write treats a node as late after a fixed time, which no estimate of that node's speed can lengthen.
+Lateness only makes the write ask more nodes. Acknowledgements never expire, and a write is refused only when other
+nodes have been completely silent for seconds.
+
+The rules are pure functions in `coordinator/write/sloppy_quorum.rs`, and `timing.rs` checks at compile time that the
+deadlines add up.
 
 ## The problem
 
-"Slowness was refused" is in [bugs.md](bugs.md) five times, each mended with one more rule. Then we slowed an uplink in two steps, to 0.7 s and
-2.2 s, and 382 of 450 adds had no answer in 30 s, with healthy fallbacks a millisecond away. Two rules, each reasonable, had met. A write waited
-three times an owner's usual time before it turned to a fallback, so that overload would not double the work. And it began again every two seconds,
-so that old acknowledgements could not count. Once the usual time passed 0.67 s, the first never came before the second.
+[The list of bugs](bugs.md#slowness-mistaken-for-failure) already had five cases of a write being refused because nodes
+were slow, and each had been patched with one more rule. Then we slowed one uplink in two steps, to 0.7 s and to 2.2 s.
+Of 450 adds, 382 had no answer after 30 s, although healthy [fallbacks](../docs/glossary.md#replication) were a
+millisecond away.
 
-So one timer was doing three jobs: finding other nodes, keeping overload in check, and keeping acknowledgements fresh. Each now has its own mechanism.
+Two reasonable rules had collided. A write waited three times an owner's usual latency before it asked a fallback, so
+that overload would not double the work. And a write started again every two seconds (for at most 15 s, or 200 rounds),
+so that old acknowledgements could not count. Once the usual latency passed 0.67 s, the write always started again
+before it asked a fallback.
 
-## Finding other nodes: a budget
+So one timer was doing three jobs: finding other nodes, limiting overload, and keeping acknowledgements fresh. Each job
+now has its own mechanism.
 
-The promise is two seconds with W healthy nodes in reach. It is spent by the write's *age*, so a stage that was slow hurries the next.
+## Finding other nodes
 
-| Stage | A node is late after | The write is at most this old after it |
-|---|---|---|
-| Gathering in a convoy | | 300 ms (it was 500) |
-| Dots: two owners, a fallback, the coordinator | 400 ms, or 120 once it is 500 ms old | 740 |
-| The owners | 400 ms, or 150 if they were late before or it is 1 s old | 1,000 |
-| Two waves of fallbacks, and a probe of every member | 150 ms each | 1,300 |
-| Nodes that answered the probe | | 1,400 |
+We promise an answer within two seconds when W healthy nodes are in reach. The deadlines depend on the write's age, so
+that a slow stage shortens the next one.
 
-The rest is for a lost packet and a retry's second round. A node that answers nothing at all is passed over sooner, as before.
+| Stage | A node is late after | Greatest age of the write afterwards |
+|---|---|--:|
+| Waiting for a [batch](convoys.md) to leave | | 300 ms (it was 500) |
+| Getting dots from two owners, then a fallback, then the coordinator itself | 400 ms, or 120 ms once the write is 500 ms old | 740 ms |
+| Storing on the owners | 400 ms, or 150 ms if they were recently late or the write is 1 s old | 1,000 ms |
+| Two rounds of fallbacks, and a probe of every member | 150 ms each | 1,300 ms |
+| Storing on nodes that answered the probe | | 1,400 ms |
 
-The old search pinged every member. That cannot find two working disks among 150, because a node whose disk has hung answers pings. Nor would a
-reply "when all is durable" do: an idle disk has nothing to make durable. The probe forces a batch.
+The remaining time allows for a lost packet, and for the second round that a retried write can need. A node that answers
+nothing at all is skipped sooner, as it was before.
 
-Asking a fallback and answering `degraded` are separate decisions. Redis clients cannot be told that a write is degraded, so the answer is held for
-up to 800 ms while owners may still confirm, unless they are known to take longer than that.
+The old search pinged every member. That cannot find two working disks among 150, because a node whose disk has hung
+still answers pings. Asking a node to reply once all its data is durable fails too, since an idle disk has nothing to
+write. So the probe forces a write to disk.
 
-## Overload: choose better, not later
+Asking a fallback and answering `degraded` are separate decisions. A Redis client cannot be told that its write is
+degraded. So the coordinator holds its answer for up to 800 ms while the owners may still confirm, unless they are known
+to take longer.
 
-Fixed deadlines invite a storm: when everyone is late, every write calls in fallbacks, which makes everyone later. The coordinator now remembers
-how long each node last took to write, and calls in only those not known to be slow. When all are slow there is nobody to call. Nor is a third
-owner replaced for being merely late.
+## Limiting overload
 
-With all nine simulated disks at 600 ms an fsync, 500 writes made **6,152** hints without that memory (the planted bug
-`slow-nodes-are-chosen-as-fallbacks`; resent deltas count again), and make under 100 with it. A write that has missed its two seconds anyway
-will take a slow fallback that is at least twice as fast as its wait so far.
+Fixed deadlines invite a storm: when every node is late, every write asks fallbacks, which makes every node later still.
+So the coordinator remembers how long each node last took to write, and asks only fallbacks that are not known to be
+slow. When all are slow it asks none. It also does not replace the third owner merely for being late. The one exception
+is a write that has already missed its two seconds, which will use a slow fallback that needs at most half the time that
+the write has waited.
 
-## Fresh acknowledgements: one more round trip
+In the simulator, with all nine disks taking 600 ms for each fsync, 500 writes make under 100 hints. Without this memory
+they make 6,152, counting resent deltas (the planted bug `slow-nodes-are-chosen-as-fallbacks`).
 
-The danger: A acknowledges, is wiped, catches up from B before B has the write, and votes. Then B acknowledges, and the write is called saved.
+## Keeping acknowledgements fresh
 
-| Option | |
+An old acknowledgement is dangerous. Suppose that A acknowledges a write, is wiped, and catches up from B before B has
+the write. Then B acknowledges, and the write is reported as saved, while A serves reads without it.
+
+| Option | Verdict |
 |---|---|
-| Begin again every 2 s, as before | Never ends if a round trip takes longer. |
-| Old acknowledgements count toward W, and make the write degraded | Simple, but "saved on W disks" may then be one disk and a memory of another. |
-| Crash vectors: each reply lists the incarnations its sender knows | B does hear of a wiped A, when A catches up from it. But it grows every reply, and says nothing when A is a fallback, which catches up from nobody. |
-| **Confirm afterwards** | Chosen. |
+| Start again every 2 s, as before | The write never ends if a round trip takes longer than that. |
+| Let old acknowledgements count towards W, and mark the write degraded | Simple, but "saved on W disks" might then include a disk that has been wiped. |
+| Crash vectors: each reply lists the incarnations that its sender knows of | B does learn of A's wipe when A catches up from it. But every reply grows, and it fails when A is a fallback, which catches up from nobody. |
+| **Confirm the disks afterwards** | Chosen. The two options above it were weighed only on paper. |
 
-The last three were weighed on paper, and only the last was built. Each acknowledgement names the life of its disk. If the W-th comes more than two
-seconds after the first request, each of those nodes is asked which disk it has *now*. If it is the same, that disk held the write from before its
-acknowledgement came until after the question left. W such intervals share a moment, and any catching up from a later wipe finds the write. That needs
-no clock, and takes one round trip however long that is. A node with another disk is sent the delta again. Prompt writes send nothing more.
+Each acknowledgement identifies the lifetime of its disk. If the W-th one arrives more than two seconds after the first
+request, the coordinator asks each of those nodes which disk it has *now*. If the disk is the same, it held the write
+from before its acknowledgement until after the question was sent. The W such intervals overlap, so there was a moment
+when W disks held the write, and any node that is wiped later will find it when catching up. This needs no clock, and
+takes one round trip of any length. A node that now has another disk is sent the delta again. Prompt writes send nothing
+extra.
 
-## Slow or unreachable
+## Telling slow from unreachable
 
-No wait can tell a cut from a link that has just become a minute long. And a node that is really cut off should refuse before stock clients resend, at two
-seconds. So the verdict is on the *peer*, and is reached once: after 4.8 s of nothing at all, or 8.8 s if its own messages still arrive, plus twice its last round
-trip. Writes are then refused at 1.8 s each. Probes go on throughout, so a link of any length delivers a steady flow of replies once the first has come.
-Only a jump shows as silence.
+No timeout can tell a cut from a link that has just become a minute long. Yet a node that is really cut off should
+refuse writes before stock clients resend them, which they do after two seconds. So the coordinator judges each *peer*
+once, instead of judging each write. It gives up on a peer after 4.8 s with no reply, or 8.8 s if that peer's own
+messages still arrive, plus twice the peer's last round trip. From then on, each write that cannot be saved is refused
+after 1.8 s. Probes continue throughout, so a link of any length delivers a steady flow of replies once the first has
+arrived. Only a sudden jump in delay looks like silence.
 
-We began with 4 s and 8 s. The simulator's worst jump, 4 s each way, broke that in 1 seed of 3,000. We considered one threshold of 9 s, which is simpler. But
-the commonest case is that the others have died, and that would double its first wait. It was 2.5 s before, so this is a real cost: for the first three
-seconds of a cut, writes that cannot be saved now outlast a Redis client's patience.
+We considered a single threshold of 9 s, which is simpler. But most often the other nodes really have died, and that
+would double the first wait. The threshold used to be 2.5 s, so even 4.8 s has a real cost: in the first three seconds
+of a cut, a write that cannot be saved now outlasts a Redis client's timeout.
 
-One case cannot be had together with prompt refusals. A cut heals into a link with a round trip of 8 s, and a write comes before any packet can have. The
-simulator found that in 4 seeds of 24,000, and both checkers now allow a round trip for the news, only behind a slow link and only after a real break.
+One case cannot be combined with prompt refusals. A cut heals into a link with a round trip of 8 s, and a write arrives
+before any packet can have crossed. The simulator found this in 4 runs of 24,000. Both checkers now allow one round trip
+for the news to arrive, but only behind a slow link and only after a real break.
 
-A hung disk is slow, not unreachable, so a write that needs it waits without end. Such writes could fill a node. So a full node drops the stalled
-requests whose clients have gone.
+A hung disk counts as slow, not unreachable, so a write that needs it waits indefinitely. Such writes could fill a node,
+so a full node drops the stalled requests whose clients have gone.
 
-## The door
+## Admission
 
-[Admission](admission.md) took slow answers for overload, and would let in 64 requests at a time. With two owners at 700 ms, healthy writes would
-then queue at the door, where no deadline runs. Overload slows every peer's replies and a limping node only its own, so the limit now falls only when
-fewer than W nodes reply promptly. Requests older than half a second already did not count against it; now the node also holds four times as many of those.
+[Admission control](admission.md) took any slow answers for overload, and would then admit only 64 requests at a time.
+With two owners at 700 ms, healthy writes would have queued for admission, where no deadline applies. Overload slows
+every peer's replies, whereas one slow node delays only its own. So the limit now falls only when fewer than W nodes
+reply promptly. Requests older than half a second already did not count against the limit, and the node now holds four
+times as many of those.
 
 ## What it costs
 
-A write on three simulated nodes took 27,400 instructions in the protocol before and 29,000 after (callgrind, 20,000 adds): 6% more. Each `Store` and
-its reply carry a time, and the reply its disk's life, some 18 bytes a copy.
+On three simulated nodes, a write took 27,400 instructions in the protocol before and 29,000 after, or 6% more
+(callgrind, 20,000 adds). Each `Store` message and its reply carry a time, and the reply identifies its disk, which adds
+about 18 bytes for each copy.
+
+With the old rule planted back in (`the-wait-for-an-owner-grows-with-its-estimate`), random search fails about one run
+in 500.
 
 ## Wrong guesses
 
-- That a request could be refused on any recent "I have no disk". Over a slow link it was news of a disk since mended.
-- That a peer's pings were sign of life enough. One that had just restarted on a starved processor sent only requests, and was given up on (1 seed in 16,000).
-- That pings always get through. A thin link that streams keep full drops them all, so a needed peer is also asked by stream.
-- That a retry's second round could join the next convoy like any write. It then gathered, waited for the same late owners, and searched again.
-
-With the old wait planted (`the-wait-for-an-owner-grows-with-its-estimate`), random search fails about one seed in 500.
+- **That thresholds of 4 s and 8 s were enough.** The simulator's worst jump in delay, 4 s each way, broke them in 1 run
+  of 3,000.
+- **That any recent "I have no disk" justified a refusal.** Over a slow link, it can describe a disk that has since been
+  mended.
+- **That a peer's pings were the only sign of life needed.** A peer that had just restarted on a starved processor sent
+  only requests, and was given up on (1 run in 16,000).
+- **That pings always get through.** A thin link that streams keep full drops them all, so a peer that a write needs is
+  also asked over a stream.
+- **That a retry's second round could join the next batch like any other write.** It then waited for the batch, waited
+  for the same late owners, and searched for fallbacks all over again.

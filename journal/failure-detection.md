@@ -1,36 +1,49 @@
-# Failure detection is first-hand
+# Each node judges its peers for itself
 
-*What decides a refusal, and how a write searches for fallbacks, is superseded by [deadlines.md](deadlines.md).*
+*2027-01-04. Status: partly superseded. [Fixed deadlines](deadlines.md) now decide when a write is refused and how it
+finds fallbacks. The pings described here are [a known defect at 600
+nodes](../docs/known-defects.md#storms-at-600-nodes).*
 
-**Problem.** The limits are judged on the worst 10 s window, where 1% is 100 ms of traffic. So when a data center is cut off,
-its coordinators must stop waiting for the others within about 100 ms. SWIM with wide-area settings suspects for over a minute,
-and a version tuned to be quick declares healthy nodes dead when the observer is the one that is overloaded.
+**Decision.** We use no failure detection library, and gossip carries no verdicts. Each node judges each peer by its own
+unanswered requests to that peer. A quick verdict, *suspect*, decides only whom to ask first, and a slow one,
+*unreachable*, is shown to operators and used to route clients.
 
-**Choice.** No library, and no verdicts in gossip. Each node judges each peer from its own unanswered requests:
+## The problem
 
-- *suspect* after 16 unanswered requests and 40 ms more than the link explains, or after 350 ms with fewer. A busy node has the
-  evidence at once; an idle one does not mind waiting. Being wrong costs a hint.
-- *unreachable*, which is only for operators and client routing, after 2.5 s of ignored probes.
+Latency targets are judged on the p99 of the worst 10 s, and 1% of that is 100 ms of traffic. So when a data center is
+cut off, its coordinators must stop waiting for the other data centers within about 100 ms. SWIM, the usual gossip
+protocol for this, suspects a node for over a minute with wide-area settings. Tuned to be quick, it declares healthy
+nodes dead when it is the observer that is overloaded.
 
-Pings name up to 16 members that their sender cannot reach, and the receiver checks those for itself. So news of a death
-spreads as fast as gossip, yet nobody can be talked into it, and there are no incarnation numbers or refutations.
+## How it works
 
-**A node's own pauses.** A node that wakes from SIGSTOP finds every timer expired. Instead of forgiving that in each timer, all of
-them run on a clock that stands still while the node is late for its tick. The age of an acknowledgement is the one thing timed on
-the real clock. *(A node that wakes now also [checks with its peers](incarnations.md) before it acts.)*
+- A peer is a **suspect** after 16 unanswered requests and 40 ms more than its link's round trip explains, or after 350
+  ms with fewer requests. A busy node has that evidence at once, and an idle node can afford to wait. A wrong suspicion
+  costs one hint.
+- A peer is **unreachable** after ignoring probes for 2.5 s.
 
-**Slow is not silent.** A write widens its search only past nodes that reply to *nothing*. Were it to widen past slow ones, an
-overloaded cluster would answer with twice the work.
+Each ping names up to 16 members that its sender cannot reach, and the receiver checks those for itself. So news of a
+death spreads as fast as gossip, but no node accepts it second-hand. That removes the need for SWIM's incarnation
+numbers and refutations.
 
-**Cost.** Two nodes may disagree about who is reachable, and each pays a few probes a second for dead members, at most 120.
+A node that wakes from a pause would find all its timers expired, and would blame its peers. Instead of correcting for
+that in each timer, all timers run on a clock that stands still while the node is late for its periodic tick. Only the
+age of an acknowledgement is measured on the real clock. [A later entry](incarnations.md) added a check with peers on
+waking.
 
-## What saturation taught
+The cost is that two nodes may disagree about who is reachable. Each node also sends a few probes a second for each dead
+member, up to 120 a second in all.
 
-Two guesses above were wrong, and both showed only on overloaded machines.
+## Wrong guesses
 
-- *That suspicion is free when wrong.* It also decided refusals, and a node that is not scheduled for half a second is a suspect.
-  Now it only decides whom to ask; refusing takes unreachability.
-- *That slow and silent are easy to tell apart.* When the coordinator's own network is full, everyone is silent, and each write
-  doubling its search made 48,000 hints. The search is now by pings, shared by all writes, at most twice a second.
+All three showed only on overloaded machines.
 
-Hedges had the same flaw: 47 for every 100 requests at saturation. They are now paid for out of one request in sixteen.
+- **That a wrong suspicion is nearly free.** At first suspicion also decided when to refuse a request, and a node that
+  is not scheduled for half a second becomes a suspect. We changed refusals to require unreachability, and
+  [later](deadlines.md#telling-slow-from-unreachable) a still longer silence.
+- **That slow and silent nodes are easy to tell apart.** A write widened its search for fallbacks only past nodes that
+  replied to *nothing*, so that an overloaded cluster would not be given twice the work. But when the coordinator's own
+  network is full, every node is silent. Each write then kept doubling its search, which made 48,000 hints. We replaced
+  that with one round of pings shared by all writes, at most twice a second.
+- **That hedged requests would stay rare.** At saturation there were 47 for every 100 requests. They now come out of a
+  budget of one for every sixteen requests.

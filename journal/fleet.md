@@ -1,76 +1,89 @@
-# Six hundred nodes
+# What running 600 nodes taught us
 
-The figures are in [docs/results/fleet.md](../docs/results/fleet.md). This is what they taught us.
+*2027-01-04. Status: current for mirrors; the rest describes runs made before version 0.1. Later runs found [storms that
+are still open](../docs/known-defects.md#storms-at-600-nodes).*
 
-## Rehearse at full count before full size
+**Decision.** Rehearse a large run at its full node count on a few machines first, because storms depend on the number
+of nodes. Limit how many messages one message can cause. And let operators name nodes so that they *mirror* each other
+across data centers, which gives each node far fewer peers.
 
-The simulator had run 3,000 nodes, and one machine 600 processes, with no trouble. Neither had healed a split at that
-count. So before renting 124 machines we ran the whole script with 600 nodes on twelve, for three minutes, which cost
-three core-hours.
+The figures are in [the results](../docs/results/fleet.md).
 
-**Pings multiplied.** A ping names up to 16 members that its sender cannot reach, and the receiver pings those to see for
-itself. During a split that costs nothing, since everyone is already waiting for the same members. After the heal some
-nodes have cleared a member and others have not, and each ping then sets off up to 32 more. Gossip went from 26 to
-510 MB/s, the worst read p99 was 4.6 s, and the checker found a write left unanswered for five seconds. With two such
-pings allowed in a beat, the same run peaked at 39 MB/s and its hints were gone 15 s after the heal. A partial split would
-have kept the storm going for good, and that is how the simulator's story now tells it. We had checked that one
-message is bounded, and never asked how many messages one message can cause.
+## The rehearsal
 
-**A write's search multiplied too.** A coordinator that hears from nobody doubled its stand-ins each wave, up to everyone.
-On a machine whose network is saturated it hears from nobody, so each write went to hundreds of nodes: 48,000 needless
-hints in the rehearsal, and 1.7 million from the large run's preload. The search now stops doubling at twelve, and pings.
+The simulator had run 3,000 nodes, and one machine had run 600 processes, with no trouble. But neither had healed a
+network split at that size. So before renting 124 machines we ran the whole script with 600 nodes on twelve machines for
+three minutes. That cost three core-hours, and found three ways in which traffic multiplied.
 
-**Every coordinator repaired the hot cart.** A read repair waits 100 ms so that a key has one at a time. With 600
-coordinators, each reading the cart eight times a second, that saves nothing. The wait now grows with the member list.
-We did not measure this change alone.
+**Pings caused more pings.** A ping names up to 16 members that its sender cannot reach, and the receiver pings those to
+see for itself. During a split that costs nothing, since everyone is already waiting for the same members. After the
+split heals, some nodes have cleared a member and others have not, and each ping then causes up to 32 more. Gossip rose
+from 26 to 510 MB/s, the worst read p99 was 4.6 s, and one write went unanswered for five seconds. With a limit of two
+such pings in each gossip period, the same run peaked at 39 MB/s, and its hints were gone 15 s after the heal. A partial
+split would have kept the storm going indefinitely, so the simulator's test uses one. We had checked that each message
+has a bounded size, and had never asked how many messages one message can cause.
 
-## Twins
+**Each write's search for fallbacks multiplied.** A coordinator that heard from nobody doubled the number of fallbacks
+in each round, up to the whole cluster. On a machine whose network is saturated it does hear from nobody, so each write
+went to hundreds of nodes. That made 48,000 needless hints in the rehearsal, and 1.7 million while the large run loaded
+its data. We stopped the doubling at twelve nodes, after which the coordinator pinged the others. [Fixed
+deadlines](deadlines.md) later replaced that search.
 
-**Problem.** Each data center draws its own circle from its own members' names, so a node's 82 partitions have about 70
-different homes in each other data center. Messages share a packet only if they go to one peer within one turn, and
-with 140 peers they almost never do. At nine nodes there are six peers.
+**Every coordinator repaired the hot cart.** A read repair waits 100 ms, so that a key has only one at a time. With 600
+coordinators each reading the cart eight times a second, that saved nothing. The wait now grows with the number of
+members. We did not measure this change alone.
 
-| Option | |
+## Mirrors
+
+Each data center computes its own ring from its own members' names. So at 200 nodes a data center, one node's 82
+partitions have about 70 different owners in each other data center. Messages share a packet only if they go to the same
+peer in the same loop turn, and with 140 peers they almost never do. In a nine-node cluster a node has six such peers.
+
+| Option | Verdict |
 |---|---|
-| Wait longer between turns | With 140 peers, a packet of two needs ten times the wait. Not tried. |
-| Fewer virtual nodes | Fewer peers, but worse balance and more movement, which are targets too. Not tried. |
-| The same circle in every data center, always | Nine nodes would have three sets of homes, and tests would meet fewer cases. |
-| **The same circle for those who ask** | `cart-7.east` and `cart-7.west` take their places from `cart-7.`. No setting, no message, no change to any format. |
+| Wait longer between turns | With 140 peers, getting two messages into a packet needs ten times the wait. Not tried. |
+| Fewer virtual nodes | That means fewer peers, but worse balance and more data movement, which have targets too. Not tried. |
+| Always use the same ring in every data center | A nine-node cluster would have only three sets of owners, so tests would cover fewer cases. |
+| **Use the same ring when the names ask for it** | Chosen. `cart-7.east` and `cart-7.west` both take their ring positions from `cart-7.`. It needs no setting, message or change of format. |
 
-Placement stays a pure function of the member list, and nothing depends on twins: a node whose twin is missing shares its
-partitions with many peers, as before.
+Older commits call mirrors *twins*. Placement stays a pure function of the member list, and nothing depends on mirrors:
+a node whose mirror is missing shares its partitions with many peers, as before.
 
-**Cost.** A wiped node has two sources and not 140. When a node dies, its two twins take all of its part in reads. And if
-all three die together, 0.5% of the keys are gone, where three nodes at random would share none or one partition; but only
-200 of the eight million trios are twins, against about 16,000 that share something otherwise.
+Mirrors have costs. A wiped node has two sources to copy from instead of 140. When a node dies, its two mirrors take
+over all its reads. If three mirrors die together, 0.5% of the keys are lost, whereas three random nodes would otherwise
+share one partition or none. On the other hand, only 200 of the eight million possible trios are then mirrors, against
+about 16,000 trios that share some data without mirroring.
 
-**A wrong guess.** We expected the packets to be most of a node's cost, and at 60 nodes and 3,000 operations a second each
-twins sent 39% fewer and saved nothing (14,283 operations a CPU-second against 14,836; one run each, before a busy node
-learnt to gather its work). At such rates the cost is in waking up. At the target's rate twins sent half the
-packets at nine nodes and a quarter at 42, and did 21% and 15% more for each CPU-second. That is one run each, on different
-machines, so trust the packets more than the percentages.
+**Wrong guess: that packets were most of a node's cost at any rate.** At 60 nodes doing 3,000 operations a second each,
+mirrors sent 39% fewer packets and saved no CPU: 14,283 operations per CPU-second against 14,836. At such rates the cost
+is in waking up (and this was before [nodes batched their work](gathering.md)). At the target rate, mirrors sent half
+the packets with nine nodes and a quarter with 42, and did 21% and 15% more work per CPU-second. Each figure is from one
+run, on different machines, so trust the packet counts more than the percentages.
 
 ## What else the machines showed
 
-- **Lanes ratcheted.** The holiday workload's hottest cart ran for 110 s on a third of a core. Then one hiccup in the
-  network queued its writes, hundreds of lines were live at once, and each took a lane. The row stayed at 2,492 bytes for
-  good, too large for a datagram, which doubled its home's work and led to the next hiccup. On one machine no link
-  ever stalls for half a second, so we had never seen it. The fix is in [rows-and-lanes.md](rows-and-lanes.md).
-  It was not enough: on the next run the cart fell behind after a heal and ended with 425 *live* lines, 13 KB. We think that
-  late removes, which carry old contexts, lose the race with adds of new items. We did not confirm it.
-- **A hot cart's reads do not scale with its coordinators.** One that is not a home must fetch two whole rows, and the
-  rows are large because of the writes in flight. In the rehearsal this saturated a machine that also held 49 other nodes,
-  and four writes through it went unanswered for five seconds. Ring-aware clients avoid it. [Convoys](convoys.md) came later, and were tried on 150 nodes.
-- **Stalls that were not ours.** Single nodes seemed to stop for up to a second. Two separate clusters on the same
-  machines did so in the same ten seconds between the same two machines, and a sleeping process saw no stall: it was the
-  tunnel between them. The watch now records both the machine's stalls and the latency at the coordinator.
-- **A control for the power cuts.** With `fsync` replaced by a function that does nothing, one cut of all nine machines
-  made the checker report lost writes at once. Without that, a clean report would have shown little. On the final
-  code the same control *passed*, which told us that the test had gone blind: the new log uses direct writes, which these
-  power cuts keep. We ran both again with direct writes turned off, and then only the control lost writes.
+- **One stall made the hottest cart large for good.** That cart had run for 110 s on a third of a core. Then a network
+  stall queued its writes, hundreds of lines were live at once, and each took a
+  [lane](rows-and-lanes.md#lanes-were-never-given-back). The row stayed at 2,492 bytes, too large for a datagram, which
+  doubled its owner's work and led to the next stall. We had never seen this, because on one machine no link stalls for
+  half a second. Our fix was not enough: in the next run the cart fell behind after a heal, and ended with 425 *live*
+  lines and 13 KB. We think that late removes, which carry old contexts, lose the race against adds of new items, but we
+  did not confirm it.
+- **Reading a hot cart through many coordinators is expensive.** A coordinator that is not an owner must fetch two whole
+  rows, and the writes in flight make those rows large. In the rehearsal this saturated a machine that held 49 other
+  nodes, and four writes through that machine went unanswered for five seconds. Clients that know the ring avoid the
+  problem. [Batching by key](convoys.md) came later, and was tried on 150 nodes.
+- **Some stalls were not ours.** Single nodes seemed to stop for up to a second. But two separate clusters on the same
+  machines stalled in the same ten seconds between the same two machines, while a sleeping process saw no stall. The
+  cause was the network tunnel between the machines. Our monitoring now records both the machine's own stalls and the
+  latency at the coordinator.
+- **A power-cut test needs a control.** With `fsync` replaced by a function that does nothing, one power cut of all nine
+  machines made the checker report lost writes at once. On later code that control *passed*, which told us that the test
+  could no longer detect anything: the new log uses direct writes, which these virtual power cuts preserve. We ran both
+  again with direct writes turned off, and then only the control lost writes.
 
 ## What we would do differently
 
-The long run began before the fixes that its rehearsal had called for, so its refusals say little about the final code,
-and the run after them was short. We also put the hot cart and the churn inside the cut, to save time, and so cannot say
-what each cost alone. And at 84% busy, the machines had no slack: the latencies are partly theirs.
+The long run began before we had made the fixes that its rehearsal called for, so its refusals say little about the
+fixed code, and the run after the fixes was short. To save time we ran the hot cart and the membership changes during
+the cut, so we cannot say what each cost alone. And the machines were 84% busy, so part of the latency is theirs.

@@ -1,38 +1,50 @@
-# Applying a retried write once
+# Applying a retried write once, by agreeing on its dots first
 
-> Superseded on 2027-01-04 by [twins.md](twins.md). Claims were removed in d5ffe36.
+*2027-01-04. Status: superseded by [merging the attempts afterwards](twins.md). The code was removed in `d5ffe36`.*
 
-**Problem.** A retry must end up as the same delta as the first attempt, through the crash or pause of any one node. The
-design names two traps: the first attempt may be hidden on the crashed coordinator's disk alone, and twins cannot be
-reconciled after shoppers have seen them.
+**Decision.** In version 0.1, each attempt at a write with an idempotency key first recorded a *claim* to its
+[dots](../docs/glossary.md#causality) on a majority of the key's owners. If it found another attempt's claim, it adopted
+those dots. This cost an extra round trip, and it failed whenever no majority was in reach, which is why we replaced it.
 
-These were weighed on paper; only the last was built.
+## The problem
 
-1. **Derive the dots from the idempotency key.** No memory, no extra round trip, and exact through any failure, for ever.
-   But each such write is its own actor, about 12 bytes in the row for good: 36 MB after ten minutes of a hot cart.
-2. **Ask the issuer whether it has seen the key.** Free, but the issuer is usually the coordinator, which is the node that
-   crashed.
-3. **Send the key along with the delta.** The retry can then find the first attempt on any replica that got it, but not when
-   it is on one dead disk, nor when a paused coordinator wakes and sends its own.
-4. **Paxos on the dots**, among the homes. Right, but prepare, accept and store are three round trips: 84 ms between east
-   and west with central out, against a limit of 100.
-5. **Claims.** Each attempt records its dots on the homes and goes ahead when a majority know of no rival with other dots;
-   otherwise it takes the rival's and claims again. Two round trips when there is no rival, and no ballots. The safety
-   argument is four sentences, at the top of `coordinator/claim.rs`.
+A retry must end up as the same delta as the first attempt, even if any one node crashes or pauses. [The starting
+design](../docs/design.md#4-the-starting-design) named two traps. The first attempt may exist only on the crashed
+coordinator's disk. And it warned that two copies of a write cannot be reconciled once shoppers have seen them.
 
-**A wrong turn.** The first form of 5 was "the first claim on a majority wins". With one home down and the other two each
-holding a different first claim, neither attempt can tell whether the other has won, and both give way. That is the
-collision of Fast Paxos. Recording every attempt's claim, and letting an attempt that has *not* gone ahead replace its own,
-removes it.
+## Options
 
-**A second wrong turn**, found by the simulator. "The lower dots win, unless their rival stands still" is right for two
-attempts and wrong for three: beside one that had gone ahead, the other two swapped dots until their rounds ran out. Now a
-replica names the rival whose delta it already has, which ends the matter; failing that, everyone prefers the rival that has
-stood still the longest, which is an order that all of them come to agree on.
+We weighed these on paper, and built only the last.
 
-**Costs.** A keyed write that adds units takes one more round trip and one more sync; other writes pay nothing. The claim
-waits for every home that is replying, not just a majority, so that a retry hears of a first attempt that only the farthest
-knows. Claims are on disk, in generations of three minutes, so they take no memory and survive a crash.
+| Option | Verdict |
+|---|---|
+| Derive the dots from the idempotency key | This needs no memory or extra round trip, and is exact through any failure. But each such write becomes its own actor, which adds about 12 bytes to the row for good: 36 MB after ten minutes of a hot cart. |
+| Ask the issuer whether it has seen the key | Free, but the issuer is usually the coordinator, which is the node that crashed. |
+| Send the key along with the delta | The retry can then find the first attempt on any replica that received it. That fails when the first attempt is on one dead disk, or when a paused coordinator wakes and sends it late. |
+| Run Paxos on the dots, among the owners | Correct, but prepare, accept and store are three round trips. That is 84 ms between east and west with central out, against a target of 100. |
+| **Claims** | Chosen. An attempt goes ahead when a majority of owners know of no competing attempt with other dots. Otherwise it takes the competitor's dots and claims again. With no competitor this is two round trips, and it needs no ballots. |
 
-**When it can still double.** With no majority of homes in reach the write must be saved anyway (P2), so it goes by the nodes
-that it can reach. `docs/promises.md` has the exact terms.
+The safety argument was four sentences at the top of `coordinator/claim.rs`.
+
+## What it cost
+
+A keyed write that added units took one more round trip and one more fsync, and other writes paid nothing. The claim
+waited for every owner that was replying, not just a majority, so that a retry would hear of a first attempt that only
+the farthest owner knew about. Claims were kept on disk, in generations of three minutes, so they took no memory and
+survived a crash.
+
+With no majority of owners in reach, the write had to be saved anyway, because writes are never refused (P2). It then
+relied on the nodes that it could reach, and could count twice. We documented that as an exception. [The
+successor](twins.md) shows how often it happened.
+
+## Wrong guesses
+
+- **That the first claim to reach a majority could win.** With one owner down, and the other two each holding a
+  different first claim, neither attempt can tell whether the other has won, and both give way. This is the same
+  collision as in Fast Paxos. We removed it by recording every attempt's claim, and letting an attempt that had *not*
+  gone ahead replace its own.
+- **That "the lower dots win, unless the competitor has stopped changing" was enough.** It is right for two attempts and
+  wrong for three, as the simulator found. Beside one attempt that had gone ahead, the other two swapped dots until they
+  ran out of rounds. We made a replica name the attempt whose delta it already had, which settles the matter. Failing
+  that, every attempt preferred the competitor that had gone unchanged longest, which is an order that they all come to
+  agree on.

@@ -1,89 +1,74 @@
-# The load generator, and checking every answer
+# A load generator that checks every answer
+
+*2027-01-04. Status: current. Its checks were extended when the rules for sets and retries changed, and this entry
+covers both versions.*
+
+**Decision.** The load generator checks each answer as it arrives, using a few counters for each line of a cart and a
+short list of the values that sets have left. The check is exact when no writes raced, and gives a range otherwise.
+Every report prints the share of checks that were exact.
 
 ## The problem
 
-A benchmark that does not check its answers rewards a store for being wrong. But the history checker keeps every
-operation, and a 20-minute run at 105,000 operations a second has 126 million. The check has to run as answers arrive,
-in memory that does not grow, and cost far less than the store.
+A benchmark that does not check its answers rewards a store for being wrong. But [the history
+checker](history-checker.md) keeps every operation, and a 20-minute run at 105,000 operations a second has 126 million.
+The check has to run as answers arrive, in memory that does not grow, and cost far less than the store.
 
-## Checking
+## Options
 
-Only the last of these was built; the others fail on paper.
+Only the last was built. The others fail on paper.
 
-| Option | Why not, or why |
+| Option | Verdict |
 |---|---|
-| Decode contexts and model the dots | Exact, but it would share the store's causality code and its mistakes. |
-| One request in flight for each cart | Exact, but the hottest cart would get 70 operations a second instead of 7,000. |
-| A new item name for every add | Exact, but then no add ever lands on a busy line, which is the case the design is built for. |
-| **Count units from both sides** | Chosen: a few counters a slot. Exact when nothing raced, a range otherwise. |
+| Decode contexts, and model the dots | Exact, but it would share the store's causality code, and so its mistakes. |
+| Keep one request in flight for each cart | Exact, but the hottest cart would get 70 operations a second instead of 7,000. |
+| Use a new item name for every add | Exact, but then no add ever lands on a busy line, which is the case that the store is designed for. |
+| **Keep a lower and an upper count of each line's units** | Chosen. `crates/bench/src/check` explains the counters. |
 
-`crates/bench/src/check` explains the counters. Its tests run the real workload against a naive store, with requests
-served and answered in random order: a right store always passes, with refusals, resends and degraded answers too, and
-each of seven planted flaws is caught. With 40 requests in flight on 5,000 carts, 64% of reads and 98.7% of audited carts
-had only one answer that would pass. Every report prints both shares, so a run in which the check went slack shows it.
+The price is that each cart must be checked by the one thread that writes it. So carts are divided among machines and
+threads by popularity rank, and each thread sends at its carts' share of the rate. The thread with the hottest cart is
+busier than the rest.
 
-The price: a cart is checked by the one thread that writes it, so carts are dealt to machines and threads by rank, and
-each lane sends at its carts' share of the rate. The hottest lane is busier than the rest.
+The check is weak for a cart that many shoppers edit at once (the hottest few), for edits made from degraded reads, and
+at N = 6, where a read without a session token need not reflect anything. There the permitted range is wide, and the
+history checker is the real test.
 
-Where it is weak: a cart that is edited by many shoppers at once (the hottest few), edits made from degraded reads, and
-N=6, where no read is owed anything without a token. There the range is wide, and the history checker is the real test.
+## Sets and retries
 
-## Carts that keep their size
+In version 0.1 a set added or removed units, which counters could follow. Now [concurrent sets show the largest
+value](assignments.md), and counting them would let two sets of 5 pass as 10. So each value is kept until a saved edit
+has certainly seen it, and each is tried as the largest, as [the history checker does](history-checker.md#sets). That
+leaves one entry for a line that has been set, and none for other lines. A line with over 64 entries stops checking its
+values for good, and goes on checking its units, because bounded memory matters more here.
 
-The design asks for five lines on average with a tail to 200, and also for 70% adds and 5% clears. Those disagree. If
-every add opens a line, a cart gains 0.6 lines a write and is cleared every 20 writes: all busy carts tend to 12 lines, and
-the tail is gone. So a cart has a fixed number of slots, an add fills an empty one with a new item or else raises a
-quantity, and the 1.5% largest are wish lists whose clears go to other carts. The preload draws each cart from its steady
-state. Measured in the test: 5.04 lines after the preload and 5.20 after 23 writes a cart; the largest 200, then 199.
+The generator cannot tell when a retry's attempts have met, so its reads allow a second copy until the end of the run.
+The final audit of every cart does not, and waits up to `--audit-patience` for the copy to go.
+`bench/scenario hot-cart --idempotency-keys` demands one exact number for lines that are only added to.
 
-A read returns more than five, about six, because a clear with an older context leaves a hot cart's newer units in it.
-We left that: it errs against the store.
+## Is the check right?
 
-Sizes follow rank and not the seed. Otherwise one seed in 70 would make the hottest cart a wish list, and that run could
-not be compared with any other.
+Its tests run the real workload against a naive store that serves and answers requests in random order. A correct store
+always passes, even with refusals, resends and degraded answers. The first version caught each of seven planted flaws,
+and with 40 requests in flight on 5,000 carts it was exact for 64% of reads and 98.7% of audited carts.
 
-## Its own cost
+We compared the two versions on the same workload and seed, with 400,000 operations on 5,000 carts. "With faults" makes
+2% of answers degraded, 2% refused and 2% resent. For the "changed reads" rows, one read in fifty was changed by one
+unit.
 
-Against a stub server on loopback, on a shared machine: 160,000 operations a second in an open loop on 0.7 of a core, and
-1.08 million in a closed loop on two threads. The open loop sends once a millisecond, which adds about 1 ms to every latency
-that it reports.
-
-## Failing over
-
-A node is given up when a connection breaks or after 2 s of silence, which is Jedis's timeout. Its requests are sent again
-elsewhere, timed from when they were first due, and reported apart. A resent write with no key may apply twice, and the
-check allows for that.
-
-## Sets that replace, and retries that count once
-
-2027-01-04. **A slot keeps its counters for added units, and beside them a short list of the values that sets have left. A keyed resend
-may show twice in a read, and must count once in the audit.** This supersedes the figures under "Checking".
-
-A set used to be so many units more or fewer, which counters could follow. Now concurrent sets show their largest, and counting them
-would let 5 and 5 pass as 10. So each value is kept until a saved edit has surely seen it, and is tried as the largest, as
-[the history checker](history-checker.md#sets) does. That leaves one entry for a line that has been set, and none for the others. A slot
-with over 64 gives up on its values for good, and keeps checking its units: the bound on memory matters more here.
-
-The generator cannot tell when a retry's attempts have met, so its reads allow the second copy to the end. The audit does not, and waits
-up to `--audit-patience` for it to go. `bench/scenario hot-cart --idempotency-keys` demands one number for the lines that are only added to.
-
-The same workload and seed against the naive store, 400,000 operations on 5,000 carts. "Trouble" makes 2% of answers degraded, 2% refused
-and 2% resent. In the last rows one read in fifty was changed by one unit.
-
-| | Before (`71258fb`) | After |
+| | First version (`71258fb`) | Second |
 |---|--:|--:|
-| Reads with one right answer | 64.7% | 76.6% |
-| Audited carts with one right answer | 99.2% | 99.9% |
-| ... with trouble | 74.0% | 76.1% |
-| ... with trouble and keys | 74.3% | 81.6% |
+| Reads with only one right answer | 64.7% | 76.6% |
+| Audited carts with only one right answer | 99.2% | 99.9% |
+| The same, with faults | 74.0% | 76.1% |
+| The same, with faults and idempotency keys | 74.3% | 81.6% |
 | Changed reads caught | 90% | 95% |
-| ... with trouble | 52% | 55% |
-| ... on the hot cart | 54% | 59% |
+| The same, with faults | 52% | 55% |
+| The same, on the hot cart | 54% | 59% |
 | Instructions to choose and check an operation (callgrind, test profile) | 3,280 | 4,740 |
 
-Reads are exact more often because a set now wipes the slate: it leaves one known value, whatever doubt there was about the units that it saw.
+Reads are now exact more often because a set leaves one known value, however much doubt there was about the units that
+it replaced.
 
-| Flaw | Wrong reads of about 28,000, before | After |
+| Flaw planted in the naive store | Wrong reads reported, of about 28,000: first version | Second |
 |---|--:|--:|
 | An edit removes what its context never saw | 18,763 | 18,261 |
 | Loses a write | 9,234 | 9,196 |
@@ -97,6 +82,36 @@ Reads are exact more often because a set now wipes the slate: it leaves one know
 | The latest set wins | | 9,399 |
 | A set only removes | | 352 |
 | A keyed retry doubles (wrong carts in the audit, of 2,000) | allowed | 226 |
-| A twin survives the removal of the other (likewise) | allowed | 6 |
+| One attempt survives the removal of the other (likewise) | allowed | 6 |
 
-The first three mostly count how often a spoilt hot cart is read again. The store differs between the columns, as its sets do.
+The first three rows mostly count how often a spoilt hot cart is read again. The naive store differs between the
+columns, because its sets do.
+
+## Keeping carts the right size
+
+[The workload](../docs/design.md#1-the-job-the-measure-and-the-target) asks for five lines on average with a tail to
+200, and also for 70% adds and 5% clears. Those conflict. If every add opens a new line, a cart gains 0.6 lines with
+each write and is cleared every 20 writes, so all busy carts tend to 12 lines and the tail disappears.
+
+So each cart has a fixed number of slots. An add fills an empty slot with a new item, or else raises a quantity. The
+largest 1.5% of carts are wish lists, whose clears go to other carts instead. The initial load draws each cart from its
+steady state. A test measures 5.04 lines on average after loading, and 5.20 after 23 writes a cart, while the largest
+cart goes from 200 lines to 199.
+
+An average read returns about six lines, because a clear with an older context leaves a hot cart's newer units in place.
+We left that, since it makes the store's job harder.
+
+A cart's size follows from its popularity rank, not from the random seed. Otherwise one seed in 70 would make the
+hottest cart a wish list, and that run could not be compared with any other.
+
+## The generator's own cost
+
+Against a stub server on loopback, on a shared machine, the first version sent 160,000 operations a second in an open
+loop on 0.7 of a core, and 1.08 million in a closed loop on two threads. The open loop sends once a millisecond, which
+adds about 1 ms to every latency that it reports.
+
+## Failing over
+
+The generator gives up on a node when a connection breaks, or after 2 s of silence, which is Jedis's timeout. It resends
+that node's requests elsewhere, times them from when they were first due, and reports them separately. A resent write
+with no idempotency key may apply twice, and the check allows for that.

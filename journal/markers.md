@@ -1,44 +1,58 @@
-# Markers: telling lost from late
+# Telling a lost background request from a late one
 
-2027-01-04. **A background request is sent again only when it is proved lost, by a marker that is echoed along the same ordered streams. It is
-given up only when its peer has been silent for 30 s or has lost its disk. One that is very late is kept, and other work goes past it.**
+*2027-01-04. Status: current.*
+
+**Decision.** A background request, for repair or handoff, is sent again only when it is proved lost. The proof is a
+*marker*: a small message that follows the request along the same ordered streams, and is echoed back. If the echo
+arrives without the reply, the request or its reply was lost. A request is abandoned only when its peer has been silent
+for 30 s or has lost its disk.
+
 The code is `background/markers.rs` and `pending_request.rs`.
 
 ## The problem
 
-A request was sent four times, 0.6 to 4.8 s apart, and then its whole exchange was dropped. A cart of 15 MB needs 13 s at 10 Mbit/s. So a wiped
-node asked for it four times, threw all four copies away, and began again, for ever. Any timeout has a link that is slower. Once the
-[simulator](simulating-slowness.md) left its slow links unhealed, 21 of 1,500 seeds never settled.
+A request was sent four times, 0.6 to 4.8 s apart, and then its whole exchange was dropped. But a cart of 15 MB needs 13
+s at 10 Mbit/s. So a wiped node asked for that cart four times, discarded all four copies as too late, and began again,
+for ever. Whatever the timeout, some link is slower. Once [the simulator](simulating-slowness.md) stopped healing its
+slow links, 21 of 1,500 runs never settled.
 
 ## Options
 
 Only the last was built. The others fail on paper.
 
-| | Why not |
+| Option | Verdict |
 |---|---|
-| Back off without end, and accept late replies | It ends, but a reply that takes 13 s is sent five times, and the copies delay everything behind them |
-| A timeout from the size and a measured rate | The asker does not know the size, and the rate changes |
-| Have the transport report a broken stream | The reply travels on the peer's stream, whose breaks the asker never sees. Nor does it see a full queue there |
-| Smaller pieces | Worth having, but there is always a slower link |
-| **Ask, behind the request, whether it is still on its way** | Costs a small message each way, at most every 0.3 s for each peer and falling to every 4.8 s, and only while a reply is overdue |
+| Back off without limit, and accept late replies | The exchange does finish, but a reply that takes 13 s is sent five times, and the copies delay everything behind them. |
+| Compute a timeout from the size and a measured rate | The asking node does not know the reply's size, and the rate changes. |
+| Have the transport report a broken stream | The reply travels on the peer's stream, and the asking node sees neither that stream break nor its queue overflow. |
+| Send smaller pieces | Worth having, but there is always a slower link. |
+| **Send a marker behind the request** | Chosen. It costs one small message each way, and only while a reply is overdue: at most every 0.3 s for each peer, slowing to every 4.8 s. |
 
-The echo must not overtake a reply. So it waits for the fsync that replies wait for, and a marker is ignored while a request of that peer waits for a cold read.
+The echo must not overtake a reply. So it waits for the same fsync that replies wait for, and a marker is ignored while
+one of that peer's requests is waiting for [a disk read](cold-reads.md).
 
-## Waiting must hold nobody up
+## A waiting request must not block other work
 
-The old timeout did a second job that we had not noticed: it freed the partition, and one of 64 slots, for a better peer. Without it, one hung
-disk would stop all repair. So a request is **stalled** when its peer is a suspect or has answered nothing for 8 s. It stays, and its reply is
-used whenever it comes. But it takes no slot, nothing new is begun with that peer, and the partition may be fetched from another. The price is that a
-row which takes over 8 s may come once from each owner. In the case above, the node caught up with 29 MiB sent for the 15 MB cart.
+The old timeout did a second job that we had not noticed. It freed the partition, and one of 64 slots, for use with a
+better peer. Without it, one hung disk would stop all repair.
+
+So a request is called *stalled* when its peer is a [suspect](failure-detection.md) or has answered nothing for 8 s. A
+stalled request is kept, and its reply is used whenever it comes. But it takes no slot, nothing new is begun with that
+peer, and the partition may be fetched from another owner. The price is that a row that takes over 8 s to send may come
+once from each owner. In the case above, the node caught up with 29 MiB sent for the 15 MB cart.
 
 ## Wrong guesses
 
-- We took it that ending the timeouts would end the livelocks. 2 of 3,000 seeds still failed: a handoff began only at a moment when no owner was a
-  suspect, and with six owners and long round trips there was none. After 8 s it now begins with any owners that have not been given up on.
-- We gave up at once on a peer that had left the cluster. But a removed node still hands its rows over, and the owners pull a large cart's fields from it.
-- We blamed a link cap that was passed by 4% on the size of handoffs, and shrank those. It was then passed by as much. The cause was the *guess* of 16 KiB that a fetch
-  saved up for and mostly got back. A fetch now names the most that it wants.
+- **That removing the timeouts would end the livelocks.** Two of 3,000 runs still failed. A handoff began only at a
+  moment when no owner was a suspect, and with six owners and long round trips there was no such moment. After 8 s it
+  now begins with whichever owners have not been given up on.
+- **That we could give up at once on a peer that had left the cluster.** A removed node still hands its rows over, and
+  the owners fetched a [large cart's](large-carts.md) fields from it.
+- **That the size of handoffs made a link exceed its cap by 4%.** We shrank them, and the cap was exceeded by as much.
+  The real cause was that a fetch reserved a *guess* of 16 KiB, and got most of it back. A fetch now states the most
+  that it wants.
 
 ## What is left
 
-A node on which one event takes 2 s takes that for a pause, and may begin catching up again each time. The simulator heals such a processor as it would a pause.
+If a single event takes a node 2 s, the node mistakes that for a pause, and may start catching up again each time. The
+simulator heals such a slow processor as it would a pause, so it does not test this.

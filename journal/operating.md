@@ -1,71 +1,83 @@
-# Seeing and steering the whole cluster through any node
+# Operating the whole cluster through any one node
 
-**The problem.** The dashboard, `status`, `pacing`, `repair` and `backup` all concern every node. There is no leader
-to ask, an idle node of 600 may spend under 1% of a core, and the view matters most while things are broken.
+*2027-01-04. Status: current.*
 
-## How the figures are gathered
+**Decision.** When an operator asks a node about the cluster, that node asks every other member over the peer transport,
+and combines the replies. Nothing is sent while nobody is looking. This entry also records four smaller decisions about
+metrics, backups and the disk format.
 
-| Option | Why not |
+## The problem
+
+The dashboard, `status`, `pacing`, `repair` and `backup` all concern every node. There is no leader to ask. An idle node
+in a cluster of 600 may use no more than 1% of a core, and the view matters most while things are broken.
+
+## Options
+
+Only the last was built. We rejected the others by argument, not by measurement.
+
+| Option | Verdict |
 |---|---|
-| Gossip each node's figures | Paid for always, and in proportion to the cluster, to serve a page that is seldom open. |
-| The browser or the command asks every node | It needs a route to all of them, which one port-forward into Kubernetes is not, and CORS on the admin API. |
-| The node that is asked calls the others' HTTP | Nodes would need tokens and CAs for each other. It would also show a cut-off data center as well, whenever clients can still reach it. |
-| **It calls the roll over the peer transport** | Chosen: already authenticated, and it fails where the protocol's own messages do. |
+| Gossip each node's figures | We would pay all the time, in proportion to the cluster's size, for a page that is seldom open. |
+| Have the browser or command ask every node | It needs a route to all of them, which a single port-forward into Kubernetes does not give. The admin API would also need CORS. |
+| Have the node call the others over HTTP | Nodes would need tokens and certificates for each other. A data center that is cut off from its peers would look healthy whenever clients could still reach it. |
+| **Have the node ask the others over the peer transport** | Chosen. That is already authenticated, and it fails exactly where the store's own messages do. |
 
-Only the last was built; the others fell to these arguments, not to measurements. Three runs of six overviews each, with
-150 idle node processes on a heavily shared machine:
+We made three runs of six overviews each, with 150 idle nodes on a heavily shared machine.
 
-| | Run 1 | Run 2 | Run 3 |
-|---|---|---|---|
-| Time for one overview (115 KB) | 20–42 ms | 25–29 ms | 22–45 ms |
-| Extra CPU for one, at the node asked | 7.5 ms | 6.9 ms | 7.0 ms |
-| At another node | 0.7 ms | 0.4 ms | 0.4 ms |
-| Members wrongly missing | 0 | 0 | 0 |
+| | Result |
+|---|---|
+| Time for one overview (115 KB) | 20–45 ms |
+| Extra CPU for one overview, at the node that was asked | 7.0 ms (6.9–7.5) |
+| The same at each other node | 0.4 ms (0.4–0.7) |
+| Members wrongly missing | 0 |
 
-While nobody looks, nothing is sent; a test checks that. Nodes send histograms, which are added before a percentile is
-taken. The browser test of 600 nodes multiplies a real overview of six, so it tests the layout and not the gathering.
+Nodes send histograms, which are added together before a percentile is taken. A test checks that nothing is sent while
+nobody looks. The browser test of 600 nodes multiplies a real overview of six, so it tests the page's layout and not the
+gathering.
 
 Three overviews of a real cluster of 600 were 457 KB each. Two had every member. The third, taken while write p99 was
-over 400 ms, lacked 21. We took those for slow rather than down, and doubled the wait to 2.4 s; that has not been tried
-at this size.
+over 400 ms, lacked 21. We assumed that those were slow and not down, and doubled the wait to 2.4 s. That has not been
+tried at this size.
 
-## Two wrong guesses
+## Measuring latency and hot keys
 
-**"An overview up to a second old is fresh enough."** The README's own examples, run as a test, showed otherwise: they
-cut a link, wrote on both sides, healed it and ran `status --wait`, all within a second. It answered "settled" from before
-the cut, while the homes differed. In a rolling restart that would have let the next node stop too soon. Now a request is
-only answered by a gathering that began after it came. Viewers still share gatherings, at most two a second.
+Latency and hot keys are measured in the node's loop, so HTTP and Redis share the figures, and time spent queueing for
+the node is included. Time in a socket's buffer is not, so under overload clients see worse than the dashboard shows.
+Figures are kept by the second, in a ring of five that the requests themselves advance, so there is no timer. This costs
+104 to 110 ns a request, including two clock readings, measured in a loop of ten million.
 
-**"The failure detector knows who is down."** `remove` judged its risks by it. Three seconds after we killed two nodes of
-an idle cluster, it called one of them running, and did not warn that a third of that node's partitions were down to one
-home. The preview now calls the roll.
+Hot keys come from a Misra–Gries summary of 32 keys, fed with one request in 16. The usual choice, Space-Saving,
+overestimates, so under an even load it would still name 32 keys as hot. Misra–Gries underestimates, and then names
+none.
 
-## The meter
-
-Latency and hot keys are taken in the node's loop, so both protocols share them and time spent queueing for the node
-counts. What a request spends in a socket's buffer does not, so under overload clients see worse than this shows.
-Figures are kept by the second, in a ring of five that the requests themselves turn: there is no timer. It costs 104 to
-110 ns a request with its two clock readings, in a loop of ten million.
-
-Hot keys are a Misra–Gries summary of 32 keys over one request in 16. Space-Saving, the usual choice, overestimates:
-under an even load it would still name 32 keys as hot. This one errs low, and then names none.
-
-## `/metrics` is written by hand
+## Writing `/metrics` by hand
 
 The node is a state machine that counts in plain integers, which the simulator reads too. A metrics library wants to own
-its counters, so we would have copied each into it at every scrape, only to have it printed. The text format takes 25
-lines, and `promtool` and a real Prometheus check it in every test run.
+its counters, so we would have had to copy each one into it at every scrape, just to have it printed. Writing the text
+format takes 25 lines, and `promtool` and a real Prometheus check it in every test run.
 
 ## A backup can miss a write that no node lost
 
-Nodes make their copies moments apart. Suppose a write is on two stand-ins only. Its homes make their copies, then are
-handed the write; the stand-ins let it go, then make theirs. It is in no copy. Pausing handoff everywhere would close the
-gap, but adds a mode to the protocol, and a way to leave it stuck. So the command compares each node's count of released
-rows from before the order with that after its copy, and fails if one rose. The price is that no backup succeeds while
-rows are being handed off.
+Nodes make their copies moments apart. Suppose that a write is only on two fallbacks. Its owners make their copies, and
+are then handed the write. The fallbacks delete it, and then make their copies. Now the write is in no copy.
 
-## The stored format's fixture
+Pausing handoff everywhere would close the gap, but it would add a mode to the protocol, and a way to leave that mode
+stuck on. Instead, `cartwheel backup` compares each node's count of released rows before and after, and fails if any
+count rose. The price is that no backup succeeds while rows are being handed off.
 
-It caught a change within minutes of landing: the new commit log made older directories read as damaged, and the node
-started empty. No release had been made, so we wrote the fixture again. After a release, that failure calls for a new
-format version and a migration.
+## A fixture for the disk format
+
+A test opens a data directory that an earlier build wrote. It caught a change within minutes of being added: the new
+commit log made older directories look damaged, so the node started empty. No release had been made, so we regenerated
+the fixture. After a release, that failure calls for a new format version and a migration.
+
+## Wrong guesses
+
+- **That an overview up to a second old is fresh enough.** The README's examples, run as a test, cut a link, wrote on
+  both sides, healed the link and ran `status --wait`, all within a second. The command answered "settled" from an
+  overview made before the cut, while the owners still differed. In a rolling restart, that would have let the next node
+  stop too soon. Now a request is answered only by a gathering that began after it arrived. Viewers still share
+  gatherings, of which there are at most two a second.
+- **That the failure detector knows who is down.** `cartwheel remove` used it to judge the risk of a removal. Three
+  seconds after we killed two nodes of an idle cluster, it reported one of them as running, and did not warn that a
+  third of that node's partitions were down to one owner. The preview now asks every member.

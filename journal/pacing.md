@@ -1,61 +1,78 @@
-# The link cap, and the pace
+# Capping and pacing background traffic
+
+*2027-01-04. Status: current.*
+
+**Decision.** The node that makes a background request pays for both the request and its reply, out of its own share of
+the link's cap, and waits until it can pay. Separately, the *pacer* slows background work when clients' reads are late.
+It charges for CPU work as well as bytes, and ignores reads that are late only because a move is unfinished.
 
 ## The cap did not hold
 
-**Problem.** No run had come near the cap. In the simulator, with 6,000 carts to replay under 40 kB/s, the busiest link carried up to
-**127 kB/s** after a cut and 55 after a power cut. Receivers paid for the rows that they took in, and nobody paid for requests,
-headers, or an offer that was turned down for lack of credit and sent again. So the tighter the cap, the more was wasted.
+Operators can cap the background traffic on each link between data centers, but no test had come near a cap. In the
+simulator, with 6,000 carts to replay under a cap of 40 kB/s, the busiest link carried up to **127 kB/s** after a cut,
+and 55 kB/s after a power cut. Receivers paid for the rows that they accepted. Nobody paid for requests, for headers, or
+for an offer that was turned down for lack of credit and then sent again. So the tighter the cap, the more was wasted.
 
-| Option | |
+| Option | Verdict |
 |---|---|
-| Receivers pay for all that they get | They cannot stop it coming. Enough senders asking "now?" pass any cap |
-| Each sender queues behind its share | Replies would wait in the queue, time out, and be asked for again |
-| **Whoever asks pays for the request and its reply** | Built. A request that is held back costs nothing, and its timer has not started |
+| Receivers pay for everything that they get | They cannot stop it arriving. Enough senders asking "are you ready?" exceed any cap. |
+| Each sender queues its messages behind its share | Replies would wait in the queue, time out, and be requested again. |
+| **Whoever asks pays for the request and its reply** | Built. A request that is held back costs nothing, and its timer has not started. |
 
-Each node has an equal part of 45% of the cap, for each other data center. Two things failed on the way, both with 36 nodes:
+For each other data center, each node gets an equal part of 45% of the cap. Two versions failed on the way, both with 36
+nodes:
 
-- The cluster never finished founding. New requests took the allowance ahead of old ones for ever, and what was set aside and not
-  used was lost. Now a request cannot overtake one that has waited 100 ms longer, and keeps its change.
-- Sending whenever the allowance was positive let every node overdraw at the same moment: 40.3 kB/s in the first five seconds. Now a
-  request waits until it can be paid for.
+- The cluster never finished founding. New requests kept taking the allowance ahead of old ones, and allowance that was
+  reserved but not used was lost. Now a request cannot overtake one that has waited 100 ms longer, and unused allowance
+  is kept.
+- Sending whenever the allowance was above zero let every node overdraw at the same moment, which gave 40.3 kB/s in the
+  first five seconds. Now a request waits until it can be paid for in full.
 
-The busiest five seconds are now 35 kB/s, and `replay_stays_under_the_cap_however_many_nodes_send` holds them to it. The price: a
-node cannot use the share of an idle one, so a lone stand-in gets 45% of the cap divided by its data center's size. A load is still
-sent whole, so over a short enough time any cap is passed.
+The busiest five seconds now carry 35 kB/s, and the test `replay_stays_under_the_cap_however_many_nodes_send` checks the
+cap. The price is that a node cannot use an idle node's share, so a lone fallback gets only 45% of the cap divided by
+the size of its data center. A chunk of rows is still sent whole, so any cap can be exceeded over a short enough time.
 
-On real processes, at 0.3 MB/s after a power cut, both old and new stayed near 0.2. But the old sent 5.55× what changed and took 101 s,
-and the new 2.76× and 60 s.
+On real processes, with a cap of 0.3 MB/s after a power cut, both old and new code stayed near 0.2 MB/s. But the old
+code sent 5.55 times what had changed and took 101 s, and the new code sent 2.76 times and took 60 s.
 
-## The pace counted the wrong thing
+## The pacer charged for the wrong thing
 
-An offered row cost its home 12 µs, for a seek, and was charged 32 bytes. At the starting pace that allows one and a half cores. A surveyed
-row was charged 8 bytes, and releasing one, 7 µs, nothing at all. Now each is charged as the bytes that would take as long to store, the sender
-pays for its own chunks, and rows that lie close together are found in one scan. We did not time these apart from the changes below.
+The pacer counted bytes, but some small messages cost a lot of CPU. Each row in an offer cost its owner 12 µs for a disk
+seek, and was charged 32 bytes, so the starting pace allowed one and a half cores of that work. Comparing a row's hash
+was charged 8 bytes, and deleting a handed-off row (7 µs) was free.
 
-## Why moves ran at the floor
+Now each step is charged the number of bytes that would take as long to store. The sender pays for its own chunks, and
+rows that lie close together are found in one scan. We did not time these changes apart from those below.
 
-Nodes that were a fifth busy moved at 512 kB/s. Logging each late read showed two causes, and neither was load.
+## Why moves ran at the slowest pace
 
-- A read whose homes are all new takes a second round, to the former homes. That counted as late, which slowed the move, which kept the
-  homes new. A read that meets a home that is catching up is no longer counted.
-- Our own harness told a node of its links only after it had started. For a moment its packets had no delay, so it and its peers learnt
-  round trips of half the length, and lateness is measured from the shortest ever seen, which creeps up by 0.2 ms a second. A node now
-  starts with its links. After a power cut of 15 s, catching up fell from over 16 s to 6.
+Nodes that were only a fifth busy moved partitions at the pacer's minimum of 512 kB/s. We logged each late read and
+found two causes, neither of which was load.
 
-A real route that gets 12 ms longer would do the same for a minute. We left that: it errs toward a slow replay, and a shortest round trip
-that followed the queues would hide overload.
+- A read whose owners are all new takes a second round trip, to the previous owners. That counted as late, which slowed
+  the move, which kept the owners new. A read that meets an owner that is catching up no longer counts.
+- Our test harness told a node about its simulated links only after it had started. For a moment its packets had no
+  delay, so it and its peers learnt round trips of half the true length. Lateness is measured against the shortest round
+  trip ever seen, which rose by only 0.2 ms a second. A node now starts with its links in place. After a power cut of 15
+  s, catching up fell from over 16 s to 6 s.
 
-## Latency when the replay starts
+A real route that became 12 ms longer would have had the same effect for a minute. At first we left that, because it
+errs towards a slow replay, and an estimate that followed the queues would hide overload. [A later
+change](slow-requests.md#a-link-that-grows-longer) fixed it.
 
-We suspected long scans on the node's one thread. No background message took more than 16 ms in any rejoin, and the longest turns were 14 to 23
-ms on a quiet machine, much as before the outage. In one-second windows, at 70,000 and 90,000 operations a second:
+## Wrong guess
 
-| Read p99 in the worst data center, ms | The second of the restart | The next two | After that |
-|---|---|---|---|
-| A quiet run | 64 | 38, 38 | 38 to 42 |
-| At a load average of 113 | 82 | 57, 65 | 30 to 42 |
-| Another busy run, before the harness was mended | 324 | 774, 291 | 35 to 227 |
+**That long scans on the node's thread caused the slow reads at the start of a replay.** No background message took more
+than 16 ms in any rejoin. The longest loop turns were 14 to 23 ms on a quiet machine, about the same as before the
+outage. These are one-second windows, at 70,000 and 90,000 operations a second:
 
-The last had 100 to 400 ms all through the outage too, with no background work at all, though nothing else ran on its cores. So the
-machine's other work does reach them, and explains more of the earlier 196 and 272 ms than we can pin on the store. Writes are slow for the one
-second in which three nodes open their data on the disk that all nine share (106 to 150 ms).
+| Read p99 in the worst data center, ms | The second of the restart | The next two seconds | After that |
+|---|--:|--:|--:|
+| A quiet machine | 64 | 38 | 38–42 |
+| A load average of 113 | 82 | 57–65 | 30–42 |
+| Another busy run, before the harness was fixed | 324 | 291–774 | 35–227 |
+
+The last run also had 100 to 400 ms throughout the outage, when there was no background work at all and nothing else ran
+on its cores. So other work on the machine does affect those cores, and it explains more of our earlier figures of 196
+and 272 ms than the store does. Writes are slow (106 to 150 ms) for the one second in which three nodes open their data
+on the disk that all nine share.

@@ -1,23 +1,39 @@
-# A restore makes a new cluster
+# A restored backup is a new cluster
 
-2027-01-04. **Decision.** `cartwheel restore` marks the copy as a node of a new cluster, named after the backup. Its secrets are derived
-from the old ones and that name. `--same-cluster` does what 0.1 did.
+*2027-01-04. Status: current.*
 
-**The problem.** In a drill, copies that were started on new addresses with new seeds called the members that their disks listed, took
-over their names, drew their clients, and left a test write in production. The runbook had said "out of its reach", and nothing checked.
+**Decision.** `cartwheel restore` marks a copy as belonging to a new cluster, named after the backup. The new cluster's
+secrets are derived from the old secrets and that name, so its nodes cannot talk to production. `--same-cluster`
+restores into the original cluster, as version 0.1 always did.
 
-| Option | Why not |
+## The problem
+
+In a restore drill, copies of the nodes were started at new addresses with new seeds. They contacted the production
+members that their disks listed, took over those members' names, attracted their clients, and left a test write in
+production. The runbook said to keep a drill out of production's reach, but nothing enforced it.
+
+## Options
+
+| Option | Verdict |
 |---|---|
-| Refuse to start a restored directory without a flag | The drill then adds the flag |
-| Draw a new cluster file at the first restore, and copy it to the other machines | Each machine restores by itself. One that is given the old file, as 0.1's runbook says, must be safe too, and should work |
-| **Derive the new cluster from the backup's id** | Chosen. Every machine gets the same answer with no step between them, whichever file it is given |
+| Refuse to start a restored directory without a flag | Whoever runs the drill would just add the flag. |
+| Generate a new cluster file at the first restore, and copy it to the other machines | Each machine is restored separately. One that is given the old file, as version 0.1's runbook says, must be safe too, and should work. |
+| **Derive the new cluster from the backup's id** | Chosen. Every machine computes the same cluster with no coordination, whichever file it is given. |
 
-The mark is part of the identity in the data directory and in its folder's name, so damage to one file cannot turn a copy back into a
-production node. The node forgets every address that its disk lists, and finds the others through its seeds. If a seed is a production
-node after all, the keys differ and it is refused.
+## How it works
 
-Two keys carry over. The hash key must, because the rows are laid out by it. The context key need not, but then a real disaster would
-void every shopper's context. An old context stays exact, since every start takes new actors and so neither cluster issues the other's dots.
-The price is that whoever holds a drill's cluster file can sign contexts for production, though they cannot join it.
+The mark is stored both in the data directory's identity file and in the name of its engine folder, so damage to one
+file cannot turn a copy back into a production node. The node forgets every address that its disk lists, and finds the
+others through its seeds. If a seed turns out to be a production node, the keys differ and the node is refused.
 
-Two restores of one backup are the same cluster unless `--as` names them apart. They can meet only through a shared seed or address.
+Two keys stay the same. [The hash key](keyed-hashes.md) must, because it decides where rows lie on disk. The key that
+signs contexts could change, but then a real disaster would invalidate every shopper's context. An old context stays
+exact, since every start takes new [actors](../docs/glossary.md#causality), and so neither cluster can issue the other's
+dots.
+
+## What it costs
+
+Whoever holds a drill's cluster file can sign contexts that production accepts, though they cannot join production.
+
+Two restores of one backup form the same cluster, unless `--as` gives them different names. They can meet only through a
+shared seed or address.

@@ -1,47 +1,64 @@
-# A window for each stream
+# A send window for large writes
 
-2027-01-04. **A delta too large for a datagram is admitted to each peer's stream by bytes, waits in the coordinator until there is room, and is sent
-again only when a probe behind it proves that it was lost.** Large pages are likewise sent once.
+*2027-01-04. Status: current.*
+
+**Decision.** A delta that is too large for a datagram waits in the coordinator until its peer's stream has room for it,
+counted in bytes. It is sent again only when a probe that followed it down the same stream proves that it was lost.
+Large pages of a read are likewise sent only once.
 
 ## The problem
 
-200 puts of 1 MiB on links of 100 Mbit/s, with no fault: 150 were refused. The node took on all 200, since it counted requests. Each was late, since
-it was queued behind the others, and so was sent again, into a stream that still held it. The transport's queue overflowed and dropped frames, and the
+We sent 200 puts of 1 MiB over links of 100 Mbit/s, with no fault, and 150 were refused. The node admitted all 200,
+because it counted requests and not bytes. Each was late, because it was queued behind the others, and so each was sent
+again into a stream that still held the first copy. The transport's queue overflowed and dropped messages, and the
 copies that did arrive came too late to count.
 
 ## Options
 
-| | |
+| Option | Verdict |
 |---|---|
-| Count bytes at the node's door | One queue for all peers, so a slow owner holds up large writes to healthy ones. It frees no memory, since the bytes have been read from the client already. And it says nothing about when to resend. |
-| Have the transport report what it dropped | It cannot know what a broken connection had delivered, and the simulator would test a copy of the logic. |
-| Ask "have you got it?" for each write | "No" may mean "not yet", unless the question travels behind the delta. Then one question serves for all the writes. |
-| **A window for each peer and size, and a probe down the same stream** | Chosen, and the only one built. |
+| Count bytes when admitting requests | That is one queue for all peers, so a slow owner would hold up large writes to healthy ones. It frees no memory, since the bytes have already been read from the client. And it does not say when to resend. |
+| Have the transport report what it dropped | It cannot know what a broken connection had delivered, and the simulator would be testing a copy of that logic. |
+| Ask the peer about each write | "I don't have it" may mean "not yet", unless the question travels behind the delta. In that case one question serves for all the writes. |
+| **A window for each peer and size class, and a probe down the same stream** | Chosen, and the only one built. |
 
-There are three sizes. Up to 1,200 bytes a delta is a datagram, and is simply sent again. Up to 64 KiB it has a window of 2 MiB, and the two-second
-promise. Beyond that it has another stream, a window of 8 MiB, three quarters of the replica's write buffer at most, and no deadline while its queue moves.
-A window opens when the delta is on *disk*, so it holds writers back for a slow disk as for a slow link.
+Deltas come in three size classes.
 
-Waiting deltas share the client's bytes, which the API has already counted against its budget, and are called off when the write ends. So they never fill the
-transport's queue. Replies and background work still can; what it drops is counted, and the same kind of probe finds it out.
+| Size | How it travels | Deadline |
+|---|---|---|
+| Up to 1,200 bytes | As a datagram, which is simply resent when late | Two seconds |
+| Up to 64 KiB | On a stream, with a window of 2 MiB | Two seconds |
+| Larger | On a second stream, with a window of 8 MiB. It may fill at most three quarters of the replica's write buffer | None, as long as its queue is moving |
+
+Room in a window is freed when the delta is on the replica's *disk*, so the window holds writers back for a slow disk as
+well as a slow link.
+
+A waiting delta shares its bytes with the client's request, which the API has already charged to its memory budget, and
+it is cancelled when the write ends. So deltas never fill the transport's queue. Replies and background work still can.
+The transport counts what it drops, and [the same kind of probe](markers.md) discovers the loss.
 
 ## Results
 
-Real processes, with each link between data centers limited by `tc`. A small add was sent every 50 ms meanwhile, and none was refused.
+These runs used real processes, with each link between data centers limited by `tc`. A small add was sent every 50 ms
+during each run, and none was refused.
 
-| | Saved or read | Between nodes | Needed |
-|---|---|---|---|
+| | Saved or read | Bytes between nodes | Bytes needed |
+|---|--:|--:|--:|
 | 200 puts of 1 MiB at 100 Mbit/s, before | 50 | | 400 MiB |
-| With windows | 200 | 664 MiB | 400 |
-| And the coordinator's own copy kept in step | 200 | 432 MiB | 400 |
-| 150 strict reads of 1 MiB, nine nodes | 150 | 330 MiB | up to 300 |
+| With windows | 200 | 664 MiB | 400 MiB |
+| With the coordinator's own copy also held back | 200 | 432 MiB | 400 MiB |
+| 150 strict reads of 1 MiB, on nine nodes | 150 | 330 MiB | up to 300 MiB |
 
-In the simulator one page on a stream of 50 KB/s was sent 294 times by three owners, and is now sent three times.
+In the simulator, three owners used to send one page 294 times over a stream of 50 KB/s. They now send it three times.
 
 ## Wrong guesses
 
-- That not resending would be enough. The coordinator is an owner too, and its own disk had all 200 values at once. Repair saw that the peers lacked them, and
-  fetched them over the same link. Its own copy now waits until another is on its way. (Between those two rows, repair also stopped resending its own late
-  requests, so the gain is not all from this.) Repair can still duplicate what is in flight, and more where a neighbour is the local owner.
-- That a large write could share the ordinary deadlines, with time added for its size. A burst was then answered `degraded` with no fault anywhere.
-- That a probe answered "after all before it" needs one fsync. A keyed delta needs two, so the probe overtook it on a slow disk.
+- **That not resending would be enough.** The coordinator is an owner too, and its own disk had all 200 values at once.
+  Repair saw that the peers lacked them, and fetched them over the same link. So the coordinator now stores its own copy
+  only when another copy is on its way. (Between those two rows of the table, repair also stopped resending its own late
+  requests, so not all of the gain is from this.) Repair can still duplicate data that is in flight, especially when the
+  local owner is another node than the coordinator.
+- **That a large write could use the ordinary deadlines, with extra time for its size.** A burst of large writes was
+  then answered `degraded` with no fault anywhere.
+- **That a probe's reply needs to wait for only one fsync.** A delta with an idempotency key needs two, so on a slow
+  disk the probe's reply overtook the delta's.

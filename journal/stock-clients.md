@@ -1,52 +1,60 @@
-# What stock clients are told, and when
+# Working with stock Redis Cluster clients
 
-## The size of the map
+*2027-01-04. Status: current.*
 
-Placement first hashed each partition to its place on the circle, so neighbouring slots had unrelated homes. With three
-nodes that comes to about 11,000 ranges in `CLUSTER SLOTS`, or 900 KB, which clients fetch again at every failure. (That is
-arithmetic: we changed it before measuring.) With partitions spaced evenly, a nine-node cluster gives 499 ranges.
+**Decision.** When a client asks for the cluster's map, the node first pings its own data center, and leaves out any
+member that stays silent for 250 ms. Any node serves any key, so there are no redirects. After a node is killed, stock
+clients now recover in about a second instead of three to eight.
 
 ## A dead node's clients
 
-The map first left out the members that were *unreachable*, which takes 2.5 s of ignored probes. The tests passed, but
-timing them showed clients stalled for far longer than that: each asked for the map, was sent back to the dead node, and
-backed off further.
+The map at first left out only members that were [*unreachable*](failure-detection.md), which takes 2.5 s of ignored
+probes. The tests passed, but timing them showed that clients stalled for far longer: each asked for the map, was sent
+back to the dead node, and backed off further.
 
-| Option | Why not, or why |
+| Option | Verdict |
 |---|---|
-| Leave out the unreachable | Built; see below. |
-| Leave out suspects | Nodes of one data center seldom ask each other anything, so there is no evidence until gossip happens on it. |
-| Name other nodes as each master's replicas | Stock clients send writes only to masters. |
-| **Call the roll when asked** | Chosen. Ping the data center, and leave out whoever is silent for 250 ms. |
+| Leave out unreachable members | Built first, and too slow. |
+| Leave out suspects | Nodes in one data center seldom send each other requests, so there is no evidence until gossip happens to pick the dead node. |
+| List other nodes as each master's replicas | Stock clients send writes only to masters. |
+| **Ping the data center when asked for the map** | Chosen. |
 
-The longest that one add took after `kill -9`, in seconds. Three alternating runs, on a machine that was shared and very
-busy. The old side was a release build of faf44bb, and the new a test build of 8ff662a.
+The table gives the longest time that one add took after `kill -9`, in seconds. Figures are the median and range of
+three alternating runs on a very busy shared machine.
 
-| Client | Unreachable | Roll call |
+| Client | Unreachable members left out (`faf44bb`, release build) | Ping when asked (`8ff662a`, test build) |
 |---|---|---|
-| redis-py | 5.8, 3.5, 4.2 | 1.1, 0.9, 1.7 |
-| go-redis | 3.6, 3.3, 6.2 | 0.8, 1.1, 1.2 |
-| Jedis | 5.8, 7.0, 8.5 | 1.4, 0.6, 0.5 |
-| ioredis | 0.2, 0.4, 0.2 | 0.5, under 0.15, under 0.15 |
+| redis-py | 4.2 (3.5–5.8) | 1.1 (0.9–1.7) |
+| go-redis | 3.6 (3.3–6.2) | 1.1 (0.8–1.2) |
+| Jedis | 7.0 (5.8–8.5) | 0.6 (0.5–1.4) |
+| ioredis | 0.2 (0.2–0.4) | under 0.15 (at most 0.5) |
 
-ioredis sends a command that it does not know to any node, so it had little to lose.
+ioredis had little to gain, because it sends a command that it does not recognise to any node.
 
-The price: each `CLUSTER` question costs a ping to each neighbour, and a live node that stalls for 250 ms is left out of
-that map. Its keys then take an extra hop until the client asks again.
+The price is that each `CLUSTER` command costs a ping to every node in the data center. A live node that stalls for 250
+ms is left out of that map, and its keys then take an extra hop until the client asks again.
 
 ## No redirects
 
-`MOVED` would tell clients of a node that has joined or come back. But it would break every plain client, and turn a
-disagreement about the ring into a loop. So any node serves any key, and the guide says to turn on periodic refresh.
+A `MOVED` reply would tell clients about a node that has joined or come back. But it would break every client that is
+not cluster-aware, and a disagreement about the ring would become a redirect loop. So any node serves any key, and [the
+guide](../docs/clients.md) tells users to turn on periodic refresh of the map.
+
+## The size of the map
+
+[Placement](placement.md) first hashed each partition onto the ring, so neighbouring slots had unrelated owners. By our
+arithmetic, three nodes would have needed about 11,000 ranges in `CLUSTER SLOTS`, or 900 KB, which clients fetch again
+at every failure. We changed it before measuring. With evenly spaced partitions, a nine-node cluster has 499 ranges.
 
 ## A test that could not fail
 
-Killing a node under the recipes showed that clients recover, but would have passed with a plain `HINCRBY` most of the time:
-the kill seldom lands between a write and its reply. So each recipe also runs through a proxy that loses every other reply.
+The guide has a recipe in each language for adding an item exactly once. Killing a node under those recipes showed that
+clients recover. But that test would usually have passed with a plain `HINCRBY` too, because the kill seldom lands
+between a write and its reply. So each recipe also runs through a proxy that drops every second reply.
 
-## Which versions
+## Client versions
 
-The recipes began on the newest clients, go-redis 9.24 and ioredis 6.2, and the timings above are theirs. They need
-Go 1.26 and Node 20, and Debian 12 has 1.19 and 18, so `scripts/test` could not pass on a fresh machine. Fetching
-toolchains from outside Debian would have made the set-up longer and easier to break. The recipes now use go-redis 9.14
-and ioredis 5.11.
+The recipes began on the newest clients, go-redis 9.24 and ioredis 6.2, which the timings above used. Those need Go 1.26
+and Node 20, while Debian 12 has Go 1.19 and Node 18, so `scripts/test` could not pass on a fresh machine. Fetching
+toolchains from outside Debian would have made the set-up longer and more fragile. The recipes now use go-redis 9.14 and
+ioredis 5.11.

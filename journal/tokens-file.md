@@ -1,33 +1,45 @@
-# A wrong tokens file fails closed
+# A mistake in the tokens file never keeps a revoked token working
 
-2027-01-04. **A token works only while it has a good line in the file. A mistake in one line takes away that line alone. A file that every user can
-read can take tokens away but add none. An empty or missing file leaves no token working.**
+*2027-01-04. Status: current.*
+
+**Decision.** An API token works only while it has a valid line in the tokens file. A mistake in one line disables only
+that line, and an empty or missing file leaves no token working. A file that every user can read can revoke tokens, but
+cannot add any.
 
 ## The problem
 
-Any fault in the file left the last good set in force, with one line in the log. But the edit that breaks the file is often a revocation: deleting the
-last token empties it, and rewriting it in a hurry leaves it readable. The operator believed the token dead.
+Any fault in the file used to leave the last good set of tokens in force, with one line in the log. But the edit that
+breaks the file is often a revocation. Deleting the last token empties the file, and rewriting it in a hurry can leave
+it readable by everyone. The operator then believed that a token was dead when it still worked.
 
-| On a fault | A revocation beside it | A slip with no revocation |
+## Options
+
+| When the file has a fault | If the same edit revoked a token | If the edit was just a slip |
 |---|---|---|
-| Keep the old set | Ignored | Harmless |
-| Refuse everyone | Works | One typo, copied to every node, is an outage |
-| **Believe the good lines** | Works | That line's clients are refused |
+| Keep the old set of tokens | The revocation is ignored | Harmless |
+| Refuse everyone | The revocation works | One typo, copied to every node, is an outage |
+| **Use the valid lines** (chosen) | The revocation works | Only that line's clients are refused |
 
-The secrets in a readable file may have been seen. We keep those that already worked and page the operator, since refusing them makes a `chmod` an outage.
-Nothing is added from such a file, because another user may have written it.
+The secrets in a world-readable file may have been seen. We still accept those that already worked, and alert the
+operator, because refusing them would turn one wrong `chmod` into an outage. We add no token from such a file, because
+another user may have written it.
 
-## Editors
+## Editors that empty the file first
 
-Many empty the file and then write it. Waiting for two equal readings is the usual cure, but a file that keeps changing would then never be believed, and two
-readings can both catch it empty. So after a change the file is read twenty times in half a second, and the reading with the most tokens counts. A
-revocation takes about a second.
+Many editors empty a file and then write it. The usual cure is to wait for two equal readings. But a file that keeps
+changing would then never be accepted, and two readings can both catch it empty. So after a change, the node reads the
+file twenty times in half a second, and uses the reading with the most tokens. A revocation takes about a second.
 
-The role is looked up at each request, again after an HTTP body has come, and again at `EXEC`.
+A token's role is looked up at each request, again after an HTTP body has arrived, and again at `EXEC`.
 
-## Saying so
+## Telling the operator
 
-A node with no token left cannot be scraped, so `CartwheelTokensFileWrong` cannot fire, and `CartwheelNodeDown` does. `/health/ready` needs no token and carries
-a warning, and any other node's status names the node. It stays 200: the node still serves its peers, and the same file is usually on every node.
+Prometheus cannot scrape a node that has no token left. So the alert `CartwheelTokensFileWrong` cannot fire for that
+node, and `CartwheelNodeDown` fires instead. `/health/ready` needs no token and carries a warning, and
+`cartwheel status` through any other node names the affected one. The health check still returns 200, because the node
+still serves its peers, and the same file is usually on every node.
 
-A disk that hangs blocks only the thread that reads the file. The tokens then stay as they were, and nothing reports that.
+## What is left
+
+If the disk that holds the file hangs, only the thread that reads the file blocks. The tokens then stay as they were,
+and nothing reports it.

@@ -1,6 +1,9 @@
 # Datagrams for requests, streams for bulk
 
-*What counts as small is now found for each path, and a stream's timeouts follow the round trip: see [path MTU](path-mtu.md).*
+*2027-01-04. Status: current. [Path MTU discovery](path-mtu.md) later changed what counts as small, and made a stream's timeouts follow the round trip.*
+
+**Decision.** Small requests between nodes travel as UDP datagrams, and bulk data on TCP streams. With 0.1% packet loss and a data center out, read p99 was 38 ms
+over datagrams and 70 ms over TCP. Datagram keys are derived without a handshake, by a construction of our own that is [a known defect](../docs/known-defects.md#security).
 
 **Problem.** An operation is about four messages of 30 to 300 bytes, and has 18 µs of CPU in all. With a data center out
 there is no third replica to hedge to, and one lost packet stalls everything behind it on a TCP connection. At 600 nodes each
