@@ -18,8 +18,9 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Retries, by merging afterwards](twins.md): replicas that meet two attempts at one write make them count once.
 - [Old actors](shedding.md): forgetting old tombstones can lose or revive a write, so rows keep them.
 - [Keyed hashes](keyed-hashes.md): a chosen item name could hide a write from repair, so clients' bytes are hashed with SipHash under a secret key.
-- [Large carts](large-carts.md): carts of any size were served by storing their fields beside the row.
-- [Lost labels](lost-labels.md): a damaged large cart was set aside until its missing fields were fetched.
+- [Large carts](large-carts.md) (superseded): carts of any size were served by storing their fields beside the row.
+- [Lost labels](lost-labels.md) (superseded): a damaged large cart was set aside until its missing fields were fetched.
+- [The cart's size limit](cart-limit.md): a cart is always one row, and a write that would grow it past 1 MiB is refused.
 
 ## Reads and writes
 

@@ -1,6 +1,8 @@
 # A large cart keeps its dots in its row, and its fields beside it
 
-2027-01-04. **A cart stays one row, however large. Once that row has 64 KiB of names and values, new dots are *detached*: the row says only whether
+*2027-01-04. Status: superseded by [A cart has a size limit, and one form](cart-limit.md). The code was last at `0442714`.*
+
+**A cart stays one row, however large. Once that row has 64 KiB of names and values, new dots are *detached*: the row says only whether
 they are live, and their labels lie beside it, one disk entry each, with an index by field.** The rules are at the top of `causal/src/detached.rs` and
 `protocol/src/store/labels.rs`. This supersedes the paging of carts over 16 MiB in [bugs.md](bugs.md).
 

@@ -1,6 +1,8 @@
 # A cart that has lost labels is set aside until they are found
 
-2027-01-04. **When salvage finds that a [large cart](large-carts.md) has lost a label, the node takes the whole row out of its store, and keeps it aside with
+*2027-01-04. Status: superseded by [A cart has a size limit, and one form](cart-limit.md). The code was last at `0442714`.*
+
+**When salvage finds that a [large cart](large-carts.md) has lost a label, the node takes the whole row out of its store, and keeps it aside with
 the labels that survive. The row comes back once the lost labels have been pulled. If they have not come after 30 s with the node caught up and every member
 in reach, it comes back without those lines.** The code is `store/set_aside.rs` and `background/remnants.rs`.
 

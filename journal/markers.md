@@ -47,7 +47,8 @@ once from each owner. In the case above, the node caught up with 29 MiB sent for
   moment when no owner was a suspect, and with six owners and long round trips there was no such moment. After 8 s it
   now begins with whichever owners have not been given up on.
 - **That we could give up at once on a peer that had left the cluster.** A removed node still hands its rows over, and
-  the owners fetched a [large cart's](large-carts.md) fields from it.
+  the owners fetched a [large cart's](large-carts.md) fields from it. Since [a cart has one form](cart-limit.md),
+  nobody asks a former member for anything, and we give up at once again.
 - **That the size of handoffs made a link exceed its cap by 4%.** We shrank them, and the cap was exceeded by as much.
   The real cause was that a fetch reserved a *guess* of 16 KiB, and got most of it back. A fetch now states the most
   that it wants.

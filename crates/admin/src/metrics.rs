@@ -97,8 +97,6 @@ impl Page {
             ("parked_requests", "Requests waiting for the disk to be read", status.parked_requests as u64),
             ("held_reads", "Reads of the disk that have yet to be made or to be used", status.held_reads as u64),
             ("unsynced_bytes", "Bytes waiting for the disk", status.unsynced_bytes as u64),
-            ("carts_being_pulled", "Large carts whose fields are being fetched for catching up, a move or repair", status.carts_being_pulled as u64),
-            ("carts_to_sweep", "Large carts with removed fields that have yet to be deleted from the disk", status.carts_to_sweep as u64),
             ("cached_bytes", "Bytes of rows kept in memory", status.cached_bytes as u64),
             ("outstanding_keys", "Keys with dots that this node has issued and its own row does not show", status.outstanding_keys as u64),
             ("unconfirmed_records", "Writes whose idempotency records are not yet known to be safe on the owners", status.unconfirmed_records as u64),

@@ -26,7 +26,6 @@ pub enum Failure {
     SentBeforePause,
 }
 
-#[derive(Clone)]
 pub struct Store {
     pub handle: Handle,
     pub checker: Checker,
@@ -41,19 +40,6 @@ impl Store {
 
     pub async fn write(&self, write: Write) -> Result<Saved, Failure> {
         saved(self.handle.call(Request::Write(write)).await)
-    }
-
-    /// Does work that takes time in proportion to what a read found: away from the node's thread, if that is much.
-    pub async fn work_on<T: Send + 'static>(
-        &self,
-        found: Found,
-        work: impl FnOnce(&Self, Found) -> T + Send + 'static,
-    ) -> Result<T, Failure> {
-        if !found.is_large() {
-            return Ok(work(self, found));
-        }
-        let store = self.clone();
-        self.handle.off_thread(found.bytes(), move || work(&store, found)).await.or(Err(Failure::ReadStopped))
     }
 
     pub fn context(&self, key: &Key, found: &Found) -> String {

@@ -179,16 +179,10 @@ impl Row {
         Self { aliases: Aliases::joining(first.iter().enumerate().map(alias)), ..Self::default() }
     }
 
-    /// The live spans that do not count, because an earlier alias is live too or one has ended.
-    /// They are not in order.
+    /// The live spans that do not count, because an earlier alias is live too. They are not in order.
     pub(crate) fn duplicate_spans(&self) -> impl Iterator<Item = Span> {
-        let is_live =
-            |span: &Span| self.state_within(*span).is_some_and(|state| self.stage(state) == Stage::Live);
-        let counted = |alias: &[Span]| usize::from(self.end_of(alias).is_none());
-        self.aliases
-            .0
-            .iter()
-            .flat_map(move |alias| alias.iter().copied().filter(is_live).skip(counted(alias)))
+        let is_live = |span: &Span| self.state_within(*span).is_some();
+        self.aliases.0.iter().flat_map(move |alias| alias.iter().copied().filter(is_live).skip(1))
     }
 
     /// This row as if it had not seen its duplicates.
@@ -221,7 +215,7 @@ impl Row {
             let mut aliases = std::mem::take(&mut self.aliases);
             let mut endings = Vec::new();
             aliases.0.retain(|alias| {
-                let Some(end) = self.burial_of(alias) else { return true };
+                let Some(end) = self.end_of(alias) else { return true };
                 let ending = |span| match self.labels.get(end) {
                     Some(superseded) => Self::of_run(Labels::one(superseded), Run { span, state: 0 }),
                     None => Self::of_run(Labels::default(), Run { span, state: DEAD }),
@@ -238,25 +232,13 @@ impl Row {
     }
 
     pub(crate) fn has_unburied_aliases(&self) -> bool {
-        self.aliases.0.iter().any(|alias| self.burial_of(alias).is_some())
+        self.aliases.0.iter().any(|alias| self.end_of(alias).is_some())
     }
 
     /// Whether `other` has no alias that would change this row.
     pub(crate) fn covers_aliases_of(&self, other: &Self) -> bool {
         other.aliases.is_empty()
             || self.merge(&Self { aliases: other.aliases.clone(), ..Self::default() }) == *self
-    }
-
-    /// The state in which an alias's dots are to end, if they are.
-    ///
-    /// Superseding a dot takes the name of its field, which a stripped row does not have for its detached dots. So such
-    /// an alias stays until its dots have all ended or one is dead, and meanwhile makes the live ones duplicates.
-    fn burial_of(&self, alias: &[Span]) -> Option<State> {
-        let end = self.end_of(alias)?;
-        let must_wait = end != DEAD
-            && alias.iter().any(|span| span.lane.is_detached())
-            && alias.iter().any(|span| self.end_of(&[*span]).is_none());
-        (!must_wait).then_some(end)
     }
 
     /// The furthest state of any of these dots that have ended.

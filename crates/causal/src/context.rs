@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 
 use crate::labels::{Label, Labels};
 use crate::row::{DEAD, Run, State};
-use crate::{Malformed, Plan, Row};
+use crate::{Malformed, Row};
 
 /// A field of this length or more is known by a hash of this length, so that a cart's context does not
 /// repeat its long names, and no shorter name can pass for a hash.
@@ -45,22 +45,6 @@ impl Context {
     #[must_use]
     pub fn updated(&self, news: &Row) -> Self {
         Self(self.0.merge(&Self::of(news).0))
-    }
-
-    /// A context with which `plan` makes the same delta, and that names no field but the plan's. [Merged](Self::merge)
-    /// with this one after the write, it gives the same updated context too.
-    #[must_use]
-    pub fn narrowed_to(&self, plan: &Plan) -> Self {
-        let names: Vec<_> = plan.fields().map(|field| short_name(field)).collect();
-        let named = self.0.only_fields(names.iter().map(|name| &name[..]));
-        let others = plan.clears().then(|| self.ending(std::iter::empty(), true).without(&named));
-        Self(named.merge(&others.unwrap_or_default()))
-    }
-
-    /// What a client has seen who has both contexts.
-    #[must_use]
-    pub fn merge(&self, other: &Self) -> Self {
-        Self(self.0.merge(&other.0))
     }
 
     /// Every dot that was seen, live or dead.
@@ -109,7 +93,7 @@ pub(crate) enum Fate {
 }
 
 /// A field's name if that is short, and otherwise its hash.
-pub fn short_name(field: &[u8]) -> Cow<'_, [u8]> {
+fn short_name(field: &[u8]) -> Cow<'_, [u8]> {
     match field.len() {
         ..HASHED_FIELD_BYTES => field.into(),
         _ => blake3::hash(field).as_bytes()[..HASHED_FIELD_BYTES].to_vec().into(),

@@ -3,8 +3,6 @@
 use serde::{Deserialize, Serialize};
 
 const LANE_BITS: u32 = 12;
-/// The top bit of a lane. See `detached.rs`.
-const DETACHED: u64 = 1 << 63;
 
 /// Who issues dots: one run of one node, for one partition. It is drawn at random and never stored,
 /// so no disk, however old, can lead a node to issue a dot twice.
@@ -14,15 +12,10 @@ pub struct Actor(u64);
 impl Actor {
     pub const LANES: u16 = 1 << LANE_BITS;
 
-    /// Keeps 51 of the random bits. Actors need only differ from the others in the same row.
+    /// Keeps 51 of the random bits, so that a lane is encoded in nine bytes.
+    /// Actors need only differ from the others in the same row.
     pub fn from_random(bits: u64) -> Self {
         Self(bits >> (LANE_BITS + 1))
-    }
-
-    /// The same issuer, for the dots whose labels are kept apart from the row.
-    #[must_use]
-    pub fn detached(self) -> Self {
-        Self(self.0 | DETACHED >> LANE_BITS)
     }
 
     pub fn lane(self, number: u16) -> Lane {
@@ -36,10 +29,6 @@ impl Actor {
 pub struct Lane(pub u64);
 
 impl Lane {
-    pub fn is_detached(self) -> bool {
-        self.0 & DETACHED != 0
-    }
-
     pub fn actor(self) -> Actor {
         Actor(self.0 >> LANE_BITS)
     }

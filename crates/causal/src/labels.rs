@@ -46,8 +46,8 @@ pub(crate) struct Label<'a> {
 }
 
 /// What a label says of its dots.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Kind {
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Kind {
     Units = 0,
     Assignment = 1,
     Superseded = 2,

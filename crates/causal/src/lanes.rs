@@ -97,11 +97,6 @@ impl Row {
         })
     }
 
-    /// Whether this row has seen the last dot of `span`, or a later one in its lane.
-    pub fn has_reached(&self, span: Span) -> bool {
-        self.state_within(Span { start: span.end - 1, end: u64::MAX, ..span }).is_some()
-    }
-
     /// Only the last run in each lane, which is enough never to issue a dot twice.
     #[must_use]
     pub fn tips(&self) -> Self {

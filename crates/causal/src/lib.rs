@@ -17,7 +17,6 @@
 //!
 //! - `row`, `labels`: the merge, and what live dots stand for.
 //! - `aliases`: the dots of two attempts at one write, which count once.
-//! - `detached`: the dots of a large cart, whose labels are kept apart from its row.
 //! - `line`: what a reader is shown. `pages`: the same, for objects. `context`: what a writer has seen.
 //! - `change`: from a client's changes to a delta. `lanes`: which dots a delta should get.
 //! - `encoding`, `outlines`, `signing`: rows as bytes.
@@ -25,7 +24,6 @@
 mod aliases;
 mod change;
 mod context;
-mod detached;
 mod dot;
 mod encoding;
 mod labels;
@@ -37,11 +35,10 @@ mod row;
 mod signing;
 
 pub use change::{Allocation, Change, Need, Plan};
-pub use context::{Context, short_name};
-pub use detached::{LabelSet, LabelledRun};
+pub use context::Context;
 pub use dot::{Actor, Dot, Lane, Span};
 pub use encoding::Malformed;
-pub use labels::{Assignment, Field, Kind, Timestamp};
+pub use labels::{Assignment, Field, Timestamp};
 pub use line::{Line, Value, whole_number};
 pub use outlines::Outlines;
 pub use pages::PageCursor;

@@ -13,6 +13,8 @@
 use std::cmp::Ordering;
 use std::fmt;
 
+use smallvec::SmallVec;
+
 use crate::aliases::Aliases;
 use crate::labels::{Kind, Label, Labels, Renumbering};
 use crate::{Actor, Assignment, Dot, Span};
@@ -164,6 +166,23 @@ impl Row {
             runs.extend(mine.filter(|_| theirs.is_none()).map(|state| Run { span, state }));
         });
         Self::tidy(self.labels.clone(), runs)
+    }
+
+    /// All that bears on some fields: their dots, every dead dot, and the aliases.
+    #[must_use]
+    pub fn only_fields<'a>(&self, fields: impl Iterator<Item = &'a [u8]>) -> Self {
+        let mut kept: SmallVec<[State; 8]> = fields.flat_map(|field| self.labels.states_of(field)).collect();
+        kept.sort_unstable();
+        kept.dedup();
+        let renumber = |run: &Run| match run.state {
+            DEAD => Some(*run),
+            state => kept.binary_search(&state).ok().map(|state| Run { state: state as State, ..*run }),
+        };
+        let labels = Labels::of_sorted(kept.iter().filter_map(|state| self.labels.get(*state)));
+        Self {
+            aliases: self.aliases.clone(),
+            ..Self::tidy(labels, self.runs.iter().filter_map(renumber).collect())
+        }
     }
 
     /// The same dots and aliases with no labels, which is all that [`Row::covers`] looks at.

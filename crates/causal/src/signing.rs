@@ -5,7 +5,6 @@
 //!
 //! ```text
 //! signed = base64url(version row mac)
-//! long   = "long_" base64url(length:8 mac) signed        a context of over a mebibyte
 //! ```
 
 use base64::Engine;
@@ -15,16 +14,11 @@ use crate::{Context, Malformed, Row};
 
 const VERSION: u8 = 2;
 const MAC_BYTES: usize = 16;
-/// A longer context begins by saying how long it is, so that a server can tell whether to take in the rest.
-const LONG_CONTEXT_BYTES: usize = 1 << 20;
-/// A length and its MAC, in base64.
-const LENGTH_CHARS: usize = 32;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Purpose {
     Context = 1,
     Token = 2,
-    Length = 3,
 }
 
 /// Why a context or a token is turned down.
@@ -39,39 +33,16 @@ pub struct Signer {
 }
 
 impl Signer {
-    pub const LONG_CONTEXT_MARK: &str = "long_";
-
     pub fn new(secret: [u8; 32]) -> Self {
         Self { secret }
     }
 
     pub fn sign_context(&self, key: &[u8], context: &Context) -> String {
-        let signed = self.sign(Purpose::Context, key, &context.encode());
-        if signed.len() <= LONG_CONTEXT_BYTES {
-            return signed;
-        }
-        let length = (signed.len() as u64).to_le_bytes();
-        let header = BASE64.encode([&length[..], &self.mac(Purpose::Length, key, &length)].concat());
-        [Self::LONG_CONTEXT_MARK, &header, &signed].concat()
-    }
-
-    /// The length of the context that `start` begins with, if it is a long one that was signed for this key.
-    pub fn length_of_long_context(&self, key: &[u8], start: &[u8]) -> Option<usize> {
-        let header = start.strip_prefix(Self::LONG_CONTEXT_MARK.as_bytes())?.get(..LENGTH_CHARS)?;
-        let header = BASE64.decode(header).ok()?;
-        let (length, mac) = header.split_first_chunk::<8>()?;
-        if !is_same_mac(mac.first_chunk()?, &self.mac(Purpose::Length, key, length)) {
-            return None;
-        }
-        usize::try_from(u64::from_le_bytes(*length))
-            .ok()?
-            .checked_add(Self::LONG_CONTEXT_MARK.len() + LENGTH_CHARS)
+        self.sign(Purpose::Context, key, &context.encode())
     }
 
     pub fn verify_context(&self, key: &[u8], signed: &[u8]) -> Result<Context, BadSignature> {
-        let is_long = self.length_of_long_context(key, signed) == Some(signed.len());
-        let header = if is_long { Self::LONG_CONTEXT_MARK.len() + LENGTH_CHARS } else { 0 };
-        self.verify(Purpose::Context, key, &signed[header..], Context::decode)
+        self.verify(Purpose::Context, key, signed, Context::decode)
     }
 
     pub fn sign_token(&self, key: &[u8], token: &Row) -> String {
@@ -101,7 +72,8 @@ impl Signer {
         let Some(([VERSION, row @ ..], mac)) = bytes.split_last_chunk::<MAC_BYTES>() else {
             return Err(BadSignature);
         };
-        if !is_same_mac(mac, &self.mac(purpose, key, row)) {
+        // One comparison of whole numbers: its time does not tell how much of a guess was right.
+        if u128::from_le_bytes(*mac) != u128::from_le_bytes(self.mac(purpose, key, row)) {
             return Err(BadSignature);
         }
         decode(row).map_err(|_| BadSignature)
@@ -113,11 +85,6 @@ impl Signer {
         let hash = hasher.update(key).update(row).finalize();
         *hash.as_bytes().first_chunk().expect("a hash is longer than a MAC")
     }
-}
-
-/// One comparison of whole numbers: its time does not tell how much of a guess was right.
-fn is_same_mac(a: &[u8; MAC_BYTES], b: &[u8; MAC_BYTES]) -> bool {
-    u128::from_le_bytes(*a) == u128::from_le_bytes(*b)
 }
 
 impl std::fmt::Debug for Signer {

@@ -34,12 +34,6 @@ counters! {
     shared_reads,
     /// Reads that found more than their client had set memory aside for, and were made again
     oversized_reads,
-    /// Times that the fields of a large cart were fetched for one or more reads
-    gathers,
-    /// Bytes of fields and values fetched for those reads
-    gathered_label_bytes,
-    /// Reads of a large cart begun again because a replica fell silent midway
-    reads_restarted,
     /// Writes that were stored in one delta with another to the same key
     shared_writes,
     /// Messages sent again, or to another replica, because a reply was late
@@ -102,10 +96,6 @@ counters! {
     rows_scanned,
     /// Bytes of the rows fetched
     fetched_bytes,
-    /// Bytes of large carts' fields and values fetched for catching up, moves and repair
-    pulled_label_bytes,
-    /// Entries of large carts deleted after their fields were removed or handed off
-    labels_swept,
     /// Fetched rows that changed this node's copy
     rows_mended,
     /// Comparisons of Merkle trees finished for repair
@@ -142,8 +132,6 @@ counters! {
     disk_failures,
     /// Rows dropped or trimmed while checking a salvaged disk
     rows_salvaged,
-    /// Salvaged large carts that were kept without some lines, because no whole copy brought them
-    carts_kept_in_part,
     /// Rows found in memory
     cache_hits,
     /// Rows looked for on disk

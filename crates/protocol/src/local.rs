@@ -7,7 +7,7 @@ use std::sync::Arc;
 use cartwheel_causal::Row;
 use cartwheel_ring::{Key, Member, NodeId, Owners, Partition, Phase};
 
-use crate::background::{AwaitedRows, Links, Markers, Pacer};
+use crate::background::{Links, Markers, Pacer};
 use crate::coordinator::HedgeBudget;
 use crate::idempotency::{IdempotencyId, IdempotencyRecord, Twins};
 use crate::identity::{Contacts, Name, StoredName, Written};
@@ -43,18 +43,6 @@ struct Resuming {
     bytes: usize,
 }
 
-/// What became of another replica's row.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Kept {
-    Now {
-        changed: bool,
-    },
-    /// A pull of its labels has begun.
-    AfterPull,
-    /// It lacks labels, and no pull can begin just now.
-    Not,
-}
-
 pub(crate) struct Local {
     pub me: NodeId,
     /// An index into the layout's data centers.
@@ -86,7 +74,6 @@ pub(crate) struct Local {
     pub issuer: Issuer,
     pub pacer: Pacer,
     pub links: Links,
-    pub awaited_rows: AwaitedRows,
     pub markers: Markers,
     pub hedges: HedgeBudget,
     pub counters: Counters,
@@ -132,7 +119,6 @@ impl Local {
             pacer: Pacer::new(settings.pacing, now),
             links: Links::new(dc, layout.datacenters.len()),
             markers: Markers::default(),
-            awaited_rows: AwaitedRows::default(),
             hedges: HedgeBudget::default(),
             counters: Counters::default(),
             outputs: VecDeque::new(),
@@ -231,10 +217,7 @@ impl Local {
 
     /// Whether the disk is readable, and holds nothing that is another node's to keep.
     pub fn has_handed_everything_over(&self) -> bool {
-        self.store.is_open()
-            && self.standings.strays().is_empty()
-            && self.store.has_handed_on_all_records()
-            && self.store.carts_set_aside() == 0
+        self.store.is_open() && self.standings.strays().is_empty() && self.store.has_handed_on_all_records()
     }
 
     /// The record that tells peers who this process is.
@@ -403,21 +386,6 @@ impl Local {
             self.store.put_record(partition, record, known, self.standings.of(partition).is_owner);
         }
         Ok(twins)
-    }
-
-    /// Merges another replica's row, which may be stripped. One whose labels are not all here is not merged now, but
-    /// once they have been pulled from `holder`.
-    pub fn keep_copy(
-        &mut self,
-        holder: NodeId,
-        parcel: &Parcel,
-        row: &Row,
-    ) -> Result<Kept, StoreUnavailable> {
-        if self.store.has_labels_for(&parcel.key, row)? {
-            return Ok(Kept::Now { changed: self.keep(parcel, row)?.changed });
-        }
-        let is_noted = holder != self.me && self.awaited_rows.note(&parcel.key, row, holder);
-        Ok(if is_noted { Kept::AfterPull } else { Kept::Not })
     }
 
     pub fn partition_of(&self, key: &Key) -> Partition {

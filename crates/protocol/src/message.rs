@@ -18,12 +18,10 @@ use crate::idempotency::{IdempotencyRecord, KeyedRequest, RecordReport, Twins};
 use crate::identity::Envelope;
 use crate::message_kinds::message_kinds;
 use crate::replica::{Age, Fitness, ReportWanted, Standing};
-use crate::store::{
-    Cursor, Description, Digest, HashRange, LabelsLoad, LabelsWanted, Lens, Page, Parcel, Position, Print,
-};
+use crate::store::{Cursor, Description, Digest, HashRange, Lens, Page, Parcel, Position, Print};
 use crate::{Time, Traffic};
 
-pub const WIRE_VERSION: u8 = 2;
+pub const WIRE_VERSION: u8 = 3;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Message {
@@ -71,11 +69,7 @@ impl Message {
             Body::Request(ReplicaRequest::Probe { .. }) => "probe",
             Body::Request(ReplicaRequest::Knock) => "knock",
             Body::Request(ReplicaRequest::Missed { .. }) => "missed",
-            Body::Request(ReplicaRequest::Mend { .. }) => "mend",
-            Body::Request(ReplicaRequest::Labels { .. }) => "labels",
-            Body::Response(ReplicaResponse::Labelled { .. }) => "labelled",
-            Body::Background(RepairMessage::PullLabels { .. }) => "pull",
-            Body::Background(RepairMessage::PulledLabels { .. }) => "pulled",
+            Body::Request(ReplicaRequest::Mend(_)) => "mend",
             Body::Request(ReplicaRequest::Backfill(_)) => "backfill",
             Body::Response(ReplicaResponse::Found { .. }) => "found",
             Body::Response(ReplicaResponse::Allocated { .. }) => "allocated",
@@ -224,18 +218,10 @@ pub(crate) enum ReplicaRequest {
     },
     /// A ping that is answered on the stream that it came by.
     Knock,
-    /// A row to merge, with no reply. If it is stripped, `holder` has labels for it.
-    Mend {
-        parcel: Parcel,
-        holder: NodeId,
-    },
+    /// A row to merge, with no reply.
+    Mend(Parcel),
     /// "Mend me: my copy of this key is full of gaps."
     Backfill(Key),
-    /// For a read that has found a stripped row.
-    Labels {
-        id: Id,
-        wanted: LabelsWanted,
-    },
 }
 
 impl ReplicaRequest {
@@ -325,10 +311,6 @@ pub(crate) enum ReplicaResponse {
     Declined {
         id: Id,
         reason: Decline,
-    },
-    Labelled {
-        id: Id,
-        load: LabelsLoad,
     },
 }
 
@@ -470,15 +452,6 @@ pub(crate) enum RepairMessage {
         partition: Partition,
         verdict: Verdict,
     },
-    /// For a stripped row that a sync, a handoff or a read repair has brought.
-    PullLabels {
-        id: Id,
-        wanted: LabelsWanted,
-    },
-    PulledLabels {
-        id: Id,
-        load: LabelsLoad,
-    },
     /// "Echo this behind every reply that you owe me." `run` and `sent` are the sender's own.
     Marker {
         run: Id,
@@ -511,7 +484,6 @@ impl RepairMessage {
                 | Self::Described { .. }
                 | Self::Fetched { .. }
                 | Self::Handed { .. }
-                | Self::PulledLabels { .. }
                 | Self::Echo { .. }
                 | Self::Delivered { .. }
         )
@@ -539,7 +511,7 @@ pub(crate) enum HandoffStep {
 pub(crate) enum Verdict {
     /// What was given is on the owner's disk.
     Kept,
-    /// Out of credit, or still fetching the labels for what was given: ask again soon.
+    /// Out of credit: ask again soon.
     Busy,
     /// Not an owner by the same ring, or not yet fit to take this on.
     NotReady,

@@ -402,7 +402,7 @@ impl Node {
         self.deliver_loopback();
         if self.coordinator.in_flight() > 0 {
             self.next_tick = self.next_tick.min(self.local.real_now + BUSY_TICK);
-        } else if self.background.has_work_under_way(&self.local) {
+        } else if self.background.has_work_under_way() {
             self.next_tick = self.next_tick.min(self.local.real_now + WORKING_TICK);
         }
         self.pauses.expect_event_by(self.next_tick.max(self.local.real_now));

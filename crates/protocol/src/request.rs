@@ -6,12 +6,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cartwheel_causal::{Change, Context, Field, PageCursor, Row, Timestamp};
+use cartwheel_causal::{Change, Context, PageCursor, Row, Timestamp};
 use cartwheel_ring::{Key, NodeId};
 use serde::Serialize;
-use smallvec::SmallVec;
 
-use crate::{Pieces, Time};
+use crate::Time;
 
 /// The driver's name for a request. Every request gets exactly one [`Reply`] with its ticket, unless it is abandoned.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -56,18 +55,6 @@ pub struct Read {
     pub page: PageCursor,
     /// The largest copy that the client has memory for. A larger one ends the read with [`Reply::TooLarge`].
     pub max_bytes: usize,
-    pub part: Part,
-}
-
-/// How much of a cart a reader needs. It may be given more, and is whenever the cart is small.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Part {
-    Whole,
-    /// These fields. The answer's context serves to change them.
-    Fields(SmallVec<[Field; 1]>),
-    /// No field, but every dot: enough to clear the cart, or to tell whether it has anything. The answer must not be
-    /// shown, since it may have dots [with no label](Row::lacks_labels).
-    Dots,
 }
 
 impl Read {
@@ -80,7 +67,6 @@ impl Read {
             after: Row::default(),
             page: PageCursor::FIRST,
             max_bytes: usize::MAX,
-            part: Part::Whole,
         }
     }
 }
@@ -154,29 +140,6 @@ pub enum Reply {
     Refused(Refusal),
 }
 
-impl Reply {
-    /// The size of the large cart that it holds, if it does. That must be [assembled](Self::assemble) before a client sees it.
-    pub fn large_bytes(&self) -> Option<usize> {
-        let bytes = |found: &Found| found.pieces.as_ref().map(|pieces| pieces.bytes());
-        match self {
-            Self::Found(found) => bytes(found),
-            Self::Inspected(owners) => owners.iter().flat_map(|owner| &owner.copy).filter_map(bytes).max(),
-            Self::Saved(_) | Self::TooLarge { .. } | Self::Refused(_) => None,
-        }
-    }
-
-    /// Takes time in proportion to the cart, so it is not for the node's thread.
-    pub fn assemble(&mut self) {
-        match self {
-            Self::Found(found) => found.assemble(),
-            Self::Inspected(owners) => {
-                owners.iter_mut().flat_map(|owner| &mut owner.copy).for_each(Found::assemble)
-            }
-            Self::Saved(_) | Self::TooLarge { .. } | Self::Refused(_) => {}
-        }
-    }
-}
-
 #[derive(Debug, Clone)]
 pub struct Found {
     /// The encoded row. For an object it covers this page's versions and no other live one.
@@ -189,40 +152,12 @@ pub struct Found {
     pub degraded: bool,
     /// Every write in the row had been made by then, on the driver's clock.
     pub changed_at: Time,
-    /// A large cart. Until the driver has [assembled](Reply::assemble) it, `decoded` lacks labels, and `row` always does.
-    pub pieces: Option<Arc<Pieces>>,
 }
 
 impl Found {
-    /// The answer once a gather has ended. If it has no more than `small` bytes it is assembled at once.
-    pub(crate) fn with_pieces(mut self, pieces: &Arc<Pieces>, small: usize, now: Time) -> Self {
-        if !self.decoded.covers(pieces.stripped_row()) {
-            self.changed_at = now;
-        }
-        self.pieces = Some(pieces.clone());
-        if pieces.bytes() <= small {
-            self.assemble();
-            self.row = self.decoded.encode().into();
-            self.pieces = None;
-        }
-        self
-    }
-
-    fn assemble(&mut self) {
-        if let Some(pieces) = &self.pieces {
-            self.decoded = pieces.assemble();
-        }
-    }
-
-    /// Whether it came in pieces. Work on all of such a cart is not for the node's thread.
-    pub fn is_large(&self) -> bool {
-        self.pieces.is_some()
-    }
-
     /// What [`Read::max_bytes`] limits.
     pub fn bytes(&self) -> usize {
-        self.pieces.as_ref().map_or(self.row.len(), |pieces| pieces.bytes())
-            + self.values.iter().map(Bytes::len).sum::<usize>()
+        self.row.len() + self.values.iter().map(Bytes::len).sum::<usize>()
     }
 }
 

@@ -23,9 +23,6 @@ pub struct Settings {
     pub expects_new_cluster: bool,
     /// Memory for recently used rows.
     pub cache_bytes: usize,
-    /// An issuer keeps a cart's fields and values in its row up to this many bytes, and beside it beyond that. Nodes
-    /// need not agree on it.
-    pub row_bytes: usize,
     /// The most recent requests to have under way. With four times this of any age, the node says that it is backlogged.
     pub max_in_flight: usize,
     /// How often each pair of replicas compares its Merkle trees.
@@ -48,7 +45,6 @@ impl Settings {
             seeds: 0,
             expects_new_cluster: false,
             cache_bytes: 128 << 20,
-            row_bytes: 64 << 10,
             max_in_flight: 4096,
             repair_interval: Duration::from_secs(10),
             long_memory: LONG_MEMORY,

@@ -51,10 +51,6 @@ pub struct Status {
     pub cached_bytes: usize,
     /// Keys with dots that this node has issued, and that its own row does not show.
     pub outstanding_keys: usize,
-    /// Large carts whose fields are being fetched for catching up, a move or repair.
-    pub carts_being_pulled: usize,
-    /// Large carts with removed fields that have yet to be deleted from the disk.
-    pub carts_to_sweep: usize,
     /// Writes whose idempotency records are not yet known to be safe on the owners.
     pub unconfirmed_records: usize,
     /// Partitions with idempotency records that this node must deliver, whether their owners are in reach or not.
@@ -110,8 +106,6 @@ pub(crate) fn of(
         unsynced_bytes: local.store.unsynced_bytes(),
         cached_bytes: local.store.cached_bytes(),
         outstanding_keys: local.issuer.outstanding_keys(),
-        carts_being_pulled: local.awaited_rows.len(),
-        carts_to_sweep: local.store.carts_to_sweep(),
         unconfirmed_records: local.store.awaiting().len(),
         undelivered_partitions: local.store.overdue().len(),
     };
@@ -129,8 +123,7 @@ pub(crate) fn of(
             status.hints += rows;
         }
     }
-    let unfinished =
-        status.catching_up + status.moving_out + status.hinted_partitions + local.store.carts_set_aside();
+    let unfinished = status.catching_up + status.moving_out + status.hinted_partitions;
     status.settled =
         status.founded && status.disk_works && unfinished == 0 && !background.owes_records(local);
     status

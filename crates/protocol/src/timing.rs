@@ -278,25 +278,3 @@ pub(crate) mod identity {
     const _: () = assert!(is_rising(&[HICCUP, CHECK_AGAIN_AFTER, CHECK_PATIENCE, PAUSE, LONG_PAUSE]));
     const _: () = assert!(VOUCH_LIFE.as_secs_f64() * CLOCK_RATE_SLACK < FENCE_DELAY.as_secs_f64());
 }
-
-/// Those of fetching a large cart's labels.
-pub(crate) mod large_carts {
-    use super::{Duration, is_rising, millis};
-
-    /// Between the loads that a read takes from its own node, whose other work goes on meanwhile.
-    pub const PAUSE_BETWEEN_OWN_LOADS: Duration = millis(1);
-    /// Every load costs both ends a few walks over the stripped row, which has many runs if the cart is full of holes. A
-    /// pause of this much for each run keeps that to a small share of their threads.
-    pub const PAUSE_PER_RUN: Duration = Duration::from_nanos(200);
-    /// A read that has had no load in this long turns to another holder of the same copy, if it has one.
-    pub const ASK_ANOTHER_HOLDER_AFTER: Duration = millis(1000);
-    /// After this long it starts again, though the holder answers other messages.
-    pub const GIVE_UP_AFTER: Duration = millis(20_000);
-    /// The labels from a pull that was cut short are kept this long for the next, which need not fetch them again.
-    pub const KEEP_UNUSED_LABELS: Duration = millis(120_000);
-    /// How long a node that has caught up, with every member in reach, waits for labels that damage took from it. Hints
-    /// are handed over well within that.
-    pub const AWAIT_LOST_LABELS: Duration = millis(30_000);
-
-    const _: () = assert!(is_rising(&[PAUSE_BETWEEN_OWN_LOADS, ASK_ANOTHER_HOLDER_AFTER, GIVE_UP_AFTER]));
-}

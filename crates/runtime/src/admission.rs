@@ -39,7 +39,7 @@ pub(crate) fn is_bulky_request(request: &Request) -> bool {
 /// Whether the time that this reply took says anything about load.
 pub(crate) fn tells_of_load(reply: &Reply) -> bool {
     match reply {
-        Reply::Found(found) => !found.is_large() && found.bytes() - found.row.len() <= BULKY_BYTES,
+        Reply::Found(found) => found.bytes() - found.row.len() <= BULKY_BYTES,
         Reply::Saved(_) => true,
         Reply::Refused(_) | Reply::Inspected(_) | Reply::TooLarge { .. } => false,
     }

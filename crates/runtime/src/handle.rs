@@ -13,7 +13,6 @@ use cartwheel_transport::Control;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::meter::Meter;
-use crate::workers::Workers;
 use crate::{ClusterFile, clock};
 
 /// When the node is backlogged this many requests wait for it, and then their senders do.
@@ -38,7 +37,6 @@ struct Shared {
     cluster: ClusterFile,
     storage: Storage,
     peers: Control,
-    workers: Workers,
 }
 
 /// A message between two nodes' admin interfaces, which no protocol sees, and the node at its other end.
@@ -109,7 +107,6 @@ impl Handle {
         cluster: ClusterFile,
         storage: Storage,
         peers: Control,
-        workers: Workers,
         pauses: PauseDetector,
     ) -> (Self, Mailbox) {
         let (to_requests, requests) = mpsc::channel(MAX_WAITING_REQUESTS);
@@ -126,7 +123,6 @@ impl Handle {
             cluster,
             storage,
             peers,
-            workers,
         };
         (Self(Arc::new(shared)), Mailbox { requests, errands, asides })
     }
@@ -164,19 +160,6 @@ impl Handle {
         let (reply, result) = oneshot::channel();
         self.0.errands.send(Errand::ReadMessagesSent(reply)).await.map_err(|_| Stopped)?;
         result.await.map_err(|_| Stopped)
-    }
-
-    /// Does work on so many bytes of a large cart, away from the node's thread.
-    pub async fn off_thread<T: Send + 'static>(
-        &self,
-        bytes: usize,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, Stopped> {
-        self.0.workers.run(bytes, work).await.or(Err(Stopped))
-    }
-
-    pub(crate) fn workers(&self) -> &Workers {
-        &self.0.workers
     }
 
     pub fn with_meter<T>(&self, work: impl FnOnce(&mut Meter, Time) -> T) -> T {

@@ -15,7 +15,6 @@ mod handle;
 pub mod meter;
 mod readers;
 mod rhythm;
-mod workers;
 
 pub use cartwheel_protocol::{Departure, PauseEpoch};
 pub use cartwheel_transport::{Control, Dropped, Link, Sent, Sockets, Traffic, WrongLink};

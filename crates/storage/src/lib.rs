@@ -23,4 +23,3 @@ pub use directory::{Identity, OpenError, RESTORED_AS, check_format, mark_restore
 pub use engine::{Options, Stats};
 pub use scrub::Scrubbed;
 pub use storage::{BackupError, Storage};
-pub use tables::give_way;

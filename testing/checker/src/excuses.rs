@@ -1,6 +1,6 @@
 //! The small print: when the faults let the store refuse a write, be late with it or lose it.
 
-use crate::{Anomaly, AnomalyKind, Fault, FaultKind, History, SECOND, Settled, Setup, Time};
+use crate::{Fault, FaultKind, History, SECOND, Settled, Setup, Time};
 
 /// A node that comes back behind a slow link cannot be told from one that is still away, until a round trip has
 /// been made. This is the longest round trip that the store promises to put up with at a stroke.
@@ -170,17 +170,6 @@ impl<'h> Excuses<'h> {
             (fault.start..=end).contains(&at)
         })
     }
-}
-
-/// The replay takes any part of a write as proof of the whole, which a torn cart makes false.
-pub(crate) fn may_be_a_torn_write(history: &History, anomaly: &Anomaly) -> bool {
-    use AnomalyKind::{LostWrite, Miscounted, ReplacedUnseen, Revived, StaleRead};
-    let seen_at = || {
-        let read = history.operations.iter().find(|operation| Some(operation.id) == anomaly.operation);
-        read.map_or(Time::MAX, |read| read.end)
-    };
-    matches!(anomaly.kind, LostWrite | ReplacedUnseen | StaleRead | Revived | Miscounted)
-        && history.torn.iter().any(|torn| torn.key == anomaly.key && torn.from <= seen_at())
 }
 
 fn insert<'h>(set: &mut Vec<&'h str>, node: &'h str) {

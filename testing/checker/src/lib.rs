@@ -61,7 +61,6 @@ pub fn check(history: &History) -> Verdict {
         let story = Story::new(key, operations, &copies, history, &excuses, &mut verdict);
         check_story(&story, &mut verdict);
     }
-    verdict.anomalies.retain(|anomaly| !excuses::may_be_a_torn_write(history, anomaly));
     verdict.anomalies.sort_by(|a, b| {
         (a.kind, &a.key, a.operation, &a.detail).cmp(&(b.kind, &b.key, b.operation, &b.detail))
     });

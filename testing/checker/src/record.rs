@@ -26,19 +26,8 @@ pub struct History {
     /// Times when every member called itself settled, though writes may have been going on.
     #[serde(default)]
     pub settled: Vec<Settled>,
-    /// Large carts that may be shown with part of a write missing. Only a recorder that sees the disks can know of any.
-    #[serde(default)]
-    pub torn: Vec<Torn>,
     /// Each owner's own copy, taken after healing, once writes had stopped.
     pub copies: Vec<FinalCopy>,
-}
-
-/// Damage has taken labels from a copy of a large cart, and something that was written to it is on no whole copy.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Torn {
-    pub key: Key,
-    /// When the store may first give up waiting for those labels, and show the rest.
-    pub from: Time,
 }
 
 /// One round of asking the members, all of which were running and had nothing left to hand on.

@@ -774,21 +774,12 @@ fn a_context_from_nowhere_is_the_recorders_fault() {
 }
 
 #[test]
-fn half_a_write_may_be_shown_only_of_a_cart_that_is_torn_and_only_from_then_on() {
+fn half_a_write_may_not_be_shown_whatever_disks_are_lost() {
     let mut script = cart();
     script.send(None, &[add("mug", 1), add("pen", 1)], SAVED);
     script.lose_disk("a", 0);
     script.lose_disk("b", 0);
-    assert_eq!(script.if_read("mug"), [LostWrite], "lost disks alone do not excuse it");
-
-    script.history.torn.push(Torn { key: Key::Cart("other".into()), from: 0 });
-    script.history.torn.push(Torn { key: script.key.clone(), from: script.now() + 30 * SECOND });
     assert_eq!(script.if_read("mug"), [LostWrite]);
-
     script.wait(30);
-    assert_eq!(script.if_read("mug"), []);
-    assert_eq!(script.if_left(&["mug", "mug", "mug"]), []);
-    assert_eq!(script.if_left(&["mug", "pen", "mug"]), [Diverged]);
-    assert_eq!(script.if_read("mug=2"), [CountedTwice]);
-    assert_eq!(script.if_read("mug cup"), [NeverWritten]);
+    assert_eq!(script.if_read("mug"), [LostWrite]);
 }

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cartwheel_causal::{Dot, Field, Plan, Row, Span};
-use cartwheel_checker::{OperationId, Time};
+use cartwheel_checker::OperationId;
 use cartwheel_disk::Disk;
 use cartwheel_protocol::{Edit, Found, Read, Reply, Request, Saved, StoredCopy, Write};
 use cartwheel_ring::{Key, Layout, Space};
@@ -50,8 +50,6 @@ struct Account {
     twins_of_shown: BTreeSet<Dot>,
     /// A disk's row before and after each fault that took something from it.
     losses: Vec<(Row, Row)>,
-    /// When a copy first lost labels to damage.
-    lost_labels_at: Option<Time>,
     /// How much of each disk that was given up is among the losses.
     given_up: BTreeMap<Host, Row>,
     /// The fewest that it has been handed to. Less than N while a data center is short of members.
@@ -107,10 +105,7 @@ impl Ledger {
     pub fn read(&self, disk: &dyn Disk, key: &Key) -> StoredCopy {
         let copy = StoredCopy::read(disk, &self.layout, key);
         assert!(copy.is_ok() || !self.audits, "a node stored what cannot be read");
-        let copy = copy.unwrap_or_default();
-        let is_sound = !copy.has_lost_labels || disk.is_salvaged();
-        assert!(is_sound || !self.audits, "a dot of {key:?} is live on a disk that does not have its label");
-        copy
+        copy.unwrap_or_default()
     }
 
     /// The rows on a disk that are not as they were. Only the `touched` entries can have changed, if those are known.
@@ -181,26 +176,12 @@ impl Ledger {
     }
 
     /// A fault has replaced a disk.
-    pub fn disk_lost(&mut self, host: Host, disk: &dyn Disk, now: Time) {
-        for (key, account) in &mut self.accounts {
-            if StoredCopy::read(disk, &self.layout, key).is_ok_and(|copy| copy.has_lost_labels) {
-                account.lost_labels_at.get_or_insert(now);
-            }
-        }
+    pub fn disk_lost(&mut self, host: Host, disk: &dyn Disk) {
         for (key, after) in self.changes(host, disk, None) {
             let account = self.accounts.get_mut(&key).expect("only known keys change");
             let before = account.rows.insert(host, after.clone()).unwrap_or_default();
             account.losses.push((before, after));
         }
-    }
-
-    /// The carts of which a copy has lost labels, and something is on no whole copy, each with the time of that first loss.
-    pub fn torn_carts(&self) -> impl Iterator<Item = (&Key, Time)> {
-        self.accounts.iter().filter_map(|(key, account)| {
-            let lost_at = account.lost_labels_at?;
-            let held = account.rows.values().fold(Row::default(), |all, row| all.merge(row));
-            (!held.covers(&account.anywhere)).then_some((key, lost_at))
-        })
     }
 
     pub fn asked(&mut self, request: &Request) -> Asked {

@@ -5,12 +5,10 @@ use std::sync::Arc;
 use axum::body::HttpBody;
 use axum::http::StatusCode;
 use bytes::Bytes;
-use cartwheel_causal::Signer;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 
-use super::large_body::room_for_context;
-use super::{Problem, carts};
+use super::Problem;
 use crate::check::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES, Wrong};
 use crate::limits::{ALLOWANCE_BYTES, Client, MemoryPermit, Pool, Rejection, WaitingOn};
 
@@ -22,7 +20,6 @@ const SMALL_BODY_BYTES: usize = ALLOWANCE_BYTES / 2 / COPIES;
 /// Keep the permit for as long as the bytes, or anything made of them, are in use.
 pub async fn read_body(
     client: &Arc<Client>,
-    signer: &Signer,
     path: &str,
     mut body: Incoming,
 ) -> Result<(Bytes, Option<MemoryPermit>), Problem> {
@@ -35,30 +32,14 @@ pub async fn read_body(
     if declared.is_some_and(|length| length > SMALL_BODY_BYTES)
         || !read_at_most(client, &mut body, SMALL_BODY_BYTES, &mut bytes).await?
     {
-        if declared.is_some_and(|length| length > limit) && !path.starts_with(carts::PREFIX) {
+        let most = declared.unwrap_or(limit);
+        if most > limit {
             return Err(too_large(client, limit));
         }
-        let most = declared.map_or(limit, |length| length.min(limit));
         let permit = permit.insert(MemoryPermit::reserve(client, Pool::Requests, COPIES * most).await);
-        bytes.reserve_exact(declared.map_or(0, |_| most));
+        bytes.reserve_exact(declared.unwrap_or_default());
         if !read_at_most(client, &mut body, most, &mut bytes).await? {
-            let limit = limit + room_for_context(signer, path, &bytes);
-            let most = declared.unwrap_or(limit);
-            if most > limit || bytes.len() > limit {
-                return Err(too_large(client, limit));
-            }
-            // Only what has come is held meanwhile, so that a few of these leave room for other large requests.
-            permit.resize(bytes.len());
-            *permit = MemoryPermit::reserve(client, Pool::Huge, COPIES * most).await;
-            bytes.reserve_exact(most.saturating_sub(bytes.len()));
-            // The timeout is for each part of the usual size.
-            while !read_at_most(client, &mut body, most.min(bytes.len() + MAX_REQUEST_BYTES), &mut bytes)
-                .await?
-            {
-                if bytes.len() > most {
-                    return Err(too_large(client, limit));
-                }
-            }
+            return Err(too_large(client, limit));
         }
         permit.resize(COPIES * bytes.len());
     }

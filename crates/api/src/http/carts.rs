@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Request, State};
-use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
@@ -20,7 +19,7 @@ use utoipa::ToSchema;
 
 use super::extract::{self, CartKey, IDEMPOTENCY_KEY, Query};
 use super::parameters::{KeyPath, ReadQuery, WriteHeaders, WriteQuery};
-use super::{Problem, Receipt, Reservation, large_body, save};
+use super::{Problem, Receipt, Reservation, save};
 use crate::check::{self, Checker, Wrong};
 use crate::listener::Shared;
 use crate::store::Store;
@@ -132,7 +131,7 @@ pub async fn read_cart(
 ) -> Result<Response, Problem> {
     let store = &shared.store;
     let found = reservation.read(store, query.read(&store.checker, key.clone())?).await?;
-    Ok(store.work_on(found, move |store, found| Json(Cart::new(store, &key, &found)).into_response()).await?)
+    Ok(Json(Cart::new(store, &key, &found)).into_response())
 }
 
 /// Change a cart
@@ -148,18 +147,11 @@ pub async fn write_cart(
     CartKey(key): CartKey,
     query: Query,
     request: Request,
-) -> Result<Response, Problem> {
+) -> Result<Json<Receipt>, Problem> {
     let (head, body) = request.into_parts();
     let idempotency_key = extract::header(&head.headers, IDEMPOTENCY_KEY)?;
     let body = extract::body(body).await;
-    if body.len() > large_body::LARGE_BODY_BYTES {
-        let receipt =
-            large_body::save(&shared.store, key, body, query.w, idempotency_key.map(Vec::from)).await?;
-        return Ok(([(CONTENT_TYPE, "application/json")], receipt).into_response());
-    }
-    Ok(save(&shared, decode_write(&shared.store.checker, key, &body, query.w, idempotency_key)?)
-        .await?
-        .into_response())
+    save(&shared, decode_write(&shared.store.checker, key, &body, query.w, idempotency_key)?).await
 }
 
 pub fn decode_write(

@@ -133,8 +133,7 @@ async fn route(
     let mut _body_permit = None;
     if role.is_some() && !body.is_end_stream() {
         let bytes;
-        (bytes, _body_permit) =
-            read_body(client, &shared.store.checker.signer, request.uri().path(), body).await?;
+        (bytes, _body_permit) = read_body(client, request.uri().path(), body).await?;
         *request.body_mut() = bytes.into();
     }
     let reservation = Reservation::new(client);

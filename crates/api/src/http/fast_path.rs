@@ -20,12 +20,10 @@ use super::plain::{NotPlain, Plain};
 use super::{Problem, READY_PATH, Ready, Receipt, problem};
 use crate::limits::{ALLOWANCE_BYTES, Client, MemoryPermit, WaitingOn, read_within_budget};
 use crate::listener::{Shared, Stop, Stream};
-use crate::store::{self, Failure, Store};
+use crate::store::{self, Failure};
 
 const BUFFER_BYTES: usize = 1 << 10;
 const KEPT_BUFFER_BYTES: usize = 16 << 10;
-/// Up to this size a body is moved to make room for its head, so that both go in one write.
-const MOVABLE_BODY_BYTES: usize = 256 << 10;
 /// Many clients send a request's head and body apart. One that takes longer than this is slow.
 const PATIENCE: Duration = Duration::from_millis(200);
 
@@ -63,19 +61,11 @@ pub async fn serve_connection(
         let (status, mut permit) = answer(shared, client, request, &mut output).await;
         // A health checker is told to reconnect, so that its deadline never cuts a check short.
         let is_last = stop.has_come() || client.is_stranger_near_deadline();
-        let body_bytes = output.len();
-        let mut head_apart = Vec::new();
-        if body_bytes > MOVABLE_BODY_BYTES {
-            put_head(status, is_last, body_bytes, &mut head_apart);
-        } else {
-            put_head(status, is_last, body_bytes, &mut output);
-            output.rotate_left(body_bytes);
-        }
+        put_head(status, is_last, &mut output);
         if permit.is_some() || output.len() > ALLOWANCE_BYTES {
             permit.get_or_insert_with(|| MemoryPermit::empty(client)).resize(output.len());
         }
         client.timer.set(WaitingOn::Client);
-        stream.write_all(&head_apart).await?;
         stream.write_all(&output).await?;
         stream.flush().await?;
         if is_last {
@@ -118,15 +108,7 @@ async fn answer(
         Request::Read(read) => {
             let outcome;
             (outcome, permit) = read_within_budget(&store.handle, client, read, None).await;
-            match store::found(outcome) {
-                Ok(found) if found.is_large() => {
-                    let render = move |store: &Store, found| {
-                        serde_json::to_vec(&Cart::new(store, &key, &found)).expect("an answer is plain data")
-                    };
-                    Box::pin(store.work_on(found, render)).await.map(|body| *output = body)
-                }
-                found => found.map(|found| put_json(&Cart::new(store, &key, &found), output)),
-            }
+            store::found(outcome).map(|found| put_json(&Cart::new(store, &key, &found), output))
         }
         write => {
             let outcome = store.handle.call(write).await;
@@ -143,8 +125,9 @@ fn put_json(answer: &impl serde::Serialize, output: &mut Vec<u8>) {
     serde_json::to_writer(output, answer).expect("an answer is plain data");
 }
 
-fn put_head(status: StatusCode, is_last: bool, body_bytes: usize, output: &mut Vec<u8>) {
-    let mut digits = itoa::Buffer::new();
+/// Puts it in front of the body.
+fn put_head(status: StatusCode, is_last: bool, output: &mut Vec<u8>) {
+    let (body_bytes, mut digits) = (output.len(), itoa::Buffer::new());
     let parts = [
         "HTTP/1.1 ",
         status.as_str(),
@@ -159,6 +142,7 @@ fn put_head(status: StatusCode, is_last: bool, body_bytes: usize, output: &mut V
     ];
     parts.iter().for_each(|part| output.extend_from_slice(part.as_bytes()));
     put_date_and_end(output);
+    output.rotate_left(body_bytes);
 }
 
 fn put_date_and_end(output: &mut Vec<u8>) {

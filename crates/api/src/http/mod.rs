@@ -6,7 +6,6 @@ mod connection;
 mod extract;
 mod fast_path;
 mod guard;
-mod large_body;
 mod objects;
 mod parameters;
 mod plain;

@@ -1,10 +1,10 @@
 //! The budget for the requests and replies of authenticated clients.
 //!
-//! Every connection has a small allowance, so ordinary requests never wait. More comes from four pools, and
+//! Every connection has a small allowance, so ordinary requests never wait. More comes from three pools, and
 //! the order in which they may be waited for rules out deadlock:
 //!
 //! ```text
-//! Common ──▶ Requests ──▶ Replies ──▶ Huge        whoever holds one waits only for those to its right
+//! Common ──▶ Requests ──▶ Replies        whoever holds one waits only for those to its right
 //! ```
 //!
 //! A request asks for all that it needs of a pool at once. One that needs more than the pool has gets the pool
@@ -24,8 +24,6 @@ use super::{Client, PoolReading, Rejection};
 
 /// What a connection may hold without drawing on a pool. The limit on connections bounds these.
 pub const ALLOWANCE_BYTES: usize = 32 << 10;
-/// More than any request or reply needs, unless it is about a very large cart.
-const HUGE_BYTES: usize = 32 << 20;
 
 /// Spare memory is only for things of which so many would fit in the common pool.
 const SPARE_SHARES: usize = 16;
@@ -39,12 +37,10 @@ pub enum Pool {
     Requests,
     /// A quarter: large replies, from before they are read until the client has taken them.
     Replies,
-    /// Beyond the budget: one very large cart at a time, or its context, so that those wait only for each other.
-    Huge,
 }
 
 impl Pool {
-    pub const ALL: [Self; 4] = [Self::Common, Self::Requests, Self::Replies, Self::Huge];
+    pub const ALL: [Self; 3] = [Self::Common, Self::Requests, Self::Replies];
 }
 
 /// The pools.
@@ -124,12 +120,7 @@ impl PoolState {
 impl Budget {
     pub fn new(bytes: usize) -> Self {
         let common = PoolState::new("common", bytes / 2);
-        let pools = [
-            common,
-            PoolState::new("requests", bytes / 4),
-            PoolState::new("replies", bytes / 4),
-            PoolState::new("huge", 0),
-        ];
+        let pools = [common, PoolState::new("requests", bytes / 4), PoolState::new("replies", bytes / 4)];
         Self { pools, second_chance: Notify::new() }
     }
 
@@ -182,11 +173,6 @@ impl MemoryPermit {
         if let Some(permit) = Self::try_spare(client, bytes) {
             return permit;
         }
-        let pool = if bytes > HUGE_BYTES.max(client.limits.budget.pool(pool).capacity / 2) {
-            Pool::Huge
-        } else {
-            pool
-        };
         let mut permit = Self { client: client.clone(), pool, bytes: 0 };
         let state = client.limits.budget.pool(pool);
         if state.waiting() > 0 || !state.has_room_for(bytes) {
@@ -317,7 +303,7 @@ mod tests {
         let mut holder = reserve(40 * MIB).now_or_never();
         let mut waiters = [1000, 40, 40, 40, 40].map(|mib| Some(reserve(mib * MIB)));
         assert!(waiters.iter_mut().flatten().all(|waiter| waiter.now_or_never().is_none()));
-        assert_eq!(limits.budget.take_shortages(), [Pool::Huge]);
+        assert_eq!(limits.budget.take_shortages(), [Pool::Replies]);
         waiters[1] = None;
 
         for expected in [0, 4, 2, 3] {
@@ -326,7 +312,7 @@ mod tests {
             assert!(waiters.iter_mut().flatten().all(|waiter| waiter.now_or_never().is_none()));
         }
         drop(holder.unwrap());
-        assert_eq!(limits.budget.read(Pool::Huge).used_bytes, 0);
+        assert_eq!(limits.budget.read(Pool::Replies).used_bytes, 0);
         assert_eq!(limits.budget.take_shortages(), []);
     }
 

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use cartwheel_protocol::{Part, Read, Reply, Request};
-use cartwheel_ring::Space;
+use cartwheel_protocol::{Read, Reply, Request};
+use cartwheel_ring::{Key, Space};
 use cartwheel_runtime::{Handle, Stopped};
 
 use super::{Client, MemoryPermit, Pool};
@@ -35,38 +35,28 @@ impl Default for SizeHints {
 }
 
 impl SizeHints {
-    /// A hint is the upper half of its subject, and then a size.
+    /// A hint is the upper half of the key's hash, and then a size.
     const SIZE: u64 = u32::MAX as u64;
 
-    /// Whether a read is likely to fit the allowance.
-    pub fn expects_small(&self, read: &Read) -> bool {
-        read.key.space() == Space::Cart && self.get(Subject::of(read)).is_none()
+    /// Whether a read of this key is likely to fit the allowance.
+    pub fn expects_small(&self, key: &Key) -> bool {
+        key.space() == Space::Cart && self.get(key).is_none()
     }
 
-    fn get(&self, subject: Subject) -> Option<usize> {
-        let hint = self.slot(subject).load(Relaxed);
+    fn get(&self, key: &Key) -> Option<usize> {
+        let hint = self.slot(key).load(Relaxed);
         let size = (hint & Self::SIZE) as usize;
-        (hint ^ subject.0 <= Self::SIZE && size > SMALL_ROW_BYTES).then_some(size)
+        (hint ^ key.table_hash() <= Self::SIZE && size > SMALL_ROW_BYTES).then_some(size)
     }
 
-    fn set(&self, subject: Subject, bytes: usize) {
-        if bytes > SMALL_ROW_BYTES || self.get(subject).is_some() {
-            self.slot(subject).store((subject.0 & !Self::SIZE) | Self::SIZE.min(bytes as u64), Relaxed);
+    fn set(&self, key: &Key, bytes: usize) {
+        if bytes > SMALL_ROW_BYTES || self.get(key).is_some() {
+            self.slot(key).store((key.table_hash() & !Self::SIZE) | Self::SIZE.min(bytes as u64), Relaxed);
         }
     }
 
-    fn slot(&self, subject: Subject) -> &AtomicU64 {
-        &self.0[subject.0 as usize % HINTS]
-    }
-}
-
-/// A hash of what a hint is about. A few fields of a large cart take far less than the whole.
-#[derive(Clone, Copy)]
-struct Subject(u64);
-
-impl Subject {
-    fn of(read: &Read) -> Self {
-        Self(if read.part == Part::Whole { read.key.table_hash() } else { !read.key.table_hash() })
+    fn slot(&self, key: &Key) -> &AtomicU64 {
+        &self.0[key.table_hash() as usize % HINTS]
     }
 }
 
@@ -111,8 +101,7 @@ pub async fn read_within_budget(
     mut known_bytes: Option<usize>,
 ) -> (Result<Reply, Stopped>, Option<MemoryPermit>) {
     let hints = &memory.client().limits.size_hints;
-    let subject = Subject::of(&read);
-    known_bytes = known_bytes.or_else(|| hints.get(subject));
+    known_bytes = known_bytes.or_else(|| hints.get(&read.key));
     loop {
         let mut permit = None;
         read.max_bytes = SMALL_ROW_BYTES;
@@ -124,14 +113,15 @@ pub async fn read_within_budget(
             permit = MemoryPermit::try_spare(memory.client(), memory_to_read(OBJECT_GUESS_BYTES));
             read.max_bytes = if permit.is_some() { OBJECT_GUESS_BYTES } else { SMALL_ROW_BYTES };
         }
+        let key = permit.as_ref().map(|_| read.key.clone());
         match handle.call(Request::Read(read)).await {
             Ok(Reply::TooLarge { read: again, bytes }) => {
                 read = *again;
                 known_bytes = Some(bytes);
             }
             outcome => {
-                if let (Ok(Reply::Found(found)), Some(_)) = (&outcome, &permit) {
-                    hints.set(subject, found.bytes());
+                if let (Ok(Reply::Found(found)), Some(key)) = (&outcome, key) {
+                    hints.set(&key, found.bytes());
                 }
                 return (outcome, permit);
             }

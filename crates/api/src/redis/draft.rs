@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use cartwheel_causal::{Change, Field, Row, Value, whole_number};
-use cartwheel_protocol::Part;
 
 use super::hashes::{Action, View};
 use super::reply::Reply;
@@ -23,15 +22,6 @@ impl Step {
             Self::Show(_) | Self::Act { action: Action::Exists, .. } => 0,
             Self::Act { action: Action::Set(changes) | Action::Remove(changes), .. } => changes.len(),
             Self::Add { .. } | Self::Act { action: Action::Lower { .. } | Action::Clear, .. } => 1,
-        }
-    }
-
-    /// What it must read.
-    pub fn part(&self) -> Part {
-        match self {
-            Self::Show(view) => view.part(),
-            Self::Add { field, .. } => Part::Fields([field.clone()].into()),
-            Self::Act { action, .. } => action.part(),
         }
     }
 

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use cartwheel_causal::{Change, Context, Field, Line, Row, Value};
-use cartwheel_protocol::{Edit, Part, Read, Request, Write};
+use cartwheel_protocol::{Edit, Read, Request, Write};
 use cartwheel_ring::{Key, Space};
 use smallvec::SmallVec;
 
@@ -59,11 +59,7 @@ impl HashCommand {
     pub async fn run(self, execution: Execution<'_>, turn: Turn) -> Result<i64, Failure> {
         turn.come().await;
         // An `HSET` means something without a read, so it is not refused for want of one.
-        let read = Read {
-            or_any_copy: matches!(self.action, Action::Set(_)),
-            part: self.action.part(),
-            ..Read::of(self.key.clone())
-        };
+        let read = Read { or_any_copy: matches!(self.action, Action::Set(_)), ..Read::of(self.key.clone()) };
         let snapshot = execution.read(read).await?;
         let cart = &*snapshot.found.decoded;
         let (changes, number) = self.action.plan(cart)?;
@@ -83,17 +79,6 @@ pub fn add(write: Write, item: &[u8]) -> Ask {
 }
 
 impl Action {
-    /// What it must read.
-    pub fn part(&self) -> Part {
-        match self {
-            Self::Exists | Self::Clear => Part::Dots,
-            Self::Lower { item, .. } => Part::Fields([item.clone()].into()),
-            Self::Set(changes) | Self::Remove(changes) => {
-                Part::Fields(changes.iter().filter_map(item_of).cloned().collect())
-            }
-        }
-    }
-
     /// The changes to make to a cart that was just read, and the number to answer with.
     fn plan(self, cart: &Row) -> Result<(Vec<Change>, i64), Wrong> {
         let exists = i64::from(cart.lines().next().is_some());
@@ -149,15 +134,6 @@ fn item_of(change: &Change) -> Option<&Field> {
 }
 
 impl View {
-    /// What it must read.
-    pub fn part(&self) -> Part {
-        match self {
-            Self::All | Self::Fields | Self::Values | Self::Length => Part::Whole,
-            Self::Has(field) | Self::One(field) | Self::Number(field) => Part::Fields([field.clone()].into()),
-            Self::Some(fields) => Part::Fields(fields[..].into()),
-        }
-    }
-
     pub fn show(&self, cart: &Row, reply: &mut Reply) -> Result<(), Wrong> {
         let lines = || SmallVec::<[Line; 8]>::from_iter(cart.lines());
         match self {
@@ -194,7 +170,7 @@ pub fn put_value(reply: &mut Reply, line: Option<&Line>) {
 }
 
 fn show(key: &[u8], view: View) -> Parsed {
-    let request = Request::Read(Read { part: view.part(), ..Read::of(Key::new(Space::Cart, key)?) });
+    let request = Request::Read(Read::of(Key::new(Space::Cart, key)?));
     Ok(Work::Hash(Ask { request, shape: Shape::View(view) }))
 }
 

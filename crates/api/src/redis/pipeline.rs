@@ -100,8 +100,6 @@ enum Place {
     },
     /// The node has answered, and the reply is made when its place comes up.
     Fetched(Box<Fetched>),
-    /// A long reply, which goes into the output a piece at a time.
-    Rendered(Vec<u8>),
     /// With the byte that the reply begins with if all goes well.
     Running(u8),
 }
@@ -195,11 +193,11 @@ impl<'a> Pipeline<'a> {
         );
         let mut reply = Reply::new(protocol);
         let place = match work {
-            Work::Own(ask) => self.ask(execution, ask, None, protocol),
+            Work::Own(ask) => self.ask(execution, ask, None),
             Work::Hash(ask) => {
                 let turn =
                     self.key_order.take(ask.request.key(), if reads { Access::Read } else { Access::Add });
-                self.ask(execution, ask, Some(turn), protocol)
+                self.ask(execution, ask, Some(turn))
             }
             Work::Sum(commands) => {
                 let sum = self.sum(execution, commands);
@@ -220,8 +218,7 @@ impl<'a> Pipeline<'a> {
                 let turn = self.key_order.take(&batch.key, batch.access());
                 self.run(execution, b'*', async move {
                     match batch.run(execution, turn, &mut reply).await {
-                        Ok(permit @ Some(_)) => (Place::Rendered(reply.bytes), permit),
-                        Ok(None) => (Place::Answered(reply), None),
+                        Ok(permit) => (Place::Answered(reply), permit),
                         Err(failure) => (answered(Err(failure), reply), None),
                     }
                 })
@@ -262,10 +259,8 @@ impl<'a> Pipeline<'a> {
 
     /// Lets the head wait for the pool of replies, unless an earlier reply still holds some of that.
     pub fn announce_first(&self, output: &Output) {
-        if let Some(head) = self
-            .places
-            .front()
-            .filter(|_| !self.is_mid_reply() && !output.holds(Pool::Replies) && !output.holds(Pool::Huge))
+        if let Some(head) =
+            self.places.front().filter(|_| !self.is_mid_reply() && !output.holds(Pool::Replies))
         {
             self.environment.announce_first(head.sequence);
         }
@@ -291,11 +286,7 @@ impl<'a> Pipeline<'a> {
         command.checked_sub(self.numbered_from?)
     }
 
-    fn take_finished(&mut self, Finished { sequence, place, mut permit }: Finished) {
-        // The row that it was made from is gone.
-        if let (Place::Rendered(bytes), Some(permit)) = (&place, &mut permit) {
-            permit.resize(bytes.len());
-        }
+    fn take_finished(&mut self, Finished { sequence, place, permit }: Finished) {
         let at = self.places.binary_search_by_key(&sequence, |queued| queued.sequence);
         let queued = &mut self.places[at.expect("a command keeps its place while it runs")];
         queued.place = place;
@@ -339,10 +330,6 @@ impl<'a> Pipeline<'a> {
                     store,
                     reply,
                 )
-            }
-            Place::Rendered(bytes) => {
-                begin(reply);
-                Piecewise::begin_copying(std::mem::take(bytes), reply).map(Box::new)
             }
             Place::Answered(answer) => {
                 begin(reply);
@@ -399,7 +386,6 @@ impl<'a> Pipeline<'a> {
     /// Moves on a command that the node has answered, without writing its reply.
     fn take_outcome(&mut self, at: usize, outcome: Result<node::Reply, Stopped>) {
         let queued = &mut self.places[at];
-        let protocol = queued.protocol;
         let execution =
             Execution { environment: self.environment, sequence: queued.sequence, sent_at: Time::default() };
         let Place::Asked { shape, turn, .. } = std::mem::replace(&mut queued.place, Place::Running(0)) else {
@@ -409,7 +395,7 @@ impl<'a> Pipeline<'a> {
             Ok(node::Reply::TooLarge { read, bytes }) => self.run(execution, b'*', async move {
                 let (outcome, permit) = execution.fetch(*read, Some(bytes)).await;
                 drop(turn);
-                (fetched(execution, outcome, shape, protocol).await, permit)
+                (Place::Fetched(Box::new(Fetched { outcome, shape })), permit)
             }),
             outcome => Place::Fetched(Box::new(Fetched { outcome, shape })),
         };
@@ -428,13 +414,12 @@ impl<'a> Pipeline<'a> {
         execution: Execution<'a>,
         Ask { mut request, shape }: Ask,
         turn: Option<Turn>,
-        protocol: Protocol,
     ) -> Place {
         let Environment { store, client, .. } = self.environment;
         let mut is_small = true;
         if let Request::Read(read) = &mut request {
             read.max_bytes = SMALL_ROW_BYTES;
-            is_small = client.limits.size_hints.expects_small(read);
+            is_small = client.limits.size_hints.expects_small(&read.key);
         }
         if is_small && turn.as_ref().is_none_or(Turn::has_come) {
             if let Some(room) = self.rooms.pop().or_else(|| store.handle.room()) {
@@ -450,8 +435,7 @@ impl<'a> Pipeline<'a> {
                 Request::Read(read) => execution.fetch(read, None).await,
                 request => (store.handle.call(request).await, None),
             };
-            drop(turn);
-            (fetched(execution, outcome, shape, protocol).await, permit)
+            (Place::Fetched(Box::new(Fetched { outcome, shape })), permit)
         })
     }
 
@@ -503,28 +487,6 @@ fn render(
         reply.failure(&failure);
     }
     None
-}
-
-/// The place of a command that the node has answered. A large cart's reply is made now, away from the node's thread.
-async fn fetched(
-    execution: Execution<'_>,
-    outcome: Result<node::Reply, Stopped>,
-    shape: Shape,
-    protocol: Protocol,
-) -> Place {
-    match outcome {
-        Ok(node::Reply::Found(found)) if found.is_large() && !matches!(shape, Shape::View(View::Some(_))) => {
-            let render = move |store: &Store, found| {
-                let mut reply = Reply::new(protocol);
-                shape.fill(Ok(node::Reply::Found(found)), store, &mut reply).map(|()| reply.bytes)
-            };
-            match Box::pin(execution.environment.store.work_on(found, render)).await.flatten() {
-                Ok(bytes) => Place::Rendered(bytes),
-                Err(failure) => answered(Err(failure), Reply::new(protocol)),
-            }
-        }
-        outcome => Place::Fetched(Box::new(Fetched { outcome, shape })),
-    }
 }
 
 fn answered(outcome: Result<(), Failure>, mut reply: Reply) -> Place {

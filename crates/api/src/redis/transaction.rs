@@ -4,10 +4,8 @@
 //! That is all that is promised: as with a single `HSET`, other clients' writes merge with it and are not kept
 //! out. A transaction that only adds needs no read, as `HINCRBY` needs none.
 
-use std::sync::Arc;
-
-use cartwheel_causal::{Change, Context, Field, Plan};
-use cartwheel_protocol::{Edit, Found, Part, Read, Request, Write};
+use cartwheel_causal::{Change, Context, Field};
+use cartwheel_protocol::{Edit, Read, Request, Write};
 use cartwheel_ring::Key;
 
 use super::ask::{Ask, Shape, quantity_after_add};
@@ -21,7 +19,7 @@ use super::syntax;
 use crate::auth::Role;
 use crate::check::{MAX_CHANGES, MAX_REQUEST_BYTES, Wrong};
 use crate::limits::{MemoryPermit, SMALL_ROW_BYTES};
-use crate::store::{Failure, Store};
+use crate::store::Failure;
 
 /// A transaction's reply is made whole before its write, and may repeat a cart many times.
 const MAX_REPLY_BYTES: usize = 64 << 20;
@@ -40,14 +38,6 @@ pub struct Transaction {
 pub struct Batch {
     pub key: Key,
     steps: Vec<Step>,
-}
-
-/// What a batch comes to against one read.
-struct WorkedOut {
-    replies: Reply,
-    write: Option<Write>,
-    /// Whether the write takes the place of anything that the read found.
-    replaces: bool,
 }
 
 impl Transaction {
@@ -144,15 +134,17 @@ impl Batch {
         }
         // The read's memory is for the reply too, so a reply that is larger asks for a larger read.
         let mut room = None;
-        let batch = Arc::new(self);
         loop {
-            let snapshot = execution.read_expecting(batch.read(), room).await?;
+            let snapshot = execution.read_expecting(self.read(), room).await?;
+            let cart = &*snapshot.found.decoded;
             let max_bytes = 2 * room.unwrap_or(SMALL_ROW_BYTES).max(snapshot.found.bytes());
-            let (batch, replies) = (batch.clone(), Reply::new(reply.protocol));
-            let work_out = move |_: &Store, found: Found| batch.work_out(&found, max_bytes, replies);
-            match execution.environment.store.work_on(snapshot.found.clone(), work_out).await? {
-                Ok(WorkedOut { replies, write, replaces }) => {
-                    if let Some(write) = write {
+            let mut replies = Reply::new(reply.protocol);
+            match Draft::new(cart, max_bytes).work_out(&self.steps, &mut replies) {
+                Ok(changes) => {
+                    if needs_writing(&changes, cart) {
+                        let replaces = replaces_anything(&changes, cart);
+                        let context = Some(Context::of(cart));
+                        let write = Write { context, ..Write::of(self.key, Edit::Cart(changes)) };
                         execution.write(write, &snapshot, replaces).await?;
                     }
                     *reply = replies;
@@ -172,45 +164,11 @@ impl Batch {
         }
     }
 
-    fn work_out(
-        &self,
-        found: &Found,
-        max_bytes: usize,
-        mut replies: Reply,
-    ) -> Result<WorkedOut, ReplyTooLarge> {
-        let cart = &*found.decoded;
-        let changes = Draft::new(cart, max_bytes).work_out(&self.steps, &mut replies)?;
-        let replaces = replaces_anything(&changes, cart);
-        let write = needs_writing(&changes, cart).then(|| {
-            let mut context = Context::of(cart);
-            if found.is_large() {
-                context = context.narrowed_to(&Plan::of(changes.iter().cloned()));
-            }
-            Write { context: Some(context), ..Write::of(self.key.clone(), Edit::Cart(changes)) }
-        });
-        Ok(WorkedOut { replies, write, replaces })
-    }
-
-    /// What the commands need of the cart. Those after a `DEL` need nothing.
-    fn part(&self) -> Part {
-        let clear =
-            self.steps.iter().position(|step| matches!(step, Step::Act { action: Action::Clear, .. }));
-        let parts = self.steps[..clear.map_or(self.steps.len(), |clear| clear + 1)].iter().map(Step::part);
-        let both = |first, second| match (first, second) {
-            (Part::Fields(fields), Part::Fields(more)) => {
-                Part::Fields(fields.into_iter().chain(more).collect())
-            }
-            (Part::Dots, Part::Dots) => Part::Dots,
-            _ => Part::Whole,
-        };
-        parts.reduce(both).unwrap_or(Part::Whole)
-    }
-
     /// Adds and `HSET`s mean something without a read, so they are not refused for want of one.
     fn read(&self) -> Read {
         let is_blind =
             |step: &Step| matches!(step, Step::Add { .. } | Step::Act { action: Action::Set(_), .. });
-        Read { or_any_copy: self.steps.iter().all(is_blind), part: self.part(), ..Read::of(self.key.clone()) }
+        Read { or_any_copy: self.steps.iter().all(is_blind), ..Read::of(self.key.clone()) }
     }
 
     /// Each add is answered with the final quantity, less the adds that follow it.

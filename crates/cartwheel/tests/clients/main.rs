@@ -4,7 +4,6 @@ mod abandoned;
 mod bad_input;
 mod bounds;
 mod http;
-mod large_carts;
 mod redis;
 mod resp;
 mod security;

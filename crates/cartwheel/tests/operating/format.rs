@@ -18,34 +18,53 @@ fn formats() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats")
 }
 
+fn node_command(cluster: &Cluster) -> Command {
+    let mut node =
+        cartwheel(cluster, "node --name east-1 --dc east --peer-addr 127.0.0.1:0 --http-addr 127.0.0.1:0");
+    node.arg("--cluster").arg(cluster.cluster_file()).arg("--data-dir").arg(&cluster.node("east-1").data_dir);
+    node
+}
+
+fn assert_refused(command: &mut Command, format: u8) -> Result<()> {
+    let output = command.output()?;
+    let said = String::from_utf8(output.stderr)?;
+    assert!(!output.status.success());
+    assert!(
+        said.contains(&format!("format version {format}")) && said.contains("empty --data-dir"),
+        "{said}"
+    );
+    Ok(())
+}
+
+/// Both as a backup to restore, and as a node's data directory.
+fn assert_directory_is_refused(cluster: &Cluster, format: u8) -> Result<()> {
+    let (old, data_dir) = (formats().join(format!("{format}/east-1")), &cluster.node("east-1").data_dir);
+    assert_refused(cartwheel(cluster, "restore --data-dir").arg(data_dir).arg(&old), format)?;
+    fs::create_dir_all(data_dir)?;
+    fs::copy(old.join("identity"), data_dir.join("identity"))?;
+    assert_refused(&mut node_command(cluster), format)
+}
+
 /// Its rows lie where unkeyed hashes put them, so this build would find every cart empty.
 #[test]
 fn format_1_is_refused_with_advice() -> Result<()> {
     let cluster = Cluster::plan(Spec { datacenters: vec!["east".into()], ..spec(1) })?;
-    let (old, data_dir) = (formats().join("1"), &cluster.node("east-1").data_dir);
-    let assert_refused = |command: &mut Command| -> Result<()> {
-        let output = command.output()?;
-        let said = String::from_utf8(output.stderr)?;
-        assert!(!output.status.success());
-        assert!(said.contains("format version 1") && said.contains("empty --data-dir"), "{said}");
-        Ok(())
-    };
-    assert_refused(cartwheel(&cluster, "restore --data-dir").arg(data_dir).arg(old.join("east-1")))?;
+    assert_directory_is_refused(&cluster, 1)?;
+    fs::write(cluster.cluster_file(), fs::read(formats().join("1/cluster.toml"))?)?;
+    assert_refused(&mut node_command(&cluster), 1)
+}
 
-    fs::create_dir_all(data_dir)?;
-    fs::copy(old.join("east-1/identity"), data_dir.join("identity"))?;
-    let mut node =
-        cartwheel(&cluster, "node --name east-1 --dc east --peer-addr 127.0.0.1:0 --http-addr 127.0.0.1:0");
-    node.arg("--cluster").arg(cluster.cluster_file()).arg("--data-dir").arg(data_dir);
-    assert_refused(&mut node)?;
-    fs::write(cluster.cluster_file(), fs::read(old.join("cluster.toml"))?)?;
-    assert_refused(&mut node)
+/// It may keep a large cart's fields beside the row, where this build would not look for them.
+#[test]
+fn format_2_is_refused_with_advice() -> Result<()> {
+    let cluster = Cluster::plan(Spec { datacenters: vec!["east".into()], ..spec(1) })?;
+    assert_directory_is_refused(&cluster, 2)
 }
 
 #[test]
 fn every_later_format_is_still_understood() -> Result<()> {
     let mut folders: Vec<_> = fs::read_dir(formats())?.flatten().map(|entry| entry.path()).collect();
-    folders.retain(|path| path.is_dir() && !path.ends_with("1"));
+    folders.retain(|path| path.is_dir() && !path.ends_with("1") && !path.ends_with("2"));
     assert!(!folders.is_empty());
     folders.iter().try_for_each(|folder| start_on(folder))
 }

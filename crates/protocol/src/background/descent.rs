@@ -13,7 +13,7 @@ use super::pacer::cost;
 use super::pending_request::{PendingRequest, likely_reply_bytes};
 use super::serve::{MAX_NAMED, MAX_SCANNED};
 use crate::Traffic;
-use crate::local::{Kept, Local};
+use crate::local::Local;
 use crate::message::{Id, RepairMessage};
 use crate::store::{
     Cursor, Description, Digest, Entry, HashRange, Hold, Lens, Parcel, Print, StoreUnavailable, read_all,
@@ -53,11 +53,10 @@ pub(super) struct Descent {
     hold: Hold,
 }
 
-/// A row that has been fetched, and is waiting for the device or for its labels.
+/// A row that has been fetched, and is waiting for the device.
 struct Unmerged {
     parcel: Parcel,
     row: Row,
-    is_pull_begun: bool,
 }
 
 /// The rows in a stretch, except those with these digests.
@@ -113,7 +112,6 @@ impl Descent {
             fetching,
             waiting: None,
             scan_cost: 0,
-
             uncompared: Vec::new(),
             unmerged: Vec::new(),
             peer_scanned: None,
@@ -134,10 +132,8 @@ impl Descent {
         let taken_in =
             local.attempt(&mut hold, |local| self.compare_described(local).and(self.merge_fetched(local)));
         self.hold = hold;
-        match taken_in {
-            Ok(Step::Finished) => {}
-            Ok(step) => return step,
-            Err(StoreUnavailable) => return Step::UnderWay,
+        if taken_in.is_err() {
+            return Step::UnderWay;
         }
         if let Some((pending, _)) = &mut self.waiting {
             return if pending.advance(local).is_ok() { Step::UnderWay } else { Step::Abandoned };
@@ -223,7 +219,7 @@ impl Descent {
                 local.counters.fetched_bytes += bytes as u64;
                 for parcel in parcels {
                     let Some(row) = parcel.open() else { return Step::Abandoned };
-                    self.unmerged.push(Unmerged { parcel, row, is_pull_begun: false });
+                    self.unmerged.push(Unmerged { parcel, row });
                 }
                 self.fetching.0.retain(|Wanted { stretch, .. }| {
                     resume
@@ -262,27 +258,14 @@ impl Descent {
         Ok(())
     }
 
-    /// Finished once every row that was fetched has been merged.
-    fn merge_fetched(&mut self, local: &mut Local) -> Result<Step, StoreUnavailable> {
-        let mut outcome = Ok(Step::UnderWay);
-        self.unmerged.retain_mut(|Unmerged { parcel, row, is_pull_begun }| {
-            if row.lacks_labels() && local.awaited_rows.contains(&parcel.key) {
-                return true;
-            }
-            match local.keep_copy(self.peer, parcel, row) {
-                Ok(Kept::Now { changed }) => {
-                    local.counters.rows_fetched += 1;
-                    local.counters.rows_mended += u64::from(changed);
-                    return false;
-                }
-                // The peer's pull came to nothing: it has gone, or lost the row.
-                Ok(_) if *is_pull_begun => outcome = Ok(Step::Abandoned),
-                Ok(kept) => *is_pull_begun = kept == Kept::AfterPull,
-                Err(error) => outcome = Err(error),
-            }
-            true
+    fn merge_fetched(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
+        self.unmerged.retain(|Unmerged { parcel, row }| {
+            let Ok(merged) = local.keep(parcel, row) else { return true };
+            local.counters.rows_fetched += 1;
+            local.counters.rows_mended += u64::from(merged.changed);
+            false
         });
-        if self.unmerged.is_empty() { Ok(Step::Finished) } else { outcome }
+        if self.unmerged.is_empty() { Ok(()) } else { Err(StoreUnavailable) }
     }
 
     fn described(

@@ -11,9 +11,7 @@
 use cartwheel_ring::NodeId;
 
 use super::links;
-use super::pending_request::has_left;
 use crate::local::{Local, ReplyTo};
-use crate::membership::ping;
 use crate::message::{Id, RepairMessage};
 use crate::timing::background::MARKERS;
 use crate::{Map, Time, Traffic};
@@ -78,10 +76,6 @@ pub(super) fn send(local: &mut Local, peer: NodeId) {
     local.links.pay(local.view.dc_of(peer), links::bytes_of(&marker));
     local.counters.markers_sent += 1;
     local.ask(peer, Traffic::Background, marker);
-    if has_left(local, peer) {
-        // The echo waits behind the reply, and nothing else asks a former member whether it is still running.
-        ping(local, peer);
-    }
 }
 
 /// Some replies wait for an fsync, so the echo does too.

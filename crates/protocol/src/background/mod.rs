@@ -5,7 +5,6 @@
 //! away a partition that this node does not own, whether it holds a few hints or the whole of it. In both,
 //! rows move only when their receiver asks for them, and it asks only when its **pacer** has credit.
 //! Idempotency records are no part of any row, so they have a **delivery** of their own, under the same pacer.
-//! A large cart's row travels stripped, and its receiver then **pulls** the labels that it lacks.
 //! Between data centers all of it also stays under the cap of their **link**.
 
 mod catch_up;
@@ -16,24 +15,16 @@ mod links;
 mod markers;
 mod pacer;
 mod pending_request;
-mod pulls;
 mod record_delivery;
-mod remnants;
 mod repair;
 mod serve;
 mod steps;
 mod syncs;
 
 use self::{
-    catch_up::CatchUp,
-    handoffs::Handoffs,
-    pulls::{Pulls, Sweep},
-    record_delivery::RecordDelivery,
-    remnants::Remnants,
-    repair::Repair,
-    syncs::Syncs,
+    catch_up::CatchUp, handoffs::Handoffs, record_delivery::RecordDelivery, repair::Repair, syncs::Syncs,
 };
-pub(crate) use self::{links::Links, markers::Markers, pacer::Pacer, pulls::AwaitedRows, steps::Steps};
+pub(crate) use self::{links::Links, markers::Markers, pacer::Pacer, steps::Steps};
 use cartwheel_ring::NodeId;
 
 use crate::local::{Local, ReplyTo};
@@ -48,9 +39,6 @@ pub(crate) struct Background {
     catch_up: CatchUp,
     repair: Repair,
     handoffs: Handoffs,
-    pulls: Pulls,
-    sweep: Sweep,
-    remnants: Remnants,
     records: RecordDelivery,
 }
 
@@ -65,7 +53,6 @@ impl Background {
             self.repair.beat(local, &mut self.syncs);
             self.handoffs.beat(local);
             self.records.beat(local);
-            self.remnants.beat(local);
         }
     }
 
@@ -75,9 +62,6 @@ impl Background {
         if self.is_ready(local) {
             // Before any rows, since twins count twice until their records meet.
             self.records.tick(local);
-            // Syncs and handoffs wait for these.
-            self.pulls.tick(local);
-            self.sweep.tick(local);
             // Whichever goes first takes the credit, and a move may want all of it for hours.
             if local.rng.bool() {
                 self.syncs.tick(local);
@@ -121,10 +105,6 @@ impl Background {
             RepairMessage::Deliver { id, partition, owners, ref records } => {
                 serve::take_records(local, from, id, partition, owners, records)?
             }
-            RepairMessage::PullLabels { id, ref wanted } => {
-                let load = local.store.load_labels(wanted)?;
-                local.answer(from, RepairMessage::PulledLabels { id, load });
-            }
             RepairMessage::Glance { members, shared } => {
                 self.repair.glanced(local, from.node, members, shared)
             }
@@ -150,7 +130,6 @@ impl Background {
                 RepairMessage::Delivered { id, partition, verdict } => {
                     self.records.answered(local, from, id, partition, &verdict)
                 }
-                RepairMessage::PulledLabels { id, load } => self.pulls.pulled(local, from, id, load),
                 _ => self.syncs.replied(local, from, reply),
             }
             self.catch_up.credit(local, self.syncs.take_finished());
@@ -161,7 +140,6 @@ impl Background {
     pub fn resume(&mut self, local: &mut Local) {
         if self.is_ready(local) {
             self.records.resume(local);
-            self.pulls.resume(local);
             self.syncs.resume(local);
             self.handoffs.resume(local);
             self.catch_up.credit(local, self.syncs.take_finished());
@@ -176,12 +154,8 @@ impl Background {
         self.syncs.len()
     }
 
-    pub fn has_work_under_way(&self, local: &Local) -> bool {
-        self.syncs.len() > 0
-            || !self.handoffs.is_idle()
-            || local.awaited_rows.len() > 0
-            || local.store.has_garbage()
-            || !self.records.is_idle()
+    pub fn has_work_under_way(&self) -> bool {
+        self.syncs.len() > 0 || !self.handoffs.is_idle() || !self.records.is_idle()
     }
 
     /// Whether some owner that is in reach still lacks idempotency records that this node holds.

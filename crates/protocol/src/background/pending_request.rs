@@ -41,7 +41,7 @@ pub(super) struct PendingRequest {
     set_aside: i64,
 }
 
-/// The peer has been silent for long, or has lost the use of its disk.
+/// The peer has been silent for long, has left the cluster, or has lost the use of its disk.
 pub(super) struct PeerGone;
 
 impl PendingRequest {
@@ -92,8 +92,7 @@ impl PendingRequest {
     /// Whether it is overdue, and its peer shows no sign of working through what it has been asked.
     pub fn is_stalled(&self, local: &Local) -> bool {
         let is_overdue = self.is_in_flight && local.now >= self.due;
-        let is_in_doubt = || local.is_suspect(self.peer) || has_left(local, self.peer);
-        (is_overdue && is_in_doubt()) || (self.tries > 0 && self.waited(local) >= STALLED_AFTER)
+        (is_overdue && local.is_suspect(self.peer)) || (self.tries > 0 && self.waited(local) >= STALLED_AFTER)
     }
 
     /// Since it was sent, or since its peer answered another request.
@@ -106,10 +105,7 @@ impl PendingRequest {
         if local.now < self.due {
             return Ok(());
         }
-        // The failure detector does not follow a node that is no longer a member, which may yet be handing its rows over.
-        let is_unheard = || local.real_now - local.contacts.last_heard(self.peer) >= GIVE_UP_SILENCE;
-        let has_exited = has_left(local, self.peer) && is_unheard() && self.waited(local) >= GIVE_UP_SILENCE;
-        if has_exited || is_long_silent(local, self.peer) {
+        if is_gone(local, self.peer) {
             return Err(PeerGone);
         }
         if self.is_in_flight {
@@ -148,13 +144,11 @@ impl PendingRequest {
     }
 }
 
-pub(super) fn has_left(local: &Local, peer: NodeId) -> bool {
-    local.view.members().get(peer).is_none_or(|member| member.phase.is_gone())
-}
-
-pub(super) fn is_long_silent(local: &Local, peer: NodeId) -> bool {
-    local.liveness.silence(peer, local.now) >= GIVE_UP_SILENCE
-        && !local.liveness.may_yet_answer(peer, local.now)
+/// Whether no reply is to be expected of a peer. A former member hands its rows over with requests of its own.
+pub(super) fn is_gone(local: &Local, peer: NodeId) -> bool {
+    let has_left = local.view.members().get(peer).is_none_or(|member| member.phase.is_gone());
+    let is_silent = local.liveness.silence(peer, local.now) >= GIVE_UP_SILENCE;
+    has_left || (is_silent && !local.liveness.may_yet_answer(peer, local.now))
 }
 
 pub(super) fn likely_reply_bytes(request: &RepairMessage) -> i64 {
@@ -167,7 +161,6 @@ pub(super) fn likely_reply_bytes(request: &RepairMessage) -> i64 {
         RepairMessage::Fetch { stretches, most_bytes, .. } => {
             stretches.iter().map(rows_in).sum::<usize>().min(*most_bytes)
         }
-        RepairMessage::PullLabels { wanted, .. } => wanted.room,
         RepairMessage::Compare { groups, .. } => DESCRIPTION_BYTES / 2 * groups.len(),
         RepairMessage::Describe { branches, .. } => DESCRIPTION_BYTES * branches.len(),
         RepairMessage::Hand { step: HandoffStep::Survey { stretches, .. }, .. } => {

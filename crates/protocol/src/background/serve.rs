@@ -8,7 +8,7 @@ use super::pacer::cost;
 use super::steps::Steps;
 use super::syncs::GROUP;
 use crate::idempotency::IdempotencyRecord;
-use crate::local::{Kept, Local, ReplyTo};
+use crate::local::{Local, ReplyTo};
 use crate::message::{HandoffStep, Id, RepairMessage, Verdict};
 use crate::replica::Fitness;
 use crate::store::{Cursor, Digest, HashRange, Lens, Parcel, Print, StoreUnavailable, read_all};
@@ -150,15 +150,9 @@ pub(super) fn take_over(
             let Some(rows) = parcels.iter().map(Parcel::open).collect::<Option<Vec<_>>>() else {
                 return Ok(());
             };
-            let kept = read_all(
-                parcels.iter().zip(&rows).map(|(parcel, row)| local.keep_copy(from.node, parcel, row)),
-            )?;
+            read_all(parcels.iter().zip(&rows).map(|(parcel, row)| local.keep(parcel, row)))?;
             local.pacer.spend(cost::of_keeping(&parcels));
-            if kept.iter().all(|kept| matches!(kept, Kept::Now { .. })) {
-                Verdict::Kept
-            } else {
-                Verdict::Busy
-            }
+            Verdict::Kept
         }
         HandoffStep::Survey { .. } | HandoffStep::Offer { .. } => return Ok(()),
     };

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use cartwheel_ring::{NodeId, Partition};
 
 use super::descent::{Descent, Step};
-use super::pending_request::{PendingRequest, has_left, is_long_silent};
+use super::pending_request::{PendingRequest, is_gone};
 use super::serve::MAX_NAMED;
 use super::steps::Steps;
 use crate::Map;
@@ -263,7 +263,7 @@ impl Syncs {
             while self.descents.len() < most && passes_left > 0 {
                 let Some((job, start)) = self.queues[queue].pop_front() else { break };
                 let source = Source { partition: job.synced.partition, peer: job.synced.peer };
-                if has_left(local, source.peer) || is_long_silent(local, source.peer) {
+                if is_gone(local, source.peer) {
                     self.end(local, job, Step::Abandoned);
                 } else if self.must_wait(source) {
                     passes_left -= 1;

@@ -1,13 +1,11 @@
 //! An operator's look at each owner's own copy of a key, with no merge and no repair.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cartwheel_causal::Row;
 use cartwheel_ring::NodeId;
 
-use super::gather::{Gather, Gathered, HeldCopy};
 use super::{Progress, read::answer};
 use crate::local::Local;
 use crate::message::{Id, ReplicaRequest};
@@ -31,8 +29,6 @@ pub(super) struct Inspection {
     owners: Vec<Inspected>,
     /// The size of a copy that was beyond the read's `max_bytes`.
     too_large: Option<usize>,
-    /// For the owners whose copies are stripped.
-    gathers: BTreeMap<NodeId, Gather>,
 }
 
 impl Inspection {
@@ -49,20 +45,12 @@ impl Inspection {
             awaited,
             owners,
             too_large: None,
-            gathers: BTreeMap::new(),
         };
         inspection.ask(local, Traffic::Request);
         inspection
     }
 
-    pub fn found(
-        &mut self,
-        local: &Local,
-        from: NodeId,
-        fitness: Fitness,
-        changed_at: Time,
-        page: Option<Page>,
-    ) {
+    pub fn found(&mut self, from: NodeId, fitness: Fitness, changed_at: Time, page: Option<Page>) {
         if self.awaited.extract_if(.., |node| *node == from).count() == 0 {
             return;
         }
@@ -75,32 +63,6 @@ impl Inspection {
             let row = Arc::new(Row::decode(&page.row).ok()?);
             Some(answer(&self.read, row, page.row.clone(), &[page], fitness < Fitness::Votes, changed_at).0)
         });
-        if let Some(copy) = owner.copy.as_ref().filter(|copy| copy.decoded.lacks_labels()) {
-            let copies = vec![HeldCopy { holder: from, row: copy.decoded.clone() }];
-            self.gathers.insert(from, Gather::new(local, self.read.key.clone(), None, copies));
-        }
-    }
-
-    pub fn awaiting(&mut self, id: Id) -> Option<&mut Gather> {
-        self.gathers.values_mut().find(|gather| gather.awaits(id))
-    }
-
-    fn advance_gathers(&mut self, local: &mut Local) {
-        for Inspected { node, copy } in &mut self.owners {
-            *copy = match self.gathers.get_mut(node).map(|gather| gather.advance(local, self.read.max_bytes))
-            {
-                None | Some(Gathered::NotYet) => continue,
-                Some(Gathered::All(pieces)) => {
-                    copy.take().map(|copy| copy.with_pieces(&Arc::new(pieces), 0, local.real_now))
-                }
-                Some(Gathered::HolderLost) => None,
-                Some(Gathered::TooLarge { bytes }) => {
-                    self.too_large = Some(bytes);
-                    None
-                }
-            };
-            self.gathers.remove(node);
-        }
     }
 
     /// As [`Reading::already_sent`](super::read::Reading::already_sent).
@@ -111,14 +73,13 @@ impl Inspection {
     }
 
     pub fn advance(&mut self, local: &mut Local) -> Progress {
-        self.advance_gathers(local);
         if let Some(bytes) = self.too_large {
             local.reply(self.ticket, Reply::TooLarge { read: Box::new(self.read.clone()), bytes });
             return Progress::Done;
         }
         let elapsed = local.now - self.began;
         let patience = |node| if local.is_suspect(node) { SUSPECT_PATIENCE } else { PATIENCE };
-        if self.gathers.is_empty() && self.awaited.iter().all(|node| elapsed >= patience(*node)) {
+        if self.awaited.iter().all(|node| elapsed >= patience(*node)) {
             local.reply(self.ticket, Reply::Inspected(std::mem::take(&mut self.owners)));
             return Progress::Done;
         }

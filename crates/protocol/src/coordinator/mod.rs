@@ -1,8 +1,6 @@
 //! The node that a client reached takes its request to the replicas and answers it.
 
 mod convoy;
-mod gather;
-mod gatherings;
 mod hedging;
 mod inspect;
 mod read;
@@ -11,17 +9,15 @@ mod readers;
 mod write;
 mod writers;
 
-use self::gather::Gather;
-use self::gatherings::Gatherings;
 pub(crate) use self::hedging::HedgeBudget;
 use self::readers::{ReadConvoys, Readers};
 use self::write::allocate::{self, Leases};
 use self::writers::{WriteConvoys, Writer};
 use self::{inspect::Inspection, read_repair::ReadRepairs, write::Replicas, write::Writing};
 use crate::local::{Local, ReplyTo};
-use crate::message::{Id, ReplicaRequest, ReplicaResponse};
+use crate::message::{Id, ReplicaResponse};
 use crate::store::Footprint;
-use crate::{Map, Read, Request, Ticket, Traffic};
+use crate::{Map, Read, Request, Ticket};
 
 /// Whether a request still needs its coordinator.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -41,7 +37,6 @@ pub(crate) struct Coordinator {
     leases: Leases,
     replicas: Replicas,
     repairs: ReadRepairs,
-    gatherings: Gatherings,
 }
 
 impl Coordinator {
@@ -60,19 +55,14 @@ impl Coordinator {
 
     /// Whatever happens may send some on their way.
     fn start_convoys(&mut self, local: &mut Local) {
-        self.gatherings.advance(local, &mut self.read_convoys);
         while let Some(convoy) = self.read_convoys.next_to_leave() {
             local.hedges.earn();
             let id = local.new_id();
             let mut readers = Box::new(Readers::new(local, id, convoy));
-            if readers.advance(local, &mut self.read_convoys, &mut self.repairs, &mut self.gatherings)
-                == Progress::UnderWay
-            {
+            if readers.advance(local, &mut self.read_convoys, &mut self.repairs) == Progress::UnderWay {
                 self.reads.insert(id, readers);
             }
         }
-        // A read that its coordinator can answer alone has only just begun its gather.
-        self.gatherings.advance(local, &mut self.read_convoys);
         while let Some(convoy) = self.write_convoys.next_to_leave() {
             local.hedges.earn();
             let writing = Box::new(Writing::new(local, convoy));
@@ -98,8 +88,6 @@ impl Coordinator {
                     readers.reading.already_sent(local, from, copy);
                 } else if let Some(inspection) = self.inspections.get(&id) {
                     inspection.already_sent(local, from, copy);
-                } else if self.gather_awaiting(id).is_some() {
-                    local.send(from, Traffic::Hedge, ReplicaRequest::Missed { id, copy });
                 }
             }
             ReplicaResponse::Found { id, owners, fitness, is_vouched_for, age, page } => {
@@ -108,26 +96,17 @@ impl Coordinator {
                         readers.reading.note_vouched(owners, fitness);
                     }
                     readers.reading.found(local, replier, owners, fitness, age, page);
-                    if readers.advance(local, &mut self.read_convoys, &mut self.repairs, &mut self.gatherings)
-                        == Progress::Done
-                    {
+                    if readers.advance(local, &mut self.read_convoys, &mut self.repairs) == Progress::Done {
                         self.reads.remove(&id);
                     }
                 } else if let Some(inspection) = self.inspections.get_mut(&id) {
-                    inspection.found(local, from, fitness, age.before(local.real_now), page);
+                    inspection.found(from, fitness, age.before(local.real_now), page);
                 }
             }
             ReplicaResponse::Declined { id, .. } if let Some(readers) = self.reads.get_mut(&id) => {
                 readers.reading.declined(from);
-                if readers.advance(local, &mut self.read_convoys, &mut self.repairs, &mut self.gatherings)
-                    == Progress::Done
-                {
+                if readers.advance(local, &mut self.read_convoys, &mut self.repairs) == Progress::Done {
                     self.reads.remove(&id);
-                }
-            }
-            ReplicaResponse::Labelled { id, load } => {
-                if let Some(gather) = self.gather_awaiting(id) {
-                    gather.pulled(local, load);
                 }
             }
             ReplicaResponse::Allocated { id, grants, dead } => {
@@ -151,11 +130,6 @@ impl Coordinator {
         self.start_convoys(local);
     }
 
-    fn gather_awaiting(&mut self, id: Id) -> Option<&mut Gather> {
-        let of_inspections = self.inspections.values_mut().find_map(|inspection| inspection.awaiting(id));
-        of_inspections.or_else(|| self.gatherings.awaiting(id))
-    }
-
     fn advance_write(&mut self, local: &mut Local, id: Id) {
         if self.writes.get_mut(&id).is_some_and(|writing| {
             writing.advance(local, &mut self.write_convoys, &mut self.leases, &mut self.replicas)
@@ -166,21 +140,11 @@ impl Coordinator {
     }
 
     pub fn tick(&mut self, local: &mut Local) {
-        let Self {
-            reads,
-            writes,
-            inspections,
-            read_convoys,
-            write_convoys,
-            leases,
-            replicas,
-            repairs,
-            gatherings,
-        } = self;
+        let Self { reads, writes, inspections, read_convoys, write_convoys, leases, replicas, repairs } =
+            self;
         replicas.tick(local);
         reads.retain(|_, read| {
-            local.now < read.reading.wake
-                || read.advance(local, read_convoys, repairs, gatherings) == Progress::UnderWay
+            local.now < read.reading.wake || read.advance(local, read_convoys, repairs) == Progress::UnderWay
         });
         writes.retain(|_, write| {
             local.now < write.wake
@@ -216,6 +180,6 @@ impl Coordinator {
 
     pub fn in_flight(&self) -> usize {
         let passengers = self.read_convoys.passengers() + self.write_convoys.passengers();
-        self.reads.len() + self.writes.len() + self.inspections.len() + self.gatherings.len() + passengers
+        self.reads.len() + self.writes.len() + self.inspections.len() + passengers
     }
 }

@@ -12,7 +12,6 @@ use cartwheel_causal::{Dot, Row};
 use cartwheel_ring::{NodeId, Owners, Space};
 use smallvec::SmallVec;
 
-use super::gather::HeldCopy;
 use super::hedging::POSTPONEMENT;
 use super::read_repair::ReadRepairs;
 use crate::backoff::Backoff;
@@ -46,8 +45,6 @@ struct Asked {
     fitness: Fitness,
     /// Which of the read's copies it holds.
     copy: Option<usize>,
-    /// That one, and any that it held when it was asked before.
-    copies_sent: SmallVec<[usize; 1]>,
     /// It has held that copy since then, on the driver's clock.
     changed_at: Time,
 }
@@ -68,8 +65,7 @@ pub(super) struct Reading {
     /// The merge of their rows.
     merged: Option<Arc<Row>>,
     /// The copies that are not fit to answer, if the read will make do with any.
-    unfit: Vec<HeldCopy>,
-    has_used_unfit: bool,
+    unfit: Vec<Row>,
     /// The size of a page that was beyond the read's `max_bytes`, and so was neither decoded nor kept.
     pub too_large: Option<usize>,
     /// Whether an owner has voted that another owner has lately taken for a member.
@@ -95,7 +91,6 @@ impl Reading {
             own: None,
             merged: None,
             unfit: Vec::new(),
-            has_used_unfit: false,
             too_large: None,
             has_vouched_vote: false,
         };
@@ -121,7 +116,6 @@ impl Reading {
                 has_replied: true,
                 fitness,
                 copy: Some(0),
-                copies_sent: SmallVec::from_elem(0, 1),
                 changed_at: local.change_times.of(&reading.read.key),
             });
             reading.own = Some(local.store.digest_of(&reading.read.key, &page.row));
@@ -160,8 +154,7 @@ impl Reading {
         }
         let copy = match page {
             Some(page) if fitness == Fitness::Unfit && fits => {
-                let row = Arc::new(Row::decode(&page.row).unwrap_or_default());
-                self.unfit.push(HeldCopy { holder: from, row });
+                self.unfit.push(Row::decode(&page.row).unwrap_or_default());
                 return;
             }
             _ if fitness == Fitness::Unfit || !fits => return,
@@ -183,9 +176,6 @@ impl Reading {
         let agrees = owners == self.owners.digest();
         asked.fitness = asked.fitness.max(if agrees { fitness } else { Fitness::Answers });
         asked.copy = Some(copy);
-        if !asked.copies_sent.contains(&copy) {
-            asked.copies_sent.push(copy);
-        }
         asked.changed_at = age.before(local.real_now);
     }
 
@@ -239,8 +229,7 @@ impl Reading {
             if self.read.or_any_copy {
                 let merged = self.merged.take().unwrap_or_default();
                 self.merged =
-                    Some(self.unfit.iter().fold(merged, |merged, copy| Arc::new(merged.merge(&copy.row))));
-                self.has_used_unfit = true;
+                    Some(self.unfit.iter().fold(merged, |merged, copy| Arc::new(merged.merge(copy))));
                 return Some(Ok(self.finish(local, repairs, true)));
             }
             let refusal = if self.copies.is_empty() { Refusal::Unavailable } else { Refusal::OnlyDegraded };
@@ -339,7 +328,6 @@ impl Reading {
             has_replied: false,
             fitness: Fitness::Unfit,
             copy: None,
-            copies_sent: SmallVec::new(),
             changed_at: local.real_now,
         });
     }
@@ -387,17 +375,6 @@ impl Reading {
         }
     }
 
-    /// Each copy of a large cart, with each replica that sent it.
-    pub fn held_copies(&self) -> Vec<HeldCopy> {
-        let mut held = if self.has_used_unfit { self.unfit.clone() } else { Vec::new() };
-        for (copy, page) in self.copies.iter().enumerate() {
-            let Ok(row) = Row::decode(&page.row).map(Arc::new) else { continue };
-            let holders = self.asked.iter().filter(|asked| asked.copies_sent.contains(&copy));
-            held.extend(holders.map(|asked| HeldCopy { holder: asked.node, row: row.clone() }));
-        }
-        held
-    }
-
     /// By when each of the copies existed on some replica.
     fn changed_at(&self, now: Time) -> Time {
         if !self.unfit.is_empty() {
@@ -432,10 +409,7 @@ impl Reading {
             let is_behind = |asked: &&Asked| asked.copy.is_some_and(|copy| self.copies[copy].row != whole);
             let behind = self.asked.iter().filter(is_behind).map(|asked| asked.node);
             let parcel = Parcel { key: self.read.key.clone(), row: found.row.clone(), values };
-            let copies = if found.decoded.lacks_labels() { self.held_copies() } else { Vec::new() };
-            let holder =
-                copies.iter().max_by_key(|copy| copy.row.weight()).map_or(local.me, |copy| copy.holder);
-            repairs.schedule(local, parcel, holder, behind.filter(|node| self.owners.contains(node)));
+            repairs.schedule(local, parcel, behind.filter(|node| self.owners.contains(node)));
         }
 
         // Against the farthest of those asked at the start: it cannot have been quicker than that.
@@ -475,15 +449,7 @@ pub(super) fn answer(
 ) -> (Found, Vec<(Dot, Bytes)>) {
     if read.key.space() == Space::Cart {
         return (
-            Found {
-                row: encoded,
-                decoded: whole,
-                values: Vec::new(),
-                next: None,
-                degraded,
-                changed_at,
-                pieces: None,
-            },
+            Found { row: encoded, decoded: whole, values: Vec::new(), next: None, degraded, changed_at },
             Vec::new(),
         );
     }
@@ -514,7 +480,6 @@ pub(super) fn answer(
             next: next.map(|until| whole.cursor_after(&read.page, until)),
             degraded,
             changed_at,
-            pieces: None,
         },
         values,
     )

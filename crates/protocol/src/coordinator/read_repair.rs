@@ -26,8 +26,6 @@ const MAX_WAITING_BYTES: usize = 16 << 20;
 struct Repair {
     due: Time,
     parcel: Parcel,
-    /// Who has the labels, if the row is stripped.
-    holder: NodeId,
 }
 
 #[derive(Default)]
@@ -38,13 +36,7 @@ pub(super) struct ReadRepairs {
 }
 
 impl ReadRepairs {
-    pub fn schedule(
-        &mut self,
-        local: &mut Local,
-        merged: Parcel,
-        holder: NodeId,
-        behind: impl Iterator<Item = NodeId>,
-    ) {
+    pub fn schedule(&mut self, local: &mut Local, merged: Parcel, behind: impl Iterator<Item = NodeId>) {
         if self.behind.contains_key(&merged.key) {
             return;
         }
@@ -55,17 +47,15 @@ impl ReadRepairs {
         self.bytes += merged.bytes();
         self.behind.insert(merged.key.clone(), behind.collect());
         let delay = DELAY.max(DELAY_PER_MEMBER * local.view.present().len() as u32);
-        self.due.push_back(Repair { due: local.now + delay, parcel: merged, holder });
+        self.due.push_back(Repair { due: local.now + delay, parcel: merged });
     }
 
     pub fn send_due(&mut self, local: &mut Local) {
-        while let Some(Repair { parcel, holder, .. }) =
-            self.due.pop_front_if(|repair| repair.due <= local.now)
-        {
+        while let Some(Repair { parcel, .. }) = self.due.pop_front_if(|repair| repair.due <= local.now) {
             self.bytes -= parcel.bytes();
             for node in self.behind.remove(&parcel.key).unwrap_or_default() {
                 local.counters.read_repairs += 1;
-                local.send(node, Traffic::Request, ReplicaRequest::Mend { parcel: parcel.clone(), holder });
+                local.send(node, Traffic::Request, ReplicaRequest::Mend(parcel.clone()));
             }
         }
     }

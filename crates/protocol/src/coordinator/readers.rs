@@ -1,22 +1,17 @@
 //! The clients who share one read.
 
 use std::mem::take;
-use std::sync::Arc;
 
 use cartwheel_causal::{PageCursor, Row};
 use cartwheel_ring::Key;
 
 use super::Progress;
 use super::convoy::{Convoy, Convoys};
-use super::gatherings::{Gatherings, Waiter};
 use super::read::Reading;
 use super::read_repair::ReadRepairs;
 use crate::local::Local;
 use crate::message::Id;
-use crate::{Found, Part, Read, Refusal, Reply, Ticket};
-
-/// Enough to lose every owner in turn.
-const MAX_RESTARTS: u8 = 8;
+use crate::{Found, Read, Refusal, Reply, Ticket};
 
 pub(super) type ReadConvoys = Convoys<Question, Reader>;
 
@@ -33,7 +28,7 @@ pub(super) struct Question {
 }
 
 impl Question {
-    fn read(&self, after: Row, max_bytes: usize, part: Part) -> Read {
+    fn read(&self, after: Row, max_bytes: usize) -> Read {
         Read {
             key: self.key.clone(),
             r: self.r,
@@ -42,7 +37,6 @@ impl Question {
             after,
             page: self.page.clone(),
             max_bytes,
-            part,
         }
     }
 }
@@ -51,14 +45,11 @@ impl Question {
 pub(super) struct Reader {
     ticket: Ticket,
     after: Row,
-    pub max_bytes: usize,
-    pub part: Part,
-    /// How often a replica has been lost while the labels of a large cart were being fetched for it.
-    restarts: u8,
+    max_bytes: usize,
 }
 
 impl Reader {
-    pub fn answer(self, local: &mut Local, question: &Question, found: Found) {
+    fn answer(self, local: &mut Local, question: &Question, found: Found) {
         if found.bytes() > self.max_bytes {
             return self.turn_back(local, question, found.bytes());
         }
@@ -68,39 +59,15 @@ impl Reader {
     }
 
     /// Gives the reader its read back, to be made again with more memory.
-    pub fn turn_back(self, local: &mut Local, question: &Question, bytes: usize) {
-        let Self { ticket, after, max_bytes, part, .. } = self;
+    fn turn_back(self, local: &mut Local, question: &Question, bytes: usize) {
+        let Self { ticket, after, max_bytes } = self;
         local.counters.oversized_reads += 1;
-        local.reply(ticket, Reply::TooLarge { read: Box::new(question.read(after, max_bytes, part)), bytes });
+        local.reply(ticket, Reply::TooLarge { read: Box::new(question.read(after, max_bytes)), bytes });
     }
 
     fn refuse(self, local: &mut Local, refusal: Refusal) {
         local.counters.refused_reads += 1;
         local.reply(self.ticket, Reply::Refused(refusal));
-    }
-
-    /// After the replica that had the labels for `stripped` was lost.
-    pub fn start_again(
-        mut self,
-        local: &mut Local,
-        convoys: &mut ReadConvoys,
-        question: Question,
-        stripped: Found,
-    ) {
-        if self.restarts == MAX_RESTARTS && question.or_any_copy {
-            let decoded = Arc::new(Row::clone(&stripped.decoded).labelled());
-            return self.answer(
-                local,
-                &question,
-                Found { row: decoded.encode().into(), decoded, degraded: true, ..stripped },
-            );
-        }
-        if self.restarts == MAX_RESTARTS {
-            return self.refuse(local, Refusal::Unavailable);
-        }
-        self.restarts += 1;
-        local.counters.reads_restarted += 1;
-        convoys.join(local.now, question, self, 0);
     }
 }
 
@@ -111,9 +78,9 @@ pub(super) struct Readers {
 
 impl Readers {
     pub fn join(local: &Local, convoys: &mut ReadConvoys, ticket: Ticket, read: Read) {
-        let Read { key, r, strict, or_any_copy, after, page, max_bytes, part } = read;
+        let Read { key, r, strict, or_any_copy, after, page, max_bytes } = read;
         let question = Question { key, r, strict, or_any_copy, page, known_dead: Row::default() };
-        convoys.join(local.now, question, Reader { ticket, after, max_bytes, part, restarts: 0 }, 0);
+        convoys.join(local.now, question, Reader { ticket, after, max_bytes }, 0);
     }
 
     /// A shared read waits for nobody's token, since one that cannot be met would degrade it for all.
@@ -125,7 +92,7 @@ impl Readers {
         let known_dead = convoy.route.known_dead.clone();
         // The readers share one copy of the row, so one that has memory for the row has it for all.
         let max_bytes = convoy.riders.iter().map(|reader| reader.max_bytes).max().unwrap_or_default();
-        let read = convoy.route.read(after, max_bytes, Part::Dots);
+        let read = convoy.route.read(after, max_bytes);
         Self { convoy, reading: Reading::new(local, id, read, known_dead) }
     }
 
@@ -134,7 +101,6 @@ impl Readers {
         local: &mut Local,
         convoys: &mut ReadConvoys,
         repairs: &mut ReadRepairs,
-        gatherings: &mut Gatherings,
     ) -> Progress {
         if let Some(bytes) = self.reading.too_large {
             self.arrive(local, convoys);
@@ -155,7 +121,6 @@ impl Readers {
         }
         let count = self.convoy.riders.len();
         local.counters.shared_reads += count as u64 - 1;
-        let mut waiters = Vec::new();
         for (reader, outcome) in self.convoy.riders.drain(..).zip(std::iter::repeat_n(outcome, count)) {
             match outcome {
                 Ok(found)
@@ -163,15 +128,9 @@ impl Readers {
                 {
                     convoys.send_alone(local.now, self.convoy.route.clone(), reader)
                 }
-                Ok(found) if found.decoded.lacks_labels() && reader.part != Part::Dots => {
-                    waiters.push(Waiter { reader, question: self.convoy.route.clone(), found })
-                }
                 Ok(found) => reader.answer(local, &self.convoy.route, found),
                 Err(refusal) => reader.refuse(local, refusal),
             }
-        }
-        if !waiters.is_empty() {
-            gatherings.join(local, &self.convoy.route.key, &self.reading.held_copies(), waiters);
         }
         Progress::Done
     }

@@ -6,7 +6,7 @@ use cartwheel_causal::{Allocation, Need, Row};
 use cartwheel_ring::Key;
 use smallvec::SmallVec;
 
-use super::issuer::{Issued, OwnCopy, Requester};
+use super::issuer::{Issued, Requester};
 use crate::Map;
 use crate::idempotency::IdempotencyRecord;
 use crate::local::{Local, ReplyTo};
@@ -81,20 +81,13 @@ fn grant(
     let new_writes = writes.iter().zip(&sources).filter(|(_, source)| matches!(source, Source::New));
     let needs: SmallVec<[&Need; 1]> = new_writes.flat_map(|(write, _)| &write.needs).collect();
 
-    // A busy line gets a lane to itself, which takes knowing which detached dots are its own. That is not
-    // worth waiting for: a line whose index is cold is not busy.
-    let name_fields = |row| local.store.with_field_names(key, row, needs.iter().map(|need| &need.field[..]));
-    let named = row.filter(|row| row.lacks_labels()).map(name_fields).and_then(Result::ok);
-
     let partition = local.partition_of(key);
     let (issuer, row) = match row {
         Some(row) => (&mut local.issuer, row),
         None => (local.issuer.blind(), &Row::default()),
     };
     local.counters.actors_retired += issuer.make_room();
-    let copy =
-        OwnCopy { stored: row, named: named.as_ref().unwrap_or(row), row_bytes: local.settings.row_bytes };
-    let Issued { spans, void } = issuer.issue(partition, key, copy, &needs, local.now, &mut local.rng);
+    let Issued { spans, void } = issuer.issue(partition, key, row, &needs, local.now, &mut local.rng);
 
     let mut new_spans = spans.iter().copied();
     let mut grants = Vec::<Grant>::with_capacity(writes.len());

@@ -8,8 +8,6 @@
 //!
 //! Dots that a coordinator returns unused would be a gap in the row for good. They go to the next write that
 //! needs the very same, and if none comes soon they are declared dead.
-//!
-//! A label that the row has no room for gets *detached* dots, and is kept beside the row.
 
 #[cfg(test)]
 mod model;
@@ -40,16 +38,6 @@ pub(crate) struct Requester {
     pub id: Id,
 }
 
-/// The issuer's own copy of a key.
-#[derive(Clone, Copy)]
-pub(crate) struct OwnCopy<'a> {
-    pub stored: &'a Row,
-    /// The same, with labels on the detached dots of the fields that need dots.
-    pub named: &'a Row,
-    /// How many bytes of labels a row has room for.
-    pub row_bytes: usize,
-}
-
 /// What [`Issuer::issue`] comes to.
 pub(crate) struct Issued {
     /// One for each need.
@@ -63,21 +51,10 @@ pub(crate) struct Issued {
 struct Outstanding {
     partition: Partition,
     issued: Row,
-    /// The bytes that the labels of those dots will add to the row: for each allocation, with the last of its spans.
-    coming: SmallVec<[(Span, usize); 2]>,
     /// Returned unused.
     spares: BTreeMap<Need, Vec<Span>>,
     /// When the oldest of those was returned.
     spare_since: Time,
-}
-
-/// Some needs, by their places, divided by where their labels are to be kept.
-#[derive(Default)]
-struct Placed {
-    attached: SmallVec<[usize; 1]>,
-    detached: SmallVec<[usize; 1]>,
-    /// What the attached ones add to the row.
-    bytes: usize,
 }
 
 /// An allocation that was made for another node.
@@ -107,7 +84,7 @@ impl Issuer {
         &mut self,
         partition: Partition,
         key: &Key,
-        copy: OwnCopy,
+        row: &Row,
         needs: &[&Need],
         now: Time,
         rng: &mut fastrand::Rng,
@@ -123,30 +100,21 @@ impl Issuer {
         let mut unmet: SmallVec<[usize; 1]> =
             (0..needs.len()).filter(|place| spans[*place].is_none()).collect();
         unmet.sort_by_key(|place| needs[*place]);
-        let Placed { attached, detached, bytes } = outstanding.place(copy, needs, &unmet);
-        let needs_at =
-            |places: &[usize]| places.iter().map(|place| needs[*place]).collect::<SmallVec<[_; 1]>>();
+        let unmet_needs: SmallVec<[_; 1]> = unmet.iter().map(|place| needs[*place]).collect();
 
         let known = match outstanding.issued.is_empty() {
-            true => Cow::Borrowed(copy.named),
-            false => Cow::Owned(copy.named.merge(&outstanding.issued)),
-        };
-        let next_dots = |actor, places: &[usize]| match places {
-            [] => Some(SmallVec::new()),
-            _ => known.next_dots(actor, &needs_at(places)),
+            true => Cow::Borrowed(row),
+            false => Cow::Owned(row.merge(&outstanding.issued)),
         };
         let actor = self.actors.entry(partition).or_insert_with(|| Actor::from_random(rng.u64(..)));
-        let (attached_spans, detached_spans) = loop {
-            match next_dots(*actor, &attached).zip(next_dots(actor.detached(), &detached)) {
+        let new_spans = loop {
+            match known.next_dots(*actor, &unmet_needs) {
                 Some(new_spans) => break new_spans,
                 None => *actor = Actor::from_random(rng.u64(..)),
             }
         };
-        outstanding.coming.extend(attached_spans.last().filter(|_| bytes > 0).map(|span| (*span, bytes)));
         let mut issued = SmallVec::<[Row; 2]>::from_iter([std::mem::take(&mut outstanding.issued)]);
-        for (place, span) in
-            attached.into_iter().zip(attached_spans).chain(detached.into_iter().zip(detached_spans))
-        {
+        for (place, span) in unmet.into_iter().zip(new_spans) {
             spans[place] = Some(span);
             issued.push(Row::live(&needs[place].field, span));
         }
@@ -203,7 +171,6 @@ impl Issuer {
     pub fn forget_shown(&mut self, key: &Key, row: &Row) {
         if let Some(outstanding) = self.outstanding.get_mut(key) {
             outstanding.issued = outstanding.issued.past_tips_of(row);
-            outstanding.coming.retain(|(span, _)| !row.has_reached(*span));
             if outstanding.issued.is_empty() && outstanding.spares.is_empty() {
                 self.outstanding.remove(key);
             }
@@ -213,7 +180,7 @@ impl Issuer {
     /// This node has dropped `row`. Says whether that cost an actor.
     pub fn released(&mut self, partition: Partition, key: &Key, row: &Row) -> bool {
         let Some(actor) = self.actors.get(&partition) else { return false };
-        let mut forgotten = row.issued_by(*actor).merge(&row.issued_by(actor.detached()));
+        let mut forgotten = row.issued_by(*actor);
         if let Some(outstanding) = self.outstanding.get(key) {
             forgotten = forgotten.past_tips_of(&outstanding.issued);
         }
@@ -239,34 +206,7 @@ impl Issuer {
 
 impl Outstanding {
     fn new(partition: Partition) -> Self {
-        Self {
-            partition,
-            issued: Row::default(),
-            coming: SmallVec::new(),
-            spares: BTreeMap::new(),
-            spare_since: Time::default(),
-        }
-    }
-
-    /// Says which of the needs at some places, which are in the order of their fields, the row has room for.
-    fn place(&self, copy: OwnCopy, needs: &[&Need], places: &[usize]) -> Placed {
-        let coming: usize = self.coming.iter().map(|(_, bytes)| bytes).sum();
-        let room = copy.row_bytes.saturating_sub(copy.stored.label_bytes() + coming);
-        let mut placed = Placed::default();
-        for &place in places {
-            let Need { field, value_bytes, .. } = needs[place];
-            let is_named = copy.stored.names(field)
-                || placed.attached.last().is_some_and(|last| needs[*last].field == *field);
-            let bytes = *value_bytes as usize + if is_named { 0 } else { field.len() };
-            // The empty field stands for a missing label. It is also that of an object's versions.
-            if field.is_empty() || placed.bytes + bytes <= room {
-                placed.attached.push(place);
-                placed.bytes += bytes;
-            } else {
-                placed.detached.push(place);
-            }
-        }
-        placed
+        Self { partition, issued: Row::default(), spares: BTreeMap::new(), spare_since: Time::default() }
     }
 
     fn take_spare(&mut self, need: &Need) -> Option<Span> {

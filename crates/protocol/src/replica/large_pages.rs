@@ -43,13 +43,12 @@ struct Sent {
 }
 
 impl LargePages {
-    /// Sends the reply to a read, or to its request for labels.
+    /// Sends the reply to a read.
     pub fn reply(&mut self, local: &mut Local, to: ReplyTo, found: ReplicaResponse) {
-        let (id, bytes) = match &found {
-            ReplicaResponse::Found { id, page: Some(page), .. } => (*id, page.bytes()),
-            ReplicaResponse::Labelled { id, load } => (*id, load.bytes()),
-            _ => return local.answer(to, found),
+        let ReplicaResponse::Found { id, page: Some(ref page), .. } = found else {
+            return local.answer(to, found);
         };
+        let bytes = page.bytes();
         if bytes < LARGE_PAGE_BYTES && !self.note_copy(to, id, Size::of(bytes), local.now) {
             return local.answer(to, found);
         }

@@ -9,7 +9,7 @@ mod standing;
 
 use std::time::Duration;
 
-use cartwheel_causal::{Dot, Row};
+use cartwheel_causal::Dot;
 use cartwheel_ring::{Key, Partition};
 
 pub(crate) use self::change_times::{Age, ChangeTimes};
@@ -48,20 +48,13 @@ impl Replica {
         request: &ReplicaRequest,
     ) -> Result<(), StoreUnavailable> {
         match *request {
-            ReplicaRequest::Read { id, .. } | ReplicaRequest::Labels { id, .. }
-                if self.large_pages.was_sent(from, id) =>
-            {
+            ReplicaRequest::Read { id, .. } if self.large_pages.was_sent(from, id) => {
                 self.large_pages.answer_repeat(local, from, id);
                 Ok(())
             }
             ReplicaRequest::Read { id, ref key, page, ref known_dead, have, even_unfit } => {
                 let found = read(local, id, key, PageStart { from: page, known_dead }, have, even_unfit)?;
                 self.large_pages.reply(local, from, found);
-                Ok(())
-            }
-            ReplicaRequest::Labels { id, ref wanted } => {
-                let load = local.store.load_labels(wanted)?;
-                self.large_pages.reply(local, from, ReplicaResponse::Labelled { id, load });
                 Ok(())
             }
             ReplicaRequest::Missed { id, copy } => {
@@ -94,15 +87,15 @@ impl Replica {
                     u64::from(local.issuer.take_back(requester, local.now));
                 Ok(())
             }
-            ReplicaRequest::Mend { ref parcel, holder } => {
+            ReplicaRequest::Mend(ref parcel) => {
                 if let Some(row) = parcel.open().filter(|_| local.can_write()) {
-                    local.keep_copy(holder, parcel, &row)?;
+                    local.keep(parcel, &row)?;
                 }
                 Ok(())
             }
             ReplicaRequest::Backfill(ref key) => {
                 let (parcel, _) = local.store.parcel(key, Dot::FIRST)?;
-                local.answer(from, ReplicaRequest::Mend { parcel, holder: local.me });
+                local.answer(from, ReplicaRequest::Mend(parcel));
                 Ok(())
             }
         }
@@ -121,9 +114,8 @@ impl Replica {
         request: &StoreRequest,
     ) -> Result<(), StoreUnavailable> {
         let StoreRequest { id, stamp, ref delta, ref report, ref records, ref twins } = *request;
-        let is_sound =
-            |row: &Row| !row.lacks_labels() && records.iter().all(|record| record.key == delta.key);
-        let Some(row) = delta.open().filter(is_sound) else {
+        let are_records_sound = records.iter().all(|record| record.key == delta.key);
+        let Some(row) = delta.open().filter(|_| are_records_sound) else {
             send_decline(local, from, id, Decline::Malformed);
             return Ok(());
         };

@@ -31,9 +31,8 @@ pub(crate) fn report(
     if local.standings.of(local.partition_of(key)).fitness == Fitness::Unfit {
         return Ok(None);
     }
-    let row = local.store.row(key)?;
-    let stored = local.store.only_fields(key, &row, fields)?;
-    Ok(Some(stored.merge(&delta.only_fields(fields.iter().map(|field| &field[..])))))
+    let only_fields = |row: &Row| row.only_fields(fields.iter().map(|field| &field[..]));
+    Ok(Some(only_fields(&*local.store.row(key)?).merge(&only_fields(delta))))
 }
 
 impl ReportWanted {

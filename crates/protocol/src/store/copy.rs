@@ -3,22 +3,18 @@
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use cartwheel_causal::{Dot, LabelSet, Row, Span};
+use cartwheel_causal::{Dot, Row, Span};
 use cartwheel_disk::{Disk, DiskError, Visitor};
 use cartwheel_ring::{Key, Layout, Partition, Space};
 
-use super::labels::decode_label;
 use super::layout;
 
 #[derive(Debug, Clone, Default)]
 pub struct StoredCopy {
-    /// Empty if the key is unknown. It has not seen any version whose value the disk has lost, and is empty
-    /// too if the disk has lost any of its labels.
+    /// Empty if the key is unknown. It has not seen any version whose value the disk has lost.
     pub row: Row,
     /// An object's live versions, in order. Twins are one version.
     pub values: Vec<Bytes>,
-    /// Whether the stored row has a dot whose label is not on the disk.
-    pub has_lost_labels: bool,
 }
 
 impl StoredCopy {
@@ -27,11 +23,7 @@ impl StoredCopy {
         let encoded = disk.get(&layout::row(cluster, key))?.unwrap_or_default();
         let row = Row::decode(&encoded).map_err(|error| DiskError::Damaged(error.to_string()))?;
         if key.space() == Space::Cart {
-            let row = with_labels(disk, key, row)?;
-            return Ok(match row.lacks_labels() {
-                true => Self { has_lost_labels: true, ..Self::default() },
-                false => Self { row, ..Self::default() },
-            });
+            return Ok(Self { row, values: Vec::new() });
         }
         let row = with_values(&row, partition, key, |from, until, visit| disk.scan(from, until, visit))?;
         let value = |dot| disk.get(&layout::value(partition, key, dot)).transpose();
@@ -42,7 +34,6 @@ impl StoredCopy {
                 .filter_map(value)
                 .collect::<Result<_, _>>()?,
             row,
-            has_lost_labels: false,
         })
     }
 }
@@ -50,20 +41,6 @@ impl StoredCopy {
 /// Whether the disk says which process used it last. A node takes one that does not for empty.
 pub fn has_stored_name(disk: &dyn Disk) -> Result<bool, DiskError> {
     Ok(disk.get(layout::NAME)?.is_some())
-}
-
-/// A cart's row with those of its labels that are on the disk.
-fn with_labels(disk: &dyn Disk, key: &Key, row: Row) -> Result<Row, DiskError> {
-    if !row.lacks_labels() {
-        return Ok(row);
-    }
-    let mut labels = Vec::new();
-    let [from, until] = layout::labels_of(key);
-    disk.scan(&from, &until, &mut |_, stored| {
-        labels.extend(decode_label(stored).map(|(_, label)| label));
-        ControlFlow::Continue(())
-    })?;
-    Ok(row.with_labels(&LabelSet::of(labels)))
 }
 
 /// An object's row, less the versions whose values are not on the disk. It goes by the values that are

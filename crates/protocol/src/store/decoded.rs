@@ -11,7 +11,7 @@ use cartwheel_ring::Key;
 
 const SLOTS: usize = 512;
 const MAX_ROW_BYTES: usize = 16 << 10;
-/// Longer rows have only these few slots, which bounds the memory. A large cart's is wanted again for every load.
+/// Longer rows have only these few slots, which bounds the memory.
 const LONG_ROW_SLOTS: usize = 4;
 const MAX_LONG_ROW_BYTES: usize = 4 << 20;
 

@@ -2,7 +2,6 @@
 //!
 //! ```text
 //! 'a'                                          1, until the leaves that an audit grew are all stored
-//! 'd' length:2 space:1 name stage:1 dot:16     the label of a run of detached dots, by the dot after its last
 //! 'f'                                          1, once the cluster is known to be founded
 //! 'g'                                          the disk's age, which tells the generation of idempotency records
 //! 'h' partition:2                              in what role this node has held idempotency records there
@@ -12,12 +11,9 @@
 //! 'n'                                          the sequence number of the next 'u' (u64)
 //! 'o'                                          the incarnation that last used this disk
 //! 'r' partition:2 position:4 space:1 name      a row
-//! 's' space:1 name                             a row that lost labels and is set aside, and which labels survive
 //! 't' partition:2                              this node's tenure of the partition
 //! 'u' partition:2 sequence:8                   idempotency records that are yet to be delivered
 //! 'v' partition:2 length:2 space:1 name dot:16 the value of one object version
-//! 'x' length:2 space:1 name field              the runs of detached dots in a field; a long field is hashed
-//! 'z' space:1 name                             which of a cart's labels may be garbage
 //! ```
 //!
 //! Rows sort by position, so the rows under any branch of a tree are one scan.
@@ -25,7 +21,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use cartwheel_causal::{Dot, short_name};
+use cartwheel_causal::Dot;
 use cartwheel_ring::{Key, Layout, NodeId, Partition};
 
 use super::Sequence;
@@ -43,13 +39,9 @@ pub const MEMBERS: u8 = b'm';
 pub const NEXT_SEQUENCE: &[u8] = b"n";
 pub const NAME: &[u8] = b"o";
 pub const ROWS: u8 = b'r';
-pub const SET_ASIDE: u8 = b's';
 pub const TENURES: u8 = b't';
 pub const UNDELIVERED: u8 = b'u';
 pub const VALUES: u8 = b'v';
-pub const LABELS: u8 = b'd';
-pub const FIELD_INDEXES: u8 = b'x';
-pub const GARBAGE: u8 = b'z';
 
 fn join(tag: u8, parts: &[&[u8]]) -> Bytes {
     let mut key = Vec::with_capacity(1 + parts.iter().map(|part| part.len()).sum::<usize>());
@@ -84,31 +76,6 @@ pub fn key_of_row(entry: &[u8]) -> Option<Key> {
 pub fn value(partition: Partition, key: &Key, dot: Dot) -> Bytes {
     let length = key.as_bytes().len() as u16;
     join(VALUES, &[&partition.0.to_be_bytes(), &length.to_be_bytes(), key.as_bytes(), &dot.to_bytes()])
-}
-
-pub fn label(key: &Key, is_superseded: bool, bound: Dot) -> Bytes {
-    beside(LABELS, key, &[&[is_superseded.into()][..], &bound.to_bytes()].concat())
-}
-
-/// The first entry that a cart's labels could have, and one past the last.
-pub fn labels_of(key: &Key) -> [Bytes; 2] {
-    [0, u8::MAX].map(|byte| beside(LABELS, key, &[byte]))
-}
-
-pub fn field_index(key: &Key, field: &[u8]) -> Bytes {
-    beside(FIELD_INDEXES, key, &short_name(field))
-}
-
-fn beside(tag: u8, key: &Key, rest: &[u8]) -> Bytes {
-    join(tag, &[&(key.as_bytes().len() as u16).to_be_bytes(), key.as_bytes(), rest])
-}
-
-pub fn garbage(key: &Key) -> Bytes {
-    join(GARBAGE, &[key.as_bytes()])
-}
-
-pub fn set_aside(key: &Key) -> Bytes {
-    join(SET_ASIDE, &[key.as_bytes()])
 }
 
 pub fn leaf(partition: Partition, leaf: u8) -> Bytes {

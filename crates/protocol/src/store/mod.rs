@@ -13,15 +13,11 @@ mod copy;
 mod decoded;
 mod disown;
 mod idempotency;
-mod labels;
 mod layout;
-mod load_size;
 mod parcel;
 mod recovery;
-mod set_aside;
 mod staging;
 mod survey;
-mod sweep;
 mod tree;
 mod undelivered;
 
@@ -36,11 +32,8 @@ pub use self::bulk::StoredCarts;
 pub(crate) use self::cold::{Hold, read_all};
 pub use self::copy::{StoredCopy, has_stored_name};
 pub(crate) use self::disown::Footprint;
-pub(crate) use self::labels::{LabelsLoad, LabelsWanted};
-pub(crate) use self::load_size::LoadSize;
 pub(crate) use self::parcel::{Cursor, LOAD_BYTES, Page, PageStart, Parcel};
 pub use self::recovery::{Recovered, Recovery};
-pub(crate) use self::set_aside::Remnant;
 pub(crate) use self::staging::StoreUnavailable;
 pub(crate) use self::survey::{Description, Entry};
 pub(crate) use self::tree::{Digest, HashRange, Lens, Position, Print};
@@ -49,9 +42,7 @@ use self::{
     cache::{Cache, Cached},
     decoded::Decoded,
     idempotency::DiskAge,
-    set_aside::SurvivingLabels,
     staging::WriteBuffer,
-    sweep::SpareLabels,
     tree::MerkleTrees,
     undelivered::Undelivered,
 };
@@ -68,8 +59,6 @@ pub(crate) struct Store {
     cache: Cache,
     decoded: Decoded,
     trees: MerkleTrees,
-    spare: SpareLabels,
-    set_aside: SurvivingLabels,
     age: DiskAge,
     undelivered: Undelivered,
     /// Damage was met, and may be of a kind that the disk's own checksums do not see.
@@ -95,8 +84,6 @@ impl Store {
             cache: Cache::new(cache_bytes),
             decoded: Decoded::default(),
             trees: MerkleTrees::new(layout.partitions),
-            spare: SpareLabels::default(),
-            set_aside: SurvivingLabels::new(),
             age: DiskAge::default(),
             undelivered: Undelivered::default(),
             needs_audit: false,
@@ -110,8 +97,6 @@ impl Store {
     /// Forgets everything that was not synced. Says whether there was a disk to let go of.
     pub fn close(&mut self) -> bool {
         self.cache.clear();
-        self.spare = SpareLabels::default();
-        self.set_aside.clear();
         self.unstored_trees = 0;
         self.undelivered = Undelivered::default();
         self.trees = MerkleTrees::new(self.layout.partitions);
@@ -168,23 +153,17 @@ impl Store {
         self.decoded.get(key, stored).map_err(|_| self.staging.damaged("a stored row cannot be decoded"))
     }
 
-    /// `incoming` is the parcel's row, as [`Parcel::open`] gave it, and the store must
-    /// [have its labels](Self::has_labels_for).
+    /// `incoming` is the parcel's row, as [`Parcel::open`] gave it.
     pub fn merge(&mut self, parcel: &Parcel, incoming: &Row) -> Result<Merged, StoreUnavailable> {
         let key = &parcel.key;
         let before = self.encoded_row(key)?;
         let old = self.decode(key, &before)?;
-        let row = match incoming.has_detached_dots() {
-            true => Arc::new(old.merge(&incoming.stripped())),
-            false => Arc::new(old.merge(incoming)),
-        };
+        let row = Arc::new(old.merge(incoming));
         if row == old {
             return Ok(Merged { row, changed: false });
         }
         if key.space() == Space::Object {
             self.replace_values(parcel, &old, &row);
-        } else if row.has_detached_dots() {
-            self.replace_labels(key, incoming, &old, &row)?;
         }
         let encoded = Bytes::from(row.encode());
         self.decoded.put(key, &encoded, &row);
@@ -202,19 +181,12 @@ impl Store {
         if self.staging.awaits_next_batch(&entry) || self.digest_of(key, &before) != digest {
             return Ok(None);
         }
-        let row = self.remove(key)?;
-        self.suspect_garbage(key, &row.missing_labels());
-        Ok(Some(row))
-    }
-
-    fn remove(&mut self, key: &Key) -> Result<Arc<Row>, StoreUnavailable> {
-        let before = self.encoded_row(key)?;
         let row = self.decode(key, &before)?;
         if key.space() == Space::Object {
             self.replace_values(&Parcel::bare(key.clone(), Bytes::new()), &row, &Row::default());
         }
         self.replace(key, &before, Bytes::new());
-        Ok(row)
+        Ok(Some(row))
     }
 
     fn replace(&mut self, key: &Key, before: &[u8], after: Bytes) {

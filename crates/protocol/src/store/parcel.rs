@@ -42,8 +42,7 @@ impl Parcel {
     pub fn open(&self) -> Option<Row> {
         let row = Row::decode(&self.row).ok()?;
         let is_complete = self.key.space() == Space::Cart
-            || (!row.has_detached_dots()
-                && row.live_dots(Dot::FIRST).eq(self.values.iter().map(|(dot, _)| *dot)));
+            || row.live_dots(Dot::FIRST).eq(self.values.iter().map(|(dot, _)| *dot));
         is_complete.then_some(row)
     }
 
@@ -139,7 +138,6 @@ impl Store {
         resume: Option<&Cursor>,
         most_bytes: usize,
     ) -> Result<(Vec<Parcel>, Option<Cursor>), StoreUnavailable> {
-        let most_bytes = most_bytes.clamp(1, LOAD_BYTES);
         let most_bytes = most_bytes.clamp(1, LOAD_BYTES);
         let mut load = Load::default();
         let start = resume.map(|bookmark| layout::row(&self.layout, &bookmark.key)).unwrap_or_default();

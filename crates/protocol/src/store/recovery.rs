@@ -1,6 +1,5 @@
 //! Opening a disk, and making sense of a salvaged one.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -89,8 +88,6 @@ impl Store {
         let is_salvaged = is_salvaged || self.staging.get(layout::AUDITING)?.is_some();
         self.restore_age()?;
         self.restore_undelivered()?;
-        self.restore_suspects()?;
-        self.restore_set_aside()?;
 
         let mut members = Members::default();
         self.staging.scan_all(layout::MEMBERS, |_, record| {
@@ -122,7 +119,7 @@ impl Store {
     }
 
     /// Grows the trees again from the rows that survived, and has each object forget the versions
-    /// whose values did not, and sets aside each large cart whose labels did not.
+    /// whose values did not.
     /// Forgetting is safe: an unseen dot is fetched again, never taken for dead.
     /// Returns how many rows had to be changed.
     fn audit(&mut self) -> Result<u64, StoreUnavailable> {
@@ -130,10 +127,9 @@ impl Store {
             self.staging.drop_range(vec![tag].into(), vec![tag + 1].into());
         }
         let (mut unreadable, mut objects) = (Vec::new(), Vec::new());
-        let mut large_carts = BTreeSet::from_iter(self.set_aside.keys().cloned());
         self.staging.scan_all(layout::ROWS, |entry, row| {
-            let decoded = Row::decode(row).ok().filter(|decoded| !decoded.is_empty());
-            let Some((key, decoded)) = layout::key_of_row(entry).zip(decoded) else {
+            let is_readable = Row::decode(row).is_ok_and(|decoded| !decoded.is_empty());
+            let Some(key) = layout::key_of_row(entry).filter(|_| is_readable) else {
                 unreadable.push(Bytes::copy_from_slice(entry));
                 return Some(());
             };
@@ -141,8 +137,6 @@ impl Store {
             self.trees.regrow(self.layout.partition_of(&key), self.layout.position_of(&key), digest);
             if key.space() == Space::Object {
                 objects.push(key);
-            } else if decoded.lacks_labels() {
-                large_carts.insert(key);
             }
             Some(())
         })?;
@@ -153,9 +147,6 @@ impl Store {
         }
         for key in objects {
             changed += u64::from(self.forget_missing_versions(&key)?);
-        }
-        for key in large_carts {
-            changed += u64::from(self.audit_large_cart(&key)?);
         }
         self.unstored_trees = self.layout.partitions;
         self.store_more_trees();

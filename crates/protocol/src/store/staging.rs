@@ -12,9 +12,6 @@ use cartwheel_disk::{Batch, Disk, DiskError, Edit, FinishedRead, TryError, Visit
 
 use super::cold::ColdReads;
 
-/// A scan that is known to be long counts as having been through this many parts, each twice the last.
-const LONG_SCAN_HEAD_START: u32 = 3;
-
 /// A read was [cold](super::cold), or the disk has failed. In that case the node will be told why when the
 /// present event ends.
 #[derive(Debug, Clone, Copy)]
@@ -31,25 +28,6 @@ struct Changes {
 impl Changes {
     fn is_empty(&self) -> bool {
         self.entries.is_empty() && self.dropped_ranges.is_empty()
-    }
-
-    /// The latest change to each entry in a range, in order, of these and some older ones.
-    fn over<'a>(
-        &'a self,
-        older: Option<&'a Self>,
-        from: &[u8],
-        until: &[u8],
-    ) -> impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)> + use<'a> {
-        let range = (Bound::Included(from), Bound::Excluded(until));
-        let mut newer = self.entries.range::<[u8], _>(range).peekable();
-        let mut older =
-            older.map(|older| older.entries.range::<[u8], _>(range)).into_iter().flatten().peekable();
-        std::iter::from_fn(move || {
-            let least = [newer.peek(), older.peek()].into_iter().flatten().map(|(key, _)| *key).min()?;
-            let [newer, older] =
-                [newer.next_if(|(key, _)| *key == least), older.next_if(|(key, _)| *key == least)];
-            newer.or(older).map(|(key, value)| (&key[..], value.as_deref()))
-        })
     }
 }
 
@@ -141,49 +119,11 @@ impl WriteBuffer {
             let latest = change.map_or(Some(stored), |(_, value)| value.as_deref());
             latest.map_or(ControlFlow::Continue(()), |value| visit(key, value))
         };
-        let scanned = scan_stored(disk, &mut self.cold, self.may_wait, 0, from, until, &mut visit_latest);
-        scanned.map_err(|error| self.unavailable(error))
-    }
-
-    /// As [`Self::scan`], but also shows the entries that have yet to reach the disk. If it `is_long` and cold, it
-    /// reads far ahead from the start.
-    pub fn scan_latest(
-        &mut self,
-        from: &[u8],
-        until: &[u8],
-        is_long: bool,
-        visit: &mut Visitor<'_>,
-    ) -> Result<(), StoreUnavailable> {
-        let disk = self.disk.as_deref().filter(|_| self.failure.is_none()).ok_or(StoreUnavailable)?;
-        let mut staged = self.filling.over(self.in_flight.as_ref(), from, until).peekable();
-        let mut show = |key: &[u8], value: Option<&[u8]>| {
-            value.map_or(ControlFlow::Continue(()), |value| visit(key, value))
-        };
-        let mut show_through = |key: &[u8], stored: &[u8]| {
-            while let Some((earlier, value)) = staged.next_if(|(earlier, _)| *earlier < key) {
-                show(earlier, value)?;
-            }
-            show(key, staged.next_if(|(same, _)| *same == key).map_or(Some(stored), |(_, value)| value))
-        };
-        let mut flow = ControlFlow::Continue(());
-        let head_start = if is_long { LONG_SCAN_HEAD_START } else { 0 };
-        let scanned =
-            scan_stored(disk, &mut self.cold, self.may_wait, head_start, from, until, &mut |key, stored| {
-                flow = show_through(key, stored);
-                flow
-            });
-        if scanned.is_ok() && flow.is_continue() {
-            _ = staged.try_for_each(|(key, value)| show(key, value));
-        }
-        drop(staged);
-        scanned.map_err(|error| self.unavailable(error))
-    }
-
-    fn unavailable(&mut self, error: TryError) -> StoreUnavailable {
-        match error {
+        let scanned = scan_stored(disk, &mut self.cold, self.may_wait, from, until, &mut visit_latest);
+        scanned.map_err(|error| match error {
             TryError::Disk(error) => self.failed(error),
             TryError::WouldWait => StoreUnavailable,
-        }
+        })
     }
 
     pub fn read_finished(&mut self, FinishedRead { id, outcome }: FinishedRead) {
@@ -273,7 +213,6 @@ fn scan_stored(
     disk: &dyn Disk,
     cold: &mut ColdReads,
     may_wait: bool,
-    head_start: u32,
     from: &[u8],
     until: &[u8],
     visit: &mut Visitor<'_>,
@@ -282,7 +221,7 @@ fn scan_stored(
         return Ok(disk.scan(from, until, visit)?);
     }
     let mut rest = Cow::Borrowed(from);
-    let mut parts = head_start;
+    let mut parts = 0;
     while let Some(part) = cold.part(&rest, until) {
         match part.scan(visit) {
             ControlFlow::Continue(next) if **next < *until => rest = Cow::Owned(next.to_vec()),

@@ -2,18 +2,16 @@
 //!
 //! Contexts and tokens are signed and verified on the way, as a front door would.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use cartwheel_causal::{self as causal, Context, Field, Line, PageCursor, Row, Signer, Timestamp, Value};
 use cartwheel_checker::{
     self as history, Change, Concurrent, Contents, Listing, Operation, OperationId, Outcome,
 };
-use cartwheel_protocol::{Edit, Found, Part, Read, Refusal, Reply, Request, Ticket, Time, Write};
+use cartwheel_protocol::{Edit, Found, Read, Refusal, Reply, Request, Ticket, Time, Write};
 use cartwheel_ring::{Key, Space};
 
 use super::availability::Obligation;
-use super::{Cluster, Event, Host, Shape};
+use super::{Cluster, Event, Host};
 use crate::ledger::Asked;
 use crate::seconds;
 
@@ -41,8 +39,6 @@ struct Call {
     context: Option<String>,
     token: Option<String>,
     next_page: Option<PageCursor>,
-    /// For a read that named its fields, how many those were.
-    fields_named: Option<usize>,
 
     /// What a read said of its row, in true time.
     changed_at: Time,
@@ -70,9 +66,6 @@ impl Cluster {
         match opened.filter(|_| self.node(host).is_some()) {
             None => self.conclude(id, Outcome::NotSent),
             Some(request) => {
-                if let Request::Read(Read { part: Part::Fields(fields), .. }) = &request {
-                    self.clients.calls[id as usize].fields_named = Some(fields.len());
-                }
                 self.clients.calls[id as usize].under_way = Some((host, self.ledger.asked(&request)));
                 self.clients.calls[id as usize].obligation = self.obligation(id, host, &request);
                 self.handle(host, Event::Request(Ticket(id), Box::new(request)));
@@ -159,32 +152,6 @@ impl Cluster {
         }
     }
 
-    /// The history knows only reads of a whole cart. So where carts are large, every third read names all the fields
-    /// that anyone has written to, which comes to the same.
-    fn part_to_read(&self, key: &Key) -> Part {
-        let is_large = self.shape.row_bytes < Shape::default().row_bytes && key.space() == Space::Cart;
-        match is_large && self.history.operations.len().is_multiple_of(3) {
-            true => Part::Fields(self.fields_written(key).into_iter().collect()),
-            false => Part::Whole,
-        }
-    }
-
-    fn fields_written(&self, key: &Key) -> BTreeSet<Field> {
-        let key = describe(key);
-        let operations = self.history.operations.iter().filter(|operation| operation.key == key);
-        let changes = operations.flat_map(|operation| match &operation.request {
-            history::Request::Write(write) => &write.changes[..],
-            history::Request::Read(_) => &[],
-        });
-        let field = |change: &Change| match change {
-            Change::Add(name, _) | Change::Set(name, _) | Change::Assign(name, _) => {
-                Some(Field::from_slice(name.as_bytes()))
-            }
-            _ => None,
-        };
-        changes.filter_map(field).collect()
-    }
-
     /// None if a context or token is not this key's.
     fn open(&self, key: &Key, request: &history::Request) -> Option<Request> {
         let call = |id: OperationId| &self.clients.calls[id as usize];
@@ -207,7 +174,6 @@ impl Cluster {
                     or_any_copy: self.clients.take_any_copy,
                     after,
                     page,
-                    part: self.part_to_read(key),
                     max_bytes: self.clients.max_read_bytes.unwrap_or(usize::MAX),
                 })
             }
@@ -226,11 +192,7 @@ impl Cluster {
         })
     }
 
-    pub(super) fn answer(&mut self, host: Host, Ticket(id): Ticket, mut reply: Reply) {
-        reply.assemble();
-        if let Reply::Found(Found { row, decoded, pieces: Some(_), .. }) = &mut reply {
-            *row = decoded.encode().into();
-        }
+    pub(super) fn answer(&mut self, host: Host, Ticket(id): Ticket, reply: Reply) {
         trace!(self, "{} answers #{id}: {:.600}", self.name(host), format!("{reply:?}"));
         if std::mem::take(&mut self.clients.calls[id as usize].is_replayed) {
             return;
@@ -265,10 +227,6 @@ impl Cluster {
             Reply::TooLarge { .. } => Outcome::NotSent,
             Reply::Inspected(_) => panic!("nobody asked for an inspection"),
         };
-        // A field that was first written while the read was under way is missing from an answer that passes for whole.
-        if call.fields_named.is_some_and(|named| named < self.fields_written(asked.key()).len()) {
-            return self.give_up(id);
-        }
         if asked.r().is_some_and(|r| self.is_in_ousted_quorum(host, asked.key(), r)) {
             asked.excuse_staleness();
             self.clients.ousted_reads.push(id);

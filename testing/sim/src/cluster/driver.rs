@@ -6,7 +6,7 @@ use cartwheel_disk::{Batch, Edit};
 use cartwheel_protocol::{Destination, Message, Node, Output, Time, Traffic};
 use cartwheel_ring::Partition;
 
-use super::{Cluster, Event, Host, LabelsRequest, Packet, REOPEN_DELAY};
+use super::{Cluster, Event, Host, Packet, REOPEN_DELAY};
 
 impl Cluster {
     pub fn run_for(&mut self, duration: Duration) {
@@ -164,9 +164,6 @@ impl Cluster {
         self.gossip_bytes += if traffic == Traffic::Gossip { bytes.len() as u64 } else { 0 };
         self.charge(from, 0, bytes.len());
         let mut packet = Packet { from, to, sender, receiver, traffic, kind: message.kind(), bytes };
-        if packet.kind == "labels" {
-            self.network.labels_request = Some(LabelsRequest { coordinator: from, holder: to });
-        }
         if let Some(tamper) = &mut self.network.tamper {
             tamper(&mut packet);
         }
@@ -176,10 +173,6 @@ impl Cluster {
             return self.network.held.push(packet);
         }
         self.transmit(packet);
-    }
-
-    pub(crate) fn take_labels_request(&mut self) -> Option<LabelsRequest> {
-        self.network.labels_request.take()
     }
 
     fn receive(&mut self, Packet { from, to, sender, receiver, traffic, bytes, .. }: Packet) {

@@ -14,9 +14,6 @@ use super::{Arrival, Cluster, DiskSpeed, Event, Host, Packet, Standing, Weather,
 
 const SEEDS: usize = 5;
 
-/// No part of a large cart that has lost labels is shown for at least this long, unless they are found.
-const PROMISED_WAIT_FOR_LOST_LABELS: history::Time = 30 * history::SECOND;
-
 /// A copy of one disk.
 #[derive(Clone)]
 pub struct Snapshot {
@@ -259,12 +256,7 @@ impl Cluster {
         self.faults.count(how);
         let fault = self.begin_fault(FaultKind::DiskLost { node: self.name(host).into(), since });
         self.history.faults[fault].end = self.stamp() + super::REOPEN_DELAY.as_nanos() as u64;
-        let now = self.stamp();
-        self.ledger.disk_lost(host, &disk, now);
-        for (key, lost_at) in self.ledger.torn_carts() {
-            let from = now.max(lost_at + PROMISED_WAIT_FOR_LOST_LABELS);
-            self.history.torn.push(history::Torn { key: super::clients::describe(key), from });
-        }
+        self.ledger.disk_lost(host, &disk);
         self.machines[host].disk = disk;
     }
 

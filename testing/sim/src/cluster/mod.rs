@@ -43,7 +43,6 @@ use links::Links;
 pub use machine::Host;
 use machine::Machine;
 pub(crate) use machine::Standing;
-pub(crate) use network::LabelsRequest;
 use network::Network;
 pub use network::{Packet, Weather};
 pub use slowness::{Bottleneck, Cpu, DiskSpeed, SlowLink};
@@ -69,8 +68,6 @@ pub struct Shape {
     /// Between data centers a and b, a and c, b and c.
     pub round_trips: [Duration; 3],
     pub cache_bytes: usize,
-    /// Beyond this many bytes of fields and values, a cart counts as large.
-    pub row_bytes: usize,
     /// How many of a hundred reads that miss the cache have to go to the device.
     pub percent_cold: u8,
     pub repair_interval: Duration,
@@ -97,7 +94,6 @@ impl Default for Shape {
             w: 2,
             round_trips: [12, 20, 28].map(millis),
             cache_bytes: 1 << 20,
-            row_bytes: 64 << 10,
             percent_cold: 0,
             repair_interval: seconds(10),
             long_memory: None,
@@ -282,7 +278,7 @@ impl Cluster {
     }
 
     fn settings(&self, host: Host, seeds: usize) -> Settings {
-        let Shape { r, w, cache_bytes, row_bytes, repair_interval, pacing, .. } = self.shape;
+        let Shape { r, w, cache_bytes, repair_interval, pacing, .. } = self.shape;
         let expects_new_cluster = !self.machines[host].has_founding_note;
         let usual = Settings::new(self.machines[host].member.clone(), self.layout.clone());
         Settings {
@@ -290,7 +286,6 @@ impl Cluster {
             w,
             seeds,
             cache_bytes,
-            row_bytes,
             repair_interval,
             pacing,
             expects_new_cluster,

@@ -60,15 +60,6 @@ pub struct Network {
     pub holding: Option<(Rule, usize)>,
     pub held: Vec<Packet>,
     pub tamper: Option<Tamper>,
-    /// The latest one, until the search takes it.
-    pub labels_request: Option<LabelsRequest>,
-}
-
-/// A read's request for some labels of a large cart.
-#[derive(Debug, Clone, Copy)]
-pub struct LabelsRequest {
-    pub coordinator: Host,
-    pub holder: Host,
 }
 
 impl Network {

@@ -108,9 +108,7 @@ impl World {
     /// A cluster, with all that is to happen to it planned.
     fn new(seed: u64, trace: bool) -> Self {
         let mut rng = Rng::with_seed(seed);
-        // In half of the runs nearly every cart is large, and is read and repaired a few fields at a time.
-        let row_bytes = [64 << 10, 0, 64 << 10, 8, 64 << 10, 100][seed as usize % 6];
-        let shape = Shape { trace, row_bytes, long_memory: Some(LONG_MEMORY), ..any_shape(&mut rng) };
+        let shape = Shape { trace, long_memory: Some(LONG_MEMORY), ..any_shape(&mut rng) };
         if trace {
             println!("seed {seed}: {shape:?}");
         }
@@ -141,7 +139,7 @@ impl World {
         let nemesis = if has_unseen_reverts {
             Nemesis::of_unseen_reverts()
         } else {
-            Nemesis::new(&mut rng, is_founded, seed.is_multiple_of(5))
+            Nemesis::new(&mut rng, is_founded)
         };
         let length = seconds(rng.u64(4..=16));
         let end = cluster.now() + length;
@@ -177,9 +175,6 @@ impl World {
                 if self.snapshots.is_reached() {
                     return;
                 }
-            }
-            if let Some(request) = self.cluster.take_labels_request() {
-                self.ambush_gather(request);
             }
             for id in self.cluster.take_ended() {
                 self.react(id);

@@ -6,7 +6,7 @@ use cartwheel_ring::Key;
 use fastrand::Rng;
 
 use super::{World, pick};
-use crate::cluster::{LabelsRequest, Standing};
+use crate::cluster::Standing;
 use crate::{Cluster, Host, Snapshot, Weather, any_duration, millis, seconds};
 
 const LONGEST: Duration = seconds(10);
@@ -54,8 +54,6 @@ pub struct Nemesis {
     /// How many faults to plan, and how many more to spring on a write that is under way.
     planned: usize,
     ambushes: usize,
-    /// How many to spring on a read that is gathering the labels of a large cart.
-    gather_ambushes: usize,
     /// With too many lost, the promises would cover nothing.
     disks_to_lose: usize,
     /// Whether the first data center may be left with fewer members than it has replicas. A cluster
@@ -66,17 +64,16 @@ pub struct Nemesis {
 impl Nemesis {
     pub fn of_unseen_reverts() -> Self {
         let allowed: Vec<Fault> = vec![World::revert_unseen];
-        Self { allowed, planned: 4, ambushes: 0, gather_ambushes: 0, disks_to_lose: 1, may_run_short: false }
+        Self { allowed, planned: 4, ambushes: 0, disks_to_lose: 1, may_run_short: false }
     }
 
-    pub fn new(rng: &mut Rng, is_founded: bool, hunts_gathers: bool) -> Self {
+    pub fn new(rng: &mut Rng, is_founded: bool) -> Self {
         // One fault alone, in the middle of a write.
         if rng.u8(..10) == 0 {
             return Self {
                 allowed: vec![World::crash, World::pause],
                 planned: 0,
                 ambushes: 1,
-                gather_ambushes: 0,
                 disks_to_lose: 0,
                 may_run_short: false,
             };
@@ -88,7 +85,6 @@ impl Nemesis {
             allowed,
             planned: rng.usize(2..14),
             ambushes: rng.usize(..4),
-            gather_ambushes: if hunts_gathers { 2 } else { 0 },
             disks_to_lose: if may_run_short { 1 } else { pick(rng, &[1, 1, 2, 4]) },
             may_run_short,
         }
@@ -117,28 +113,6 @@ impl World {
         let owners = self.cluster.owners_at(coordinator, key);
         let victim = self.rng.choice(owners).filter(|_| self.rng.bool()).unwrap_or(coordinator);
         self.within(millis(60), move |world| world.strike(victim));
-    }
-
-    /// Perhaps parts a read from the replica that it has just asked for labels. A gather lasts only a few round
-    /// trips, so a fault at a random time hardly ever falls into one.
-    pub(super) fn ambush_gather(&mut self, LabelsRequest { coordinator, holder }: LabelsRequest) {
-        if self.nemesis.gather_ambushes == 0 || self.rng.u8(..4) > 0 {
-            return;
-        }
-        self.nemesis.gather_ambushes -= 1;
-        self.after(Duration::ZERO, move |world| {
-            world.cluster.note_if_settled();
-            world.cluster.count_fault("holder of labels lost");
-            let cuts = match world.rng.u8(..4) {
-                0 if world.cluster.standing(holder) == Standing::Member => return world.crash(holder),
-                1 => world.cluster.isolate(&[holder]),
-                // This leaves no other holder to turn to.
-                _ => world.cluster.isolate(&[coordinator]),
-            };
-            // Long enough, as a rule, for the holder to be given up on.
-            let absence = any_duration(&mut world.rng, seconds(1), LONGEST);
-            world.after(absence, move |world| cuts.into_iter().for_each(|cut| world.cluster.mend(cut)));
-        });
     }
 
     pub(super) fn any_host(&mut self, suits: impl Fn(&Cluster, Host) -> bool) -> Option<Host> {

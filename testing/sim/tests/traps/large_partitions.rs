@@ -72,15 +72,15 @@ fn an_owner_that_never_moved_in_hands_back_its_few_rows_in_small_steps() {
 
 /// Peers take no message over 64 MiB. A row that could not be sent would hold up its whole partition.
 #[test]
-fn a_cart_of_any_size_reaches_a_replica_that_missed_it() {
+fn a_cart_of_thirty_mebibytes_reaches_a_replica_that_missed_it() {
     let shape = Shape { nodes_per_dc: 1, audit: false, ..Shape::default() };
     let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
     cluster.crash(2);
-    let changes = (0..20_000).map(|line| Change::Add(format!("{line:01000}"), 1)).collect();
+    let changes = (0..32_000).map(|line| Change::Add(format!("{line:01000}"), 1)).collect();
     cluster.save(0, &key, Write { changes, ..add("", 1) });
     cluster.run_for(seconds(3));
 
-    cluster.tamper(|packet| assert!(packet.bytes.len() < 17 << 20));
+    cluster.tamper(|packet| assert!(packet.bytes.len() < 64 << 20));
     cluster.start(2);
     assert!(cluster.run_until(seconds(120), |cluster| cluster.node(2).unwrap().status().settled));
     cluster.run_for(seconds(1));

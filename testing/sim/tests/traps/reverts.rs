@@ -192,29 +192,27 @@ fn they_refuse_it_even_once_it_has_used_up_the_numbers_of_its_lost_past() {
     revert_unseen(millis(10), 30);
 }
 
-/// Only A's disk has the hat. With no room in the row, the hat's label shares an entry with the one that must go.
+/// Only A's disk has the hat.
 #[test]
 fn a_reverted_node_keeps_the_saved_writes_beside_one_that_it_disowns() {
-    for row_bytes in [Shape::default().row_bytes, 0] {
-        let key = cart("k");
-        let at_snapshot = || {
-            let mut cluster = Cluster::settled(Shape { nodes_per_dc: 1, row_bytes, ..Shape::default() }, 0);
-            cluster.hold(|packet| packet.from == A && may_bring_rows(packet));
-            cluster.save(A, &key, Write { w: 1, ..add("hat", 1) });
-            assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
-            cluster
-        };
-        let mut cluster = at_snapshot();
-        cluster.run_for(seconds(3));
-        cluster.revert(A, at_snapshot(), Revert::ClockGoesBack);
-        let write = cluster.begin(A, &key, add("hat", 1));
-        cluster.wait(write);
-        assert_eq!(cluster.says(write), "refused");
-        cluster.take_held();
-        assert_eq!(cluster.holders(&key), [A]);
-        cluster.finish();
-        assert_eq!(cluster.shows(B, &key), "1 hat");
-    }
+    let key = cart("k");
+    let at_snapshot = || {
+        let mut cluster = Cluster::settled(Shape { nodes_per_dc: 1, ..Shape::default() }, 0);
+        cluster.hold(|packet| packet.from == A && may_bring_rows(packet));
+        cluster.save(A, &key, Write { w: 1, ..add("hat", 1) });
+        assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
+        cluster
+    };
+    let mut cluster = at_snapshot();
+    cluster.run_for(seconds(3));
+    cluster.revert(A, at_snapshot(), Revert::ClockGoesBack);
+    let write = cluster.begin(A, &key, add("hat", 1));
+    cluster.wait(write);
+    assert_eq!(cluster.says(write), "refused");
+    cluster.take_held();
+    assert_eq!(cluster.holders(&key), [A]);
+    cluster.finish();
+    assert_eq!(cluster.shows(B, &key), "1 hat");
 }
 
 #[test]
@@ -251,31 +249,6 @@ fn a_write_from_the_lost_past_may_arrive_after_an_unseen_revert() {
     from_lost_past.into_iter().for_each(|packet| cluster.deliver(packet));
     cluster.finish();
     assert_eq!(cluster.shows(A, &key), "1 mug, 1 pen");
-}
-
-/// The dot that was issued twice is detached, so its wrong label lies beside the row.
-#[test]
-fn a_reverted_node_keeps_no_label_for_a_dot_that_it_issued_twice() {
-    let key = cart("k");
-    let at_snapshot = || {
-        let mut cluster = Cluster::settled(Shape { nodes_per_dc: 1, row_bytes: 0, ..Shape::default() }, 0);
-        cluster.save(A, &key, Write { w: 3, ..add("pen", 1) });
-        cluster.run_for(seconds(1));
-        assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
-        cluster
-    };
-    // A second pen extends the entry of the first, which the sweep must keep.
-    for item in ["tv", "pen"] {
-        let mut cluster = at_snapshot();
-        cluster.save(A, &key, Write { w: 3, ..add("mug", 2) });
-        cluster.run_for(seconds(10));
-        cluster.revert(A, at_snapshot(), Revert::ClockGoesBack);
-
-        let write = cluster.begin(A, &key, add(item, 1));
-        cluster.wait(write);
-        cluster.finish();
-        assert_eq!(cluster.shows(A, &key), "2 mug, 1 pen");
-    }
 }
 
 #[test]

@@ -171,11 +171,10 @@ fn pings_do_not_keep_a_thin_link_full() {
     cluster.finish_slowly();
 }
 
-/// The owners pull a large cart's fields from whoever hands it to them.
 #[test]
 fn a_removed_node_can_still_hand_a_large_cart_over_a_long_link() {
     let key = cart("ada");
-    let mut cluster = Cluster::settled(Shape { row_bytes: 0, ..Shape::default() }, 0);
+    let mut cluster = Cluster::settled(Shape::default(), 0);
     let [a, b, _] = cluster.owners(&key)[..] else { unreachable!() };
     let cuts = cluster.isolate(&[a]);
     cluster.save(a, &key, Write { w: 1, ..add("mug", 1) });
@@ -187,11 +186,11 @@ fn a_removed_node_can_still_hand_a_large_cart_over_a_long_link() {
     assert_eq!(cluster.shows(b, &key), "1 mug");
 }
 
-/// One load of the cart's fields takes 400 seconds to cross.
+/// The cart's row takes 400 seconds to cross.
 #[test]
 fn a_removed_node_can_hand_a_large_cart_over_a_thin_link_too() {
     let (key, item) = (cart("ada"), "m".repeat(40_000));
-    let mut cluster = Cluster::settled(Shape { row_bytes: 0, ..Shape::default() }, 0);
+    let mut cluster = Cluster::settled(Shape::default(), 0);
     let [a, b, _] = cluster.owners(&key)[..] else { unreachable!() };
     let cuts = cluster.isolate(&[a]);
     cluster.save(a, &key, Write { w: 1, ..add(&item, 1) });

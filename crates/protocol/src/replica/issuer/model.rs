@@ -91,14 +91,7 @@ impl World {
             let rng = &mut fastrand::Rng::with_seed(self.mishaps);
             // The last request comes when whatever has been returned is stale.
             let now = Time::default() + SPARE_LIFE * u32::from(index == 2);
-            let Issued { spans, void } = self.issuer.issue(
-                PARTITION,
-                key,
-                OwnCopy { stored: &self.row, named: &self.row, row_bytes: usize::MAX },
-                &[&need],
-                now,
-                rng,
-            );
+            let Issued { spans, void } = self.issuer.issue(PARTITION, key, &self.row, &[&need], now, rng);
             self.void = self.void.merge(&void);
             self.row = self.row.merge(&void);
             let new = vec![(need, spans[0])];
