@@ -1,6 +1,8 @@
 # A command that its client has given up on
 
-2027-01-04. **Between its read and its write, a Redis command that replaces something shows that its client was still there after the row last
+*2027-01-04. Status: superseded by [late-commands.md](late-commands.md).*
+
+**Between its read and its write, a Redis command that replaces something shows that its client was still there after the row last
 changed. If nothing else shows it, the node sends the first byte of the reply and waits for TCP's acknowledgement.** The only error is for a command that lay
 through a pause while its key changed. The code is `api/src/redis/presence.rs` and `evidence.rs`.
 

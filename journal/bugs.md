@@ -154,6 +154,7 @@ successor](twins.md).
 | `MULTI`, `HINCRBY`, `DISCARD`, sent one at a time, applied the write. | Typing it | [`MULTI` became a real transaction](transactions.md). |
 | `cartwheel backup` with the previous backup's name copied nothing and said "Complete", even if that copy had been deleted. A nightly job with a fixed name would have kept only its first night. | Following the runbook by hand | Each run of the command is a numbered attempt, and a node reports only on that attempt. |
 | A `DEL` that its client had abandoned ran when its node woke from a pause, and removed adds that had been saved since. | Pausing a node under a Redis client | [The node checks that the client is still there](abandoned-commands.md) before it writes. |
+| Those checks cut off 4 in 10 `DEL`s of 500 keys with no fault, and refused commands on untouched keys after a pause. | Running a clean-up job beside peak load | [The checks are gone](late-commands.md). After a pause, closed connections are dropped. |
 | The first fix for that took a `DEL` that the network had delayed for a fresh one, because the client's kernel holds back its FIN until the command is acknowledged. | Attacking the fix with a firewall rule: 20 carts of 20 lost an add | The node acknowledges the command, and waits a round trip. |
 | 13.5 KB of pipelined reads took a node to 3 GiB, because replies were charged to the memory budget at a guessed size. | Pipelining reads of a 2 MB cart | [Memory is reserved before the read](client-memory.md). |
 | With no API token, idle health checks could take every connection, and unfinished headers the whole memory budget. | Trying it | [Unauthenticated connections have their own limits](strangers.md). |

@@ -1,12 +1,12 @@
 //! The listeners, and a connection's life from its accept to its close.
 
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use cartwheel_runtime::Handle;
+use cartwheel_runtime::{Handle, PauseEpoch};
 use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -21,6 +21,8 @@ use crate::limits::{Capacity, Limits, Metered, Meters, Protocol, Rejection, Slot
 use crate::store::Store;
 use crate::{Options, http, redis};
 
+/// How many connections the kernel keeps for a listener that has yet to accept them.
+const MAX_BACKLOG: usize = 4096;
 /// How long requests under way get to finish when the node stops.
 const DRAIN: Duration = Duration::from_secs(5);
 /// How long a closing connection's input is thrown away. Closing a socket with unread input resets it,
@@ -158,7 +160,7 @@ impl Listener {
         socket.set_reuse_address(true)?;
         socket.set_nonblocking(true)?;
         socket.bind(&address.into())?;
-        socket.listen(4096)?;
+        socket.listen(MAX_BACKLOG as i32)?;
         let socket = std::net::TcpListener::from(socket);
         Ok(Self { address: socket.local_addr()?, socket })
     }
@@ -172,10 +174,12 @@ impl Listener {
         let mut connections = JoinSet::new();
         let stop = watch::Sender::new(());
         let mut stopping = std::pin::pin!(shared.store.handle.stopping());
+        let mut backlog = redis::Backlog::new(&shared.store.handle, listener.as_fd(), MAX_BACKLOG);
         loop {
             let accepted = tokio::select! {
                 biased;
                 () = &mut stopping => break,
+                () = backlog.follow_pause() => continue,
                 Some(_) = connections.join_next() => continue,
                 accepted = listener.accept() => accepted,
             };
@@ -187,6 +191,7 @@ impl Listener {
                     continue;
                 }
             };
+            let arrived = backlog.take_one();
             let Ok(slot) = shared.limits.accept(protocol, from.ip(), shared.credentials.has_tokens()) else {
                 if shared.credentials.tls().is_none() {
                     let _ = SockRef::from(&socket).send(full.as_bytes());
@@ -194,8 +199,14 @@ impl Listener {
                 continue;
             };
             let client = slot.client.clone();
-            let connection =
-                serve_connection(socket, slot, service.clone(), shared.clone(), Stop(stop.subscribe()));
+            let connection = serve_connection(
+                socket,
+                arrived,
+                slot,
+                service.clone(),
+                shared.clone(),
+                Stop(stop.subscribe()),
+            );
             shared.limits.attach(&client, connections.spawn(connection));
         }
         drop((listener, stop));
@@ -205,7 +216,14 @@ impl Listener {
 }
 
 /// It has no timeouts of its own: the limits end the task of a client that is too slow.
-async fn serve_connection(socket: TcpStream, slot: Slot, service: Service, shared: Arc<Shared>, stop: Stop) {
+async fn serve_connection(
+    socket: TcpStream,
+    arrived: PauseEpoch,
+    slot: Slot,
+    service: Service,
+    shared: Arc<Shared>,
+    stop: Stop,
+) {
     let client = &slot.client;
     if tune(&socket).is_err() {
         return;
@@ -225,7 +243,8 @@ async fn serve_connection(socket: TcpStream, slot: Slot, service: Service, share
     match service {
         Service::Http(router) => http::serve_connection(&mut *stream, router, &shared, client, &stop).await,
         Service::Redis => {
-            Box::pin(redis::serve_connection(&mut *stream, descriptor, &shared, client, stop.comes())).await
+            let pauses = redis::PauseWatch::new(&shared.store.handle, descriptor, arrived);
+            Box::pin(redis::serve_connection(&mut *stream, pauses, &shared, client, stop.comes())).await
         }
     }
     client.timer.set(WaitingOn::Nobody);

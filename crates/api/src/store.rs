@@ -19,11 +19,6 @@ pub enum Failure {
         "this node is stopping, and the write may still appear; retry on another with the same idempotency key"
     )]
     WriteStopped,
-    #[error(
-        "this node was paused after the command was sent, and a key has changed since; nothing was written to \
-         that key, so send the command again if it is still wanted"
-    )]
-    SentBeforePause,
 }
 
 pub struct Store {

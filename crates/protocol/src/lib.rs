@@ -39,7 +39,7 @@ use cartwheel_ring::Map;
 
 pub use cartwheel_causal::Timestamp;
 pub use counters::Counters;
-pub use identity::{Departure, Pause, PauseDetector, PauseEpoch};
+pub use identity::{Departure, PauseDetector, PauseEpoch};
 pub use membership::RollCall;
 pub use message::{Message, NotAMessage, WIRE_VERSION};
 pub use message_kinds::{KindSent, MessagesSent};

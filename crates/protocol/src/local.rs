@@ -13,7 +13,7 @@ use crate::idempotency::{IdempotencyId, IdempotencyRecord, Twins};
 use crate::identity::{Contacts, Name, StoredName, Written};
 use crate::membership::{FailureDetector, View};
 use crate::message::{Body, Id};
-use crate::replica::{ChangeTimes, Issuer, Standings};
+use crate::replica::{Issuer, Standings};
 use crate::store::{Hold, Merged, Parcel, Recovered, Store, StoreUnavailable, read_all};
 use crate::timing::identity::FENCE_DELAY;
 use crate::{Counters, Destination, Map, Message, Output, Reply, Settings, Ticket, Time, Traffic};
@@ -68,8 +68,6 @@ pub(crate) struct Local {
     pub view: View,
     pub liveness: FailureDetector,
     pub store: Store,
-    /// On the driver's clock.
-    pub change_times: ChangeTimes,
     pub standings: Standings,
     pub issuer: Issuer,
     pub pacer: Pacer,
@@ -113,7 +111,6 @@ impl Local {
             view: View::new(layout),
             liveness: FailureDetector::new(layout.datacenters.len()),
             store: Store::new(layout.clone(), settings.cache_bytes),
-            change_times: ChangeTimes::new(now),
             standings: Standings::new(layout),
             issuer: Issuer::default(),
             pacer: Pacer::new(settings.pacing, now),
@@ -329,9 +326,6 @@ impl Local {
     /// hands on later what is not its own.
     pub fn keep(&mut self, parcel: &Parcel, row: &Row) -> Result<Merged, StoreUnavailable> {
         let merged = self.store.merge(parcel, row)?;
-        if merged.changed {
-            self.change_times.record(&parcel.key, self.real_now);
-        }
         let partition = self.partition_of(&parcel.key);
         self.standings.holds(partition);
         if self.standings.of(partition).is_owner {

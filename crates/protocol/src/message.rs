@@ -17,7 +17,7 @@ use crate::background::Steps;
 use crate::idempotency::{IdempotencyRecord, KeyedRequest, RecordReport, Twins};
 use crate::identity::Envelope;
 use crate::message_kinds::message_kinds;
-use crate::replica::{Age, Fitness, ReportWanted, Standing};
+use crate::replica::{Fitness, ReportWanted, Standing};
 use crate::store::{Cursor, Description, Digest, HashRange, Lens, Page, Parcel, Position, Print};
 use crate::{Time, Traffic};
 
@@ -277,7 +277,6 @@ pub(crate) enum ReplicaResponse {
         fitness: Fitness,
         /// Another owner has lately taken the replica for a member, so its vote may stand alone.
         is_vouched_for: bool,
-        age: Age,
         page: Option<Page>,
     },
     /// A grant for each write, and the issuer's dead dots if they were asked for.

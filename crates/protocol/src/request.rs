@@ -10,8 +10,6 @@ use cartwheel_causal::{Change, Context, PageCursor, Row, Timestamp};
 use cartwheel_ring::{Key, NodeId};
 use serde::Serialize;
 
-use crate::Time;
-
 /// The driver's name for a request. Every request gets exactly one [`Reply`] with its ticket, unless it is abandoned.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Ticket(pub u64);
@@ -150,8 +148,6 @@ pub struct Found {
     pub values: Vec<Bytes>,
     pub next: Option<PageCursor>,
     pub degraded: bool,
-    /// Every write in the row had been made by then, on the driver's clock.
-    pub changed_at: Time,
 }
 
 impl Found {

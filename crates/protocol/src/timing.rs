@@ -255,8 +255,6 @@ pub(crate) mod identity {
     pub const HICCUP: Duration = millis(25);
     /// Lateness beyond this is a pause: the world may have moved on without the node.
     pub const PAUSE: Duration = millis(325);
-    /// A pause this long has outlasted the timeouts of many clients.
-    pub const PAUSE_BEYOND_CLIENTS: Duration = millis(1000);
     /// A pause this long is not a busy machine, and has room for a snapshot, some work and a revert.
     pub const LONG_PAUSE: Duration = millis(2000);
 

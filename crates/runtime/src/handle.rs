@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use cartwheel_protocol::{MessagesSent, Node, Pause, PauseDetector, PauseEpoch, Reply, Request, Time};
+use cartwheel_protocol::{MessagesSent, Node, PauseDetector, PauseEpoch, Reply, Request, Time};
 use cartwheel_ring::NodeId;
 use cartwheel_storage::Storage;
 use cartwheel_transport::Control;
@@ -34,6 +34,7 @@ struct Shared {
     admission_limit: AtomicUsize,
     /// As of the end of the driver's last poll.
     pauses: Mutex<PauseDetector>,
+    last_pause: watch::Sender<PauseEpoch>,
     cluster: ClusterFile,
     storage: Storage,
     peers: Control,
@@ -120,6 +121,7 @@ impl Handle {
             meter: Mutex::default(),
             admission_limit: AtomicUsize::default(),
             pauses: Mutex::new(pauses),
+            last_pause: watch::Sender::default(),
             cluster,
             storage,
             peers,
@@ -185,9 +187,13 @@ impl Handle {
         self.0.pauses.lock().unwrap().epoch_at(clock::now())
     }
 
-    /// The latest pause of a second or more, even if the caller has woken from it before the node.
-    pub fn last_long_pause(&self, now: Time) -> Option<Pause> {
-        self.0.pauses.lock().unwrap().last_long_pause_at(now)
+    /// Returns once [`Self::pause_epoch`] has moved on from `seen`.
+    pub async fn pause_after(&self, seen: PauseEpoch) {
+        _ = self.0.last_pause.subscribe().wait_for(|epoch| *epoch > seen).await;
+    }
+
+    pub(crate) fn announce_pause(&self, epoch: PauseEpoch) {
+        self.0.last_pause.send_replace(epoch);
     }
 
     pub(crate) fn show_pauses(&self, pauses: PauseDetector) {

@@ -1,6 +1,6 @@
 //! The small print: when the faults let the store refuse a write, be late with it or lose it.
 
-use crate::{Fault, FaultKind, History, SECOND, Settled, Setup, Time};
+use crate::{Fault, FaultKind, History, Operation, Outcome, SECOND, Settled, Setup, Time};
 
 /// A node that comes back behind a slow link cannot be told from one that is still away, until a round trip has
 /// been made. This is the longest round trip that the store promises to put up with at a stroke.
@@ -43,6 +43,32 @@ impl<'h> Excuses<'h> {
 
     pub fn first_loss_from(&self, start: Time) -> Option<Time> {
         self.losses.iter().map(|loss| loss.at).find(|&at| at >= start)
+    }
+
+    /// The latest time at which a write that reads first may make its read. A command that got no answer may run
+    /// late, for as long as faults hold it up. But if its client hung up while its node was paused, it is dropped.
+    pub fn may_read_until(&self, operation: &Operation) -> Time {
+        if operation.outcome != Outcome::Unanswered {
+            return operation.end;
+        }
+        let soon_after = |time: Time| time.saturating_add(self.setup.hang_up);
+        let mut until = soon_after(operation.end);
+        let drops_it = |fault: &Fault| {
+            matches!(&fault.kind, FaultKind::Paused(node) if *node == operation.coordinator)
+                && fault.start <= operation.end
+                && fault.end >= until
+        };
+        if self.faults.iter().any(drops_it) {
+            return until;
+        }
+        let mut delays: Vec<_> = self.faults.iter().filter(|fault| fault.kind.can_hold_up_a_read()).collect();
+        delays.sort_by_key(|fault| fault.start);
+        for fault in delays {
+            if fault.start <= until {
+                until = until.max(soon_after(fault.end));
+            }
+        }
+        until
     }
 
     /// P1: when a write, first sent at `start` and saved on `w` nodes at `end`, may have lost its

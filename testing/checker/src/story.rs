@@ -177,7 +177,7 @@ impl<'h> Story<'h> {
         operations.sort_by_key(|operation| (operation.start, operation.id));
         let mut links = Links::default();
         for operation in operations {
-            if story.add(operation, &history.setup, &mut links).is_none() {
+            if story.add(operation, &history.setup, excuses, &mut links).is_none() {
                 let detail = "it ends too soon, or uses what no earlier answer on this key gave";
                 story.report(verdict, AnomalyKind::BadRecord, Some(operation.id), detail.into());
             }
@@ -214,7 +214,13 @@ impl<'h> Story<'h> {
             .collect()
     }
 
-    fn add(&mut self, operation: &'h Operation, setup: &Setup, links: &mut Links<'h>) -> Option<()> {
+    fn add(
+        &mut self,
+        operation: &'h Operation,
+        setup: &Setup,
+        excuses: &Excuses,
+        links: &mut Links<'h>,
+    ) -> Option<()> {
         let &Operation { id, start, end, .. } = operation;
         (start < end).then_some(())?;
         match (&operation.request, &operation.outcome) {
@@ -261,8 +267,7 @@ impl<'h> Story<'h> {
                         None => None,
                     };
                     let steps = self.steps(&request.changes);
-                    let hang_up = if *outcome == Outcome::Unanswered { setup.hang_up } else { 0 };
-                    let reads_until = request.reads_first.then_some(end.saturating_add(hang_up));
+                    let reads_until = request.reads_first.then(|| excuses.may_read_until(operation));
                     let (saves, retries) = Default::default();
                     self.writes.push(Edit { id, start, context, reads_until, steps, saves, retries });
                     links.attempts.push(Vec::new());

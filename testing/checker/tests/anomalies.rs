@@ -715,6 +715,25 @@ fn an_abandoned_del_takes_nothing_that_was_added_well_after() {
 }
 
 #[test]
+fn an_unanswered_del_may_run_as_late_as_a_fault_holds_it_up_but_not_after_a_pause_of_its_node() {
+    let (slow, paused) = (FaultKind::Slow("a".into()), FaultKind::Paused("a".into()));
+    for (faults, fewest_mugs) in [(vec![&slow], 8), (vec![&paused], 12), (vec![&slow, &paused], 12)] {
+        let mut s = cart();
+        s.history.setup.hang_up = SECOND;
+        s.blind(add("mug", 1));
+        let (start, end) = (s.now(), s.now() + 2 * SECOND);
+        s.history.faults.extend(faults.into_iter().map(|kind| Fault { start, end, kind: kind.clone() }));
+        let write = Write { w: 2, reads_first: true, changes: vec![Clear], ..Write::default() };
+        s.push(Request::Write(write), Outcome::Unanswered);
+        s.blind(add("mug", 2));
+        s.blind(add("mug", 4));
+        s.wait(1);
+        s.blind(add("mug", 8));
+        assert_eq!(s.mugs_allowed()[0], fewest_mugs);
+    }
+}
+
+#[test]
 fn a_failed_read_excuses_a_refused_del_and_no_refused_hset() {
     for (change, found) in [(Clear, &[][..]), (remove("mug"), &[]), (assign("mug", "9"), &[WronglyRefused])] {
         let mut s = cart();

@@ -59,7 +59,7 @@ impl From<Failure> for Problem {
             Failure::Wrong(Wrong::LargeValue) => StatusCode::PAYLOAD_TOO_LARGE,
             Failure::Wrong(_) => StatusCode::BAD_REQUEST,
             Failure::Refused(Refusal::IdempotencyKeyReused) => StatusCode::UNPROCESSABLE_ENTITY,
-            Failure::Refused(_) | Failure::SentBeforePause | Failure::ReadStopped | Failure::WriteStopped => {
+            Failure::Refused(_) | Failure::ReadStopped | Failure::WriteStopped => {
                 StatusCode::SERVICE_UNAVAILABLE
             }
         };

@@ -21,11 +21,10 @@ pub enum Rejection {
     Unauthenticated,
     Forbidden,
     ForeignOrigin,
-    Abandoned,
-    SentBeforePause,
+    ClosedDuringPause,
 }
 
-const REJECTIONS: [&str; 13] = [
+const REJECTIONS: [&str; 12] = [
     "too_many_connections",
     "stranger_evicted",
     "tls_handshake",
@@ -37,8 +36,7 @@ const REJECTIONS: [&str; 13] = [
     "unauthenticated",
     "forbidden",
     "foreign_origin",
-    "abandoned",
-    "sent_before_pause",
+    "closed_during_pause",
 ];
 
 /// A count for each [`Rejection`].

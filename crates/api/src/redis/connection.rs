@@ -6,62 +6,50 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::os::fd::RawFd;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
 use futures_util::FutureExt;
 use tokio::io::AsyncReadExt;
 use tokio::task::coop::unconstrained;
-use tokio::time::{Sleep, sleep};
 
-use super::arrival::Arrivals;
 use super::execution::Environment;
 use super::frame::{Frame, NoFrame};
 use super::output::Output;
-use super::pipeline::{BrokenPromise, Envelope, MAX_START_BYTES, Pipeline};
-use super::presence::{Need, Presence};
+use super::pauses::PauseWatch;
+use super::pipeline::{Envelope, MAX_START_BYTES, Pipeline};
 use super::request_memory::RequestMemory;
 use super::session::Session;
-use crate::limits::{ALLOWANCE_BYTES, Client, MemoryPermit, WaitingOn};
+use crate::limits::{ALLOWANCE_BYTES, Client, MemoryPermit, Rejection, WaitingOn};
 use crate::listener::{Shared, Stream};
 
 const READ_BYTES: usize = 16 << 10;
 const MAX_DEPTH: usize = 1024;
 /// A pipeline draws on the budget so much at a time, and gives back what is left at the end of the round.
 const DRAW_BYTES: usize = 256 << 10;
-/// No event tells of an acknowledgement, so a connection that awaits one looks, ever less often.
-const FIRST_RECHECK: Duration = Duration::from_millis(1);
-const LONGEST_RECHECK: Duration = Duration::from_millis(250);
 
-/// `socket` is the one beneath `stream`.
 pub async fn serve_connection(
     stream: &mut dyn Stream,
-    socket: RawFd,
+    pauses: PauseWatch<'_>,
     shared: &Shared,
     client: &Arc<Client>,
     stopping: impl Future<Output = ()>,
 ) {
-    let presence = Presence::new(socket, client, &shared.store.handle);
-    let environment = Environment::new(&shared.store, client, presence);
+    let environment = Environment::new(&shared.store, client);
     let mut connection = Connection {
         stream,
-        socket,
+        pauses,
         environment: &environment,
         session: Session::new(shared, client),
         permit: MemoryPermit::empty(client),
         input: BytesMut::new(),
         needed: 1,
-        has_filled: false,
         has_ended: false,
         request_memory: RequestMemory::new(client),
-        arrivals: Arrivals::new(),
         pipeline: Pipeline::new(&environment),
         output: Output::new(),
-        recheck: None,
     };
     let mut stopping = pin!(stopping.fuse());
     let rounds = poll_fn(|cx| {
@@ -74,7 +62,7 @@ pub async fn serve_connection(
 
 struct Connection<'a> {
     stream: &'a mut dyn Stream,
-    socket: RawFd,
+    pauses: PauseWatch<'a>,
     environment: &'a Environment<'a>,
     session: Session<'a>,
     /// For the pipeline and the output, beyond the allowance.
@@ -83,44 +71,26 @@ struct Connection<'a> {
     input: BytesMut,
     /// The least that `input` must hold for there to be a whole command in it.
     needed: usize,
-    /// The last read took all that it had room for, so there is likely more.
-    has_filled: bool,
     /// The client will send no more, but may be waiting for its replies.
     has_ended: bool,
     request_memory: RequestMemory<'a>,
-    arrivals: Arrivals,
 
     pipeline: Pipeline<'a>,
     output: Output,
-    /// Set while a command waits for proof that the client is there.
-    recheck: Option<Recheck>,
-}
-
-struct Recheck {
-    timer: Pin<Box<Sleep>>,
-    delay: Duration,
-}
-
-impl From<BrokenPromise> for io::Error {
-    fn from(_: BrokenPromise) -> Self {
-        io::ErrorKind::ConnectionAborted.into()
-    }
 }
 
 impl Connection<'_> {
     fn go_round(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
         self.request_memory.take_turn(cx);
-        let is_waiting = self.read(cx)?.is_pending();
+        let read = self.read(cx);
+        // After the read, so that whatever was sent during a pause is covered by the look that follows it.
+        if self.pauses.finds_client_gone(cx) {
+            self.environment.client.limits.count(Rejection::ClosedDuringPause);
+            return Poll::Ready(Ok(()));
+        }
+        let is_waiting = read?.is_pending();
         let has_started = self.start_commands(cx);
-        let has_futures = self.pipeline.has_futures();
-        if has_futures {
-            self.environment.presence.begin_round(self.has_filled);
-        }
-        let has_gathered = self.pipeline.gather(cx, &mut self.output)?;
-        let awaits_acknowledgement = has_futures && self.seek_proof(cx)?;
-        if has_gathered {
-            self.environment.presence.note_reply(self.arrivals.last_read_at());
-        }
+        let has_gathered = self.pipeline.gather(cx, &mut self.output);
         let sent = self.output.send(self.stream, cx)?;
         if self.pipeline.has_futures() {
             self.pipeline.announce_first(&self.output);
@@ -135,7 +105,7 @@ impl Connection<'_> {
 
         let has_begun_a_request = !self.input.is_empty() || self.request_memory.is_held();
         let is_mid_request = is_waiting && has_begun_a_request && !self.request_memory.is_waiting();
-        let is_clients_move = is_mid_request || awaits_acknowledgement || !sent.all;
+        let is_clients_move = is_mid_request || !sent.all;
         let timer = &self.environment.client.timer;
         timer.set(if is_clients_move { WaitingOn::Client } else { WaitingOn::Nobody });
         if has_started || sent.any {
@@ -175,17 +145,8 @@ impl Connection<'_> {
             false => READ_BYTES - self.input.len(),
         };
         self.input.reserve(room);
-        let start = self.environment.client.bytes_read();
-        let Poll::Ready(length) = pin!(self.stream.read_buf(&mut (&mut self.input).limit(room))).poll(cx)?
-        else {
-            self.has_filled = false;
-            self.arrivals.found_nothing();
-            return Poll::Pending;
-        };
-        (self.has_filled, self.has_ended) = (length == room, length == 0);
-        if length > 0 {
-            self.arrivals.found_input(&self.environment.store.handle, self.socket, start);
-        }
+        let length = ready!(pin!(self.stream.read_buf(&mut (&mut self.input).limit(room))).poll(cx))?;
+        self.has_ended = length == 0;
         Poll::Ready(Ok(()))
     }
 
@@ -211,9 +172,7 @@ impl Connection<'_> {
                 break;
             }
             if let [name, args @ ..] = &frame.words[..] {
-                let is_last = length == self.input.len();
-                let sent_at = self.arrivals.sent_at(is_last, self.environment.client.bytes_read());
-                let envelope = Envelope { sent_at, bytes, permit: None };
+                let envelope = Envelope { bytes, permit: None };
                 self.session.start(name, args, envelope, &mut self.request_memory, &mut self.pipeline);
             }
             drop(frame);
@@ -237,28 +196,5 @@ impl Connection<'_> {
         depth < MAX_DEPTH
             && !self.environment.client.is_stranger()
             && (wanted <= self.permit.bytes() || self.permit.try_grow(wanted + DRAW_BYTES))
-    }
-
-    /// Does what is needed to learn whether the client is there. Says whether that is now up to the client.
-    fn seek_proof(&mut self, cx: &mut Context) -> io::Result<bool> {
-        let need = self.environment.presence.end_round();
-        match need {
-            Need::Nothing => {
-                self.recheck = None;
-                return Ok(false);
-            }
-            Need::Close => return Err(io::ErrorKind::ConnectionReset.into()),
-            Need::Probe(command) if self.output.is_empty() => {
-                self.pipeline.promise(command, &mut self.output)?
-            }
-            Need::Probe(_) | Need::Acknowledgement => {}
-        }
-        let first = || Recheck { timer: Box::pin(sleep(FIRST_RECHECK)), delay: FIRST_RECHECK };
-        let recheck = self.recheck.get_or_insert_with(first);
-        while recheck.timer.poll_unpin(cx).is_ready() {
-            recheck.delay = recheck.delay.mul_f32(1.3).min(LONGEST_RECHECK);
-            recheck.timer.set(sleep(recheck.delay));
-        }
-        Ok(need == Need::Acknowledgement)
     }
 }

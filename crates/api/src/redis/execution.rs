@@ -4,10 +4,9 @@ use std::future::poll_fn;
 use std::sync::{Arc, Mutex};
 use std::task::Poll;
 
-use cartwheel_protocol::{self as node, Found, Read, Time, Write};
+use cartwheel_protocol::{self as node, Found, Read};
 use cartwheel_runtime::Stopped;
 
-use super::presence::{Presence, Replacement};
 use super::waiters::{Sequence, Waiters};
 use crate::limits::{Client, MemoryPermit, ReplyMemory, read_within_budget};
 use crate::store::{self, Failure, Store};
@@ -16,7 +15,6 @@ use crate::store::{self, Failure, Store};
 pub struct Environment<'a> {
     pub store: &'a Store,
     pub client: &'a Arc<Client>,
-    pub presence: Presence<'a>,
     front: Mutex<Front>,
 }
 
@@ -28,8 +26,8 @@ struct Front {
 }
 
 impl<'a> Environment<'a> {
-    pub fn new(store: &'a Store, client: &'a Arc<Client>, presence: Presence<'a>) -> Self {
-        Self { store, client, presence, front: Mutex::default() }
+    pub fn new(store: &'a Store, client: &'a Arc<Client>) -> Self {
+        Self { store, client, front: Mutex::default() }
     }
 
     pub fn announce_first(&self, command: Sequence) {
@@ -44,7 +42,6 @@ impl<'a> Environment<'a> {
 pub struct Execution<'a> {
     pub environment: &'a Environment<'a>,
     pub sequence: Sequence,
-    pub sent_at: Time,
 }
 
 /// A cart that was read, and the memory that was reserved for it if it is large.
@@ -71,17 +68,6 @@ impl Execution<'_> {
     pub async fn read_expecting(&self, read: Read, bytes: Option<usize>) -> Result<Snapshot, Failure> {
         let (outcome, permit) = self.fetch(read, bytes).await;
         Ok(Snapshot { found: store::found(outcome)?, permit })
-    }
-
-    /// Makes a write whose context is the snapshot's. If it `replaces` anything there, it waits for proof that
-    /// the client still wants that.
-    pub async fn write(&self, write: Write, snapshot: &Snapshot, replaces: bool) -> Result<(), Failure> {
-        if replaces {
-            let replacement =
-                Replacement { sent_at: self.sent_at, row_changed_at: snapshot.found.changed_at };
-            self.environment.presence.confirm(self.sequence, replacement).await?;
-        }
-        self.environment.store.write(write).await.map(drop)
     }
 }
 

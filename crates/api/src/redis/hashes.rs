@@ -65,9 +65,8 @@ impl HashCommand {
         let (changes, number) = self.action.plan(cart)?;
         if needs_writing(&changes, cart) {
             let context = Some(Context::of(cart));
-            let replaces = replaces_anything(&changes, cart);
             let write = Write { context, ..Write::of(self.key, Edit::Cart(changes)) };
-            execution.write(write, &snapshot, replaces).await?;
+            execution.environment.store.write(write).await?;
         }
         Ok(number)
     }
@@ -106,15 +105,6 @@ impl Action {
 pub fn needs_writing(changes: &[Change], cart: &Row) -> bool {
     let makes_a_cart = changes.iter().any(|change| matches!(change, Change::Set { .. } | Change::Add { .. }));
     makes_a_cart || !(changes.is_empty() || cart.is_empty())
-}
-
-/// Whether the changes, made with the cart's own context, would remove or replace a line of it.
-pub fn replaces_anything(changes: &[Change], cart: &Row) -> bool {
-    changes.iter().any(|change| match change {
-        Change::Add { .. } => false,
-        Change::Set { field, .. } | Change::Remove { field } => cart.line(field).is_some(),
-        Change::Clear => cart.lines().next().is_some(),
-    })
 }
 
 /// What `HINCRBY` starts from.

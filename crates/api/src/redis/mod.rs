@@ -4,35 +4,33 @@
 //! bytes ─frame─▶ words ─session, commands─▶ work ─pipeline─▶ replies
 //! ```
 //!
-//! The commands themselves are in `hashes`, `own` and `cluster`. Those that replace what they have read
-//! first make sure that their client is still there: see `presence`.
+//! The commands themselves are in `hashes`, `own` and `cluster`. A command is dropped only if its client
+//! closed the connection while the node was paused: see `pauses`.
 
-mod arrival;
 mod ask;
 mod cluster;
 mod commands;
 mod connection;
 mod draft;
-mod evidence;
 mod execution;
 mod frame;
 mod hashes;
 mod key_order;
 mod output;
 mod own;
+mod pauses;
 mod piecewise;
 mod pipeline;
-mod presence;
 mod reply;
 mod request_memory;
 mod session;
-mod tcp_state;
 mod transaction;
 mod waiters;
 
 pub use commands::Spec;
 pub use connection::serve_connection;
 pub use frame::{Frame, Limits};
+pub use pauses::{Backlog, PauseWatch};
 
 use crate::check::Wrong;
 

@@ -13,7 +13,7 @@
 use std::collections::VecDeque;
 use std::task::{Context, Poll, ready};
 
-use cartwheel_protocol::{self as node, Request, Time};
+use cartwheel_protocol::{self as node, Request};
 use cartwheel_runtime::{Pending, Room, Stopped};
 use futures_util::future::BoxFuture;
 use futures_util::stream::{self, FuturesUnordered};
@@ -46,15 +46,10 @@ const ROOMS_IN_A_TURN: usize = 64;
 
 /// What the connection knows of a command, apart from its words.
 pub struct Envelope {
-    pub sent_at: Time,
     /// The memory that its words take, unless they have a permit of their own.
     pub bytes: usize,
     pub permit: Option<MemoryPermit>,
 }
-
-/// The reply is not the one whose first byte was sent ahead, so the connection cannot go on.
-#[derive(Debug)]
-pub struct BrokenPromise;
 
 /// One connection's commands, from their start to their reply.
 pub struct Pipeline<'a> {
@@ -66,7 +61,7 @@ pub struct Pipeline<'a> {
     numbered_from: Option<Sequence>,
     running: FuturesUnordered<BoxFuture<'a, Finished>>,
     /// A reply that is partly in the output. No other can be written until it is whole.
-    begun: Option<Begun>,
+    begun: Option<Box<Begun>>,
     /// The node had no room for a command, and the connection has not had its turn since.
     is_held_back: bool,
     next_rooms: Option<BoxFuture<'a, Vec<Room<'a>>>>,
@@ -100,8 +95,7 @@ enum Place {
     },
     /// The node has answered, and the reply is made when its place comes up.
     Fetched(Box<Fetched>),
-    /// With the byte that the reply begins with if all goes well.
-    Running(u8),
+    Running,
 }
 
 struct Fetched {
@@ -115,11 +109,10 @@ struct Finished {
     permit: Option<MemoryPermit>,
 }
 
-enum Begun {
-    /// The head's first byte has gone ahead, to see whether the client is there.
-    Promised(u8),
-    /// With the command, whose memory is still in use.
-    Piecewise(Box<(Piecewise, Queued)>),
+/// A long reply that is partly in the output, and its command, whose memory is still in use.
+struct Begun {
+    rest: Piecewise,
+    queued: Queued,
 }
 
 impl<'a> Pipeline<'a> {
@@ -149,7 +142,7 @@ impl<'a> Pipeline<'a> {
 
     /// Whether more of a long reply can be made as soon as the output has room.
     pub fn is_mid_reply(&self) -> bool {
-        matches!(self.begun, Some(Begun::Piecewise(_)))
+        self.begun.is_some()
     }
 
     pub fn number_from_now_on(&mut self) {
@@ -181,11 +174,7 @@ impl<'a> Pipeline<'a> {
     }
 
     pub fn start(&mut self, work: Work, protocol: Protocol, envelope: Envelope) {
-        let execution = Execution {
-            environment: self.environment,
-            sequence: self.next_sequence,
-            sent_at: envelope.sent_at,
-        };
+        let execution = Execution { environment: self.environment, sequence: self.next_sequence };
         let reads = !matches!(
             work,
             Work::Own(Ask { request: Request::Write(_), .. })
@@ -201,14 +190,14 @@ impl<'a> Pipeline<'a> {
             }
             Work::Sum(commands) => {
                 let sum = self.sum(execution, commands);
-                self.run(execution, b':', async move {
+                self.run(execution, async move {
                     let outcome = sum.await.map(|sum| _ = reply.integer(sum));
                     (answered(outcome, reply), None)
                 })
             }
             Work::Count { command, says_ok } => {
                 let turn = self.key_order.take(&command.key, command.access());
-                self.run(execution, if says_ok { b'+' } else { b':' }, async move {
+                self.run(execution, async move {
                     let outcome = command.run(execution, turn).await;
                     let show = |number| _ = if says_ok { reply.status("OK") } else { reply.integer(number) };
                     (answered(outcome.map(show), reply), None)
@@ -216,14 +205,14 @@ impl<'a> Pipeline<'a> {
             }
             Work::Transaction(batch) => {
                 let turn = self.key_order.take(&batch.key, batch.access());
-                self.run(execution, b'*', async move {
+                self.run(execution, async move {
                     match batch.run(execution, turn, &mut reply).await {
                         Ok(permit) => (Place::Answered(reply), permit),
                         Err(failure) => (answered(Err(failure), reply), None),
                     }
                 })
             }
-            Work::Cluster(question) => self.run(execution, b'*', async move {
+            Work::Cluster(question) => self.run(execution, async move {
                 let permit = execution.reserve(MAP_GUESS_BYTES).await;
                 let outcome = question.run(execution.environment.store, &mut reply).await;
                 (answered(outcome, reply), Some(permit))
@@ -233,7 +222,7 @@ impl<'a> Pipeline<'a> {
     }
 
     /// Writes out the replies that are next and ready, and says whether there were any.
-    pub fn gather(&mut self, cx: &mut Context, output: &mut Output) -> Result<bool, BrokenPromise> {
+    pub fn gather(&mut self, cx: &mut Context, output: &mut Output) -> bool {
         while self.has_futures()
             && let Poll::Ready(Some(finished)) = self.running.poll_next_unpin(cx)
         {
@@ -246,7 +235,7 @@ impl<'a> Pipeline<'a> {
         {
             let may_be_overtaken = self.number_of(queued.sequence).is_some() && self.begun.is_none();
             match self.poll_place(at, cx, output) {
-                Poll::Ready(outcome) => outcome?,
+                Poll::Ready(()) => {}
                 Poll::Pending if may_be_overtaken => at += 1,
                 Poll::Pending => break,
             }
@@ -254,7 +243,7 @@ impl<'a> Pipeline<'a> {
         if self.places.is_empty() {
             self.places.shrink_to(KEPT_PLACES);
         }
-        Ok(self.depth() < depth || output.len() > length)
+        self.depth() < depth || output.len() > length
     }
 
     /// Lets the head wait for the pool of replies, unless an earlier reply still holds some of that.
@@ -264,22 +253,6 @@ impl<'a> Pipeline<'a> {
         {
             self.environment.announce_first(head.sequence);
         }
-    }
-
-    /// Sends the first byte of a command's reply ahead, if that command is the head. If it is not, the
-    /// replies before it will do as well. A command that needs a second such byte has none to give.
-    pub fn promise(&mut self, command: Sequence, output: &mut Output) -> Result<(), BrokenPromise> {
-        let Some(Queued { place: Place::Running(marker), .. }) =
-            self.places.front().filter(|head| head.sequence == command && !self.is_mid_reply())
-        else {
-            return Ok(());
-        };
-        let byte = if self.number_of(command).is_some() { b'*' } else { *marker };
-        if self.begun.replace(Begun::Promised(byte)).is_some() {
-            return Err(BrokenPromise);
-        }
-        output.buffer.bytes.push(byte);
-        Ok(())
     }
 
     fn number_of(&self, command: Sequence) -> Option<u64> {
@@ -295,12 +268,7 @@ impl<'a> Pipeline<'a> {
         }
     }
 
-    fn poll_place(
-        &mut self,
-        at: usize,
-        cx: &mut Context,
-        output: &mut Output,
-    ) -> Poll<Result<(), BrokenPromise>> {
+    fn poll_place(&mut self, at: usize, cx: &mut Context, output: &mut Output) -> Poll<()> {
         let store = self.environment.store;
         let number = self.number_of(self.places[at].sequence);
         let Queued { place, protocol, .. } = &mut self.places[at];
@@ -311,7 +279,7 @@ impl<'a> Pipeline<'a> {
             number.iter().for_each(|number| _ = reply.array(2).integer(*number));
         };
         let rest = match place {
-            Place::Running(_) => return Poll::Pending,
+            Place::Running => return Poll::Pending,
             Place::Asked { pending, shape, .. } => {
                 let outcome = ready!(pending.poll_unpin(cx));
                 if matches!(outcome, Ok(node::Reply::TooLarge { .. })) {
@@ -338,26 +306,20 @@ impl<'a> Pipeline<'a> {
             }
         };
         let mut queued = self.places.remove(at).expect("it was just polled");
-        if let Some(Begun::Promised(byte)) = self.begun {
-            self.begun = None;
-            if output.buffer.bytes.remove(start) != byte {
-                return Poll::Ready(Err(BrokenPromise));
-            }
-        }
         match rest {
-            Some(rest) => self.begun = Some(Begun::Piecewise(Box::new((*rest, queued)))),
+            Some(rest) => self.begun = Some(Box::new(Begun { rest: *rest, queued })),
             None => self.release(&mut queued, output.len() - start, output),
         }
-        Poll::Ready(Ok(()))
+        Poll::Ready(())
     }
 
     /// Ready once no reply is partly made.
     fn continue_piecewise(&mut self, output: &mut Output) -> Poll<()> {
-        let Some(Begun::Piecewise(begun)) = &mut self.begun else { return Poll::Ready(()) };
-        ready!(begun.0.advance(&mut output.buffer));
+        let Some(begun) = &mut self.begun else { return Poll::Ready(()) };
+        ready!(begun.rest.advance(&mut output.buffer));
         // The row's permit is kept until the last piece has gone too.
-        if let Some(Begun::Piecewise(mut begun)) = self.begun.take() {
-            self.release(&mut begun.1, output.len(), output);
+        if let Some(mut begun) = self.begun.take() {
+            self.release(&mut begun.queued, output.len(), output);
         }
         Poll::Ready(())
     }
@@ -386,13 +348,12 @@ impl<'a> Pipeline<'a> {
     /// Moves on a command that the node has answered, without writing its reply.
     fn take_outcome(&mut self, at: usize, outcome: Result<node::Reply, Stopped>) {
         let queued = &mut self.places[at];
-        let execution =
-            Execution { environment: self.environment, sequence: queued.sequence, sent_at: Time::default() };
-        let Place::Asked { shape, turn, .. } = std::mem::replace(&mut queued.place, Place::Running(0)) else {
+        let execution = Execution { environment: self.environment, sequence: queued.sequence };
+        let Place::Asked { shape, turn, .. } = std::mem::replace(&mut queued.place, Place::Running) else {
             unreachable!("only such a command has an outcome");
         };
         self.places[at].place = match outcome {
-            Ok(node::Reply::TooLarge { read, bytes }) => self.run(execution, b'*', async move {
+            Ok(node::Reply::TooLarge { read, bytes }) => self.run(execution, async move {
                 let (outcome, permit) = execution.fetch(*read, Some(bytes)).await;
                 drop(turn);
                 (Place::Fetched(Box::new(Fetched { outcome, shape })), permit)
@@ -427,7 +388,7 @@ impl<'a> Pipeline<'a> {
             }
             self.is_held_back = true;
         }
-        self.run(execution, b'*', async move {
+        self.run(execution, async move {
             if let Some(turn) = &turn {
                 turn.come().await;
             }
@@ -457,16 +418,13 @@ impl<'a> Pipeline<'a> {
         })
     }
 
-    /// `marker` is the first byte of the reply if all goes well. Only a command that may replace something
-    /// is ever held to it.
     fn run(
         &mut self,
         Execution { sequence, .. }: Execution,
-        marker: u8,
         work: impl Future<Output = (Place, Option<MemoryPermit>)> + Send + 'a,
     ) -> Place {
         self.running.push(Box::pin(work.map(move |(place, permit)| Finished { sequence, place, permit })));
-        Place::Running(marker)
+        Place::Running
     }
 }
 

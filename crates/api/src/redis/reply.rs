@@ -90,9 +90,9 @@ impl Reply {
         let code = match failure {
             Failure::Wrong(_) | Failure::Refused(Refusal::IdempotencyKeyReused) => "ERR",
             Failure::Refused(Refusal::Unconfirmed { .. }) | Failure::WriteStopped => "UNCONFIRMED",
-            Failure::Refused(Refusal::Unavailable | Refusal::OnlyDegraded)
-            | Failure::ReadStopped
-            | Failure::SentBeforePause => "UNAVAILABLE",
+            Failure::Refused(Refusal::Unavailable | Refusal::OnlyDegraded) | Failure::ReadStopped => {
+                "UNAVAILABLE"
+            }
         };
         self.error(code, failure)
     }

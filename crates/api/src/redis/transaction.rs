@@ -12,7 +12,7 @@ use super::ask::{Ask, Shape, quantity_after_add};
 use super::commands::{Command, Work};
 use super::draft::{Draft, ReplyTooLarge, Step};
 use super::execution::Execution;
-use super::hashes::{Action, HashCommand, needs_writing, replaces_anything};
+use super::hashes::{Action, HashCommand, needs_writing};
 use super::key_order::{Access, Turn};
 use super::reply::Reply;
 use super::syntax;
@@ -142,10 +142,9 @@ impl Batch {
             match Draft::new(cart, max_bytes).work_out(&self.steps, &mut replies) {
                 Ok(changes) => {
                     if needs_writing(&changes, cart) {
-                        let replaces = replaces_anything(&changes, cart);
                         let context = Some(Context::of(cart));
                         let write = Write { context, ..Write::of(self.key, Edit::Cart(changes)) };
-                        execution.write(write, &snapshot, replaces).await?;
+                        execution.environment.store.write(write).await?;
                     }
                     *reply = replies;
                     return Ok(snapshot.permit);

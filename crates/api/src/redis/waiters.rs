@@ -20,15 +20,7 @@ impl Waiters {
         }
     }
 
-    pub fn first(&self) -> Option<Sequence> {
-        self.0.keys().next().copied()
-    }
-
     pub fn wake(&mut self, command: Sequence) {
         self.0.remove(&command).into_iter().flatten().for_each(Waker::wake);
-    }
-
-    pub fn wake_all(&mut self) {
-        std::mem::take(&mut self.0).into_values().flatten().for_each(Waker::wake);
     }
 }

@@ -50,7 +50,7 @@ impl Inspection {
         inspection
     }
 
-    pub fn found(&mut self, from: NodeId, fitness: Fitness, changed_at: Time, page: Option<Page>) {
+    pub fn found(&mut self, from: NodeId, fitness: Fitness, page: Option<Page>) {
         if self.awaited.extract_if(.., |node| *node == from).count() == 0 {
             return;
         }
@@ -61,7 +61,7 @@ impl Inspection {
         }
         owner.copy = page.and_then(|page| {
             let row = Arc::new(Row::decode(&page.row).ok()?);
-            Some(answer(&self.read, row, page.row.clone(), &[page], fitness < Fitness::Votes, changed_at).0)
+            Some(answer(&self.read, row, page.row.clone(), &[page], fitness < Fitness::Votes).0)
         });
     }
 

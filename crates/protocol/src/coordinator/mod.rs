@@ -90,17 +90,17 @@ impl Coordinator {
                     inspection.already_sent(local, from, copy);
                 }
             }
-            ReplicaResponse::Found { id, owners, fitness, is_vouched_for, age, page } => {
+            ReplicaResponse::Found { id, owners, fitness, is_vouched_for, page } => {
                 if let Some(readers) = self.reads.get_mut(&id) {
                     if is_vouched_for {
                         readers.reading.note_vouched(owners, fitness);
                     }
-                    readers.reading.found(local, replier, owners, fitness, age, page);
+                    readers.reading.found(local, replier, owners, fitness, page);
                     if readers.advance(local, &mut self.read_convoys, &mut self.repairs) == Progress::Done {
                         self.reads.remove(&id);
                     }
                 } else if let Some(inspection) = self.inspections.get_mut(&id) {
-                    inspection.found(from, fitness, age.before(local.real_now), page);
+                    inspection.found(from, fitness, page);
                 }
             }
             ReplicaResponse::Declined { id, .. } if let Some(readers) = self.reads.get_mut(&id) => {

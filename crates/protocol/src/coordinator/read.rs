@@ -18,7 +18,7 @@ use crate::backoff::Backoff;
 use crate::local::{Local, ReplyTo};
 use crate::membership::{Wait, probe};
 use crate::message::{Id, ReplicaRequest};
-use crate::replica::{Age, Fitness};
+use crate::replica::Fitness;
 use crate::store::{Digest, Page, PageStart, Parcel};
 use crate::time::millis;
 use crate::timing::read::{DEGRADE_AFTER, LONGEST_RESEND_PAUSE};
@@ -45,8 +45,6 @@ struct Asked {
     fitness: Fitness,
     /// Which of the read's copies it holds.
     copy: Option<usize>,
-    /// It has held that copy since then, on the driver's clock.
-    changed_at: Time,
 }
 
 pub(super) struct Reading {
@@ -116,7 +114,6 @@ impl Reading {
                 has_replied: true,
                 fitness,
                 copy: Some(0),
-                changed_at: local.change_times.of(&reading.read.key),
             });
             reading.own = Some(local.store.digest_of(&reading.read.key, &page.row));
             reading.copies.push(page);
@@ -136,7 +133,6 @@ impl Reading {
         ReplyTo { node: from, traffic }: ReplyTo,
         owners: u32,
         fitness: Fitness,
-        age: Age,
         page: Option<Page>,
     ) {
         let fits = page.as_ref().is_none_or(|page| self.make_room_for(page));
@@ -176,7 +172,6 @@ impl Reading {
         let agrees = owners == self.owners.digest();
         asked.fitness = asked.fitness.max(if agrees { fitness } else { Fitness::Answers });
         asked.copy = Some(copy);
-        asked.changed_at = age.before(local.real_now);
     }
 
     /// The replica may yet answer, so it is still awaited; but another is asked at once.
@@ -328,7 +323,6 @@ impl Reading {
             has_replied: false,
             fitness: Fitness::Unfit,
             copy: None,
-            changed_at: local.real_now,
         });
     }
 
@@ -375,19 +369,6 @@ impl Reading {
         }
     }
 
-    /// By when each of the copies existed on some replica.
-    fn changed_at(&self, now: Time) -> Time {
-        if !self.unfit.is_empty() {
-            return now;
-        }
-        let first_held = |copy| {
-            let holders = self.asked.iter().filter(|asked| asked.copy == Some(copy));
-            // A replica that was asked twice may have left its first copy with no holder.
-            holders.map(|asked| asked.changed_at).min().unwrap_or(now)
-        };
-        (0..self.copies.len()).map(first_held).max().unwrap_or(now)
-    }
-
     fn finish(&mut self, local: &mut Local, repairs: &mut ReadRepairs, degraded: bool) -> Found {
         let mut merged = self.merged.take().unwrap_or_default();
         if !self.known_dead.is_empty() {
@@ -397,14 +378,7 @@ impl Reading {
             [only] if self.known_dead.is_empty() => only.row.clone(),
             _ => merged.encode().into(),
         };
-        let (found, values) = answer(
-            &self.read,
-            merged,
-            whole.clone(),
-            &self.copies,
-            degraded,
-            self.changed_at(local.real_now),
-        );
+        let (found, values) = answer(&self.read, merged, whole.clone(), &self.copies, degraded);
         if self.copies.len() > 1 {
             let is_behind = |asked: &&Asked| asked.copy.is_some_and(|copy| self.copies[copy].row != whole);
             let behind = self.asked.iter().filter(is_behind).map(|asked| asked.node);
@@ -445,11 +419,10 @@ pub(super) fn answer(
     encoded: Bytes,
     copies: &[Page],
     degraded: bool,
-    changed_at: Time,
 ) -> (Found, Vec<(Dot, Bytes)>) {
     if read.key.space() == Space::Cart {
         return (
-            Found { row: encoded, decoded: whole, values: Vec::new(), next: None, degraded, changed_at },
+            Found { row: encoded, decoded: whole, values: Vec::new(), next: None, degraded },
             Vec::new(),
         );
     }
@@ -479,7 +452,6 @@ pub(super) fn answer(
             values: bare,
             next: next.map(|until| whole.cursor_after(&read.page, until)),
             degraded,
-            changed_at,
         },
         values,
     )

@@ -22,4 +22,4 @@ pub(crate) use contacts::{Contacts, Envelope, Judgement};
 pub(crate) use gate::{Finding, Gate, Tainted, WakeCheck, Written, answer_check};
 pub use name::Departure;
 pub(crate) use name::{Name, StoredName};
-pub use pause::{Pause, PauseDetector, PauseEpoch};
+pub use pause::{PauseDetector, PauseEpoch};

@@ -6,14 +6,7 @@
 use std::time::Duration;
 
 use crate::Time;
-use crate::timing::identity::{HICCUP, PAUSE, PAUSE_BEYOND_CLIENTS};
-
-/// A time during which the process stood still.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Pause {
-    pub began: Time,
-    pub ended: Time,
-}
+use crate::timing::identity::{HICCUP, PAUSE};
 
 /// How many times a process has been paused. Two that differ have a pause between them.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,22 +17,15 @@ pub struct PauseEpoch(u64);
 pub struct PauseDetector {
     epoch: PauseEpoch,
     next_tick: Time,
-    last_long_pause: Option<Pause>,
 }
 
 impl PauseDetector {
     pub(crate) fn new(now: Time) -> Self {
-        Self { epoch: PauseEpoch::default(), next_tick: now, last_long_pause: None }
+        Self { epoch: PauseEpoch::default(), next_tick: now }
     }
 
     pub fn epoch_at(&self, now: Time) -> PauseEpoch {
         PauseEpoch(self.epoch.0 + u64::from(now - self.next_tick > PAUSE))
-    }
-
-    /// The latest pause of a second or more.
-    pub fn last_long_pause_at(&self, now: Time) -> Option<Pause> {
-        let has_just_ended = now - self.next_tick > PAUSE_BEYOND_CLIENTS;
-        has_just_ended.then_some(Pause { began: self.next_tick, ended: now }).or(self.last_long_pause)
     }
 
     /// Takes note of an event at `now`, which follows one at `previous`. Returns how much of the time between
@@ -47,7 +33,6 @@ impl PauseDetector {
     pub(crate) fn observe(&mut self, previous: Time, now: Time) -> Duration {
         let running = (now - previous).min((self.next_tick - previous) + HICCUP);
         self.epoch = self.epoch_at(now);
-        self.last_long_pause = self.last_long_pause_at(now);
         self.next_tick = self.next_tick.max(now);
         running
     }

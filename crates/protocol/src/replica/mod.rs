@@ -1,7 +1,6 @@
 //! What a node does for coordinators: it reads, issues dots and stores.
 
 mod allocate;
-mod change_times;
 mod issuer;
 mod large_pages;
 mod report;
@@ -12,7 +11,6 @@ use std::time::Duration;
 use cartwheel_causal::Dot;
 use cartwheel_ring::{Key, Partition};
 
-pub(crate) use self::change_times::{Age, ChangeTimes};
 pub(crate) use self::issuer::Issuer;
 use self::issuer::Requester;
 use self::large_pages::LargePages;
@@ -257,8 +255,7 @@ fn read(
         fitness = Fitness::Unfit;
     }
     let page = page.filter(|page| have != Some(local.store.digest_of(key, &page.row)));
-    let age = Age::of(local.real_now - local.change_times.of(key));
     let owners = local.owners_of(key);
     let is_vouched_for = local.is_vouched_for(&owners);
-    Ok(ReplicaResponse::Found { id, owners: owners.digest(), fitness, is_vouched_for, age, page })
+    Ok(ReplicaResponse::Found { id, owners: owners.digest(), fitness, is_vouched_for, page })
 }

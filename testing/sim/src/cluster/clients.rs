@@ -7,7 +7,7 @@ use cartwheel_causal::{self as causal, Context, Field, Line, PageCursor, Row, Si
 use cartwheel_checker::{
     self as history, Change, Concurrent, Contents, Listing, Operation, OperationId, Outcome,
 };
-use cartwheel_protocol::{Edit, Found, Read, Refusal, Reply, Request, Ticket, Time, Write};
+use cartwheel_protocol::{Edit, Found, Read, Refusal, Reply, Request, Ticket, Write};
 use cartwheel_ring::{Key, Space};
 
 use super::availability::Obligation;
@@ -39,9 +39,6 @@ struct Call {
     context: Option<String>,
     token: Option<String>,
     next_page: Option<PageCursor>,
-
-    /// What a read said of its row, in true time.
-    changed_at: Time,
 }
 
 impl Cluster {
@@ -86,11 +83,6 @@ impl Cluster {
     /// None while the client is waiting.
     pub fn outcome(&self, id: OperationId) -> Option<&Outcome> {
         Some(self.operation(id)).filter(|operation| operation.end != history::Time::MAX).map(|it| &it.outcome)
-    }
-
-    /// By when, according to a read, every write that it shows had been made.
-    pub fn changed_at(&self, read: OperationId) -> Time {
-        self.clients.calls[read as usize].changed_at
     }
 
     /// From now on, a read that finds more than this ends as if it had not been sent.
@@ -205,7 +197,6 @@ impl Cluster {
             Reply::Found(found) => {
                 (call.context, call.next_page) =
                     (Some(signer.sign_context(key, &Context::of(&found.decoded))), found.next.clone());
-                call.changed_at = self.machines[host].clock.reaches(found.changed_at);
                 let contents = contents(asked.key(), found);
                 let listing = listing(asked.key(), &found.decoded);
                 Outcome::Shown { contents, listing, degraded: found.degraded, more: found.next.is_some() }
