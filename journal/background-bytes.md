@@ -11,7 +11,7 @@ their targets, and moves come close to theirs.
 Three kinds of background traffic each have a target, as a multiple of the data that really needed to travel. A cart is
 only about 150 bytes, so every hash, request id and packet header shows in the ratio.
 
-| Traffic | Target | First run of `bench/scenario` | [Full-size runs](../docs/results/README.md) of version 0.1 |
+| Traffic | Target | First run of `bench/scenario` | [Full-size runs](../docs/results/scenarios.md) of version 0.1 |
 |---|---|---|---|
 | **Repair** finds and copies the carts that differ between replicas | 3× those carts | 4.3× | 2.81× |
 | A **move** copies partitions to their new owner after a join or leave | 1.2× what changed owner | 1.3–2.1× | 1.19–1.25×, and 1.33× in a burst |

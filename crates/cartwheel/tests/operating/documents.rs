@@ -66,3 +66,48 @@ fn the_reference_names_every_command_and_setting() -> Result<()> {
     }
     Ok(())
 }
+
+/// The fragment by which GitHub links to each heading of a Markdown text.
+fn anchors(markdown: &str) -> impl Iterator<Item = String> {
+    markdown.lines().filter(|line| line.starts_with('#')).map(|line| {
+        let title = line.trim_start_matches('#').trim().to_lowercase().replace(' ', "-");
+        title.chars().filter(|&c| c.is_alphanumeric() || c == '-' || c == '_').collect()
+    })
+}
+
+#[test]
+fn every_link_in_the_documents_leads_to_a_file_and_heading() -> Result<()> {
+    let documents = Command::new("git").args(["ls-files", "*.md"]).current_dir(repository()).text()?;
+    assert!(documents.lines().count() > 50);
+    let mut broken = Vec::new();
+    for document in documents.lines() {
+        let path = repository().join(document);
+        let text = fs::read_to_string(&path)?;
+        let links = text.split("](").skip(1).filter_map(|rest| rest.split(')').next());
+        for link in links.filter(|link| !link.contains("://")) {
+            let (file, heading) = link.split_once('#').unwrap_or((link, ""));
+            let target = if file.is_empty() { path.clone() } else { path.with_file_name(file) };
+            let has_heading = |text: String| anchors(&text).any(|anchor| anchor == heading);
+            let exists = match heading {
+                "" => target.exists(),
+                _ => fs::read_to_string(target).is_ok_and(has_heading),
+            };
+            if !exists {
+                broken.push(format!("{document}: {link}"));
+            }
+        }
+    }
+    ensure!(broken.is_empty(), "these links lead nowhere:\n{}", broken.join("\n"));
+    Ok(())
+}
+
+#[test]
+fn the_journals_index_lists_every_entry() -> Result<()> {
+    let journal = repository().join("journal");
+    let index = fs::read_to_string(journal.join("README.md"))?;
+    for entry in fs::read_dir(journal)? {
+        let name = entry?.file_name().display().to_string();
+        ensure!(name == "README.md" || index.contains(&format!("]({name})")), "the index lacks {name}");
+    }
+    Ok(())
+}
