@@ -120,8 +120,8 @@ counters! {
     members_found_unreachable,
     /// Times that the process found that it had stood still
     pauses,
-    /// Long pauses after which some member could not say that the node had not been reverted, so it caught up
-    pauses_unconfirmed,
+    /// Times that the process took its name from a holder that stayed silent
+    names_taken,
     /// Times that a peer proved that the process had been put back to a snapshot
     reverts,
     /// Messages refused because their sender's name had passed to another process

@@ -48,5 +48,5 @@ pub use output::{Destination, Output, Traffic};
 pub use request::{Edit, Found, Inspected, Read, Refusal, Reply, Request, Saved, Ticket, Write};
 pub use settings::{Pacing, Settings};
 pub use status::{MemberStatus, Status, WrongMember};
-pub use store::{Recovered, Recovery, StoredCarts, StoredCopy, has_stored_name};
+pub use store::{Recovered, Recovery, StoredCarts, StoredCopy};
 pub use time::Time;

@@ -60,8 +60,6 @@ pub(crate) struct Local {
     pub memory_begins: Option<Time>,
 
     pub name: Name,
-    /// Set in a process that only hands over the disk of one that was replaced.
-    pub is_executor: bool,
     pub contacts: Contacts,
     /// When the node last heard of a removal or a replacement, or may have.
     fenced_at: Time,
@@ -92,8 +90,16 @@ pub(crate) struct Local {
 
 impl Local {
     /// With no disk yet.
-    pub fn new(settings: Settings, seed: u64, now: Time) -> Self {
+    pub fn new(mut settings: Settings, seed: u64, now: Time) -> Self {
         let mut rng = fastrand::Rng::with_seed(seed);
+        let name = if settings.is_executor {
+            // Peers refuse the old name, and would send their replies to its holder.
+            settings.me.name = format!("{}~{:08x}", settings.me.name, rng.u32(..));
+            settings.me.phase = Phase::Removed;
+            Name::of_executor(&settings.me)
+        } else {
+            Name::unread(&settings.me)
+        };
         let layout = &settings.layout;
         let dc = layout.dc_index(&settings.me.dc).expect("the driver has checked the data center");
         Self {
@@ -104,9 +110,8 @@ impl Local {
             run: Id(0),
             run_began: now,
             memory_begins: None,
-            name: Name::unread(&settings.me),
-            is_executor: false,
-            contacts: Contacts::new(&mut rng, now),
+            name,
+            contacts: Contacts::new(&mut rng),
             fenced_at: now,
             view: View::new(layout),
             liveness: FailureDetector::new(layout.datacenters.len()),
@@ -132,7 +137,6 @@ impl Local {
 
     pub fn open_disk(&mut self, disk: Recovered) {
         (self.run, self.run_began) = (self.new_id(), self.now);
-        let is_starting = self.view.len() == 0;
         let mut stored = self.store.adopt(disk);
         self.counters.rows_salvaged += stored.rows_salvaged;
         self.view.founded |= stored.founded;
@@ -145,7 +149,7 @@ impl Local {
         let is_same_ring = stored.members_digest == self.view.members().digest();
 
         if self.name.is_unread() && self.store.is_open() {
-            self.read_name(stored.name.as_deref(), is_starting);
+            self.read_name(stored.name.as_deref());
         }
         let me = self.reconcile_name();
         self.view.merge(&self.settings.layout, me);
@@ -161,53 +165,32 @@ impl Local {
         self.standings.follow(self.view.ring(), self.dc, self.me, &mut self.store);
     }
 
-    fn read_name(&mut self, last: Option<&StoredName>, is_starting: bool) {
-        let me = &mut self.settings.me;
-        self.name = match last {
-            None => Name::new(me, self.rng.u32(..)),
-            Some(last) if !last.is_replaced => {
-                let is_gone = self.view.members().get(self.me).is_some_and(|me| me.phase.is_gone());
-                let name = Name::resumed(me, &last.record, is_gone);
-                if last.is_established { name.established() } else { name }
-            }
-            Some(_) if is_starting => {
-                // Peers refuse the old name, and would send their replies to its new holder.
-                let name = format!("{}~{:08x}", me.name, self.rng.u32(..));
-                *me = Member { name, phase: Phase::Removed, ..me.clone() };
-                self.me = me.id();
-                self.is_executor = true;
-                Name::resumed(me, me, true)
-            }
-            Some(_) => Name::replaced(me),
+    fn read_name(&mut self, stored: Option<&StoredName>) {
+        let was_gone = self.view.members().get(self.me).is_some_and(|me| me.phase.is_gone());
+        self.name = match stored {
+            None => Name::new(&self.settings.me, self.rng.u32(..)),
+            Some(stored) => Name::resumed(&self.settings.me, stored, was_gone),
         };
     }
 
     /// Returns the record that would make the member list tell the truth about this process, if there is one.
     pub fn reconcile_name(&mut self) -> Option<Arc<Member>> {
         let listed = self.view.members().get(self.me);
-        let is_contested = listed.is_some_and(|listed| listed.is_later_than(self.name.record()));
+        let lists_another = listed.is_some_and(|listed| listed.is_later_than(self.name.record()));
         let record = self.name.reconcile(listed.map(|listed| &**listed));
-        if is_contested && record.is_some() {
+        if lists_another && !self.name.is_unread() {
             // Another process has had the name, and may have confirmed writes.
             self.catch_up_again();
         }
-        if self.name.is_replaced() || record.is_some() {
+        if lists_another || record.is_some() {
             self.store_name();
         }
         record
     }
 
-    /// The node votes in every partition that it owns.
-    pub fn mark_caught_up(&mut self) {
-        if !self.name.has_caught_up() {
-            self.name.mark_caught_up();
-            self.store_name();
-        }
-    }
-
-    /// An executor leaves the disk saying that its process was replaced.
-    fn store_name(&mut self) {
-        if !self.is_executor {
+    /// An executor leaves the disk as its last process had it.
+    pub fn store_name(&mut self) {
+        if !self.settings.is_executor {
             self.store.put_name(&self.name.stored(&self.settings.cluster_id));
         }
     }
@@ -217,7 +200,7 @@ impl Local {
         self.store.is_open() && self.standings.strays().is_empty() && self.store.has_handed_on_all_records()
     }
 
-    /// The record that tells peers who this process is.
+    /// What the member list has under this node's name. That is another process's record while the name is contested.
     pub fn own_record(&self) -> Arc<Member> {
         self.view.members().get(self.me).expect("a node lists itself").clone()
     }

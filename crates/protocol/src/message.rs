@@ -4,7 +4,6 @@
 //! last variant needs a new [`WIRE_VERSION`].
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use cartwheel_causal::{Allocation, Dot, Need, Outlines, Row, Timestamp};
@@ -148,10 +147,10 @@ pub(crate) enum GossipMessage {
 /// Messages whose point is their envelope, which tells a node whether it has been reverted.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum WakeMessage {
-    /// "I have been paused. What did you last hear from me?"
+    /// "What did you last hear from me?" A process asks its peers after a pause, and a challenger asks the holder of its name.
     Check { sender: Arc<Member>, woke: Time },
-    /// `woke` is the check's. For as long as it `remembers`, the sender has followed only this life of the node.
-    Checked { woke: Time, remembers: Duration, members: Digest },
+    /// `woke` is the check's.
+    Checked { woke: Time },
     /// "I have had a request with that number before."
     Refused,
 }

@@ -5,12 +5,12 @@ mod waking;
 use std::time::Duration;
 
 use cartwheel_disk::{Batch, Disk, FinishedRead, Read};
-use cartwheel_ring::{Layout, Members, NodeId, Phase, Ring};
+use cartwheel_ring::{Layout, Member, Members, NodeId, Phase, Ring};
 
 use self::waking::Held;
 use crate::background::Background;
 use crate::coordinator::Coordinator;
-use crate::identity::{Departure, Gate, PauseDetector};
+use crate::identity::{Claim, Departure, Gate, PauseDetector};
 use crate::local::{Local, ReplyTo};
 use crate::membership::{Gossip, RollCall};
 use crate::message::{Body, RepairMessage};
@@ -69,7 +69,7 @@ impl Node {
             held: Vec::new(),
         };
         // A supervisor may start a replaced node for ever. Only a disk with rows on it is worth a new name.
-        if node.local.is_executor && node.local.has_handed_everything_over() {
+        if node.local.settings.is_executor && node.local.has_handed_everything_over() {
             node.gate = Gate::Closed;
             node.local.outputs.push_back(Output::Left);
         }
@@ -187,6 +187,7 @@ impl Node {
     /// Whether the driver should hold new requests back for now. It must keep delivering messages.
     pub fn is_backlogged(&self) -> bool {
         matches!(self.gate, Gate::Checking(_) | Gate::Discarding(_))
+            || (matches!(self.gate, Gate::Contesting(_)) && !self.local.name.is_ousted())
             || self.coordinator.in_flight() >= STALLED_ALLOWANCE * self.local.settings.max_in_flight
     }
 
@@ -238,11 +239,20 @@ impl Node {
     /// Why this process is no member, if it is not. It should then serve no clients.
     pub fn departure(&self) -> Option<Departure> {
         match self.local.phase() {
-            _ if self.local.is_executor || self.local.name.is_replaced() => Some(Departure::Replaced),
+            _ if self.local.settings.is_executor || self.local.name.claim() == Claim::Lost => {
+                Some(Departure::Replaced)
+            }
             Phase::Left => Some(Departure::Left),
             Phase::Removed => Some(Departure::Removed),
             Phase::Active | Phase::Leaving => None,
         }
+    }
+
+    /// The process that is listed under this node's name, while this one is finding out whether that is running.
+    /// Requests wait meanwhile, or are refused if this process is known to have lost the name.
+    pub fn rival(&self) -> Option<&Member> {
+        let listed = self.local.view.members().get(self.local.me);
+        listed.filter(|_| self.local.name.claim() == Claim::Contested).map(|listed| &**listed)
     }
 
     pub fn layout(&self) -> &Layout {

@@ -32,8 +32,9 @@ pub enum Output {
     /// The process may have been put back to a snapshot. Stop using keys and nonces that it may have used
     /// before, and call [`Node::reseed`](crate::Node::reseed) at once: the node does nothing until then.
     NeedsEntropy,
-    /// Another process has taken the node's name, and the node refuses everything. Start a new node on the same
-    /// disk, with no clients: it will hand over what the disk holds, under a name of its own, and have `Left`.
+    /// Another process holds the node's name, and the node refuses everything. Start a new node on the same disk, with
+    /// no clients and with [`Settings::is_executor`](crate::Settings::is_executor): it will hand over what the disk
+    /// holds, under a name of its own, and have `Left`.
     Replaced,
     /// The disk said that the node had gone, but it is a copy from before the node joined again at this address.
     /// The node refuses everything. Start a new node on the same disk, with clients.

@@ -21,6 +21,8 @@ pub struct Settings {
     /// Whether the driver is sure that no earlier life of this node knew a founded cluster. Only then may
     /// one be founded with some seeds down, since those may be the ones that remember.
     pub expects_new_cluster: bool,
+    /// Set by the driver after [`Output::Replaced`](crate::Output::Replaced). The node then only hands over what its disk holds.
+    pub is_executor: bool,
     /// Memory for recently used rows.
     pub cache_bytes: usize,
     /// The most recent requests to have under way. With four times this of any age, the node says that it is backlogged.
@@ -44,6 +46,7 @@ impl Settings {
             w: quorum,
             seeds: 0,
             expects_new_cluster: false,
+            is_executor: false,
             cache_bytes: 128 << 20,
             max_in_flight: 4096,
             repair_interval: Duration::from_secs(10),

@@ -249,7 +249,8 @@ pub(crate) mod retries {
 
 /// Those of pauses and fences.
 pub(crate) mod identity {
-    use super::{Duration, is_rising, millis};
+    use super::{Duration, detector, is_rising, millis};
+    use crate::backoff::Backoff;
 
     /// Lateness for a tick beyond this is not held against peers, or against the requests under way.
     pub const HICCUP: Duration = millis(25);
@@ -258,11 +259,14 @@ pub(crate) mod identity {
     /// A pause this long is not a busy machine, and has room for a snapshot, some work and a revert.
     pub const LONG_PAUSE: Duration = millis(2000);
 
-    /// How long a node that has woken waits for its peers' echoes, and how often it asks.
+    /// How long a node that has woken waits for its peers' echoes.
     pub const CHECK_PATIENCE: Duration = millis(300);
-    pub const CHECK_AGAIN_AFTER: Duration = millis(100);
+    /// How long the holder of a name must be silent to lose it, by how often the challenger has taken it before.
+    pub const HOLDER_SILENCE: Backoff = Backoff { first: detector::UNREACHABLE_SILENCE, doublings: 4 };
+    /// How often either question is repeated.
+    pub const ASK_AGAIN_AFTER: Duration = millis(100);
     /// By how much one node's clock may run faster than another's.
-    pub const CLOCK_RATE_SLACK: f64 = 1.05;
+    const CLOCK_RATE_SLACK: f64 = 1.05;
     /// A request that was overtaken this long ago is taken for a reverted node's.
     pub const GAP_LIFE: Duration = millis(120_000);
 
@@ -273,6 +277,6 @@ pub(crate) mod identity {
     /// How often a member may ping the address of a process that was removed or replaced in its absence.
     pub const CALL_ON_ABSENTEES: Duration = millis(10_000);
 
-    const _: () = assert!(is_rising(&[HICCUP, CHECK_AGAIN_AFTER, CHECK_PATIENCE, PAUSE, LONG_PAUSE]));
+    const _: () = assert!(is_rising(&[HICCUP, ASK_AGAIN_AFTER, CHECK_PATIENCE, PAUSE, LONG_PAUSE]));
     const _: () = assert!(VOUCH_LIFE.as_secs_f64() * CLOCK_RATE_SLACK < FENCE_DELAY.as_secs_f64());
 }

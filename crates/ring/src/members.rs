@@ -56,16 +56,13 @@ impl Phase {
 pub struct Incarnation {
     /// Rises when a name that has gone joins again.
     pub generation: u32,
-    /// Rises when the name passes to another disk. Zero until the cluster has heard of the first.
+    /// Rises when the name passes to another disk. Zero in the record of a process that does not hold the name yet.
     pub term: u32,
     /// Drawn at random when a process starts on an empty disk.
     #[serde(with = "postcard::fixint::le")]
     pub disk: u32,
     /// Rises when the same disk is started with other addresses.
     pub revision: u32,
-    /// The last few disks that had the name before this one, latest first. Zero is none. A process may have
-    /// had the name without its disk having taken note of that.
-    pub earlier_disks: [u32; 3],
 }
 
 impl Incarnation {
@@ -74,9 +71,7 @@ impl Incarnation {
         if disk == self.disk {
             Self { revision: self.revision.saturating_add(1), ..self }
         } else {
-            let [last, before_last, _] = self.earlier_disks;
-            let earlier_disks = [self.disk, last, before_last];
-            Self { term: self.term.saturating_add(1), disk, revision: 0, earlier_disks, ..self }
+            Self { term: self.term.saturating_add(1), disk, revision: 0, ..self }
         }
     }
 }
@@ -143,9 +138,9 @@ impl Member {
     }
 
     fn digest(&self) -> u64 {
-        let Incarnation { generation, term, disk, revision, earlier_disks } = self.incarnation;
+        let Incarnation { generation, term, disk, revision } = self.incarnation;
         let mut hasher = Xxh3Default::new();
-        for number in [generation, term, disk, revision, self.phase as u32].into_iter().chain(earlier_disks) {
+        for number in [generation, term, disk, revision, self.phase as u32] {
             hasher.update(&number.to_le_bytes());
         }
         let redis_addr = self.redis_addr.as_deref().unwrap_or_default();

@@ -1,7 +1,7 @@
 //! How everything else in the process reaches the node.
 
 use std::pin::Pin;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 
@@ -32,6 +32,7 @@ struct Shared {
     stopping: watch::Sender<bool>,
     meter: Mutex<Meter>,
     admission_limit: AtomicUsize,
+    is_name_contested: AtomicBool,
     /// As of the end of the driver's last poll.
     pauses: Mutex<PauseDetector>,
     last_pause: watch::Sender<PauseEpoch>,
@@ -120,6 +121,7 @@ impl Handle {
             stopping: watch::Sender::new(false),
             meter: Mutex::default(),
             admission_limit: AtomicUsize::default(),
+            is_name_contested: AtomicBool::default(),
             pauses: Mutex::new(pauses),
             last_pause: watch::Sender::default(),
             cluster,
@@ -179,6 +181,15 @@ impl Handle {
 
     pub(crate) fn show_admission_limit(&self, limit: usize) {
         self.0.admission_limit.store(limit, Relaxed);
+    }
+
+    /// Whether requests are waiting for the node to find out if another process holds its name.
+    pub fn is_name_contested(&self) -> bool {
+        self.0.is_name_contested.load(Relaxed)
+    }
+
+    pub(crate) fn show_name_contested(&self, is_contested: bool) {
+        self.0.is_name_contested.store(is_contested, Relaxed);
     }
 
     /// Two of these differ if the process was paused between the calls, for about a third of a second or more.

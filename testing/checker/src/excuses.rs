@@ -150,7 +150,10 @@ impl<'h> Excuses<'h> {
                     }
                     continue;
                 }
-                FaultKind::Joining(_) | FaultKind::Leaving(_) | FaultKind::Replaced(_) => continue,
+                FaultKind::Joining(_)
+                | FaultKind::Leaving(_)
+                | FaultKind::Replaced(_)
+                | FaultKind::RevertedUnwitnessed(_) => continue,
             };
             if absent == coordinator {
                 return Vec::new();

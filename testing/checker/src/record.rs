@@ -235,6 +235,9 @@ pub enum FaultKind {
     /// Its name went to a new machine at `start`, and the old one may have run on until `end`, unaware. Record
     /// the loss of its disk as well.
     Replaced(String),
+    /// It was put back to a memory snapshot at `start`, while every peer that could have told it so was out of reach,
+    /// and it ran on unaware until `end`. Record the loss of its disk as well.
+    RevertedUnwitnessed(String),
 }
 
 impl FaultKind {
@@ -244,7 +247,7 @@ impl FaultKind {
     }
 
     pub(crate) fn changes_owners(&self) -> bool {
-        matches!(self, Self::Joining(_) | Self::Leaving(_) | Self::Replaced(_))
+        matches!(self, Self::Joining(_) | Self::Leaving(_) | Self::Replaced(_) | Self::RevertedUnwitnessed(_))
     }
 
     pub(crate) fn is_slowness(&self) -> bool {

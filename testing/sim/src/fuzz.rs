@@ -63,6 +63,7 @@ pub fn message(input: &[u8]) {
     let mut cluster = small_cluster();
     let (kind, bytes) = (message.kind(), input.to_vec());
     cluster.deliver(Packet {
+        sent: cluster.now(),
         from: 1,
         to: 0,
         sender: NodeId::of("b1"),

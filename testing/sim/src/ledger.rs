@@ -79,10 +79,6 @@ impl Asked {
     }
 
     /// How many votes it needs, if it is a read.
-    pub fn r(&self) -> Option<usize> {
-        if let Request::Read(read) = &self.request { read.r } else { None }
-    }
-
     /// The read need show nothing but the writes whose tokens it sent.
     pub fn excuse_staleness(&mut self) {
         self.confirmed = 0;

@@ -98,8 +98,12 @@ async fn answer(
     output: &mut Vec<u8>,
 ) -> (StatusCode, Option<MemoryPermit>) {
     let Some(request) = request else {
-        put_json(&Ready::of(shared), output);
-        return (StatusCode::OK, None);
+        let ready = Ready::of(shared);
+        match &ready {
+            Ok(ready) => put_json(ready, output),
+            Err(problem) => put_json(problem, output),
+        }
+        return (ready.map_or_else(|problem| problem.status(), |_| StatusCode::OK), None);
     };
     let store = &shared.store;
     let key = request.key().clone();

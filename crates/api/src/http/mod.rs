@@ -87,16 +87,23 @@ struct Ready {
 
 impl Ready {
     /// Anyone may ask, so the warning leaves the details to the log.
-    fn of(shared: &Shared) -> Self {
+    fn of(shared: &Shared) -> Result<Self, Problem> {
+        if shared.store.handle.is_name_contested() {
+            let detail = "this node is finding out whether another process holds its name";
+            return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail));
+        }
         let fault = shared.credentials.tokens_file_fault();
-        Self { ready: true, warning: fault.map(|_| "the tokens file is wrong; see the node's log") }
+        Ok(Self { ready: true, warning: fault.map(|_| "the tokens file is wrong; see the node's log") })
     }
 }
 
 /// Whether this node serves
-#[utoipa::path(get, path = READY_PATH, tag = "health", responses((status = 200, body = Ready, description = "It does")))]
-async fn ready(State(shared): State<Arc<Shared>>) -> Json<Ready> {
-    Json(Ready::of(&shared))
+#[utoipa::path(get, path = READY_PATH, tag = "health", responses(
+    (status = 200, body = Ready, description = "It does"),
+    (status = 503, body = Problem, content_type = "application/problem+json", description = "Not yet"),
+))]
+async fn ready(State(shared): State<Arc<Shared>>) -> Result<Json<Ready>, Problem> {
+    Ready::of(&shared).map(Json)
 }
 
 /// The write is on disk at W nodes.

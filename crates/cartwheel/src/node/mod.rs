@@ -77,7 +77,9 @@ pub fn run(args: Args) -> Result<()> {
         ending = run(parts(bind_again()?, &me), Some(listeners))?;
     }
     if ending == Ending::Replaced {
-        ending = run(parts(bind_again()?, &me), None)?;
+        let mut parts = parts(bind_again()?, &me);
+        parts.settings.is_executor = true;
+        ending = run(parts, None)?;
     }
     if let Ending::NoMember(departure) = ending {
         return Err(NoMember { name: name.clone(), departure }.into());
@@ -119,7 +121,7 @@ fn load_cluster_file(args: &Args) -> Result<ClusterFile> {
 enum Ending {
     /// It was told to stop, or to leave.
     Stopped,
-    /// It found while serving that another process has its name. Its disk has yet to be handed over.
+    /// It found that another process holds its name. Its disk has yet to be handed over.
     Replaced,
     /// Its disk said that it was no member, but it has joined again since the disk was copied.
     Readmitted,
@@ -146,20 +148,19 @@ async fn serve(args: &Args, parts: Parts, listeners: Option<Listeners>, log: &Lo
         });
     }
 
-    if let Some(departure) = driver.departure() {
-        drop(listeners);
+    let is_executor = listeners.is_none();
+    let Some(listeners) = listeners.filter(|_| driver.departure().is_none()) else {
         tracing::warn!(
-            ?departure,
+            departure = ?driver.departure(),
             "this node is no member: it serves no clients, and exits once it has handed everything over"
         );
         driver.run_until(handle.stopping()).await;
-        return Ok(if driver.departure().is_none() {
-            Ending::Readmitted
-        } else {
-            Ending::NoMember(departure)
+        return Ok(match driver.departure() {
+            None => Ending::Readmitted,
+            Some(Departure::Replaced) if !is_executor => Ending::Replaced,
+            Some(departure) => Ending::NoMember(departure),
         });
-    }
-    let listeners = listeners.context("the node was replaced, but its disk would not take note of that")?;
+    };
     let admin = cartwheel_admin::start(
         &args.name,
         &args.data_dir,

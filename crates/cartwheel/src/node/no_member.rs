@@ -18,14 +18,17 @@ impl NoMember {
 
 impl fmt::Display for NoMember {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (what, how_to_return) = match self.departure {
-            Departure::Left => ("has left the cluster", "join again"),
-            Departure::Removed => ("has been removed from the cluster", "join again"),
-            Departure::Replaced => {
-                ("has been replaced by another process of that name", "replace that one in turn")
-            }
-        };
-        write!(f, "{} {what}, and stays out. To {how_to_return}, start it on an empty --data-dir", self.name)
+        const JOIN_AGAIN: &str = "and stays out. To join again, start it on an empty --data-dir";
+        match self.departure {
+            Departure::Left => write!(f, "{} has left the cluster, {JOIN_AGAIN}", self.name),
+            Departure::Removed => write!(f, "{} has been removed from the cluster, {JOIN_AGAIN}", self.name),
+            Departure::Replaced => write!(
+                f,
+                "{} has been replaced by another process of that name. To serve from this data directory, stop that \
+                 process and start this one again: it takes the name once the other has been silent for 40 seconds",
+                self.name
+            ),
+        }
     }
 }
 

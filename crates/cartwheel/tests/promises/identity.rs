@@ -80,6 +80,29 @@ fn a_node_keeps_its_name_at_new_addresses_on_its_own_an_old_or_an_empty_disk() -
 }
 
 #[test]
+fn the_real_volume_serves_again_after_a_start_on_an_empty_one() -> Result<()> {
+    let mut cluster = Cluster::start(spec(1))?;
+    cluster.cut_off(&["west-1"])?;
+    cluster.client("west-1").add("ada?w=1", "mug", 1)?.json()?;
+    cluster.kill("west-1")?;
+    cluster.heal()?;
+    let real = cluster.copy_disk("west-1")?;
+    cluster.wipe("west-1")?;
+    cluster.move_node("west-1");
+    cluster.restart("west-1")?;
+    cluster.settle()?;
+
+    cluster.kill("west-1")?;
+    cluster.roll_back(&real)?;
+    cluster.move_node("west-1");
+    cluster.restart("west-1")?;
+    cluster.settle()?;
+    let read = cluster.client("west-1").cart("ada?r=3&strict=true")?.json()?;
+    assert_eq!(read["items"], json!({"mug": 1}));
+    Ok(())
+}
+
+#[test]
 fn a_node_that_has_joined_again_serves_on_a_disk_from_when_it_had_left() -> Result<()> {
     let mut cluster = Cluster::start(spec(2))?;
     cluster.leave("east-2")?;

@@ -3,6 +3,9 @@
 //! A node numbers the messages that it sends to each peer, and each message echoes the highest number that has
 //! come the other way. The echo serves twice. One that is beyond what the node has sent proves that the node
 //! has been reverted. Any other shows that the peer still accepted the node when that number was sent.
+//!
+//! A snapshot may be from before a restart, and the process in it really did send nothing more. So a node also
+//! remembers a few **lives** of each peer. Once a later life has shown itself, an earlier one that speaks has been reverted.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -80,8 +83,8 @@ pub(crate) enum Judgement {
 /// One [`Contact`] for each peer that a message has gone to or come from.
 pub(crate) struct Contacts {
     life: Life,
-    /// Since when this node has remembered all that it heard. Every time here is on the driver's clock.
-    since: Time,
+    /// When this life last woke from a long pause. Every time here is on the driver's clock.
+    woke: Option<Time>,
     peers: Map<NodeId, Contact>,
 }
 
@@ -101,8 +104,9 @@ struct Sent {
     before_forgetting: u64,
     /// A message whose echo is awaited.
     sample: Option<Sample>,
-    /// When the latest message was sent that the peer has vouched for.
-    vouched: Option<Time>,
+    /// When the latest message was sent that the peer has echoed, and whether the peer vouched for this node then.
+    echoed: Option<Time>,
+    is_vouched_for: bool,
 }
 
 /// A message's number, and when it was sent.
@@ -115,6 +119,9 @@ struct Sample {
 /// The numbers that have come from one life of a peer.
 struct Heard {
     life: Life,
+    rank: Rank,
+    /// How many messages this node had sent to the peer when it first heard from this life.
+    sent_before: u64,
     highest: u64,
     /// Lower numbers that may still come, in order.
     gaps: VecDeque<Gap>,
@@ -122,6 +129,8 @@ struct Heard {
     last_echo: Option<Echo>,
     /// The life has been seen to forget what it had heard.
     is_reverted: bool,
+    /// Another life has followed this one. Its late messages are good, but if it is running it has been reverted.
+    has_ended: bool,
     last_heard: Time,
 }
 
@@ -132,24 +141,28 @@ struct Gap {
 }
 
 impl Contacts {
-    pub fn new(rng: &mut fastrand::Rng, now: Time) -> Self {
-        Self { life: Life(rng.u32(..)), since: now, peers: Map::default() }
+    pub fn new(rng: &mut fastrand::Rng) -> Self {
+        Self { life: Life(rng.u32(..)), woke: None, peers: Map::default() }
     }
 
     /// Numbers start again, so that nothing said in a past that may have been lost is held against the node.
     pub fn begin_new_life(&mut self, rng: &mut fastrand::Rng) {
         self.life = Life(rng.u32(..));
-        self.peers.values_mut().for_each(|contact| contact.sent = Sent::default());
+        self.woke = None;
+        for contact in self.peers.values_mut() {
+            contact.sent = Sent::default();
+            contact.heard.iter_mut().for_each(|heard| heard.sent_before = 0);
+        }
     }
 
-    /// The node may have been reverted, and so may have forgotten what it heard before `now`.
-    pub fn doubt_memory(&mut self, now: Time) {
-        self.since = now;
+    pub fn note_long_pause(&mut self, now: Time) {
+        self.woke = Some(now);
     }
 
-    /// Since when this node has heard from no life of `peer` but the latest, and has forgotten nothing.
-    pub fn has_followed_since(&self, peer: NodeId) -> Time {
-        self.lives_of(peer).iter().skip(1).map(|heard| heard.last_heard).fold(self.since, Time::max)
+    /// Whether this life has had a long pause, and `peer` has echoed nothing that was sent after it.
+    pub fn is_silent_since_long_pause(&self, peer: NodeId) -> bool {
+        let echoed = self.peers.get(&peer).and_then(|contact| contact.sent.echoed);
+        echoed < self.woke
     }
 
     fn lives_of(&self, peer: NodeId) -> &[Heard] {
@@ -191,7 +204,12 @@ impl Contacts {
                 return Judgement::ReceiverWasReverted;
             }
             if let Some(sample) = contact.sent.sample.take_if(|sample| sample.number <= echo.number) {
-                contact.sent.vouched = echo.vouches.then_some(sample.at);
+                contact.sent.echoed = Some(sample.at);
+                contact.sent.is_vouched_for = echo.vouches;
+            }
+            // The sender was running when the echoed message came, so any life that was heard before that has ended.
+            for other in &mut contact.heard[1..] {
+                other.has_ended |= other.sent_before < echo.number && other.rank <= envelope.rank;
             }
         }
         if is_new { Judgement::New } else { Judgement::Repeated }
@@ -204,8 +222,8 @@ impl Contacts {
 
     /// Whether `peer` still took this process for a member within the last [`VOUCH_LIFE`].
     pub fn is_vouched_for_by(&self, peer: NodeId, now: Time) -> bool {
-        let vouched = self.peers.get(&peer).and_then(|contact| contact.sent.vouched);
-        vouched.is_some_and(|at| now - at < VOUCH_LIFE)
+        let sent = self.peers.get(&peer).map(|contact| &contact.sent);
+        sent.is_some_and(|sent| sent.is_vouched_for && sent.echoed.is_some_and(|at| now - at < VOUCH_LIFE))
     }
 
     pub fn last_heard(&self, peer: NodeId) -> Time {
@@ -224,7 +242,7 @@ impl Contacts {
 impl Contact {
     fn echo(&self, own: Life, vouches: bool) -> Option<Echo> {
         let heard = self.heard.first()?;
-        let number = if heard.is_reverted { u64::MAX } else { heard.highest };
+        let number = if heard.is_reverted || heard.has_ended { u64::MAX } else { heard.highest };
         let had_heard = heard
             .last_echo
             .filter(|echo| echo.life == own && !heard.is_reverted)
@@ -241,7 +259,7 @@ impl Contact {
                     self.heard.pop();
                     self.sent.before_forgetting = self.sent.highest;
                 }
-                self.heard.insert(0, Heard::new(life));
+                self.heard.insert(0, Heard::new(life, self.sent.highest));
             }
         }
         &mut self.heard[0]
@@ -249,14 +267,24 @@ impl Contact {
 }
 
 impl Heard {
-    fn new(life: Life) -> Self {
-        let last_heard = Time::default();
-        Self { life, highest: 0, gaps: VecDeque::new(), last_echo: None, is_reverted: false, last_heard }
+    fn new(life: Life, sent_before: u64) -> Self {
+        Self {
+            life,
+            rank: Rank::default(),
+            sent_before,
+            highest: 0,
+            gaps: VecDeque::new(),
+            last_echo: None,
+            is_reverted: false,
+            has_ended: false,
+            last_heard: Time::default(),
+        }
     }
 
     /// Takes note of an envelope, and says whether it is new.
     fn take(&mut self, envelope: &Envelope, now: Time) -> bool {
         self.last_heard = now;
+        self.rank = self.rank.max(envelope.rank);
         if envelope.number > self.highest {
             // A reverted sender soon uses up the numbers of a short past. But its echo has gone back too.
             let echoes = std::mem::replace(&mut self.last_echo, envelope.echo).zip(envelope.echo);
@@ -310,7 +338,7 @@ mod tests {
     use crate::time::millis;
 
     fn heard() -> Heard {
-        Heard::new(Life(1))
+        Heard::new(Life(1), 0)
     }
 
     #[test]
@@ -335,7 +363,7 @@ mod tests {
         let (mut rng, start, me) = (fastrand::Rng::with_seed(1), Time::default(), Incarnation::default());
         let [east, west] = ["east", "west"].map(NodeId::of);
         for (delay, is_vouched_for) in [(millis(10), true), (VOUCH_LIFE, false)] {
-            let [mut at_east, mut at_west] = [(); 2].map(|()| Contacts::new(&mut rng, start));
+            let [mut at_east, mut at_west] = [(); 2].map(|()| Contacts::new(&mut rng));
             at_west.open(east, &at_east.next_envelope(me, west, true, start), start);
             at_east.open(west, &at_west.next_envelope(me, east, true, start), start + delay);
             assert_eq!(at_east.is_vouched_for_by(west, start + delay), is_vouched_for);

@@ -3,19 +3,21 @@
 //! A pause and a revert to a snapshot look the same from inside: the clock has jumped. So the node asks its peers
 //! for their echoes, and holds every other event until it has them.
 //!
-//! After a long pause the node must *prove* that it has not gone back, and only the word of every member will do,
-//! since any of them may have been told that a write was saved here. After a short one, which is nearly always a
-//! busy machine, the node asks a few and goes on unless one of them objects.
+//! After a short pause, which is nearly always a busy machine, the node asks a few peers. After a long one it asks every
+//! member, since any of them may have coordinated a write that this node confirmed. Either way it goes on as before
+//! unless one of them objects. A member that is down holds nothing up, and objects when it returns.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use cartwheel_ring::{Key, NodeId};
 
+use super::Contest;
 use crate::local::Local;
 use crate::message::WakeMessage;
-use crate::store::{Digest, Footprint, Hold};
-use crate::timing::identity::{CHECK_AGAIN_AFTER, CHECK_PATIENCE, CLOCK_RATE_SLACK, LONG_PAUSE};
+use crate::store::{Footprint, Hold};
+use crate::timing::identity::{ASK_AGAIN_AFTER, CHECK_PATIENCE};
 use crate::{Time, Traffic};
 
 /// How many peers are asked after a short pause. The node waits for half of them.
@@ -29,6 +31,8 @@ pub(crate) enum Gate {
     AwaitingEntropy(Finding),
     /// These writes may have dots that were issued twice, and must go before anything reads their rows.
     Discarding(Vec<Tainted>),
+    /// Another process is listed under this node's name, and is being asked whether it runs.
+    Contesting(Contest),
     /// The process has lost its name, or regained it. The disk must say so before the driver is told.
     Closing,
     Closed,
@@ -58,90 +62,74 @@ pub(crate) struct Tainted {
 pub(crate) enum Finding {
     /// The pause was short, and nobody objected.
     Hiccup,
-    /// No member heard from the node during a long pause.
-    OnlyPaused,
-    /// Some member did not answer, has itself restarted, or has meanwhile heard from another life of the node.
-    /// Or there may be members that the node does not know of, and so did not ask.
-    Unsure,
-    /// A peer has proved it. With `has_acted`, no pause had shown, and the node has been running on old state.
-    Reverted { has_acted: bool },
+    /// The pause was long, and nobody objected. It may still have been a revert, so the node takes new actors.
+    LongPause,
+    /// A peer has shown that the pause which has just ended was a revert.
+    Reverted,
+    /// A peer that was silent after an earlier long pause has shown that that was a revert.
+    RevertedEarlier,
+    /// A peer has shown a revert that no pause gave away, so the node may have issued some dots twice.
+    RevertedUnawares,
 }
 
 /// The question "what did you last hear from me?", put to some peers. Its times are on the driver's clock.
 pub(crate) struct WakeCheck {
-    /// The last event before the pause, and the first after it.
-    slept: Time,
     woke: Time,
+    is_long: bool,
+    /// The check was begun again, because the process was paused in the middle of it.
+    is_second: bool,
     awaited: Vec<NodeId>,
-    /// How many of those asked need not answer.
+    /// How many of the awaited peers need not answer.
     spared: usize,
-    has_forgetful_member: bool,
-    /// The member list from which `awaited` was taken.
-    members: Digest,
-    /// That list may lack members: the node had yet to find its cluster, or a member has another list.
-    is_list_in_doubt: bool,
     next_ask: Time,
 }
 
 impl WakeCheck {
-    pub fn new(local: &Local, slept: Time) -> Self {
+    pub fn after_short_pause(local: &mut Local) -> Self {
+        let mut peers: Vec<_> = other_members(local).filter(|node| !local.is_suspect(*node)).collect();
+        peers.sort_by_key(|node| Reverse(local.contacts.last_heard(*node)));
+        peers.truncate(ASKED_AFTER_SHORT_PAUSE);
         let woke = local.real_now;
-        let mut awaited: Vec<_> =
-            local.view.present().iter().copied().filter(|node| *node != local.me).collect();
-        let mut spared = 0;
-        if woke - slept < LONG_PAUSE {
-            awaited.retain(|node| !local.is_suspect(*node));
-            awaited.sort_by_key(|node| Reverse(local.contacts.last_heard(*node)));
-            awaited.truncate(ASKED_AFTER_SHORT_PAUSE);
-            spared = awaited.len() / 2;
-        }
         Self {
-            slept,
             woke,
-            awaited,
-            spared,
-            has_forgetful_member: false,
-            members: local.view.digest(),
-            is_list_in_doubt: !local.view.founded,
+            is_long: false,
+            is_second: false,
+            spared: peers.len() / 2,
+            awaited: peers,
             next_ask: woke,
         }
     }
 
-    /// Takes an answer whose envelope showed nothing wrong.
-    pub fn answered(&mut self, from: NodeId, message: &WakeMessage) {
-        if let WakeMessage::Checked { woke, remembers, members } = *message
-            && woke == self.woke
-            && let Some(index) = self.awaited.iter().position(|node| *node == from)
-        {
-            self.awaited.swap_remove(index);
-            let needed = (self.woke - self.slept + CHECK_PATIENCE).mul_f64(CLOCK_RATE_SLACK);
-            self.has_forgetful_member |= remembers < needed;
-            self.is_list_in_doubt |= members != self.members;
+    /// Members that were unreachable before the pause are asked once, and not waited for.
+    pub fn after_long_pause(local: &mut Local) -> Self {
+        let (awaited, unreachable): (Vec<_>, _) =
+            other_members(local).partition(|node| local.liveness.is_reachable(*node, local.now));
+        let woke = local.real_now;
+        ask(local, &unreachable, woke);
+        Self { woke, is_long: true, is_second: false, spared: 0, awaited, next_ask: woke }
+    }
+
+    /// The check to make after a long pause in the middle of this one. There is only one such: a starved node that began
+    /// again at every pause would never get through.
+    pub fn begin_again(&self, local: &mut Local) -> Option<Self> {
+        (!self.is_second).then(|| Self { is_second: true, ..Self::after_long_pause(local) })
+    }
+
+    /// Takes an answer, to the question asked on waking at `woke`, whose envelope showed nothing wrong.
+    pub fn answered(&mut self, from: NodeId, woke: Time) {
+        if woke == self.woke {
+            self.awaited.retain(|node| *node != from);
         }
     }
 
     /// Asks whoever is due, and returns the finding once there is one.
     pub fn advance(&mut self, local: &mut Local) -> Option<Finding> {
-        let is_answered = self.awaited.len() <= self.spared;
-        if is_answered || local.real_now - self.woke >= CHECK_PATIENCE {
-            return Some(if self.woke - self.slept < LONG_PAUSE {
-                Finding::Hiccup
-            } else if is_answered && !self.has_forgetful_member && !self.is_list_in_doubt {
-                Finding::OnlyPaused
-            } else {
-                Finding::Unsure
-            });
+        if self.awaited.len() <= self.spared || local.real_now - self.woke >= CHECK_PATIENCE {
+            return Some(if self.is_long { Finding::LongPause } else { Finding::Hiccup });
         }
         if local.real_now >= self.next_ask {
-            self.next_ask = local.real_now + CHECK_AGAIN_AFTER;
-            let sender = local.own_record();
-            for &node in &self.awaited {
-                local.send(
-                    node,
-                    Traffic::Gossip,
-                    WakeMessage::Check { sender: sender.clone(), woke: self.woke },
-                );
-            }
+            self.next_ask = local.real_now + ASK_AGAIN_AFTER;
+            ask(local, &self.awaited, self.woke);
         }
         None
     }
@@ -151,8 +139,13 @@ impl WakeCheck {
     }
 }
 
-/// The answer that matters is the echo in the envelope.
-pub(crate) fn answer_check(local: &mut Local, to: NodeId, woke: Time) {
-    let remembers = local.real_now - local.contacts.has_followed_since(to);
-    local.send(to, Traffic::Gossip, WakeMessage::Checked { woke, remembers, members: local.view.digest() });
+fn other_members(local: &Local) -> impl Iterator<Item = NodeId> {
+    local.view.present().iter().copied().filter(|node| *node != local.me)
+}
+
+fn ask(local: &mut Local, peers: &[NodeId], woke: Time) {
+    let sender = Arc::new(local.name.record().clone());
+    for &node in peers {
+        local.send(node, Traffic::Gossip, WakeMessage::Check { sender: sender.clone(), woke });
+    }
 }

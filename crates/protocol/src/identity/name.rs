@@ -1,25 +1,27 @@
 //! Which process holds this node's name.
 //!
 //! The member list keeps the latest [`Incarnation`] of each name, and each disk keeps the one that its process
-//! last announced. A process that finds a later one listed must decide whether that is its predecessor's, which
-//! an empty or old disk knows nothing of, or its successor's. No clock can say, so [`may_take_over`] goes by what
-//! the process knows of itself.
+//! last announced. A process that finds another one listed takes the name at once if the two have one address, since
+//! the other cannot be listening there too. Otherwise it must win a [`Contest`].
 
 use std::sync::Arc;
 
 use cartwheel_ring::{Incarnation, Member, Phase};
 use serde::{Deserialize, Serialize};
 
-/// How often a process takes its name back on the evidence of its address or of a tie. Should two living
-/// processes both have such evidence, the one that had the name first runs out first.
-const MAX_RECLAIMS: u8 = 4;
+use super::Contest;
+use crate::Time;
+
+/// After so many takeovers, having the holder's address no longer spares a process the contest. Two processes can
+/// advertise one address by mistake, and would otherwise take the name from each other as fast as they could gossip.
+const TAKEOVERS_BY_ADDRESS: u32 = 4;
 
 /// Why a process is no member.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Departure {
     Left,
     Removed,
-    /// Another process has taken its name.
+    /// Another process holds its name.
     Replaced,
 }
 
@@ -28,67 +30,41 @@ pub enum Departure {
 pub(crate) struct StoredName {
     /// The record that the process last announced.
     pub record: Member,
-    pub is_replaced: bool,
-    /// A process on this disk has caught up under the name, or been listed by every member.
-    pub is_established: bool,
+    /// The disk has lost the name to another process, and has not had it since.
+    pub has_lost: bool,
     /// Another cluster's, if the disk was restored from a backup.
     pub cluster_id: String,
 }
 
-/// This process's claim to its name.
+/// Where a process stands with its name.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Claim {
+    Held,
+    /// The member list has another process under the name, which may or may not be running.
+    Contested,
+    Lost,
+    /// The process started on a disk that said that the name had left, but the name has since joined again at
+    /// this address. The process holds it, and must start again to open its doors to clients.
+    Readmitted,
+}
+
+/// This process's name, and its claim to it.
 #[derive(Debug, Clone)]
 pub(crate) struct Name {
-    /// The phase is the member list's to say, and means nothing here.
+    /// The phase is the member list's to say, and means nothing here. The term is zero while the process does not
+    /// hold the name, so that peers refuse it.
     record: Member,
+    claim: Claim,
     /// The disk was empty at the start, and the cluster has yet to hear of it.
     is_newcomer: bool,
     /// The disk could not be read at the start, so the process does not know yet who it is.
     is_unread: bool,
-    /// The disk was last used at another address, and the process has yet to catch up.
-    has_moved: bool,
     has_caught_up: bool,
-    /// This process, or an earlier one on its disk, has caught up under the name or been listed by every member.
-    is_established: bool,
     /// The disk said at the start that the name had left or been removed.
     was_gone: bool,
-    /// Even so, the name has joined again at this address: the disk is a copy from before that.
-    is_readmitted: bool,
-    reclaims_left: u8,
-    is_replaced: bool,
-}
-
-/// The grounds on which a process may take its name from a later incarnation.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Grounds {
-    /// Starting on an empty disk is how an operator replaces a node. It works once.
-    NewDisk,
-    /// The later incarnation used this very disk, which has been rolled back and started somewhere new.
-    Moved,
-    /// This process listens where the other did, or has yet to establish itself and had not heard of the other.
-    Reclaim,
-}
-
-fn may_take_over(name: &Name, listed: &Member) -> Option<Grounds> {
-    let (mine, theirs) = (name.record.incarnation, listed.incarnation);
-    let is_same_term = (mine.generation, mine.term) == (theirs.generation, theirs.term);
-    let is_same_disk = mine.disk == theirs.disk;
-    // Of two disks in one term, one was told of the name by a node with an old list. It was not one that is
-    // established, since that takes the word of every other owner.
-    let is_tie =
-        is_same_term && if is_same_disk { mine.revision == theirs.revision } else { !name.is_established };
-    let is_at_my_address = listed.peer_addr == name.record.peer_addr;
-    let may_reclaim =
-        if name.was_gone { is_at_my_address && !listed.phase.is_gone() } else { is_at_my_address || is_tie };
-    let is_succeeded = theirs.earlier_disks.contains(&mine.disk);
-    if mine.term == 0 && !is_succeeded {
-        Some(Grounds::NewDisk)
-    } else if is_same_disk && name.has_moved {
-        Some(Grounds::Moved)
-    } else if name.reclaims_left > 0 && may_reclaim {
-        Some(Grounds::Reclaim)
-    } else {
-        None
-    }
+    has_lost: bool,
+    /// How often this process has taken the name from another.
+    takeovers: u32,
 }
 
 impl Name {
@@ -96,15 +72,13 @@ impl Name {
     pub fn new(me: &Member, disk: u32) -> Self {
         Self {
             record: Member { incarnation: Incarnation { disk, ..Incarnation::default() }, ..me.clone() },
+            claim: Claim::Held,
             is_newcomer: true,
             is_unread: false,
-            has_moved: false,
             has_caught_up: false,
-            is_established: false,
             was_gone: false,
-            is_readmitted: false,
-            reclaims_left: MAX_RECLAIMS,
-            is_replaced: false,
+            has_lost: false,
+            takeovers: 0,
         }
     }
 
@@ -113,29 +87,22 @@ impl Name {
         Self { is_unread: true, is_newcomer: false, ..Self::new(me, 0) }
     }
 
-    /// For a process that was serving before it could read that its disk has been replaced.
-    pub fn replaced(me: &Member) -> Self {
-        Self { is_replaced: true, is_newcomer: false, ..Self::new(me, 0) }
+    /// For a process that only hands over a disk, under a name that nobody else has.
+    pub fn of_executor(me: &Member) -> Self {
+        Self { is_newcomer: false, was_gone: true, ..Self::new(me, 0) }
     }
 
-    /// For a process on a disk that `last` used before. With `is_gone`, the disk says that the name has left.
-    pub fn resumed(me: &Member, last: &Member, is_gone: bool) -> Self {
+    /// For a process on a disk that was used before. With `was_gone`, the disk says that the name has left.
+    pub fn resumed(me: &Member, stored: &StoredName, was_gone: bool) -> Self {
+        let last = &stored.record;
         let mut record = Member { incarnation: last.incarnation, phase: last.phase, ..me.clone() };
-        if record != *last {
+        if me.peer_addr != last.peer_addr && !was_gone {
+            // The disk may be a copy, whose original still runs at the old address.
+            record.incarnation.term = 0;
+        } else if record != *last {
             record.incarnation.revision = record.incarnation.revision.saturating_add(1);
         }
-        Self {
-            has_moved: !is_gone && me.peer_addr != last.peer_addr,
-            was_gone: is_gone,
-            is_newcomer: false,
-            record,
-            ..Self::new(me, 0)
-        }
-    }
-
-    /// For a process on a disk on which an earlier one has caught up.
-    pub fn established(self) -> Self {
-        Self { is_established: true, ..self }
+        Self { record, was_gone, has_lost: stored.has_lost, is_newcomer: false, ..Self::new(me, 0) }
     }
 
     pub fn incarnation(&self) -> Incarnation {
@@ -146,89 +113,109 @@ impl Name {
         &self.record
     }
 
+    pub fn claim(&self) -> Claim {
+        self.claim
+    }
+
+    /// Whether the process is contesting a name that it is known to have lost. That seldom succeeds, and takes long.
+    pub fn is_ousted(&self) -> bool {
+        self.has_lost && self.claim == Claim::Contested
+    }
+
     pub fn is_unread(&self) -> bool {
         self.is_unread
     }
 
-    pub fn is_established(&self) -> bool {
-        self.is_established
-    }
-
-    pub fn is_replaced(&self) -> bool {
-        self.is_replaced
-    }
-
-    /// Whether the process was started as something that it has turned out not to be: a member, or no member.
-    pub fn must_start_again(&self) -> bool {
-        self.is_replaced || self.is_readmitted
-    }
-
-    /// Whether the process has, at some time, voted in every partition that it owned.
+    /// Whether the process has, since it last took the name, voted in every partition that it owned.
     pub fn has_caught_up(&self) -> bool {
         self.has_caught_up
     }
 
     pub fn stored(&self, cluster_id: &str) -> StoredName {
-        StoredName {
-            record: self.record.clone(),
-            is_replaced: self.is_replaced,
-            is_established: self.is_established,
-            cluster_id: cluster_id.into(),
-        }
+        StoredName { record: self.record.clone(), has_lost: self.has_lost, cluster_id: cluster_id.into() }
     }
 
     /// The cluster knows this process. From now on a removal keeps it out.
     pub fn mark_known(&mut self) {
         self.is_newcomer = false;
-        if !self.is_unread {
+        if !self.is_unread && self.claim == Claim::Held {
             self.record.incarnation.term = self.record.incarnation.term.max(1);
         }
     }
 
-    /// Every member lists this process, so a rival in its term came later.
-    pub fn mark_established(&mut self) {
-        self.is_established = true;
-    }
-
-    /// Every other owner of the process's partitions lists it, so no predecessor is left to hear of.
     pub fn mark_caught_up(&mut self) {
         self.has_caught_up = true;
-        self.is_established = true;
-        self.has_moved = false;
     }
 
     /// Compares the claim with what the member list says of the name. Returns the record that would make the
-    /// list tell the truth, unless it does already or the process has been replaced.
+    /// list tell the truth, if this process holds the name and the list is behind.
     pub fn reconcile(&mut self, listed: Option<&Member>) -> Option<Arc<Member>> {
         let Some(listed) = listed else { return Some(self.announcement(self.record.phase)) };
-        if self.is_replaced {
+        let is_at_my_address = listed.peer_addr == self.record.peer_addr;
+        if self.claim == Claim::Lost {
             return None;
         }
         if self.is_unread {
             // Meanwhile it passes for whoever is listed at its address, so that it can coordinate.
-            if listed.peer_addr == self.record.peer_addr {
+            if is_at_my_address {
                 self.record = listed.clone();
             }
             return None;
         }
         if self.is_newcomer && listed.phase.is_gone() {
+            self.take_from(listed);
             let generation = listed.incarnation.generation.saturating_add(1);
-            let successor = listed.incarnation.succeeded_on(self.record.incarnation.disk);
-            self.record.incarnation = Incarnation { generation, term: 1, ..successor };
+            self.record.incarnation = Incarnation { generation, term: 1, ..self.record.incarnation };
             return Some(self.announcement(Phase::Active));
         }
         if listed.is_later_than(&self.record) {
-            let Some(grounds) = may_take_over(self, listed) else {
-                self.is_replaced = true;
-                return None;
-            };
-            self.is_readmitted |= self.was_gone && !listed.phase.is_gone();
-            self.reclaims_left -= u8::from(grounds == Grounds::Reclaim);
-            self.record.incarnation = listed.incarnation.succeeded_on(self.record.incarnation.disk);
+            // A disk that was restored from a backup has forgotten every address.
+            let cannot_be_running =
+                (is_at_my_address && self.takeovers < TAKEOVERS_BY_ADDRESS) || listed.peer_addr.is_empty();
+            if cannot_be_running && !(self.was_gone && listed.phase.is_gone()) {
+                self.take_from(listed);
+            } else if self.was_gone || listed.phase.is_gone() {
+                self.give_up();
+            } else {
+                self.begin_contest();
+            }
         }
         let is_same_generation = listed.incarnation.generation == self.record.incarnation.generation;
         let phase = if is_same_generation { listed.phase } else { Phase::Active };
         self.record.is_later_than(listed).then(|| self.announcement(phase))
+    }
+
+    /// The contest that this process must win to take its name from `holder`.
+    pub fn contest_with(&self, holder: &Member, now: Time) -> Contest {
+        if self.has_lost {
+            Contest::after_a_loss(holder, now)
+        } else {
+            Contest::new(holder, self.takeovers, now)
+        }
+    }
+
+    /// Takes the incarnation after `holder`'s. The next [`Self::reconcile`] announces it.
+    pub fn take_from(&mut self, holder: &Member) {
+        // To move with its own disk is no sign that two processes are fighting.
+        let is_move =
+            holder.incarnation.disk == self.record.incarnation.disk && self.claim == Claim::Contested;
+        self.takeovers = self.takeovers.saturating_add((!is_move).into());
+        self.record.incarnation = holder.incarnation.succeeded_on(self.record.incarnation.disk);
+        self.claim = if self.was_gone { Claim::Readmitted } else { Claim::Held };
+        self.has_lost = false;
+        self.has_caught_up = false;
+    }
+
+    pub fn give_up(&mut self) {
+        self.claim = Claim::Lost;
+        self.has_lost = true;
+    }
+
+    fn begin_contest(&mut self) {
+        // A process that has caught up was known to its peers as the holder, so the listed one came after it.
+        self.has_lost |= std::mem::take(&mut self.has_caught_up);
+        self.claim = Claim::Contested;
+        self.record.incarnation.term = 0;
     }
 
     fn announcement(&self, phase: Phase) -> Arc<Member> {
@@ -245,36 +232,45 @@ mod tests {
         Member { incarnation, peer_addr: address.into(), ..Member::new("east-1", "east") }
     }
 
+    /// A process that starts at `address`, on a disk that says "term 1, disk 5, at here".
+    fn started_at(address: &str) -> Name {
+        let stored = StoredName { record: record("here", 1, 5, 0), has_lost: false, cluster_id: "".into() };
+        Name::resumed(&record(address, 0, 0, 0), &stored, false)
+    }
+
     #[test]
-    fn who_keeps_the_name() {
-        // Each process starts at an address, on a disk that says "term 1, disk 5, at here", and finds a record.
+    fn a_start_must_contest_any_holder_at_another_address() {
+        use Claim::{Contested, Held, Lost};
+        let removed = Member { phase: Phase::Removed, ..record("there", 2, 9, 0) };
         let cases = [
-            ("an ordinary restart", "here", record("here", 1, 5, 0), true),
-            ("a restart somewhere new", "new", record("here", 1, 5, 0), true),
-            ("a disk from before a move, somewhere new", "new", record("there", 1, 5, 3), true),
-            ("a disk from before a wipe", "here", record("here", 2, 9, 0), true),
-            ("a rival that never heard of this process", "here", record("there", 1, 9, 0), true),
-            ("a replaced process, started again", "here", record("there", 2, 9, 0), false),
-            ("the same, somewhere new", "new", record("there", 2, 9, 0), false),
-            ("the original of a disk that was copied elsewhere", "here", record("there", 1, 5, 1), false),
+            ("an ordinary restart", "here", record("here", 1, 5, 0), Held),
+            ("a disk from before a wipe", "here", record("here", 2, 9, 0), Held),
+            ("a restored backup", "new", record("", 1, 5, 0), Held),
+            ("a restart somewhere new", "new", record("here", 1, 5, 0), Contested),
+            ("a disk from before a move", "new", record("there", 1, 5, 3), Contested),
+            ("a replaced process, started again", "here", record("there", 2, 9, 0), Contested),
+            ("the real volume, after a start on an empty one", "new", record("there", 2, 9, 0), Contested),
+            ("a replaced process whose successor was removed", "here", removed, Lost),
         ];
-        for (story, address, listed, keeps) in cases {
-            let mut name = Name::resumed(&record(address, 0, 0, 0), &record("here", 1, 5, 0), false);
+        for (story, address, listed, expected) in cases {
+            let mut name = started_at(address);
             let announced = name.reconcile(Some(&listed));
-            assert_eq!(!name.is_replaced(), keeps, "{story}");
-            assert!(announced.is_none_or(|announced| announced.is_later_than(&listed)), "{story}");
+            assert_eq!(name.claim(), expected, "{story}");
+            assert!(announced.is_none_or(|it| expected == Held && it.is_later_than(&listed)), "{story}");
+            if expected == Contested {
+                name.take_from(&listed);
+                assert!(name.reconcile(Some(&listed)).is_some_and(|it| it.is_later_than(&listed)), "{story}");
+            }
         }
     }
 
     #[test]
-    fn two_living_processes_at_one_address_end_with_the_newer() {
-        let mut original = Name::resumed(&record("here", 0, 0, 0), &record("here", 1, 5, 0), false);
-        let mut newer = Name::new(&record("here", 0, 0, 0), 9);
-        let mut listed = newer.reconcile(Some(&record("here", 1, 5, 0))).unwrap();
-        newer.mark_known();
-        while let Some(reclaimed) = original.reconcile(Some(&listed)) {
-            listed = newer.reconcile(Some(&reclaimed)).expect("the newer process gave up");
-        }
-        assert!(original.is_replaced());
+    fn two_running_processes_at_one_address_soon_stop_taking_the_name_at_once() {
+        let mut processes = [Name::new(&record("here", 0, 0, 0), 9), started_at("here")];
+        let mut listed = Arc::new(record("here", 1, 5, 0));
+        let takeovers = (0..100)
+            .map_while(|turn| processes[turn % 2].reconcile(Some(&listed)).map(|record| listed = record))
+            .count();
+        assert_eq!(takeovers, 2 * TAKEOVERS_BY_ADDRESS as usize);
     }
 }

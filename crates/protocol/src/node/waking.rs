@@ -1,14 +1,17 @@
 //! Everything that stands between an event and the roles: the envelopes, the gate, and what the node gives up
 //! when it finds that it is not who it was. [`crate::identity`] has the reasons.
 
+use std::sync::Arc;
+
 use cartwheel_disk::Urgency;
 use cartwheel_ring::NodeId;
 
 use super::Node;
 use crate::coordinator::Coordinator;
 use crate::idempotency::IdempotencyId;
-use crate::identity::{Envelope, Finding, Gate, Judgement, Tainted, WakeCheck, Written, answer_check};
+use crate::identity::{Claim, Envelope, Finding, Gate, Judgement, Tainted, Verdict, WakeCheck, Written};
 use crate::local::ReplyTo;
+use crate::membership::random_members;
 use crate::message::{Body, GossipMessage, WakeMessage};
 use crate::parked::Parked;
 use crate::store::Hold;
@@ -32,16 +35,15 @@ impl Node {
         // Even if no member heard from it, a node that ran cut off may have shown its dots to a client.
         self.local.draw_new_identifiers(seed);
         self.coordinator.forget_allocations();
-        if finding != Finding::OnlyPaused {
+        if finding == Finding::LongPause {
+            self.local.contacts.note_long_pause(self.local.real_now);
+        } else {
             self.local.contacts.begin_new_life(&mut self.local.rng);
-            self.local.contacts.doubt_memory(self.local.real_now);
             self.local.catch_up_again();
         }
-        let mut tainted = Vec::new();
-        if let Finding::Reverted { has_acted } = finding {
-            if has_acted {
-                tainted = self.disown_unconfirmed_writes();
-            }
+        let tainted =
+            if finding == Finding::RevertedUnawares { self.disown_unconfirmed_writes() } else { Vec::new() };
+        if matches!(finding, Finding::Reverted | Finding::RevertedUnawares) {
             // The past that was lost may have finished these requests already.
             self.refuse_requests_under_way();
         }
@@ -61,7 +63,8 @@ impl Node {
                 self.local.unanswered.insert(ticket, written);
                 self.coordinator.start(&mut self.local, ticket, request);
             }
-            Gate::Checking(_) | Gate::AwaitingEntropy(_) | Gate::Discarding(_) => {
+            Gate::Contesting(_) if self.local.name.is_ousted() => self.refuse(ticket, written.is_some()),
+            Gate::Checking(_) | Gate::AwaitingEntropy(_) | Gate::Discarding(_) | Gate::Contesting(_) => {
                 self.held.push(Held::Request(ticket, request))
             }
             Gate::Closing | Gate::Closed => self.refuse(ticket, written.is_some()),
@@ -74,10 +77,16 @@ impl Node {
         }
         if self.is_from_another_incarnation(from.node, &envelope) {
             self.local.counters.messages_fenced += 1;
+            if let Gate::Contesting(contest) = &mut self.gate
+                && from.node == self.local.me
+                && !envelope.is_superseded_by(self.local.own_record().incarnation)
+            {
+                contest.holder_answered();
+            }
             return self.gossip.correct(&mut self.local, &body);
         }
         match self.local.contacts.open(from.node, &envelope, self.local.real_now) {
-            Judgement::ReceiverWasReverted => self.found_reverted(),
+            Judgement::ReceiverWasReverted => self.found_reverted(from.node),
             // Only a request can bring dots that its sender has issued twice. Any answer tells the sender.
             Judgement::Repeated if matches!(body, Body::Request(_)) => {
                 self.local.counters.messages_repeated += 1;
@@ -104,8 +113,11 @@ impl Node {
 
     pub(super) fn receive_wake_message(&mut self, from: NodeId, message: &WakeMessage) {
         match (message, &mut self.gate) {
-            (WakeMessage::Check { woke, .. }, _) => answer_check(&mut self.local, from, *woke),
-            (_, Gate::Checking(check)) => check.answered(from, message),
+            (&WakeMessage::Check { woke, .. }, _) => {
+                // The answer that matters is the echo in the envelope.
+                self.local.send(from, Traffic::Gossip, WakeMessage::Checked { woke });
+            }
+            (&WakeMessage::Checked { woke }, Gate::Checking(check)) => check.answered(from, woke),
             _ => {}
         }
     }
@@ -131,17 +143,24 @@ impl Node {
     pub(super) fn woke(&mut self, slept: Time) {
         self.local.counters.pauses += 1;
         let is_long = self.local.real_now - slept >= LONG_PAUSE;
-        match self.gate {
-            Gate::Open => self.gate = Gate::Checking(WakeCheck::new(&self.local, slept)),
-            // Beginning again at every pause, a starved node would never get through.
-            Gate::Checking(_) if is_long => self.conclude(Finding::Unsure),
+        match &self.gate {
+            Gate::Open | Gate::Contesting(_) if is_long => {
+                self.gate = Gate::Checking(WakeCheck::after_long_pause(&mut self.local));
+            }
+            Gate::Open => self.gate = Gate::Checking(WakeCheck::after_short_pause(&mut self.local)),
+            Gate::Checking(check) if is_long => match check.begin_again(&mut self.local) {
+                Some(check) => self.gate = Gate::Checking(check),
+                None => self.conclude(Finding::LongPause),
+            },
             _ => {}
         }
     }
 
     /// Moves the gate on, after an event.
     pub(super) fn advance_gate(&mut self) {
-        if self.local.name.must_start_again() && !matches!(self.gate, Gate::Closing | Gate::Closed) {
+        self.advance_contest();
+        let must_start_again = matches!(self.local.name.claim(), Claim::Lost | Claim::Readmitted);
+        if must_start_again && !matches!(self.gate, Gate::Closing | Gate::Closed) {
             self.refuse_requests_under_way();
             self.gate = Gate::Closing;
             self.release_held();
@@ -162,25 +181,74 @@ impl Node {
             }
             Gate::Closing if self.local.store.awaited_batch().is_none() => {
                 self.gate = Gate::Closed;
-                let is_replaced = self.local.name.is_replaced();
+                let is_replaced = self.local.name.claim() == Claim::Lost;
                 self.local.outputs.push_back(if is_replaced { Output::Replaced } else { Output::Readmitted });
             }
             _ => {}
         }
     }
 
-    fn found_reverted(&mut self) {
+    /// Shuts the gate while another process is listed under the node's name, and asks that one whether it runs.
+    fn advance_contest(&mut self) {
+        let local = &mut self.local;
+        if local.name.claim() != Claim::Contested {
+            if matches!(self.gate, Gate::Contesting(_)) && local.name.claim() == Claim::Held {
+                self.open_gate();
+            }
+            return;
+        }
+        let holder = local.own_record();
+        if self.gate.is_open() || matches!(&self.gate, Gate::Contesting(contest) if !contest.is_with(&holder))
+        {
+            self.gate = Gate::Contesting(local.name.contest_with(&holder, local.real_now));
+            if local.name.is_ousted() {
+                self.refuse_requests_under_way();
+                self.release_held();
+            }
+        }
+        let local = &mut self.local;
+        let Gate::Contesting(contest) = &mut self.gate else { return };
+        match contest.verdict() {
+            Some(Verdict::TakeName) => {
+                local.counters.names_taken += 1;
+                self.gossip.take_name(local);
+                self.open_gate();
+            }
+            Some(Verdict::GiveUp) => {
+                local.name.give_up();
+                local.store_name();
+            }
+            None => {
+                if contest.take_question(local.real_now) {
+                    let sender = Arc::new(local.name.record().clone());
+                    let check = WakeMessage::Check { sender, woke: local.real_now };
+                    // Any member refuses the challenger, and tells it if the name has passed to yet another process.
+                    for member in random_members(local, 1) {
+                        local.send(member, Traffic::Gossip, check.clone());
+                    }
+                    let (to, message) = (Destination::Process(holder), Message::new(check));
+                    local.outputs.push_back(Output::Send { to, traffic: Traffic::Gossip, message });
+                }
+                self.next_tick = contest.next_ask();
+            }
+        }
+    }
+
+    /// A message from `witness` has shown that the node was put back to a snapshot.
+    fn found_reverted(&mut self, witness: NodeId) {
         self.local.counters.reverts += 1;
-        let finding = Finding::Reverted { has_acted: self.gate.is_open() };
         match &mut self.gate {
-            Gate::AwaitingEntropy(Finding::Reverted { .. }) | Gate::Discarding(_) => {}
-            Gate::AwaitingEntropy(earlier) => *earlier = finding,
-            _ => self.conclude(finding),
+            Gate::AwaitingEntropy(finding @ Finding::LongPause) => *finding = Finding::Reverted,
+            Gate::AwaitingEntropy(_) | Gate::Discarding(_) => {}
+            Gate::Checking(_) => self.conclude(Finding::Reverted),
+            _ if self.local.contacts.is_silent_since_long_pause(witness) => {
+                self.conclude(Finding::RevertedEarlier);
+            }
+            _ => self.conclude(Finding::RevertedUnawares),
         }
     }
 
     fn conclude(&mut self, finding: Finding) {
-        self.local.counters.pauses_unconfirmed += u64::from(finding == Finding::Unsure);
         if finding == Finding::Hiccup {
             self.open_gate();
         } else {
@@ -192,8 +260,11 @@ impl Node {
     fn open_gate(&mut self) {
         self.gate = Gate::Open;
         self.next_tick = self.local.real_now;
-        self.resume();
-        self.release_held();
+        self.advance_contest();
+        if self.gate.is_open() {
+            self.resume();
+            self.release_held();
+        }
     }
 
     fn release_held(&mut self) {

@@ -38,11 +38,6 @@ impl StoredCopy {
     }
 }
 
-/// Whether the disk says which process used it last. A node takes one that does not for empty.
-pub fn has_stored_name(disk: &dyn Disk) -> Result<bool, DiskError> {
-    Ok(disk.get(layout::NAME)?.is_some())
-}
-
 /// An object's row, less the versions whose values are not on the disk. It goes by the values that are
 /// there and not by the row's dots, of which a damaged row may claim trillions.
 pub(super) fn with_values<E>(

@@ -30,7 +30,7 @@ use cartwheel_ring::{Key, Layout, Member, Partition, Space};
 
 pub use self::bulk::StoredCarts;
 pub(crate) use self::cold::{Hold, read_all};
-pub use self::copy::{StoredCopy, has_stored_name};
+pub use self::copy::StoredCopy;
 pub(crate) use self::disown::Footprint;
 pub(crate) use self::parcel::{Cursor, LOAD_BYTES, Page, PageStart, Parcel};
 pub use self::recovery::{Recovered, Recovery};

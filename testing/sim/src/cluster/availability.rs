@@ -34,7 +34,7 @@ pub(super) struct Obligation {
 
 /// Which nodes count.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Condition {
+pub(super) enum Condition {
     Healthy,
     Reachable,
 }
@@ -73,9 +73,11 @@ impl Cluster {
         if let Some(Reply::Refused(refusal)) = reply
             && !matches!(refusal, Refusal::IdempotencyKeyReused)
         {
-            let mut reachable = self.in_reach(write, began, self.stamp, Condition::Reachable);
+            let mut reachable =
+                self.in_reach(write.coordinator, &write.listed, began, self.stamp, Condition::Reachable);
             let lately = began.saturating_sub(history::SLOWEST_NEWS);
-            let known = self.in_reach(write, lately, self.stamp, Condition::Reachable);
+            let known =
+                self.in_reach(write.coordinator, &write.listed, lately, self.stamp, Condition::Reachable);
             reachable.retain(|host| known.contains(host) || !self.is_behind_slow_link(write, *host, began));
             assert!(
                 reachable.len() < w,
@@ -85,7 +87,13 @@ impl Cluster {
         }
         let took = self.now - write.began;
         if took > DEADLINE && write.is_ordinary {
-            let healthy = self.in_reach(write, began, began + DEADLINE.as_nanos() as u64, Condition::Healthy);
+            let healthy = self.in_reach(
+                write.coordinator,
+                &write.listed,
+                began,
+                began + DEADLINE.as_nanos() as u64,
+                Condition::Healthy,
+            );
             assert!(
                 healthy.len() < w,
                 "write #{id}, w={w}, took {took:?} though {:?} were healthy",
@@ -109,21 +117,22 @@ impl Cluster {
         self.history.faults.iter().any(|fault| fault.end >= since && lies_between(fault))
     }
 
-    /// The nodes that were in that condition all the time from `start` to `end`.
-    fn in_reach(
+    /// Those of `hosts` that were in that condition, seen from `origin`, all the time from `start` to `end`.
+    pub(super) fn in_reach(
         &self,
-        write: &Obligation,
+        origin: Host,
+        hosts: &[Host],
         start: history::Time,
         end: history::Time,
         condition: Condition,
     ) -> Vec<Host> {
-        let coordinator = self.name(write.coordinator).to_owned();
+        let coordinator = self.name(origin).to_owned();
         let counts = |(index, fault): &(usize, &Fault)| {
             fault.start <= end
                 && fault.end >= start
                 && (condition == Condition::Healthy || !self.is_slowness(*index))
         };
-        let mut hosts = write.listed.clone();
+        let mut hosts = hosts.to_vec();
         for (_, fault) in self.history.faults.iter().enumerate().filter(counts) {
             match &fault.kind {
                 FaultKind::Down(node) | FaultKind::Paused(node) | FaultKind::Slow(node)
@@ -143,11 +152,11 @@ impl Cluster {
                         [(from, to), (to, from)].into_iter().filter(|(near, _)| near.contains(&coordinator))
                     {
                         hosts.retain(|host| {
-                            *host == write.coordinator || !far.iter().any(|node| node == self.name(*host))
+                            *host == origin || !far.iter().any(|node| node == self.name(*host))
                         });
                     }
                 }
-                FaultKind::Joining(_) | FaultKind::Replaced(_) => {}
+                FaultKind::Joining(_) | FaultKind::Replaced(_) | FaultKind::RevertedUnwitnessed(_) => {}
             }
         }
         hosts

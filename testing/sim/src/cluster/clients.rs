@@ -25,8 +25,8 @@ pub(super) struct Clients {
     ended: Vec<OperationId>,
     max_read_bytes: Option<usize>,
     take_any_copy: bool,
-    /// The reads that a quorum of ousted owners answered, none of which could know.
-    pub ousted_reads: Vec<OperationId>,
+    /// The operations that one of the exceptions in `exceptions.rs` excuses.
+    pub excused: Vec<OperationId>,
 }
 
 #[derive(Default)]
@@ -218,9 +218,12 @@ impl Cluster {
             Reply::TooLarge { .. } => Outcome::NotSent,
             Reply::Inspected(_) => panic!("nobody asked for an inspection"),
         };
-        if asked.r().is_some_and(|r| self.is_in_ousted_quorum(host, asked.key(), r)) {
+        if self.is_excused(id, host, asked.key()) {
             asked.excuse_staleness();
-            self.clients.ousted_reads.push(id);
+            self.clients.excused.push(id);
+            if let Reply::Saved(saved) = &mut reply {
+                saved.degraded = true;
+            }
         }
         self.ledger.answered(id, asked, &reply);
         self.conclude(id, outcome);

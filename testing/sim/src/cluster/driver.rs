@@ -88,6 +88,7 @@ impl Cluster {
             *fewest = Some(fewest.map_or(owners, |fewest| fewest.min(owners)));
         }
         self.charge(host, 1, 0);
+        self.follow_identity(host);
         let mut has_left = false;
         let mut is_replaced = false;
         let mut is_readmitted = false;
@@ -163,7 +164,8 @@ impl Cluster {
         self.messages_sent.count(message, bytes.len());
         self.gossip_bytes += if traffic == Traffic::Gossip { bytes.len() as u64 } else { 0 };
         self.charge(from, 0, bytes.len());
-        let mut packet = Packet { from, to, sender, receiver, traffic, kind: message.kind(), bytes };
+        let mut packet =
+            Packet { from, to, sender, receiver, traffic, kind: message.kind(), bytes, sent: self.now };
         if let Some(tamper) = &mut self.network.tamper {
             tamper(&mut packet);
         }
@@ -175,7 +177,7 @@ impl Cluster {
         self.transmit(packet);
     }
 
-    fn receive(&mut self, Packet { from, to, sender, receiver, traffic, bytes, .. }: Packet) {
+    fn receive(&mut self, Packet { from, to, sender, receiver, traffic, bytes, sent, .. }: Packet) {
         if receiver.is_some_and(|receiver| receiver != self.node_mut(to).id()) {
             return trace!(self, "{} -> {} is for another name", self.name(from), self.name(to));
         }
@@ -184,6 +186,9 @@ impl Cluster {
         };
         trace!(self, "{} -> {} {:.600}", self.name(from), self.name(to), format!("{message:?}"));
         self.charge(to, 0, bytes.len());
+        if receiver.is_some() {
+            self.note_heard(to, from, sent);
+        }
         self.drive(to, |node, now| node.receive(now, sender, traffic, message));
     }
 

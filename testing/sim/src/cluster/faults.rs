@@ -4,10 +4,9 @@
 use std::time::Duration;
 
 use cartwheel_checker::{self as history, Fault, FaultKind};
-use cartwheel_protocol::Node;
+use cartwheel_protocol::{Node, Settings};
 
 use super::disk::{Entries, VirtualDisk};
-use super::inbox::Inbox;
 use super::machine::{Pause, Process};
 use super::network::Cut;
 use super::{Arrival, Cluster, DiskSpeed, Event, Host, Packet, Standing, Weather, add};
@@ -25,6 +24,10 @@ pub struct Snapshot {
 
 impl Cluster {
     pub fn start(&mut self, host: Host) {
+        self.start_as(host, false);
+    }
+
+    pub(super) fn start_as(&mut self, host: Host, is_executor: bool) {
         if self.node(host).is_some() {
             return;
         }
@@ -36,12 +39,12 @@ impl Cluster {
         self.end_fault(down);
         let seeds: Vec<Host> =
             self.hosts().filter(|seed| self.standing(*seed).is_staying()).take(SEEDS).collect();
-        let settings = self.settings(host, seeds.len());
+        let settings = Settings { is_executor, ..self.settings(host, seeds.len()) };
         let (seed, now) = (self.rng.u64(..), self.machines[host].clock.read(self.now));
         let node = self.open_disk(host, |disk| Node::new(settings, disk, seed, now));
         let machine = &mut self.machines[host];
         self.hosts.entry(node.id()).or_insert(host);
-        machine.process = Some(Process { node, seeds, tick_at: None, pause: None, inbox: Inbox::default() });
+        machine.process = Some(Process::new(node, seeds));
         self.drive(host, |_, _| ());
     }
 
@@ -64,6 +67,8 @@ impl Cluster {
         let Some(process) = self.machines[host].process.take() else { return };
         add(&mut self.past_counters, &process.node.counters());
         self.end_fault(process.pause.map(|pause| pause.fault));
+        self.end_fault(process.contest);
+        self.end_unawareness(host);
         self.machines[host].down = Some(self.begin_fault(FaultKind::Down(self.name(host).into())));
         self.hang_up(host);
         self.break_streams(host);

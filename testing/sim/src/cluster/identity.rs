@@ -1,8 +1,7 @@
 //! Faults that make a process someone other than it thinks: reverts, replacements, returns and restores.
 
 use cartwheel_checker::FaultKind;
-use cartwheel_protocol::{Destination, Node, Output, Settings, Time, has_stored_name};
-use cartwheel_ring::Key;
+use cartwheel_protocol::{Counters, Departure, Destination, Node, Output, Settings, Time};
 
 use super::disk::VirtualDisk;
 use super::inbox::Inbox;
@@ -46,17 +45,23 @@ impl Cluster {
         self.swap_disk(host, disk, past.stamp, how);
         past.under_way_at(host).into_iter().for_each(|id| self.expect_second_answer(id));
 
+        let address = past.machines[host].member.peer_addr.clone();
+        if address != self.machines[host].member.peer_addr {
+            self.set_address(host, address);
+        }
         let down = self.machines[host].down.take();
         self.end_fault(down);
         let machine = &mut self.machines[host];
         let process = past.machines[host].process.take().expect("it was running");
-        machine.process = Some(Process { tick_at: None, inbox: Inbox::default(), ..process });
+        machine.process = Some(Process { tick_at: None, inbox: Inbox::default(), contest: None, ..process });
         if revert == Revert::ClockGoesBack {
             machine.clock.behind += machine.clock.read(self.now) - then;
             machine.unaware_until = self.now + seconds(1);
             // It refuses the requests that it has begun when it finds out.
             let fault = self.begin_fault(FaultKind::Paused(self.name(host).into()));
             self.history.faults[fault].end = self.stamp() + seconds(1).as_nanos() as u64;
+        } else {
+            self.begin_unawareness(host, past.now);
         }
         self.drive(host, |_, _| ());
     }
@@ -64,13 +69,79 @@ impl Cluster {
     /// Starts a new machine under `host`'s name, and does nothing about the old one. What only its disk holds
     /// counts as lost for now, though it must hand that over if it ever runs again.
     pub fn replace(&mut self, host: Host) -> Host {
-        self.give_up_disk(host, "replacement");
-        self.machines[host].standing = Standing::Replaced;
-        self.begin_fault(FaultKind::Down(self.name(host).into()));
-        self.begin_fault(FaultKind::Replaced(self.name(host).into()));
+        self.declare_dead(host, "replacement");
         let successor = self.add_machine_as(self.dc(host), Some(host));
         self.start(successor);
         successor
+    }
+
+    /// Gives a machine that is stopped new addresses, as Kubernetes does with every pod.
+    pub fn move_machine(&mut self, host: Host) {
+        assert!(self.node(host).is_none());
+        self.faults.count("move to a new address");
+        let address = format!("{}/{}", self.name(host), self.faults.get("move to a new address"));
+        self.set_address(host, address);
+    }
+
+    fn set_address(&mut self, host: Host, address: String) {
+        self.addresses.insert(address.clone(), host);
+        self.addresses.remove(&std::mem::replace(&mut self.machines[host].member.peer_addr, address));
+        self.begin_fault(FaultKind::Joining(self.name(host).into()));
+    }
+
+    fn declare_dead(&mut self, host: Host, how: &'static str) {
+        self.give_up_disk(host, how);
+        if self.standing(host) != Standing::Left {
+            self.machines[host].standing = Standing::Replaced;
+        }
+        self.machines[host].without_name = Some(self.begin_fault(FaultKind::Down(self.name(host).into())));
+        self.begin_fault(FaultKind::Replaced(self.name(host).into()));
+    }
+
+    /// The processes decide which of them holds a name. What the operator means for the name follows it to that machine.
+    fn pass_name_to(&mut self, winner: Host) {
+        let id = self.machines[winner].member.id();
+        let loser = self.hosts.insert(id, winner).expect("some machine had the name");
+        if loser == winner {
+            return;
+        }
+        self.machines[winner].standing = match self.standing(loser) {
+            Standing::Removed => Standing::Returned,
+            Standing::Left => Standing::Leaving,
+            standing => standing,
+        };
+        if !self.standing(winner).is_staying() {
+            self.begin_fault(FaultKind::Leaving(self.name(winner).into()));
+        }
+        self.machines[winner].is_being_fenced &= !self.standing(winner).is_staying();
+        let without_name = self.machines[winner].without_name.take();
+        self.end_fault(without_name);
+        self.begin_fault(FaultKind::Joining(self.name(winner).into()));
+        self.declare_dead(loser, "name lost in a contest");
+    }
+
+    /// Takes note of what the node's last event has changed in who it is.
+    pub(super) fn follow_identity(&mut self, host: Host) {
+        let process = self.machines[host].process.as_mut().expect("it is running");
+        let Counters { names_taken, reverts, .. } = process.node.counters();
+        let has_taken_name = std::mem::replace(&mut process.names_taken, names_taken) < names_taken;
+        let is_in_doubt =
+            process.node.rival().is_some() || process.node.departure() == Some(Departure::Replaced);
+        let contest = match (is_in_doubt, process.contest.take()) {
+            // A process serves nobody until it holds its name.
+            (true, None) => Some(self.begin_fault(FaultKind::Paused(self.name(host).into()))),
+            (true, contest) => contest,
+            (false, contest) => {
+                self.end_fault(contest);
+                None
+            }
+        };
+        self.machines[host].process.as_mut().expect("it is running").contest = contest;
+        if has_taken_name {
+            trace!(self, "{} TAKES ITS NAME", self.name(host));
+            self.pass_name_to(host);
+        }
+        self.note_reverts_found(host, reverts);
     }
 
     /// Tells `via` to remove a node that may well be running. Says whether it took the order.
@@ -107,37 +178,7 @@ impl Cluster {
         }
     }
 
-    /// Whether every member knows the process at `host`, so that one started after it is surely the later.
-    pub(crate) fn is_known_to_all(&self, host: Host) -> bool {
-        let id = self.machines[host].member.id();
-        let record = |at: Host| self.node(at).and_then(|node| node.members().get(id));
-        let mut members = self.hosts().filter(|other| self.standing(*other).is_staying());
-        record(host).is_some_and(|own| own.incarnation.term > 0)
-            && members.all(|at| record(at) == record(host))
-    }
-
-    /// Whether `coordinator` and `r` owners in its list, and at least two, have all been replaced or removed, and
-    /// none has heard. They get the same messages as members would whose peers had died.
-    pub(super) fn is_in_ousted_quorum(&self, coordinator: Host, key: &Key, r: usize) -> bool {
-        let is_ousted_unawares = |host: Host| {
-            matches!(self.standing(host), Standing::Replaced | Standing::Returned)
-                && self.node(host).is_some_and(|node| node.departure().is_none())
-        };
-        let Some(node) = self.node(coordinator).filter(|_| is_ousted_unawares(coordinator)) else {
-            return false;
-        };
-        let owners = node.ring().owners(self.layout.partition_of(key));
-        let listed = owners.iter().filter_map(|id| self.addresses.get(&node.members().get(*id)?.peer_addr));
-        listed.filter(|host| is_ousted_unawares(**host)).count() >= r.max(2)
-    }
-
-    /// Whether the disk says whose it is. To start a node on one that does not is to replace the name's holder.
-    pub(crate) fn has_name_on_disk(&self, host: Host) -> bool {
-        let durable = VirtualDisk::holding(self.machines[host].disk.synced(), false);
-        has_stored_name(&durable).expect("a copy is readable")
-    }
-
-    /// Whether no later machine has been given this one's name.
+    /// Whether no other machine has this one's name.
     pub(crate) fn has_its_name(&self, host: Host) -> bool {
         self.hosts[&self.machines[host].member.id()] == host
     }
@@ -145,15 +186,17 @@ impl Cluster {
     /// As the server does when a node finds that it has been replaced.
     pub(super) fn hand_over_as_replaced(&mut self, host: Host) {
         trace!(self, "{} FINDS THAT IT IS REPLACED", self.name(host));
-        // A replaced node may obey an order to leave before it hears of its successor.
-        let is_out = matches!(self.standing(host), Standing::Replaced | Standing::Left);
-        assert!(
-            is_out && !self.has_its_name(host) || !self.shape.audit,
-            "{} gave up a name that nobody had taken",
-            self.name(host)
-        );
+        let id = self.machines[host].member.id();
+        let listed = self.node(host).and_then(|node| node.members().get(id)).expect("a node lists its name");
+        let holder = self.addresses.get(&listed.peer_addr).copied().filter(|holder| *holder != host);
+        if self.has_its_name(host) && !listed.phase.is_gone() && self.shape.audit {
+            let label = self.name(host);
+            self.pass_name_to(
+                holder.unwrap_or_else(|| panic!("{label} gave up a name that nobody had taken")),
+            );
+        }
         self.stop(host);
-        self.start(host);
+        self.start_as(host, true);
     }
 
     /// As the server does when a node finds that its name has joined again since its disk was copied.
@@ -173,7 +216,7 @@ impl Cluster {
         disk.set_unreadable(self.machines[host].disk.is_unreadable());
         self.machines[host].disk = disk;
         self.start(host);
-        let is_out = self.node(host).is_none_or(|node| node.departure().is_some());
+        let is_out = self.node(host).is_none_or(|node| node.departure().is_some() || node.rival().is_some());
         assert!(
             is_out || self.machines[host].disk_failing.is_some(),
             "{} is a member again",

@@ -1,5 +1,6 @@
 //! One machine: a clock, a disk, and perhaps a running node.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cartwheel_protocol::{Node, Time};
@@ -53,6 +54,7 @@ pub struct Machine {
     pub witnesses: Vec<String>,
     /// The entries in the history for what is wrong with it now.
     pub down: Option<usize>,
+    pub without_name: Option<usize>,
     pub disk_failing: Option<usize>,
     pub starving: Option<usize>,
 }
@@ -74,7 +76,7 @@ pub enum Standing {
     Removed,
     /// Removed, and yet started again. It may take writes until it hears, so it must hand them over.
     Returned,
-    /// Another machine has been given its name. It must find out, and hand over what it holds.
+    /// Another machine has its name, or is meant to. It must find out, and hand over what it holds.
     Replaced,
     /// Said that it could exit, and its disk was thrown away.
     Left,
@@ -93,6 +95,26 @@ pub struct Process {
     pub tick_at: Option<Time>,
     pub pause: Option<Pause>,
     pub inbox: Inbox,
+    /// For each other machine, when the latest message that has come from it was sent.
+    pub heard: BTreeMap<Host, Time>,
+    pub names_taken: u64,
+    /// The entry in the history, while it is finding out whether another process holds its name.
+    pub contest: Option<usize>,
+}
+
+impl Process {
+    pub fn new(node: Node, seeds: Vec<Host>) -> Self {
+        Self {
+            node,
+            seeds,
+            tick_at: None,
+            pause: None,
+            inbox: Inbox::default(),
+            heard: BTreeMap::new(),
+            names_taken: 0,
+            contest: None,
+        }
+    }
 }
 
 pub struct Pause {

@@ -15,6 +15,7 @@ mod clients;
 mod cold_reads;
 mod disk;
 mod driver;
+mod exceptions;
 mod faults;
 mod fingerprint;
 mod identity;
@@ -150,6 +151,7 @@ pub struct Cluster {
     faults: Tally,
     /// The counters of the nodes that have stopped.
     past_counters: Tally,
+    unawarenesses: Vec<exceptions::Unawareness>,
     gossip_bytes: u64,
     messages_sent: MessagesSent,
     fingerprint: fingerprint::Fingerprint,
@@ -207,6 +209,7 @@ impl Cluster {
             stamp: 0,
             faults: Tally::default(),
             past_counters: Tally::default(),
+            unawarenesses: Vec::new(),
             gossip_bytes: 0,
             messages_sent: MessagesSent::default(),
             fingerprint: Default::default(),

@@ -20,6 +20,7 @@ pub struct Packet {
     /// [`Message::kind`](cartwheel_protocol::Message::kind).
     pub kind: &'static str,
     pub bytes: Vec<u8>,
+    pub sent: cartwheel_protocol::Time,
 }
 
 /// The chance of each mishap, for every message.

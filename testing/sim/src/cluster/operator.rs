@@ -67,6 +67,7 @@ impl Cluster {
             standing: Standing::Member,
             witnesses: Vec::new(),
             down,
+            without_name: None,
             disk_failing: None,
             starving: None,
         });

@@ -61,16 +61,21 @@ impl Cluster {
         verdict.coverage
     }
 
-    /// A read that only ousted owners answered is held to the promises of a degraded one.
+    /// An operation that one of the contract's exceptions excuses is held to the promises of a degraded one.
     fn history_to_check(&self) -> Cow<'_, History> {
         let mut history = Cow::Borrowed(&self.history);
-        for id in &self.clients.ousted_reads {
+        for id in &self.clients.excused {
             let Operation { request, outcome, .. } = &mut history.to_mut().operations[*id as usize];
-            if let (Request::Read(read), Outcome::Shown { degraded: degraded @ false, .. }) =
-                (request, outcome)
-            {
-                (read.strict, *degraded) = (false, true);
+            match (request, outcome) {
+                (Request::Read(read), Outcome::Shown { degraded: degraded @ false, .. }) => {
+                    (read.strict, *degraded) = (false, true);
+                }
+                (_, Outcome::Saved { degraded }) => *degraded = true,
+                _ => {}
             }
+        }
+        for fault in self.unwitnessed_reverts() {
+            history.to_mut().faults.push(fault);
         }
         history
     }

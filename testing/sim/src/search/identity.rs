@@ -66,8 +66,7 @@ impl World {
     /// The operator takes a node for dead that is only paused, cut off, or about to be started again.
     pub(super) fn replace(&mut self, host: Host) {
         let is_member = self.cluster.standing(host) == Standing::Member;
-        let is_predecessor = self.cluster.is_known_to_all(host) && self.cluster.has_name_on_disk(host);
-        if !is_member || !is_predecessor || !self.may_lose_disk(host) {
+        if !is_member || !self.may_lose_disk(host) {
             return;
         }
         let (side, _) = self.any_sides(host);
@@ -95,6 +94,32 @@ impl World {
         let healing = absence + any_duration(&mut self.rng, millis(8), seconds(4));
         self.after(healing, move |world| {
             cuts.into_iter().chain(beside).flatten().for_each(|cut| world.cluster.mend(cut));
+        });
+    }
+
+    /// A node restarts at a new address.
+    pub(super) fn move_machine(&mut self, host: Host) {
+        if self.cluster.standing(host) == Standing::Member {
+            self.cluster.crash(host);
+            self.cluster.move_machine(host);
+            self.start_later(host);
+        }
+    }
+
+    /// A bad rollout starts a node on an empty volume, and is rolled back: the real volume comes back at a new address.
+    pub(super) fn start_on_empty_volume(&mut self, host: Host) {
+        if self.cluster.standing(host) != Standing::Member || !self.may_lose_disk(host) {
+            return;
+        }
+        self.cluster.crash(host);
+        let mistake = self.cluster.replace(host);
+        let lifetime = any_duration(&mut self.rng, millis(100), seconds(8));
+        self.after(lifetime, move |world| {
+            world.cluster.crash(mistake);
+            if world.cluster.standing(host) == Standing::Replaced && world.cluster.node(host).is_none() {
+                world.cluster.move_machine(host);
+                world.cluster.start(host);
+            }
         });
     }
 

@@ -45,6 +45,8 @@ const FAULTS: &[Fault] = &[
     World::churn,
     World::revert,
     World::replace,
+    World::move_machine,
+    World::start_on_empty_volume,
     World::start_leaver_again,
     World::restore_elsewhere,
 ];
@@ -136,7 +138,7 @@ impl World {
         });
     }
 
-    fn start_later(&mut self, host: Host) {
+    pub(super) fn start_later(&mut self, host: Host) {
         self.later(move |cluster| {
             if cluster.standing(host) != Standing::Left {
                 cluster.start(host);

@@ -33,6 +33,107 @@ fn a_replaced_node_that_wakes_shows_nothing_stale_and_gives_up_its_name() {
     assert_eq!(address_of(&cluster, "a1", b), address_of(&cluster, "a1", successor));
 }
 
+/// A bad rollout starts every owner of a key on an empty volume, and is rolled back.
+#[test]
+fn real_volumes_serve_again_after_a_start_on_empty_ones() {
+    for moves in [false, true] {
+        let key = cart("k");
+        let (mut cluster, owners) = nine(&key);
+        cluster.save(owners[0], &key, Write { w: 3, ..add("mug", 1) });
+        owners.into_iter().for_each(|owner| cluster.crash(owner));
+        let mistakes = owners.map(|owner| cluster.replace(owner));
+        mistakes.into_iter().for_each(|mistake| run_until_settled(&mut cluster, mistake));
+        mistakes.into_iter().for_each(|mistake| cluster.crash(mistake));
+        for owner in owners {
+            if moves {
+                cluster.move_machine(owner);
+            }
+            cluster.start(owner);
+        }
+        cluster.run_for(seconds(15));
+        let read = cluster.read_with(owners[0], &key, Read { r: 3, strict: true, ..Read::default() });
+        assert_eq!(cluster.says(read), "1 mug");
+        cluster.finish();
+        assert_eq!(cluster.owners(&key), owners);
+    }
+}
+
+#[test]
+fn a_start_under_the_name_of_a_running_node_leaves_it_the_name_and_hands_over_its_rows() {
+    let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
+    let address = address_of(&cluster, "a1", b);
+    let namesake = cluster.replace(a);
+    let cuts = cluster.isolate(&[namesake]);
+    cluster.save(namesake, &key, Write { w: 1, ..add("mug", 1) });
+    cuts.into_iter().for_each(|cut| cluster.mend(cut));
+    assert!(cluster.run_until(seconds(30), |cluster| cluster.node(namesake).is_none()));
+    assert_eq!((address_of(&cluster, "a1", b), cluster.counters().get("names_taken")), (address, 0));
+    cluster.finish();
+    assert_eq!(cluster.shows(b, &key), "1 mug");
+}
+
+#[test]
+fn a_replaced_disk_that_a_supervisor_keeps_starting_takes_the_name_only_from_a_holder_that_is_long_dead() {
+    let (mut cluster, [a, b, _]) = three();
+    cluster.crash(a);
+    let successor = cluster.replace(a);
+    run_until_settled(&mut cluster, successor);
+    let address = address_of(&cluster, "a1", b);
+    cluster.start(a);
+    cluster.settle();
+    for _ in 0..3 {
+        cluster.pause(successor);
+        cluster.start_leaver_again(a);
+        cluster.run_for(seconds(30));
+        cluster.resume(successor);
+        cluster.settle();
+        assert_eq!(address_of(&cluster, "a1", b), address);
+    }
+    cluster.crash(successor);
+    cluster.start_leaver_again(a);
+    cluster.run_for(seconds(50));
+    assert!(cluster.node(a).unwrap().status().settled);
+    assert_ne!(address_of(&cluster, "a1", b), address);
+    cluster.finish();
+}
+
+#[test]
+fn a_challenger_that_asks_a_dead_holder_hears_of_a_later_one_that_is_running() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::settled(Shape { nodes_per_dc: 1, ..Shape::default() }, seed);
+        let first = 0;
+        cluster.crash(first);
+        let second = cluster.replace(first);
+        run_until_settled(&mut cluster, second);
+        cluster.crash(second);
+        cluster.start(first);
+        assert!(cluster.run_until(seconds(5), |cluster| cluster.node(first).unwrap().rival().is_some()));
+        cluster.run_for(millis(100));
+        cluster.crash(first);
+        let third = cluster.replace(second);
+        run_until_settled(&mut cluster, third);
+        cluster.start(first);
+        cluster.finish();
+        assert_eq!(cluster.counters().get("names_taken"), 2);
+    }
+}
+
+/// The contract's exception for nodes wrongly declared dead. Random search found it twice in a million seeds.
+#[test]
+fn a_write_that_two_replaced_owners_confirm_is_missed_by_reads_until_they_hand_it_over() {
+    let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
+    let is_old = move |host| host == a || host == c;
+    cluster.hold(move |packet| is_old(packet.to) != is_old(packet.from));
+    for successor in [a, c].map(|host| cluster.replace(host)) {
+        run_until_settled(&mut cluster, successor);
+    }
+    let write = cluster.save(a, &key, add("mug", 1));
+    assert_eq!(cluster.says(write), "saved");
+    assert_eq!(cluster.shows(b, &key), "nothing");
+    cluster.finish();
+    assert_eq!(cluster.shows(b, &key), "1 mug");
+}
+
 #[test]
 fn a_replaced_node_makes_no_quorum_for_a_coordinator_that_has_not_heard() {
     let key = cart("k");
@@ -134,8 +235,10 @@ fn sleep_through_two_generations(mut cluster: Cluster, absentee: Host, give_up: 
         cluster.run_for(seconds(5));
         let running = cluster.hosts().filter(|host| *host != absentee && cluster.node(*host).is_some());
         for host in Vec::from_iter(running) {
+            cluster.pause(host);
             let successor = cluster.replace(host);
             run_until_settled(&mut cluster, successor);
+            cluster.resume(host);
             assert!(cluster.run_until(seconds(30), |cluster| cluster.node(host).is_none()));
         }
     }
@@ -151,7 +254,7 @@ fn a_replaced_node_that_knows_no_live_address_is_called_on() {
 }
 
 #[test]
-fn so_is_a_removed_one() {
+fn a_removed_node_that_knows_no_live_address_is_called_on() {
     let (cluster, [a, b, _]) = nine(&cart("k"));
     sleep_through_two_generations(cluster, a, |cluster| assert!(cluster.remove_alive(a, b)));
 }
@@ -206,7 +309,7 @@ fn a_node_that_has_caught_up_gives_way_to_a_replacement_that_never_heard_of_it()
 
 /// Found by random search.
 #[test]
-fn so_does_one_that_every_member_has_listed() {
+fn a_paused_node_gives_way_to_a_replacement_that_never_heard_of_it() {
     tie_with_a_replacement(|cluster, second| {
         cluster.hold(move |packet| packet.to == second && packet.traffic != Traffic::Gossip);
         cluster.run_for(seconds(10));
@@ -408,10 +511,12 @@ fn a_request_that_waited_for_a_replaced_node_ends_with_its_process() {
     cluster.hold(move |packet| packet.to == a);
     let successor = cluster.replace(a);
     run_until_settled(&mut cluster, successor);
-    // With no disk to note the news on, the node exits the moment that it hears.
+    // With no disk to note the news on, the node exits the moment that its successor answers.
     cluster.fill_disk(a);
     cluster.begin(a, &key, add("mug", 1));
     cluster.run_for(millis(100));
+    cluster.release();
+    assert!(cluster.run_until(seconds(5), |cluster| cluster.node(a).unwrap().rival().is_some()));
     cluster.pause(a);
     cluster.release();
     cluster.run_for(millis(100));

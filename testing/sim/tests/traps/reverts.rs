@@ -53,8 +53,8 @@ fn a_node_that_was_reverted_after_running_unheard_takes_new_actors_all_the_same(
     assert_eq!(cluster.shows(B, &key), "1 mug, 1 pen");
 }
 
-/// Only B heard from A after the snapshot. `silence` sees to it that B cannot say so.
-fn revert_with_one_witness(before: impl Fn(&mut Cluster), silence: impl Fn(&mut Cluster)) {
+/// Only B heard from A after the snapshot, and only B has a write that A confirmed. `silence` may keep B from saying so.
+fn revert_with_one_witness(before: impl Fn(&mut Cluster), silence: impl Fn(&mut Cluster)) -> Cluster {
     let key = cart("k");
     let mut cluster = at_snapshot(&key);
     cluster.cut(&[A], &[C]);
@@ -63,27 +63,56 @@ fn revert_with_one_witness(before: impl Fn(&mut Cluster), silence: impl Fn(&mut 
     let write = cluster.save(B, &key, add("mug", 1));
     assert_eq!(cluster.says(write), "saved");
     cluster.run_for(seconds(3));
-    silence(&mut cluster);
     cluster.mend_all();
     cluster.hold(|packet| packet.from == B && (may_bring_rows(packet) || packet.kind == "found"));
+    silence(&mut cluster);
     cluster.revert(A, at_snapshot(&key), Revert::ClockRunsOn);
-    assert_ne!(cluster.shows(A, &key), "1 pen");
-    cluster.finish();
+    cluster
 }
 
 #[test]
 fn a_reverted_node_does_not_vote_from_its_old_copy() {
-    revert_with_one_witness(|_| {}, |_| {});
+    let mut cluster = revert_with_one_witness(|_| {}, |_| {});
+    assert_ne!(cluster.shows(A, &cart("k")), "1 pen");
+    cluster.finish();
+}
+
+/// The contract's exception for memory snapshots.
+#[test]
+fn a_reverted_node_votes_while_its_only_witness_is_silent_and_stops_at_its_first_word() {
+    let key = cart("k");
+    let mut cluster = revert_with_one_witness(|_| {}, |cluster| _ = cluster.isolate(&[B]));
+    assert_eq!(cluster.shows(A, &key), "1 pen");
+    cluster.save(A, &key, add("tv", 1));
+    cluster.mend_all();
+    assert!(cluster.run_until(seconds(1), |cluster| cluster.counters().get("reverts") == 1));
+    assert_ne!(cluster.shows(A, &key), "1 pen, 1 tv");
+    cluster.finish();
+    assert_eq!(cluster.shows(A, &key), "1 mug, 1 pen, 1 tv");
 }
 
 #[test]
-fn a_node_that_wakes_does_not_vote_while_a_member_is_silent() {
-    revert_with_one_witness(|_| {}, |cluster| cluster.crash(B));
+fn a_revert_whose_only_witness_has_restarted_loses_no_write() {
+    let key = cart("k");
+    let mut cluster = revert_with_one_witness(|_| {}, |cluster| cluster.restart(B));
+    cluster.save(A, &key, add("tv", 1));
+    cluster.finish();
+    assert_eq!(cluster.shows(A, &key), "1 mug, 1 pen, 1 tv");
 }
 
+/// The pause has already cost the node its actors, so the writes that it has begun since have dots of their own.
 #[test]
-fn a_node_that_wakes_does_not_vote_on_the_word_of_a_member_that_has_restarted() {
-    revert_with_one_witness(|_| {}, |cluster| cluster.restart(B));
+fn a_late_witness_to_a_revert_undoes_no_write_that_is_under_way() {
+    let key = cart("k");
+    let mut cluster = revert_with_one_witness(|_| {}, |cluster| _ = cluster.isolate(&[B]));
+    let seen = cluster.read(A, &key);
+    let write = cluster.begin(A, &key, Write { w: 3, ..set(seen, "pen", 5) });
+    cluster.run_for(millis(500));
+    cluster.mend_all();
+    cluster.wait(write);
+    assert_eq!((cluster.says(write).as_str(), cluster.counters().get("reverts")), ("saved", 1));
+    cluster.finish();
+    assert_eq!(cluster.shows(A, &key), "1 mug, 5 pen");
 }
 
 /// As when an upgrade is undone. The process in the snapshot really did say nothing more.
@@ -94,7 +123,9 @@ fn a_node_that_is_reverted_to_before_a_restart_does_not_vote_from_its_old_copy()
         cluster.mend_all();
         cluster.settle();
     };
-    revert_with_one_witness(restart, |_| {});
+    let mut cluster = revert_with_one_witness(restart, |_| {});
+    assert_ne!(cluster.shows(A, &cart("k")), "1 pen");
+    cluster.finish();
 }
 
 /// Found by random search. The node asked every member that it knew of, which was nobody.
@@ -117,7 +148,6 @@ fn a_node_that_is_reverted_to_before_it_found_its_cluster_keeps_the_writes_that_
     cluster.revert(A, at_snapshot(), Revert::ClockRunsOn);
     cluster.save(A, &key, Write { w: 1, ..add("mug", 1) });
     cluster.run_for(seconds(1));
-    assert_eq!(cluster.counters().get("pauses_unconfirmed"), 1, "nobody has vouched for it");
     cluster.begin(A, &key, add("pen", 1));
     cluster.mend_all();
     cluster.run_for(seconds(3));
@@ -126,17 +156,37 @@ fn a_node_that_is_reverted_to_before_it_found_its_cluster_keeps_the_writes_that_
 }
 
 #[test]
-fn a_node_that_wakes_does_not_vote_while_there_is_a_member_that_it_did_not_ask() {
-    let mut cluster = at_snapshot(&cart("k"));
-    cluster.pause(A);
-    cluster.hold(|packet| packet.to == A);
-    cluster.join(1);
+fn a_long_pause_costs_no_vote_while_another_owner_is_down() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key);
+    cluster.crash(C);
     cluster.run_for(seconds(5));
-    cluster.take_held();
-    cluster.release();
+    for is_clock_step in [false, true] {
+        if is_clock_step {
+            [A, B].into_iter().for_each(|host| cluster.jump_clock(host, seconds(3)));
+        } else {
+            cluster.pause(A);
+            cluster.run_for(seconds(10));
+            cluster.resume(A);
+        }
+        let woke = cluster.now();
+        let read = cluster.read_with(A, &key, Read { strict: true, ..read_of(2) });
+        assert_eq!(cluster.says(read), "1 pen");
+        assert!(cluster.now() - woke < millis(60));
+        cluster.run_for(seconds(5));
+    }
+    cluster.finish();
+}
+
+#[test]
+fn a_long_pause_costs_a_node_that_is_cut_off_none_of_its_degraded_reads() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key);
+    cluster.isolate(&[A]);
+    cluster.pause(A);
+    cluster.run_for(seconds(3));
     cluster.resume(A);
-    cluster.run_for(millis(100));
-    assert_eq!(cluster.counters().get("pauses_unconfirmed"), 1);
+    assert_eq!(cluster.shows(A, &key), "1 pen (degraded)");
     cluster.finish();
 }
 

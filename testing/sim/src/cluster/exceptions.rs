@@ -1,0 +1,130 @@
+//! The two conditions under which the contract lets a read that is not degraded be stale.
+//!
+//! Only the simulator can see whether one of them held. It excuses an operation only then, and still holds it to the
+//! promises of a degraded one.
+//!
+//! - *Nodes wrongly declared dead.* A quorum of a key's owners were replaced or removed, and run on together unaware.
+//! - *Memory snapshots.* An owner was reverted while every peer that could have told it so was out of reach.
+
+use cartwheel_checker::{self as history, Fault, FaultKind, OperationId};
+use cartwheel_protocol::Time;
+use cartwheel_ring::Key;
+
+use super::availability::Condition;
+use super::{Cluster, Host, Standing};
+
+/// How long a node that wakes waits for its peers, on the slowest clock.
+const WAKE_CHECK: history::Time = 310 * (history::SECOND / 1000);
+
+/// The time from a machine's revert until its node found out or stopped.
+pub(super) struct Unawareness {
+    host: Host,
+    /// The running members that had heard from the node since the snapshot, and that it would wait for.
+    witnesses: Vec<Host>,
+    /// The node's count of reverts in the snapshot.
+    reverts_known: u64,
+    start: history::Time,
+    end: history::Time,
+}
+
+impl Cluster {
+    pub(super) fn note_heard(&mut self, host: Host, from: Host, sent: Time) {
+        let process = self.machines[host].process.as_mut().expect("it is running");
+        let latest = process.heard.entry(from).or_default();
+        *latest = sent.max(*latest);
+    }
+
+    /// `host` has just been put back to a snapshot that was taken at `snapshot`.
+    pub(super) fn begin_unawareness(&mut self, host: Host, snapshot: Time) {
+        let node = self.node(host).expect("it is running");
+        let is_witness = |peer: &Host| {
+            let machine = &self.machines[*peer];
+            let listed = node.members().get(machine.member.id());
+            machine
+                .process
+                .as_ref()
+                .is_some_and(|it| it.heard.get(&host).is_some_and(|sent| *sent > snapshot))
+                && listed.is_some_and(|it| it.peer_addr == machine.member.peer_addr && !it.phase.is_gone())
+                && node.is_reachable(machine.member.id())
+        };
+        let witnesses = self.hosts().filter(is_witness).collect();
+        let reverts_known = node.counters().reverts;
+        let start = self.stamp();
+        self.unawarenesses.push(Unawareness {
+            host,
+            witnesses,
+            reverts_known,
+            start,
+            end: history::Time::MAX,
+        });
+    }
+
+    pub(super) fn note_reverts_found(&mut self, host: Host, reverts: u64) {
+        if self.unawarenesses.iter().any(|it| it.is_open_at(host) && it.reverts_known < reverts) {
+            self.end_unawareness(host);
+        }
+    }
+
+    pub(super) fn end_unawareness(&mut self, host: Host) {
+        let now = self.stamp;
+        self.unawarenesses.iter_mut().filter(|it| it.is_open_at(host)).for_each(|it| it.end = now);
+    }
+
+    /// Whether an operation that `coordinator` is answering now met one of the conditions.
+    pub(super) fn is_excused(&self, id: OperationId, coordinator: Host, key: &Key) -> bool {
+        let operation = self.operation(id);
+        match &operation.request {
+            history::Request::Write(write) => self.is_in_ousted_quorum(coordinator, key, write.w.into()),
+            history::Request::Read(read) => {
+                let mut unaware = self.unwitnessed().filter(|it| it.end >= operation.start);
+                self.is_in_ousted_quorum(coordinator, key, read.r.into())
+                    || unaware.any(|it| self.listed_owners(coordinator, key).contains(&it.host))
+            }
+        }
+    }
+
+    /// For the checker, which must know that a node may have caught up from one of these.
+    pub(super) fn unwitnessed_reverts(&self) -> impl Iterator<Item = Fault> {
+        self.unwitnessed().map(|&Unawareness { host, start, end, .. }| Fault {
+            start,
+            end,
+            kind: FaultKind::RevertedUnwitnessed(self.name(host).into()),
+        })
+    }
+
+    fn unwitnessed(&self) -> impl Iterator<Item = &Unawareness> {
+        self.unawarenesses.iter().filter(|it| {
+            self.in_reach(it.host, &it.witnesses, it.start, it.start + WAKE_CHECK, Condition::Healthy)
+                .is_empty()
+        })
+    }
+
+    /// Whether `coordinator` and a `quorum` of the owners in its list, and at least two, have all been replaced or
+    /// removed, and none has heard. They get the same messages as members would whose peers had died.
+    fn is_in_ousted_quorum(&self, coordinator: Host, key: &Key, quorum: usize) -> bool {
+        let is_ousted_unawares = |host: Host| {
+            matches!(self.standing(host), Standing::Replaced | Standing::Returned)
+                && self.node(host).is_some_and(|node| node.departure().is_none() && node.rival().is_none())
+        };
+        let ousted_owners =
+            || self.listed_owners(coordinator, key).into_iter().filter(|it| is_ousted_unawares(*it));
+        is_ousted_unawares(coordinator) && ousted_owners().count() >= quorum.max(2)
+    }
+
+    /// The machines at the addresses that `coordinator` has for a key's owners.
+    fn listed_owners(&self, coordinator: Host, key: &Key) -> Vec<Host> {
+        let Some(node) = self.node(coordinator) else { return Vec::new() };
+        let owners = node.ring().owners(self.layout.partition_of(key));
+        owners
+            .iter()
+            .filter_map(|id| self.addresses.get(&node.members().get(*id)?.peer_addr))
+            .copied()
+            .collect()
+    }
+}
+
+impl Unawareness {
+    fn is_open_at(&self, host: Host) -> bool {
+        self.host == host && self.end == history::Time::MAX
+    }
+}
