@@ -34,7 +34,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 - [Placement](placement.md): consistent hashing with bounded loads keeps the fullest node within 1.16 times the mean.
 - [Catching up](catching-up.md): one stored bit for each partition decides when a restarted, wiped or new node may serve reads.
-- [Incarnations](incarnations.md): peers detect a process that was paused, put back to a snapshot or replaced.
+- [Incarnations](incarnations.md): peers detect a process that was paused, put back to a snapshot or replaced. Partly superseded by the next entry.
+- [A silent peer shows nothing](silent-peers.md): a pause costs a round trip whoever is down, and any disk can take its name from a silent holder.
 - [Restoring a backup](restoring.md): a restore makes a new cluster, after a drill took over production's node names.
 - [Background bytes](background-bytes.md): repair and hint replay send under three times the data that differs, down from four to six times.
 - [Pacing](pacing.md): whoever asks pays for the request and its reply, which made the cap on each link hold.

@@ -184,7 +184,7 @@ impl Cluster {
         })
     }
 
-    pub(super) fn answer(&mut self, host: Host, Ticket(id): Ticket, reply: Reply) {
+    pub(super) fn answer(&mut self, host: Host, Ticket(id): Ticket, mut reply: Reply) {
         trace!(self, "{} answers #{id}: {:.600}", self.name(host), format!("{reply:?}"));
         if std::mem::take(&mut self.clients.calls[id as usize].is_replayed) {
             return;
