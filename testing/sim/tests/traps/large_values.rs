@@ -166,6 +166,7 @@ fn a_large_keyed_put_is_sent_once_to_slow_disks() {
     });
     // A batch is then in flight, so the delta and the first probe share the next.
     cluster.begin(owners[0], &cart("small"), add("mug", 1));
+    cluster.run_for(millis(50));
     let sent = count_large(&mut cluster, "store");
     cluster.save(owners[0], &object("k"), Write { idempotency_key: Some(1), ..put(None, "large") });
     assert_eq!(sent.get(), 2);
