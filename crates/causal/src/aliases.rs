@@ -2,11 +2,11 @@
 //!
 //! Killing one twin would not do. A shopper who saw only that one may be removing it at the same moment,
 //! and the other would then bring her item back. So both stay, and the row notes that they are
-//! **aliases**: they count once, and when either ends both do. That is sound because no write ends
-//! part of another's dots.
+//! **aliases**. A lowering ends part of an add, so an alias pairs dot with dot: the first dot of one twin is the
+//! first of the other, and so on. Each such pair counts once, and when either of its dots ends both do.
 //!
-//! An alias may name dots that the row has not seen. It never names ones that have ended: it has then done its work,
-//! and is dropped.
+//! An alias may name dots that the row has not seen. It stays whole while any of its dots has yet to end, so it has
+//! one form however it was lowered. When all have ended it has done its work, and is dropped.
 //!
 //! ```text
 //! aliases = count alias*                                  in order
@@ -179,10 +179,13 @@ impl Row {
         Self { aliases: Aliases::joining(first.iter().enumerate().map(alias)), ..Self::default() }
     }
 
-    /// The live spans that do not count, because an earlier alias is live too. They are not in order.
+    /// The live spans that do not count, because an earlier twin is live too. Each lies within one run. They are not
+    /// in order.
     pub(crate) fn duplicate_spans(&self) -> impl Iterator<Item = Span> {
-        let is_live = |span: &Span| self.state_within(*span).is_some();
-        self.aliases.0.iter().flat_map(move |alias| alias.iter().copied().filter(is_live).skip(1))
+        let is_live =
+            |span: &Span| self.state_within(*span).is_some_and(|state| self.stage(state) == Stage::Live);
+        let slices = self.aliases.iter().flat_map(|alias| self.slices_of(alias));
+        slices.flat_map(move |slice| slice.into_iter().filter(is_live).skip(1))
     }
 
     /// This row as if it had not seen its duplicates.
@@ -191,10 +194,11 @@ impl Row {
         Self { aliases: self.aliases.clone(), ..self.without(&Self::killing(self.duplicate_spans())) }
     }
 
-    /// This row as if it had never heard of the dots that `other` has seen. The other dots keep their aliases.
+    /// This row as if it had never heard of the dots that `other` has seen. A span keeps its alias unless all of its
+    /// dots are among those.
     #[must_use]
     pub fn disowning(&self, other: &Self) -> Self {
-        let is_kept = |span: &Span| other.state_within(*span).is_none();
+        let is_kept = |span: &Span| !Self::killing([*span]).without(other).is_empty();
         let kept = self.aliases.iter().map(|alias| alias.iter().copied().filter(is_kept).collect::<Alias>());
         Self { aliases: Aliases::joining(kept), ..self.without(other) }.bury_aliases()
     }
@@ -209,36 +213,72 @@ impl Row {
         self.aliases.iter()
     }
 
-    /// Ends the aliases of whatever has ended, in the same way.
+    /// Ends the twins of every dot that has ended, in the same way, and drops the aliases that have done their work.
     pub(crate) fn bury_aliases(mut self) -> Self {
-        loop {
-            let mut aliases = std::mem::take(&mut self.aliases);
-            let mut endings = Vec::new();
-            aliases.0.retain(|alias| {
-                let Some(end) = self.end_of(alias) else { return true };
-                let ending = |span| match self.labels.get(end) {
-                    Some(superseded) => Self::of_run(Labels::one(superseded), Run { span, state: 0 }),
-                    None => Self::of_run(Labels::default(), Run { span, state: DEAD }),
-                };
-                endings
-                    .extend(alias.iter().copied().filter(|span| self.end_of(&[*span]).is_none()).map(ending));
-                false
-            });
-            if endings.is_empty() {
-                return Self { aliases, ..self };
-            }
-            self = Self { aliases, ..self.merge(&Self::merge_all(&mut endings)) };
+        let mut aliases = std::mem::take(&mut self.aliases);
+        let slices = aliases.iter().flat_map(|alias| self.slices_of(alias));
+        let mut endings = Vec::from_iter(slices.flat_map(|slice| self.endings_of(slice)));
+        while !endings.is_empty() {
+            self = self.merge(&Self::merge_all(&mut endings));
+            // One pass is enough, unless some aliased spans overlap, as only dots that were issued twice can.
+            // Following those dot by dot could take a pass for each dot, so such an alias ends whole.
+            let tangled = aliases.iter().filter(|alias| self.has_half_ended_pair(alias));
+            endings = tangled.map(|alias| Self::killing(alias.iter().copied())).collect();
         }
+        aliases.0.retain(|alias| !self.has_wholly_ended(alias));
+        Self { aliases, ..self }
     }
 
     pub(crate) fn has_unburied_aliases(&self) -> bool {
-        self.aliases.0.iter().any(|alias| self.end_of(alias).is_some())
+        self.aliases.iter().any(|alias| self.has_half_ended_pair(alias) || self.has_wholly_ended(alias))
     }
 
     /// Whether `other` has no alias that would change this row.
     pub(crate) fn covers_aliases_of(&self, other: &Self) -> bool {
         other.aliases.is_empty()
             || self.merge(&Self { aliases: other.aliases.clone(), ..Self::default() }) == *self
+    }
+
+    /// Cuts an alias into shorter ones, in each of which every span is wholly unseen or within one run.
+    fn slices_of(&self, alias: &[Span]) -> impl Iterator<Item = Alias> {
+        let mut rest = Alias::from_slice(alias);
+        std::iter::from_fn(move || {
+            let dots_in_first_state = |span: &Span| match self.runs_within(*span).next() {
+                None => span.units(),
+                Some(run) if run.span.start > span.start => run.span.start - span.start,
+                Some(run) => run.span.end.min(span.end) - span.start,
+            };
+            let length = match rest.first()?.units() {
+                0 => return None,
+                1 => 1,
+                _ => rest.iter().map(dots_in_first_state).min()?,
+            };
+            let slice = rest.iter().map(|span| Span { end: span.start + length, ..*span }).collect();
+            rest.iter_mut().for_each(|span| span.start += length);
+            Some(slice)
+        })
+    }
+
+    /// If any span of a [slice](Self::slices_of) has ended, rows that end each of the others in the same way.
+    fn endings_of(&self, slice: Alias) -> impl Iterator<Item = Self> {
+        let end = self.end_of(&slice);
+        slice.into_iter().filter_map(move |span| {
+            let end = end.filter(|_| self.end_of(&[span]).is_none())?;
+            Some(match self.labels.get(end) {
+                Some(superseded) => Self::of_run(Labels::one(superseded), Run { span, state: 0 }),
+                None => Self::of_run(Labels::default(), Run { span, state: DEAD }),
+            })
+        })
+    }
+
+    /// Whether a dot of an alias has ended, and one of its twins has not.
+    fn has_half_ended_pair(&self, alias: &[Span]) -> bool {
+        self.slices_of(alias).any(|slice| self.endings_of(slice).next().is_some())
+    }
+
+    /// Whether each dot of an alias has ended, or has a twin that has.
+    fn has_wholly_ended(&self, alias: &[Span]) -> bool {
+        self.slices_of(alias).all(|slice| self.end_of(&slice).is_some())
     }
 
     /// The furthest state of any of these dots that have ended.

@@ -21,6 +21,9 @@ pub enum Change {
     Add { field: Field, quantity: u32 },
     /// Replaces what the context saw in the field with one value.
     Set { field: Field, value: Bytes },
+    /// Takes out `quantity` added units: first those that the same request adds, and then the dots in `seen`.
+    /// Only [`Row::lowering`] makes one.
+    Lower { field: Field, quantity: u32, seen: Vec<Span> },
     /// Takes out what the context saw in the field.
     Remove { field: Field },
     /// Takes out all that the context saw.
@@ -70,30 +73,48 @@ pub struct Plan {
 
 /// What they come to in one field.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-struct Effect {
+pub(crate) struct Effect {
     field: Field,
     /// Whether what the context saw there goes.
-    replaces: bool,
-    assigned: Option<Bytes>,
-    added: u32,
+    pub replaces: bool,
+    pub assigned: Option<Bytes>,
+    pub added: u32,
+    /// How many of the units that were read are taken out, and their dots.
+    pub lowered_by: u64,
+    lowered: Vec<Span>,
 }
 
 impl Plan {
     /// Callers bound quantities so that a field's sum fits.
     pub fn of(changes: impl IntoIterator<Item = Change>) -> Self {
         let mut plan = Self::default();
-        for change in changes {
-            match change {
-                Change::Add { field, quantity } => {
-                    let effect = plan.effect_on(field);
-                    effect.added = effect.added.saturating_add(quantity);
-                }
-                Change::Set { field, value } => plan.effect_on(field).replace_with(Some(value)),
-                Change::Remove { field } => plan.effect_on(field).replace_with(None),
-                Change::Clear => plan = Self { clears: true, ..Self::default() },
-            }
-        }
+        changes.into_iter().for_each(|change| plan.push(change));
         plan
+    }
+
+    /// Works out one more change, after those that the plan has.
+    pub fn push(&mut self, change: Change) {
+        match change {
+            Change::Add { field, quantity } => {
+                let effect = self.effect_on(field);
+                effect.added = effect.added.saturating_add(quantity);
+            }
+            Change::Lower { field, quantity, seen } => {
+                let effect = self.effect_on(field);
+                effect.lowered_by += u64::from(quantity.saturating_sub(effect.added));
+                effect.added = effect.added.saturating_sub(quantity);
+                effect.lowered.extend(seen);
+            }
+            Change::Set { field, value } => self.effect_on(field).replace_with(Some(value)),
+            Change::Remove { field } => self.effect_on(field).replace_with(None),
+            Change::Clear => *self = Self { clears: true, ..Self::default() },
+        }
+    }
+
+    /// What the plan does to a field, if it names it.
+    pub(crate) fn effect(&self, field: &[u8]) -> Option<&Effect> {
+        let place = self.effects.binary_search_by(|effect| effect.field[..].cmp(field));
+        place.ok().map(|place| &self.effects[place])
     }
 
     fn effect_on(&mut self, field: Field) -> &mut Effect {
@@ -136,7 +157,8 @@ impl Plan {
         let mut spans = allocation.spans.iter().copied();
         let mut next_span = || spans.next().expect("there is a span for each need");
         let mut parts = SmallVec::<[Row; 2]>::new();
-        for Effect { field, assigned, added, .. } in &self.effects {
+        for Effect { field, assigned, added, lowered, .. } in &self.effects {
+            parts.extend(lowered.iter().map(|span| Row::killing([*span])));
             if let Some(value) = assigned {
                 parts.push(Row::assigning(
                     field,
@@ -161,8 +183,7 @@ impl Effect {
 
     /// What this same request did before goes too, and needs no dots: nobody can have seen it.
     fn replace_with(&mut self, value: Option<Bytes>) {
-        self.replaces = true;
-        self.assigned = value;
-        self.added = 0;
+        let field = std::mem::take(&mut self.field);
+        *self = Self { field, replaces: true, assigned: value, ..Self::default() };
     }
 }

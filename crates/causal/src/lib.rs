@@ -19,6 +19,7 @@
 //! - `aliases`: the dots of two attempts at one write, which count once.
 //! - `line`: what a reader is shown. `pages`: the same, for objects. `context`: what a writer has seen.
 //! - `change`: from a client's changes to a delta. `lanes`: which dots a delta should get.
+//! - `lowering`: the change that takes an amount off a line.
 //! - `encoding`, `outlines`, `signing`: rows as bytes.
 
 mod aliases;
@@ -29,6 +30,7 @@ mod encoding;
 mod labels;
 mod lanes;
 mod line;
+mod lowering;
 mod outlines;
 mod pages;
 mod row;
@@ -40,6 +42,7 @@ pub use dot::{Actor, Dot, Lane, Span};
 pub use encoding::Malformed;
 pub use labels::{Assignment, Field, Timestamp};
 pub use line::{Line, Value, whole_number};
+pub use lowering::{CannotLower, Lowering};
 pub use outlines::Outlines;
 pub use pages::PageCursor;
 pub use row::Row;

@@ -1,48 +1,15 @@
 //! What shoppers see when their edits meet, and how large a busy cart's row grows.
 
-use cartwheel_causal::{Actor, Allocation, Change, Context, Plan, Row, Span, Timestamp, Value};
+mod cart;
 
-fn add(field: &str, quantity: u32) -> Change {
-    Change::Add { field: field.as_bytes().into(), quantity }
-}
-
-fn set(field: &str, value: impl ToString) -> Change {
-    Change::Set { field: field.as_bytes().into(), value: value.to_string().into() }
-}
-
-fn remove(field: &str) -> Change {
-    Change::Remove { field: field.as_bytes().into() }
-}
-
-/// One replica, which hears of every write and issues under whichever actor it is told to.
-#[derive(Default)]
-struct Cart {
-    row: Row,
-    clock: u64,
-}
+use cart::{Cart, add, remove, set};
+use cartwheel_causal::{Change, Context, Row, Span, Value};
 
 impl Cart {
-    /// `seen` is the row that the write's author read. Returns the delta.
-    fn write(&mut self, actor: u64, seen: &Row, changes: &[Change]) -> Row {
-        let actor = Actor::from_random(actor.wrapping_mul(0x9e37_79b9_7f4a_7c15));
-        let plan = Plan::of(changes.iter().cloned());
-        let needs = Vec::from_iter(plan.needs());
-        let spans = self.row.next_dots(actor, &Vec::from_iter(&needs)).unwrap();
-        self.clock += 1;
-        let delta =
-            plan.delta(Some(&Context::of(seen)), &Allocation { spans, timestamp: Timestamp(self.clock) });
-        self.row = self.row.merge(&delta);
-        delta
-    }
-
     fn with_three_mugs() -> (Self, Row) {
         let mut cart = Self::default();
         let seen = cart.write(1, &Row::default(), &[add("mug", 3)]);
         (cart, seen)
-    }
-
-    fn mugs(&self) -> Option<Value<'_>> {
-        self.row.line(b"mug").map(|line| line.value())
     }
 }
 

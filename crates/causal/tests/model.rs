@@ -1,6 +1,6 @@
 //! Rows against the naive thing they stand for: a map from each dot to its state.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cartwheel_causal::{
     Allocation, Assignment, Change, Context, Dot, Lane, Outlines, Plan, Row, Signer, Span, Timestamp,
@@ -21,12 +21,19 @@ type Naive = BTreeMap<Dot, Stage>;
 
 /// A dot stands for one thing for good, so here the dot decides it.
 fn item_of(dot: Dot) -> &'static [u8] {
+    if is_in_adds(dot) {
+        return b"mug";
+    }
     ITEMS[(dot.lane.0 + dot.counter / 3) as usize % ITEMS.len()]
 }
 
 /// The number that it assigns, unless it is a unit.
 fn number_of(dot: Dot) -> Option<u64> {
-    (dot.counter % 5 == 4).then_some(dot.counter + dot.lane.0 % 7)
+    (dot.counter % 5 == 4 && !is_in_adds(dot)).then_some(dot.counter + dot.lane.0 % 7)
+}
+
+fn is_in_adds(dot: Dot) -> bool {
+    ADDS.iter().any(|add| add.lane == dot.lane)
 }
 
 fn span_of(dot: Dot) -> Span {
@@ -64,13 +71,63 @@ fn merge(a: &Naive, b: &Naive) -> Naive {
     merged
 }
 
-/// A row with some aliases among the units of one item.
+/// Adds of three mugs each, any of which may be twins. They are in lanes of their own, and some touch.
+const ADDS: [Span; 4] = [
+    Span { lane: Lane(3), start: 0, end: 3 },
+    Span { lane: Lane(3), start: 3, end: 6 },
+    Span { lane: Lane(4), start: 7, end: 10 },
+    Span { lane: Lane(5), start: 0, end: 3 },
+];
+
+/// Some of what there is to know about [`ADDS`].
+#[derive(Debug, Clone)]
+struct Twins {
+    dots: Naive,
+    pairs: Vec<(Span, Span)>,
+}
+
+fn twins() -> impl Strategy<Value = Twins> {
+    let add = || prop::sample::select(&ADDS);
+    let unit = prop::sample::select(Vec::from_iter(ADDS.into_iter().flat_map(Span::dots)));
+    let dots = prop::collection::btree_map(unit, stage(8), 0..12);
+    (dots, prop::collection::vec((add(), add()), 0..3)).prop_map(|(dots, pairs)| Twins { dots, pairs })
+}
+
+impl Twins {
+    fn row(&self) -> Row {
+        self.pairs.iter().fold(row_of(&self.dots), |row, (a, b)| row.merge(&Row::aliasing(&[&[*a], &[*b]])))
+    }
+
+    fn merge(&self, other: &Self) -> Self {
+        Self { dots: merge(&self.dots, &other.dots), pairs: [&self.pairs[..], &other.pairs].concat() }
+    }
+
+    /// The mugs that count. Each is the set of its dots that have been seen, all of which are live.
+    fn mugs(&self) -> BTreeSet<BTreeSet<Dot>> {
+        let same_mug = |dot: &Dot| {
+            let mut same = BTreeSet::from([*dot]);
+            let pairs = || self.pairs.iter().flat_map(|(a, b)| a.dots().zip(b.dots()));
+            while let Some((a, b)) = pairs().find(|(a, b)| same.contains(a) != same.contains(b)) {
+                same.extend([a, b]);
+            }
+            same.retain(|dot| self.dots.contains_key(dot));
+            same
+        };
+        self.dots
+            .keys()
+            .map(same_mug)
+            .filter(|mug| mug.iter().all(|dot| self.dots[dot] == Stage::Live))
+            .collect()
+    }
+}
+
+/// A row with some aliases among the units of one item, of single dots and of longer spans.
 fn row_with_aliases() -> impl Strategy<Value = Row> {
     let unit = || dot().prop_filter("a mug", |dot| item_of(*dot) == b"mug" && number_of(*dot).is_none());
     let mostly_live = prop::collection::btree_map(dot(), stage(8), 0..20);
-    (mostly_live, prop::collection::vec((unit(), unit()), 0..3)).prop_map(|(naive, pairs)| {
+    (mostly_live, prop::collection::vec((unit(), unit()), 0..3), twins()).prop_map(|(naive, pairs, twins)| {
         let alias = |(a, b): &(Dot, Dot)| Row::aliasing(&[&[span_of(*a)], &[span_of(*b)]]);
-        pairs.iter().map(alias).fold(row_of(&naive), |row, alias| row.merge(&alias))
+        pairs.iter().map(alias).fold(row_of(&naive), |row, alias| row.merge(&alias)).merge(&twins.row())
     })
 }
 
@@ -120,6 +177,26 @@ proptest! {
         prop_assert!([&a, &b, &c].iter().all(|row| left.covers(&row.nameless()) && left.merge(row) == left));
         prop_assert_eq!(a.covers(&b.nameless()), a.merge(&b) == a);
         prop_assert_eq!(a.merge(&b).weight() > a.weight(), a.merge(&b) != a);
+    }
+
+    #[test]
+    fn aliases_pair_dot_with_dot(a in twins(), b in twins(), c in twins()) {
+        let (row, mugs) = (a.row().merge(&b.row()).merge(&c.row()), a.merge(&b).merge(&c).mugs());
+        prop_assert_eq!(row.quantity(b"mug"), mugs.len() as u64);
+        prop_assert_eq!(BTreeSet::from_iter(row.live_dots(Dot::FIRST)), mugs.into_iter().flatten().collect());
+    }
+
+    #[test]
+    fn a_lowering_ends_the_lowest_units_that_count_with_every_twin_that_it_saw(seen in twins(), by in 1..4u32) {
+        let (row, mugs) = (seen.row(), seen.mugs());
+        if mugs.len() > by as usize {
+            let plan = Plan::of([row.lowering(&Plan::default(), b"mug", by).unwrap().change]);
+            prop_assert_eq!(plan.needs().count(), 0);
+            let delta = plan.delta(None, &Allocation::default());
+            let lowest = mugs.iter().take(by as usize).flatten().copied().map(span_of);
+            prop_assert_eq!(delta.ended(), Row::killing(lowest));
+            prop_assert_eq!(row.merge(&delta).quantity(b"mug"), mugs.len() as u64 - u64::from(by));
+        }
     }
 
     #[test]

@@ -113,7 +113,7 @@ impl Edit {
     /// The size of the names and values that it brings.
     pub fn bytes(&self) -> usize {
         let bytes_of = |change: &Change| match change {
-            Change::Add { field, .. } => field.len(),
+            Change::Add { field, .. } | Change::Lower { field, .. } => field.len(),
             Change::Set { field, value } => field.len() + value.len(),
             Change::Remove { .. } | Change::Clear => 0,
         };

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use cartwheel_causal::{Change, Field, Row, Value, whole_number};
+use cartwheel_causal::{Change, Field, Lowering, Plan, Row, Value, whole_number};
 
-use super::hashes::{Action, View};
+use super::hashes::{Action, View, in_redis_words};
 use super::reply::Reply;
 
 /// One command of a transaction.
@@ -38,19 +38,21 @@ pub struct ReplyTooLarge;
 
 /// The cart so far, and the changes that made it so.
 pub struct Draft<'a> {
-    /// None once it has been cleared.
-    cart: Option<&'a Row>,
+    read: &'a Row,
     /// None for a field that has been removed.
     overlay: BTreeMap<Field, Option<Bytes>>,
     length: usize,
     changes: Vec<Change>,
+    /// What those changes come to, which a lowering must know.
+    plan: Plan,
     max_reply_bytes: usize,
 }
 
 impl<'a> Draft<'a> {
     pub fn new(cart: &'a Row, max_reply_bytes: usize) -> Self {
         let length = cart.lines().count();
-        Self { cart: Some(cart), overlay: BTreeMap::new(), length, changes: Vec::new(), max_reply_bytes }
+        let (overlay, changes, plan) = Default::default();
+        Self { read: cart, overlay, length, changes, plan, max_reply_bytes }
     }
 
     /// Writes `EXEC`'s reply, and gives the changes. As in Redis, a command that finds no integer where it
@@ -60,10 +62,7 @@ impl<'a> Draft<'a> {
         for step in steps {
             match step {
                 Step::Show(view) => self.show(view, reply)?,
-                Step::Add { field, quantity } => {
-                    let add = |_| Change::Add { field: field.clone(), quantity: *quantity };
-                    self.increment(field, i64::from(*quantity), add, reply);
-                }
+                Step::Add { field, quantity } => self.add(field, *quantity, reply),
                 Step::Act { action, says_ok } => self.act(action, *says_ok, reply),
             }
         }
@@ -75,46 +74,53 @@ impl<'a> Draft<'a> {
         match action {
             Action::Exists => _ = reply.flag(before > 0),
             Action::Clear => {
-                self.cart = None;
                 self.overlay.clear();
                 self.length = 0;
-                self.changes.push(Change::Clear);
+                self.record(Change::Clear);
                 reply.flag(before > 0);
             }
-            Action::Lower { item, by } => {
-                self.increment(
-                    item,
-                    -i64::from(*by),
-                    |number| Change::assigning_number(item.clone(), number),
-                    reply,
-                );
-            }
+            Action::Lower { item, by } => match self.read.lowering(&self.plan, item, *by) {
+                Ok(Lowering { change, result }) => self.increment(item, change, result, reply),
+                Err(why) => _ = reply.error("ERR", in_redis_words(why)),
+            },
             Action::Set(changes) | Action::Remove(changes) => {
                 for change in changes {
                     match change {
                         Change::Set { field, value } => self.put(field, Some(value.clone())),
                         Change::Remove { field } => self.put(field, None),
-                        Change::Add { .. } | Change::Clear => unreachable!("these actions have none"),
+                        _ => unreachable!("these actions have no other changes"),
                     }
+                    self.record(change.clone());
                 }
-                self.changes.extend(changes.iter().cloned());
                 _ = if says_ok { reply.status("OK") } else { reply.integer(self.length.abs_diff(before)) };
             }
         }
     }
 
-    /// `change` is given the new number.
-    fn increment(&mut self, field: &Field, by: i64, change: impl FnOnce(i64) -> Change, reply: &mut Reply) {
-        let number = self.number(field);
-        match number.and_then(|number| number.checked_add(by).ok_or("increment or decrement would overflow"))
-        {
-            Ok(number) => {
-                self.put(field, Some(number.to_string().into()));
-                self.changes.push(change(number));
-                reply.integer(number)
-            }
-            Err(error) => reply.error("ERR", error),
-        };
+    fn add(&mut self, field: &Field, quantity: u32, reply: &mut Reply) {
+        let sum =
+            |number: i64| number.checked_add(quantity.into()).ok_or("increment or decrement would overflow");
+        match self.number(field).and_then(sum) {
+            Ok(sum) => self.increment(field, Change::Add { field: field.clone(), quantity }, sum, reply),
+            Err(error) => _ = reply.error("ERR", error),
+        }
+    }
+
+    /// Makes the change of an `HINCRBY`, which leaves `result` in the field.
+    fn increment(&mut self, field: &Field, change: Change, result: i64, reply: &mut Reply) {
+        self.put(field, Some(result.to_string().into()));
+        self.record(change);
+        reply.integer(result);
+    }
+
+    fn record(&mut self, change: Change) {
+        self.plan.push(change.clone());
+        self.changes.push(change);
+    }
+
+    /// The row that was read, unless the transaction has cleared it.
+    fn cart(&self) -> Option<&'a Row> {
+        (!self.plan.clears()).then_some(self.read)
     }
 
     fn show(&self, view: &View, reply: &mut Reply) -> Result<(), ReplyTooLarge> {
@@ -160,7 +166,7 @@ impl<'a> Draft<'a> {
     fn value(&self, field: &[u8]) -> Option<Value<'_>> {
         match self.overlay.get(field) {
             Some(value) => value.as_deref().map(Value::Bytes),
-            None => self.cart?.line(field).map(|line| line.value()),
+            None => self.cart()?.line(field).map(|line| line.value()),
         }
     }
 
@@ -174,8 +180,11 @@ impl<'a> Draft<'a> {
 
     /// Those that the transaction has written come last.
     fn lines(&self) -> impl Iterator<Item = (&[u8], Value<'_>)> {
-        let read =
-            self.cart.into_iter().flat_map(Row::lines).filter(|line| !self.overlay.contains_key(line.field));
+        let read = self
+            .cart()
+            .into_iter()
+            .flat_map(Row::lines)
+            .filter(|line| !self.overlay.contains_key(line.field));
         let written = self
             .overlay
             .iter()

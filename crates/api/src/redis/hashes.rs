@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use cartwheel_causal::{Change, Context, Field, Line, Row, Value};
+use cartwheel_causal::{CannotLower, Change, Context, Field, Line, Lowering, Plan, Row, Value};
 use cartwheel_protocol::{Edit, Read, Request, Write};
 use cartwheel_ring::{Key, Space};
 use smallvec::SmallVec;
@@ -91,10 +91,9 @@ impl Action {
             Self::Set(changes) => (count(&changes, false), changes),
             Self::Remove(changes) => (count(&changes, true), changes),
             Self::Lower { item, by } => {
-                let Some(number) = number_in(cart, &item)?.checked_sub(by.into()) else {
-                    return syntax("increment or decrement would overflow");
-                };
-                (number, vec![Change::assigning_number(item, number)])
+                let lowering = cart.lowering(&Plan::default(), &item, by);
+                let Lowering { change, result } = lowering.or_else(|why| syntax(in_redis_words(why)))?;
+                (result, vec![change])
             }
         };
         Ok((changes, number))
@@ -105,6 +104,14 @@ impl Action {
 pub fn needs_writing(changes: &[Change], cart: &Row) -> bool {
     let makes_a_cart = changes.iter().any(|change| matches!(change, Change::Set { .. } | Change::Add { .. }));
     makes_a_cart || !(changes.is_empty() || cart.is_empty())
+}
+
+/// The error that Redis gives in such a case.
+pub fn in_redis_words(why: CannotLower) -> &'static str {
+    match why {
+        CannotLower::NotANumber => "hash value is not an integer",
+        CannotLower::Overflow => "increment or decrement would overflow",
+    }
 }
 
 /// What `HINCRBY` starts from.
@@ -118,7 +125,8 @@ fn number_in(cart: &Row, field: &[u8]) -> Result<i64, Wrong> {
 
 fn item_of(change: &Change) -> Option<&Field> {
     match change {
-        Change::Add { field, .. } | Change::Set { field, .. } | Change::Remove { field } => Some(field),
+        Change::Add { field, .. } | Change::Lower { field, .. } => Some(field),
+        Change::Set { field, .. } | Change::Remove { field } => Some(field),
         Change::Clear => None,
     }
 }

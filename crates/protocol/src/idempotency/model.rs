@@ -1,13 +1,18 @@
 //! Every way in which two twins can reach three owners and a fallback, with one removal and one mishap.
 //!
 //! From each state the cluster heals: every undelivered record reaches every owner, and all rows merge. The
-//! cart must then have one mug, or none if a shopper removed either twin. Repair is taken at its least helpful:
+//! cart must then have three mugs, or none if a shopper removed either twin. Repair is taken at its least helpful:
 //! dots outlive any wipe, and an alias spreads only at the end. Each rule is then dropped in turn, and must be
 //! missed.
+//!
+//! A lowering changes nothing about where records go, so it is no step of its own. Instead each state is healed
+//! again with one or two lowerings, for every read that their shoppers could have made by then, and with the news
+//! merged in every order.
 
 use std::collections::{HashSet, VecDeque};
+use std::ops::RangeInclusive;
 
-use cartwheel_causal::{Allocation, Lane, Row, Span};
+use cartwheel_causal::{Allocation, Change, Context, Lane, Plan, Row, Span};
 
 use super::{Holders, is_safe};
 
@@ -15,6 +20,8 @@ const OWNERS: usize = 3;
 /// The last node is the fallback.
 const NODES: usize = OWNERS + 1;
 const ATTEMPTS: [usize; 2] = [0, 1];
+/// What the write adds.
+const MUGS: u64 = 3;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Rule {
@@ -24,6 +31,8 @@ enum Rule {
     RecordsWithTwinsAreDeliveredAnyway,
     APreviousOwnerHandsOnItsRecords,
     RecordsGoToDiskBeforeDots,
+    ALoweringTakesUnitsAndIsNoSet,
+    AliasesPairDotWithDot,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -152,26 +161,84 @@ impl World {
         self.mishaps += 1;
     }
 
-    fn mugs_after_healing(&self, holds: impl Fn(Rule) -> bool) -> u64 {
+    fn healed(&self) -> Healed {
         let is_delivered = |attempt: usize| self.nodes.iter().any(|node| node.must_deliver[attempt]);
         let knows_both = |owner: &Node| ATTEMPTS.iter().all(|it| owner.has_record[*it] || is_delivered(*it));
-        let allocations = ATTEMPTS.map(|attempt| Allocation {
-            spans: [Span { lane: Lane(attempt as u64), start: 0, end: 1 }].into(),
-            ..Allocation::default()
-        });
-        let span = |attempt: usize| allocations[attempt].spans[0];
-
-        let visible = ATTEMPTS.into_iter().filter(|attempt| self.attempts[*attempt].is_visible);
-        let mut rows = Vec::from_iter(visible.map(|attempt| Row::live(b"mug", span(attempt))));
-        rows.extend(self.removed.map(|attempt| Row::killing([span(attempt)])));
-        if self.nodes[..OWNERS].iter().any(knows_both) {
-            rows.push(match holds(Rule::TwinsAreAliasesAndNeitherIsKilled) {
-                true => Row::aliasing(&[&allocations[0].spans, &allocations[1].spans]),
-                false => Row::killing([span(1)]),
-            });
+        Healed {
+            is_visible: self.attempts.map(|attempt| attempt.is_visible),
+            removed: self.removed,
+            have_records_met: self.nodes[..OWNERS].iter().any(knows_both),
         }
-        Row::merge_all(&mut rows).quantity(b"mug")
     }
+}
+
+/// All that decides the cart, once a cluster has healed.
+#[derive(PartialEq, Eq, Hash)]
+struct Healed {
+    is_visible: [bool; 2],
+    removed: Option<usize>,
+    have_records_met: bool,
+}
+
+impl Healed {
+    fn is_right(&self, holds: impl Fn(Rule) -> bool + Copy) -> bool {
+        let visible = ATTEMPTS.into_iter().filter(|attempt| self.is_visible[*attempt]);
+        let twins = Vec::from_iter(visible.map(|attempt| Row::live(b"mug", dots_of(attempt))));
+        let removal = Row::killing(self.removed.map(dots_of));
+        let meeting = match (self.have_records_met, holds(Rule::TwinsAreAliasesAndNeitherIsKilled)) {
+            (false, _) => Row::default(),
+            (true, true) => Row::aliasing(&[&[dots_of(0)], &[dots_of(1)]]),
+            (true, false) => Row::killing([dots_of(1)]),
+        };
+        let both = Row::merge_all(&mut twins.clone());
+        let mugs = if twins.is_empty() || self.removed.is_some() { 0 } else { MUGS };
+        let is_left = |lowerings: &[&Row], left: RangeInclusive<u64>| {
+            let news = [&[&both, &removal, &meeting], lowerings].concat();
+            holds_in_any_order(&Row::default(), &news, &|cart| left.contains(&cart.quantity(b"mug")))
+        };
+
+        // A shopper saw one twin or both, with their alias or without. Two lowerings may count as one.
+        let reads = twins.iter().chain([&both]).flat_map(|read| [read.clone(), read.merge(&meeting)]);
+        let reads = reads.filter(|read| read.quantity(b"mug") > 0);
+        let lowerings = Vec::from_iter(reads.map(|read| lower_by_one(&read, holds)));
+        let (one_off, two_off) = (mugs.saturating_sub(1), mugs.saturating_sub(2));
+        is_left(&[], mugs..=mugs)
+            && lowerings.iter().all(|first| {
+                is_left(&[first], one_off..=one_off)
+                    && lowerings.iter().all(|second| is_left(&[first, second], two_off..=one_off))
+            })
+    }
+}
+
+/// Whether the cart is right once all the news has been merged into it, in whatever order.
+fn holds_in_any_order(cart: &Row, news: &[&Row], is_right: &impl Fn(&Row) -> bool) -> bool {
+    let holds_if_next = |next: usize| {
+        holds_in_any_order(&cart.merge(news[next]), &[&news[..next], &news[next + 1..]].concat(), is_right)
+    };
+    if news.is_empty() { is_right(cart) } else { (0..news.len()).all(holds_if_next) }
+}
+
+fn dots_of(attempt: usize) -> Span {
+    Span { lane: Lane(attempt as u64), start: 0, end: MUGS }
+}
+
+/// The delta of a shopper who takes one mug off what she has read.
+fn lower_by_one(read: &Row, holds: impl Fn(Rule) -> bool) -> Row {
+    let lowering = read.lowering(&Plan::default(), b"mug", 1).expect("mugs are a number");
+    let change = match holds(Rule::ALoweringTakesUnitsAndIsNoSet) {
+        true => lowering.change,
+        false => Change::assigning_number(b"mug"[..].into(), lowering.result),
+    };
+    let for_a_set =
+        Allocation { spans: [Span { lane: Lane(9), start: 0, end: 1 }].into(), ..Allocation::default() };
+    let delta = Plan::of([change]).delta(Some(&Context::of(read)), &for_a_set);
+    if holds(Rule::AliasesPairDotWithDot) {
+        return delta;
+    }
+    // An alias that pairs whole spans ends all of the other twin, as soon as any dot of one has ended.
+    let is_lowered = |attempt: &usize| delta.covers(&Row::live(b"mug", Span { end: 1, ..dots_of(*attempt) }));
+    let others = ATTEMPTS.into_iter().filter(is_lowered).map(|attempt| dots_of(1 - attempt));
+    delta.merge(&Row::killing(others))
 }
 
 /// How many states there are, unless the cart comes out wrong in one.
@@ -179,9 +246,9 @@ fn explore(dropped: Option<Rule>) -> Option<usize> {
     let holds = |rule| Some(rule) != dropped;
     let mut unexplored = VecDeque::from([World::default()]);
     let mut seen = HashSet::new();
+    let mut healed = HashSet::new();
     while let Some(world) = unexplored.pop_front() {
-        let is_added = world.attempts.iter().any(|attempt| attempt.is_visible);
-        if world.mugs_after_healing(holds) != u64::from(is_added && world.removed.is_none()) {
+        if healed.insert(world.healed()) && !world.healed().is_right(holds) {
             return None;
         }
         let successors = world.successors(holds).into_iter().map(World::with_owners_in_order);
@@ -206,6 +273,8 @@ fn each_rule_is_needed() {
         Rule::RecordsWithTwinsAreDeliveredAnyway,
         Rule::APreviousOwnerHandsOnItsRecords,
         Rule::RecordsGoToDiskBeforeDots,
+        Rule::ALoweringTakesUnitsAndIsNoSet,
+        Rule::AliasesPairDotWithDot,
     ] {
         assert_eq!(explore(Some(rule)), None, "{rule:?} makes no difference");
     }

@@ -1,0 +1,216 @@
+//! What shoppers see when one of them takes an amount off a line, and how large such a line's row grows.
+
+mod cart;
+
+use cart::{Cart, add, remove, set};
+use cartwheel_causal::{CannotLower, Change, Context, Lane, Plan, Row, Span, Value};
+
+/// One step of a request.
+#[derive(Debug, Clone)]
+enum Step {
+    Do(Change),
+    LowerMugs(u32),
+}
+use Step::{Do, LowerMugs};
+
+impl Cart {
+    /// Works a request out against `seen`, as a Redis transaction is, and writes it.
+    fn send(&mut self, actor: u64, seen: &Row, steps: &[Step]) -> Row {
+        let mut changes = Vec::new();
+        for step in steps {
+            changes.push(match step {
+                Do(change) => change.clone(),
+                LowerMugs(by) => seen.lowering(&Plan::of(changes.clone()), b"mug", *by).unwrap().change,
+            });
+        }
+        self.write(actor, seen, &changes)
+    }
+
+    fn after(changes: &[Change]) -> (Self, Row) {
+        let mut cart = Self::default();
+        changes.chunks(1).for_each(|change| _ = cart.write(1, &cart.row.clone(), change));
+        let seen = cart.row.clone();
+        (cart, seen)
+    }
+}
+
+#[test]
+fn a_lowering_beside_a_checkout_leaves_nothing_unless_the_mugs_were_set() {
+    for checkout in [remove("mug"), Change::Clear] {
+        for (start, mugs) in [(add("mug", 3), None), (set("mug", 3), Some(Value::Number(2)))] {
+            let (mut cart, seen) = Cart::after(&[start]);
+            cart.send(2, &seen, &[LowerMugs(1)]);
+            assert_eq!(cart.row.quantity(b"mug"), 2);
+            cart.send(3, &seen, &[Do(checkout.clone())]);
+            assert_eq!(cart.mugs(), mugs);
+        }
+    }
+}
+
+#[test]
+fn lowerings_on_two_sides_of_a_split_hide_no_add() {
+    for (start, mugs) in [(add("mug", 3), 32), (set("mug", 3), 31)] {
+        let (mut cart, seen) = Cart::after(&[start]);
+        for (actor, added) in [(2, 10), (3, 20)] {
+            let side = seen.merge(&cart.write(actor, &seen, &[add("mug", added)]));
+            cart.send(actor, &side, &[LowerMugs(1)]);
+        }
+        assert!((31..=mugs).contains(&cart.row.quantity(b"mug")), "{:?}", cart.row);
+    }
+}
+
+#[test]
+fn a_set_beside_a_lowering_replaces_the_units_that_both_saw() {
+    let (mut cart, seen) = Cart::after(&[add("mug", 3)]);
+    cart.send(2, &seen, &[LowerMugs(1)]);
+    cart.write(3, &seen, &[set("mug", 5)]);
+    assert_eq!(cart.row.quantity(b"mug"), 5);
+}
+
+#[test]
+fn a_lowering_is_a_set_only_if_added_units_cannot_pay_for_it() {
+    for (start, by, result, is_a_set) in [
+        (vec![add("mug", 3)], 2, 1, false),
+        (vec![add("mug", 3)], 3, 0, true),
+        (vec![add("mug", 3)], 5, -2, true),
+        (vec![], 1, -1, true),
+        (vec![set("mug", 5), add("mug", 2)], 2, 5, false),
+        (vec![set("mug", 5), add("mug", 2)], 3, 4, true),
+        (vec![set("mug", -5), add("mug", 9)], 3, 1, false),
+        (vec![set("mug", -5), add("mug", 9)], 4, 0, true),
+        (vec![set("mug", i64::MAX), add("mug", 2)], 1, i64::MAX - 1, true),
+    ] {
+        let (mut cart, seen) = Cart::after(&start);
+        let lowering = seen.lowering(&Plan::default(), b"mug", by).unwrap();
+        assert_eq!((lowering.result, matches!(lowering.change, Change::Set { .. })), (result, is_a_set));
+        cart.write(2, &seen, &[lowering.change]);
+        assert_eq!(cart.mugs(), Some(Value::Number(result)), "{start:?}");
+    }
+}
+
+#[test]
+fn units_that_are_hidden_beside_a_value_that_is_no_number_cannot_pay() {
+    let mut cart = Cart::default();
+    for change in [set("mug", "blue"), add("mug", 4), set("mug", 7)] {
+        cart.write(1, &Row::default(), &[change]);
+    }
+    cart.send(1, &cart.row.clone(), &[LowerMugs(1)]);
+    assert_eq!(cart.mugs(), Some(Value::Number(6)));
+}
+
+#[test]
+fn only_a_number_can_be_lowered_and_only_as_far_as_it_fits() {
+    for (value, error) in
+        [("blue".into(), CannotLower::NotANumber), (i64::MIN.to_string(), CannotLower::Overflow)]
+    {
+        let (_, seen) = Cart::after(&[set("mug", value)]);
+        assert_eq!(seen.lowering(&Plan::default(), b"mug", 1), Err(error));
+    }
+}
+
+#[test]
+fn a_lowering_follows_the_earlier_changes_of_its_request() {
+    // From five added mugs: what is shown afterwards, and what a concurrent checkout leaves.
+    for (steps, mugs, after_checkout) in [
+        (vec![LowerMugs(1), LowerMugs(2)], 2, 0),
+        (vec![Do(add("mug", 4)), LowerMugs(1)], 8, 3),
+        (vec![Do(add("mug", 1)), LowerMugs(2), LowerMugs(1)], 3, 0),
+        (vec![LowerMugs(2), Do(add("mug", 1))], 4, 1),
+        (vec![Do(set("mug", 9)), LowerMugs(1)], 8, 8),
+        (vec![Do(set("mug", 9)), Do(add("mug", 2)), LowerMugs(1)], 10, 10),
+        (vec![Do(Change::Clear), Do(add("mug", 3)), LowerMugs(1)], 2, 2),
+        (vec![LowerMugs(1), Do(remove("mug")), Do(add("mug", 3)), LowerMugs(1)], 2, 2),
+        (vec![LowerMugs(3), LowerMugs(2), Do(add("mug", 1))], 1, 1),
+    ] {
+        let (mut cart, seen) = Cart::after(&[add("mug", 5)]);
+        cart.send(2, &seen, &steps);
+        assert_eq!(cart.row.quantity(b"mug"), mugs, "{steps:?}");
+        cart.write(3, &seen, &[Change::Clear]);
+        assert_eq!(cart.row.quantity(b"mug"), after_checkout, "{steps:?}");
+    }
+}
+
+#[test]
+fn a_replica_may_get_a_lowering_before_the_add() {
+    let (mut cart, added) = Cart::after(&[add("mug", 3)]);
+    let lowering = cart.send(2, &added, &[LowerMugs(1)]);
+    assert_eq!((lowering.lines().count(), lowering.merge(&added).quantity(b"mug")), (0, 2));
+}
+
+#[test]
+fn a_lowering_does_not_spread_half_of_a_set() {
+    let (mut cart, first) = Cart::after(&[add("mug", 3)]);
+    cart.write(1, &first, &[set("mug", 9)]);
+    let added = cart.write(2, &Row::default(), &[add("mug", 2)]);
+    let lowering = cart.send(2, &cart.row.clone(), &[LowerMugs(1)]);
+    assert_eq!(cart.row.quantity(b"mug"), 10);
+    assert_eq!(first.merge(&added).merge(&lowering).quantity(b"mug"), 4, "this replica has not had the set");
+}
+
+#[test]
+fn three_twins_lose_the_same_unit_whichever_of_them_a_lowering_saw() {
+    let spans = [1, 2, 3].map(|lane| Span { lane: Lane(lane), start: 5 * lane, end: 5 * lane + 3 });
+    let [a, b, c] = spans.map(|span| Row::live(b"mug", span));
+    let [ab, bc] = [0, 1].map(|first| Row::aliasing(&[&[spans[first]], &[spans[first + 1]]]));
+    for seen in [a.clone(), c.clone(), a.merge(&c), b.merge(&c).merge(&bc)] {
+        let lowering = Cart::default().send(4, &seen, &[LowerMugs(2)]);
+        let mut news = [&a, &ab, &lowering, &b, &bc, &c];
+        let outcomes = [(); 6].map(|()| {
+            news.rotate_left(1);
+            news.iter().fold(Row::default(), |row, news| row.merge(news))
+        });
+        assert!(outcomes.iter().all(|row| *row == outcomes[0] && row.quantity(b"mug") == 1), "{outcomes:?}");
+
+        let checkout = Cart::default().write(4, &b, &[Change::Clear]);
+        let emptied = outcomes[0].merge(&checkout);
+        assert_eq!((emptied.lines().count(), emptied.aliases().count()), (0, 0));
+    }
+}
+
+#[test]
+fn disowning_a_lowering_leaves_its_twins_counting_once() {
+    let spans = [1, 2].map(|lane| Span { lane: Lane(lane), start: 0, end: 3 });
+    let twins = spans
+        .iter()
+        .fold(Row::aliasing(&[&spans[..1], &spans[1..]]), |row, span| row.merge(&Row::live(b"mug", *span)));
+    let lowering = Cart::default().send(4, &twins, &[LowerMugs(1)]);
+    assert_eq!(twins.merge(&lowering).disowning(&lowering).quantity(b"mug"), 2);
+}
+
+/// No honest peer sends such an alias. Pairing its dots one by one would take 2^40 passes.
+#[test]
+fn an_alias_that_overlaps_itself_is_merged_at_once() {
+    let [first, second] = [0, 1].map(|start| Span { lane: Lane(1), start, end: start + (1 << 40) });
+    let row = Row::aliasing(&[&[first], &[second]]).merge(&Row::killing([Span { end: 1, ..first }]));
+    assert_eq!(Row::decode(&row.encode()), Ok(row));
+}
+
+/// The most bytes that the row and its context had in each quarter of a million requests through three actors. The
+/// first write leaves a pen in the lane that quiet lines share. Every fourth request has read the row of a while ago.
+fn peaks(mut request: impl FnMut(u64, &Row) -> Step) -> [usize; 4] {
+    let ((mut cart, mut stale), mut random) = (Cart::after(&[add("pen", 1)]), 1u64);
+    let mut send = |turn: u32| {
+        random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        let seen = if turn.is_multiple_of(4) {
+            std::mem::replace(&mut stale, cart.row.clone())
+        } else {
+            cart.row.clone()
+        };
+        cart.send(1 + (random >> 60) % 3, &seen, &[request(random >> 32 & 0xfff_ffff, &seen)]);
+        let bytes = cart.row.encode().len().max(Context::of(&cart.row).encode().len());
+        assert!(bytes < 200, "{bytes} bytes after {turn} requests");
+        bytes
+    };
+    let peaks =
+        [0, 1, 2, 3].map(|quarter| (0..250_000).map(|turn| send(quarter * 250_000 + turn)).max().unwrap());
+    println!("{peaks:?}");
+    peaks
+}
+
+#[test]
+fn a_line_that_goes_up_and_down_a_million_times_stays_small() {
+    peaks(|random, seen| match random % 2 {
+        0 if seen.quantity(b"mug") > 3 => LowerMugs(1 + (random / 2 % 3) as u32),
+        _ => Do(add("mug", 1 + (random / 2 % 3) as u32)),
+    });
+}
