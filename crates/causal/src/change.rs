@@ -158,7 +158,7 @@ impl Plan {
         let mut next_span = || spans.next().expect("there is a span for each need");
         let mut parts = SmallVec::<[Row; 2]>::new();
         for Effect { field, assigned, added, lowered, .. } in &self.effects {
-            parts.extend(lowered.iter().map(|span| Row::killing([*span])));
+            parts.extend(lowered.iter().map(|span| Row::superseding(field, *span)));
             if let Some(value) = assigned {
                 parts.push(Row::assigning(
                     field,

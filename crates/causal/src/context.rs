@@ -6,7 +6,8 @@
 //! A write repeats all that its context knows to be dead. That buries the ancestors of what it replaces, on
 //! a replica that never heard of their end. It repeats what is superseded only in the fields that it
 //! replaces. Otherwise a write to one line could bring a replica the end of another line's old value without
-//! the new one, and that line would vanish: for good, if its `set` was never saved.
+//! the new one, and that line would vanish: for good, if its `set` was never saved. A lowering replaces no field, so
+//! for the same reason it repeats nothing that is superseded, even in its own.
 
 use std::borrow::Cow;
 

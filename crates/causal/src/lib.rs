@@ -8,8 +8,8 @@
 //! unseen  ──▶  live  ──▶  superseded  ──▶  dead
 //! ```
 //!
-//! A *superseded* dot was replaced by a `set`. It counts no more than a dead one, but remembers its field,
-//! so that news of its end travels only with writes to that field (`context.rs`). Most dots skip that state.
+//! A *superseded* dot was replaced by a `set`, or taken by a lowering. It counts no more than a dead one, but
+//! remembers its field, so that news of its end travels only with writes to that field (`context.rs`). Most dots skip that state.
 //!
 //! A [`Row`] is that knowledge for all of a key's dots, and merging two rows takes the further state
 //! of each dot. So merges commute and repeat harmlessly, and one type serves as stored copy, write,

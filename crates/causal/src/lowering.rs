@@ -4,6 +4,10 @@
 //! that it did not see, and it leaves nothing behind that could outlive a concurrent checkout. It takes the lowest
 //! dots first: what has ended in a lane then stays one run, however often the line goes up and down.
 //!
+//! The units become superseded, as those that a `set` replaces do, and not dead. Otherwise a line that is both lowered
+//! and set would leave dead and superseded runs in turn, which never join. A lowering does not repeat the dots that
+//! were superseded before it, since they may be half of a `set` that was never saved (`context.rs`).
+//!
 //! An assigned value is a single dot, and no part of it can be ended. So a lowering that the added units cannot
 //! pay for is a `set` of the result. So is one that leaves zero or less, which Redis goes on showing.
 

@@ -57,6 +57,11 @@ impl Row {
         Self::of_run(Labels::of_assignment(field, assignment), Run { span, state: 0 })
     }
 
+    /// A row in which `span` is superseded in `field`, and nothing else is known.
+    pub(crate) fn superseding(field: &[u8], span: Span) -> Self {
+        Self::of_run(Labels::one(Label::superseded(field)), Run { span, state: 0 })
+    }
+
     /// A row in which these spans are dead, and nothing else is known.
     pub fn killing(spans: impl IntoIterator<Item = Span>) -> Self {
         let dead = |span| Self::of_run(Labels::default(), Run { span, state: DEAD });

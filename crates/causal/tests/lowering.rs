@@ -148,6 +148,14 @@ fn a_lowering_does_not_spread_half_of_a_set() {
 }
 
 #[test]
+fn a_write_to_another_line_does_not_spread_a_lowering_without_the_rest_of_its_request() {
+    let (mut cart, first) = Cart::after(&[add("mug", 3)]);
+    cart.send(1, &first, &[LowerMugs(1), Do(add("cup", 1))]);
+    let delta = cart.write(2, &cart.row.clone(), &[add("pen", 1)]);
+    assert_eq!(first.merge(&delta).quantity(b"mug"), 3, "this replica has not had the cup");
+}
+
+#[test]
 fn three_twins_lose_the_same_unit_whichever_of_them_a_lowering_saw() {
     let spans = [1, 2, 3].map(|lane| Span { lane: Lane(lane), start: 5 * lane, end: 5 * lane + 3 });
     let [a, b, c] = spans.map(|span| Row::live(b"mug", span));
@@ -212,5 +220,23 @@ fn a_line_that_goes_up_and_down_a_million_times_stays_small() {
     peaks(|random, seen| match random % 2 {
         0 if seen.quantity(b"mug") > 3 => LowerMugs(1 + (random / 2 % 3) as u32),
         _ => Do(add("mug", 1 + (random / 2 % 3) as u32)),
+    });
+}
+
+#[test]
+fn a_line_that_is_often_lowered_to_zero_stays_small() {
+    peaks(|random, seen| if seen.quantity(b"mug") > random % 3 { LowerMugs(1) } else { Do(add("mug", 1)) });
+    peaks(
+        |random, _| if random % 5 < 2 { Do(add("mug", 2)) } else { LowerMugs(1 + (random / 5 % 2) as u32) },
+    );
+}
+
+#[test]
+fn a_line_that_is_raised_lowered_and_set_stays_small() {
+    peaks(|random, _| match random % 10 {
+        0 => Do(set("mug", random / 10 % 7)),
+        1 if random / 10 % 20 == 0 => Do(remove("mug")),
+        1..5 => LowerMugs(1),
+        _ => Do(add("mug", 1)),
     });
 }
