@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::Time;
 use crate::line::AssignmentId;
+use crate::lowering::{Basis, DeadSoFar, Doubt};
 use crate::story::{LineId, Step, Value};
 
 /// What a client holds after a read, or after a write with a context.
@@ -30,6 +31,8 @@ pub(crate) struct Sight {
     pub is_unknown: bool,
     /// Assignments that it has surely seen, live or dead.
     pub has_seen: Vec<AssignmentId>,
+    /// What a lowering would work from, if that is known.
+    pub basis: Option<Basis>,
 }
 
 /// What one write does to one line.
@@ -42,6 +45,8 @@ pub(crate) struct Effect {
     pub reaches: Time,
     /// Wherever it has arrived, at least this many units are dead.
     pub buries: u64,
+    /// A lowering does not repeat what earlier writes ended, so their units add to its own only where those are due.
+    pub dead_so_far: Option<DeadSoFar>,
     /// Wherever it has arrived, the live units are at least this, less all removals.
     pub floor: u64,
     /// The version of the line that it replaces, if that is known.
@@ -64,18 +69,28 @@ pub(crate) struct NetChange {
     pub removes: bool,
     pub assigns: Option<Value>,
     pub adds: u64,
+    /// How many of the units that its context saw it takes by lowering.
+    pub takes: u64,
+    pub doubt: Doubt,
+}
+
+impl NetChange {
+    pub fn set(&mut self, value: Value) {
+        *self = Self { replaces: true, removes: self.removes, assigns: Some(value), ..Self::default() };
+    }
 }
 
 impl Context {
     pub fn net_changes(&self, steps: &[Step]) -> BTreeMap<LineId, NetChange> {
         let mut changes: BTreeMap<LineId, NetChange> = BTreeMap::new();
-        let removal = || NetChange { replaces: true, removes: true, assigns: None, adds: 0 };
+        let removal = || NetChange { replaces: true, removes: true, ..NetChange::default() };
         for &step in steps {
             match step {
                 Step::Add(line, units) => changes.entry(line).or_default().adds += units,
-                Step::Set(line, value) => {
-                    let change = changes.entry(line).or_default();
-                    *change = NetChange { replaces: true, assigns: Some(value), adds: 0, ..*change };
+                Step::Set(line, value) => changes.entry(line).or_default().set(value),
+                Step::Lower(line, by) => {
+                    let basis = self.lines.get(&line).and_then(|sight| sight.basis);
+                    changes.entry(line).or_default().lower(by, basis);
                 }
                 Step::Remove(line) => _ = changes.insert(line, removal()),
                 Step::Clear => {

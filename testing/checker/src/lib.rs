@@ -18,12 +18,14 @@
 //! - `story`: one key's operations, with retries and pages joined up.
 //! - `replay`: walks a story in order of time. `context`: what a client saw.
 //! - `line`: the writes to one line. `units`: the arithmetic of its adds and removals. `reading`: what it may show.
+//! - `lowering`: whether a lowering took units, or was a set.
 //! - `listing`: what a field must show, given the values that it holds.
 
 mod context;
 mod excuses;
 mod line;
 mod listing;
+mod lowering;
 mod reading;
 mod record;
 mod replay;

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 
 use crate::Time;
 use crate::context::{Effect, NetChange, Sight};
+use crate::lowering::Doubt;
 use crate::reading::Reading;
 use crate::story::{Value, WriteId};
 use crate::units::{Due, Units};
@@ -25,6 +26,8 @@ pub(crate) struct Line {
     pub largest_value: u64,
     /// Whether it has been set to anything but a quantity.
     pub has_other_values: bool,
+    /// Whether a lowering may have set it to a number that is not known, or is below zero.
+    pub may_hold_any_number: bool,
     assignments: Vec<Assignment>,
     /// Every value that it has been set to.
     values: BTreeSet<Value>,
@@ -38,6 +41,8 @@ pub(crate) struct Assignment {
     pub value: Value,
     /// Itself, unless it is the copy that a retry may have made.
     pub original: AssignmentId,
+    /// Whether its write was a lowering that may have taken units instead.
+    is_in_doubt: bool,
     /// The writes that may have replaced it.
     threats: Vec<WriteId>,
 }
@@ -100,6 +105,17 @@ impl Line {
             }
             self.threatened_before = self.threatened_before.max(std::mem::take(&mut sight.may_hold_before));
         }
+        if let Some(basis) = sight.basis.take().filter(|_| change.takes > 0) {
+            let (taken, dead_so_far) = change.surely_taken(basis);
+            (effect.removes, effect.reaches) = (change.takes, sight.reaches);
+            (effect.buries, effect.dead_so_far) = (taken, Some(dead_so_far));
+            self.units.allow_partial_copies();
+        }
+        if change.doubt == Doubt::MayBeASet {
+            effect.removes = sight.live;
+            sight.may_hold.iter().for_each(|&id| self.assignments[id].threats.push(write));
+            self.threatened_before = self.threatened_before.max(sight.may_hold_before);
+        }
         let may_be_seen = at < self.units.open_until;
         self.units.start(write, at, &mut effect);
         if let Some(value) = change.assigns {
@@ -107,7 +123,8 @@ impl Line {
             if may_be_seen {
                 self.threatened_before = original + 1;
             }
-            self.assignments.push(Assignment { write, value, original, threats: Vec::new() });
+            let is_in_doubt = change.doubt != Doubt::None;
+            self.assignments.push(Assignment { write, value, original, is_in_doubt, threats: Vec::new() });
             self.values.insert(value);
             self.largest_value = self.largest_value.max(value.number().unwrap_or(0));
             self.has_other_values |= !value.is_quantity();
@@ -125,6 +142,9 @@ impl Line {
                 Origin::Nobody => Origin::Only(write),
                 _ => Origin::Several,
             };
+        }
+        if change.doubt == Doubt::MaySetAnything {
+            (self.may_hold_any_number, self.origin) = (true, Origin::Several);
         }
         effect
     }
@@ -168,14 +188,19 @@ impl Line {
         self.values.contains(&value)
     }
 
+    pub fn was_ever_set_to_text(&self) -> bool {
+        matches!(self.values.last(), Some(Value::Text(_)))
+    }
+
     pub fn is_copy(&self, id: AssignmentId) -> bool {
         self.assignments[id].original != id
     }
 
-    /// All the writes that may have replaced an assignment. None if that is not known, or if it is a copy,
-    /// which need never have been made.
+    /// All the writes that may have replaced an assignment. None if that is not known, or if it need never
+    /// have been made, as a copy or a lowering's need not.
     pub fn threats(&self, id: AssignmentId) -> Option<&[WriteId]> {
-        (id >= self.threatened_before && !self.is_copy(id)).then_some(&self.assignments[id].threats)
+        let was_made = !self.is_copy(id) && !self.assignments[id].is_in_doubt;
+        (id >= self.threatened_before && was_made).then_some(&self.assignments[id].threats)
     }
 
     /// The assignments that may be live in a read that ends now, but for the unlisted ones.
@@ -210,7 +235,7 @@ impl Line {
     /// Whether the line may be empty once all the writes that are ever saved have arrived.
     pub fn may_end_empty(&self, eventual: &Due, is_ever_saved: impl Fn(WriteId) -> bool) -> bool {
         let stays = |(id, it): (AssignmentId, &Assignment)| {
-            it.original == id && it.threats.is_empty() && is_ever_saved(it.write)
+            it.original == id && !it.is_in_doubt && it.threats.is_empty() && is_ever_saved(it.write)
         };
         !self.assignments.iter().enumerate().rev().take(CANDIDATES).any(stays)
             && self.units.fewest(eventual, &is_ever_saved, |_| false) == 0

@@ -112,9 +112,11 @@ pub(crate) fn read(line: &Line, owed: &Owed, shown: Shown, evidence: &impl Evide
 }
 
 impl<E: Evidence> Judge<'_, E> {
-    /// A value that is no quantity hides the whole line from a read that lists only quantities.
+    /// A value that is no quantity hides the whole line from a read that lists only quantities. A number
+    /// that is not known, or is below zero, may hide it from any read.
     fn may_hide_anything(&self) -> bool {
-        self.line.has_other_values && matches!(self.shown, Shown::Quantity(_))
+        self.line.may_hold_any_number
+            || self.line.has_other_values && matches!(self.shown, Shown::Quantity(_))
     }
 
     fn read_closely(&self) -> Reading {
@@ -148,6 +150,7 @@ impl<E: Evidence> Judge<'_, E> {
     /// Not every assignment that may be live can be tried.
     fn read_loosely(&self) -> Reading {
         if let Shown::Everything { values, .. } = self.shown
+            && !self.line.may_hold_any_number
             && let Some(&value) = values.iter().find(|value| !self.line.was_ever_set_to(**value))
         {
             return Reading { unexpected: Some(value), ..self.conclude_little() };
@@ -158,6 +161,10 @@ impl<E: Evidence> Judge<'_, E> {
         let certain = self.candidates.iter().filter(|&&id| self.is_certain(id, |_| false));
         let certain = Vec::from_iter(certain.map(|&id| self.line.assignment(id).value));
         let allowed = match self.shown {
+            // The number that a lowering sets may include units that have since ended.
+            _ if self.line.may_hold_any_number => {
+                Some(0..=self.line.largest_value + units.added + units.spare)
+            }
             _ if self.may_hide_anything() => Some(0..=self.line.largest_value + most),
             Shown::Everything { values, .. } => {
                 certain.iter().all(|value| values.contains(value)).then_some(fewest..=most)

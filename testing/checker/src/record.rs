@@ -102,7 +102,8 @@ pub struct Operation {
     pub end: Time,
     pub request: Request,
     pub outcome: Outcome,
-    /// The quantity that a saved write of one `Add` answered with, as `HINCRBY` does.
+    /// The quantity that a saved write of one `Add` or `Lower` answered with, as `HINCRBY` does. None if it was
+    /// below zero.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reported: Option<u64>,
 }
@@ -148,6 +149,9 @@ pub enum Change {
     Set(String, u64),
     /// Sets a field to a whole number from 0 up, or to any text that is no integer.
     Assign(String, String),
+    /// Takes an amount off an item, as a negative `HINCRBY` does. The write has the context of a read, or reads
+    /// first. If its result may be below zero, or is not known, the item is held to little from then on.
+    Lower(String, u64),
     Remove(String),
     Clear,
     /// The value, or any name that stands for it.

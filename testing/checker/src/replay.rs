@@ -9,6 +9,7 @@ use foldhash::{HashMap, HashSet};
 
 use crate::context::{Context, Effect, Sight};
 use crate::line::{AssignmentId, Level, Line, Origin, Owed};
+use crate::lowering::Basis;
 use crate::reading::{Evidence, Reading, Shown, read};
 use crate::story::{
     ALL_OWNERS, Extent, LineId, Save, Source, Step, Story, Strength, Value, View, ViewId, Viewer, WriteId,
@@ -164,6 +165,10 @@ impl<'s> Replay<'s> {
         let mut context = edit.context.map_or_else(Context::default, |s| self.take(s, write));
         if let Some(until) = edit.reads_until {
             context = self.unknown_context(until);
+            if let (&[Step::Lower(line, by)], Some(result)) = (&edit.steps[..], edit.reported) {
+                context.lines.entry(line).or_default().basis =
+                    Some(self.unknown_basis(line, result + by, until));
+            }
         }
         for (line, change) in context.net_changes(&edit.steps) {
             let effect =
@@ -180,6 +185,8 @@ impl<'s> Replay<'s> {
         for save in &edit.saves {
             if let Some(wanted) = self.wanted.get_mut(&Source::Updated(write, save.at)) {
                 wanted.context = context.clone();
+                // An updated context knows of other people's removals, so what it would show is not known.
+                wanted.context.lines.values_mut().for_each(|sight| sight.basis = None);
                 wanted.parents = vec![write];
             }
         }
@@ -191,12 +198,30 @@ impl<'s> Replay<'s> {
         for step in self.story.writes.iter().take_while(|it| it.start < until).flat_map(|it| &it.steps) {
             match *step {
                 Step::Add(line, units) => *added.entry(line).or_default() += units,
-                Step::Set(line, _) => _ = added.entry(line).or_default(),
+                Step::Set(line, _) | Step::Lower(line, _) => _ = added.entry(line).or_default(),
                 Step::Remove(_) | Step::Clear => {}
             }
         }
         let sight = |(line, added): (LineId, u64)| (line, self.lines[line].unknown_sight(until, added));
         Context { lines: added.into_iter().map(sight).collect() }
+    }
+
+    /// A line that showed `quantity` in a read that the store made for itself, at some time up to `until`.
+    fn unknown_basis(&self, line: LineId, quantity: u64, until: Time) -> Basis {
+        let (mut may_be_assigned, mut spare) = (false, 0);
+        for write in self.story.writes.iter().take_while(|it| it.start < until) {
+            for step in &write.steps {
+                match *step {
+                    Step::Add(other, units) if other == line => spare += units * write.retries.len() as u64,
+                    Step::Set(other, _) if other == line => may_be_assigned = true,
+                    // One that leaves a quantity is a set only if the line had been assigned already.
+                    Step::Lower(other, _) if other == line => may_be_assigned |= write.reported < Some(1),
+                    _ => {}
+                }
+            }
+        }
+        let (fewest_units, most_units, may_hold_text) = (0, u64::MAX, may_be_assigned);
+        Basis { quantity, fewest_units, most_units, may_be_assigned, may_hold_text, spare, dead: 0, needs: 0 }
     }
 
     fn start_retry(&mut self, write: WriteId) {
@@ -253,6 +278,9 @@ impl<'s> Replay<'s> {
                 for (line, effect) in &progress.effects {
                     let Level { due, standing } = &mut level[*line];
                     due.include(effect);
+                    if let Some(dead) = effect.dead_so_far.filter(|dead| need <= dead.needs) {
+                        due.dead = due.dead.max(dead.units);
+                    }
                     effect.replaces.iter().for_each(|assignment| _ = standing.remove(assignment));
                 }
             }
@@ -312,7 +340,7 @@ impl<'s> Replay<'s> {
                 self.learn(view, line, due, &owed, &reading);
             }
             let sight = match view.extent {
-                Extent::Whole => reading.sight,
+                Extent::Whole => Sight { basis: self.basis(view, line, due, &reading), ..reading.sight },
                 _ => {
                     let (shown, spare) = (view.quantity(line), self.lines[line].units.spare - due.merged);
                     Sight { live: shown, seen: shown.saturating_sub(spare), ..Sight::default() }
@@ -327,6 +355,23 @@ impl<'s> Replay<'s> {
             // A page need not cover what its tokens named.
             wanted.parents.retain(|write| !view.after.contains(write));
         }
+    }
+
+    /// What a lowering of a line would work from. `due` is what was due as the view started.
+    fn basis(&self, view: &View, line: LineId, due: &Due, reading: &Reading) -> Option<Basis> {
+        let (sight, spare) = (&reading.sight, self.lines[line].units.spare - due.merged);
+        let may_be_assigned = !sight.may_hold.is_empty() || sight.may_hold_before > 0;
+        Some(Basis {
+            quantity: Some(view.quantity(line)).filter(|quantity| *quantity > 0)?,
+            fewest_units: reading.fewest_live,
+            most_units: sight.live + spare,
+            may_be_assigned,
+            may_hold_text: !matches!(view.of(line), Shown::OnlyQuantity(_))
+                && self.lines[line].was_ever_set_to_text(),
+            spare,
+            dead: due.dead,
+            needs: view.needs,
+        })
     }
 
     /// The writes that a view must reflect because it was asked to, or because it shows their units.
@@ -449,7 +494,7 @@ impl<'s> Replay<'s> {
         let suspect = self.story.writes.iter().find(|write| {
             let reaches = |step: &Step| match *step {
                 Step::Clear => write.context.is_some() || write.reads_until.is_some(),
-                Step::Set(other, _) | Step::Remove(other) => other == line,
+                Step::Set(other, _) | Step::Lower(other, _) | Step::Remove(other) => other == line,
                 Step::Add(..) => false,
             };
             since < write.reads_until.map_or(write.start, |_| Time::MAX)
@@ -494,7 +539,7 @@ impl Evidence for ViewEvidence<'_> {
 
 fn hideable_lines(story: &Story) -> BTreeSet<LineId> {
     let hideable = |step: &Step| match *step {
-        Step::Set(line, Value::Number(0) | Value::Text(_)) => Some(line),
+        Step::Set(line, Value::Number(0) | Value::Text(_)) | Step::Lower(line, _) => Some(line),
         _ => None,
     };
     story.writes.iter().flat_map(|write| &write.steps).filter_map(hideable).collect()
@@ -515,7 +560,9 @@ fn wanted_contexts(story: &Story) -> HashMap<Source, Wanted> {
         }
         if let (Some(root), Key::Cart(_)) = (root, story.key) {
             let named = write.steps.iter().filter_map(|step| match *step {
-                Step::Add(line, _) | Step::Set(line, _) | Step::Remove(line) => Some(line),
+                Step::Add(line, _) | Step::Set(line, _) | Step::Lower(line, _) | Step::Remove(line) => {
+                    Some(line)
+                }
                 Step::Clear => None,
             });
             wanted.entry(root).or_default().named.extend(named);

@@ -48,6 +48,8 @@ pub(crate) struct Edit {
     /// If the store reads a context for it: by when.
     pub reads_until: Option<Time>,
     pub steps: Vec<Step>,
+    /// The quantity that it answered with, if it did.
+    pub reported: Option<u64>,
     pub saves: Vec<Save>,
     pub retries: Vec<Retry>,
 }
@@ -70,6 +72,7 @@ pub(crate) enum Source {
 pub(crate) enum Step {
     Add(LineId, u64),
     Set(LineId, Value),
+    Lower(LineId, u64),
     Remove(LineId),
     Clear,
 }
@@ -140,7 +143,7 @@ pub(crate) enum Extent {
     Page,
     /// Every line, but not at one moment.
     AllPages,
-    /// One line, as far as the nodes that saved an add to it know.
+    /// One line, as far as the nodes that saved an add to it know, or as a lowering read it.
     Report(LineId),
 }
 
@@ -268,8 +271,17 @@ impl<'h> Story<'h> {
                     };
                     let steps = self.steps(&request.changes);
                     let reads_until = request.reads_first.then(|| excuses.may_read_until(operation));
-                    let (saves, retries) = Default::default();
-                    self.writes.push(Edit { id, start, context, reads_until, steps, saves, retries });
+                    let (reported, (saves, retries)) = (operation.reported, Default::default());
+                    self.writes.push(Edit {
+                        id,
+                        start,
+                        context,
+                        reads_until,
+                        steps,
+                        reported,
+                        saves,
+                        retries,
+                    });
                     links.attempts.push(Vec::new());
                     links.retried.extend(request.idempotency_key.map(|key| (key, write)));
                 }
@@ -286,10 +298,11 @@ impl<'h> Story<'h> {
     }
 
     fn add_report(&mut self, operation: &Operation, write: WriteId, quantity: u64) -> Option<()> {
-        let (&[Step::Add(line, _)], &Outcome::Saved { degraded }) =
-            (&self.writes[write].steps[..], &operation.outcome)
-        else {
-            return None;
+        let Outcome::Saved { degraded } = operation.outcome else { return None };
+        let (line, quantity) = match self.writes[write].steps[..] {
+            [Step::Add(line, _)] => (line, quantity),
+            [Step::Lower(line, by)] => (line, quantity + by),
+            _ => return None,
         };
         self.views.push(View {
             by: Viewer::Read(operation.id),
@@ -353,6 +366,7 @@ impl<'h> Story<'h> {
         for change in changes {
             match change {
                 Change::Add(item, units) => steps.push(Step::Add(self.number(item), *units)),
+                Change::Lower(item, by) => steps.push(Step::Lower(self.number(item), *by)),
                 Change::Set(item, 0) | Change::Remove(item) => steps.push(Step::Remove(self.number(item))),
                 Change::Set(item, units) => steps.push(Step::Set(self.number(item), Value::Number(*units))),
                 Change::Assign(field, value) => steps.push(Step::Set(self.number(field), self.value(value))),

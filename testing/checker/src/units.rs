@@ -131,7 +131,12 @@ impl Units {
         self.spare_step = greatest_common_divisor(self.spare_step, units);
     }
 
-    /// How many units a read may show a second time. A copy is there whole or not at all.
+    /// A lowering may end part of a copy.
+    pub fn allow_partial_copies(&mut self) {
+        self.spare_step = 1;
+    }
+
+    /// How many units a read may show a second time. Until the line is lowered, a copy is there whole or not at all.
     pub fn extras(&self, due: &Due) -> Vec<RangeInclusive<u64>> {
         let spare = self.spare - due.merged;
         match spare.checked_div(self.spare_step) {

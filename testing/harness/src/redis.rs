@@ -62,7 +62,7 @@ pub(crate) fn write(
         Change::Remove(item) => format!(" REMOVE {item}"),
         Change::Clear => " CLEAR".into(),
         Change::Put(_) | Change::Delete => String::new(),
-        Change::Assign(..) => unreachable!("only HSET takes any value"),
+        Change::Assign(..) | Change::Lower(..) => unreachable!("only Redis's own commands do this"),
     }));
     ask(client, &words, |reply| {
         Some(json!({"degraded": reply[0].as_u64()? == 1, "token": reply[1], "context": reply[2]}))
@@ -74,13 +74,15 @@ pub(crate) fn stock(client: &mut Client, key: &Key, change: &Change) -> Result<A
     let (Key::Cart(name) | Key::Object(name)) = key;
     let words = match change {
         Change::Add(item, units) => format!("HINCRBY {name} {item} {units}"),
+        Change::Lower(item, by) => format!("HINCRBY {name} {item} -{by}"),
         Change::Assign(field, value) => format!("HSET {name} {field} {value}"),
         Change::Remove(field) => format!("HDEL {name} {field}"),
         Change::Clear => format!("DEL {name}"),
         Change::Set(..) | Change::Put(_) | Change::Delete => unreachable!("Redis has no such command"),
     };
     ask(client, &words, |reply| {
-        let reported = Some(reply.as_u64()?).filter(|_| matches!(change, Change::Add(..)));
+        let quantity = u64::try_from(reply.as_i64()?).ok();
+        let reported = quantity.filter(|_| matches!(change, Change::Add(..) | Change::Lower(..)));
         Some(json!({"degraded": true, "reported": reported}))
     })
 }
@@ -111,7 +113,7 @@ fn take_reply(bytes: &mut &[u8]) -> Option<Value> {
     io::BufRead::read_line(bytes, &mut line).ok()?;
     let (kind, rest) = line.strip_suffix("\r\n")?.split_at_checked(1)?;
     Some(match (kind, rest.parse::<usize>()) {
-        (":", Ok(number)) => number.into(),
+        (":", _) => rest.parse::<i64>().map_or_else(|_| json!({"error": rest}), Value::from),
         ("$", Ok(length)) => String::from_utf8_lossy(&bytes.split_off(..length + 2)?[..length]).into(),
         ("$", _) => Value::Null,
         ("*", Ok(count)) => (0..count).map(|_| take_reply(bytes)).collect::<Option<_>>()?,

@@ -31,6 +31,8 @@ const WAVES_PER_KEY: u64 = 4;
 const ATTEMPTS: usize = 4;
 /// How long a keyed write may be sent again. It must count once for two minutes.
 const RETRY_FOR: Time = 100 * SECOND;
+/// How the names of the items that shoppers lower begin.
+const LOWERED_ITEMS: &str = "stock";
 const SHARED_ITEMS: [&str; 3] = ["mug", "cup", "pot"];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -230,6 +232,9 @@ impl Shopper {
     fn use_as_a_hash(&mut self, key: &Key) {
         let fresh = format!("u{}", self.shop.next_id());
         let shared = SHARED_ITEMS[self.rng.random_range(0..SHARED_ITEMS.len())].to_string();
+        if self.rng.random_bool(0.15) {
+            return self.stock_up_or_lower(key);
+        }
         let change = match self.rng.random_range(0..24) {
             0 => Change::Clear,
             1 => Change::Remove(shared),
@@ -238,6 +243,23 @@ impl Shopper {
             6..12 => Change::Add(fresh, 1),
             _ => Change::Add(shared, self.rng.random_range(1..=4)),
         };
+        self.send_stock(key, change);
+    }
+
+    /// Takes one off a line that this shopper's last read showed, whoever added it, or else adds a line to be lowered.
+    /// Those are lines of their own, since the checker holds a line to little after a lowering that got no answer.
+    fn stock_up_or_lower(&mut self, key: &Key) {
+        let seen = self.memory.get(key).into_iter().flat_map(|memory| &memory.items);
+        let stocked = Vec::from_iter(seen.filter(|item| item.starts_with(LOWERED_ITEMS)));
+        let change = match stocked.choose(&mut self.rng).filter(|_| self.rng.random_bool(0.8)) {
+            Some(item) => Change::Lower(item.to_string(), 1),
+            None => Change::Add(format!("{LOWERED_ITEMS}{}", self.shop.next_id()), 5),
+        };
+        self.send_stock(key, change);
+    }
+
+    /// Sends one of Redis's own commands.
+    fn send_stock(&mut self, key: &Key, change: Change) {
         let reads_first = !matches!(change, Change::Add(..));
         let write =
             Write { w: Setup::default().w, reads_first, changes: vec![change.clone()], ..Write::default() };
@@ -391,7 +413,7 @@ fn send_write(
             Change::Set(item, units) => json!({"op": "set", "item": item, "quantity": units}),
             Change::Remove(item) => json!({"op": "remove", "item": item}),
             Change::Clear => json!({"op": "clear"}),
-            Change::Assign(..) => unreachable!("only HSET takes any value"),
+            Change::Assign(..) | Change::Lower(..) => unreachable!("only Redis's own commands do this"),
             Change::Put(name) => {
                 headers.extend(context_header);
                 return client.send("PUT", &path, &headers, value(name).as_bytes());

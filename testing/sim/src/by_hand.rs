@@ -26,6 +26,11 @@ pub fn set(seen: OperationId, item: &str, units: u64) -> Write {
     write(Some(seen), Change::Set(item.into(), units))
 }
 
+/// `read` is the read whose context this one carries.
+pub fn lower(read: OperationId, item: &str, by: u64) -> Write {
+    write(Some(read), Change::Lower(item.into(), by))
+}
+
 pub fn remove(seen: OperationId, item: &str) -> Write {
     write(Some(seen), Change::Remove(item.into()))
 }

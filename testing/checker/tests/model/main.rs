@@ -44,6 +44,11 @@ flaws! {
     OldDiskAnswersAdds,
     AbandonedWriteReadsLate,
     PageIsEmpty,
+    LoweringIsASet,
+    LoweringTakesTooMuch,
+    LoweringTakesTooLittle,
+    LoweringEndsAWholeTwin,
+    LoweringPartsTwins,
 }
 
 fn describe(history: &History) -> String {
@@ -57,10 +62,19 @@ fn describe(history: &History) -> String {
 
 #[test]
 fn a_store_that_keeps_its_promises_raises_no_alarm() {
+    raises_no_alarm(false);
+}
+
+#[test]
+fn a_store_that_lowers_as_it_promises_raises_no_alarm() {
+    raises_no_alarm(true);
+}
+
+fn raises_no_alarm(lowers: bool) {
     let seeds = std::env::var("SEEDS").map_or(10_000, |seeds| seeds.parse().unwrap());
     let (mut quantities, mut exact) = (0, 0);
     for seed in 0..seeds {
-        let history = Toy::run(seed, None);
+        let history = Toy::run(seed, None, lowers);
         let verdict = check(&history);
         assert!(verdict.passed(), "seed {seed}: {verdict}\n{}", describe(&history));
         quantities += verdict.coverage.quantities;
@@ -73,7 +87,8 @@ fn a_store_that_keeps_its_promises_raises_no_alarm() {
 #[test]
 fn every_flaw_raises_one() {
     for &flaw in FLAWS {
-        let caught = (0..1000).filter(|&seed| !check(&Toy::run(seed, Some(flaw))).passed()).count();
+        let lowers = format!("{flaw:?}").starts_with("Lowering");
+        let caught = (0..1000).filter(|&seed| !check(&Toy::run(seed, Some(flaw), lowers)).passed()).count();
         println!("{flaw:?} was caught in {caught} of 1,000 histories");
         assert!(caught >= 5, "{flaw:?}");
     }

@@ -90,14 +90,16 @@ impl Row {
             }
             let values = Vec::from_iter(entries.iter().filter_map(|entry| entry.assigned.clone()));
             let added = (entries.len() - values.len()) as u64;
-            let numbers: Option<Vec<u64>> = values.iter().map(|value| value.parse().ok()).collect();
+            let numbers: Option<Vec<i64>> = values.iter().map(|value| value.parse().ok()).collect();
             let hides = values.len() > 1 || numbers.is_none() && added > 0;
             let shown = match (numbers, flaw) {
-                (Some(numbers), Some(Flaw::SetsAddUp)) => (numbers.iter().sum::<u64>() + added).to_string(),
-                (Some(numbers), Some(Flaw::SmallestSetWins)) => {
-                    (numbers.iter().min().unwrap_or(&0) + added).to_string()
+                (Some(numbers), Some(Flaw::SetsAddUp)) => {
+                    (numbers.iter().sum::<i64>() + added as i64).to_string()
                 }
-                (Some(numbers), _) => (numbers.iter().max().unwrap_or(&0) + added).to_string(),
+                (Some(numbers), Some(Flaw::SmallestSetWins)) => {
+                    (numbers.iter().min().unwrap_or(&0) + added as i64).to_string()
+                }
+                (Some(numbers), _) => (numbers.iter().max().unwrap_or(&0) + added as i64).to_string(),
                 (None, Some(Flaw::EarliestValueIsShown)) => values[0].clone(),
                 (None, _) => values[values.len() - 1].clone(),
             };
@@ -110,6 +112,53 @@ impl Row {
             }
         }
         (contents, listing)
+    }
+
+    /// What an item shows, or None if that is no number.
+    pub fn number(&self, item: &str) -> Option<i64> {
+        let (contents, listing) = self.show(None);
+        let quantity = contents.iter().find(|line| line.0 == item).map(|line| line.1 as i64);
+        let value = listing.values.iter().find(|line| line.0 == item).map(|line| line.1.parse().ok());
+        value.unwrap_or(Some(quantity.unwrap_or(0)))
+    }
+
+    /// The added units that count toward an item's number. Those of the attempt `own` come first.
+    pub fn counted_units(&self, item: &str, own: u64) -> Vec<u64> {
+        let mut units = self.units(Some(item));
+        let is_text =
+            |unit: &u64| self.live[unit].assigned.as_ref().is_some_and(|it| it.parse::<i64>().is_err());
+        let has_text = units.iter().any(is_text);
+        units.retain(|unit| !has_text && self.live[unit].assigned.is_none());
+        units.sort_by_key(|unit| unit / ENTRIES_PER_ATTEMPT != own);
+        units
+    }
+
+    /// The same entry in the attempts that are known to be its twins, and itself.
+    pub fn twins_of(&self, unit: u64) -> Vec<u64> {
+        twins_of(unit, &self.aliases)
+    }
+
+    /// The live units of retried adds of which a lowering has ended part.
+    fn rest_of_lowered_twins(&self) -> Vec<u64> {
+        let is_lowered = |unit: u64, entry: &Entry| {
+            let same_attempt = unit - unit % ENTRIES_PER_ATTEMPT..unit;
+            self.superseded.range(same_attempt).any(|(_, field)| *field == entry.name)
+        };
+        let units = self.live.iter().filter(|(_, entry)| entry.assigned.is_none());
+        let rest = units.filter(|(unit, entry)| self.twins_of(**unit).len() > 1 && is_lowered(**unit, entry));
+        rest.map(|(unit, _)| *unit).collect()
+    }
+
+    /// As a store would whose aliases end all of an add once any of it has ended.
+    pub fn end_twins_whole(&mut self) {
+        self.merge(&Row { dead: self.rest_of_lowered_twins().into_iter().collect(), ..Row::default() });
+    }
+
+    /// As a store would that drops an alias once any of it has ended.
+    pub fn part_lowered_twins(&mut self) {
+        for attempt in self.rest_of_lowered_twins().into_iter().map(|unit| unit / ENTRIES_PER_ATTEMPT) {
+            self.aliases.retain(|&(a, b)| a != attempt && b != attempt);
+        }
     }
 
     /// Forgets each value that a larger one hides, though a write may remove the larger one alone.

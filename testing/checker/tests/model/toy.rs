@@ -43,6 +43,8 @@ pub struct Toy {
     trouble: f64,
     /// Whether clients use Redis's stock commands too, and with them values that are no quantities.
     has_redis: bool,
+    /// Whether clients take amounts off.
+    lowers: bool,
     owners: [Row; 3],
     /// What some owner held a while ago.
     old_disk: Row,
@@ -58,18 +60,21 @@ pub struct Toy {
     /// Each attempt's delta and updated context.
     attempts: BTreeMap<u64, (Row, Option<Row>)>,
     tokens: BTreeMap<OperationId, Row>,
+    /// What each lowering that has read for itself will answer with.
+    results: BTreeMap<usize, u64>,
     counter: u64,
     history: History,
 }
 
 impl Toy {
-    pub fn run(seed: u64, flaw: Option<Flaw>) -> History {
+    pub fn run(seed: u64, flaw: Option<Flaw>, lowers: bool) -> History {
         let mut toy = Toy {
             rng: SmallRng::seed_from_u64(seed),
             flaw,
             key: if seed.is_multiple_of(3) { Key::Object("k".into()) } else { Key::Cart("k".into()) },
             trouble: [0.0, 0.02, 0.1, 0.3][seed as usize % 4],
             has_redis: seed % 7 < 2 && !seed.is_multiple_of(3),
+            lowers,
             owners: Default::default(),
             old_disk: Row::default(),
             abandoned: Vec::new(),
@@ -81,6 +86,7 @@ impl Toy {
             contexts: Vec::new(),
             sent: Vec::new(),
             tokens: BTreeMap::new(),
+            results: BTreeMap::new(),
             counter: 0,
             history: History::default(),
         };
@@ -99,6 +105,11 @@ impl Toy {
         }
         toy.deliver_records();
         let mut all = toy.everything();
+        match flaw {
+            Some(Flaw::LoweringEndsAWholeTwin) => all.end_twins_whole(),
+            Some(Flaw::LoweringPartsTwins) => all.part_lowered_twins(),
+            _ => {}
+        }
         all.hide_twins(&BTreeSet::new());
         let (contents, listing) = toy.show(&all);
         toy.history.copies.push(FinalCopy { key: toy.key, node: "0".into(), contents, listing });
@@ -158,7 +169,14 @@ impl Toy {
         let recent = &self.contexts[self.contexts.len().saturating_sub(age)..];
         let context = recent.choose(&mut self.rng).cloned().filter(|_| self.rng.random_bool(0.7));
         let count = if matches!(self.key, Key::Cart(_)) { self.rng.random_range(1..4) } else { 1 };
-        let changes: Vec<_> = (0..count).map(|_| self.pick_change(context.as_ref().map(|c| &c.1))).collect();
+        let mut changes: Vec<_> =
+            (0..count).map(|_| self.pick_change(context.as_ref().map(|c| &c.1))).collect();
+        if let Some((id, row)) = &context
+            && matches!(self.history.operations[*id as usize].request, Request::Read(_))
+            && let Some(lowering) = self.pick_lowering(row)
+        {
+            changes[self.rng.random_range(0..count)] = lowering;
+        }
         let context = context.map(|(id, _)| id);
         let write = Write {
             w: self.quorum(),
@@ -172,7 +190,8 @@ impl Toy {
     }
 
     fn start_stock_write(&mut self) {
-        let change = match self.pick_change(Some(&self.owners[0].clone())) {
+        let cart = self.owners[0].clone();
+        let change = match self.pick_lowering(&cart).unwrap_or_else(|| self.pick_change(Some(&cart))) {
             Change::Remove(_) if self.rng.random() => Change::Clear,
             change => change,
         };
@@ -198,6 +217,10 @@ impl Toy {
         let Request::Write(write) = self.history.operations[id].request.clone() else { unreachable!() };
         let mut context = self.owners[self.rng.random_range(0..3)].clone();
         context.hide_twins(&BTreeSet::new());
+        if let [Change::Lower(item, by)] = &write.changes[..] {
+            let result = context.number(item).and_then(|number| u64::try_from(number - *by as i64).ok());
+            self.results.extend(result.map(|result| (id, result)));
+        }
         let attempt = if self.history.operations[id].end == 0 { self.counter } else { self.tick() };
         Parcel { row: self.work_out(&write.changes, Some(context), attempt).0, record: (attempt, attempt) }
     }
@@ -275,6 +298,30 @@ impl Toy {
         self.history.repaired.push(from);
     }
 
+    /// Now and then, some of an item that a cart shows. Seldom more than it shows.
+    fn pick_lowering(&mut self, cart: &Row) -> Option<Change> {
+        if !self.lowers || matches!(self.key, Key::Object(_)) || self.rng.random_bool(0.4) {
+            return None;
+        }
+        let (item, quantity) = cart.show(None).0.choose(&mut self.rng)?.clone();
+        let most = if self.rng.random_bool(0.05) { 4 } else { quantity.min(2) };
+        Some(Change::Lower(item, self.rng.random_range(1..=most)))
+    }
+
+    /// The units that a lowering ends, or else the number that it sets. None if the item is no number.
+    fn lower(&self, view: &Row, item: &str, by: u64, attempt: u64) -> Option<Result<Vec<u64>, i64>> {
+        let (result, mut units) = (view.number(item)? - by as i64, view.counted_units(item, attempt));
+        if result <= 0 || units.len() < by as usize || self.flaw == Some(Flaw::LoweringIsASet) {
+            return Some(Err(result));
+        }
+        units.truncate(match self.flaw {
+            Some(Flaw::LoweringTakesTooMuch) => by + 1,
+            Some(Flaw::LoweringTakesTooLittle) => by - 1,
+            _ => by,
+        } as usize);
+        Some(Ok(units.into_iter().flat_map(|unit| view.twins_of(unit)).collect()))
+    }
+
     fn pick_change(&mut self, context: Option<&Row>) -> Change {
         let seen: Vec<_> =
             context.iter().flat_map(|row| row.live.values().map(|it| it.name.clone())).collect();
@@ -314,6 +361,18 @@ impl Toy {
             let mut step = Row::default();
             let (name, added, assigned) = match change {
                 Change::Add(item, units) => (&item[..], *units, None),
+                Change::Lower(item, by) => match self.lower(&view, item, *by, attempt) {
+                    None => ("", 0, None),
+                    Some(Ok(units)) => {
+                        step.superseded.extend(units.iter().map(|&unit| (unit, item.clone())));
+                        step.dead.extend(units);
+                        ("", 0, None)
+                    }
+                    Some(Err(result)) => {
+                        step.dead.extend(view.seen(Some(item)));
+                        (&item[..], 0, Some(result.to_string()))
+                    }
+                },
                 Change::Set(item, 0) | Change::Remove(item) => {
                     step.dead.extend(view.seen(Some(item)));
                     ("", 0, None)
@@ -443,6 +502,7 @@ impl Toy {
             self.contexts.push((id as u64, updated));
         }
         if write.reads_first {
+            self.history.operations[id].reported = self.results.remove(&id);
             // Redis's replies have no way to say.
             return Outcome::Saved { degraded: true };
         }

@@ -2,8 +2,12 @@
 //!
 //! Contexts and tokens are signed and verified on the way, as a front door would.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use cartwheel_causal::{self as causal, Context, Field, Line, PageCursor, Row, Signer, Timestamp, Value};
+use cartwheel_causal::{
+    self as causal, Context, Field, Line, PageCursor, Plan, Row, Signer, Timestamp, Value,
+};
 use cartwheel_checker::{
     self as history, Change, Concurrent, Contents, Listing, Operation, OperationId, Outcome,
 };
@@ -37,6 +41,8 @@ struct Call {
     /// It was under way in a snapshot that the node has gone back to, so it will be answered once more.
     is_replayed: bool,
     context: Option<String>,
+    /// What a read found, for a lowering to work from.
+    row: Option<Arc<Row>>,
     token: Option<String>,
     next_page: Option<PageCursor>,
 }
@@ -179,7 +185,10 @@ impl Cluster {
                 report: matches!(write.changes[..], [Change::Add(..)]),
                 idempotency_key: write.idempotency_key.map(|key| key.to_string().into()),
                 timestamp: Timestamp(self.now.as_micros() / 1000),
-                ..Write::of(key.clone(), edit(&write.changes))
+                ..Write::of(
+                    key.clone(),
+                    edit(&write.changes, write.context.and_then(|id| call(id).row.as_deref())),
+                )
             }),
         })
     }
@@ -197,6 +206,7 @@ impl Cluster {
             Reply::Found(found) => {
                 (call.context, call.next_page) =
                     (Some(signer.sign_context(key, &Context::of(&found.decoded))), found.next.clone());
+                call.row = Some(found.decoded.clone());
                 let contents = contents(asked.key(), found);
                 let listing = listing(asked.key(), &found.decoded);
                 Outcome::Shown { contents, listing, degraded: found.degraded, more: found.next.is_some() }
@@ -246,7 +256,8 @@ impl Cluster {
     }
 }
 
-fn edit(changes: &[Change]) -> Edit {
+/// `read` is the row behind the write's context, if that is a read's.
+fn edit(changes: &[Change], read: Option<&Row>) -> Edit {
     let item = |name: &String| Field::from_slice(name.as_bytes());
     let mut cart = Vec::new();
     for change in changes {
@@ -256,6 +267,11 @@ fn edit(changes: &[Change]) -> Edit {
             Change::Add(name, units) => causal::Change::Add { field: item(name), quantity: *units as u32 },
             Change::Set(name, units @ 1..) => causal::Change::assigning_number(item(name), *units as i64),
             Change::Assign(name, value) => causal::Change::Set { field: item(name), value: value_of(value) },
+            Change::Lower(name, by) => {
+                let read = read.expect("a lowering has a read's context");
+                let lowering = read.lowering(&Plan::of(cart.clone()), name.as_bytes(), *by as u32);
+                lowering.expect("shoppers lower only numbers").change
+            }
             Change::Set(name, 0) | Change::Remove(name) => causal::Change::Remove { field: item(name) },
             Change::Clear => causal::Change::Clear,
         });

@@ -25,6 +25,8 @@ pub struct Shoppers {
     has_large_values: bool,
     /// Whether fields are also set to what is no quantity.
     has_other_values: bool,
+    /// Whether they take amounts off, as a negative `HINCRBY` does.
+    lowers: bool,
     pub keeps_to_usual_quorums: bool,
     /// During a rush, the one node that everybody goes through.
     rushed: Option<Host>,
@@ -61,6 +63,7 @@ impl Shoppers {
             names: 0,
             has_large_values: rng.u8(..64) == 0,
             has_other_values: rng.u8(..4) == 0,
+            lowers: rng.bool(),
             keeps_to_usual_quorums: false,
             rushed: None,
         }
@@ -167,9 +170,9 @@ impl World {
         let Shelf { key, contexts, .. } = &self.shoppers.shelves[shelf];
         let context = recent(&mut self.rng, contexts).filter(|_| self.rng.u8(..5) < 3);
         let changes = match key.space() {
-            Space::Cart => {
+            Space::Cart => context.and_then(|read| self.any_lowering(read)).unwrap_or_else(|| {
                 (0..pick(&mut self.rng, &[1, 1, 1, 2, 3])).map(|_| self.any_change(context)).collect()
-            }
+            }),
             Space::Object if context.is_some() && self.rng.u8(..3) == 0 => vec![Change::Delete],
             Space::Object => {
                 let size = match self.rng.u8(..12) {
@@ -214,6 +217,26 @@ impl World {
             8..11 => Change::Remove(shown.unwrap_or(shared)),
             _ => Change::Clear,
         }
+    }
+
+    /// Sometimes, changes that lower a line that a read showed: alone, or among others as in a Redis transaction.
+    /// They seldom take more than there is, since the checker holds a line to little once it may be below zero.
+    fn any_lowering(&mut self, read: OperationId) -> Option<Vec<Change>> {
+        let Some(Outcome::Shown { contents, .. }) = self.cluster.outcome(read) else { return None };
+        if !self.shoppers.lowers || contents.is_empty() || self.rng.bool() {
+            return None;
+        }
+        let (item, quantity) = pick(&mut self.rng, contents);
+        let by = self.rng.u64(1..=quantity.min(2));
+        let lower = |by| Change::Lower(item.clone(), by);
+        Some(match self.rng.u8(..32) {
+            0 => vec![lower(quantity + 1)],
+            1..4 if quantity > by => vec![lower(by), lower(1)],
+            4..7 => vec![Change::Add(item.clone(), self.rng.u64(1..4)), lower(by)],
+            7..9 => vec![Change::Set(item.clone(), 3), lower(by)],
+            9..12 => vec![lower(by), Change::Add(format!("i{}", self.shoppers.new_name()), 1)],
+            _ => vec![lower(by)],
+        })
     }
 
     fn any_quorum(&mut self, usual: usize) -> u8 {
@@ -262,8 +285,8 @@ impl World {
         self.within(most, move |world| world.send(shelf, attempts, Request::Write(write)));
     }
 
-    /// Goes on with reading, removing and retrying a keyed write, after the operation `last`. The first two go
-    /// through the node that saved the write, and so stay on its side of a split.
+    /// Goes on with reading, removing or lowering, and retrying a keyed write, after the operation `last`. The first
+    /// two go through the node that saved the write, and so stay on its side of a split.
     fn undo(&mut self, last: OperationId, shelf: usize, write: Write) {
         let operation = self.cluster.operation(last);
         let host = self.cluster.hosts().find(|host| self.cluster.name(*host) == operation.coordinator);
@@ -271,7 +294,10 @@ impl World {
         let next = match (&operation.request, &operation.outcome) {
             (Request::Write(saved), _) if saved.idempotency_key.is_some() => self.any_read(shelf),
             (Request::Read(_), Outcome::Shown { .. }) => {
-                let changes = vec![if is_cart { Change::Clear } else { Change::Delete }];
+                let changes = match is_cart {
+                    true => self.any_lowering(last).unwrap_or(vec![Change::Clear]),
+                    false => vec![Change::Delete],
+                };
                 Request::Write(Write { w: write.w, context: Some(last), changes, ..Write::default() })
             }
             _ => return self.retry_within(seconds(2), shelf, ATTEMPTS - 1, write),

@@ -18,6 +18,7 @@ mod large_carts;
 mod large_partitions;
 mod large_values;
 mod link_cap;
+mod lowering;
 mod membership;
 mod pages;
 mod quorums;

@@ -1,0 +1,130 @@
+//! Taking one off hides no saved add, and brings back nothing that was checked out.
+
+use cartwheel_checker::Write;
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, add, cart, lower, remove, seconds, set};
+
+use crate::three;
+
+/// A write that one node alone can save.
+fn alone(write: Write) -> Write {
+    Write { w: 1, ..write }
+}
+
+/// Three mugs are added, and added again with the same key by the last node, which has been cut off.
+fn add_twins(cluster: &mut Cluster, key: &Key, [a, _, c]: [Host; 3]) {
+    cluster.isolate(&[c]);
+    let keyed = Write { idempotency_key: Some(1), ..add("mug", 3) };
+    cluster.save(a, key, keyed.clone());
+    cluster.save(c, key, alone(keyed));
+}
+
+#[test]
+fn a_lowering_beside_a_checkout_brings_nothing_back() {
+    let (key, (mut cluster, [phone, laptop, _])) = (cart("k"), three());
+    cluster.save(phone, &key, add("mug", 5));
+    let [on_phone, on_laptop] = [phone, laptop].map(|device| cluster.read(device, &key));
+    cluster.save(laptop, &key, remove(on_laptop, "mug"));
+    cluster.save(phone, &key, lower(on_phone, "mug", 1));
+    cluster.finish();
+    assert_eq!(cluster.shows(phone, &key), "nothing");
+}
+
+#[test]
+fn lowerings_on_both_sides_of_a_split_hide_no_add() {
+    let (key, (mut cluster, [a, _, c])) = (cart("k"), three());
+    cluster.save(a, &key, Write { w: 3, ..add("mug", 3) });
+    cluster.isolate(&[c]);
+    for (side, added) in [(a, 10), (c, 20)] {
+        cluster.save(side, &key, alone(add("mug", added)));
+        let read = cluster.read(side, &key);
+        cluster.save(side, &key, alone(lower(read, "mug", 1)));
+    }
+    cluster.finish();
+    assert!(["31 mug", "32 mug"].contains(&cluster.shows(a, &key).as_str()));
+}
+
+#[test]
+fn twins_that_were_lowered_apart_count_once_when_they_meet() {
+    let (key, (mut cluster, hosts @ [a, _, c])) = (cart("k"), three());
+    add_twins(&mut cluster, &key, hosts);
+    for side in [a, c] {
+        let read = cluster.read(side, &key);
+        cluster.save(side, &key, alone(lower(read, "mug", 1)));
+    }
+    cluster.finish();
+    assert_eq!(cluster.shows(a, &key), "2 mug");
+}
+
+#[test]
+fn a_checkout_that_saw_one_twin_takes_what_a_lowering_left_of_the_other() {
+    let (key, (mut cluster, hosts @ [a, _, c])) = (cart("k"), three());
+    add_twins(&mut cluster, &key, hosts);
+    let [first_twin, second_twin] = [a, c].map(|side| cluster.read(side, &key));
+    cluster.save(a, &key, lower(first_twin, "mug", 1));
+    cluster.heal();
+    cluster.run_for(seconds(30));
+    assert_eq!(cluster.shows(c, &key), "2 mug");
+
+    cluster.save(c, &key, remove(second_twin, "mug"));
+    cluster.finish();
+    assert_eq!(cluster.shows(a, &key), "nothing");
+}
+
+#[test]
+fn a_lowering_that_saw_both_twins_shows_on_a_replica_that_has_only_one() {
+    let mut had_the_duplicate = false;
+    for hosts @ [behind, ahead, _] in [[0, 1, 2], [2, 1, 0], [1, 0, 2]] {
+        let (key, (mut cluster, _)) = (cart("k"), three());
+        add_twins(&mut cluster, &key, hosts);
+        cluster.mend_all();
+        cluster.isolate(&[behind]);
+        assert!(cluster.run_until(seconds(60), |cluster| {
+            let row = cluster.stored(ahead, &key);
+            row.without_duplicates() != row
+        }));
+        let counted = cluster.stored(ahead, &key).without_duplicates();
+        had_the_duplicate |= !counted.covers(&cluster.stored(behind, &key));
+
+        let both_twins = cluster.read(ahead, &key);
+        cluster.save(behind, &key, alone(lower(both_twins, "mug", 1)));
+        let row = cluster.stored(behind, &key);
+        assert_eq!((row.quantity(b"mug"), row.aliases().count()), (2, 0));
+        cluster.finish();
+    }
+    assert!(had_the_duplicate, "the replica always had the twin that counts, which shows nothing");
+}
+
+#[test]
+fn a_lowering_does_not_spread_half_of_an_unsaved_set() {
+    let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
+    cluster.save(a, &key, Write { w: 3, ..add("mug", 3) });
+    let three_mugs = cluster.read(a, &key);
+    cluster.save(a, &key, Write { w: 3, ..add("mug", 2) });
+    cluster.isolate(&[a]);
+    cluster.begin(a, &key, set(three_mugs, "mug", 7));
+    let nine_mugs = cluster.read(a, &key);
+    assert_eq!(cluster.says(nine_mugs), "9 mug (degraded)");
+    cluster.wipe(a);
+
+    cluster.save(b, &key, lower(nine_mugs, "mug", 1));
+    assert_eq!(cluster.shows(b, &key), "4 mug");
+    cluster.finish();
+}
+
+#[test]
+fn a_line_that_goes_up_and_down_does_not_grow_its_row() {
+    let (key, (mut cluster, hosts)) = (cart("k"), three());
+    for turn in 0..200 {
+        let host = hosts[turn % 3];
+        cluster.save(host, &key, add("mug", 2));
+        let read = cluster.read(host, &key);
+        // For the first hundred turns the line keeps coming down to zero, which is a set. Then it climbs.
+        let by = if turn < 100 && turn % 2 == 1 { 3 } else { 1 };
+        cluster.save(host, &key, lower(read, "mug", by));
+    }
+    cluster.finish();
+    assert_eq!(cluster.shows(hosts[0], &key), "100 mug");
+    let row = cluster.stored(hosts[0], &key);
+    assert!(row.run_count() <= 3 * 4, "for each issuer: superseded, assigned, superseded and added: {row:?}");
+}
