@@ -216,7 +216,8 @@ impl Row {
     /// Ends the twins of every dot that has ended, in the same way, and drops the aliases that have done their work.
     pub(crate) fn bury_aliases(mut self) -> Self {
         let mut aliases = std::mem::take(&mut self.aliases);
-        let slices = aliases.iter().flat_map(|alias| self.slices_of(alias));
+        let touched = aliases.iter().filter(|alias| self.end_of(alias).is_some());
+        let slices = touched.flat_map(|alias| self.slices_of(alias));
         let mut endings = Vec::from_iter(slices.flat_map(|slice| self.endings_of(slice)));
         while !endings.is_empty() {
             self = self.merge(&Self::merge_all(&mut endings));
@@ -230,7 +231,8 @@ impl Row {
     }
 
     pub(crate) fn has_unburied_aliases(&self) -> bool {
-        self.aliases.iter().any(|alias| self.has_half_ended_pair(alias) || self.has_wholly_ended(alias))
+        let mut touched = self.aliases.iter().filter(|alias| self.end_of(alias).is_some());
+        touched.any(|alias| self.has_half_ended_pair(alias) || self.has_wholly_ended(alias))
     }
 
     /// Whether `other` has no alias that would change this row.
