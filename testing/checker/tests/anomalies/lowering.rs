@@ -1,0 +1,153 @@
+//! A lowering takes out added units that it saw. It is a set only if they cannot pay for it.
+
+use crate::script::*;
+
+fn three_mugs(by: fn(&str, u64) -> Change) -> (Script, OperationId) {
+    let mut script = cart();
+    let empty = script.read("");
+    script.edit(empty, by("mug", 3));
+    let seen = script.read("mug=3");
+    (script, seen)
+}
+
+impl Script {
+    /// A negative `HINCRBY`, which was answered with `reported` if that is given.
+    fn take_one_off(&mut self, outcome: Outcome, reported: Option<u64>) {
+        let write = Write { w: 2, reads_first: true, changes: vec![lower("mug", 1)], ..Write::default() };
+        let id = self.push(Request::Write(write), outcome);
+        self.history.operations[id as usize].reported = reported;
+    }
+
+    /// The quantities of mugs that the owners could be left with, without an alarm.
+    fn mugs_left(&self) -> Vec<u64> {
+        (0..40).filter(|units| self.if_left(&[&format!("mug={units}")]).is_empty()).collect()
+    }
+}
+
+#[test]
+fn lowerings_one_after_another_each_take_exactly_their_amount() {
+    let mut script = cart();
+    script.blind(add("mug", 9));
+    for (before, by) in [(9, 1), (8, 3), (5, 1)] {
+        let seen = script.read(&format!("mug={before}"));
+        script.edit(seen, lower("mug", by));
+        assert_eq!(script.mugs_allowed(), [before - by]);
+    }
+}
+
+#[test]
+fn two_concurrent_lowerings_may_count_as_one() {
+    let (mut script, seen) = three_mugs(add);
+    script.edit(seen, lower("mug", 1));
+    script.edit(seen, lower("mug", 1));
+    assert_eq!(script.mugs_allowed(), [1, 2]);
+}
+
+#[test]
+fn a_lowering_that_was_never_confirmed_need_not_travel_with_the_next() {
+    let (mut script, seen) = three_mugs(add);
+    script.send(Some(seen), &[lower("mug", 1)], Outcome::Unanswered);
+    assert_eq!(script.mugs_allowed(), [2, 3]);
+    let seen = script.read("mug=2");
+    script.edit(seen, lower("mug", 1));
+    assert_eq!(script.mugs_allowed(), [1, 2]);
+}
+
+#[test]
+fn a_lowering_hides_no_saved_add() {
+    let (mut script, _) = three_mugs(add);
+    script.send(None, &[add("mug", 10)], DEGRADED);
+    script.send(None, &[add("mug", 20)], DEGRADED);
+    for side in ["mug=13", "mug=23"] {
+        let seen = script.ask(quorum(), side, true, false);
+        script.send(Some(seen), &[lower("mug", 1)], DEGRADED);
+    }
+    assert_eq!(script.mugs_left(), [31, 32]);
+    assert_eq!(script.if_left(&["mug=22"]), [ReplacedUnseen]);
+}
+
+#[test]
+fn a_lowering_outlives_a_checkout_only_if_the_mugs_were_set() {
+    for (by, left) in [(add as fn(&str, u64) -> Change, 0), (set, 2)] {
+        let (mut script, seen) = three_mugs(by);
+        script.edit(seen, Clear);
+        script.edit(seen, lower("mug", 1));
+        assert_eq!(script.mugs_allowed(), [left]);
+    }
+}
+
+#[test]
+fn units_that_were_added_beside_a_set_pay_first() {
+    for (by, left) in [(2, 0), (3, 2)] {
+        let (mut script, _) = three_mugs(set);
+        script.blind(add("mug", 2));
+        let seen = script.read("mug=5");
+        script.edit(seen, lower("mug", by));
+        assert_eq!(script.mugs_allowed(), [5 - by]);
+        script.edit(seen, Clear);
+        assert_eq!(script.mugs_allowed(), [left]);
+    }
+}
+
+#[test]
+fn a_lowering_to_zero_stores_the_zero() {
+    let mut script = cart();
+    script.blind(add("f", 1));
+    let seen = script.list("1", "", 0);
+    script.edit(seen, lower("f", 1));
+    assert_eq!(script.if_listed("0", "", 0), []);
+    assert_ne!(script.if_listed("", "", 0), []);
+}
+
+#[test]
+fn a_lowering_follows_the_earlier_changes_of_its_request() {
+    for (changes, mugs) in [
+        ([add("mug", 4), lower("mug", 1)], 6),
+        ([add("mug", 1), lower("mug", 2)], 2),
+        ([set("mug", 9), lower("mug", 1)], 8),
+        ([lower("mug", 1), lower("mug", 1)], 1),
+    ] {
+        let (mut script, seen) = three_mugs(add);
+        script.send(Some(seen), &changes, SAVED);
+        assert_eq!(script.mugs_allowed(), [mugs], "{changes:?}");
+    }
+}
+
+#[test]
+fn twins_count_once_after_a_lowering_whichever_of_them_it_saw() {
+    for shown in ["mug=3", "mug=6"] {
+        let mut script = cart();
+        script.attempt(add("mug", 3), DEGRADED);
+        script.attempt(add("mug", 3), DEGRADED);
+        let seen = script.read(shown);
+        script.edit(seen, lower("mug", 1));
+        assert_eq!(script.if_read("mug=5"), [], "the twins need not have met");
+        assert_eq!(script.mugs_left(), [2]);
+        assert_eq!(script.if_left(&["mug=5"]), [CountedTwice]);
+    }
+}
+
+#[test]
+fn a_lowering_that_reads_for_itself_is_held_to_its_amount_if_it_was_answered() {
+    let mut script = cart();
+    script.blind(add("mug", 5));
+    script.take_one_off(DEGRADED, Some(4));
+    assert_eq!(script.mugs_left(), [4]);
+    assert_eq!(script.with(|script| script.take_one_off(DEGRADED, Some(5))), [CountedTwice]);
+
+    let seen = script.read("mug=4");
+    script.edit(seen, Clear);
+    script.take_one_off(DEGRADED, Some(3));
+    assert_eq!(script.mugs_left(), [0]);
+}
+
+#[test]
+fn a_lowering_with_an_unknown_result_may_leave_anything_but_more_than_was_added() {
+    let mut script = cart();
+    script.blind(add("mug", 5));
+    script.blind(add("pen", 1));
+    script.take_one_off(Outcome::Unanswered, None);
+    assert!((0..=5).all(|mugs| script.if_read(&format!("pen mug={mugs}")).is_empty()));
+    assert_eq!(script.if_read("pen mug=6"), [CountedTwice]);
+    assert_eq!(script.if_read("mug=4"), [LostWrite], "other lines are held as strictly as ever");
+}
