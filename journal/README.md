@@ -16,6 +16,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [What `set` means](assignments.md): concurrent sets are all kept and the largest is shown, where they used to add up.
 - [Retries, by agreeing first](idempotency.md) (superseded): claiming dots on a majority cost a round trip, and doubled writes when no majority was in reach.
 - [Retries, by merging afterwards](twins.md): replicas that meet two attempts at one write make them count once.
+- [Taking one off](lowering.md): a lowering ends units that it saw, where it used to be a `set` that hid adds and outlived a checkout.
 - [Old actors](shedding.md): forgetting old tombstones can lose or revive a write, so rows keep them.
 - [Keyed hashes](keyed-hashes.md): a chosen item name could hide a write from repair, so clients' bytes are hashed with SipHash under a secret key.
 - [Large carts](large-carts.md) (superseded): carts of any size were served by storing their fields beside the row.

@@ -1,7 +1,9 @@
 # What `set` means
 
-2027-01-04. **A `set` writes one dot that carries its value, and marks what it saw in that field as superseded. Concurrent sets are all
-kept, and a read shows the largest.** This replaces the part of [rows-and-lanes.md](rows-and-lanes.md) about lowering a line.
+*2027-01-04. Status: current. We also made a negative `HINCRBY` a `set` then, which was [a mistake](lowering.md).*
+
+**Decision.** A `set` writes one dot that carries its value, and marks what it saw in that field as superseded. Concurrent sets are all
+kept, and a read shows the largest. This replaces the part of [rows-and-lanes.md](rows-and-lanes.md) about lowering a line.
 
 ## The problem
 

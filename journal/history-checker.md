@@ -179,7 +179,7 @@ of them were caught only by the first.
 - Whether a missing write was lost or wrongly replaced. The anomaly is certain, but its name is a guess.
 - Whether a write was fsynced. `kill -9` leaves the page cache intact, so that takes the simulator or a power cut.
 - Whether a Redis `DEL` or `HDEL` removed *enough*, since its reply cannot say that its read was degraded.
-- A negative `HINCRBY` or a negative value, which none of its clients sent when this was written.
+- A number below zero, or what a lowering left if it got no answer. [Lowering](lowering.md#how-it-is-checked) was added later.
 - On real processes, text and zeros in the owners' final copies, which list only quantities. Reads cover those, and so
   does the simulator.
 - More than 64 concurrent or unconfirmed sets of one line. Beyond that only the line's units are checked, until later

@@ -49,7 +49,7 @@ from 53,475 (52,910–58,939) to 65,075 (60,728–66,964).
 
 ## Where we chose to differ from Redis
 
-- **Lowering a quantity below zero leaves zero.** An error would punish a shopper for pressing minus on a line that her
+- **Lowering a quantity below zero left zero** (it [now stores the result](lowering.md), as Redis does). An error would punish a shopper for pressing minus on a line that her
   other device had already removed.
 - **An `HDEL` that finds nothing still writes.** Its read may have seen a removal that was never saved. Without the
   write, the line could come back after the client had been told that it was gone.

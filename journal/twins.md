@@ -1,7 +1,9 @@
 # Retries find each other afterwards
 
-2027-01-04. **A keyed write no longer agrees on its dots first. It is stored with a record of them, every record is made to reach a majority
-of the key's owners, and a replica that gets two records of one write makes their dots aliases.** This supersedes
+*2027-01-04. Status: current. Aliases [now pair dot with dot](lowering.md#aliases-pair-dot-with-dot).*
+
+**Decision.** A keyed write no longer agrees on its dots first. It is stored with a record of them, every record is made to reach a majority
+of the key's owners, and a replica that gets two records of one write makes their dots aliases. This supersedes
 [idempotency.md](idempotency.md). The rules are at the top of `protocol/src/idempotency.rs`.
 
 ## The problem
@@ -17,7 +19,7 @@ No agreement beforehand can be right when the attempts can reach no node in comm
 ## What to do with two copies
 
 Killing one is a trap. A shopper who saw only that one may be removing it at that moment, and the other then brings her item back. In 0.1 there
-was a second trap, that a `set` killed part of an add, and [assignments](assignments.md) removed it. So both twins stay, and the row says that
+was a second trap, that a `set` killed part of an add, and [assignments](assignments.md) removed it, until [lowering](lowering.md) brought it back. So both twins stay, and the row says that
 they are **aliases**: they count once, and end together. An alias is dropped once they have ended.
 
 An alias costs a few bytes while its line is neither set nor removed. So twins must be rare, and they are: the issuer gives a retry the first

@@ -4,6 +4,7 @@ mod abandoned;
 mod bad_input;
 mod bounds;
 mod http;
+mod lowering;
 mod redis;
 mod resp;
 mod security;

@@ -24,7 +24,7 @@ fn adds_to_many_lines_through_many_coordinators_extend_a_few_runs() {
 }
 
 #[test]
-fn lowering_again_and_again_leaves_one_superseded_run_behind_one_live() {
+fn setting_again_and_again_leaves_one_superseded_run_behind_one_live() {
     let (key, (mut cluster, [a, ..])) = (cart("k"), three());
     for _ in 0..50 {
         cluster.save(a, &key, add("mug", 3));
