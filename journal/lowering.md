@@ -25,7 +25,7 @@ The same two experiments now give 0 of 50, and 29.
 |---|---|
 | A `set` of the result | The two failures above. Last in `0442714`. |
 | Negative units, as in a counter that keeps its increments and decrements apart | Not built. A checkout that had not seen the −1 would leave a line of −1 mugs, and it would need new dots. |
-| Make the lowest units *dead* | Right answers, but the row grows. Built in `LOSER`. |
+| Make the lowest units *dead* | Right answers, but the row grows. Built in `7c7117b`. |
 | **Make the lowest units *superseded*** | Chosen |
 
 We expected to make them dead, as version 0.1 did. But a `set` leaves what it replaces superseded, and a dead run never joins a superseded one.
@@ -83,9 +83,13 @@ what the read may have held, and allows for both when it cannot tell (`testing/c
 
 | Flaw | Histories that catch it |
 |---|---|
-FLAWS
+| A lowering is always a `set` | 212 |
+| It takes one too many | 282 |
+| It takes one too few | 272 |
+| Lowering part of a twin ends all of it | 17 |
+| Twins count twice after a lowering | 18 |
 
-SEARCH
+Shoppers now lower lines in half of the simulator's seeds, and 20,000 seeds showed no failure. Eight planted bugs each have a story that catches them.
 
 ## What is left
 
