@@ -233,6 +233,11 @@ impl Row {
         self.runs.len()
     }
 
+    /// How many actors have a dot in the row, live or dead.
+    pub fn actor_count(&self) -> usize {
+        self.runs.chunk_by(|a, b| a.span.lane.actor() == b.span.lane.actor()).count()
+    }
+
     pub(crate) fn runs_of(&self, actor: Actor) -> &[Run] {
         let start = self.runs.partition_point(|run| run.span.lane.actor() < actor);
         let end = self.runs.partition_point(|run| run.span.lane.actor() <= actor);

@@ -182,7 +182,9 @@ impl Ledger {
 
     pub fn asked(&mut self, request: &Request) -> Asked {
         let account = self.accounts.entry(request.key().clone()).or_default();
-        if let Request::Write(write) = request {
+        if let Request::Write(write) = request
+            && self.audits
+        {
             account.note_write(write);
         }
         Asked { request: request.clone(), confirmed: account.confirmed.len() }

@@ -7,6 +7,7 @@
 //! - `cluster`: the machines, what can be done to them, and their clients. Scenarios drive it by hand.
 //! - `ledger`: watches every disk, and holds each answer to what is really stored.
 //! - `search`: random shoppers and random faults, for as many seeds as there is time for.
+//! - `storm`: faults in clusters of hundreds of nodes under load, and the traffic that they cause.
 //! - `explore`: every way that a few small stories can go wrong.
 //! - `by_hand`: the short words that scenarios are written in.
 //! - `fuzz`: hostile bytes, for the decoders and the nodes behind them.
@@ -19,13 +20,15 @@ pub mod fuzz;
 mod ledger;
 pub mod measure;
 pub mod search;
+pub mod storm;
 mod tally;
 
 use std::time::Duration;
 
 pub use by_hand::{add, cart, lower, object, put, remove, set};
 pub use cluster::{
-    Bottleneck, Cluster, Cpu, DiskSpeed, Host, Packet, Revert, Shape, SlowLink, Snapshot, Weather,
+    Bottleneck, Cluster, Cpu, DiskSpeed, Host, Packet, Revert, Shape, SlowLink, Snapshot, Uplink, Weather,
+    WireCounts,
 };
 pub use tally::Tally;
 

@@ -3,12 +3,14 @@
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use cartwheel_sim::{cores, explore, measure, search};
+use cartwheel_sim::{cores, explore, measure, search, storm};
 use clap::Parser;
 
 /// With the system's, an eighth of a search is spent allocating.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const SEEDS_PER_LARGE_SEED: u64 = 1000;
 
 #[derive(Parser)]
 #[command(name = "scripts/simulate", about = "Runs Cartwheel's nodes in simulated clusters")]
@@ -20,6 +22,9 @@ enum Command {
         /// The first seed
         #[arg(long, default_value_t = 0)]
         from: u64,
+        /// How many seeds with over 100 nodes to try as well [default: one for every thousand others]
+        #[arg(long)]
+        large: Option<u64>,
         #[arg(long, default_value_t = cores())]
         threads: usize,
         /// Stop after this long
@@ -53,6 +58,8 @@ enum Command {
         #[arg(long, default_value_t = cores())]
         threads: usize,
     },
+    /// Strike a large cluster under load with one fault, and show what its nodes send because of it
+    Storm(storm::Storm),
     /// Measure gossip in clusters of these sizes
     Scale {
         #[arg(default_values_t = [60, 600, 3000])]
@@ -64,21 +71,30 @@ enum Command {
 
 fn main() -> ExitCode {
     match Command::parse() {
-        Command::Search { seeds, from, threads, minutes, failures } => {
+        Command::Search { seeds, from, large, threads, minutes, failures } => {
             let deadline = minutes.map(|minutes| Instant::now() + Duration::from_secs(60 * minutes));
             // Each failure is printed below, with its seed.
             std::panic::set_hook(Box::new(|_| ()));
-            let report = search::search(from..from + seeds, threads, |report| {
-                if report.seeds % 10_000 == 0 {
+            let stop = |report: &search::Report| {
+                if report.seeds.is_multiple_of(10_000) {
                     let failed: Vec<u64> = report.failures.iter().map(|failure| failure.seed).collect();
                     eprintln!("{} seeds run; failed: {failed:?}", report.seeds);
                 }
                 report.failures.len() >= failures
                     || deadline.is_some_and(|deadline| Instant::now() > deadline)
-            });
-            println!("{report}");
-            report.failures.iter().for_each(|failure| println!("{failure}"));
-            if !report.failures.is_empty() {
+            };
+            let first_large = search::FIRST_LARGE_SEED + from / SEEDS_PER_LARGE_SEED;
+            let large_seeds = first_large..first_large + large.unwrap_or(seeds / SEEDS_PER_LARGE_SEED);
+            let mut has_failed = false;
+            for (clusters, seeds) in [("Large", large_seeds), ("Small", from..from + seeds)] {
+                if !seeds.is_empty() {
+                    let report = search::search(seeds, threads, stop);
+                    println!("{clusters} clusters: {report}");
+                    report.failures.iter().for_each(|failure| println!("{failure}"));
+                    has_failed |= !report.failures.is_empty();
+                }
+            }
+            if has_failed {
                 return ExitCode::FAILURE;
             }
         }
@@ -101,6 +117,13 @@ fn main() -> ExitCode {
                         return ExitCode::FAILURE;
                     }
                 }
+            }
+        }
+        Command::Storm(storm) => {
+            let report = storm.run(|line| println!("{line}"));
+            print!("{report}");
+            if !report.passed() {
+                return ExitCode::FAILURE;
             }
         }
         Command::Scale { nodes } => {

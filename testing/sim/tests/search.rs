@@ -1,6 +1,6 @@
 //! Random search, as CI runs it.
 
-use cartwheel_sim::search::{run, search};
+use cartwheel_sim::search::{FIRST_LARGE_SEED, run, search};
 
 #[test]
 fn two_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
@@ -42,6 +42,13 @@ fn two_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
     ] {
         assert!(report.runs_reaching(rare) >= 10, "the search no longer reaches {rare}\n{report}");
     }
+}
+
+#[test]
+fn clusters_of_over_a_hundred_nodes_keep_the_promises() {
+    let report = search(FIRST_LARGE_SEED..FIRST_LARGE_SEED + 8, cartwheel_sim::cores(), |_| false);
+    let failures: Vec<String> = report.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 #[test]

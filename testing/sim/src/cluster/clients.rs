@@ -101,6 +101,12 @@ impl Cluster {
         self.clients.take_any_copy = true;
     }
 
+    /// Frees the context and the token that an operation returned. No later request may refer to it.
+    pub(crate) fn forget_context(&mut self, id: OperationId) {
+        let call = &mut self.clients.calls[id as usize];
+        (call.context, call.token) = (None, None);
+    }
+
     /// The client stops waiting. The node does not know.
     pub fn give_up(&mut self, id: OperationId) {
         self.conclude(id, Outcome::Unanswered);

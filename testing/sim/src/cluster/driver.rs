@@ -47,6 +47,7 @@ impl Cluster {
         }
         if let Some(event) = self.wait_if_busy(host, event) {
             self.work_on(host, event);
+            self.end_turn_if_idle(host);
         }
         self.plan_next_event(host);
     }
@@ -121,6 +122,7 @@ impl Cluster {
             return result;
         }
 
+        self.end_turn_if_idle(host);
         while let Some(read) = self.node_mut(host).take_read() {
             self.begin_read(host, read);
         }
@@ -129,6 +131,7 @@ impl Cluster {
         }
         let process = self.machines[host].process.as_mut().expect("it is running");
         let wanted = clock.reaches(process.node.next_tick()).max(self.now);
+        let wanted = round_up_for(host, wanted, self.shape.timer_resolution);
         if process.tick_at.is_none_or(|at| wanted < at) {
             process.tick_at = Some(wanted);
             self.agenda.schedule(wanted, (host, Event::Tick));
@@ -253,6 +256,9 @@ impl Cluster {
         let owners = self.machines[host].handed_to.this_batch.take();
         let disk = &self.machines[host].disk;
         let touched = disk.take_touched();
+        if !self.shape.watches_disks {
+            return;
+        }
         for (key, row) in disk.look(|disk| self.ledger.changes(host, disk, touched.as_deref())) {
             trace!(self, "{} has {key:?} on disk as {row:?}", self.name(host));
             if self.now < self.machines[host].unaware_until {
@@ -265,4 +271,11 @@ impl Cluster {
             }
         }
     }
+}
+
+/// Each host's multiples of the resolution are shifted by a different amount, so that the hosts do not tick in step.
+fn round_up_for(host: Host, time: Time, resolution: Duration) -> Time {
+    let resolution = resolution.as_micros() as u64;
+    let shift = (host as u64 * 7919) % resolution;
+    Time::from_micros((time.as_micros() + shift).next_multiple_of(resolution) - shift)
 }

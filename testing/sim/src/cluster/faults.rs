@@ -115,7 +115,7 @@ impl Cluster {
         let kind = FaultKind::Cut { from: names(from), to: names(to) };
         trace!(self, "CUT {kind:?}");
         let fault = self.begin_fault(kind);
-        self.network.cuts.push(Cut { from: from.into(), to: to.into(), fault });
+        self.network.cuts.push(Cut::new(from, to, fault));
         fault
     }
 

@@ -12,6 +12,8 @@ use crate::millis;
 
 /// A datagram that finds this many waiting is dropped, as from a socket's buffer. All else waits.
 const MAX_DATAGRAMS: usize = 128;
+/// The same in a cluster that is to be as near to a real one as possible. A real socket has a buffer of 4 MiB.
+const MAX_DATAGRAMS_WITH_UPLINK: usize = 4096;
 
 /// A node that spends this long on one event answers nothing for as long as its peers promise to wait. No peer can
 /// tell that from a pause, so the history has it as one.
@@ -43,14 +45,14 @@ impl Inbox {
     }
 
     /// Says whether there was room.
-    fn push(&mut self, event: Event) -> bool {
+    fn push(&mut self, event: Event, max_datagrams: usize) -> bool {
         let source = match &event {
             Event::Arrival(arrival) if arrival.carrier == Carrier::Datagram => Source::Datagrams,
             Event::Arrival(_) => Source::Streams,
             _ => Source::Machine,
         };
         let queue = &mut self.queues[source as usize];
-        let has_room = source != Source::Datagrams || queue.len() < MAX_DATAGRAMS;
+        let has_room = source != Source::Datagrams || queue.len() < max_datagrams;
         if has_room {
             queue.push_back(event);
             self.waiting += 1;
@@ -78,7 +80,9 @@ impl Cluster {
         if is_free && inbox.waiting == 0 {
             return Some(event);
         }
-        if !inbox.push(event) {
+        let max_datagrams =
+            if self.shape.uplink.is_some() { MAX_DATAGRAMS_WITH_UPLINK } else { MAX_DATAGRAMS };
+        if !inbox.push(event, max_datagrams) {
             self.faults.count("datagram dropped from a full inbox");
         }
         None

@@ -9,7 +9,7 @@ use cartwheel_ring::Member;
 use super::cold_reads::Device;
 use super::disk::VirtualDisk;
 use super::inbox::Inbox;
-use super::transport::Route;
+use super::transport::{Outbox, Route};
 use super::{Cpu, DiskSpeed, Event};
 
 /// A machine's place in its cluster, for good.
@@ -36,6 +36,7 @@ pub struct Machine {
     pub longest_event: Duration,
     /// By the other end's host.
     pub routes: Vec<Route>,
+    pub outbox: Outbox,
     /// While set, no batch can be synced.
     pub is_full: bool,
     /// Rises whenever the node lets go of the disk, which voids what was pending on it.

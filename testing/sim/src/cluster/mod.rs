@@ -26,6 +26,8 @@ mod network;
 mod operator;
 mod slowness;
 mod transport;
+mod under_load;
+mod uplinks;
 mod verdict;
 
 use std::time::Duration;
@@ -48,6 +50,8 @@ use network::Network;
 pub use network::{Packet, Weather};
 pub use slowness::{Bottleneck, Cpu, DiskSpeed, SlowLink};
 use transport::Arrival;
+use uplinks::Uplinks;
+pub use uplinks::{Uplink, WireCounts};
 
 use crate::ledger::Ledger;
 use crate::{Tally, millis, seconds};
@@ -77,6 +81,15 @@ pub struct Shape {
     pub pacing: Pacing,
     /// Of a healthy machine.
     pub cpu: Cpu,
+    /// A node's timers fire only at multiples of this. A busy node asks for a tick every 2 ms, and in a large cluster
+    /// those ticks are most of the simulator's work.
+    pub timer_resolution: Duration,
+    /// If set, nodes share machines, and their messages share packets.
+    pub uplink: Option<Uplink>,
+    /// Whether the nodes are called `cart-1.a`, `cart-1.b` and so on, which own the same partitions, or `a1` and `b1`.
+    pub has_mirrored_names: bool,
+    /// Whether the ledger is shown every change to a disk, which takes time in proportion to the number of keys.
+    pub watches_disks: bool,
     /// Whether the ledger holds the nodes to its invariants, which takes time, and honest messages.
     pub audit: bool,
     /// Whether to print every event.
@@ -100,6 +113,10 @@ impl Default for Shape {
             long_memory: None,
             pacing: Pacing::default(),
             cpu: Cpu::default(),
+            timer_resolution: Duration::from_micros(1),
+            uplink: None,
+            has_mirrored_names: false,
+            watches_disks: true,
             audit: true,
             trace: std::env::var_os("CARTWHEEL_TRACE").is_some(),
         }
@@ -141,6 +158,7 @@ pub struct Cluster {
     addresses: HashMap<String, Host>,
     network: Network,
     links: Links,
+    uplinks: Uplinks,
     /// The entries in the history for what was only slow.
     slow_faults: Vec<usize>,
     clients: Clients,
@@ -203,6 +221,7 @@ impl Cluster {
             addresses: HashMap::default(),
             network: Network::default(),
             links: Links::default(),
+            uplinks: Uplinks::default(),
             slow_faults: Vec::new(),
             clients: Clients::default(),
             history: history::History { setup, ..Default::default() },

@@ -42,10 +42,20 @@ pub struct Fate {
 
 /// Drops what one group sends to another.
 pub struct Cut {
-    pub from: Vec<Host>,
-    pub to: Vec<Host>,
+    /// Both are sorted.
+    from: Vec<Host>,
+    to: Vec<Host>,
     /// Its entry in the history.
     pub fault: usize,
+}
+
+impl Cut {
+    pub fn new(from: &[Host], to: &[Host], fault: usize) -> Self {
+        let (mut from, mut to) = (from.to_vec(), to.to_vec());
+        from.sort_unstable();
+        to.sort_unstable();
+        Self { from, to, fault }
+    }
 }
 
 type Rule = Box<dyn Fn(&Packet) -> bool>;
@@ -65,7 +75,7 @@ pub struct Network {
 
 impl Network {
     pub fn is_cut(&self, from: Host, to: Host) -> bool {
-        self.cuts.iter().any(|cut| cut.from.contains(&from) && cut.to.contains(&to))
+        self.cuts.iter().any(|cut| cut.from.binary_search(&from).is_ok() && cut.to.binary_search(&to).is_ok())
     }
 
     /// What the weather does to one message.

@@ -20,11 +20,17 @@ impl Cluster {
     pub(super) fn add_machine_as(&mut self, dc: usize, namesake: Option<Host>) -> Host {
         let host = self.machines.len();
         let number = 1 + self.machines.iter().filter(|machine| machine.dc == dc).count();
-        let label = format!("{}{number}", DATACENTERS[dc]);
+        let label = match self.shape.has_mirrored_names {
+            true => format!("cart-{number}.{}", DATACENTERS[dc]),
+            false => format!("{}{number}", DATACENTERS[dc]),
+        };
         let name = namesake.map_or(&label, |namesake| &self.machines[namesake].member.name);
         let mut member = Member::new(name, DATACENTERS[dc]);
         // Addresses of the usual length, so that gossip weighs what it would.
-        let address = |port| format!("10.{dc}.{}.{}:{port}", number / 250, number % 250);
+        // Nodes that share a machine have its IP address, and ports of their own.
+        let sharing = self.shape.uplink.map_or(1, |uplink| uplink.nodes_per_machine);
+        let (ip, offset) = (1 + (number - 1) / sharing, (number - 1) % sharing);
+        let address = |port| format!("10.{dc}.{}.{}:{}", ip / 250, ip % 250, port + offset);
         (member.peer_addr, member.http_addr, member.redis_addr) =
             (address(7000), address(8080), Some(address(6379)));
 
@@ -57,6 +63,7 @@ impl Cluster {
             cpu: self.shape.cpu,
             longest_event: Duration::ZERO,
             routes: Vec::new(),
+            outbox: Default::default(),
             is_full: false,
             mount: 0,
             handed_to: Default::default(),
@@ -71,6 +78,7 @@ impl Cluster {
             disk_failing: None,
             starving: None,
         });
+        self.uplinks.add_host(self.machine_of(host));
         host
     }
 

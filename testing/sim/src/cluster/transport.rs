@@ -2,7 +2,10 @@
 //!
 //! A small message is a datagram, which travels alone. Large ones and all background work go on streams, one
 //! for each peer and kind of traffic, where each waits for those before it. What counts as small is decided by
-//! the real [`Path`], from the real probes. Not modelled: packing several messages into one datagram, and dialling.
+//! the real [`Path`], from the real probes. Packing several messages into one datagram, and dialling, are modelled only
+//! in a cluster with an [`Uplink`](super::Uplink): see `packing`.
+
+mod packing;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,7 +13,9 @@ use std::time::Duration;
 use cartwheel_mtu::{Carrier, Path, Probe, must_shed};
 use cartwheel_protocol::{Time, Traffic};
 
+pub(super) use self::packing::Outbox;
 use super::links::Dropped;
+use super::uplinks::Burst;
 use super::{Cluster, Event, Host, Packet};
 use crate::millis;
 
@@ -30,6 +35,8 @@ pub(super) struct Arrival {
     pub carrier: Carrier,
     /// As for [`Path::received`].
     report: usize,
+    /// The size of the datagram that it is in, perhaps with others.
+    datagram_bytes: usize,
 }
 
 #[derive(Clone)]
@@ -41,7 +48,13 @@ pub(super) enum Cargo {
 impl Arrival {
     /// A message that a script delivers, which no path learns anything from.
     pub fn by_hand(packet: Packet) -> Self {
-        Self { from: packet.from, cargo: Cargo::Message(packet), carrier: Carrier::Stream, report: 0 }
+        Self {
+            from: packet.from,
+            cargo: Cargo::Message(packet),
+            carrier: Carrier::Stream,
+            report: 0,
+            datagram_bytes: 0,
+        }
     }
 }
 
@@ -62,6 +75,13 @@ impl Cargo {
     }
 }
 
+/// When a datagram arrives.
+#[derive(Clone, Copy)]
+struct Flight {
+    arrives: Time,
+    second_copy_arrives: Option<Time>,
+}
+
 /// What a machine keeps for one peer. It dies with the machine's process.
 #[derive(Default)]
 pub(super) struct Route {
@@ -79,6 +99,13 @@ struct Stream {
     window_ends: Option<Time>,
     last_arrival: Time,
     backlogged_since: Time,
+    /// These two matter only with an uplink.
+    is_dialled: bool,
+    losses_in_a_row: u32,
+}
+
+fn may_be_datagram(traffic: Traffic) -> bool {
+    matches!(traffic, Traffic::Gossip | Traffic::Request | Traffic::Hedge)
 }
 
 impl Cluster {
@@ -89,34 +116,66 @@ impl Cluster {
 
     pub(super) fn transmit(&mut self, packet: Packet) {
         let Packet { from, to, traffic, .. } = packet;
-        let cargo = Cargo::Message(packet);
-        let now = self.now - Time::default();
-        let may_be_datagram = matches!(traffic, Traffic::Gossip | Traffic::Request | Traffic::Hedge);
-        let path = &mut self.route(from, to).path;
-        if may_be_datagram && cargo.bytes() <= path.limit() {
-            let report = path.take_report();
-            path.sent(now, cargo.bytes());
-            self.send_datagram(from, to, cargo, report);
-        } else if may_be_datagram && must_shed(self.backlogged(from, to, traffic)) {
-            self.lose(from, to, &cargo, "stream behind");
-        } else {
-            self.send_on_stream(from, to, traffic, cargo);
+        if self.shape.uplink.is_some() {
+            return self.machines[from].outbox.push(packet);
         }
-        let mut probes = Vec::new();
-        self.route(from, to).path.poll(now, |probe, carrier| probes.push((probe, carrier)));
+        let bytes = ENVELOPE_BYTES + packet.bytes.len();
+        if may_be_datagram(traffic) && bytes <= self.route(from, to).path.limit() {
+            self.send_messages_as_datagram(from, to, bytes, [Cargo::Message(packet)]);
+        } else if self.queue_message_on_stream(packet) {
+            self.wake_stream(from, to, traffic);
+        }
+        self.poll_path(from, to);
+    }
+
+    fn send_messages_as_datagram(
+        &mut self,
+        from: Host,
+        to: Host,
+        bytes: usize,
+        messages: impl IntoIterator<Item = Cargo>,
+    ) {
+        let now = self.now - Time::default();
+        let path = &mut self.route(from, to).path;
+        let report = path.take_report();
+        path.sent(now, bytes);
+        self.send_datagram(from, to, bytes, messages, report);
+    }
+
+    /// Says whether the stream took the message.
+    fn queue_message_on_stream(&mut self, packet: Packet) -> bool {
+        let Packet { from, to, traffic, .. } = packet;
+        let cargo = Cargo::Message(packet);
+        if may_be_datagram(traffic) && must_shed(self.backlogged(from, to, traffic)) {
+            self.lose(from, to, &cargo, "stream behind");
+            return false;
+        }
+        self.queue_on_stream(from, to, traffic, cargo)
+    }
+
+    /// Sends the probes of a path that are due.
+    fn poll_path(&mut self, from: Host, to: Host) {
+        let (now, mut probes) = (self.now - Time::default(), Vec::new());
+        let path = &mut self.route(from, to).path;
+        path.poll(now, |probe, carrier| probes.push((probe, carrier)));
+        if path.limit() > 0 && self.shape.uplink.is_some() {
+            let outbox = &mut self.machines[from].outbox;
+            probes.retain(|(_, carrier)| {
+                *carrier == Carrier::Datagram || outbox.pay_for_stream_probe(self.now)
+            });
+        }
         self.send_probes(from, to, probes);
     }
 
     /// The transport's part in an arrival. Gives the message, if it was one.
     pub(super) fn unwrap_arrival(&mut self, to: Host, arrival: Arrival) -> Option<Packet> {
-        let Arrival { from, cargo, carrier, report } = arrival;
+        let Arrival { from, cargo, carrier, report, datagram_bytes } = arrival;
         let now = self.now - Time::default();
         let path = &mut self.route(to, from).path;
-        let bytes = cargo.bytes();
         match cargo {
             Cargo::Message(packet) => {
                 if carrier == Carrier::Datagram {
-                    path.received(bytes, report);
+                    path.received(datagram_bytes, report);
                 }
                 Some(packet)
             }
@@ -138,6 +197,7 @@ impl Cluster {
     /// The process has stopped: what it had queued is lost, and so is what others had queued for it.
     pub(super) fn break_streams(&mut self, host: Host) {
         self.machines[host].routes.clear();
+        self.machines[host].outbox = Outbox::default();
         for route in self.machines.iter_mut().filter_map(|machine| machine.routes.get_mut(host)) {
             route.streams.clear();
         }
@@ -162,6 +222,8 @@ impl Cluster {
                 window_ends: None,
                 last_arrival: Time::default(),
                 backlogged_since: Time::default(),
+                is_dialled: false,
+                losses_in_a_row: 0,
             });
             streams.len() - 1
         });
@@ -181,57 +243,98 @@ impl Cluster {
     fn send_probes(&mut self, from: Host, to: Host, probes: Vec<(Probe, Carrier)>) {
         for (probe, carrier) in probes {
             self.faults.count("probe of a path's MTU");
-            match carrier {
-                Carrier::Datagram => self.send_datagram(from, to, Cargo::Probe(probe), 0),
-                Carrier::Stream => self.send_on_stream(from, to, Traffic::Gossip, Cargo::Probe(probe)),
+            let cargo = Cargo::Probe(probe);
+            if carrier == Carrier::Datagram {
+                self.send_datagram(from, to, cargo.bytes(), [cargo], 0);
+            } else if self.queue_on_stream(from, to, Traffic::Gossip, cargo) {
+                self.wake_stream(from, to, Traffic::Gossip);
             }
         }
     }
 
-    fn send_datagram(&mut self, from: Host, to: Host, cargo: Cargo, report: usize) {
-        if self.network.is_cut(from, to) {
-            return self.lose(from, to, &cargo, "cut");
-        }
-        let wait = match self.links.queue_datagram(from, to, cargo.bytes(), self.now) {
-            Ok(wait) => wait,
-            Err(dropped) => {
-                let why = match dropped {
-                    Dropped::TooLarge => "datagram too large for its path",
-                    Dropped::QueueFull => "datagram dropped from a full link",
-                };
-                self.faults.count(why);
-                return self.lose(from, to, &cargo, why);
+    /// One datagram of `bytes`. All its contents arrive together, or are lost together.
+    fn send_datagram(
+        &mut self,
+        from: Host,
+        to: Host,
+        bytes: usize,
+        contents: impl IntoIterator<Item = Cargo>,
+        report: usize,
+    ) {
+        let mut contents = contents.into_iter().peekable();
+        let is_probe = matches!(contents.peek(), Some(Cargo::Probe(_)));
+        let flight = self.launch_datagram(from, to, bytes, is_probe);
+        for cargo in contents {
+            let Flight { arrives, second_copy_arrives } = match flight {
+                Ok(flight) => flight,
+                Err(why) => {
+                    self.lose(from, to, &cargo, why);
+                    continue;
+                }
+            };
+            let arrival = Arrival { from, cargo, carrier: Carrier::Datagram, report, datagram_bytes: bytes };
+            if let Some(at) = second_copy_arrives {
+                self.agenda.schedule(at, (to, Event::Arrival(arrival.clone())));
             }
-        };
+            self.agenda.schedule(arrives, (to, Event::Arrival(arrival)));
+        }
+    }
+
+    /// Decides when a datagram arrives, or says why it does not.
+    fn launch_datagram(
+        &mut self,
+        from: Host,
+        to: Host,
+        bytes: usize,
+        is_probe: bool,
+    ) -> Result<Flight, &'static str> {
+        let uplink_wait = self.cross_uplinks(from, to, Burst::new(1, bytes)).ok_or("uplink full")?;
+        if self.network.is_cut(from, to) {
+            return Err("cut");
+        }
+        let wait = self.links.queue_datagram(from, to, bytes, self.now).map_err(|dropped| {
+            let why = match dropped {
+                Dropped::TooLarge => "datagram too large for its path",
+                Dropped::QueueFull => "datagram dropped from a full link",
+            };
+            self.faults.count(why);
+            why
+        })?;
         let fate = self.network.fate(&mut self.rng, &mut self.faults);
         if fate.is_lost {
-            return self.lose(from, to, &cargo, "weather");
+            return Err("weather");
         }
         let distance = self.distance(from, to);
         // Probes leave back to back, and stay in order.
-        let most_jitter =
-            if let Cargo::Message(_) = cargo { distance.as_micros().min(1000) as u64 } else { 0 };
+        let most_jitter = if is_probe { 0 } else { distance.as_micros().min(1000) as u64 };
         let jitter = Duration::from_micros(self.rng.u64(..=most_jitter));
-        let at = self.now + wait + distance + self.links.delay(from, to, self.now);
-        let arrival = Arrival { from, cargo, carrier: Carrier::Datagram, report };
-        if let Some(detour) = fate.second_copy {
-            self.agenda.schedule(at + detour, (to, Event::Arrival(arrival.clone())));
-        }
-        self.agenda.schedule(at + fate.detour.unwrap_or(jitter), (to, Event::Arrival(arrival)));
+        let at = self.now + uplink_wait + wait + distance + self.links.delay(from, to, self.now);
+        Ok(Flight {
+            arrives: at + fate.detour.unwrap_or(jitter),
+            second_copy_arrives: fate.second_copy.map(|detour| at + detour),
+        })
     }
 
-    fn send_on_stream(&mut self, from: Host, to: Host, traffic: Traffic, cargo: Cargo) {
+    /// Says whether the stream took it. It is sent only after [`Self::wake_stream`].
+    fn queue_on_stream(&mut self, from: Host, to: Host, traffic: Traffic, cargo: Cargo) -> bool {
         if self.network.is_cut(from, to) {
-            return self.lose(from, to, &cargo, "cut");
+            self.lose(from, to, &cargo, "cut");
+            return false;
         }
         let stream = self.stream(from, to, traffic);
         if stream.queued_bytes > MAX_QUEUED_BYTES {
             self.faults.count("message dropped from a full stream");
-            return self.lose(from, to, &cargo, "stream full");
+            self.lose(from, to, &cargo, "stream full");
+            return false;
         }
         stream.queued_bytes += cargo.bytes();
         stream.queue.push_back(cargo);
-        if stream.window_ends.is_none() {
+        true
+    }
+
+    /// Has a stream send what is queued, unless it is sending already.
+    fn wake_stream(&mut self, from: Host, to: Host, traffic: Traffic) {
+        if self.stream(from, to, traffic).window_ends.is_none() {
             self.send_window(from, to, traffic);
         }
     }
@@ -253,6 +356,9 @@ impl Cluster {
         // A cut breaks the stream, and all that is queued is lost with it.
         let window = match self.network.is_cut(from, to) {
             true => None,
+            false if self.shape.uplink.is_some() => {
+                Some(self.queue_window_on_uplinks(from, to, traffic, waiting))
+            }
             false => self.links.queue_window(from, to, waiting, self.now),
         };
         let stream = self.stream(from, to, traffic);
@@ -298,7 +404,7 @@ impl Cluster {
         let stream = self.stream(from, to, traffic);
         stream.last_arrival = stream.last_arrival.max(earliest);
         let at = stream.last_arrival;
-        let arrival = Arrival { from, cargo, carrier: Carrier::Stream, report: 0 };
+        let arrival = Arrival { from, cargo, carrier: Carrier::Stream, report: 0, datagram_bytes: 0 };
         if let Some(detour) = fate.second_copy {
             self.agenda.schedule(at + detour, (to, Event::Arrival(arrival.clone())));
         }

@@ -27,6 +27,9 @@ use crate::{Cluster, Cpu, Shape, Tally, Weather, any_duration, millis, seconds};
 /// Enough for faults that last seconds.
 const LONG_MEMORY: Duration = seconds(180);
 
+/// Seeds from here on have clusters of 102 to 150 nodes. Each takes about as long as fifty of the others.
+pub const FIRST_LARGE_SEED: u64 = 1_000_000_000_000;
+
 /// What one seed reached.
 pub struct Run {
     pub faults: Tally,
@@ -100,6 +103,16 @@ fn any_shape(rng: &mut Rng) -> Shape {
     }
 }
 
+/// The same cluster with over a hundred nodes. Most of them own some partition, and a few own none.
+fn enlarged(shape: Shape, rng: &mut Rng) -> Shape {
+    Shape {
+        nodes_per_dc: rng.usize(34..=50),
+        partitions: pick(rng, &[64, 256]),
+        has_mirrored_names: rng.bool(),
+        ..shape
+    }
+}
+
 fn pick<T: Clone>(rng: &mut Rng, among: &[T]) -> T {
     among[rng.usize(..among.len())].clone()
 }
@@ -109,6 +122,7 @@ impl World {
     fn new(seed: u64, trace: bool) -> Self {
         let mut rng = Rng::with_seed(seed);
         let shape = Shape { trace, long_memory: Some(LONG_MEMORY), ..any_shape(&mut rng) };
+        let shape = if seed >= FIRST_LARGE_SEED { enlarged(shape, &mut rng) } else { shape };
         if trace {
             println!("seed {seed}: {shape:?}");
         }

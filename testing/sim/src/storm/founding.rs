@@ -1,0 +1,63 @@
+//! Founds a large cluster with little simulated work, for the scenarios that are not about founding.
+//!
+//! Left alone, hundreds of founders each learn the member list in many small steps, and redraw the ring at each. That
+//! takes minutes to simulate. Here gossip is held back so that the list spreads in a few rounds, from one node.
+//! Messages are only delayed or lost, so if the protocol stops suiting this script, founding is merely slow again.
+
+use cartwheel_protocol::{Node, Traffic};
+
+use crate::{Cluster, Host, Packet, millis, seconds};
+
+/// The seed that everyone learns the member list from.
+const HUB: Host = 0;
+const SEEDS: usize = 5;
+/// One round to learn the list, one to be founded, and one to learn the records that this changed. The rest are spare.
+const MOST_ROUNDS: usize = 6;
+
+pub(super) fn found_quickly(cluster: &mut Cluster) {
+    (0..SEEDS).for_each(|seed| cluster.start(seed));
+    cluster.run_for(seconds(1));
+    cluster.hold(|packet| !is_ping_to_hub(packet));
+    cluster.hosts().for_each(|host| cluster.start(host));
+
+    let mut postponed = Vec::new();
+    for _ in 0..MOST_ROUNDS {
+        gossip_through_hub(cluster, &mut postponed);
+        let digest = |host| cluster.node(host).map(|node| node.members().digest());
+        let is_founded = |host| cluster.node(host).map(Node::status).is_some_and(|status| status.founded);
+        if cluster.hosts().all(|host| digest(host) == digest(HUB) && is_founded(host)) {
+            break;
+        }
+    }
+    cluster.release();
+    postponed.into_iter().for_each(|packet| cluster.deliver(packet));
+    cluster.settle();
+}
+
+/// The hub hears from everyone. Then each node gets the hub's latest answer, and asks the hub for what it lacks. All
+/// other gossip is lost, and all that is not gossip is postponed.
+fn gossip_through_hub(cluster: &mut Cluster, postponed: &mut Vec<Packet>) {
+    cluster.hold(|packet| !is_ping_to_hub(packet));
+    cluster.run_for(millis(600));
+    let mut answers = take_gossip(cluster, postponed);
+    answers.retain(|packet| packet.from == HUB && packet.kind == "pong");
+    answers.reverse();
+    answers.sort_by_key(|packet| packet.to);
+    answers.dedup_by_key(|packet| packet.to);
+
+    let is_with_hub = |packet: &Packet| packet.from == HUB || packet.to == HUB;
+    cluster.hold(move |packet| !(matches!(packet.kind, "buckets" | "records") && is_with_hub(packet)));
+    answers.into_iter().for_each(|packet| cluster.deliver(packet));
+    cluster.run_for(millis(200));
+    take_gossip(cluster, postponed);
+}
+
+fn take_gossip(cluster: &mut Cluster, postponed: &mut Vec<Packet>) -> Vec<Packet> {
+    let mut held = cluster.take_held();
+    postponed.extend(held.extract_if(.., |packet| packet.traffic != Traffic::Gossip));
+    held
+}
+
+fn is_ping_to_hub(packet: &Packet) -> bool {
+    packet.kind == "ping" && packet.to == HUB
+}

@@ -1,0 +1,291 @@
+//! Faults in large clusters under load, to see whether a fault multiplies the work.
+//!
+//! The cluster is the one in which the storms were first seen: fifteen machines in three data centers, whose links
+//! limit them. Its load and its links are scaled down, so that one core can simulate it.
+//!
+//! - `scenario`: which faults strike, and when.
+//! - `founding`: a quick way to the cluster that they strike.
+//! - `load`: the clients.
+//! - `watch`: what is measured in each window.
+//! - `report`: the table, and the verdict against the limits.
+
+mod founding;
+mod load;
+mod report;
+mod scenario;
+mod watch;
+
+use std::time::Duration;
+
+use cartwheel_protocol::Settings;
+use cartwheel_ring::{Member, SLOTS};
+
+use load::Load;
+pub use report::{Limit, Report};
+pub use scenario::Scenario;
+use scenario::{Step, Timeline};
+use watch::{Watch, Window};
+
+use crate::{Cluster, Cpu, Shape, Uplink, millis, seconds};
+
+const WINDOW: Duration = seconds(5);
+const WARM_UP: Duration = seconds(2);
+/// As long as the slowest periodic work takes to come round.
+const STEADY: Duration = seconds(10);
+/// How long the owners have to agree, once the load has stopped.
+const TIME_TO_CONVERGE: Duration = seconds(60);
+
+const MACHINES: usize = 15;
+/// The real cluster had 600 nodes, and these rates.
+const REAL_NODES: f64 = 600.0;
+const REAL_OPERATIONS_PER_SECOND: f64 = 90_000.0;
+const REAL_HOT_WRITES_PER_SECOND: f64 = 5_000.0;
+const REAL_LINK_PACKETS_PER_SECOND: f64 = 60_000.0;
+const REAL_LINK_BYTES_PER_SECOND: f64 = 125_000_000.0;
+/// Links are scaled down by this much less than the load is, because what a fault adds to each node's traffic is not
+/// scaled down at all. journal/simulating-storms.md compares the choices with the real runs.
+const LINK_HEADROOM: f64 = 3.0;
+/// A founder syncs with every other, so founding may cost this many messages for each pair of nodes, beside the
+/// load, before it counts as a storm that has run away.
+const FOUNDING_MESSAGES_PER_PAIR: f64 = 30.0;
+
+/// About what a real node spends on a message, and on merging a KiB of a row. This is not scaled.
+const CPU: Cpu = Cpu { per_event: Duration::from_micros(10), per_kib: Duration::from_micros(10) };
+
+/// A run that has this much waiting on its streams has run away, and is stopped before it takes more memory.
+const MOST_QUEUED_BYTES: usize = 1 << 30;
+
+/// One run of a scenario.
+#[derive(Debug, Clone, clap::Args)]
+pub struct Storm {
+    pub scenario: Scenario,
+    /// They share fifteen machines, so a multiple of 15 is best
+    #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u16).range(15..))]
+    pub nodes: u16,
+    /// Give the nodes names that are not mirrors of each other
+    #[arg(long)]
+    pub plain_names: bool,
+    /// Add the hot cart to a scenario that has none
+    #[arg(long)]
+    pub hot_cart: bool,
+    /// Each node's load, in percent of the real 150 operations a second
+    #[arg(long, default_value_t = 10.0)]
+    pub scale: f64,
+    /// Writes a second to the hot cart. The real one took 5000
+    #[arg(long, default_value_t = 1000.0)]
+    pub hot_writes: f64,
+    /// Each node's share of a link, in percent of the real one [default: three times --scale, and up to 100]
+    #[arg(long)]
+    pub link_scale: Option<f64>,
+    /// A real cluster has 16384 [default: about 20 for each node to own, which is quicker]
+    #[arg(long)]
+    pub partitions: Option<u16>,
+    /// How many milliseconds a packet may wait for a link before it is dropped
+    #[arg(long, default_value_t = 100)]
+    pub queue: u64,
+    /// How many milliseconds apart a node's timers can fire. 1 is like a real node, and much slower to simulate
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..))]
+    pub timer: u8,
+    /// How many seconds to watch after the last fault has ended
+    #[arg(long, default_value_t = 60)]
+    pub after: u64,
+    /// Stop a storm once it has cost this many times what the whole run would cost with no fault
+    #[arg(long, default_value_t = 2.0)]
+    pub effort: f64,
+    /// How many kinds of message to name in each window
+    #[arg(long, default_value_t = 4)]
+    pub kinds: usize,
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+}
+
+impl Storm {
+    /// With the command's defaults.
+    pub fn new(scenario: Scenario, nodes: u16) -> Self {
+        #[derive(clap::Parser)]
+        struct Defaults {
+            #[command(flatten)]
+            storm: Storm,
+        }
+        Self { scenario, nodes, ..<Defaults as clap::Parser>::parse_from(["storm", "power-cut"]).storm }
+    }
+
+    /// Runs the scenario, and hands `print` each line of the table as soon as it is known.
+    pub fn run(&self, mut print: impl FnMut(&str)) -> Report {
+        let mut run = Run::new(self, self.founded_cluster());
+        print(&self.describe());
+        print(&report::heading(self));
+        run.run_for(WARM_UP);
+        run.close_window();
+        run.run_for(STEADY);
+        let mut report = Report::new(self, run.close_window());
+        print(&report.steady_line());
+
+        let mut fair_work = 0.0;
+        if self.scenario == Scenario::Founding {
+            drop(run);
+            run = Run::new(self, Cluster::unstarted(self.shape(), self.seed));
+            fair_work = FOUNDING_MESSAGES_PER_PAIR * f64::from(self.nodes).powi(2);
+        }
+        let length = run.plan(self);
+        fair_work += report.steady.work() * length.div_duration_f64(STEADY);
+        let most_work = self.effort * fair_work;
+        let mut work = 0.0;
+        while report.watched() < length && !report.has_run_away {
+            run.run_for(WINDOW);
+            let window = run.close_window();
+            work += window.work();
+            print(&report.add(window));
+            let is_too_costly = work > most_work || run.cluster.bytes_queued_on_streams() > MOST_QUEUED_BYTES;
+            report.has_run_away = is_too_costly && report.watched() < length;
+        }
+        report.ready_after = run.watch.ready_after();
+        run.finish(&mut report);
+        report
+    }
+
+    fn describe(&self) -> String {
+        let Uplink { nodes_per_machine, packets_per_second, .. } = self.uplink();
+        let names = if self.plain_names { "plain" } else { "mirrored" };
+        let hot_cart = match self.has_hot_cart() {
+            true => format!(", and {:.0} writes a second to one cart", self.hot_writes_per_second()),
+            false => String::new(),
+        };
+        format!(
+            "{:?}: {} nodes with {names} names, {nodes_per_machine} to a machine whose link carries \
+             {packets_per_second} packets a second; {:.0} operations a second{hot_cart}",
+            self.scenario,
+            self.nodes / 3 * 3,
+            self.operations_per_second(),
+        )
+    }
+
+    fn has_hot_cart(&self) -> bool {
+        self.hot_cart || self.scenario.has_hot_cart()
+    }
+
+    /// The share of a real rate that this cluster gets, at so many percent for each node.
+    fn share(&self, percent: f64) -> f64 {
+        percent / 100.0 * f64::from(self.nodes) / REAL_NODES
+    }
+
+    fn operations_per_second(&self) -> f64 {
+        REAL_OPERATIONS_PER_SECOND * self.share(self.scale)
+    }
+
+    fn hot_writes_per_second(&self) -> f64 {
+        if self.has_hot_cart() { self.hot_writes } else { 0.0 }
+    }
+
+    fn uplink(&self) -> Uplink {
+        // Starting costs the same under any load, so a link that was scaled down would only make it slower.
+        let percent = if self.scenario.is_cold_start() { 100.0 } else { LINK_HEADROOM * self.scale };
+        let for_hot_cart = self.hot_writes_per_second() / REAL_HOT_WRITES_PER_SECOND;
+        let usual = self.share(percent.min(100.0)).max(for_hot_cart);
+        let share = self.link_scale.map_or(usual, |percent| self.share(percent));
+        Uplink {
+            nodes_per_machine: usize::from(self.nodes).div_ceil(MACHINES),
+            packets_per_second: (REAL_LINK_PACKETS_PER_SECOND * share).ceil() as u64,
+            bytes_per_second: (REAL_LINK_BYTES_PER_SECOND * share).ceil() as u64,
+            queue: millis(self.queue),
+        }
+    }
+
+    fn shape(&self) -> Shape {
+        let usual =
+            Settings::new(Member::new("any", "a"), Cluster::unstarted(Shape::default(), 0).layout().clone());
+        Shape {
+            nodes_per_dc: usize::from(self.nodes) / 3,
+            partitions: self
+                .partitions
+                .unwrap_or(self.nodes.saturating_mul(6))
+                .min(SLOTS)
+                .next_power_of_two(),
+            cache_bytes: usual.cache_bytes,
+            repair_interval: usual.repair_interval,
+            cpu: CPU,
+            timer_resolution: millis(self.timer.into()),
+            uplink: Some(self.uplink()),
+            has_mirrored_names: !self.plain_names,
+            audit: false,
+            watches_disks: false,
+            ..Shape::default()
+        }
+    }
+
+    /// A cluster that is ready for use. Its founding is helped along, since that is a scenario of its own.
+    fn founded_cluster(&self) -> Cluster {
+        let mut cluster = Cluster::unstarted(self.shape(), self.seed);
+        let boundless = Uplink { packets_per_second: 1 << 30, bytes_per_second: 1 << 40, ..self.uplink() };
+        cluster.refit(boundless, Cpu::default());
+        founding::found_quickly(&mut cluster);
+        cluster.refit(self.uplink(), CPU);
+        cluster
+    }
+}
+
+/// A cluster, with its clients and all that is to happen to it.
+struct Run {
+    cluster: Cluster,
+    load: Load,
+    timeline: Timeline,
+    watch: Watch,
+}
+
+impl Run {
+    fn new(storm: &Storm, cluster: Cluster) -> Self {
+        Self {
+            load: Load::new(storm, &cluster),
+            timeline: Timeline::default(),
+            watch: Watch::new(&cluster),
+            cluster,
+        }
+    }
+
+    /// Schedules the scenario's faults from now on, and returns how long to watch.
+    fn plan(&mut self, storm: &Storm) -> Duration {
+        let last_heal = self.timeline.plan(storm, &self.cluster, self.load.hot_key());
+        last_heal + seconds(storm.after)
+    }
+
+    /// `length` is a whole number of seconds.
+    fn run_for(&mut self, length: Duration) {
+        for _ in 0..length.as_secs() {
+            let end = self.cluster.now() + seconds(1);
+            while self.cluster.now() < end {
+                let next_step = self.timeline.next_time().unwrap_or(end);
+                let until = end.min(next_step).min(self.load.next_time());
+                while self.cluster.step(until) {}
+                while let Some(step) = self.timeline.take_due(until) {
+                    self.take(step);
+                }
+                self.load.advance(&mut self.cluster);
+            }
+            self.watch.look(&self.cluster);
+        }
+    }
+
+    fn take(&mut self, step: Step) {
+        self.watch.note(&step, &self.cluster);
+        step.apply(&mut self.cluster);
+    }
+
+    fn close_window(&mut self) -> Window {
+        self.watch.close_window(&self.cluster, self.load.take_answers(), self.load.hot_key())
+    }
+
+    /// Stops the load, lets the cluster come to rest if it can, and checks every answer.
+    fn finish(mut self, report: &mut Report) {
+        self.load.stop();
+        let deadline = self.cluster.now() + TIME_TO_CONVERGE;
+        while !report.has_run_away && !report.has_converged && self.cluster.now() < deadline {
+            self.run_for(seconds(2));
+            report.has_converged = self.cluster.has_converged();
+        }
+        if report.has_converged {
+            self.cluster.record_final_copies();
+        }
+        report.last_answers = self.load.take_answers();
+        report.checked = self.cluster.check_answers();
+    }
+}

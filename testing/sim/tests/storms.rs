@@ -1,0 +1,35 @@
+//! The storm scenarios that the protocol passes, in clusters small enough to simulate in seconds.
+//!
+//! docs/known-defects.md lists those that it does not pass yet. Each of them gets a test here when it is cured.
+
+use cartwheel_sim::storm::{Scenario, Storm};
+
+fn assert_passes(storm: &Storm) {
+    let report = storm.run(|line| println!("{line}"));
+    assert!(report.passed(), "{report}");
+}
+
+#[test]
+fn empty_nodes_found_a_cluster_under_load_within_thirty_seconds() {
+    assert_passes(&Storm::new(Scenario::Founding, 60));
+}
+
+#[test]
+fn empty_nodes_with_plain_names_found_a_cluster_too() {
+    assert_passes(&Storm { plain_names: true, ..Storm::new(Scenario::Founding, 60) });
+}
+
+#[test]
+fn a_whole_cluster_restarts_under_load_within_thirty_seconds() {
+    assert_passes(&Storm::new(Scenario::Restart, 120));
+}
+
+/// No protocol could serve this load through these links, so this shows that the verdict can fail.
+#[test]
+fn links_that_are_too_thin_for_the_load_break_the_limits_but_cause_no_wrong_answer() {
+    let storm = Storm { link_scale: Some(1.0), after: 0, ..Storm::new(Scenario::PowerCut, 30) };
+    let limits = storm.run(|line| println!("{line}")).limits();
+    let is_kept = |name| limits.iter().find(|limit| limit.name == name).expect("it is a limit").is_kept;
+    assert!(!is_kept("calm before the fault") && !is_kept("read p99 under 100 ms"), "{limits:?}");
+    assert!(is_kept("right answers"), "{limits:?}");
+}
