@@ -8,7 +8,8 @@
 //! Every node plays every role, and each role is a folder:
 //!
 //! - `coordinator`: takes a client's read or write to the replicas, and answers it.
-//! - `replica`: keeps rows, issues dots, and knows how far each partition can be trusted.
+//! - `replica`: keeps rows and issues dots.
+//! - `readiness`: knows how far this node's copy of each partition can be trusted.
 //! - `membership`: spreads the member list, and notices who is silent.
 //! - `identity`: finds out whether the process has been paused, reverted or replaced.
 //! - `background`: catching up, Merkle repair and handoff, all under one pacer.
@@ -27,6 +28,7 @@ mod message_kinds;
 mod node;
 mod output;
 mod parked;
+mod readiness;
 mod replica;
 mod request;
 mod settings;

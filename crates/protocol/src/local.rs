@@ -13,7 +13,8 @@ use crate::idempotency::{IdempotencyId, IdempotencyRecord, Twins};
 use crate::identity::{Contacts, Name, StoredName, Written};
 use crate::membership::{FailureDetector, View};
 use crate::message::{Body, Id};
-use crate::replica::{Issuer, Standings};
+use crate::readiness::PartitionStates;
+use crate::replica::Issuer;
 use crate::store::{Hold, Merged, Parcel, Recovered, Store, StoreUnavailable, read_all};
 use crate::timing::identity::FENCE_DELAY;
 use crate::{Counters, Destination, Map, Message, Output, Reply, Settings, Ticket, Time, Traffic};
@@ -66,7 +67,7 @@ pub(crate) struct Local {
     pub view: View,
     pub liveness: FailureDetector,
     pub store: Store,
-    pub standings: Standings,
+    pub partitions: PartitionStates,
     pub issuer: Issuer,
     pub pacer: Pacer,
     pub links: Links,
@@ -116,7 +117,7 @@ impl Local {
             view: View::new(layout),
             liveness: FailureDetector::new(layout.datacenters.len()),
             store: Store::new(layout.clone(), settings.cache_bytes),
-            standings: Standings::new(layout),
+            partitions: PartitionStates::new(layout),
             issuer: Issuer::default(),
             pacer: Pacer::new(settings.pacing, now),
             links: Links::new(dc, layout.datacenters.len()),
@@ -145,7 +146,7 @@ impl Local {
         }
         self.view.merge(&self.settings.layout, stored.members);
 
-        // A tenure holds only under the ring it was stored with; any ring since may have ended it.
+        // An ownership holds only under the ring that it was stored with; any ring since may have ended it.
         let is_same_ring = stored.members_digest == self.view.members().digest();
 
         if self.name.is_unread() && self.store.is_open() {
@@ -160,9 +161,9 @@ impl Local {
         self.store.put_founded(self.view.founded);
         self.outputs.extend(self.view.founded.then_some(Output::Founded));
 
-        self.standings = Standings::new(&self.settings.layout);
-        self.standings.restore(stored.tenures, is_same_ring, &mut self.store);
-        self.standings.follow(self.view.ring(), self.dc, self.me, &mut self.store);
+        self.partitions = PartitionStates::new(&self.settings.layout);
+        self.partitions.restore(stored.ownerships, is_same_ring, &mut self.store);
+        self.partitions.follow(self.view.ring(), self.dc, self.me, &mut self.store);
     }
 
     fn read_name(&mut self, stored: Option<&StoredName>) {
@@ -197,7 +198,7 @@ impl Local {
 
     /// Whether the disk is readable, and holds nothing that is another node's to keep.
     pub fn has_handed_everything_over(&self) -> bool {
-        self.store.is_open() && self.standings.strays().is_empty() && self.store.has_handed_on_all_records()
+        self.store.is_open() && self.partitions.strays().is_empty() && self.store.has_handed_on_all_records()
     }
 
     /// What the member list has under this node's name. That is another process's record while the name is contested.
@@ -210,7 +211,7 @@ impl Local {
         self.run = self.new_id();
         self.run_began = self.now;
         self.fenced_at = self.now;
-        self.standings.distrust();
+        self.partitions.distrust();
     }
 
     /// Drops the messages that wait to be handled, now or after an fsync.
@@ -245,7 +246,7 @@ impl Local {
         self.unsynced.clear();
         self.resuming.clear();
         self.resuming_bytes = 0;
-        self.standings = Standings::new(&self.settings.layout);
+        self.partitions = PartitionStates::new(&self.settings.layout);
         // Its rows were the record of which dots had been issued.
         self.issuer = Issuer::default();
     }
@@ -270,9 +271,9 @@ impl Local {
             }
         }
         if !news.is_empty() && self.store.is_open() {
-            self.standings.follow(self.view.ring(), self.dc, self.me, &mut self.store);
+            self.partitions.follow(self.view.ring(), self.dc, self.me, &mut self.store);
             if has_dc_changed {
-                self.standings.doubt_tenures(&mut self.store);
+                self.partitions.move_in_again(&mut self.store);
             }
         }
         self.counters.member_changes += news.len() as u64;
@@ -310,8 +311,8 @@ impl Local {
     pub fn keep(&mut self, parcel: &Parcel, row: &Row) -> Result<Merged, StoreUnavailable> {
         let merged = self.store.merge(parcel, row)?;
         let partition = self.partition_of(&parcel.key);
-        self.standings.holds(partition);
-        if self.standings.of(partition).is_owner {
+        self.partitions.note_rows(partition);
+        if self.partitions.of(partition).is_owner {
             self.issuer.forget_shown(&parcel.key, &merged.row);
         }
         Ok(merged)
@@ -360,7 +361,7 @@ impl Local {
             self.counters.twins_aliased += u64::from(merged.changed);
         }
         for (record, known) in records.iter().zip(known_before_each) {
-            self.store.put_record(partition, record, known, self.standings.of(partition).is_owner);
+            self.store.put_record(partition, record, known, self.partitions.of(partition).is_owner);
         }
         Ok(twins)
     }
@@ -374,7 +375,7 @@ impl Local {
     }
 
     /// The other members in this data center.
-    pub fn neighbours(&self) -> impl Iterator<Item = NodeId> {
+    pub fn dc_peers(&self) -> impl Iterator<Item = NodeId> {
         self.view
             .present()
             .iter()

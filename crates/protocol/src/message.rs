@@ -16,7 +16,8 @@ use crate::background::Steps;
 use crate::idempotency::{IdempotencyRecord, KeyedRequest, RecordReport, Twins};
 use crate::identity::Envelope;
 use crate::message_kinds::message_kinds;
-use crate::replica::{Fitness, ReportWanted, Standing};
+use crate::readiness::{PartitionState, Readiness};
+use crate::replica::ReportWanted;
 use crate::store::{Cursor, Description, Digest, HashRange, Lens, Page, Parcel, Position, Print};
 use crate::{Time, Traffic};
 
@@ -273,7 +274,7 @@ pub(crate) enum ReplicaResponse {
     Found {
         id: Id,
         owners: u32,
-        fitness: Fitness,
+        readiness: Readiness,
         /// Another owner has lately taken the replica for a member, so its vote may stand alone.
         is_vouched_for: bool,
         page: Option<Page>,
@@ -391,14 +392,14 @@ pub(crate) enum RepairMessage {
         lens: Lens,
         groups: Vec<Print>,
     },
-    /// The standing of every partition, as runs, and the roots of each group that differs.
+    /// The state of every partition, as runs, and the roots of each group that differs.
     Compared {
         id: Id,
         run: Id,
         members: Digest,
         /// The sender has only just heard of a removal or a replacement, and the old process may still vote.
         is_fencing: bool,
-        standings: Vec<(Standing, u16)>,
+        states: Vec<(PartitionState, u16)>,
         roots: Vec<(u16, Vec<Print>)>,
     },
     Describe {

@@ -8,7 +8,7 @@ use cartwheel_ring::Member;
 use crate::Pacing;
 use crate::background::Background;
 use crate::local::Local;
-use crate::replica::Tenure;
+use crate::readiness::Ownership;
 
 #[derive(Debug, Clone)]
 pub struct Status {
@@ -90,7 +90,7 @@ pub(crate) fn of(
         settled: false,
         disk_works: local.store.is_open(),
         owned_partitions: 0,
-        catching_up: local.standings.catching_up().len(),
+        catching_up: local.partitions.catching_up().len(),
         moving_in: 0,
         moving_out: 0,
         hinted_partitions: 0,
@@ -110,12 +110,12 @@ pub(crate) fn of(
         undelivered_partitions: local.store.overdue().len(),
     };
     for partition in local.settings.layout.all_partitions() {
-        let (standing, rows) = (local.standings.of(partition), local.store.row_count(partition));
-        if standing.is_owner {
+        let (state, rows) = (local.partitions.of(partition), local.store.row_count(partition));
+        if state.is_owner {
             status.owned_partitions += 1;
-            status.moving_in += usize::from(standing.tenure != Tenure::MovedIn);
+            status.moving_in += usize::from(state.ownership != Ownership::Owned);
             status.owned_rows += rows;
-        } else if standing.tenure == Tenure::Former {
+        } else if state.ownership == Ownership::Releasing {
             status.moving_out += 1;
             status.moving_out_rows += rows;
         } else {

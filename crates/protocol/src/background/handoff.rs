@@ -25,7 +25,7 @@ use super::pacer::cost;
 use super::pending_request::PendingRequest;
 use crate::local::Local;
 use crate::message::{HandoffStep, Id, RepairMessage, Verdict};
-use crate::replica::Tenure;
+use crate::readiness::Ownership;
 use crate::store::{Cursor, Digest, HashRange, Hold, Parcel, Position, StoreUnavailable, read_all};
 use crate::timing::background::BUSY;
 
@@ -94,7 +94,7 @@ impl Handoff {
             owners: local.view.ring().owners(partition),
             recipients: recipients.iter().map(recipient).collect(),
             chunk: Vec::new(),
-            is_surveyed_by_hash: local.standings.of(partition).tenure == Tenure::Former,
+            is_surveyed_by_hash: local.partitions.of(partition).ownership == Ownership::Releasing,
             next: Some(0),
             hold: Hold::new(Urgency::Background),
         };
@@ -337,7 +337,7 @@ impl Handoff {
     }
 
     fn release(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
-        local.standings.is_releasing(self.partition);
+        local.partitions.stop_answering(self.partition);
         // A row that is cold stays in the chunk, for the next attempt.
         self.chunk.retain(|Held { key, digest, .. }| {
             let Ok(released) = local.store.release(key, *digest) else { return true };
@@ -351,7 +351,7 @@ impl Handoff {
             return Err(StoreUnavailable);
         }
         if local.store.row_count(self.partition) == 0 {
-            local.standings.is_vacated(self.partition, &mut local.store);
+            local.partitions.mark_drained(self.partition, &mut local.store);
         }
         Ok(())
     }

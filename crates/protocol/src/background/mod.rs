@@ -46,7 +46,7 @@ impl Background {
     pub fn beat(&mut self, local: &mut Local) {
         local.counters.pace_cuts += u64::from(local.pacer.adjust());
         let pacing = local.pacer.pacing();
-        let members = 1 + local.neighbours().count();
+        let members = 1 + local.dc_peers().count();
         local.links.divide(pacing.enabled.then_some(pacing.link_cap_bytes_per_second), members);
         if self.is_ready(local) {
             self.catch_up.beat(local, &mut self.syncs);

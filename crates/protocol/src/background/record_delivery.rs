@@ -124,7 +124,7 @@ impl RecordDelivery {
                 .iter()
                 .any(|&owner| is_owed(Route { partition, owner }, until))
         };
-        let is_fallback = |partition| !local.standings.of(partition).is_owner;
+        let is_fallback = |partition| !local.partitions.of(partition).is_owner;
         given_up(local).next().is_some()
             || local.store.has_unsafe_records()
             || local.store.awaiting().any(is_fallback)
@@ -192,7 +192,7 @@ impl Deliveries {
     fn follow_ring(&mut self, local: &Local) {
         if self.members != local.view.digest() {
             let bequest =
-                self.bequest.take().filter(|bequest| !local.standings.of(bequest.partition).is_owner);
+                self.bequest.take().filter(|bequest| !local.partitions.of(bequest.partition).is_owner);
             *self = Self { members: local.view.digest(), bequest, ..Self::default() };
         }
     }
@@ -278,5 +278,5 @@ impl Deliveries {
 
 /// The partitions that this node no longer owns, and whose records it has yet to log for their new owners.
 fn given_up(local: &Local) -> impl Iterator<Item = Partition> {
-    local.store.held_as_owner().filter(|partition| !local.standings.of(*partition).is_owner)
+    local.store.held_as_owner().filter(|partition| !local.partitions.of(*partition).is_owner)
 }

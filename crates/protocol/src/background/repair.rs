@@ -97,8 +97,11 @@ impl Repair {
         }
         self.members = local.view.digest();
         self.pairs.values_mut().for_each(|pair| pair.shared.clear());
-        for partition in
-            local.settings.layout.all_partitions().filter(|partition| local.standings.of(*partition).is_owner)
+        for partition in local
+            .settings
+            .layout
+            .all_partitions()
+            .filter(|partition| local.partitions.of(*partition).is_owner)
         {
             for &peer in local.view.ring().owners(partition).iter().filter(|owner| **owner != local.me) {
                 let first = || local.now + local.settings.repair_interval.mul_f64(local.rng.f64());

@@ -10,7 +10,7 @@ use super::syncs::GROUP;
 use crate::idempotency::IdempotencyRecord;
 use crate::local::{Local, ReplyTo};
 use crate::message::{HandoffStep, Id, RepairMessage, Verdict};
-use crate::replica::Fitness;
+use crate::readiness::Readiness;
 use crate::store::{Cursor, Digest, HashRange, Lens, Parcel, Print, StoreUnavailable, read_all};
 
 /// A request that names more things than this did not come from a sound peer.
@@ -22,11 +22,11 @@ pub(super) const MAX_SCANNED: u64 = 2000;
 /// every write confirmed under an earlier one is where the scans that follow will find it.
 pub(super) fn compare(local: &mut Local, from: ReplyTo, id: Id, steps: &Steps, lens: Lens, groups: &[Print]) {
     let partitions: Vec<_> = steps.partitions().take(local.settings.layout.partitions.into()).collect();
-    if !partitions.iter().all(|partition| local.standings.has(*partition)) {
+    if !partitions.iter().all(|partition| local.partitions.has(*partition)) {
         return;
     }
-    let all: Vec<_> = partitions.iter().map(|partition| local.standings.of(*partition)).collect();
-    let standings = all.chunk_by(|a, b| a == b).map(|run| (run[0], run.len() as u16)).collect();
+    let all: Vec<_> = partitions.iter().map(|partition| local.partitions.of(*partition)).collect();
+    let states = all.chunk_by(|a, b| a == b).map(|run| (run[0], run.len() as u16)).collect();
 
     let mut roots = Vec::new();
     for (index, (group, theirs)) in partitions.chunks(GROUP).zip(groups).enumerate() {
@@ -45,7 +45,7 @@ pub(super) fn compare(local: &mut Local, from: ReplyTo, id: Id, steps: &Steps, l
             run: local.run,
             members: local.view.digest(),
             is_fencing: local.is_fencing(),
-            standings,
+            states,
             roots,
         },
     );
@@ -59,7 +59,7 @@ pub(super) fn describe(
     lens: Lens,
     branches: &[HashRange],
 ) -> Result<(), StoreUnavailable> {
-    if local.standings.has(partition) && branches.len() <= MAX_NAMED {
+    if local.partitions.has(partition) && branches.len() <= MAX_NAMED {
         let (before, mut descriptions) = (local.store.rows_scanned(), Vec::new());
         for branch in branches {
             descriptions.push(local.store.describe(partition, *branch, lens));
@@ -85,7 +85,7 @@ pub(super) fn fetch(
     resume: Option<Cursor>,
     most_bytes: usize,
 ) -> Result<(), StoreUnavailable> {
-    if local.standings.has(partition) && stretches.len().max(held.len()) <= MAX_NAMED {
+    if local.partitions.has(partition) && stretches.len().max(held.len()) <= MAX_NAMED {
         held.sort_unstable();
         let (parcels, resume) = local.store.load(partition, stretches, &held, resume.as_ref(), most_bytes)?;
         let strained = local.pacer.is_strained();
@@ -108,7 +108,7 @@ pub(super) fn take_over(
     owners: u32,
     step: HandoffStep,
 ) -> Result<(), StoreUnavailable> {
-    if !local.standings.has(partition) {
+    if !local.partitions.has(partition) {
         return Ok(());
     }
     let verdict = match step {
@@ -169,7 +169,7 @@ pub(super) fn take_records(
     owners: u32,
     records: &[IdempotencyRecord],
 ) -> Result<(), StoreUnavailable> {
-    if !local.standings.has(partition)
+    if !local.partitions.has(partition)
         || records.iter().any(|record| local.partition_of(&record.key) != partition)
     {
         return Ok(());
@@ -189,12 +189,12 @@ pub(super) fn take_records(
 
 /// `owners` is the digest of the owners that the sender believes in.
 fn can_take_over(local: &Local, partition: Partition, owners: u32) -> bool {
-    let standing = local.standings.of(partition);
-    let is_ready = standing.is_owner && standing.fitness > Fitness::Unfit && local.can_write();
+    let state = local.partitions.of(partition);
+    let is_ready = state.is_owner && state.readiness > Readiness::WriteOnly && local.can_write();
     is_ready && owners == local.view.ring().owners(partition).digest()
 }
 
 /// Handoffs go before this node's own work, unless that is catching up, which its readers are waiting for.
 fn has_credit_for_peer(local: &mut Local) -> bool {
-    if local.standings.catching_up().is_empty() { local.pacer.can_lend() } else { local.pacer.has_credit() }
+    if local.partitions.catching_up().is_empty() { local.pacer.can_lend() } else { local.pacer.has_credit() }
 }

@@ -17,7 +17,7 @@ use crate::Map;
 use crate::local::Local;
 use crate::membership::reconcile;
 use crate::message::{Id, RepairMessage};
-use crate::replica::{Fitness, Standing};
+use crate::readiness::{PartitionState, Readiness};
 use crate::store::{Digest, HashRange, Lens, Print};
 
 /// Roots are first compared this many at a time.
@@ -44,7 +44,7 @@ pub(super) struct Synced {
     pub peer: NodeId,
     pub partition: Partition,
     /// The peer's, when the sync began.
-    pub standing: Standing,
+    pub state: PartitionState,
     /// The epoch that the sync began in, if the peer held the same member list.
     pub epoch: Option<u64>,
 }
@@ -149,9 +149,9 @@ impl Syncs {
         partition: Partition,
         stretches: Vec<HashRange>,
     ) {
-        let is_sound = local.standings.has(partition) && stretches.len() <= MAX_NAMED;
-        if is_sound && local.standings.of(partition).is_owner && self.len() < MAX_QUEUED {
-            let synced = Synced { peer, partition, standing: Standing::default(), epoch: None };
+        let is_sound = local.partitions.has(partition) && stretches.len() <= MAX_NAMED;
+        if is_sound && local.partitions.of(partition).is_owner && self.len() < MAX_QUEUED {
+            let synced = Synced { peer, partition, state: PartitionState::default(), epoch: None };
             self.queues[1].push_front((Job { purpose: None, synced }, Start::Nudged(stretches)));
             self.start_descents(local);
         }
@@ -159,13 +159,13 @@ impl Syncs {
 
     pub fn replied(&mut self, local: &mut Local, from: NodeId, reply: RepairMessage) {
         match reply {
-            RepairMessage::Compared { id, run, members, is_fencing, standings, roots } => {
+            RepairMessage::Compared { id, run, members, is_fencing, states, roots } => {
                 if self.comparisons.get(&id).is_some_and(|comparison| comparison.peer == from)
                     && let Some(mut comparison) = self.comparisons.remove(&id)
                 {
                     comparison.pending.answered(local);
                     comparison.epoch = comparison.epoch.filter(|_| !is_fencing);
-                    self.compared(local, &comparison, run, members, &standings, &roots);
+                    self.compared(local, &comparison, run, members, &states, &roots);
                     self.close(local, from, comparison.purpose);
                 }
             }
@@ -187,7 +187,7 @@ impl Syncs {
         comparison: &Comparison,
         run: Id,
         members: Digest,
-        standings: &[(Standing, u16)],
+        states: &[(PartitionState, u16)],
         roots: &[(u16, Vec<Print>)],
     ) {
         let Comparison { peer, purpose, lens, .. } = *comparison;
@@ -195,22 +195,20 @@ impl Syncs {
         if members != local.view.digest() {
             reconcile(local, peer);
         }
-        let standings =
-            standings.iter().flat_map(|(standing, count)| std::iter::repeat_n(*standing, (*count).into()));
-        for (index, (&(partition, sent), standing)) in comparison.partitions.iter().zip(standings).enumerate()
-        {
+        let states = states.iter().flat_map(|(state, count)| std::iter::repeat_n(*state, (*count).into()));
+        for (index, (&(partition, sent), state)) in comparison.partitions.iter().zip(states).enumerate() {
             let sent = lens.print(sent);
             let root = match roots.binary_search_by_key(&(index / GROUP), |(group, _)| usize::from(*group)) {
                 Ok(at) => roots[at].1.get(index % GROUP).copied().unwrap_or(Print::EMPTY),
                 Err(_) => sent,
             };
-            let synced = Synced { peer, partition, standing, epoch };
+            let synced = Synced { peer, partition, state, epoch };
             // A replica that is still unfit is fetching everything anyway.
-            let is_fit = |standing: Standing| standing.is_owner && standing.fitness > Fitness::Unfit;
+            let is_fit = |state: PartitionState| state.is_owner && state.readiness > Readiness::WriteOnly;
             match purpose {
                 Purpose::CatchUp if root == sent || root == Print::EMPTY => self.finished.push(synced),
                 Purpose::Repair
-                    if root == sent || !is_fit(standing) || !is_fit(local.standings.of(partition)) => {}
+                    if root == sent || !is_fit(state) || !is_fit(local.partitions.of(partition)) => {}
                 _ => {
                     *self.open.entry((peer, purpose)).or_default() += 1;
                     self.queues[purpose as usize]
@@ -299,7 +297,7 @@ impl Syncs {
     fn advance(&mut self, local: &mut Local, source: Source) {
         if let Some((_, descent)) = self.descents.get_mut(&source) {
             // It would only fetch rows that this node must then hand back.
-            let step = if local.standings.of(source.partition).is_owner {
+            let step = if local.partitions.of(source.partition).is_owner {
                 descent.advance(local)
             } else {
                 Step::Abandoned

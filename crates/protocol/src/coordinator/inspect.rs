@@ -9,7 +9,7 @@ use cartwheel_ring::NodeId;
 use super::{Progress, read::answer};
 use crate::local::Local;
 use crate::message::{Id, ReplicaRequest};
-use crate::replica::Fitness;
+use crate::readiness::Readiness;
 use crate::store::Page;
 use crate::time::millis;
 use crate::{Inspected, Read, Reply, Ticket, Time, Traffic};
@@ -50,7 +50,7 @@ impl Inspection {
         inspection
     }
 
-    pub fn found(&mut self, from: NodeId, fitness: Fitness, page: Option<Page>) {
+    pub fn found(&mut self, from: NodeId, readiness: Readiness, page: Option<Page>) {
         if self.awaited.extract_if(.., |node| *node == from).count() == 0 {
             return;
         }
@@ -61,7 +61,7 @@ impl Inspection {
         }
         owner.copy = page.and_then(|page| {
             let row = Arc::new(Row::decode(&page.row).ok()?);
-            Some(answer(&self.read, row, page.row.clone(), &[page], fitness < Fitness::Votes).0)
+            Some(answer(&self.read, row, page.row.clone(), &[page], readiness < Readiness::Quorum).0)
         });
     }
 

@@ -90,17 +90,17 @@ impl Coordinator {
                     inspection.already_sent(local, from, copy);
                 }
             }
-            ReplicaResponse::Found { id, owners, fitness, is_vouched_for, page } => {
+            ReplicaResponse::Found { id, owners, readiness, is_vouched_for, page } => {
                 if let Some(readers) = self.reads.get_mut(&id) {
                     if is_vouched_for {
-                        readers.reading.note_vouched(owners, fitness);
+                        readers.reading.note_vouched(owners, readiness);
                     }
-                    readers.reading.found(local, replier, owners, fitness, page);
+                    readers.reading.found(local, replier, owners, readiness, page);
                     if readers.advance(local, &mut self.read_convoys, &mut self.repairs) == Progress::Done {
                         self.reads.remove(&id);
                     }
                 } else if let Some(inspection) = self.inspections.get_mut(&id) {
-                    inspection.found(from, fitness, page);
+                    inspection.found(from, readiness, page);
                 }
             }
             ReplicaResponse::Declined { id, .. } if let Some(readers) = self.reads.get_mut(&id) => {

@@ -18,7 +18,7 @@ use crate::backoff::Backoff;
 use crate::local::{Local, ReplyTo};
 use crate::membership::{Wait, probe};
 use crate::message::{Id, ReplicaRequest};
-use crate::replica::Fitness;
+use crate::readiness::Readiness;
 use crate::store::{Digest, Page, PageStart, Parcel};
 use crate::time::millis;
 use crate::timing::read::{DEGRADE_AFTER, LONGEST_RESEND_PAUSE};
@@ -42,7 +42,7 @@ struct Asked {
     /// It has said that it is waiting for a slow disk.
     has_declined: bool,
     has_replied: bool,
-    fitness: Fitness,
+    readiness: Readiness,
     /// Which of the read's copies it holds.
     copy: Option<usize>,
 }
@@ -73,8 +73,8 @@ pub(super) struct Reading {
 impl Reading {
     pub fn new(local: &mut Local, id: Id, read: Read, known_dead: Row) -> Self {
         let now = local.now;
-        let (owners, standing) =
-            (local.owners_of(&read.key), local.standings.of(local.partition_of(&read.key)));
+        let (owners, state) =
+            (local.owners_of(&read.key), local.partitions.of(local.partition_of(&read.key)));
         let (asked, copies) = (SmallVec::new(), SmallVec::new());
         let mut reading = Self {
             id,
@@ -94,16 +94,16 @@ impl Reading {
         };
         let start = PageStart { from: reading.read.page.from, known_dead: &reading.known_dead };
         // A copy that is cold is asked for later, like any other owner's.
-        if standing.is_owner
-            && standing.fitness > Fitness::Unfit
+        if state.is_owner
+            && state.readiness > Readiness::WriteOnly
             && let Ok(page) = local.store.page(&reading.read.key, start)
             && reading.make_room_for(&page)
             && let Ok(row) = local.store.decode(&reading.read.key, &page.row)
         {
             reading.merged = Some(row);
             reading.has_vouched_vote =
-                standing.fitness == Fitness::Votes && local.is_vouched_for(&reading.owners);
-            let (node, fitness, due) = (local.me, standing.fitness, now + ASK_AGAIN_AFTER);
+                state.readiness == Readiness::Quorum && local.is_vouched_for(&reading.owners);
+            let (node, readiness, due) = (local.me, state.readiness, now + ASK_AGAIN_AFTER);
             reading.asked.push(Asked {
                 node,
                 tries: 1,
@@ -112,7 +112,7 @@ impl Reading {
                 is_awaited: false,
                 has_declined: false,
                 has_replied: true,
-                fitness,
+                readiness,
                 copy: Some(0),
             });
             reading.own = Some(local.store.digest_of(&reading.read.key, &page.row));
@@ -132,7 +132,7 @@ impl Reading {
         local: &mut Local,
         ReplyTo { node: from, traffic }: ReplyTo,
         owners: u32,
-        fitness: Fitness,
+        readiness: Readiness,
         page: Option<Page>,
     ) {
         let fits = page.as_ref().is_none_or(|page| self.make_room_for(page));
@@ -145,15 +145,15 @@ impl Reading {
         if traffic == Traffic::Request || asked.tries == 1 {
             local.liveness.timed(from, Wait::Network, local.now - asked.sent);
         }
-        if fitness < Fitness::Votes {
+        if readiness < Readiness::Quorum {
             local.liveness.found_catching_up(from, local.now);
         }
         let copy = match page {
-            Some(page) if fitness == Fitness::Unfit && fits => {
+            Some(page) if readiness == Readiness::WriteOnly && fits => {
                 self.unfit.push(Row::decode(&page.row).unwrap_or_default());
                 return;
             }
-            _ if fitness == Fitness::Unfit || !fits => return,
+            _ if readiness == Readiness::WriteOnly || !fits => return,
             None if self.own.is_some() => 0,
             None => return,
             Some(page) => match self.copies.iter().position(|copy| copy.row == page.row) {
@@ -170,7 +170,7 @@ impl Reading {
             },
         };
         let agrees = owners == self.owners.digest();
-        asked.fitness = asked.fitness.max(if agrees { fitness } else { Fitness::Answers });
+        asked.readiness = asked.readiness.max(if agrees { readiness } else { Readiness::DegradedOnly });
         asked.copy = Some(copy);
     }
 
@@ -194,7 +194,7 @@ impl Reading {
         local: &mut Local,
         repairs: &mut ReadRepairs,
     ) -> Option<Result<Found, Refusal>> {
-        let votes = self.asked.iter().filter(|asked| asked.fitness == Fitness::Votes).count();
+        let votes = self.asked.iter().filter(|asked| asked.readiness == Readiness::Quorum).count();
         let r = self.votes_needed(local, votes);
         let has_tokens = self.read.after.is_empty()
             || self.merged.as_ref().is_some_and(|row| row.covers(&self.read.after));
@@ -246,8 +246,8 @@ impl Reading {
     }
 
     /// A reply has come from a replica that another owner has lately taken for a member.
-    pub fn note_vouched(&mut self, owners: u32, fitness: Fitness) {
-        self.has_vouched_vote |= fitness == Fitness::Votes && owners == self.owners.digest();
+    pub fn note_vouched(&mut self, owners: u32, readiness: Readiness) {
+        self.has_vouched_vote |= readiness == Readiness::Quorum && owners == self.owners.digest();
     }
 
     /// An owner that is cut off cannot know that it has been removed or replaced. In a quorum of two the other
@@ -275,7 +275,7 @@ impl Reading {
             asked.is_awaited && !asked.has_declined && asked.tries == 1 && local.now < asked.due
         };
         let will_vote = |asked: &&Asked| {
-            asked.fitness == Fitness::Votes || is_on_time(asked) && is_promising(local, asked.node)
+            asked.readiness == Readiness::Quorum || is_on_time(asked) && is_promising(local, asked.node)
         };
         let mut expected = self.asked.iter().filter(will_vote).count();
         let is_late = self.asked.iter().any(|asked| asked.is_awaited && !is_on_time(asked));
@@ -321,7 +321,7 @@ impl Reading {
             is_awaited: true,
             has_declined: false,
             has_replied: false,
-            fitness: Fitness::Unfit,
+            readiness: Readiness::WriteOnly,
             copy: None,
         });
     }
@@ -390,8 +390,9 @@ impl Reading {
         let first_asked =
             self.asked.iter().filter(|asked| asked.sent == self.began && asked.node != local.me);
         // A detour around owners that are catching up is no sign of load, and a slower pace would prolong it.
-        let is_behind =
-            |asked: &Asked| asked.node != local.me && !asked.is_awaited && asked.fitness < Fitness::Votes;
+        let is_behind = |asked: &Asked| {
+            asked.node != local.me && !asked.is_awaited && asked.readiness < Readiness::Quorum
+        };
         if !self.asked.iter().any(is_behind)
             && let Some(least) =
                 first_asked.map(|asked| local.liveness.distance(local.view.dc_of(asked.node))).max()

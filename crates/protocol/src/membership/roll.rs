@@ -20,14 +20,14 @@ pub struct RollCall(Time);
 
 impl RollCall {
     pub(crate) fn begin(local: &mut Local) -> Self {
-        let due: Vec<_> = local.neighbours().filter(|node| !local.liveness.is_awaited(*node)).collect();
+        let due: Vec<_> = local.dc_peers().filter(|node| !local.liveness.is_awaited(*node)).collect();
         due.into_iter().for_each(|node| ping(local, node));
         Self(local.now)
     }
 
     pub(crate) fn present(self, local: &Local) -> Option<Vec<NodeId>> {
         let mut present = vec![local.me];
-        for node in local.neighbours() {
+        for node in local.dc_peers() {
             let silence = local.liveness.silence(node, local.now);
             if !local.liveness.is_awaited(node) || silence < local.now - self.0 {
                 present.push(node);

@@ -13,6 +13,8 @@ pub(crate) struct View {
     dcs: Map<NodeId, usize>,
     /// Those that are active or leaving, sorted.
     present: Vec<NodeId>,
+    /// How many of those are in each data center.
+    dc_sizes: Vec<usize>,
     /// Whether this list is known to be the real cluster's, and not just the few nodes that an empty
     /// disk has met so far. Until then the node takes writes, but vouches for no partition.
     pub founded: bool,
@@ -26,6 +28,7 @@ impl View {
             members,
             dcs: Map::default(),
             present: Vec::new(),
+            dc_sizes: vec![0; layout.datacenters.len()],
             founded: false,
         }
     }
@@ -49,6 +52,8 @@ impl View {
         if !news.is_empty() {
             self.ring = Ring::new(layout, &self.members);
             self.present = self.members.present().map(|(id, _)| id).collect();
+            self.dc_sizes.fill(0);
+            self.present.iter().for_each(|node| self.dc_sizes[self.dcs[node]] += 1);
         }
         news
     }
@@ -71,6 +76,11 @@ impl View {
 
     pub fn is_present(&self, node: NodeId) -> bool {
         self.present.binary_search(&node).is_ok()
+    }
+
+    /// How many members are present in a data center.
+    pub fn size_of_dc(&self, dc: usize) -> usize {
+        self.dc_sizes[dc]
     }
 
     /// How many names have ever been listed.

@@ -4,7 +4,6 @@ mod allocate;
 mod issuer;
 mod large_pages;
 mod report;
-mod standing;
 
 use std::time::Duration;
 
@@ -15,12 +14,12 @@ pub(crate) use self::issuer::Issuer;
 use self::issuer::Requester;
 use self::large_pages::LargePages;
 pub(crate) use self::report::{ReportWanted, report};
-pub(crate) use self::standing::{Fitness, Standing, Standings, Tenure};
 use crate::idempotency::RecordReport;
 use crate::local::{Local, ReplyTo};
 use crate::message::{
     Acknowledgement, Decline, Id, ReplicaRequest, ReplicaResponse, Size, Stamp, StoreRequest,
 };
+use crate::readiness::Readiness;
 use crate::store::{Digest, Origin, PageStart, StoreUnavailable};
 use crate::time::millis;
 use crate::{Map, Time, Traffic};
@@ -126,11 +125,11 @@ impl Replica {
         let news = report.as_ref().map(|report| report.news(local, &delta.key, &row)).transpose()?.flatten();
         let merged = local.keep(delta, &row)?;
         let (key, partition) = (&delta.key, local.partition_of(&delta.key));
-        local.counters.hints_stored += u64::from(!local.standings.of(partition).is_owner);
+        local.counters.hints_stored += u64::from(!local.partitions.of(partition).is_owner);
 
         let acknowledgement = acknowledge(local, stamp, partition);
 
-        let has_long_memory = local.standings.of(partition).fitness == Fitness::Votes
+        let has_long_memory = local.partitions.of(partition).readiness == Readiness::Quorum
             && local.memory_begins.is_none_or(|begins| local.now - begins >= local.settings.long_memory);
         let records = twins.clone().map(|twins| RecordReport { has_long_memory, twins });
         local.reply_when_durable(from, ReplicaResponse::Stored { id, acknowledgement, row: news, records });
@@ -188,7 +187,7 @@ fn has_disk(local: &Local) -> bool {
 fn acknowledge(local: &Local, stamp: Stamp, partition: Partition) -> Acknowledgement {
     // An owner that does not vote yet may be one that readers do not know to ask: it is new, or its
     // disk is old and so is its ring.
-    let votes = local.standings.of(partition).fitness == Fitness::Votes;
+    let votes = local.partitions.of(partition).readiness == Readiness::Quorum;
     let owners = local.view.ring().owners(partition);
     let is_vouched_for = local.is_vouched_for(&owners);
     Acknowledgement { stamp, run: local.run, owners: votes.then(|| owners.digest()), is_vouched_for }
@@ -248,14 +247,14 @@ fn read(
     have: Option<Digest>,
     even_unfit: bool,
 ) -> Result<ReplicaResponse, StoreUnavailable> {
-    let mut fitness = local.standings.of(local.partition_of(key)).fitness;
-    let is_wanted = local.store.is_open() && (fitness > Fitness::Unfit || even_unfit);
+    let mut readiness = local.partitions.of(local.partition_of(key)).readiness;
+    let is_wanted = local.store.is_open() && (readiness > Readiness::WriteOnly || even_unfit);
     let page = is_wanted.then(|| local.store.page(key, page)).transpose()?;
     if page.is_none() {
-        fitness = Fitness::Unfit;
+        readiness = Readiness::WriteOnly;
     }
     let page = page.filter(|page| have != Some(local.store.digest_of(key, &page.row)));
     let owners = local.owners_of(key);
     let is_vouched_for = local.is_vouched_for(&owners);
-    Ok(ReplicaResponse::Found { id, owners: owners.digest(), fitness, is_vouched_for, page })
+    Ok(ReplicaResponse::Found { id, owners: owners.digest(), readiness, is_vouched_for, page })
 }

@@ -9,8 +9,8 @@ use cartwheel_ring::Key;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::Fitness;
 use crate::local::Local;
+use crate::readiness::Readiness;
 use crate::store::{Digest, StoreUnavailable};
 
 /// Asks for a report with the confirmation of a write.
@@ -28,7 +28,7 @@ pub(crate) fn report(
     fields: &[Field],
     delta: &Row,
 ) -> Result<Option<Row>, StoreUnavailable> {
-    if local.standings.of(local.partition_of(key)).fitness == Fitness::Unfit {
+    if local.partitions.of(local.partition_of(key)).readiness == Readiness::WriteOnly {
         return Ok(None);
     }
     let only_fields = |row: &Row| row.only_fields(fields.iter().map(|field| &field[..]));

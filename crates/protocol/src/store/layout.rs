@@ -11,7 +11,7 @@
 //! 'n'                                          the sequence number of the next 'u' (u64)
 //! 'o'                                          the incarnation that last used this disk
 //! 'r' partition:2 position:4 space:1 name      a row
-//! 't' partition:2                              this node's tenure of the partition
+//! 't' partition:2                              this node's ownership of the partition
 //! 'u' partition:2 sequence:8                   idempotency records that are yet to be delivered
 //! 'v' partition:2 length:2 space:1 name dot:16 the value of one object version
 //! ```
@@ -82,7 +82,7 @@ pub fn leaf(partition: Partition, leaf: u8) -> Bytes {
     join(LEAVES, &[&partition.0.to_be_bytes(), &[leaf]])
 }
 
-pub fn tenure(partition: Partition) -> Bytes {
+pub fn ownership(partition: Partition) -> Bytes {
     join(TENURES, &[&partition.0.to_be_bytes()])
 }
 

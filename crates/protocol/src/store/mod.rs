@@ -48,7 +48,7 @@ use self::{
 };
 use crate::Time;
 use crate::identity::StoredName;
-use crate::replica::Tenure;
+use crate::readiness::Ownership;
 
 /// With this much waiting to be synced, the node turns writes away until its disk catches up.
 const MAX_UNSYNCED_BYTES: usize = 64 << 20;
@@ -239,9 +239,9 @@ impl Store {
         self.staging.set(Bytes::from_static(layout::FOUNDED), founded.then(|| Bytes::from_static(&[1])));
     }
 
-    pub fn put_tenure(&mut self, partition: Partition, tenure: Tenure) {
-        let value = (tenure != Tenure::None).then(|| Bytes::from(vec![tenure as u8]));
-        self.staging.set(layout::tenure(partition), value);
+    pub fn put_ownership(&mut self, partition: Partition, ownership: Ownership) {
+        let value = (ownership != Ownership::Bootstrapping).then(|| Bytes::from(vec![ownership as u8]));
+        self.staging.set(layout::ownership(partition), value);
     }
 
     pub fn take_batch(&mut self) -> Option<Batch> {

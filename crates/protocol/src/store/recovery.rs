@@ -10,7 +10,7 @@ use cartwheel_ring::{Key, Layout, Member, Members, Partition, Space};
 use super::copy::with_values;
 use super::{Digest, Store, StoreUnavailable, layout};
 use crate::identity::StoredName;
-use crate::replica::Tenure;
+use crate::readiness::Ownership;
 
 const AUDIT_BATCHES: u16 = 1024;
 
@@ -21,7 +21,7 @@ pub(crate) struct Stored {
     pub members: Vec<Arc<Member>>,
     pub members_digest: u64,
     pub founded: bool,
-    pub tenures: Vec<(Partition, Tenure)>,
+    pub ownerships: Vec<(Partition, Ownership)>,
     pub rows_salvaged: u64,
 }
 
@@ -110,9 +110,10 @@ impl Store {
         let partitions = self.layout.partitions;
         self.staging.scan_all(layout::TENURES, |entry, value| {
             let partition = u16::from_be_bytes(*entry.last_chunk()?);
-            let tenure =
-                [Tenure::MovedIn, Tenure::Former].into_iter().find(|tenure| value == [*tenure as u8])?;
-            (partition < partitions).then(|| stored.tenures.push((Partition(partition), tenure)))
+            let ownership = [Ownership::Owned, Ownership::Releasing]
+                .into_iter()
+                .find(|ownership| value == [*ownership as u8])?;
+            (partition < partitions).then(|| stored.ownerships.push((Partition(partition), ownership)))
         })?;
         self.staging.scan_all(layout::LEAVES, |entry, value| self.trees.restore(entry, value))?;
         Ok(stored)

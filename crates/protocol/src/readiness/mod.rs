@@ -1,0 +1,56 @@
+//! How far this node's copy of each partition can be trusted.
+//!
+//! Two things are tracked. [`Readiness`] is about this run: a node cannot tell that its disk is old, so it starts
+//! by only taking writes, and catches up before it answers reads or **votes**, that is, counts toward a read
+//! quorum. [`Ownership`] is about the ring, and is stored: it says whether the node has **moved in**, that is,
+//! has ever finished taking the partition over, which makes it a source that others can catch up from.
+//!
+//! - `partitions` keeps those states.
+//! - [`rule`] says what a node's syncs have earned it, and whom it should sync with next.
+//!
+//! `background/catch_up.rs` gathers the facts for the rule, and does what it says.
+
+mod partitions;
+pub(crate) mod rule;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::partitions::PartitionStates;
+
+/// What a node's copy of a partition may be used for. Each level includes the ones before it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Readiness {
+    /// The node takes writes, and serves no reads.
+    #[default]
+    WriteOnly,
+    /// Its copy may go into a degraded answer.
+    DegradedOnly,
+    /// It votes: its copy counts toward R.
+    Quorum,
+}
+
+/// How far a node has got in taking a partition over, or in giving it up. The numbers are stored.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Ownership {
+    /// An owner that is still moving in. A node that is no owner, and has never been one, is also in this state.
+    #[default]
+    Bootstrapping = 0,
+    /// An owner that has moved in: it has voted since it became an owner.
+    Owned = 1,
+    /// No longer an owner, and yet to hand its rows over.
+    Releasing = 2,
+}
+
+/// What one node is to one partition.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PartitionState {
+    pub is_owner: bool,
+    pub ownership: Ownership,
+    pub readiness: Readiness,
+}
+
+impl PartitionState {
+    pub fn has_moved_in(self) -> bool {
+        self.ownership == Ownership::Owned
+    }
+}

@@ -1,0 +1,147 @@
+//! The state of every partition on this node, and the ways in which it changes.
+
+use std::collections::BTreeSet;
+
+use cartwheel_ring::{Layout, NodeId, Partition, Ring};
+
+use super::{Ownership, PartitionState, Readiness};
+use crate::store::Store;
+
+/// One [`PartitionState`] for each partition of the ring, owned or not.
+pub(crate) struct PartitionStates {
+    all: Vec<PartitionState>,
+    catching_up: BTreeSet<Partition>,
+    strays: BTreeSet<Partition>,
+}
+
+impl PartitionStates {
+    pub fn new(layout: &Layout) -> Self {
+        let all = vec![PartitionState::default(); layout.partitions.into()];
+        Self { all, catching_up: BTreeSet::new(), strays: BTreeSet::new() }
+    }
+
+    /// Takes back what the disk says. It counts only if the disk also holds the ring that it was stored under.
+    pub fn restore(
+        &mut self,
+        ownerships: Vec<(Partition, Ownership)>,
+        is_same_ring: bool,
+        store: &mut Store,
+    ) {
+        for (partition, ownership) in ownerships {
+            self.all[partition.index()] = PartitionState {
+                is_owner: ownership == Ownership::Owned,
+                ownership,
+                readiness: Readiness::WriteOnly,
+            };
+            if !is_same_ring && ownership == Ownership::Owned {
+                self.set_ownership(partition, Ownership::Bootstrapping, store);
+            }
+        }
+    }
+
+    /// Takes up and gives up partitions as a new ring says.
+    pub fn follow(&mut self, ring: &Ring, dc: usize, me: NodeId, store: &mut Store) {
+        for partition in (0..self.all.len() as u16).map(Partition) {
+            let was = self.of(partition);
+            let (is_owner, has_rows) =
+                (ring.owners_in(dc, partition).any(|owner| owner == me), store.row_count(partition) > 0);
+            if is_owner != was.is_owner {
+                let must_hand_over = !is_owner && (was.ownership == Ownership::Owned || has_rows);
+                self.set_ownership(
+                    partition,
+                    if must_hand_over { Ownership::Releasing } else { Ownership::Bootstrapping },
+                    store,
+                );
+                // A previous owner goes on answering, for when all the new ones are still empty.
+                let readiness = if is_owner || must_hand_over {
+                    was.readiness.min(Readiness::DegradedOnly)
+                } else {
+                    Readiness::WriteOnly
+                };
+                self.all[partition.index()] = PartitionState { is_owner, readiness, ..self.of(partition) };
+                self.catching_up.remove(&partition);
+                self.strays.remove(&partition);
+            }
+            let now = self.of(partition);
+            if is_owner && now.readiness < Readiness::Quorum {
+                self.catching_up.insert(partition);
+            } else if !is_owner && (has_rows || now.ownership == Ownership::Releasing) {
+                self.strays.insert(partition);
+            }
+        }
+    }
+
+    /// As at a start: no copy is read until it has caught up.
+    pub fn distrust(&mut self) {
+        for (partition, state) in (0..).map(Partition).zip(&mut self.all) {
+            state.readiness = Readiness::WriteOnly;
+            if state.is_owner {
+                self.catching_up.insert(partition);
+            }
+        }
+    }
+
+    /// Someone has come or gone in this data center. If the disk is old, that may be old news, and this node
+    /// may have lost a partition and got it back since. So wherever it has yet to vote, it moves in again.
+    pub fn move_in_again(&mut self, store: &mut Store) {
+        for partition in self.catching_up.clone() {
+            self.set_ownership(partition, Ownership::Bootstrapping, store);
+        }
+    }
+
+    pub fn of(&self, partition: Partition) -> PartitionState {
+        self.all[partition.index()]
+    }
+
+    /// Whether a partition that a peer named exists.
+    pub fn has(&self, partition: Partition) -> bool {
+        partition.index() < self.all.len()
+    }
+
+    /// The owned partitions in which this node does not vote.
+    pub fn catching_up(&self) -> &BTreeSet<Partition> {
+        &self.catching_up
+    }
+
+    /// The partitions that this node must hand over.
+    pub fn strays(&self) -> &BTreeSet<Partition> {
+        &self.strays
+    }
+
+    /// The node has stored a row of this partition, which it must hand over unless it is an owner.
+    pub fn note_rows(&mut self, partition: Partition) {
+        if !self.of(partition).is_owner {
+            self.strays.insert(partition);
+        }
+    }
+
+    pub fn start_answering(&mut self, partition: Partition) {
+        if self.catching_up.contains(&partition) {
+            self.all[partition.index()].readiness = Readiness::DegradedOnly;
+        }
+    }
+
+    pub fn start_voting(&mut self, partition: Partition, store: &mut Store) {
+        if self.catching_up.remove(&partition) {
+            self.all[partition.index()].readiness = Readiness::Quorum;
+            self.set_ownership(partition, Ownership::Owned, store);
+        }
+    }
+
+    /// Some of a stray partition's rows are about to be dropped, so its copy says nothing any more.
+    pub fn stop_answering(&mut self, partition: Partition) {
+        self.all[partition.index()].readiness = Readiness::WriteOnly;
+    }
+
+    /// All of a stray partition's rows have been handed over and dropped.
+    pub fn mark_drained(&mut self, partition: Partition, store: &mut Store) {
+        self.strays.remove(&partition);
+        self.set_ownership(partition, Ownership::Bootstrapping, store);
+    }
+
+    fn set_ownership(&mut self, partition: Partition, ownership: Ownership, store: &mut Store) {
+        if std::mem::replace(&mut self.all[partition.index()].ownership, ownership) != ownership {
+            store.put_ownership(partition, ownership);
+        }
+    }
+}

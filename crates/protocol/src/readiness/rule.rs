@@ -1,0 +1,212 @@
+//! When an owner that is catching up may answer and vote, and whom it syncs with until then.
+//!
+//! These are the only rules for that. They are functions of plain facts about one partition.
+//!
+//! A saved write that was not degraded is on W owners that had moved in. So a node that has synced with
+//! all the other such owners has it too, whatever disks have been lost, and may vote. It makes no difference
+//! whether the node is new to the partition or only restarted, except that a newcomer must also sync with
+//! the rest of its data center. One of those is the owner it replaces: that is the cheap place to copy from, and
+//! once that owner has replied under the new ring it no longer votes under the old.
+//!
+//! When too few owners have moved in, as when several change at once or a cluster is founded, nobody knows
+//! where the writes are. The node then takes a **census**: it syncs with every member. That needs them all
+//! to be up. Until they are it only answers, once it has synced with another owner and with all that are.
+
+use super::{PartitionState, Readiness};
+
+/// How much of some set of members a partition has been synced with.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Coverage {
+    /// A member that is in reach has yet to be synced with.
+    #[default]
+    Partial,
+    /// Only members that are out of reach remain.
+    AllInReach,
+    All,
+}
+
+/// Where an owner stands with one partition in which it does not vote.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Facts {
+    pub own: PartitionState,
+    /// Whether the syncs began after every acknowledgement from an earlier run had stopped counting.
+    pub old_acknowledgements_expired: bool,
+    /// N.
+    pub replicas: usize,
+    /// N - 1, unless a data center is short of members.
+    pub other_owners: usize,
+    /// Whether any member is leaving the cluster.
+    pub has_leavers: bool,
+    /// The other owners that have been synced with, and those of them that had moved in.
+    pub synced_owners: usize,
+    pub moved_in_owners: usize,
+    pub owners: Coverage,
+    /// The other members in this node's data center.
+    pub dc_peers: Coverage,
+    pub members: Coverage,
+}
+
+impl Facts {
+    fn has_enough_owners(&self) -> bool {
+        // When a data center runs short, a leaver that nobody replaces may hold one of a write's W copies.
+        let needed = if self.has_leavers { self.replicas - 1 } else { self.other_owners };
+        // A newcomer that is the only owner has no other owner to tell it where the writes are.
+        let has_a_source = needed > 0 || self.own.has_moved_in();
+        has_a_source && self.moved_in_owners >= needed
+    }
+
+    /// Whether every owner that it has synced with was as new as itself, so that it still may not answer.
+    fn has_only_empty_owners(&self) -> bool {
+        self.own.readiness == Readiness::WriteOnly && self.synced_owners > 0
+    }
+}
+
+/// Why an owner may vote.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Grounds {
+    Owners,
+    Census,
+}
+
+pub(crate) fn grounds_to_vote(facts: &Facts) -> Option<Grounds> {
+    let has_told_predecessor = facts.own.has_moved_in() || facts.dc_peers == Coverage::All;
+    if !facts.old_acknowledgements_expired {
+        None
+    } else if facts.has_enough_owners() && has_told_predecessor {
+        Some(Grounds::Owners)
+    } else if facts.members == Coverage::All {
+        Some(Grounds::Census)
+    } else {
+        None
+    }
+}
+
+/// What all the syncs so far have earned.
+pub(crate) fn readiness(facts: &Facts) -> Readiness {
+    if grounds_to_vote(facts).is_some() {
+        Readiness::Quorum
+    } else if facts.has_only_empty_owners() && facts.members >= Coverage::AllInReach {
+        Readiness::DegradedOnly
+    } else {
+        facts.own.readiness
+    }
+}
+
+/// Whether one sync with a peer in this state is enough for degraded answers, under whatever member list.
+/// Two empty newcomers have nothing to tell each other.
+pub(crate) fn is_enough_to_answer(own: PartitionState, peer: PartitionState) -> bool {
+    peer.readiness > Readiness::WriteOnly || (peer.is_owner && (peer.has_moved_in() || own.has_moved_in()))
+}
+
+/// The members to sync with next. Each level includes the ones before it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Sources {
+    /// Those of its data center that a newcomer has not synced with.
+    DcPeers,
+    /// The other owners, until each has been found to have moved in.
+    Owners,
+    /// Every member that has not been synced with.
+    Census,
+}
+
+pub(crate) fn sources(facts: &Facts) -> Sources {
+    let can_copy_nearby = !facts.own.has_moved_in() && facts.dc_peers == Coverage::Partial;
+    // With an owner out of reach no census can end in a vote, but a partial one can still end in answers.
+    let needed = if facts.has_only_empty_owners() { Coverage::AllInReach } else { Coverage::All };
+    if can_copy_nearby || facts.has_enough_owners() {
+        Sources::DcPeers
+    } else if facts.owners >= needed {
+        Sources::Census
+    } else {
+        Sources::Owners
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Coverage::{All, AllInReach};
+    use super::Readiness::{DegradedOnly, Quorum, WriteOnly};
+    use super::*;
+    use crate::readiness::Ownership;
+
+    const NEW: PartitionState =
+        PartitionState { is_owner: true, ownership: Ownership::Bootstrapping, readiness: WriteOnly };
+    const RESTARTED: PartitionState = PartitionState { ownership: Ownership::Owned, ..NEW };
+
+    fn unsynced(own: PartitionState) -> Facts {
+        Facts { own, old_acknowledgements_expired: true, replicas: 3, other_owners: 2, ..Facts::default() }
+    }
+
+    /// It has synced with both other owners, of which so many had moved in.
+    fn with_owners(own: PartitionState, moved_in_owners: usize) -> Facts {
+        let readiness = if moved_in_owners > 0 { DegradedOnly } else { WriteOnly };
+        let own = PartitionState { readiness, ..own };
+        Facts { synced_owners: 2, moved_in_owners, owners: All, ..unsynced(own) }
+    }
+
+    #[test]
+    fn what_syncs_earn() {
+        let (restarted, new) = (with_owners(RESTARTED, 2), with_owners(NEW, 2));
+        let one_of_two = Facts { other_owners: 1, synced_owners: 1, ..with_owners(RESTARTED, 1) };
+        let cases = [
+            ("nothing", unsynced(RESTARTED), WriteOnly),
+            ("a restart", restarted, Quorum),
+            (
+                "too soon after a start",
+                Facts { old_acknowledgements_expired: false, ..restarted },
+                DegradedOnly,
+            ),
+            ("a newcomer without its data center", Facts { dc_peers: AllInReach, ..new }, DegradedOnly),
+            ("a newcomer with it", Facts { dc_peers: All, ..new }, Quorum),
+            ("another owner is new", with_owners(RESTARTED, 1), DegradedOnly),
+            ("a census", Facts { members: All, ..with_owners(NEW, 0) }, Quorum),
+            ("a census less the dead", Facts { members: AllInReach, ..with_owners(NEW, 0) }, DegradedOnly),
+            ("the same with no other owner", Facts { members: AllInReach, ..unsynced(NEW) }, WriteOnly),
+            ("a data center is empty", one_of_two, Quorum),
+            ("and its last node is leaving", Facts { has_leavers: true, ..one_of_two }, DegradedOnly),
+            ("the only owner, restarted", Facts { other_owners: 0, ..unsynced(RESTARTED) }, Quorum),
+            ("the only owner, new", Facts { other_owners: 0, dc_peers: All, ..unsynced(NEW) }, WriteOnly),
+        ];
+        for (case, facts, expected) in cases {
+            assert_eq!(readiness(&facts), expected, "{case}");
+        }
+    }
+
+    #[test]
+    fn whom_to_sync_with_next() {
+        let one_in_reach = |own, moved_in| Facts {
+            synced_owners: 1,
+            owners: AllInReach,
+            dc_peers: All,
+            ..with_owners(own, moved_in)
+        };
+        let cases = [
+            ("a newcomer", unsynced(NEW), Sources::DcPeers),
+            ("with its data center dead", Facts { dc_peers: AllInReach, ..unsynced(NEW) }, Sources::Owners),
+            ("a restart", unsynced(RESTARTED), Sources::Owners),
+            ("another owner is new", with_owners(RESTARTED, 1), Sources::Census),
+            ("another owner is dead", one_in_reach(RESTARTED, 1), Sources::Owners),
+            ("one is dead and one empty", one_in_reach(NEW, 0), Sources::Census),
+        ];
+        for (case, facts, expected) in cases {
+            assert_eq!(sources(&facts), expected, "{case}");
+        }
+    }
+
+    #[test]
+    fn one_sync_is_enough_to_answer_unless_both_sides_are_empty() {
+        let stranger = PartitionState::default();
+        let previous_owner =
+            PartitionState { is_owner: false, ownership: Ownership::Releasing, readiness: DegradedOnly };
+        let cases = [
+            (NEW, NEW, false),
+            (NEW, RESTARTED, true),
+            (RESTARTED, NEW, true),
+            (NEW, previous_owner, true),
+            (RESTARTED, stranger, false),
+        ];
+        for (own, peer, expected) in cases {
+            assert_eq!(is_enough_to_answer(own, peer), expected, "{own:?} with {peer:?}");
+        }
+    }
+}
