@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
+use cartwheel_admin_client::{Client, Member, Status};
 use rand::seq::{IndexedRandom, IteratorRandom};
-use serde::Deserialize;
 
 use crate::ring::{DataCenter, Node, PARTITIONS, Ring};
 use crate::wire::redis::{self, Redis, SlotRange};
@@ -17,44 +17,20 @@ use crate::wire::{Undecoded, Wire};
 const TIMEOUT: Duration = Duration::from_secs(1);
 const SCRAPING_THREADS: usize = 32;
 
-#[derive(Deserialize)]
-pub struct Status {
-    members: Vec<Member>,
-    replicas: usize,
-    r: usize,
-    w: usize,
-}
-
-impl Status {
-    pub fn quorums_overlap(&self) -> bool {
-        self.r + self.w > self.replicas
-    }
-}
-
-#[derive(Deserialize)]
-struct Member {
-    name: String,
-    dc: String,
-    http_addr: String,
-    redis_addr: Option<String>,
-}
-
 pub struct Survey {
-    agent: ureq::Agent,
     token: Option<String>,
 }
 
 impl Survey {
     pub fn new(token: Option<String>) -> Self {
-        let config = ureq::Agent::config_builder().timeout_global(Some(TIMEOUT)).proxy(None);
-        Self { agent: config.max_idle_connections(0).build().into(), token }
+        Self { token }
     }
 
     /// The first view of the cluster, through any one of these nodes.
     pub fn discover(&self, seeds: &[SocketAddr]) -> Result<(Ring, Status)> {
         let mut failure = anyhow!("give the HTTP address of a node with --addr");
         for &seed in seeds.iter().cycle().take(3 * seeds.len()) {
-            match self.status(seed) {
+            match self.client(seed).status() {
                 Ok(status) => return Ok((self.first_ring(&status)?, status)),
                 Err(error) => {
                     failure = error.context(format!("no status from {seed}; is the cluster running?"))
@@ -86,7 +62,7 @@ impl Survey {
     pub fn refresh(&self, ring: &Ring) -> Arc<Ring> {
         let mut ring = ring.clone();
         let any = ring.dcs.iter().flat_map(|dc| &dc.members).choose(&mut rand::rng());
-        if let Some(Ok(status)) = any.map(|&node| self.status(ring.nodes[node].http)) {
+        if let Some(Ok(status)) = any.map(|&node| self.client(ring.nodes[node].http).status()) {
             note_members(&mut ring, &status);
         }
         for dc in 0..ring.dcs.len() {
@@ -124,24 +100,15 @@ impl Survey {
         }
     }
 
-    fn status(&self, address: SocketAddr) -> Result<Status> {
-        serde_json::from_str(&self.get(address, "/v1/admin/status")?).context("reading the status")
-    }
-
-    fn get(&self, address: SocketAddr, path: &str) -> Result<String> {
-        let mut request = self.agent.get(format!("http://{address}{path}"));
-        if let Some(token) = &self.token {
-            request = request.header("Authorization", format!("Bearer {token}"));
-        }
-        Ok(request.call()?.body_mut().read_to_string()?)
+    fn client(&self, address: SocketAddr) -> Client {
+        Client::new(address, TIMEOUT).with_token(self.token.clone())
     }
 
     /// The CPU seconds of each member that answers.
     pub fn cpu_seconds(&self, ring: &Ring) -> Vec<(usize, f64)> {
         let scrape = |&node: &usize| {
-            let metrics = self.get(ring.nodes[node].http, "/metrics").ok()?;
-            let seconds = metrics.lines().find_map(|line| line.strip_prefix("process_cpu_seconds_total "))?;
-            Some((node, seconds.parse().ok()?))
+            let metrics = self.client(ring.nodes[node].http).metrics().ok()?;
+            Some((node, metrics.sum("process_cpu_seconds_total", &[])?))
         };
         let members: Vec<usize> = ring.dcs.iter().flat_map(|dc| &dc.members).copied().collect();
         std::thread::scope(|scope| {

@@ -11,7 +11,7 @@ use cartwheel_admin::api::{self, Node, Outcomes};
 use cartwheel_admin::{BACKUP_ID_FILE, create_whole};
 use cartwheel_storage::{mark_restored, restored_as};
 
-use crate::client::{Connection, encode};
+use crate::client::{Connection, encode, fetch_overview};
 use crate::text::table;
 
 #[derive(clap::Args)]
@@ -26,7 +26,7 @@ impl Backup {
     pub fn run(self) -> Result<()> {
         let client = self.connection.open()?;
         let released = |node: &Node| Some((node.name.clone(), node.vitals.as_ref()?.done.rows_released));
-        let released_before = client.overview()?.nodes().filter_map(released).collect();
+        let released_before = fetch_overview(&client)?.nodes().filter_map(released).collect();
         let attempt = UNIX_EPOCH.elapsed()?.as_micros();
         let path = format!("/v1/admin/backups/{}?attempt={attempt}", encode(&self.name));
         let outcomes = loop {

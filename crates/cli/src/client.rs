@@ -5,14 +5,19 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use cartwheel_admin::api::Overview;
+use cartwheel_admin_client::Advice;
+use cartwheel_admin_client::tls::{Certificate, PemItem, TlsConfig, parse_pem};
+pub use cartwheel_admin_client::{Client, JSON};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
-use ureq::tls::{Certificate, PemItem, TlsConfig, parse_pem};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
+const ADVICE: Advice = Advice {
+    when_unanswered: "; name a running node with --addr",
+    when_unauthorized: ": give it with --token-file, or in CARTWHEEL_TOKEN",
+};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection and output")]
@@ -35,14 +40,10 @@ impl Connection {
     pub fn open(&self) -> Result<Client> {
         let implied = if self.tls_ca.is_some() { "https" } else { "http" };
         let (scheme, host) = self.addr.split_once("://").unwrap_or((implied, &self.addr));
-        let mut config =
-            ureq::Agent::config_builder().timeout_global(Some(TIMEOUT)).http_status_as_error(false);
+        let mut tls = TlsConfig::builder();
         if scheme == "https" {
             let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-            let tls = TlsConfig::builder()
-                .unversioned_rustls_crypto_provider(provider)
-                .root_certs(self.roots()?.into());
-            config = config.tls_config(tls.build());
+            tls = tls.unversioned_rustls_crypto_provider(provider).root_certs(self.roots()?.into());
         }
         let token = match &self.token_file {
             Some(path) => {
@@ -50,12 +51,8 @@ impl Connection {
             }
             None => std::env::var("CARTWHEEL_TOKEN").ok(),
         };
-        Ok(Client {
-            agent: config.proxy(None).max_idle_connections(0).build().into(),
-            scheme: scheme.into(),
-            host: host.trim_end_matches('/').into(),
-            token: token.map(|token| token.trim().into()),
-        })
+        let client = Client::with_scheme(scheme, host.trim_end_matches('/'), tls.build(), TIMEOUT);
+        Ok(client.with_token(token.map(|token| token.trim().into())).with_advice(ADVICE))
     }
 
     fn roots(&self) -> Result<Vec<Certificate<'static>>> {
@@ -80,61 +77,10 @@ impl Connection {
     }
 }
 
-#[derive(Clone)]
-pub struct Client {
-    agent: ureq::Agent,
-    scheme: String,
-    host: String,
-    token: Option<String>,
+/// Asks one node for the state of the whole cluster.
+pub fn fetch_overview(client: &Client) -> Result<Overview> {
+    client.get("/v1/admin/overview")
 }
-
-impl Client {
-    /// The same credentials, for another node.
-    pub fn at(&self, host: &str) -> Self {
-        Self { host: host.into(), ..self.clone() }
-    }
-
-    pub fn overview(&self) -> Result<Overview> {
-        self.get("/v1/admin/overview")
-    }
-
-    pub fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        self.send("GET", path, &[], &[])
-    }
-
-    pub fn send<T: DeserializeOwned>(
-        &self,
-        method: &str,
-        path: &str,
-        headers: &[(&str, &str)],
-        body: &[u8],
-    ) -> Result<T> {
-        let Self { agent, scheme, host, token } = self;
-        let bearer = token.as_ref().map(|token| format!("Bearer {token}"));
-        let mut request =
-            ureq::http::Request::builder().method(method).uri(format!("{scheme}://{host}{path}"));
-        for (name, value) in
-            headers.iter().copied().chain(bearer.as_deref().map(|value| ("authorization", value)))
-        {
-            request = request.header(name, value);
-        }
-        let request = request.body(body).context("the address, the token or a header is malformed")?;
-        let unanswered = || format!("no answer from {scheme}://{host}; name a running node with --addr");
-        let mut answer = agent.run(request).with_context(unanswered)?;
-        let bytes = answer.body_mut().with_config().read_to_vec().with_context(unanswered)?;
-        match answer.status().as_u16() {
-            200 => serde_json::from_slice(&bytes)
-                .with_context(|| format!("{host} does not answer as Cartwheel does")),
-            401 => bail!("{host} wants one of its tokens: give it with --token-file, or in CARTWHEEL_TOKEN"),
-            status => {
-                let problem: serde_json::Value = serde_json::from_slice(&bytes).unwrap_or_default();
-                bail!("{} ({status})", problem["detail"].as_str().unwrap_or("the request failed"))
-            }
-        }
-    }
-}
-
-pub const JSON: (&str, &str) = ("content-type", "application/json");
 
 /// Makes any text one segment of a path, or one value of a query.
 pub fn encode(text: &str) -> String {

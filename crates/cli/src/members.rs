@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use cartwheel_admin::api::{Accepted, Overview, Preview, Status, WorkKind};
 use serde_json::json;
 
-use crate::client::{Client, Connection, encode};
+use crate::client::{Client, Connection, encode, fetch_overview};
 use crate::progress::{self, Progress};
 use crate::text::{bytes, count, table, warn};
 
@@ -124,7 +124,7 @@ impl Dismiss {
                 "{short} partitions will have fewer than N owners. Start another node in {dc} first."
             ));
         }
-        warn_of_risks(name, &client.overview()?, &preview);
+        warn_of_risks(name, &fetch_overview(&client)?, &preview);
         if self.dry_run {
             return Ok(());
         }

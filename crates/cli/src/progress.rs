@@ -6,7 +6,7 @@ use anyhow::Result;
 use cartwheel_admin::api::{Level, Overview, WorkKind};
 use indicatif::{ProgressBar, ProgressStyle};
 
-use crate::client::Client;
+use crate::client::{Client, fetch_overview};
 use crate::text::{count, duration};
 
 const PAUSE: Duration = Duration::from_millis(700);
@@ -29,7 +29,7 @@ pub fn watch(
     let look = ProgressStyle::with_template("{bar:30.green/dim} {percent:>3}%  {wide_msg}")?;
     let bar = ProgressBar::new(1).with_style(look.progress_chars("━━─"));
     let (mut client, mut most) = (client.clone(), 1);
-    let mut overview = client.overview()?;
+    let mut overview = fetch_overview(&client)?;
     loop {
         let work = || overview.work.iter().filter(|work| kinds.contains(&work.kind) && work.left > 0);
         let message = match judge(&overview) {
@@ -52,11 +52,11 @@ pub fn watch(
         }
         bar.set_message(message);
         std::thread::sleep(PAUSE);
-        overview = client.overview().or_else(|error| {
+        overview = fetch_overview(&client).or_else(|error| {
             let others = overview.nodes().filter(|node| node.vitals.is_some() && node.name != overview.node);
             let mut others = others.take(FALLBACKS).map(|node| client.at(&node.http_addr));
             let (other, fresh) =
-                others.find_map(|other| Some((other.clone(), other.overview().ok()?))).ok_or(error)?;
+                others.find_map(|other| Some((other.clone(), fetch_overview(&other).ok()?))).ok_or(error)?;
             client = other;
             anyhow::Ok(fresh)
         })?;

@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use cartwheel_admin::api::{Accepted, Node, Outcome, Outcomes, Overview, Pacing, Retune, WorkKind};
 use serde_json::json;
 
-use crate::client::{Connection, JSON};
+use crate::client::{Connection, JSON, fetch_overview};
 use crate::progress::{self, Progress};
 use crate::text::{bytes, count, table, warn};
 
@@ -26,7 +26,7 @@ pub struct Repair {
 impl Repair {
     pub fn run(self) -> Result<()> {
         let client = self.connection.open()?;
-        let before = client.overview()?;
+        let before = fetch_overview(&client)?;
         let started: Outcomes<Accepted> = client.send("POST", "/v1/admin/repair", &[], &[])?;
         if !started.unreachable.is_empty() {
             warn(format!(
@@ -107,7 +107,7 @@ impl Pace {
         let is_change = retune != Retune::default();
         let outcomes = match is_change {
             true => client.send("PATCH", "/v1/admin/pacing", &[JSON], &serde_json::to_vec(&retune)?)?,
-            false => pacing_in(&client.overview()?),
+            false => pacing_in(&fetch_overview(&client)?),
         };
         self.connection.show(&outcomes, print_pacing);
         let missed = outcomes.unreachable.join(", ");

@@ -8,7 +8,7 @@ use cartwheel_admin::api::{Datacenter, Flow, Level, Node, Overview, State, WorkK
 use console::style;
 use serde_json::json;
 
-use crate::client::Connection;
+use crate::client::{Connection, fetch_overview};
 use crate::progress::{self, Progress};
 use crate::text::{bytes, count, harmless, or_dash, table};
 
@@ -131,7 +131,7 @@ pub struct Ring {
 
 impl Ring {
     pub fn run(self) -> Result<()> {
-        let overview = self.connection.open()?.overview()?;
+        let overview = fetch_overview(&self.connection.open()?)?;
         let Overview { shape, datacenters, by_owners_up, .. } = &overview;
         let shares = || datacenters.iter().flat_map(|dc| dc.nodes.iter().map(move |node| (dc, node)));
         let nodes: Vec<_> = shares()

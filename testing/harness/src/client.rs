@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use cartwheel_admin_client::Metrics;
 use serde_json::{Value, json};
 
 use crate::http::{Connection, Failure};
@@ -130,13 +131,8 @@ impl Client {
     /// The sum of the samples of one metric whose labels include all of `labels`, each written as
     /// `traffic="gossip"`.
     pub fn metric(&mut self, name: &str, labels: &[&str]) -> Result<f64> {
-        let text = String::from_utf8(self.get("/metrics")?.body)?;
-        let samples = text
-            .lines()
-            .filter_map(|line| line.strip_prefix(name))
-            .filter(|rest| rest.starts_with([' ', '{']) && labels.iter().all(|label| rest.contains(label)));
-        let values = samples.filter_map(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok());
-        values.reduce(|a, b| a + b).with_context(|| format!("no metric {name} with {labels:?}"))
+        let metrics = Metrics::from(String::from_utf8(self.get("/metrics")?.body)?);
+        metrics.sum(name, labels).with_context(|| format!("no metric {name} with {labels:?}"))
     }
 
     /// The values in a list of versions, sorted.

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use cartwheel_harness::{Client, Cluster};
+use cartwheel_admin_client::Client;
+use cartwheel_harness::Cluster;
 
 pub const CPU_SECONDS: &str = "process_cpu_seconds_total";
 pub const RESIDENT_BYTES: &str = "process_resident_memory_bytes";
@@ -15,6 +16,8 @@ pub const COMPACTION_BACKLOG: &str = "cartwheel_disk_pending_compaction_bytes";
 pub const STALLED_COMMITS: &str = "cartwheel_disk_stalled_commits_total";
 const KEPT: [&str; 7] =
     [CPU_SECONDS, RESIDENT_BYTES, SENT_BYTES, HINTS, ROWS_FETCHED, COMPACTION_BACKLOG, STALLED_COMMITS];
+
+const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub const BACKGROUND: &str = r#"traffic="background""#;
 
@@ -82,8 +85,10 @@ impl Watch {
         let mut values = self.samples.last().cloned().unwrap_or_default().values;
         values.retain(|series, _| series.0.ends_with("_total"));
         for (&address, (node, _)) in &self.nodes {
-            for (metric, labels, value) in scrape(address) {
-                let series = (metric, format!("{node}{labels}"));
+            let metrics = Client::new(address, SCRAPE_TIMEOUT).metrics().unwrap_or_default();
+            for sample in metrics.samples() {
+                let Some(&metric) = KEPT.iter().find(|kept| **kept == sample.name) else { continue };
+                let (series, value) = ((metric, format!("{node},{}", sample.labels)), sample.value);
                 let counted =
                     metric.ends_with("_total").then(|| self.last_counted.insert(series.clone(), value));
                 *values.entry(series).or_default() += value - counted.flatten().unwrap_or(0.0);
@@ -103,17 +108,4 @@ impl Watch {
         totals.dedup_by(|later, earlier| later.0 - earlier.0 < seconds);
         totals.windows(2).map(|pair| (pair[1].0, (pair[1].1 - pair[0].1) / (pair[1].0 - pair[0].0))).collect()
     }
-}
-
-/// Nothing, if the node does not answer.
-fn scrape(address: SocketAddr) -> Vec<(&'static str, String, f64)> {
-    let mut client = Client::new(address);
-    client.timeout = Duration::from_secs(2);
-    let text = client.get("/metrics").map(|answer| answer.body).unwrap_or_default();
-    let parse = |line: &str| {
-        let (series, value) = line.rsplit_once(' ')?;
-        let (name, labels) = series.split_at(series.find('{').unwrap_or(series.len()));
-        Some((*KEPT.iter().find(|kept| **kept == name)?, labels.to_string(), value.parse().ok()?))
-    };
-    String::from_utf8_lossy(&text).lines().filter_map(parse).collect()
 }
