@@ -1,7 +1,8 @@
 //! A cluster of processes on this machine. Whatever is done to it is noted for the checker.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 use std::thread::sleep;
@@ -9,11 +10,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use cartwheel_checker::{Fault, FaultKind, History, Operation, SECOND, Settled, Setup, Time};
-use rustix::process::Signal;
+use cartwheel_launcher::{Addresses, Launcher, Node, Process, Settings, Signal};
 use tempfile::TempDir;
 
-use crate::process::{Process, Reaper};
 use crate::{Client, Links, Target, final_copies, now, wait_for};
+
+const CLUSTER_FILE: &str = "cluster.toml";
 
 /// What to start.
 #[derive(Clone)]
@@ -55,32 +57,6 @@ impl Spec {
     }
 }
 
-pub struct Node {
-    pub name: String,
-    pub dc: String,
-    pub peer_addr: SocketAddr,
-    pub http_addr: SocketAddr,
-    pub redis_addr: SocketAddr,
-    pub data_dir: PathBuf,
-    pub log: PathBuf,
-    pub(crate) process: Option<Process>,
-    pub(crate) paused: bool,
-    pub(crate) small_disk: bool,
-    /// Variables for its next start, each as `NAME=value`.
-    pub(crate) environment: Vec<String>,
-    pub(crate) member: bool,
-}
-
-impl Node {
-    pub fn pid(&self) -> Option<u32> {
-        self.process.as_ref().map(|process| process.0.id())
-    }
-
-    pub fn is_running(&self) -> bool {
-        self.process.is_some() && !self.paused
-    }
-}
-
 /// A process whose name has been given to another.
 pub struct Replaced {
     process: Option<Process>,
@@ -96,24 +72,32 @@ impl Replaced {
     }
 
     pub fn exit_status(&mut self) -> Result<ExitStatus> {
-        self.process.as_mut().context("it was not running")?.0.try_wait()?.context("it is still running")
+        self.process.as_mut().context("it was not running")?.exit_status().context("it is still running")
     }
 }
 
-/// Dropping it kills the nodes and deletes their files. Naming a node that does not exist panics.
+/// A [`Launcher`]'s cluster, with a record of every fault. Dropping it kills the nodes and deletes their files.
+///
+/// It dereferences to the launcher for looking at nodes, but not mutably, so no fault can go unrecorded.
 pub struct Cluster {
     pub(crate) spec: Spec,
-    pub(crate) nodes: Vec<Node>,
-    /// Pairs of a sender and a receiver.
-    pub(crate) cuts: BTreeSet<(String, String)>,
-    /// The same, with the delay in milliseconds.
-    pub(crate) slow_links: BTreeMap<(String, String), u64>,
+    pub(crate) launcher: Launcher,
+    /// The nodes whose data directory is a small file system of its own.
+    pub(crate) small_disks: BTreeSet<String>,
     pub(crate) faults: Vec<Fault>,
     settled: Vec<Settled>,
     /// Holding the first address of a loopback subnet keeps other clusters out of it.
     subnet: TcpListener,
-    pub(crate) reaper: Reaper,
+
     dir: TempDir,
+}
+
+impl Deref for Cluster {
+    type Target = Launcher;
+
+    fn deref(&self) -> &Launcher {
+        &self.launcher
+    }
 }
 
 impl Cluster {
@@ -133,10 +117,20 @@ impl Cluster {
             Ok(TcpListener::bind((ip, 21_000 + 10 * u16::from(ip.octets()[2])))?)
         })?;
         let dir = tempfile::Builder::new().prefix("cartwheel-").tempdir()?;
-        let (nodes, cuts, slow_links, faults, settled) = Default::default();
-        let mut cluster =
-            Self { spec, nodes, cuts, slow_links, faults, settled, subnet, reaper: Reaper::start()?, dir };
-        let spec = cluster.spec.clone();
+        let launcher = Launcher::new(Settings {
+            binary: spec.binary.clone(),
+            cluster_file: dir.path().join(CLUSTER_FILE),
+            datacenters: spec.datacenters.clone(),
+            seeds: spec.seeds.clone(),
+            node_args: spec.node_args.clone(),
+            cpus: spec.cpus.clone(),
+            cgroups: spec.cgroups.clone(),
+            patience: spec.patience,
+            ..Settings::default()
+        })?;
+        let (small_disks, faults, settled) = Default::default();
+        let mut cluster = Self { spec: spec.clone(), launcher, small_disks, faults, settled, subnet, dir };
+        cluster.set_links(spec.links)?;
         let init = Command::new(&spec.binary)
             .args(["init", "--datacenters", &spec.datacenters.join(",")])
             .args(["--replicas-per-dc", &spec.replicas_per_dc.to_string()])
@@ -154,26 +148,15 @@ impl Cluster {
     }
 
     fn plan_node(&mut self, dc: &str) -> Result<String> {
-        let name = format!("{dc}-{}", self.nodes.iter().filter(|node| node.dc == dc).count() + 1);
+        let name = format!("{dc}-{}", self.all_nodes().iter().filter(|node| node.dc == dc).count() + 1);
         let SocketAddr::V4(first) = self.subnet.local_addr()? else { bail!("not IPv4") };
         // Each 250 nodes share the subnet's addresses, on further ports.
-        let (round, host) = (self.nodes.len() / 250, self.nodes.len() % 250);
+        let (round, host) = (self.all_nodes().len() / 250, self.all_nodes().len() % 250);
         let ip = Ipv4Addr::from_bits(first.ip().to_bits() + 1 + host as u32);
         let addr = |offset: u16| SocketAddr::from((ip, first.port() + 3 * round as u16 + offset));
-        self.nodes.push(Node {
-            name: name.clone(),
-            dc: dc.into(),
-            peer_addr: addr(1),
-            http_addr: addr(2),
-            redis_addr: addr(3),
-            data_dir: self.dir().join(&name),
-            log: self.dir().join(format!("{name}.log")),
-            process: None,
-            paused: false,
-            small_disk: false,
-            environment: Vec::new(),
-            member: true,
-        });
+        let addresses = Addresses { peer: addr(1), http: addr(2), redis: addr(3) };
+        let (data_dir, log) = (self.dir().join(&name), self.dir().join(format!("{name}.log")));
+        self.launcher.add(Node::new(name.clone(), dc, addresses, data_dir, log));
         self.begin(FaultKind::Down(name.clone()));
         Ok(name)
     }
@@ -188,41 +171,7 @@ impl Cluster {
     }
 
     pub fn cluster_file(&self) -> PathBuf {
-        self.dir().join("cluster.toml")
-    }
-
-    /// The members: every node that has not left or been removed.
-    pub fn nodes(&self) -> impl Iterator<Item = &Node> {
-        self.nodes.iter().filter(|node| node.member)
-    }
-
-    pub fn names(&self) -> Vec<String> {
-        self.nodes().map(|node| node.name.clone()).collect()
-    }
-
-    pub fn names_in(&self, dc: &str) -> Vec<String> {
-        self.nodes().filter(|node| node.dc == dc).map(|node| node.name.clone()).collect()
-    }
-
-    pub fn names_except(&self, names: &[impl AsRef<str>]) -> Vec<String> {
-        self.names().into_iter().filter(|name| !names.iter().any(|n| n.as_ref() == name)).collect()
-    }
-
-    pub fn node(&self, name: &str) -> &Node {
-        &self.nodes[self.index(name)]
-    }
-
-    pub(crate) fn node_mut(&mut self, name: &str) -> &mut Node {
-        let index = self.index(name);
-        &mut self.nodes[index]
-    }
-
-    fn index(&self, name: &str) -> usize {
-        self.nodes.iter().position(|node| node.name == name).unwrap_or_else(|| panic!("no node {name}"))
-    }
-
-    pub(crate) fn process(&self, name: &str) -> Result<&Process> {
-        self.node(name).process.as_ref().with_context(|| format!("{name} is not running"))
+        self.dir().join(CLUSTER_FILE)
     }
 
     pub fn client(&self, name: &str) -> Client {
@@ -258,7 +207,7 @@ impl Cluster {
         self.check_alive()?;
         names.iter().for_each(|name| self.begin(FaultKind::Down(name.as_ref().into())));
         for name in names {
-            self.process(name.as_ref())?.signal(Signal::KILL)?;
+            self.node(name.as_ref()).process()?.signal(Signal::KILL)?;
         }
         names.iter().for_each(|name| self.forget_process(name.as_ref()));
         Ok(())
@@ -267,22 +216,22 @@ impl Cluster {
     /// SIGTERM, and a wait for it to exit.
     pub fn stop(&mut self, name: &str) -> Result<ExitStatus> {
         self.begin(FaultKind::Down(name.into()));
-        self.process(name)?.signal(Signal::TERM)?;
+        self.node(name).process()?.signal(Signal::TERM)?;
         self.wait_for_exit(name)
     }
 
     fn wait_for_exit(&mut self, name: &str) -> Result<ExitStatus> {
         let patience = self.spec.patience;
-        let process = self.node_mut(name).process.as_mut().context("it is not running")?;
+        let node = self.launcher.node_mut(name);
+        node.process()?;
         let status =
-            wait_for(&format!("{name} to exit"), patience, || process.0.try_wait()?.context("it runs"))?;
+            wait_for(&format!("{name} to exit"), patience, || node.exit_status().context("it runs"))?;
         self.forget_process(name);
         Ok(status)
     }
 
     fn forget_process(&mut self, name: &str) {
-        let node = self.node_mut(name);
-        (node.process, node.paused) = (None, false);
+        self.launcher.node_mut(name).kill();
         self.end(|kind| matches!(kind, FaultKind::Paused(node) if node == name));
     }
 
@@ -293,17 +242,10 @@ impl Cluster {
 
     pub fn restart_all(&mut self, names: &[impl AsRef<str>]) -> Result<()> {
         for name in names.iter().map(AsRef::as_ref) {
-            ensure!(self.node(name).process.is_none(), "{name} is already running");
-            let process = self.reaper.spawn(&self.command(name), &self.node(name).log)?;
-            self.node_mut(name).process = Some(process);
+            self.launcher.spawn(name)?;
         }
         for name in names.iter().map(AsRef::as_ref) {
-            let mut client = self.client(name);
-            self.wait_for(&format!("{name} to listen"), |_| {
-                ensure!(client.get("/health/ready")?.status == 200, "it is not ready");
-                Ok(())
-            })?;
-            self.shape(name)?;
+            self.launcher.wait_until_listening(name)?;
             self.end(|kind| matches!(kind, FaultKind::Down(node) if node == name));
         }
         Ok(())
@@ -311,43 +253,7 @@ impl Cluster {
 
     /// Runs another program until the result is dropped. It and its children end with the cluster.
     pub fn run_beside(&self, program: &[String]) -> Result<impl Send + use<>> {
-        self.reaper.spawn(program, &self.dir().join("beside.log"))
-    }
-
-    /// The command line that starts a node.
-    pub fn command(&self, name: &str) -> Vec<String> {
-        let (spec, node) = (&self.spec, self.node(name));
-        let mut words = Vec::new();
-        if let Some(cgroup) = spec.cgroups.iter().cycle().nth(self.index(name)) {
-            let enter = r#"echo $$ > "$0/cgroup.procs" && exec "$@""#;
-            words.extend(["sh".into(), "-c".into(), enter.into(), cgroup.display().to_string()]);
-        }
-        if !spec.cpus.is_empty() {
-            words.extend([
-                "taskset".into(),
-                "-c".into(),
-                spec.cpus[self.index(name) % spec.cpus.len()].clone(),
-            ]);
-        }
-        // As a variable, which an older build that is being compared ignores.
-        words.extend(["env".into(), format!("CARTWHEEL_LINKS={}", serde_json::json!(self.delays(name)))]);
-        words.extend(node.environment.clone());
-        words.extend([spec.binary.display().to_string(), "node".into(), "--allow-faults".into()]);
-        words.extend([
-            format!("--cluster={}", self.cluster_file().display()),
-            format!("--name={name}"),
-            format!("--dc={}", node.dc),
-            format!("--data-dir={}", node.data_dir.display()),
-            format!("--peer-addr={}", node.peer_addr),
-            format!("--http-addr={}", node.http_addr),
-            format!("--redis-addr={}", node.redis_addr),
-        ]);
-        let firsts =
-            || spec.datacenters.iter().filter_map(|dc| self.names_in(dc).into_iter().next()).collect();
-        let seeds = if spec.seeds.is_empty() { firsts() } else { spec.seeds.clone() };
-        words.extend(seeds.iter().map(|seed| format!("--seed={}", self.node(seed).peer_addr)));
-        words.extend(spec.node_args.clone());
-        words
+        self.launcher.spawn_program(program, &self.dir().join("beside.log"))
     }
 
     /// Gives a node's name to a new machine, with new addresses and an empty disk, and starts it. The old process
@@ -357,9 +263,8 @@ impl Cluster {
         let client = self.client(name);
         self.note_disk_lost(name, 0);
         self.begin(FaultKind::Replaced(name.into()));
-        let node = self.node_mut(name);
-        let (process, log) = (node.process.take(), node.log.clone());
-        node.paused = false;
+        let node = self.launcher.node_mut(name);
+        let (process, log) = (node.take_process(), node.log.clone());
         node.data_dir.add_extension("new");
         node.log.add_extension("new");
         self.move_node(name);
@@ -369,7 +274,7 @@ impl Cluster {
 
     /// Gives a node that is stopped new addresses, as Kubernetes does.
     pub fn move_node(&mut self, name: &str) {
-        let node = self.node_mut(name);
+        let node = self.launcher.node_mut(name);
         for addr in [&mut node.peer_addr, &mut node.http_addr, &mut node.redis_addr] {
             addr.set_port(addr.port() + 3);
         }
@@ -378,13 +283,11 @@ impl Cluster {
     /// SIGSTOP.
     pub fn pause(&mut self, name: &str) -> Result<()> {
         self.begin(FaultKind::Paused(name.into()));
-        self.node_mut(name).paused = true;
-        self.process(name)?.signal(Signal::STOP)
+        self.launcher.node_mut(name).pause()
     }
 
     pub fn resume(&mut self, name: &str) -> Result<()> {
-        self.process(name)?.signal(Signal::CONT)?;
-        self.node_mut(name).paused = false;
+        self.launcher.node_mut(name).resume()?;
         self.shape(name)?;
         self.end(|kind| matches!(kind, FaultKind::Paused(node) if node == name));
         Ok(())
@@ -396,9 +299,9 @@ impl Cluster {
         self.begin(FaultKind::Slow(name.into()));
         let end = Instant::now() + length;
         while Instant::now() < end {
-            self.process(name)?.signal(Signal::STOP)?;
+            self.node(name).process()?.signal(Signal::STOP)?;
             sleep(9 * TURN);
-            self.process(name)?.signal(Signal::CONT)?;
+            self.node(name).process()?.signal(Signal::CONT)?;
             sleep(TURN);
         }
         self.end(|kind| matches!(kind, FaultKind::Slow(node) if node == name));
@@ -418,7 +321,7 @@ impl Cluster {
     /// Starts a node that has gone, under its old name and on an empty disk.
     pub fn rejoin(&mut self, name: &str) -> Result<()> {
         self.wipe(name)?;
-        self.node_mut(name).member = true;
+        self.launcher.node_mut(name).is_member = true;
         self.begin(FaultKind::Joining(name.into()));
         self.restart(name)
     }
@@ -430,7 +333,7 @@ impl Cluster {
 
     /// Waits for the exit of a node that something else has told to leave.
     pub fn expect_departure(&mut self, name: &str) -> Result<ExitStatus> {
-        self.node_mut(name).member = false;
+        self.launcher.node_mut(name).is_member = false;
         self.wait_for_exit(name)
     }
 
@@ -442,7 +345,7 @@ impl Cluster {
 
     fn dismiss(&mut self, name: &str, verb: &str) -> Result<()> {
         self.begin(FaultKind::Leaving(name.into()));
-        self.node_mut(name).member = false;
+        self.launcher.node_mut(name).is_member = false;
         let mut client = if self.node(name).is_running() { self.client(name) } else { self.any_client()? };
         let path = format!("/v1/admin/members/{name}/{verb}");
         // A removal may be refused until the node asked has noticed the death.
@@ -451,12 +354,12 @@ impl Cluster {
 
     /// Waits until every running member lists exactly the members and calls itself settled.
     pub fn settle(&mut self) -> Result<()> {
-        let leavers = self.nodes.iter().filter(|node| !node.member && node.process.is_some());
+        let leavers = self.all_nodes().iter().filter(|node| !node.is_member && node.has_process());
         for name in leavers.map(|node| node.name.clone()).collect::<Vec<_>>() {
             let status = self.wait_for_exit(&name)?;
             ensure!(status.success(), "{name} left with {status}");
         }
-        self.wait_for("the cluster to settle", Self::is_settled)?;
+        self.launcher.wait_for("the cluster to settle", Launcher::is_settled)?;
         self.end(|kind| matches!(kind, FaultKind::Joining(_) | FaultKind::Leaving(_)));
         Ok(())
     }
@@ -464,24 +367,13 @@ impl Cluster {
     /// Asks once, and notes it for the checker if every member is running and settled.
     pub fn note_if_settled(&mut self) {
         let from = now();
-        let is_healed =
-            self.cuts.is_empty() && self.slow_links.is_empty() && self.nodes().all(Node::is_running);
-        let has_leavers = self.nodes.iter().any(|node| !node.member && node.process.is_some());
+        let is_healed = self.network.cuts.is_empty()
+            && self.network.between_nodes.is_empty()
+            && self.nodes().all(Node::is_running);
+        let has_leavers = self.all_nodes().iter().any(|node| !node.is_member && node.has_process());
         if is_healed && !has_leavers && self.is_settled().is_ok() {
             self.settled.push(Settled { from, by: now() });
         }
-    }
-
-    /// An error says why it is not.
-    pub fn is_settled(&self) -> Result<()> {
-        let members: BTreeSet<_> = self.nodes().map(|node| node.name.as_str()).collect();
-        for node in self.nodes().filter(|node| node.is_running()) {
-            let status = self.client(&node.name).status()?;
-            let listed = status["members"].as_array().into_iter().flatten();
-            let listed: BTreeSet<_> = listed.filter_map(|member| member["name"].as_str()).collect();
-            ensure!(listed == members && status["settled"] == true, "{} says {status}", node.name);
-        }
-        Ok(())
     }
 
     /// Tries until it succeeds, patience runs out or a node dies by itself.
@@ -494,15 +386,7 @@ impl Cluster {
 
     /// Fails if a member has exited unasked.
     pub fn check_alive(&mut self) -> Result<()> {
-        for node in self.nodes.iter_mut().filter(|node| node.member) {
-            if let Some(status) = node.process.as_mut().and_then(|process| process.0.try_wait().ok()?) {
-                let log = std::fs::read_to_string(&node.log).unwrap_or_default();
-                let last: Vec<_> = log.lines().rev().take(30).collect();
-                let last: Vec<_> = last.into_iter().rev().collect();
-                bail!("{} ended by itself, with {status}:\n{}", node.name, last.join("\n"));
-            }
-        }
-        Ok(())
+        self.launcher.check_alive()
     }
 
     /// Waits for a healed cluster to settle and its owners to agree, and puts the history together.
@@ -514,7 +398,7 @@ impl Cluster {
 
     /// The history so far, without final copies.
     pub fn history(&self, operations: Vec<Operation>) -> History {
-        let nodes = self.nodes.iter().map(|node| node.name.clone()).collect();
+        let nodes = self.all_nodes().iter().map(|node| node.name.clone()).collect();
         // The nodes share this machine's clock, and stamp writes in whole milliseconds.
         let clock_error = Some(SECOND / 100);
         let setup = Setup { nodes, n: self.n() as u8, clock_error, ..Setup::default() };
@@ -540,7 +424,7 @@ impl Cluster {
     /// Copies each node's log into a directory.
     pub fn save_logs(&self, to: &Path) -> Result<()> {
         std::fs::create_dir_all(to)?;
-        for node in self.nodes.iter().filter(|node| node.log.exists()) {
+        for node in self.all_nodes().iter().filter(|node| node.log.exists()) {
             std::fs::copy(&node.log, to.join(format!("{}.log", node.name)))?;
         }
         Ok(())
@@ -553,7 +437,7 @@ impl Drop for Cluster {
         if std::thread::current().name().is_none_or(|name| name == "main") {
             return;
         }
-        for node in &self.nodes {
+        for node in self.all_nodes() {
             let log = std::fs::read_to_string(&node.log).unwrap_or_default();
             let lines: Vec<_> = log.lines().collect();
             println!("--- {}\n{}", node.name, lines[lines.len().saturating_sub(10)..].join("\n"));

@@ -106,17 +106,21 @@ impl Cluster {
     pub fn mount_small_disk(&mut self, name: &str) -> Result<bool> {
         let dir = self.idle_disk(name)?;
         fs::create_dir(&dir)?;
-        self.reaper.unmount_at_the_end(&dir)?;
+        self.launcher.unmount_at_the_end(&dir)?;
         let mut mount = Command::new("mount");
         mount.args(["-t", "tmpfs", "-o", "size=512m,mode=700", "tmpfs"]).arg(dir).stderr(Stdio::null());
         let mounted = mount.status().is_ok_and(|status| status.success());
-        self.node_mut(name).small_disk = mounted;
+        if mounted {
+            self.small_disks.insert(name.into());
+        } else {
+            self.small_disks.remove(name);
+        }
         Ok(mounted)
     }
 
     /// Takes all the room on a small disk; space that the node has reserved stays its own.
     pub fn fill_disk(&mut self, name: &str) -> Result<()> {
-        ensure!(self.node(name).small_disk, "{name} has no small disk");
+        ensure!(self.small_disks.contains(name), "{name} has no small disk");
         self.begin(FaultKind::DiskFailing(name.into()));
         let mut filler = File::create(self.node(name).data_dir.join(FILLER))?;
         let error = std::io::copy(&mut std::io::repeat(1), &mut filler).err().context("it never filled")?;
@@ -127,7 +131,7 @@ impl Cluster {
     /// Makes a running node's every write to disk fail, until it is mended or restarted.
     pub fn fail_disk(&mut self, name: &str) -> Result<()> {
         self.begin(FaultKind::DiskFailing(name.into()));
-        self.process(name)?.limit_file_size(Some(0))
+        self.node(name).process()?.limit_file_size(Some(0))
     }
 
     /// Allows [`Self::hang_reads`] from a node's next start.
@@ -137,7 +141,7 @@ impl Cluster {
         let built = Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status()?;
         ensure!(built.success(), "cc failed");
         let switch = self.hang_switch(name);
-        self.node_mut(name).environment.extend([
+        self.launcher.node_mut(name).environment.extend([
             format!("LD_PRELOAD={}", library.display()),
             format!("HANG_READS={}", switch.display()),
         ]);
@@ -161,7 +165,7 @@ impl Cluster {
                 fs::remove_file(file)?;
             }
         }
-        if let Some(process) = &self.node(name).process {
+        if let Ok(process) = self.node(name).process() {
             process.limit_file_size(None)?;
         }
         self.end(|kind| matches!(kind, FaultKind::DiskFailing(node) if node == name));
@@ -169,7 +173,7 @@ impl Cluster {
     }
 
     fn idle_disk(&self, name: &str) -> Result<PathBuf> {
-        ensure!(self.node(name).process.is_none(), "kill {name} before touching its disk");
+        ensure!(!self.node(name).has_process(), "kill {name} before touching its disk");
         Ok(self.node(name).data_dir.clone())
     }
 }

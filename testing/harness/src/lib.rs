@@ -26,16 +26,17 @@ mod http;
 mod links;
 mod overload;
 mod plot;
-mod process;
+
 mod recorder;
 mod redis;
 mod report;
 mod schedule;
 mod shopper;
 
+pub use cartwheel_launcher::{Node, wait_for};
 pub use client::{Answer, Client};
-pub use clock::{now, wait_for};
-pub use cluster::{Cluster, Node, Replaced, Spec};
+pub use clock::now;
+pub use cluster::{Cluster, Replaced, Spec};
 pub use disks::{Damage, OldDisk};
 pub use http::Failure;
 pub use links::Links;

@@ -4,37 +4,32 @@ use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::os::unix::net::UnixListener;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
+use cartwheel_launcher::{Launcher, Node, Route, Settings, Shaping};
 use cartwheel_runtime::Link;
-use serde_json::Value;
+
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
-use super::node::{DevNode, Ports};
+use super::ports::Ports;
 use super::{Order, Plan, remote};
 
 const DATACENTERS: [&str; 3] = ["east", "central", "west"];
 const POLL: Duration = Duration::from_millis(50);
-/// The longest that one node may take to listen, or to settle.
+/// The longest that a node may take to listen, or the cluster to settle.
 const PATIENCE: Duration = Duration::from_secs(300);
 /// Marks a folder as one whose `nodes` and `cluster.toml` are ours to delete.
 const LOCK: &str = "dev.lock";
 
 struct Cluster {
-    nodes: Vec<DevNode>,
-    /// Found once: a rebuild replaces the file, and the running program's own path is then void.
-    program: PathBuf,
-    flags: Vec<String>,
-    /// The shaping of every link between two data centers.
-    wide_area: Link,
+    launcher: Launcher,
     /// The names of the nodes and data centers that are cut off.
-    cuts: BTreeSet<String>,
-    interrupted: Arc<AtomicBool>,
+    cut_off: BTreeSet<String>,
 }
 
 pub fn run(dir: &Path, plan: Plan) -> Result<()> {
@@ -48,7 +43,11 @@ pub fn run(dir: &Path, plan: Plan) -> Result<()> {
     orders.set_nonblocking(true)?;
     let mut cluster = Cluster::new(dir, plan, interrupted.clone())?;
 
-    println!("Starting {} nodes; their data and logs are in {}", cluster.nodes.len(), dir.display());
+    println!(
+        "Starting {} nodes; their data and logs are in {}",
+        cluster.launcher.nodes().count(),
+        dir.display()
+    );
     let outcome = cluster.found().and_then(|()| {
         println!("\n{}\n\n{}", cluster.list(), cluster.advice());
         while !interrupted.load(Relaxed) {
@@ -85,11 +84,14 @@ fn claim(dir: &Path) -> Result<File> {
     Ok(lock)
 }
 
+fn is_called(node: &Node, name: &str) -> bool {
+    node.name == name || node.dc == name
+}
+
 impl Cluster {
     fn new(dir: &Path, plan: Plan, interrupted: Arc<AtomicBool>) -> Result<Self> {
         let Plan { delay_ms, jitter_ms, loss, .. } = plan;
-        let wide_area = Link { to: "each data center".into(), delay_ms, jitter_ms, loss, cut: false };
-        wide_area.check()?;
+        Link { to: "each data center".into(), delay_ms, jitter_ms, loss, cut: false }.check()?;
         ensure!(plan.ip.is_loopback(), "--ip must be a loopback address: these nodes ask for no credentials");
         let (file, path) =
             (plan.shape.cluster(DATACENTERS.map(String::from).into())?, dir.join("cluster.toml"));
@@ -97,57 +99,75 @@ impl Cluster {
         ensure!(count >= replicas, "{replicas} replicas need as many nodes: give --nodes {replicas} or more");
         file.create(&path)?;
 
-        let (mut nodes, mut ports) = (Vec::new(), Ports::on(plan.ip));
-        let mut flags = vec!["--cluster".to_owned(), path.display().to_string()];
+        let mut launcher = Launcher::new(Settings {
+            // Found once: a rebuild replaces the file, and the running program's own path is then void.
+            binary: std::env::current_exe()?,
+            cluster_file: path,
+            datacenters: DATACENTERS.map(String::from).into(),
+            node_args: plan.node_flags,
+            patience: PATIENCE,
+            interrupted,
+            ..Settings::default()
+        })?;
+        let mut ports = Ports::on(plan.ip);
         for (index, dc) in DATACENTERS.into_iter().enumerate() {
-            let first = nodes.len();
             for number in 1..=(count - index).div_ceil(DATACENTERS.len()) {
-                nodes.push(DevNode::new(dc, number, &mut ports, &dir.join("nodes"))?);
+                let name = format!("{dc}-{number}");
+                let folder = dir.join("nodes").join(&name);
+                fs::create_dir_all(&folder)?;
+                launcher.add(Node::new(
+                    name,
+                    dc,
+                    ports.take_three()?,
+                    folder.join("data"),
+                    folder.join("log"),
+                ));
             }
-            flags.push(format!("--seed={}", nodes[first].peer));
+            for other in DATACENTERS.into_iter().filter(|other| *other != dc) {
+                let shaping = Shaping { delay_ms, jitter_ms, loss };
+                launcher.network.between_datacenters.insert(Route::new(dc, other), shaping);
+            }
         }
-        flags.extend(plan.node_flags);
-        let program = std::env::current_exe()?;
-        Ok(Self { nodes, program, flags, wide_area, cuts: BTreeSet::new(), interrupted })
+        Ok(Self { launcher, cut_off: BTreeSet::new() })
     }
 
     fn found(&mut self) -> Result<()> {
-        let everyone: Vec<_> = (0..self.nodes.len()).collect();
-        self.start(&everyone)?;
-        let is_settled = |status: Value| {
-            status["settled"] == true && status["members"].as_array().map(Vec::len) == Some(everyone.len())
-        };
-        everyone.iter().try_for_each(|&index| self.wait_for(index, "settle", is_settled))
+        self.restart(&self.launcher.names())?;
+        self.launcher.wait_for("the cluster to settle", Launcher::is_settled)
     }
 
     fn obey(&mut self, order: Order) -> Result<String> {
         Ok(match order {
             Order::Kill { name } => {
-                self.called(&name)?.into_iter().for_each(|index| self.nodes[index].kill());
+                self.called(&name)?.iter().for_each(|name| self.launcher.node_mut(name).kill());
                 format!("Killed {name}. Bring it back with `cartwheel dev restart {name}`.")
             }
             Order::Restart { name } => {
-                self.start(&self.called(&name)?)?;
+                self.restart(&self.called(&name)?)?;
                 format!("Restarted {name}. It takes writes now, and serves reads once it has caught up.")
             }
             Order::Cut { name } => {
-                self.called(&name)?;
-                self.cuts.insert(name.clone());
-                self.shape_all()?;
+                self.cut(&name)?;
                 format!("Cut {name} off from the others. Mend it with `cartwheel dev heal`.")
             }
             Order::Heal => {
-                self.cuts.clear();
-                self.shape_all()?;
+                self.cut_off.clear();
+                self.launcher.network.cuts.clear();
+                self.launcher.shape_all()?;
                 "Every link is whole again.".to_owned()
             }
             Order::List => self.list(),
         })
     }
 
-    fn called(&self, name: &str) -> Result<Vec<usize>> {
-        let found: Vec<_> =
-            (0..self.nodes.len()).filter(|&index| self.nodes[index].is_called(name)).collect();
+    /// The nodes that a node's or a data center's name stands for.
+    fn called(&self, name: &str) -> Result<Vec<String>> {
+        let found: Vec<_> = self
+            .launcher
+            .nodes()
+            .filter(|node| is_called(node, name))
+            .map(|node| node.name.clone())
+            .collect();
         ensure!(
             !found.is_empty(),
             "no node or data center is called {name}; `cartwheel dev list` names them"
@@ -155,71 +175,54 @@ impl Cluster {
         Ok(found)
     }
 
-    fn start(&mut self, indices: &[usize]) -> Result<()> {
-        for &index in indices {
-            self.nodes[index].kill();
-            self.nodes[index].start(&self.program, &self.flags)?;
+    fn restart(&mut self, names: &[String]) -> Result<()> {
+        for name in names {
+            self.launcher.node_mut(name).kill();
+            self.launcher.spawn(name)?;
         }
-        for &index in indices {
-            self.wait_for(index, "listen", |_| true)?;
-            self.shape(&self.nodes[index])?;
-        }
-        Ok(())
+        names.iter().try_for_each(|name| self.launcher.wait_until_listening(name))
     }
 
-    fn wait_for(&mut self, index: usize, what: &str, is_done: impl Fn(Value) -> bool) -> Result<()> {
-        let (node, start) = (&mut self.nodes[index], Instant::now());
-        while !node.status().is_some_and(&is_done) {
-            let log = node.log();
-            if let Some(status) = node.take_exit() {
-                let log = fs::read_to_string(log)?;
-                let from_error = log.rfind("error:").map_or(&*log, |at| &log[at..]);
-                bail!("{} stopped ({status}). Its log ends:\n{}", node.name, from_error.trim_end());
+    fn cut(&mut self, name: &str) -> Result<()> {
+        let inside = self.called(name)?;
+        for outside in self.launcher.names_except(&inside) {
+            for inside in &inside {
+                self.launcher
+                    .network
+                    .cuts
+                    .extend([Route::new(inside, &outside), Route::new(&outside, inside)]);
             }
-            ensure!(start.elapsed() < PATIENCE, "{} did not {what}; see {}", node.name, log.display());
-            ensure!(!self.interrupted.load(Relaxed), "interrupted");
-            sleep(POLL);
         }
-        Ok(())
-    }
-
-    fn shape_all(&self) -> Result<()> {
-        self.nodes.iter().filter(|node| node.is_running()).try_for_each(|node| self.shape(node))
-    }
-
-    fn shape(&self, node: &DevNode) -> Result<()> {
-        let is_cut_from =
-            |other: &&DevNode| self.cuts.iter().any(|it| node.is_called(it) != other.is_called(it));
-        let cut = self.nodes.iter().filter(is_cut_from);
-        let cut = cut.map(|other| Link { to: other.name.clone(), cut: true, ..Link::default() });
-        let far = DATACENTERS.into_iter().filter(|dc| *dc != node.dc);
-        let far = far.map(|dc| Link { to: dc.to_owned(), ..self.wide_area.clone() });
-        node.set_links(&cut.chain(far).collect::<Vec<_>>())
+        self.cut_off.insert(name.into());
+        self.launcher.shape_all()
     }
 
     fn report_exits(&mut self) {
-        for node in &mut self.nodes {
-            if let Some(status) = node.take_exit() {
-                println!("{} has stopped ({status}); see {}", node.name, node.log().display());
+        for name in self.launcher.names() {
+            let node = self.launcher.node_mut(&name);
+            if let Some(status) = node.exit_status() {
+                println!("{name} has stopped ({status}); see {}", node.log.display());
+                node.kill();
             }
         }
     }
 
     fn list(&self) -> String {
-        let row = |node: &DevNode| {
-            let state = match (node.is_running(), self.cuts.iter().any(|name| node.is_called(name))) {
+        let row = |node: &Node| {
+            let state = match (node.is_running(), self.cut_off.iter().any(|name| is_called(node, name))) {
                 (false, _) => "down",
                 (true, true) => "cut off",
                 (true, false) => "up",
             };
-            format!("  {:<12} http://{}   redis://{}   {state}", node.name, node.http, node.redis)
+            format!("  {:<12} http://{}   redis://{}   {state}", node.name, node.http_addr, node.redis_addr)
         };
-        self.nodes.iter().map(row).collect::<Vec<_>>().join("\n")
+        self.launcher.nodes().map(row).collect::<Vec<_>>().join("\n")
     }
 
     fn advice(&self) -> String {
-        let (east, west) = (self.nodes[0].http, &self.nodes[self.nodes.len() - 1]);
-        let (west, redis_ip, redis_port) = (west.http, west.redis.ip(), west.redis.port());
+        let nodes = self.launcher.all_nodes();
+        let (east, west) = (nodes[0].http_addr, &nodes[nodes.len() - 1]);
+        let (west, redis_ip, redis_port) = (west.http_addr, west.redis_addr.ip(), west.redis_addr.port());
         let me = std::env::args().next().unwrap_or_default();
         let add = r#"{"changes": [{"op": "add", "item": "mug", "quantity": 2}]}"#;
         format!(

@@ -1,7 +1,7 @@
 //! `cartwheel dev`: three data centers on this machine, a process a node.
 
 mod cluster;
-mod node;
+mod ports;
 mod remote;
 
 use std::path::PathBuf;

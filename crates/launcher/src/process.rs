@@ -4,7 +4,8 @@ use std::fs::File;
 use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::thread::JoinHandle;
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
@@ -42,8 +43,8 @@ impl Reaper {
             .stderr(input)
             .process_group(self.0.id() as i32)
             .spawn()?;
-        std::thread::spawn(move || std::io::copy(&mut output, &mut log));
-        Ok(Process(child))
+        let log_writer = std::thread::spawn(move || _ = std::io::copy(&mut output, &mut log));
+        Ok(Process { child, log_writer: Some(log_writer) })
     }
 }
 
@@ -54,24 +55,45 @@ impl Drop for Reaper {
     }
 }
 
-/// Dropping it is `kill -9`.
-pub(crate) struct Process(pub Child);
+/// A child process. Dropping it kills the process, as `kill -9` does.
+pub struct Process {
+    child: Child,
+    log_writer: Option<JoinHandle<()>>,
+}
 
 impl Process {
+    pub fn id(&self) -> u32 {
+        self.child.id()
+    }
+
+    /// How the process ended, if it has. In that case this first waits until all its output is in the log, so it must
+    /// not be used on a program that leaves children behind.
+    pub fn exit_status(&mut self) -> Option<ExitStatus> {
+        let status = self.child.try_wait().ok()??;
+        if let Some(log_writer) = self.log_writer.take() {
+            _ = log_writer.join();
+        }
+        Some(status)
+    }
+
     pub fn signal(&self, signal: Signal) -> Result<()> {
-        Ok(kill_process(Pid::from_child(&self.0), signal)?)
+        Ok(kill_process(Pid::from_child(&self.child), signal)?)
     }
 
     /// Makes every write to a file fail beyond this offset.
     pub fn limit_file_size(&self, bytes: Option<u64>) -> Result<()> {
-        prlimit(Some(Pid::from_child(&self.0)), Resource::Fsize, Rlimit { current: bytes, maximum: None })?;
+        prlimit(
+            Some(Pid::from_child(&self.child)),
+            Resource::Fsize,
+            Rlimit { current: bytes, maximum: None },
+        )?;
         Ok(())
     }
 }
 
 impl Drop for Process {
     fn drop(&mut self) {
-        _ = self.0.kill();
-        _ = self.0.wait();
+        _ = self.child.kill();
+        _ = self.child.wait();
     }
 }
