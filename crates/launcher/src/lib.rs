@@ -17,4 +17,4 @@ pub use network::{Network, Route, Shaping};
 pub use node::{Addresses, Node};
 pub use process::Process;
 pub use rustix::process::Signal;
-pub use wait::wait_for;
+pub use wait::{wait_for, wait_for_each};

@@ -93,10 +93,11 @@ impl Cluster {
         let cuts = || self.network.cuts.iter();
         let to: Vec<_> = cuts().filter(|cut| cut.from == old).map(|cut| cut.to.clone()).collect();
         let from: Vec<_> = cuts().filter(|cut| cut.to == old).map(|cut| cut.from.clone()).collect();
-        if !to.is_empty() || !from.is_empty() {
-            self.note_cut(vec![new.into()], to);
-            self.note_cut(from, vec![new.into()]);
+        if to.is_empty() && from.is_empty() {
+            return Ok(());
         }
+        self.note_cut(vec![new.into()], to);
+        self.note_cut(from, vec![new.into()]);
         self.shape_all()
     }
 

@@ -1,179 +1,172 @@
-//! Latency above, outcomes below, and a grey band for each trouble.
+//! Panels of lines over one time axis, drawn as SVG by `plotters`. Every report and benchmark uses this.
 
-use cartwheel_checker::{Operation, Outcome, SECOND, Time, Verdict};
+use std::ops::Range;
 
-use crate::Stretch;
+use anyhow::Result;
+use plotters::coord::Shift;
+use plotters::coord::ranged1d::{AsRangedCoord, ValueFormatter};
+use plotters::prelude::*;
 
-const LEFT: f64 = 70.0;
-const WIDTH: f64 = 1200.0;
-/// The top and bottom of each panel.
-const LATENCY: (f64, f64) = (130.0, 400.0);
-const OUTCOMES: (f64, f64) = (440.0, 570.0);
-/// The latency axis, in powers of ten of a millisecond.
-const DECADES: std::ops::RangeInclusive<i32> = -1..=4;
+const WIDTH: u32 = 1100;
+const PANEL_HEIGHT: u32 = 200;
+const Y_AXIS_WIDTH: u32 = 70;
+const LEGEND_WIDTH: u32 = 150;
+const FONT: (&str, u32) = ("sans-serif", 14);
+/// A generous estimate of the width of one letter of [`FONT`].
+const LETTER_WIDTH: u32 = 6;
+/// Okabe and Ito's colours, which colour-blind readers can tell apart.
+const COLOURS: [RGBColor; 4] =
+    [RGBColor(0, 114, 178), RGBColor(213, 94, 0), RGBColor(0, 158, 115), RGBColor(204, 121, 167)];
+const EVENT_COLOUR: RGBColor = RGBColor(215, 215, 215);
 
-const READ: &str = "#0072b2";
-const WRITE: &str = "#d55e00";
-const KINDS: [(&str, &str); 4] =
-    [("succeeded", "#009e73"), ("degraded", "#e69f00"), ("refused", "#cc0033"), ("unanswered", "#555555")];
+/// A line's seconds and values. A value that is not finite leaves a gap.
+pub type Points = Vec<(f64, f64)>;
 
-#[derive(Clone, Default)]
-struct Window {
-    reads: Vec<Time>,
-    writes: Vec<Time>,
-    /// In the order of `KINDS`.
-    counts: [u32; 4],
+/// A figure of one or more panels.
+#[derive(Default)]
+pub struct Plot {
+    events: Vec<Event>,
+    panels: Vec<Panel>,
 }
 
-struct Canvas {
-    svg: String,
-    origin: Time,
-    span: Time,
-    step: Time,
+/// Something that happened during the run. It is a grey band across every panel, named at the top.
+struct Event {
+    seconds: Range<f64>,
+    name: String,
 }
 
-pub(crate) fn percentile_ms(times: &mut [Time], share: f64) -> Option<f64> {
-    let rank = ((times.len() as f64 * share).ceil() as usize).checked_sub(1)?;
-    Some(*times.select_nth_unstable(rank).1 as f64 / 1e6)
+/// One chart of a [`Plot`].
+pub struct Panel {
+    title: String,
+    lines: Vec<Line>,
+    limits: Vec<f64>,
+    is_logarithmic: bool,
+    crosses: Vec<f64>,
 }
 
-pub(crate) fn plot(operations: &[Operation], stretches: &[Stretch], verdict: &Verdict) -> String {
-    let starts = || operations.iter().map(|operation| operation.start);
-    let origin = starts().min().unwrap_or(0);
-    let span = starts().max().unwrap_or(0) - origin + 1;
-    let mut canvas = Canvas { svg: String::new(), origin, span, step: (span / 300).max(SECOND / 2) };
-    let mut windows = vec![Window::default(); span.div_ceil(canvas.step) as usize];
-    for operation in operations {
-        windows[((operation.start - origin) / canvas.step) as usize].count(operation);
-    }
-    stretches.iter().for_each(|stretch| canvas.band(stretch));
-    canvas.latency(&mut windows);
-    canvas.outcomes(&windows);
-    canvas.time_axis();
-    for id in verdict.anomalies.iter().take(100).filter_map(|anomaly| anomaly.operation) {
-        if let Some(operation) = operations.iter().find(|operation| operation.id == id) {
-            canvas.text(canvas.x(operation.start), LATENCY.0 + 14.0, "middle", KINDS[2].1, "✕");
-        }
-    }
-    format!(
-        "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 1340 615' font-family='sans-serif' font-size='12'>\n\
-         <rect width='1340' height='615' fill='white'/>\n{}</svg>\n",
-        canvas.svg
-    )
+struct Line {
+    name: String,
+    points: Points,
 }
 
-impl Window {
-    fn count(&mut self, operation: &Operation) {
-        let (times, kind) = match operation.outcome {
-            Outcome::Shown { degraded, .. } => (Some(&mut self.reads), usize::from(degraded)),
-            Outcome::Saved { degraded } => (Some(&mut self.writes), usize::from(degraded)),
-            Outcome::Refused | Outcome::Rejected => (None, 2),
-            Outcome::Unanswered => (None, 3),
-            Outcome::NotSent => return,
-        };
-        self.counts[kind] += 1;
-        times.into_iter().for_each(|times| times.push(operation.end - operation.start));
-    }
-}
+type Area<'a> = DrawingArea<SVGBackend<'a>, Shift>;
 
-impl Canvas {
-    fn x(&self, at: Time) -> f64 {
-        LEFT + WIDTH * at.saturating_sub(self.origin).min(self.span) as f64 / self.span as f64
+impl Plot {
+    /// Names a stretch of time, or a moment if the range is empty.
+    pub fn event(&mut self, seconds: Range<f64>, name: &str) {
+        self.events.push(Event { seconds, name: name.into() });
     }
 
-    fn window_x(&self, window: usize) -> f64 {
-        self.x(self.origin + window as Time * self.step)
+    /// Adds a panel of named lines. Each limit is drawn dashed, in the colour of the line at the same index.
+    pub fn panel(
+        &mut self,
+        title: &str,
+        lines: Vec<(impl Into<String>, Points)>,
+        limits: &[f64],
+    ) -> &mut Panel {
+        let lines = lines.into_iter().map(|(name, points)| Line { name: name.into(), points }).collect();
+        let (title, limits) = (title.into(), limits.to_vec());
+        self.panels.push_mut(Panel { title, lines, limits, is_logarithmic: false, crosses: Vec::new() })
     }
 
-    fn text(&mut self, x: f64, y: f64, anchor: &str, colour: &str, text: &str) {
-        self.svg +=
-            &format!("<text x='{x:.1}' y='{y:.1}' text-anchor='{anchor}' fill='{colour}'>{text}</text>\n");
-    }
+    pub fn to_svg(&self) -> Result<String> {
+        let longest_name = self.events.iter().map(|event| event.name.len() as u32).max().unwrap_or(0);
+        let names_height = 10 + LETTER_WIDTH * longest_name;
+        let height = names_height + PANEL_HEIGHT * self.panels.len() as u32;
+        let end = self.panels.iter().flat_map(Panel::points).map(|&(seconds, _)| seconds).fold(1.0, f64::max);
 
-    fn rect(&mut self, (left, right): (f64, f64), (top, bottom): (f64, f64), fill: &str) {
-        let (width, height) = (right - left, bottom - top);
-        self.svg += &format!(
-            "<rect x='{left:.1}' y='{top:.1}' width='{width:.1}' height='{height:.1}' fill='{fill}'/>\n"
-        );
-    }
-
-    fn rule(&mut self, y: f64, label: &str) {
-        self.rect((LEFT, LEFT + WIDTH), (y, y + 0.5), "#bbb");
-        self.text(LEFT - 6.0, y + 4.0, "end", "black", label);
-    }
-
-    fn band(&mut self, stretch: &Stretch) {
-        let left = self.x(stretch.start);
-        self.rect((left, self.x(stretch.end).max(left + 2.0)), (LATENCY.0, OUTCOMES.1), "#e6e6e6");
-        let (x, y, name) = (left + 6.0, LATENCY.0 - 4.0, &stretch.name);
-        self.svg += &format!("<text transform='translate({x:.1} {y}) rotate(-60)'>{name}</text>\n");
-    }
-
-    fn latency(&mut self, windows: &mut [Window]) {
-        let (low, high) = (f64::from(*DECADES.start()), f64::from(*DECADES.end()));
-        let y = |ms: f64| {
-            LATENCY.1 - (ms.log10().clamp(low, high) - low) / (high - low) * (LATENCY.1 - LATENCY.0)
-        };
-        for ms in DECADES.map(|power| 10_f64.powi(power)) {
-            self.rule(y(ms), &format!("{ms} ms"));
-        }
-        let series = [
-            ("read p50", READ, 0.5),
-            ("read p99", READ, 0.99),
-            ("write p50", WRITE, 0.5),
-            ("write p99", WRITE, 0.99),
-        ];
-        for (place, (name, colour, share)) in series.into_iter().enumerate() {
-            let (mut path, mut pen) = (String::new(), 'M');
-            for (index, window) in windows.iter_mut().enumerate() {
-                let times = if colour == READ { &mut window.reads } else { &mut window.writes };
-                let ms = percentile_ms(times, share);
-                if let Some(ms) = ms {
-                    let x = (self.window_x(index) + self.window_x(index + 1)) / 2.0;
-                    path += &format!("{pen}{x:.1} {:.1}", y(ms));
+        let mut svg = String::new();
+        {
+            let root = SVGBackend::with_string(&mut svg, (WIDTH, height)).into_drawing_area();
+            root.fill(&WHITE)?;
+            let (names, charts) = root.split_vertically(names_height);
+            self.draw_event_names(&names, end)?;
+            for (panel, area) in self.panels.iter().zip(charts.split_evenly((self.panels.len().max(1), 1))) {
+                let values = || panel.points().map(|&(_, value)| value).chain(panel.limits.iter().copied());
+                let top = 1.05 * values().fold(1e-3, f64::max);
+                if panel.is_logarithmic {
+                    let least = values().filter(|&value| value > 0.0).fold(top, f64::min);
+                    let decades = 10f64.powf(least.log10().floor())..10f64.powf(top.log10().floor() + 1.0);
+                    panel.draw(&area, end, decades.log_scale(), &self.events)?;
+                } else {
+                    panel.draw(&area, end, 0.0..top, &self.events)?;
                 }
-                pen = if ms.is_some() { 'L' } else { 'M' };
             }
-            let (dashes, mark) = if share < 0.9 { ("2 2", "┈") } else { ("none", "─") };
-            self.svg +=
-                &format!("<path d='{path}' fill='none' stroke='{colour}' stroke-dasharray='{dashes}'/>\n");
-            self.text(
-                LEFT + 110.0 * place as f64,
-                LATENCY.1 + 20.0,
-                "start",
-                colour,
-                &format!("{mark} {name}"),
-            );
+            root.present()?;
         }
+        Ok(svg)
     }
 
-    fn outcomes(&mut self, windows: &[Window]) {
-        let most = windows.iter().map(|window| window.counts.iter().sum::<u32>()).max().unwrap_or(0).max(1);
-        for (index, window) in windows.iter().enumerate() {
-            let mut bottom = OUTCOMES.1;
-            for (&count, (_, colour)) in window.counts.iter().zip(KINDS).filter(|(count, _)| **count > 0) {
-                let top = bottom - f64::from(count) / f64::from(most) * (OUTCOMES.1 - OUTCOMES.0);
-                self.rect((self.window_x(index), self.window_x(index + 1)), (top, bottom), colour);
-                bottom = top;
-            }
-        }
-        self.rule(OUTCOMES.0, &format!("{}/s", Time::from(most) * SECOND / self.step));
-        self.rule(OUTCOMES.1, "0");
-        for (place, (name, colour)) in KINDS.into_iter().enumerate() {
-            self.text(LEFT + 110.0 * place as f64, OUTCOMES.1 + 38.0, "start", colour, &format!("■ {name}"));
-        }
+    fn draw_event_names(&self, area: &Area, end: f64) -> Result<()> {
+        let mut builder = ChartBuilder::on(area);
+        let mut chart = builder
+            .margin_left(Y_AXIS_WIDTH)
+            .margin_right(LEGEND_WIDTH)
+            .build_cartesian_2d(0.0..end, 0.0..1.0)?;
+        let upwards = FONT.into_font().transform(FontTransform::Rotate270);
+        let name = |event: &Event| Text::new(event.name.clone(), (event.seconds.start, 0.0), upwards.clone());
+        chart.draw_series(self.events.iter().map(name))?;
+        Ok(())
+    }
+}
+
+impl Panel {
+    pub fn logarithmic(&mut self) -> &mut Self {
+        self.is_logarithmic = true;
+        self
     }
 
-    fn time_axis(&mut self) {
-        let seconds = self.span / SECOND;
-        for second in (0..=seconds).step_by((seconds / 60 + 1) as usize * 5) {
-            self.text(
-                self.x(self.origin + second * SECOND),
-                OUTCOMES.1 + 16.0,
-                "middle",
-                "black",
-                &format!("{second} s"),
-            );
-        }
+    /// Puts a red cross at the top of the panel at each of these seconds.
+    pub fn crosses(&mut self, seconds: impl Iterator<Item = f64>) {
+        self.crosses.extend(seconds);
     }
+
+    fn points(&self) -> impl Iterator<Item = &(f64, f64)> {
+        self.lines.iter().flat_map(|line| &line.points).filter(|(_, value)| value.is_finite())
+    }
+
+    fn draw<Y>(&self, area: &Area, end: f64, y_axis: Y, events: &[Event]) -> Result<()>
+    where
+        Y: AsRangedCoord<Value = f64>,
+        Y::CoordDescType: ValueFormatter<f64>,
+    {
+        let (area, legend) = area.split_horizontally(WIDTH - LEGEND_WIDTH);
+        let mut chart = ChartBuilder::on(&area)
+            .caption(&self.title, FONT.into_font().style(FontStyle::Bold))
+            .x_label_area_size(35)
+            .y_label_area_size(Y_AXIS_WIDTH)
+            .build_cartesian_2d(0.0..end, y_axis)?;
+        let Range { start: bottom, end: top } = chart.y_range();
+        for Event { seconds, .. } in events {
+            let corners = [(seconds.start, top), (seconds.end.max(seconds.start + end / 500.0), bottom)];
+            chart.plotting_area().draw(&Rectangle::new(corners, EVENT_COLOUR.filled()))?;
+        }
+        chart
+            .configure_mesh()
+            .disable_x_mesh()
+            .max_light_lines(0)
+            .y_labels(6)
+            .label_style(FONT)
+            .x_label_formatter(&|seconds| format!("{} s", rounded(*seconds)))
+            .y_label_formatter(&|value| rounded(*value).to_string())
+            .draw()?;
+
+        for (&limit, colour) in self.limits.iter().zip(COLOURS) {
+            chart.draw_series(DashedLineSeries::new([(0.0, limit), (end, limit)], 8, 8, colour.into()))?;
+        }
+        for ((line, colour), row) in self.lines.iter().zip(COLOURS.iter().cycle()).zip(0..) {
+            for unbroken in line.points.split(|(_, value)| !value.is_finite()) {
+                let points = unbroken.iter().map(|&(seconds, value)| (seconds, value.max(bottom)));
+                chart.draw_series(LineSeries::new(points, colour))?;
+            }
+            legend.draw_text(&line.name, &FONT.into_font().color(colour), (15, 25 + 18 * row))?;
+        }
+        chart.draw_series(self.crosses.iter().map(|&seconds| Cross::new((seconds, top), 5, RED)))?;
+        Ok(())
+    }
+}
+
+/// Hides the error of floating point in an axis label.
+fn rounded(value: f64) -> f64 {
+    (value * 1e4).round() / 1e4
 }

@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::Result;
 use cartwheel_checker::{History, Operation, Outcome, Request, SECOND, Time, Verdict};
 
-use crate::plot::{percentile_ms, plot};
+use crate::run_plot::{percentile_ms, plot};
 
 /// A trouble, as a report names it.
 pub struct Stretch {
@@ -49,7 +49,7 @@ pub fn write_report(
     }
     fs::create_dir_all(out)?;
     fs::write(out.join("report.md"), text)?;
-    fs::write(out.join("plot.svg"), plot(operations, stretches, verdict))?;
+    fs::write(out.join("plot.svg"), plot(operations, stretches, verdict).to_svg()?)?;
     let mut file = BufWriter::new(File::create(out.join("history.json"))?);
     serde_json::to_writer(&mut file, history)?;
     Ok(file.flush()?)

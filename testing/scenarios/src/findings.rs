@@ -6,8 +6,8 @@ use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use cartwheel_bench::{Percentiles, Report};
+use cartwheel_harness::Plot;
 
-use crate::plot::Plot;
 use crate::stage::Stage;
 
 pub const READ_P99_MS: f64 = 50.0;
@@ -94,7 +94,7 @@ impl Findings {
         if let Some((path, plot)) = stage.save.as_ref().zip(self.plot) {
             let path = path.with_extension("svg");
             fs::create_dir_all(path.parent().unwrap_or(&path))?;
-            fs::write(&path, plot.to_string())?;
+            fs::write(&path, plot.to_svg()?)?;
             text += &format!("![The run over time]({})\n\n", path.file_name().unwrap_or_default().display());
         }
         text += &self.quotes.join("\n");

@@ -2,11 +2,11 @@
 
 use anyhow::{Context, Result};
 use cartwheel_bench::{Bench, CartId, Load};
-use cartwheel_harness::Cluster;
+use cartwheel_harness::{Cluster, Points};
 
 use crate::copies;
 use crate::findings::Findings;
-use crate::plot::{Points, by_window};
+use crate::plot::{add_latency_panel, by_window};
 use crate::show::{Show, WARM_UP};
 use crate::stage::{Stage, addresses};
 
@@ -147,7 +147,7 @@ pub fn run(args: &Args) -> Result<Findings> {
     }
 
     let mut plot = show.plot(&hot);
-    plot.latency("The same for other carts", &beside);
+    add_latency_panel(&mut plot, "The same for other carts", &beside);
     plot.panel("Largest context and metadata, bytes", lines, &[MOST_METADATA_BYTES]);
     findings.plot = Some(plot);
     show.conclude(&args.stage, &mut findings)?;

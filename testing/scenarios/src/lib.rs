@@ -11,6 +11,7 @@ mod holiday;
 mod hot_cart;
 mod hot_object;
 mod large;
+mod many_nodes;
 mod metrics;
 mod plot;
 mod rejoin;
@@ -37,6 +38,8 @@ pub enum Scenario {
     Repair(repair::Args),
     /// 20 GB of carts on a node with 2 GiB of memory. Needs the right to make a memory cgroup
     LargerThanMemory(large::Args),
+    /// 600 nodes on this machine: founding, idle cost, a join, a leave and a light load. Needs some 20 GiB
+    ManyNodes(many_nodes::Args),
 }
 
 impl Scenario {
@@ -48,6 +51,7 @@ impl Scenario {
             Self::HotObject(args) => hot_object::run(args)?.publish(&args.stage),
             Self::Churn(args) => churn::run(args)?.publish(&args.stage),
             Self::LargerThanMemory(args) => large::run(args)?.publish(&args.stage),
+            Self::ManyNodes(args) => many_nodes::run(args)?.publish(&args.stage),
             Self::Repair(args) => repair::run(args)?.publish(&args.stage),
         }
     }

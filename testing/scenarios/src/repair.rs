@@ -8,11 +8,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use cartwheel_bench::{Bench, Load};
+use cartwheel_harness::Plot;
 
 use crate::copies;
 use crate::findings::{Findings, megabytes};
 use crate::metrics::{BACKGROUND, CPU_SECONDS, HINTS, RESIDENT_BYTES, SENT_BYTES, Watch};
-use crate::plot::Plot;
+
 use crate::stage::{Stage, addresses};
 
 /// Long enough for coordinators to give up on the replica that is cut off.
@@ -82,8 +83,8 @@ pub fn run(args: &Args) -> Result<Findings> {
     let what = format!("Repair's bytes, hashes included, over the stored size of the {} carts", stale.len());
     findings.overhead(&what, [sent, size], 3.0, &args.stage);
 
-    let mut plot =
-        Plot::new(vec![(last.seconds, "west is cut off".into()), (healed.seconds, "healed".into())]);
+    let mut plot = Plot::default();
+    plot.event(last.seconds..healed.seconds, "west is cut off");
     let kilobytes = |traffic| watch.over_time(|at| at.since(&idle[0], SENT_BYTES, &[traffic]) / 1e3);
     plot.panel("Sent so far by all nodes, kB", vec![("repair", kilobytes(BACKGROUND))], &[]);
     findings.plot = Some(plot);

@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use cartwheel_bench::{Bench, Report, sleep_until};
-use cartwheel_harness::{Cluster, Links, Recorder, Workload};
+use cartwheel_harness::{Cluster, Links, Plot, Recorder, Workload};
 
 use crate::findings::Findings;
 use crate::metrics::{Sample, Watch};
-use crate::plot::Plot;
+use crate::plot::add_latency_panel;
 use crate::stage::Stage;
 
 /// Seconds of load before the clock starts.
@@ -98,8 +98,11 @@ impl Show {
 
     /// A plot with this show's events, and the worst data center's p99 in each window of a load.
     pub fn plot(&self, report: &Report) -> Plot {
-        let mut plot = Plot::new(self.marks.clone());
-        plot.latency("p99 in the worst data center, ms", report);
+        let mut plot = Plot::default();
+        for (seconds, event) in &self.marks {
+            plot.event(*seconds..*seconds, event);
+        }
+        add_latency_panel(&mut plot, "p99 in the worst data center, ms", report);
         plot
     }
 
