@@ -108,6 +108,7 @@ fn every_test_that_the_document_names_exists() -> Result<()> {
             "--include=*.rs",
             &format!("fn {name}("),
             concat!(env!("CARGO_MANIFEST_DIR"), "/.."),
+            concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing"),
         ]);
         ensure!(grep.status()?.success(), "docs/promises.md names {name}, and there is no such test");
     }
