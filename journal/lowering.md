@@ -90,6 +90,10 @@ what the read may have held, and allows for both when it cannot tell (`testing/c
 | Twins count twice after a lowering | 18 |
 
 Shoppers now lower lines in half of the simulator's seeds, and 20,000 seeds showed no failure. Eight planted bugs each have a story that catches them.
+Random search finds the old aliases too, but only at seed 4,544, and in 2,000 seeds it missed two of the subtler bugs.
+
+A longer run of the toy store raised two false alarms, both in requests with several changes to one line. One of them showed a fault in the store
+as well: beside a value that is no number, a lowering left out what its own transaction had just added.
 
 ## What is left
 

@@ -46,13 +46,15 @@ impl Row {
         let mut line = seen.unwrap_or(Line { field, assignments: SmallVec::new(), added: 0 });
         let assigned = effect.assigned.as_deref();
         line.assignments.extend(assigned.map(|value| Assignment { timestamp: Timestamp::default(), value }));
-        line.added = line.added.saturating_sub(effect.lowered_by).saturating_add(effect.added.into());
+        line.added = line.added.saturating_sub(effect.lowered_by);
 
         let Value::Number(number) = line.value() else { return Err(CannotLower::NotANumber) };
-        let result = number.checked_sub(amount.into()).ok_or(CannotLower::Overflow)?;
+        // The client has been told that the request's own adds raise the number, whatever the line holds.
+        let step = i64::from(effect.added) - i64::from(amount);
+        let result = number.checked_add(step).ok_or(CannotLower::Overflow)?;
         // Added units do not always count toward the number: not beside a value that is no number, nor past the
         // largest number. So the test is whether the line would show the result without them.
-        let rest = line.added.checked_sub(amount.into()).map(|added| Line { added, ..line });
+        let rest = line.added.checked_add_signed(step).map(|added| Line { added, ..line });
         let takes_units = result > 0 && rest.is_some_and(|rest| rest.value() == Value::Number(result));
         let change = if takes_units {
             let seen =

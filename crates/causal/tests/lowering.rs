@@ -96,6 +96,15 @@ fn units_that_are_hidden_beside_a_value_that_is_no_number_cannot_pay() {
     }
     cart.send(1, &cart.row.clone(), &[LowerMugs(1)]);
     assert_eq!(cart.mugs(), Some(Value::Number(6)));
+
+    cart.write(1, &Row::default(), &[set("mug", "red")]);
+    cart.write(1, &Row::default(), &[set("mug", 2)]);
+    cart.send(1, &cart.row.clone(), &[Do(add("mug", 3)), LowerMugs(1)]);
+    assert_eq!(
+        cart.mugs(),
+        Some(Value::Number(4)),
+        "the request's own add counts, though it would be hidden"
+    );
 }
 
 #[test]

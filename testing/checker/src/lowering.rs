@@ -68,12 +68,13 @@ impl NetChange {
         let (Some(basis), Some(result), Doubt::None) = (basis, basis.and_then(result), self.doubt) else {
             return self.doubt = Doubt::MaySetAnything;
         };
+        // Beside a value that is no number, the request's own adds may or may not count toward the result.
+        if basis.may_be_assigned && basis.may_hold_text && self.adds > 0 {
+            return self.doubt = Doubt::MaySetAnything;
+        }
         let can_pay = |units: u64| units.saturating_add(self.adds) >= self.takes + by;
         if result == 0 || !can_pay(basis.most_units) {
             return self.set(Value::Number(result));
-        }
-        if basis.may_be_assigned && basis.may_hold_text && self.adds > 0 {
-            return self.doubt = Doubt::MaySetAnything;
         }
         if basis.may_be_assigned && (basis.may_hold_text || !can_pay(basis.fewest_units)) {
             (self.assigns, self.doubt) = (Some(Value::Number(result)), Doubt::MayBeASet);

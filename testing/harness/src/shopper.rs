@@ -232,9 +232,6 @@ impl Shopper {
     fn use_as_a_hash(&mut self, key: &Key) {
         let fresh = format!("u{}", self.shop.next_id());
         let shared = SHARED_ITEMS[self.rng.random_range(0..SHARED_ITEMS.len())].to_string();
-        if self.rng.random_bool(0.15) {
-            return self.stock_up_or_lower(key);
-        }
         let change = match self.rng.random_range(0..24) {
             0 => Change::Clear,
             1 => Change::Remove(shared),
@@ -244,18 +241,25 @@ impl Shopper {
             _ => Change::Add(shared, self.rng.random_range(1..=4)),
         };
         self.send_stock(key, change);
+        if self.rng.random_bool(0.5) {
+            self.take_some_off(key);
+        }
     }
 
-    /// Takes one off a line that this shopper's last read showed, whoever added it, or else adds a line to be lowered.
+    /// Lowers a line that this shopper's last read showed, whoever added it, or else one that it adds for the purpose.
     /// Those are lines of their own, since the checker holds a line to little after a lowering that got no answer.
-    fn stock_up_or_lower(&mut self, key: &Key) {
+    fn take_some_off(&mut self, key: &Key) {
         let seen = self.memory.get(key).into_iter().flat_map(|memory| &memory.items);
-        let stocked = Vec::from_iter(seen.filter(|item| item.starts_with(LOWERED_ITEMS)));
-        let change = match stocked.choose(&mut self.rng).filter(|_| self.rng.random_bool(0.8)) {
-            Some(item) => Change::Lower(item.to_string(), 1),
-            None => Change::Add(format!("{LOWERED_ITEMS}{}", self.shop.next_id()), 5),
-        };
-        self.send_stock(key, change);
+        let stocked = Vec::from_iter(seen.filter(|item| item.starts_with(LOWERED_ITEMS)).cloned());
+        let item = stocked.choose(&mut self.rng).cloned().filter(|_| self.rng.random_bool(0.6));
+        let item = item.unwrap_or_else(|| {
+            let item = format!("{LOWERED_ITEMS}{}", self.shop.next_id());
+            self.send_stock(key, Change::Add(item.clone(), 9));
+            item
+        });
+        for _ in 0..self.rng.random_range(1..=3) {
+            self.send_stock(key, Change::Lower(item.clone(), 1));
+        }
     }
 
     /// Sends one of Redis's own commands.

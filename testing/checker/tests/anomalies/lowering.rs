@@ -151,3 +151,16 @@ fn a_lowering_with_an_unknown_result_may_leave_anything_but_more_than_was_added(
     assert_eq!(script.if_read("pen mug=6"), [CountedTwice]);
     assert_eq!(script.if_read("mug=4"), [LostWrite], "other lines are held as strictly as ever");
 }
+
+/// The read shows only a retry's copy of mugs that are gone, so the clear removes no unit that is still counted.
+#[test]
+fn a_lowering_after_a_clear_does_not_work_from_what_was_read() {
+    let mut script = cart();
+    script.attempt(add("f", 3), Outcome::Unanswered);
+    let seen = script.read("f=3");
+    script.edit(seen, Clear);
+    script.attempt(add("f", 3), DEGRADED);
+    let seen = script.read("f=3");
+    script.send(Some(seen), &[Clear, lower("f", 2)], SAVED);
+    assert_eq!(script.if_listed("-2", "", 0), []);
+}
