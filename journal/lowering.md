@@ -92,7 +92,8 @@ what the read may have held, and allows for both when it cannot tell (`testing/c
 Shoppers now lower lines in half of the simulator's seeds, and 20,000 seeds showed no failure. Eight planted bugs each have a story that catches them.
 Random search finds the old aliases too, but only at seed 4,544, and in 2,000 seeds it missed two of the subtler bugs.
 
-A longer run of the toy store raised two false alarms, both in requests with several changes to one line. One of them showed a fault in the store
+Longer runs of the toy store raised three false alarms, all in requests with several changes to one line: two from the checker, and one from the toy.
+80,000 histories now raise none. One of the alarms showed a fault in the real store
 as well: beside a value that is no number, a lowering left out what its own transaction had just added.
 
 ## What is left

@@ -133,11 +133,6 @@ impl Row {
         units
     }
 
-    /// The same entry in the attempts that are known to be its twins, and itself.
-    pub fn twins_of(&self, unit: u64) -> Vec<u64> {
-        twins_of(unit, &self.aliases)
-    }
-
     /// The live units of retried adds of which a lowering has ended part.
     fn rest_of_lowered_twins(&self) -> Vec<u64> {
         let is_lowered = |unit: u64, entry: &Entry| {
@@ -145,7 +140,8 @@ impl Row {
             self.superseded.range(same_attempt).any(|(_, field)| *field == entry.name)
         };
         let units = self.live.iter().filter(|(_, entry)| entry.assigned.is_none());
-        let rest = units.filter(|(unit, entry)| self.twins_of(**unit).len() > 1 && is_lowered(**unit, entry));
+        let rest = units
+            .filter(|(unit, entry)| twins_of(**unit, &self.aliases).len() > 1 && is_lowered(**unit, entry));
         rest.map(|(unit, _)| *unit).collect()
     }
 

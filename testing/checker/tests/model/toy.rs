@@ -319,7 +319,7 @@ impl Toy {
             Some(Flaw::LoweringTakesTooLittle) => by - 1,
             _ => by,
         } as usize);
-        Some(Ok(units.into_iter().flat_map(|unit| view.twins_of(unit)).collect()))
+        Some(Ok(units))
     }
 
     fn pick_change(&mut self, context: Option<&Row>) -> Change {
@@ -364,6 +364,9 @@ impl Toy {
                 Change::Lower(item, by) => match self.lower(&view, item, *by, attempt) {
                     None => ("", 0, None),
                     Some(Ok(units)) => {
+                        // The view lacks the twins that its read hid. If it learned of the lowered part of one, a
+                        // removal later in this request would end that part alone.
+                        view.aliases.clear();
                         step.superseded.extend(units.iter().map(|&unit| (unit, item.clone())));
                         step.dead.extend(units);
                         ("", 0, None)
