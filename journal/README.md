@@ -35,7 +35,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 - [Placement](placement.md): consistent hashing with bounded loads keeps the fullest node within 1.16 times the mean.
 - [Catching up](catching-up.md): one stored bit for each partition decides when a restarted, wiped or new node may serve reads.
-- [Incarnations](incarnations.md): peers detect a process that was paused, put back to a snapshot or replaced. Partly superseded by the next entry.
+- [Incarnations](incarnations.md) (partly superseded): peers detect a process that was paused, put back to a snapshot or replaced.
 - [A silent peer shows nothing](silent-peers.md): a pause costs a round trip whoever is down, and any disk can take its name from a silent holder.
 - [Restoring a backup](restoring.md): a restore makes a new cluster, after a drill took over production's node names.
 - [Background bytes](background-bytes.md): repair and hint replay send under three times the data that differs, down from four to six times.
@@ -76,6 +76,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [The history checker](history-checker.md): clients' answers are judged by bounds on each quantity, with no knowledge of the store's code.
 - [Faults on real processes](fault-runs.md): millions of recorded operations gave no wrong answer, though an independent recorder found late and refused ones.
 - [The load generator](load-generator.md): every benchmark answer is checked, in bounded memory.
+- [One of each tool](one-of-each-tool.md): one cluster launcher, admin client and plotter replaced three or four copies of each.
 - [Bugs](bugs.md): every bug found, and the method that found it.
 
 ## Speed and scale

@@ -1,64 +1,82 @@
 # What `set` means
 
-*2027-01-04. Status: current. We also made a negative `HINCRBY` a `set` then, which was [a mistake](lowering.md).*
+*2027-01-04. Status: current. It replaces what [rows and lanes](rows-and-lanes.md) said about `set`. We also made a
+negative `HINCRBY` a `set` at this time, which was [a mistake](lowering.md).*
 
-**Decision.** A `set` writes one dot that carries its value, and marks what it saw in that field as superseded. Concurrent sets are all
-kept, and a read shows the largest. This replaces the part of [rows-and-lanes.md](rows-and-lanes.md) about lowering a line.
+**Decision.** A `set` writes one [dot](../docs/glossary.md#causality) that carries its value, which we call an
+*assignment*. It marks the dots that it saw in that field as *superseded*, a state between live and dead that remembers
+its field. Concurrent sets are all kept, and a read shows the largest.
 
 ## The problem
 
-In 0.1 a field held only units, one dot each. `set 5` from 3 added two units, and `set 2` killed one. That followed the contract of the time,
-and it was wrong for a shop: a double click on "5" from 3 gave 7, and two `HSET tv 5` on a new line gave 10. Stock Redis clients resend by
-themselves, so it took only one shopper. There was a second symptom. Whether "lower to 2" killed a unit or added two depended on how many the
-context held, so an updated context, which also knows of other people's removals, could turn a lowering into an add.
+In version 0.1 a field held only units, with one dot for each. `set 5` on a line of 3 added two units, and `set 2`
+removed one. That followed the contract of the time, and it was wrong for a shop. A double click on "5" from 3 gave 7,
+and sending `HSET tv 5` twice on a new line gave 10. Stock Redis clients resend commands by themselves, so one shopper
+was enough to cause it.
 
-The contract now says that concurrent sets never add up, that each is kept until a write that saw it replaces it, and that a field can hold
-any bytes.
+There was a second symptom. Whether "set to 2" removed a unit or added two depended on how many units the context held.
+An updated context also knows about other people's removals, so it could turn a lowering into an add.
+
+[The contract](../docs/design.md#3-what-is-stored) now says that concurrent sets never add up, that each is kept until a
+write that saw it replaces it, and that a field can hold any bytes.
 
 ## Where the value goes
 
-| Option | Why not |
+| Option | Verdict |
 |---|---|
-| Keep units only, and derive a set's dots from its context and quantity, so that equal sets are one | 5 beside 2 still adds up, and it holds no bytes |
-| A last-writer-wins register beside the units | A clock would decide what is *kept*; a remove could not take out one set and leave a concurrent one |
-| The value in an entry of its own on disk, as an object's is | A second disk read for nearly every cart, for a value that is usually one byte |
-| **The value in the row's table of labels** | Chosen |
+| Keep only units, and derive a set's dots from its context and quantity, so that equal sets coincide | Concurrent sets of 5 and 2 would still add up, and a field could not hold bytes. |
+| A last-writer-wins register beside the units | A clock would decide what is *kept*, and a remove could not take out one set while leaving a concurrent one. |
+| A separate disk entry for the value, as for objects | Nearly every cart would need a second disk read, for a value that is usually one byte. |
+| **The value in the row's table of labels** | Chosen. |
 
-A row already had a sorted table of item names, with each run of dots pointing into it. A label is now a name and a kind: units, or an
-assignment with its value and timestamp. The merge did not change at all. Only `line.rs` knows that 5 beside 2 shows 5.
+A row already had a sorted table of item names, which each run of dots pointed into. Each entry of that table, a
+*label*, now has a name and a kind: either added units, or an assignment with its value and timestamp. The merge did not
+change at all. Only `line.rs` knows that concurrent values of 5 and 2 show as 5.
 
-Two things followed. A context can no longer be the row itself, since values can be large, so it became a type of its own, from which only
-ended dots can get back into a row. And since a context had to be built anyway, long names are hashed in it: a cart of 7,000 names of 1 KiB
-had a context of over 9 MB, which no request could carry.
+Two changes followed. A context can no longer be the row itself, since values can be large. So it became a type of its
+own, from which only removed dots can get back into a row. And since a context now had to be built anyway, long names
+are hashed in it. Before that, a cart of 7,000 names of 1 KiB had a context of over 9 MB, which no request could carry.
 
-## A wrong guess: that a set could simply kill what it saw
+## Wrong guess: that a set could simply mark what it saw as dead
 
-That was the first version, and it passed every story. Rewriting the history checker for the new contract showed a case that it would have
-had to excuse. Every delta repeats all the dead dots in its context, so that a remove also buries the ancestors of what it removes. So:
+That was our first version, and it passed every hand-written test. While rewriting [the history
+checker](history-checker.md) for the new contract, we found a case that the checker would have had to excuse. Every
+delta repeats all the dead dots in its context, so that a remove also removes the ancestors of what it saw. So this
+could happen:
 
-1. Three mugs are saved. `set 2` reaches one replica, and no other.
-2. A shopper reads that replica, and then adds a pen. Her delta says "the three mugs are dead", and reaches every replica.
-3. The others now show **no mugs at all**. If the first replica's disk is lost, that is for good.
+1. Three mugs are saved. A `set 2` then reaches one replica, and no other.
+2. A shopper reads that replica, and adds a pen. Her delta says that the three mugs are dead, and it reaches every
+   replica.
+3. The other replicas now show **no mugs at all**. If the first replica's disk is lost, that is permanent.
 
-In 0.1 the kill *was* the whole of a lowering, so spreading it did no harm. Now it is half of a write. The trouble is that a dead dot has no
-field, so a delta cannot repeat only those of the fields that it touches. What we weighed:
+In version 0.1, removing dots was the whole of a lowering, so spreading the removal did no harm. Now it is half of a
+write. A dead dot does not record its field, so a delta cannot repeat only the dead dots of the fields that it touches.
 
-| Option | Why not |
+| Option | Verdict |
 |---|---|
-| Repeat no dead dots | A remove no longer buries ancestors (P4) |
-| Put the values in contexts, and repeat those too | Every edit sends the whole cart |
-| Have the read attribute a dead dot to a field, from the replica that still has it live | Not when the lagging replica never saw it, nor for a degraded read |
-| Let each assignment list its ancestors | Grows with every set, or is inexact |
-| **A fourth state: superseded, which remembers its field** | Chosen |
+| Repeat no dead dots | A remove would no longer remove ancestors, which breaks P4. |
+| Put the values in contexts, and repeat those too | Every edit would send the whole cart. |
+| Have the read find a dead dot's field, from a replica that still has it live | That fails when the lagging replica never saw the dot, and for a degraded read. |
+| Let each assignment list its ancestors | The list either grows with every set, or is inexact. |
+| **A fourth state, superseded, which remembers its field** | Chosen. |
 
-It is a third kind of label, sorted after the other two, so the merge is still "take the greater". A write repeats superseded dots only in the
-fields that it replaces, and a remove or a clear makes them dead. A busy line's history would then be a run for each set, but busy lines
-already get a lane to themselves, where it is one.
+Superseded is a third kind of label that sorts after the other two, so the merge is still "take the greater". A write
+repeats superseded dots only in the fields that it replaces, and a remove or a clear makes them dead. A busy line's
+history could have cost a run for each set, but a busy line already has a lane to itself, where its history is a single
+run.
 
-**What it costs.** In `a_hot_cart_stays_small` (200,000 writes to 20 lines through three actors, one in ten a set) the row peaks at 1,338 bytes
-and 254 runs, and is flat. That test allowed four runs for each line and actor, and now allows five. A label that repeats a field takes one byte
-for it. A client who never reads, and keeps setting a field that others also write, gathers a run in its own context for each write: giving it
-the issuer's superseded dots would cure that, and would let it end a version that it never saw. One read resets it.
+## What it costs
 
-**What it does not cover.** A request with several changes, such as "remove the mug, add a pen", can still have its removal spread by a third
-party before its add. That was so in 0.1 too. Filing the removed dots under the *other* field would hide it for two changes and not for three.
+The test `a_hot_cart_stays_small` makes 200,000 writes to 20 lines through three actors, of which one in ten is a set.
+The row peaks at 1,338 bytes and 254 runs, and stays flat. That test used to allow four runs for each line and actor,
+and now allows five. A label that repeats the previous label's field takes one byte to say so.
+
+A client that never reads, and keeps setting a field that others also write, gains a run in its own context with each
+write. One read resets that. Giving the client the issuer's superseded dots would prevent the growth, but would let it
+replace a version that it never saw.
+
+## What is left
+
+A request with several changes, such as "remove the mug, add a pen", can still have its removal spread by another client
+ahead of its add. That was so in version 0.1 too. Filing the removed dots under the *other* field would hide the problem
+for two changes, but not for three.

@@ -1,60 +1,84 @@
-# Letting work gather
+# Waiting briefly so that work is batched
 
-**Problem.** The first loop answered every event at once, and batched only when it fell behind. But a turn that sends one
-message costs 29 µs of CPU on our virtual machines, and one that sends 200 costs 0.4 µs for each ([transport](transport.md)).
-A sync costs about 40 µs however little it holds. At the target's rate a node is never behind, so it paid in full.
+*2027-01-04. Status: current, except for the prefetcher, which [cold reads](cold-reads.md) replaced. The measurements
+are poor.*
 
-**What we do** (`b65b1f7`). When nothing is left to do, the node's thread sleeps out the rest of a period, through any events,
-and only then looks at its sockets. Clients' connections share the thread, so their reads and writes gather too. Syncs are
-spaced as well.
+**Decision.** When a busy node has nothing left to do, its thread sleeps for the rest of a period of up to 1 ms, so that
+its next loop turn handles many events together. It also spaces fsyncs up to 4 ms apart. Both periods shrink with the
+requests' latency, and a node with little load or no link delay never waits. The change is `b65b1f7`.
 
-`bench/holiday` at 105,000 operations/s with 100,000 carts, three alternating runs, in operations per server CPU-second:
+## The problem
 
-| Turn | Between syncs | Runs |
+The first event loop handled every event at once, and batched only when it fell behind. But on our virtual machines, a
+turn that sends one message costs 29 µs of CPU, while a turn that sends 200 costs 0.4 µs for each
+([transport](transport.md)). An fsync costs about 40 µs however little it writes. At the target rate a node is never
+behind, so it paid those fixed costs in full.
+
+Clients' connections share the node's thread, so the sleep batches their socket reads and writes too.
+
+## Choosing the periods
+
+We ran `bench/holiday` at 105,000 operations a second with 100,000 carts. Figures are the median and range of three
+alternating runs.
+
+| Period of a turn | Time between fsyncs | Operations per server CPU-second |
 |---|---|---|
-| at once | at once | 16,400, 25,200, 25,400 |
-| at once, letting clients run before the flush | at once | 19,600, 25,400, 25,700 |
-| 1 ms | at once | 29,400, 29,800, 26,100 |
-| **1 ms** | **4 ms** | 29,700, 30,800, 29,100 |
-| 2 ms | 4 ms | 27,500, 34,500, 29,400 |
-| 2 ms | 8 ms | 30,800, 33,300, 33,300 |
-| 1 ms, with huge pages for the heap | 4 ms | 34,800, 31,200, 30,700 |
+| No wait | No wait | 25,200 (16,400–25,400) |
+| No wait, but clients' tasks run before sending | No wait | 25,400 (19,600–25,700) |
+| 1 ms | No wait | 29,400 (26,100–29,800) |
+| **1 ms** | **4 ms** | 29,700 (29,100–30,800) |
+| 2 ms | 4 ms | 29,400 (27,500–34,500) |
+| 2 ms | 8 ms | 33,300 (30,800–33,300) |
+| 1 ms, with huge pages for the heap | 4 ms | 31,200 (30,700–34,800) |
 
-**These are poor measurements.** The machine's load average was 45 to 85 on 20 cores, which drowned every latency figure.
-A starved process also gathers work by itself, so the first rows are flattered: the one fairly quiet run is the 16,400.
+**These are poor measurements.** The machine's load average was 45 to 85 on 20 cores, which made every latency figure
+meaningless. A process that is short of CPU also batches by itself, which flatters the first rows: the only fairly quiet
+run there is the 16,400. [A quiet machine](baseline.md) later timed this change together with two others.
 
-We stopped at 1 and 4 ms. A read meets three turns, and with a data center out it has under 20 ms to spare; we would not spend
-more of that on a gain that we could not time. Huge pages took an idle node from 35 to 49 MiB, and a fault on one can wait for
-compaction, so they are off. `MALLOC_CONF=thp:always _RJEM_MALLOC_CONF=thp:always` tries them with no rebuild.
+We stopped at 1 ms and 4 ms. A read passes through three turns, and with a data center out it has under 20 ms to spare.
+We would not spend more of that on a gain that we could not time. Huge pages stay off, because they took an idle node
+from 35 to 49 MiB, and a page fault can then wait for memory compaction. Setting
+`MALLOC_CONF=thp:always _RJEM_MALLOC_CONF=thp:always` tries them without a rebuild.
 
-**Why the periods follow latency.** A fixed millisecond would triple the latency of a lone client on loopback. Our first idea
-was to sleep when events are frequent, but that same lone client makes tens of thousands a second. So the turn is a tenth of
-the mean latency and the sync a third, and below 1,000 requests a second or 2 ms there is no waiting.
+## Why the periods follow latency
 
-**Where that went wrong.** Latency also comes from queues, and in a closed loop waiting is throughput. Three nodes, no link
-delay, 1,024 requests in flight, five alternating pairs on the same overloaded machine:
+A fixed millisecond would triple the latency of a single client on loopback. So a turn's period is a tenth of the mean
+request latency, and the time between fsyncs is a third of it. Below 1,000 requests a second, or a latency of 2 ms,
+there is no waiting at all. The latency that counts is capped at the longest link's round trip, for the reason given
+next.
 
-| | Thousands of operations/s | Read p99, ms | Thousands per CPU-second |
-|---|---|---|---|
-| At once | 225, 151, 171, 157, 150 | 12, 17, 15, 19, 17 | 69, 70, 59, 67, 63 |
-| Gathering | 114, 126, 137, 141, 146 | 49, 28, 18, 33, 36 | 61, 69, 58, 66, 67 |
+## Wrong guesses
 
-A queue had already done the gathering, and the sleep only added to it. So the latency that counts is now capped at the longest
-link's round trip, and with no link delay a node never waits.
+- **That a node should sleep whenever events are frequent.** A single client on loopback makes tens of thousands of
+  events a second, and would have been slowed down.
+- **That high latency always means there is time to spare.** Latency also comes from queues, and in a closed loop any
+  extra wait costs throughput. We ran five alternating pairs on the same overloaded machine, with three nodes, no link
+  delay and 1,024 requests in flight:
 
-## Rows that are not in memory
+  | Median and range | Thousands of operations a second | Read p99, ms | Thousands per CPU-second |
+  |---|---|---|---|
+  | No waiting | 157 (150–225) | 17 (12–19) | 67 (59–70) |
+  | Waiting | 137 (114–146) | 33 (18–49) | 66 (58–69) |
 
-The node reads its disk directly, which keeps the protocols simple and is cheapest while the kernel has the data. A read that
-goes to the device, though, stalls every other request. Handing every cache miss to another thread would cost a wake-up for
-what is usually a 6 µs read. So the loop times its reads, and reads ahead on other threads only while more than one in sixteen
-takes 80 µs.
+  The queue had already batched the work, and the sleep only lengthened it. That is why the latency is capped at the
+  link's round trip, so that a node with no link delay never waits.
 
-Three one-core nodes, 20,000 operations/s, tiny caches, and the page cache emptied every 50 ms, on the overloaded machine:
+## The first prefetcher
 
-| | Read p50, three runs | Operations per CPU-second |
+This section describes a design that [no longer exists](cold-reads.md).
+
+The node read its disk directly, which kept the protocols simple, and was cheapest while the kernel had the data cached.
+But a read that went to the device stalled every other request. Handing every cache miss to another thread would have
+cost a wake-up for what is usually a 6 µs read. So the loop timed its reads, and read ahead on other threads only while
+more than one read in sixteen took 80 µs.
+
+We ran three pairs on the overloaded machine, with three one-core nodes, 20,000 operations a second, tiny caches, and
+the page cache emptied every 50 ms.
+
+| Median and range | Median read latency, ms | Operations per CPU-second |
 |---|---|---|
-| Reading in the loop | 975, 3,359, 4,031 ms | 12,400, 8,600, 4,400 |
-| Reading ahead | 840, 1,393, 26 ms | 15,500, 14,600, 11,200 |
+| Reading in the loop | 3,359 (975–4,031) | 8,600 (4,400–12,400) |
+| Reading ahead | 840 (26–1,393) | 14,600 (11,200–15,500) |
 
-It won each pair, but five of the six runs were saturated. Scans for repair and handoff, objects' values and receipts are still
-read in the loop.
+Reading ahead won each pair, but five of the six runs were saturated. Scans for repair and handoff, objects' values and
+idempotency records were still read in the loop.

@@ -1,31 +1,48 @@
-# Strangers push out only each other
+# Unauthenticated connections can push out only each other
 
-2027-01-04. **A connection that has shown no token has a place, bytes and a deadline apart from the clients'. When there are too many, the
-oldest is closed, never the newest.** The code is `api/src/limits/connections.rs`.
+*2027-01-04. Status: current. It replaces part of [the first limits on clients](client-bounds.md).*
+
+**Decision.** A connection that has not yet shown an API token is a *stranger*. Strangers have their own limits on
+connections, bytes and time, apart from those of clients. When there are too many strangers, the node closes the oldest,
+never the newest.
+
+The code is in `api/src/limits/connections.rs`.
 
 ## The problem
 
-With no token, 10,000 connections that each sent one health check kept everyone out of HTTP for good. And 1,410 unfinished headers spent the
-budget that clients need. Both came from counting strangers and clients together.
+With no token, 10,000 connections that each sent one health check locked everyone out of HTTP for good. And 1,410
+unfinished headers used up the memory budget that clients need. Both attacks worked because strangers and clients were
+counted together.
 
-| Option | |
+## Options
+
+| Option | Verdict |
 |---|---|
-| Close after every health check | Pools open a connection with one, and then use it. Silent connections would still take every place for 30 s, again and again. |
-| A small quota for strangers, refusing when it is full | Every client is a stranger until its first request is read, so the quota is easier to fill than the old limit. |
-| A quota for each address | Behind a load balancer there is one address. |
-| **Close the oldest** | Chosen. A client is pushed out only if 2,048 connections come between its own and its first request. |
+| Close the connection after every health check | Connection pools open with a health check, and then use the connection. Silent connections would still take every slot for 30 s, again and again. |
+| Give strangers a small quota, and refuse them when it is full | Every client is a stranger until its first request has been read, so this quota would be easier to fill than the old limit. |
+| Give each address a quota | Behind a load balancer there is only one address. |
+| **Close the oldest stranger** | Chosen. A client is pushed out only if 2,048 other connections arrive between its own connection and its first request. |
 
-Bytes have a second list. With one, 64 long headers would push out every stranger, and a flood can send those many times a second. So a stranger
-that has sent over 8 KiB is *heavy*, and only heavy ones are closed for bytes. They are counted beneath TLS, so a handshake counts as a header does.
+## Details
 
-The deadline runs from the accept, whatever is sent. A health checker that keeps its connection is told `Connection: close` after half of it, so no
-check is cut short. A client whose token is revoked becomes a stranger again.
+Bytes are limited through a second list. With a single list, 64 long headers would push out every stranger, and a flood
+can send that many times a second. So a stranger that has sent over 8 KiB is *heavy*, and only heavy strangers are
+closed to free bytes. Bytes are counted beneath TLS, so a handshake counts just as a header does.
 
-Two listeners of 10,000 can also take every file descriptor, and then the disk fails. Clients and strangers together now leave half of them,
-up to 8,192, and clients leave some of the rest to strangers so that a health check gets in.
+A stranger's deadline runs from when it was accepted, whatever it sends. A health checker that keeps its connection open
+is told `Connection: close` halfway to the deadline, so that no check is cut short. A client whose token is revoked
+becomes a stranger again.
 
-Under two processes flooding both ports with silent connections, long headers and half TLS hellos, 40,000 strangers were pushed out (85,000 with TLS).
-The node grew by 57 MiB (47), and every probe on a new connection was answered.
+Two listeners with 10,000 connections each can also take every file descriptor, and then the disk fails. So clients and
+strangers together now leave half of the descriptors free, up to 8,192. Clients also leave some of the rest to
+strangers, so that a health check can get in.
 
-**What is left.** A flood fast enough to open 2,048 connections within a distant client's handshake still pushes that client out. Those that are
-connected are untouched. A node with no tokens has no strangers.
+## Result
+
+Two processes flooded both ports with silent connections, long headers and half-finished TLS hellos. The node pushed out
+40,000 strangers and grew by 57 MiB (85,000 and 47 MiB with TLS), and it answered every probe on a new connection.
+
+## What was left
+
+A flood that opens 2,048 connections during a distant client's handshake still pushes that client out, though clients
+that are already connected are not affected. A node that has no tokens configured treats nobody as a stranger.
