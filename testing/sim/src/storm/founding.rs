@@ -13,6 +13,9 @@ const HUB: Host = 0;
 const SEEDS: usize = 5;
 /// One round to learn the list, one to be founded, and one to learn the records that this changed. The rest are spare.
 const MOST_ROUNDS: usize = 6;
+/// An idle node sends about seven.
+const QUIET_PACKETS_PER_SECOND: u64 = 10;
+const LONGEST_WAIT_SECONDS: u32 = 120;
 
 pub(super) fn found_quickly(cluster: &mut Cluster) {
     (0..SEEDS).for_each(|seed| cluster.start(seed));
@@ -32,6 +35,19 @@ pub(super) fn found_quickly(cluster: &mut Cluster) {
     cluster.release();
     postponed.into_iter().for_each(|packet| cluster.deliver(packet));
     cluster.settle();
+    wait_for_quiet(cluster);
+}
+
+/// The delays have made peers look slow to each other. The pings that this causes must not count as steady traffic,
+/// and a node that rations its pings takes a while over them.
+fn wait_for_quiet(cluster: &mut Cluster) {
+    for _ in 0..LONGEST_WAIT_SECONDS {
+        let before = cluster.wire_counts().packets;
+        cluster.run_for(seconds(1));
+        if cluster.wire_counts().packets - before <= QUIET_PACKETS_PER_SECOND * cluster.hosts().len() as u64 {
+            return;
+        }
+    }
 }
 
 /// The hub hears from everyone. Then each node gets the hub's latest answer, and asks the hub for what it lacks. All

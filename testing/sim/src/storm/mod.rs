@@ -17,7 +17,7 @@ mod watch;
 
 use std::time::Duration;
 
-use cartwheel_protocol::Settings;
+use cartwheel_protocol::{KindSent, Settings};
 use cartwheel_ring::{Member, SLOTS};
 
 use load::Load;
@@ -128,16 +128,20 @@ impl Storm {
             fair_work = FOUNDING_MESSAGES_PER_PAIR * f64::from(self.nodes).powi(2);
         }
         let length = run.plan(self);
-        fair_work += report.steady.work() * length.div_duration_f64(STEADY);
-        let most_work = self.effort * fair_work;
-        let mut work = 0.0;
-        while report.watched() < length && !report.has_run_away {
-            run.run_for(WINDOW);
-            let window = run.close_window();
-            work += window.work();
-            print(&report.add(window));
-            let is_too_costly = work > most_work || run.cluster.bytes_queued_on_streams() > MOST_QUEUED_BYTES;
-            report.has_run_away = is_too_costly && report.watched() < length;
+        fair_work += work_of(report.steady.kinds.iter().copied()) * length.div_duration_f64(STEADY);
+        let most_work = work_of(run.cluster.messages_sent().iter()) + self.effort * fair_work;
+        for second in 1..=length.as_secs() {
+            run.run_for(seconds(1));
+            let is_last = second == length.as_secs();
+            let is_too_costly = work_of(run.cluster.messages_sent().iter()) > most_work
+                || run.cluster.bytes_queued_on_streams() > MOST_QUEUED_BYTES;
+            report.has_run_away = is_too_costly && !is_last;
+            if second.is_multiple_of(WINDOW.as_secs()) || is_last || report.has_run_away {
+                print(&report.add(run.close_window()));
+            }
+            if report.has_run_away {
+                break;
+            }
         }
         report.ready_after = run.watch.ready_after();
         run.finish(&mut report);
@@ -222,6 +226,12 @@ impl Storm {
         cluster.refit(self.uplink(), CPU);
         cluster
     }
+}
+
+/// What some messages cost to simulate, in small messages.
+fn work_of(kinds: impl Iterator<Item = KindSent>) -> f64 {
+    const BYTES_LIKE_A_MESSAGE: f64 = 1000.0;
+    kinds.map(|sent| sent.messages as f64 + sent.bytes as f64 / BYTES_LIKE_A_MESSAGE).sum()
 }
 
 /// A cluster, with its clients and all that is to happen to it.

@@ -15,6 +15,8 @@ use crate::{millis, seconds};
 const MOST_PACKETS: f64 = 2.0;
 /// In the last window, as a multiple of the steady rate.
 const MOST_BYTES_AT_THE_END: f64 = 1.25;
+/// If the last window is quieter than this, the steady rate was measured while something else was going on.
+const LEAST_PACKETS_AT_THE_END: f64 = 0.85;
 const READ_P99: Duration = millis(100);
 const HOT_ROW_BYTES: usize = 4096;
 const COLD_START: Duration = seconds(30);
@@ -68,7 +70,7 @@ impl Report {
 
     /// How long the windows so far have lasted.
     pub(super) fn watched(&self) -> Duration {
-        WINDOW * self.windows.len() as u32
+        self.windows.iter().map(|window| window.length).sum()
     }
 
     pub(super) fn steady_line(&self) -> String {
@@ -86,7 +88,7 @@ impl Report {
         };
         let line = format!(
             "{:>3} s {:<6}{:>6.2}x {:>5.2}x {}  {}",
-            (self.watched() + WINDOW).as_secs(),
+            (self.watched() + window.length).as_secs(),
             window.events.join(","),
             self.times_steady(&window, Window::packets),
             self.times_steady(&window, |window| window.bytes),
@@ -119,7 +121,10 @@ impl Report {
         }
         // Otherwise the rates that the others are compared with would mean nothing.
         let dropped = self.steady.dropped;
-        add("calm before the fault", dropped == 0, format!("{dropped} packets dropped"));
+        let at_the_end = self.windows.last().map_or(1.0, |last| self.times_steady(last, Window::packets));
+        let figure =
+            format!("{dropped} packets dropped, and the last window has {at_the_end:.2}x the packets");
+        add("calm before the fault", dropped == 0 && at_the_end >= LEAST_PACKETS_AT_THE_END, figure);
         let ending = match (self.has_run_away, self.has_converged) {
             (true, _) => {
                 format!("ran away, and was stopped after {} s (see --effort)", self.watched().as_secs())
@@ -187,9 +192,9 @@ impl Report {
     fn peak_packets(&self, windows: &[Window]) -> f64 {
         let each_second: Vec<u64> =
             windows.iter().flat_map(|window| window.packets_each_second.clone()).collect();
-        let most =
-            each_second.windows(WINDOW.as_secs() as usize).map(|seconds| seconds.iter().sum::<u64>()).max();
-        most.unwrap_or(0) as f64 / WINDOW.as_secs_f64() / self.steady.per_second(self.steady.packets())
+        let span = each_second.len().min(WINDOW.as_secs() as usize);
+        let most = each_second.windows(span).map(|seconds| seconds.iter().sum::<u64>()).max();
+        most.unwrap_or(0) as f64 / span as f64 / self.steady.per_second(self.steady.packets())
     }
 
     fn times_steady(&self, window: &Window, count: impl Fn(&Window) -> u64) -> f64 {

@@ -12,8 +12,6 @@ use crate::{Cluster, Host, WireCounts, seconds};
 
 /// A node may be found unreachable for this long after it is back, on the strength of its silence before.
 const OLD_SILENCE: Duration = seconds(3);
-/// So many bytes of messages take the simulator about as long as one more message does.
-const BYTES_LIKE_A_MESSAGE: f64 = 1000.0;
 
 /// What happened in one stretch of time.
 #[derive(Debug)]
@@ -52,11 +50,6 @@ impl Window {
 
     pub fn per_second(&self, count: u64) -> f64 {
         count as f64 / self.length.as_secs_f64()
-    }
-
-    /// What the window cost to simulate, in messages.
-    pub fn work(&self) -> f64 {
-        self.kinds.iter().map(|sent| sent.messages as f64 + sent.bytes as f64 / BYTES_LIKE_A_MESSAGE).sum()
     }
 }
 
