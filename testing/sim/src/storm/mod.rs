@@ -52,9 +52,6 @@ const FOUNDING_MESSAGES_PER_PAIR: f64 = 30.0;
 /// About what a real node spends on a message, and on merging a KiB of a row. This is not scaled.
 const CPU: Cpu = Cpu { per_event: Duration::from_micros(10), per_kib: Duration::from_micros(10) };
 
-/// A run that has this much waiting on its streams has run away, and is stopped before it takes more memory.
-const MOST_QUEUED_BYTES: usize = 1 << 30;
-
 /// One run of a scenario.
 #[derive(Debug, Clone, clap::Args)]
 pub struct Storm {
@@ -92,6 +89,9 @@ pub struct Storm {
     /// Stop a storm once it has cost this many times what the whole run would cost with no fault
     #[arg(long, default_value_t = 2.0)]
     pub effort: f64,
+    /// Stop a storm once this process holds this many GiB of memory
+    #[arg(long, default_value_t = 4.0)]
+    pub memory: f64,
     /// How many kinds of message to name in each window
     #[arg(long, default_value_t = 4)]
     pub kinds: usize,
@@ -134,7 +134,7 @@ impl Storm {
             run.run_for(seconds(1));
             let is_last = second == length.as_secs();
             let is_too_costly = work_of(run.cluster.messages_sent().iter()) > most_work
-                || run.cluster.bytes_queued_on_streams() > MOST_QUEUED_BYTES;
+                || resident_gib().is_some_and(|gib| gib > self.memory);
             report.has_run_away = is_too_costly && !is_last;
             if second.is_multiple_of(WINDOW.as_secs()) || is_last || report.has_run_away {
                 print(&report.add(run.close_window()));
@@ -226,6 +226,14 @@ impl Storm {
         cluster.refit(self.uplink(), CPU);
         cluster
     }
+}
+
+/// The memory that this process holds, on a system that has `/proc`. Nothing else from outside can affect a run, and
+/// this can only stop it.
+fn resident_gib() -> Option<f64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?.split_whitespace().next()?;
+    Some(kib.parse::<f64>().ok()? / f64::from(1 << 20))
 }
 
 /// What some messages cost to simulate, in small messages.

@@ -127,7 +127,10 @@ impl Report {
         add("calm before the fault", dropped == 0 && at_the_end >= LEAST_PACKETS_AT_THE_END, figure);
         let ending = match (self.has_run_away, self.has_converged) {
             (true, _) => {
-                format!("ran away, and was stopped after {} s (see --effort)", self.watched().as_secs())
+                format!(
+                    "ran away, and was stopped after {} s (see --effort and --memory)",
+                    self.watched().as_secs()
+                )
             }
             (false, false) => "not at rest a minute after the load stopped".into(),
             (false, true) => "the owners agree, and no hints are left".into(),

@@ -83,12 +83,6 @@ impl Cluster {
         self.machines[host].outbox.messages = messages;
     }
 
-    /// The bytes that wait on every stream.
-    pub fn bytes_queued_on_streams(&self) -> usize {
-        let routes = self.machines.iter().flat_map(|machine| &machine.routes);
-        routes.flat_map(|route| &route.streams).map(|stream| stream.queued_bytes).sum()
-    }
-
     fn send_together(
         &mut self,
         from: Host,
