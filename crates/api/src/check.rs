@@ -13,7 +13,7 @@ pub const MAX_QUANTITY: u32 = 1_000_000;
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
 const DOT_DIGITS: usize = 32;
 pub const MAX_TOKENS: usize = 256;
-/// A JSON body or a Redis command: room for the context of a very large cart.
+/// A JSON body or a Redis command: room for the context of a cart that is several times over the default limit.
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;
 
 /// The client's mistake. Nothing was written.

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Error, Result};
+use cartwheel_protocol::DEFAULT_MAX_CART_BYTES;
 use cartwheel_runtime::ClusterFile;
 
 #[derive(clap::Args)]
@@ -30,6 +31,9 @@ pub struct Shape {
     /// How many nodes a write waits for [default: 2]
     #[arg(short, long, value_name = "COUNT")]
     w: Option<usize>,
+    /// The size beyond which no write may grow a cart: its names and values, and 24 bytes for each line
+    #[arg(long, value_name = "BYTES", default_value_t = DEFAULT_MAX_CART_BYTES)]
+    max_cart_bytes: usize,
 }
 
 impl Shape {
@@ -37,6 +41,7 @@ impl Shape {
         let mut cluster = ClusterFile::generate(datacenters);
         cluster.replicas_per_dc = self.replicas_per_dc;
         cluster.partitions = self.partitions;
+        cluster.max_cart_bytes = self.max_cart_bytes;
         let quorum = cluster.replicas().min(2);
         (cluster.r, cluster.w) = (self.r.unwrap_or(quorum), self.w.unwrap_or(quorum));
         cluster.check().map_err(Error::msg)?;

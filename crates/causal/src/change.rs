@@ -43,7 +43,7 @@ pub struct Need {
     pub field: Field,
     /// One for an assignment, or else the units added.
     pub dots: u32,
-    /// The size of an assignment's value, by which the issuer tells whether the row has room for it.
+    /// The size of an assignment's value, by which the issuer tells whether the cart may be full.
     pub value_bytes: u32,
 }
 

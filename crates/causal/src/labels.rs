@@ -176,6 +176,12 @@ impl Labels {
         self.bounds.iter().map(|bounds| self.within(bounds))
     }
 
+    /// The labels of each field in turn. It compares no names.
+    pub fn by_field(&self) -> impl Iterator<Item = impl ExactSizeIterator<Item = Label<'_>>> {
+        let fields = self.bounds.chunk_by(|a, b| a.field_start == b.field_start);
+        fields.map(|same_field| same_field.iter().map(|bounds| self.within(bounds)))
+    }
+
     pub fn state_of(&self, label: Label) -> Option<State> {
         let found = self.bounds.binary_search_by(|bounds| self.within(bounds).cmp(&label));
         found.ok().map(|index| index as State)

@@ -20,6 +20,7 @@
 //! - `line`: what a reader is shown. `pages`: the same, for objects. `context`: what a writer has seen.
 //! - `change`: from a client's changes to a delta. `lanes`: which dots a delta should get.
 //! - `lowering`: the change that takes an amount off a line.
+//! - `size`: what a cart counts for against its limit.
 //! - `encoding`, `outlines`, `signing`: rows as bytes.
 
 mod aliases;
@@ -35,6 +36,7 @@ mod outlines;
 mod pages;
 mod row;
 mod signing;
+mod size;
 
 pub use change::{Allocation, Change, Need, Plan};
 pub use context::Context;
@@ -47,3 +49,4 @@ pub use outlines::Outlines;
 pub use pages::PageCursor;
 pub use row::Row;
 pub use signing::{BadSignature, Signer};
+pub use size::LINE_BYTES;

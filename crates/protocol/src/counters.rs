@@ -30,6 +30,12 @@ counters! {
     degraded_writes,
     /// Writes refused
     refused_writes,
+    /// Writes answered with a client error, because they would have grown a cart beyond max_cart_bytes
+    full_cart_refusals,
+    /// Writes for which the cart was read, because an issuer said that it may be full
+    size_checks,
+    /// Those of them that were accepted because the read failed, or the read or an owner was late
+    size_checks_undecided,
     /// Reads that sent nothing of their own, because they went with another of the same key
     shared_reads,
     /// Reads that found more than their client had set memory aside for, and were made again

@@ -48,7 +48,7 @@ pub use message_kinds::{KindSent, MessagesSent};
 pub use node::Node;
 pub use output::{Destination, Output, Traffic};
 pub use request::{Edit, Found, Inspected, Read, Refusal, Reply, Request, Saved, Ticket, Write};
-pub use settings::{Pacing, Settings};
+pub use settings::{DEFAULT_MAX_CART_BYTES, HIGHEST_MAX_CART_BYTES, Pacing, Settings};
 pub use status::{MemberStatus, Status, WrongMember};
 pub use store::{Recovered, Recovery, StoredCarts, StoredCopy};
 pub use time::Time;

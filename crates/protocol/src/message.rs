@@ -256,6 +256,8 @@ pub(crate) struct Wanted {
     pub needs: SmallVec<[Need; 1]>,
     pub timestamp: Timestamp,
     pub request: Option<KeyedRequest>,
+    /// The coordinator has decided to accept the write, however large the cart is.
+    pub is_size_checked: bool,
 }
 
 /// An issuer's answer to one write.
@@ -265,6 +267,9 @@ pub(crate) enum Grant {
     Dots(Allocation),
     /// Its idempotency key has been used for a different request.
     KeyReused,
+    /// It could take the issuer's copy past the limit, and the issuer has no record of it. That copy is over the limit
+    /// by `excess_bytes` already.
+    MayBeFull { excess_bytes: u32 },
 }
 
 /// From a replica to a coordinator. `owners` is the digest of the owners that the replica believes in.

@@ -189,4 +189,17 @@ pub enum Refusal {
     /// The client's mistake: nothing was written.
     #[error("this idempotency key was used for a different request; give each request its own")]
     IdempotencyKeyReused,
+    /// Nothing was written.
+    #[error(
+        "this write would grow the cart beyond its limit of {limit} bytes, so nothing was written; remove some lines, \
+         or raise max_cart_bytes in the cluster file and restart the nodes one at a time"
+    )]
+    CartFull { limit: usize },
+}
+
+impl Refusal {
+    /// Whether the request was at fault, and not the cluster.
+    pub fn is_client_error(self) -> bool {
+        matches!(self, Self::IdempotencyKeyReused | Self::CartFull { .. })
+    }
 }

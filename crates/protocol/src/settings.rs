@@ -6,6 +6,11 @@ use cartwheel_ring::{Layout, Member};
 
 use crate::timing::retries::LONG_MEMORY;
 
+/// See [`Settings::max_cart_bytes`].
+pub const DEFAULT_MAX_CART_BYTES: usize = 1 << 20;
+/// A row travels in one message, which may have 64 MiB. Each side of a split can fill a cart, so this leaves room for several.
+pub const HIGHEST_MAX_CART_BYTES: usize = 8 << 20;
+
 #[derive(Debug, Clone)]
 pub struct Settings {
     /// Its name, its data center (one of the layout's) and its addresses.
@@ -25,6 +30,9 @@ pub struct Settings {
     pub is_executor: bool,
     /// Memory for recently used rows.
     pub cache_bytes: usize,
+    /// A write may not grow a cart beyond this [size](cartwheel_causal::Row::cart_bytes). Nodes need not agree on it:
+    /// a write is refused only if it passes the limits of both its issuer and its coordinator.
+    pub max_cart_bytes: usize,
     /// The most recent requests to have under way. With four times this of any age, the node says that it is backlogged.
     pub max_in_flight: usize,
     /// How often each pair of replicas compares its Merkle trees.
@@ -48,6 +56,7 @@ impl Settings {
             expects_new_cluster: false,
             is_executor: false,
             cache_bytes: 128 << 20,
+            max_cart_bytes: DEFAULT_MAX_CART_BYTES,
             max_in_flight: 4096,
             repair_interval: Duration::from_secs(10),
             long_memory: LONG_MEMORY,

@@ -71,6 +71,12 @@ pub(crate) mod write {
         hurry_at_age: millis(1000),
     };
 
+    /// A write whose cart may be full is accepted at this age, if no read has decided the matter. It then tries one issuer
+    /// before the coordinator itself.
+    pub const CHECK_SIZE_UNTIL_AGE: Duration = millis(700);
+    /// Something large is given the time to cross a link of 4 Mbit/s, before its deadline begins to run.
+    pub const MICROS_PER_BYTE: usize = 2;
+
     /// A write that is saved on fallbacks is not answered while owners may yet spare it from being degraded, until
     /// either it has been storing for the first of these, or its age is the second.
     pub const HOLD_FOR_OWNERS: Duration = millis(800);
@@ -103,6 +109,10 @@ pub(crate) mod write {
     const _: () =
         assert!(is_rising(&[sum(&[LONGEST_GATHERING, ALLOCATING.short_deadline]), ALLOCATING.hurry_at_age]));
     const _: () = assert!(is_rising(&[sum(&[ALLOCATED, STORING.short_deadline]), STORING.hurry_at_age]));
+    const _: () = assert!(is_rising(&[
+        sum(&[CHECK_SIZE_UNTIL_AGE, ALLOCATING.short_deadline, STORING.short_deadline]),
+        STORING.hurry_at_age
+    ]));
     /// The oldest that it is when it is saved: its owners and two waves of fallbacks were late, and a proven node was not.
     const SAVED: Duration =
         sum(&[STORING.hurry_at_age, STORING.short_deadline, STORING.short_deadline, HEALTHY]);

@@ -8,6 +8,7 @@ use std::time::UNIX_EPOCH;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
+use cartwheel_protocol::{DEFAULT_MAX_CART_BYTES, HIGHEST_MAX_CART_BYTES};
 use cartwheel_ring::{ClusterHasher, Domain, Layout, SLOTS};
 use cartwheel_storage::RESTORED_AS;
 use serde::Deserialize;
@@ -44,6 +45,13 @@ pub struct ClusterFile {
     pub partitions: usize,
     pub r: usize,
     pub w: usize,
+    /// No part of the [identity](Self::identity), so that it can be changed one node at a time.
+    #[serde(default = "default_max_cart_bytes")]
+    pub max_cart_bytes: usize,
+}
+
+fn default_max_cart_bytes() -> usize {
+    DEFAULT_MAX_CART_BYTES
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -80,6 +88,7 @@ impl ClusterFile {
             partitions: MAX_PARTITIONS,
             r: quorum,
             w: quorum,
+            max_cart_bytes: DEFAULT_MAX_CART_BYTES,
         }
     }
 
@@ -186,6 +195,7 @@ impl ClusterFile {
         within("replicas_per_dc", self.replicas_per_dc, MAX_REPLICAS / self.datacenters.len())?;
         within("r", self.r, self.replicas())?;
         within("w", self.w, self.replicas())?;
+        within("max_cart_bytes", self.max_cart_bytes, HIGHEST_MAX_CART_BYTES)?;
         if !self.partitions.is_power_of_two() || self.partitions > MAX_PARTITIONS {
             let found = self.partitions;
             return Err(format!("partitions must be a power of two up to {MAX_PARTITIONS}, not {found}"));
@@ -208,7 +218,7 @@ impl ClusterFile {
     }
 
     fn render(&self) -> String {
-        let Self { id, created, datacenters, replicas_per_dc, partitions, r, w, .. } = self;
+        let Self { id, created, datacenters, replicas_per_dc, partitions, r, w, max_cart_bytes, .. } = self;
         let line = |name, secret: Option<&Secret>| secret.map(|it| format!("{name} = {:?}\n", it.reveal()));
         let secrets = [
             line("secret", Some(&self.secret)),
@@ -236,7 +246,10 @@ impl ClusterFile {
              partitions = {partitions}\n\n\
              # How many nodes a read and a write wait for, unless the request says otherwise.\n\
              r = {r}\n\
-             w = {w}\n"
+             w = {w}\n\n\
+             # No write may grow a cart beyond this: names, values and 24 bytes a line. At most {HIGHEST_MAX_CART_BYTES}.\n\
+             # To change it, edit every node's copy and restart the nodes one at a time.\n\
+             max_cart_bytes = {max_cart_bytes}\n"
         )
     }
 }
@@ -311,6 +324,13 @@ mod tests {
     }
 
     #[test]
+    fn the_limit_on_a_cart_has_a_default_and_is_no_part_of_the_identity() {
+        let file = example();
+        assert_eq!(ClusterFile::parse(&file.render().replace("max_cart_bytes =", "#")).unwrap(), file);
+        assert_eq!(ClusterFile { max_cart_bytes: 2 << 20, ..file.clone() }.identity(), file.identity());
+    }
+
+    #[test]
     fn mistakes_are_named_and_secrets_are_not() {
         let file = example();
         let secret = file.secret.reveal();
@@ -320,6 +340,7 @@ mod tests {
             ("r = 2", "r = 0", "r must be from 1 to 3"),
             ("r = 2", "quorum = 2", "unknown field `quorum`"),
             ("r = 2", "", "missing field `r`"),
+            ("= 1048576", "= 8388609", "max_cart_bytes must be from 1 to 8388608"),
             ("16384", "1000", "power of two"),
             ("\"west\"", "\"east\"", "east is listed twice"),
             ("\"west\"", "\"we st\"", "letters, digits"),

@@ -82,7 +82,7 @@ impl Meter {
         let (degraded, refused) = match reply {
             Reply::Found(found) => (found.degraded, false),
             Reply::Saved(saved) => (saved.degraded, false),
-            Reply::Refused(refusal) => (false, *refusal != cartwheel_protocol::Refusal::IdempotencyKeyReused),
+            Reply::Refused(refusal) => (false, !refusal.is_client_error()),
             Reply::Inspected(_) | Reply::TooLarge { .. } => return,
         };
         let tallies = &mut self.second(now).tallies;

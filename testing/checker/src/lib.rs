@@ -73,7 +73,7 @@ pub fn check(history: &History) -> Verdict {
 fn check_outcome(operation: &Operation, setup: &Setup, excuses: &Excuses, verdict: &mut Verdict) {
     let coverage = &mut verdict.coverage;
     let (kind, detail) = match (&operation.request, &operation.outcome) {
-        (_, Outcome::NotSent) => return,
+        (_, Outcome::NotSent) | (Request::Write(_), Outcome::CartFull) => return,
         (_, Outcome::Rejected) => (AnomalyKind::WronglyRefused, "called a bad request".into()),
         (Request::Read(_), Outcome::Shown { contents, more: true, .. }) if contents.is_empty() => {
             (AnomalyKind::EmptyPage, "it looks like a deleted object".into())

@@ -189,6 +189,9 @@ pub enum Outcome {
     Refused,
     /// 4xx. Nothing was written.
     Rejected,
+    /// The write would have grown its cart beyond the limit. Nothing was written. The recorder must judge whether the cart
+    /// can have been full, and report [`Self::Rejected`] if it does not.
+    CartFull,
     /// A timeout or a broken connection. A write may still appear, at any later time.
     Unanswered,
     /// No connection could be made.

@@ -227,7 +227,7 @@ impl<'h> Story<'h> {
         let &Operation { id, start, end, .. } = operation;
         (start < end).then_some(())?;
         match (&operation.request, &operation.outcome) {
-            (_, Outcome::Rejected | Outcome::NotSent) => {}
+            (_, Outcome::Rejected | Outcome::CartFull | Outcome::NotSent) => {}
             (Request::Read(read), Outcome::Shown { contents, listing, degraded, more }) => {
                 let mut after = Vec::new();
                 for &token in read.after.iter().filter(|_| !degraded) {

@@ -23,7 +23,7 @@ impl Window {
         let (times, degraded) = match operation.outcome {
             Outcome::Shown { degraded, .. } => (&mut self.read_times, degraded),
             Outcome::Saved { degraded } => (&mut self.write_times, degraded),
-            Outcome::Refused | Outcome::Rejected => return self.refused += 1,
+            Outcome::Refused | Outcome::Rejected | Outcome::CartFull => return self.refused += 1,
             Outcome::Unanswered => return self.unanswered += 1,
             Outcome::NotSent => return,
         };

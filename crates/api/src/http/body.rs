@@ -17,13 +17,23 @@ const COPIES: usize = 2;
 /// This much fits a connection's allowance, beside the request's head.
 const SMALL_BODY_BYTES: usize = ALLOWANCE_BYTES / 2 / COPIES;
 
+/// A context is smaller than its cart, but each side of a split can fill the cart. A body has room for so many sides.
+const FULL_CARTS_IN_A_BODY: usize = 4;
+
+/// The most bytes that a request to `path` may have in its body.
+pub fn body_limit(path: &str, max_cart_bytes: usize) -> usize {
+    match path.starts_with("/v1/objects/") {
+        true => MAX_VALUE_BYTES,
+        false => MAX_REQUEST_BYTES.max(FULL_CARTS_IN_A_BODY * max_cart_bytes),
+    }
+}
+
 /// Keep the permit for as long as the bytes, or anything made of them, are in use.
 pub async fn read_body(
     client: &Arc<Client>,
-    path: &str,
+    limit: usize,
     mut body: Incoming,
 ) -> Result<(Bytes, Option<MemoryPermit>), Problem> {
-    let limit = if path.starts_with("/v1/objects/") { MAX_VALUE_BYTES } else { MAX_REQUEST_BYTES };
     let declared = body.size_hint().exact().map(|length| usize::try_from(length).unwrap_or(usize::MAX));
     let mut bytes = Vec::new();
     let mut permit = None;

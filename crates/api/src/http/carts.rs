@@ -136,7 +136,8 @@ pub async fn read_cart(
 
 /// Change a cart
 ///
-/// The changes are worked out in order, and apply together.
+/// The changes are worked out in order, and apply together. A write that would grow the cart beyond the
+/// cluster's limit gets 413 and writes nothing. The limit is `max_cart_bytes` in the cluster file, 1 MiB by default.
 #[utoipa::path(
     post, path = "/v1/carts/{key}", tag = "carts", params(KeyPath, WriteQuery, WriteHeaders),
     request_body = CartWrite,

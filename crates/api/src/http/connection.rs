@@ -21,7 +21,7 @@ use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tower_service::Service;
 
-use super::body::read_body;
+use super::body::{body_limit, read_body};
 use super::guard::Caller;
 use super::{Problem, Reservation, fast_path, problem};
 use crate::auth::{Proof, Role};
@@ -132,8 +132,9 @@ async fn route(
     let mut request = Request::from_parts(head, Body::empty());
     let mut _body_permit = None;
     if role.is_some() && !body.is_end_stream() {
+        let limit = body_limit(request.uri().path(), shared.store.handle.cluster().max_cart_bytes);
         let bytes;
-        (bytes, _body_permit) = read_body(client, request.uri().path(), body).await?;
+        (bytes, _body_permit) = read_body(client, limit, body).await?;
         *request.body_mut() = bytes.into();
     }
     let reservation = Reservation::new(client);

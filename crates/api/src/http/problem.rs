@@ -56,7 +56,9 @@ impl From<Stopped> for Problem {
 impl From<Failure> for Problem {
     fn from(failure: Failure) -> Self {
         let status = match failure {
-            Failure::Wrong(Wrong::LargeValue) => StatusCode::PAYLOAD_TOO_LARGE,
+            Failure::Wrong(Wrong::LargeValue) | Failure::Refused(Refusal::CartFull { .. }) => {
+                StatusCode::PAYLOAD_TOO_LARGE
+            }
             Failure::Wrong(_) => StatusCode::BAD_REQUEST,
             Failure::Refused(Refusal::IdempotencyKeyReused) => StatusCode::UNPROCESSABLE_ENTITY,
             Failure::Refused(_) | Failure::ReadStopped | Failure::WriteStopped => {

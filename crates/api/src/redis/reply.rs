@@ -88,7 +88,8 @@ impl Reply {
     /// The codes are our own: on `TRYAGAIN` or `CLUSTERDOWN`, stock clients would quietly resend the write.
     pub fn failure(&mut self, failure: &Failure) -> &mut Self {
         let code = match failure {
-            Failure::Wrong(_) | Failure::Refused(Refusal::IdempotencyKeyReused) => "ERR",
+            Failure::Wrong(_)
+            | Failure::Refused(Refusal::IdempotencyKeyReused | Refusal::CartFull { .. }) => "ERR",
             Failure::Refused(Refusal::Unconfirmed { .. }) | Failure::WriteStopped => "UNCONFIRMED",
             Failure::Refused(Refusal::Unavailable | Refusal::OnlyDegraded) | Failure::ReadStopped => {
                 "UNAVAILABLE"

@@ -3,6 +3,7 @@
 mod abandoned;
 mod bad_input;
 mod bounds;
+mod full_carts;
 mod http;
 mod lowering;
 mod redis;

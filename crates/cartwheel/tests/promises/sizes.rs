@@ -1,14 +1,15 @@
-//! P2: no limit on hints, siblings or the size of a cart refuses a write.
+//! P2: no limit on hints or siblings refuses a write, and neither does the size of a cart that is within its limit.
 
 use anyhow::{Result, ensure};
-use cartwheel_harness::{Client, Cluster};
+use cartwheel_harness::{Client, Cluster, Spec};
 use serde_json::{Map, Value, json};
 
 use crate::{NO_CONTEXT, each_cart, expect_on_all_owners, spec};
 
 #[test]
 fn an_enormous_cart_is_written_handed_off_read_and_cleared() -> Result<()> {
-    let mut cluster = Cluster::start(spec(2))?;
+    let mut cluster =
+        Cluster::start(Spec { init_args: vec![format!("--max-cart-bytes={}", 4 << 20)], ..spec(2) })?;
     let west = cluster.names_in("west");
     cluster.kill_all(&west)?;
     let mut clients: Vec<_> = cluster.names_except(&west).iter().map(|name| cluster.client(name)).collect();

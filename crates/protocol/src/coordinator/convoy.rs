@@ -110,17 +110,11 @@ impl<Route: Clone + Eq + Hash, Rider> Convoys<Route, Rider> {
         self.send(Convoy::of_one(route, rider, now));
     }
 
-    /// Sends riders of a convoy that has arrived round again, at once, and as old as they were.
-    pub fn send_again(&mut self, now: Time, earlier: &Convoy<Route, Rider>, riders: SmallVec<[Rider; 1]>) {
+    /// Sends riders of an earlier convoy round again, at once. They have been waiting `since` then.
+    pub fn send_again(&mut self, now: Time, route: &Route, since: Time, riders: SmallVec<[Rider; 1]>) {
         let Some(passengers) = riders.len().checked_sub(1) else { return };
         self.passengers += passengers;
-        self.send(Convoy {
-            route: earlier.route.clone(),
-            riders,
-            since: earlier.since,
-            left: now,
-            passengers,
-        });
+        self.send(Convoy { route: route.clone(), riders, since, left: now, passengers });
     }
 
     /// To be called once for each convoy that has left.

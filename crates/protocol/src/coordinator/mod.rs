@@ -6,11 +6,13 @@ mod inspect;
 mod read;
 mod read_repair;
 mod readers;
+mod size_check;
 mod write;
 mod writers;
 
 pub(crate) use self::hedging::HedgeBudget;
-use self::readers::{ReadConvoys, Readers};
+use self::readers::{Asker, ReadConvoys, Readers};
+use self::size_check::SizeChecks;
 use self::write::allocate::{self, Leases};
 use self::writers::{WriteConvoys, Writer};
 use self::{inspect::Inspection, read_repair::ReadRepairs, write::Replicas, write::Writing};
@@ -37,12 +39,13 @@ pub(crate) struct Coordinator {
     leases: Leases,
     replicas: Replicas,
     repairs: ReadRepairs,
+    size_checks: SizeChecks,
 }
 
 impl Coordinator {
     pub fn start(&mut self, local: &mut Local, ticket: Ticket, request: Request) {
         match request {
-            Request::Read(read) => Readers::join(local, &mut self.read_convoys, ticket, read),
+            Request::Read(read) => Readers::join(local, &mut self.read_convoys, Asker::Client(ticket), read),
             Request::Write(write) => Writer::start(local, &mut self.write_convoys, ticket, write),
             Request::Inspect { key, page, is_local, max_bytes } => {
                 let read = Read { page, max_bytes, ..Read::of(key) };
@@ -55,14 +58,18 @@ impl Coordinator {
 
     /// Whatever happens may send some on their way.
     fn start_convoys(&mut self, local: &mut Local) {
+        self.size_checks.start(local, &mut self.read_convoys, &mut self.write_convoys);
         while let Some(convoy) = self.read_convoys.next_to_leave() {
             local.hedges.earn();
             let id = local.new_id();
             let mut readers = Box::new(Readers::new(local, id, convoy));
-            if readers.advance(local, &mut self.read_convoys, &mut self.repairs) == Progress::UnderWay {
+            if readers.advance(local, &mut self.read_convoys, &mut self.repairs, &mut self.size_checks)
+                == Progress::UnderWay
+            {
                 self.reads.insert(id, readers);
             }
         }
+        self.size_checks.decide(local, &mut self.write_convoys);
         while let Some(convoy) = self.write_convoys.next_to_leave() {
             local.hedges.earn();
             let writing = Box::new(Writing::new(local, convoy));
@@ -96,7 +103,13 @@ impl Coordinator {
                         readers.reading.note_vouched(owners, readiness);
                     }
                     readers.reading.found(local, replier, owners, readiness, page);
-                    if readers.advance(local, &mut self.read_convoys, &mut self.repairs) == Progress::Done {
+                    if readers.advance(
+                        local,
+                        &mut self.read_convoys,
+                        &mut self.repairs,
+                        &mut self.size_checks,
+                    ) == Progress::Done
+                    {
                         self.reads.remove(&id);
                     }
                 } else if let Some(inspection) = self.inspections.get_mut(&id) {
@@ -105,14 +118,18 @@ impl Coordinator {
             }
             ReplicaResponse::Declined { id, .. } if let Some(readers) = self.reads.get_mut(&id) => {
                 readers.reading.declined(from);
-                if readers.advance(local, &mut self.read_convoys, &mut self.repairs) == Progress::Done {
+                if readers.advance(local, &mut self.read_convoys, &mut self.repairs, &mut self.size_checks)
+                    == Progress::Done
+                {
                     self.reads.remove(&id);
                 }
             }
             ReplicaResponse::Allocated { id, grants, dead } => {
                 let Some(write) = self.leases.close(id) else { return };
                 let writing = self.writes.get_mut(&write);
-                if !writing.is_some_and(|writing| writing.take_grants(local, grants, &dead)) {
+                if !writing.is_some_and(|writing| {
+                    writing.take_grants(local, &mut self.size_checks, from, grants, &dead)
+                }) {
                     return allocate::give_back(local, from, id);
                 }
                 self.advance_write(local, write);
@@ -140,17 +157,28 @@ impl Coordinator {
     }
 
     pub fn tick(&mut self, local: &mut Local) {
-        let Self { reads, writes, inspections, read_convoys, write_convoys, leases, replicas, repairs } =
-            self;
+        let Self {
+            reads,
+            writes,
+            inspections,
+            read_convoys,
+            write_convoys,
+            leases,
+            replicas,
+            repairs,
+            size_checks,
+        } = self;
         replicas.tick(local);
         reads.retain(|_, read| {
-            local.now < read.reading.wake || read.advance(local, read_convoys, repairs) == Progress::UnderWay
+            local.now < read.reading.wake
+                || read.advance(local, read_convoys, repairs, size_checks) == Progress::UnderWay
         });
         writes.retain(|_, write| {
             local.now < write.wake
                 || write.advance(local, write_convoys, leases, replicas) == Progress::UnderWay
         });
         inspections.retain(|_, inspection| inspection.advance(local) == Progress::UnderWay);
+        size_checks.tick(local, write_convoys);
         leases.expire(local.now);
         repairs.send_due(local);
         read_convoys.tick(local.now);
@@ -180,6 +208,10 @@ impl Coordinator {
 
     pub fn in_flight(&self) -> usize {
         let passengers = self.read_convoys.passengers() + self.write_convoys.passengers();
-        self.reads.len() + self.writes.len() + self.inspections.len() + passengers
+        self.reads.len()
+            + self.writes.len()
+            + self.inspections.len()
+            + self.size_checks.waiting_writers()
+            + passengers
     }
 }

@@ -9,6 +9,7 @@ use super::Progress;
 use super::convoy::{Convoy, Convoys};
 use super::read::Reading;
 use super::read_repair::ReadRepairs;
+use super::size_check::SizeChecks;
 use crate::local::Local;
 use crate::message::Id;
 use crate::{Found, Read, Refusal, Reply, Ticket};
@@ -41,33 +42,61 @@ impl Question {
     }
 }
 
-/// One client's part in a read.
+/// Who is waiting for a read.
+#[derive(Clone, Copy)]
+pub(super) enum Asker {
+    Client(Ticket),
+    /// A batch of writes to a cart that may be full.
+    SizeCheck(Id),
+}
+
+/// One asker's part in a read.
 pub(super) struct Reader {
-    ticket: Ticket,
+    asker: Asker,
     after: Row,
     max_bytes: usize,
 }
 
 impl Reader {
-    fn answer(self, local: &mut Local, question: &Question, found: Found) {
-        if found.bytes() > self.max_bytes {
-            return self.turn_back(local, question, found.bytes());
+    fn answer(
+        self,
+        local: &mut Local,
+        checks: &mut SizeChecks,
+        question: &Question,
+        outcome: Result<Found, Refusal>,
+    ) {
+        match (self.asker, outcome) {
+            (Asker::SizeCheck(id), outcome) => checks.read_ended(id, outcome.ok().map(|found| found.decoded)),
+            (_, Ok(found)) if found.bytes() > self.max_bytes => {
+                self.turn_back(local, question, found.bytes())
+            }
+            (Asker::Client(ticket), Ok(found)) => {
+                local.counters.reads += 1;
+                local.counters.degraded_reads += u64::from(found.degraded);
+                local.reply(ticket, Reply::Found(found));
+            }
+            (Asker::Client(ticket), Err(refusal)) => {
+                local.counters.refused_reads += 1;
+                local.reply(ticket, Reply::Refused(refusal));
+            }
         }
-        local.counters.reads += 1;
-        local.counters.degraded_reads += u64::from(found.degraded);
-        local.reply(self.ticket, Reply::Found(found));
     }
 
-    /// Gives the reader its read back, to be made again with more memory.
+    /// Gives the client its read back, to be made again with more memory.
     fn turn_back(self, local: &mut Local, question: &Question, bytes: usize) {
-        let Self { ticket, after, max_bytes } = self;
+        let ticket = self.ticket().expect("only a client limits the size of its read");
         local.counters.oversized_reads += 1;
-        local.reply(ticket, Reply::TooLarge { read: Box::new(question.read(after, max_bytes)), bytes });
+        local.reply(
+            ticket,
+            Reply::TooLarge { read: Box::new(question.read(self.after, self.max_bytes)), bytes },
+        );
     }
 
-    fn refuse(self, local: &mut Local, refusal: Refusal) {
-        local.counters.refused_reads += 1;
-        local.reply(self.ticket, Reply::Refused(refusal));
+    fn ticket(&self) -> Option<Ticket> {
+        match self.asker {
+            Asker::Client(ticket) => Some(ticket),
+            Asker::SizeCheck(_) => None,
+        }
     }
 }
 
@@ -77,10 +106,10 @@ pub(super) struct Readers {
 }
 
 impl Readers {
-    pub fn join(local: &Local, convoys: &mut ReadConvoys, ticket: Ticket, read: Read) {
+    pub fn join(local: &Local, convoys: &mut ReadConvoys, asker: Asker, read: Read) {
         let Read { key, r, strict, or_any_copy, after, page, max_bytes } = read;
         let question = Question { key, r, strict, or_any_copy, page, known_dead: Row::default() };
-        convoys.join(local.now, question, Reader { ticket, after, max_bytes }, 0);
+        convoys.join(local.now, question, Reader { asker, after, max_bytes }, 0);
     }
 
     /// A shared read waits for nobody's token, since one that cannot be met would degrade it for all.
@@ -101,6 +130,7 @@ impl Readers {
         local: &mut Local,
         convoys: &mut ReadConvoys,
         repairs: &mut ReadRepairs,
+        checks: &mut SizeChecks,
     ) -> Progress {
         if let Some(bytes) = self.reading.too_large {
             self.arrive(local, convoys);
@@ -128,8 +158,7 @@ impl Readers {
                 {
                     convoys.send_alone(local.now, self.convoy.route.clone(), reader)
                 }
-                Ok(found) => reader.answer(local, &self.convoy.route, found),
-                Err(refusal) => reader.refuse(local, refusal),
+                outcome => reader.answer(local, checks, &self.convoy.route, outcome),
             }
         }
         Progress::Done
@@ -143,7 +172,7 @@ impl Readers {
         }
     }
 
-    /// Ends the read if it has stalled and all of its clients have gone.
+    /// Ends the read if it has stalled and all of its clients have gone. A size check has a deadline of its own.
     pub fn abandon(
         &mut self,
         local: &mut Local,
@@ -151,12 +180,12 @@ impl Readers {
         has_gone: &dyn Fn(Ticket) -> bool,
     ) -> Progress {
         if !self.convoy.is_stalled(local.now)
-            || !self.convoy.riders.iter().all(|reader| has_gone(reader.ticket))
+            || !self.convoy.riders.iter().filter_map(Reader::ticket).all(has_gone)
         {
             return Progress::UnderWay;
         }
         convoys.arrived(local.now, &self.convoy);
-        self.convoy.riders.iter().for_each(|reader| local.abandon(reader.ticket));
+        self.convoy.riders.iter().filter_map(Reader::ticket).for_each(|ticket| local.abandon(ticket));
         Progress::Done
     }
 

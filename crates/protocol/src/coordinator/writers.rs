@@ -9,6 +9,7 @@ use cartwheel_ring::{Domain, Key, NodeId};
 use smallvec::SmallVec;
 
 use super::convoy::Convoys;
+use super::size_check::SizeCheck;
 use crate::idempotency::{IdempotencyId, IdempotencyRecord, KeyedRequest};
 use crate::local::Local;
 use crate::message::Wanted;
@@ -33,10 +34,11 @@ pub(super) struct Writer {
     pub report: bool,
     /// If it may be retried, and has yet to hear whether it has twins.
     pub request: Option<KeyedRequest>,
-    plan: Plan,
+    pub size_check: SizeCheck,
+    pub plan: Plan,
     /// An object's new version.
     value: Option<Bytes>,
-    context: Option<Context>,
+    pub context: Option<Context>,
     /// The dots that it has yet to get.
     needs: SmallVec<[Need; 1]>,
     allocation: Allocation,
@@ -75,6 +77,7 @@ impl Writer {
             report,
             // A write with no new dots is the same delta at every attempt, so it needs no record.
             request: request.filter(|_| !needs.is_empty()),
+            size_check: SizeCheck::NotBegun,
             plan,
             value,
             context,
@@ -112,9 +115,18 @@ impl Writer {
         self.context.is_some()
     }
 
+    pub fn is_size_checked(&self) -> bool {
+        matches!(self.size_check, SizeCheck::Passed)
+    }
+
     /// What to ask an issuer for.
     pub fn wanted(&self) -> Wanted {
-        Wanted { needs: self.needs.clone(), timestamp: self.allocation.timestamp, request: self.request }
+        Wanted {
+            needs: self.needs.clone(),
+            timestamp: self.allocation.timestamp,
+            request: self.request,
+            is_size_checked: self.is_size_checked(),
+        }
     }
 
     pub fn can_use(&self, allocation: &Allocation) -> bool {

@@ -1,9 +1,10 @@
 //! Answering a coordinator that wants dots: an earlier attempt's for a retry, and new ones for the rest.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
-use cartwheel_causal::{Allocation, Need, Row};
-use cartwheel_ring::Key;
+use cartwheel_causal::{Allocation, LINE_BYTES, Need, Row};
+use cartwheel_ring::{Key, Space};
 use smallvec::SmallVec;
 
 use super::issuer::{Issued, Requester};
@@ -21,6 +22,10 @@ enum Source {
     /// An attempt earlier in the same batch, by its place there.
     Beside(usize),
     KeyReused,
+    /// Nowhere, until the coordinator has checked the size of the cart.
+    MayBeFull {
+        excess_bytes: u32,
+    },
 }
 
 pub(super) fn allocate(
@@ -47,8 +52,11 @@ pub(super) fn allocate(
     let grants = match requester.and_then(|requester| local.issuer.repeat(requester, key)) {
         Some(grants) => grants,
         None => {
-            let row = (!is_blind).then_some(&*row);
-            grant(local, key, row, writes, sources(writes, records), requester)
+            let mut sources = sources(writes, records);
+            if key.space() == Space::Cart && !is_blind {
+                hold_back_growth(&row, writes, &mut sources, local.settings.max_cart_bytes);
+            }
+            grant(local, key, (!is_blind).then_some(&*row), writes, sources, requester)
         }
     };
     let dead = if with_dead { row.dead() } else { Row::default() };
@@ -102,6 +110,7 @@ fn grant(
             Source::Recorded(allocation) => Grant::Dots(allocation),
             Source::Beside(earlier) => grants[earlier].clone(),
             Source::KeyReused => Grant::KeyReused,
+            Source::MayBeFull { excess_bytes } => Grant::MayBeFull { excess_bytes },
         });
     }
     if let Some(requester) = requester {
@@ -133,4 +142,25 @@ fn sources(writes: &[Wanted], all_recorded: Records) -> SmallVec<[Source; 1]> {
         });
     }
     sources
+}
+
+/// Withholds new dots from each unchecked write that could take `cart` past the limit, counting the writes before it.
+fn hold_back_growth(cart: &Row, writes: &[Wanted], sources: &mut [Source], limit: usize) {
+    // Nearly every cart is far too small, which shows without a look at its lines.
+    let as_new_line = |need: &Need| LINE_BYTES + need.field.len() + need.value_bytes as usize;
+    let most_growth: usize = writes.iter().flat_map(|write| &write.needs).map(as_new_line).sum();
+    if cart.cart_bytes_at_most() + most_growth <= limit {
+        return;
+    }
+    let cart_bytes = LazyCell::new(|| cart.cart_bytes());
+    let mut granted_growth = 0;
+    for (write, source) in writes.iter().zip(sources).filter(|(_, source)| matches!(source, Source::New)) {
+        let growth = cart.growth_at_most(&write.needs);
+        if growth > 0 && !write.is_size_checked && *cart_bytes + granted_growth + growth > limit {
+            let excess_bytes = cart_bytes.saturating_sub(limit).try_into().unwrap_or(u32::MAX);
+            *source = Source::MayBeFull { excess_bytes };
+        } else {
+            granted_growth += growth;
+        }
+    }
 }

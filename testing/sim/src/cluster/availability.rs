@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use cartwheel_checker::{self as history, Fault, FaultKind, OperationId};
-use cartwheel_protocol::{Edit, Refusal, Reply, Request, Time};
+use cartwheel_protocol::{Edit, Reply, Request, Time};
 use cartwheel_ring::Phase;
 
 use super::{Cluster, Host, Standing};
@@ -71,7 +71,7 @@ impl Cluster {
         let began = self.operation(id).start;
         let names = |hosts: Vec<Host>| Vec::from_iter(hosts.into_iter().map(|host| self.name(host)));
         if let Some(Reply::Refused(refusal)) = reply
-            && !matches!(refusal, Refusal::IdempotencyKeyReused)
+            && !refusal.is_client_error()
         {
             let mut reachable =
                 self.in_reach(write.coordinator, &write.listed, began, self.stamp, Condition::Reachable);

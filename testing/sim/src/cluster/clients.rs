@@ -71,6 +71,7 @@ impl Cluster {
             Some(request) => {
                 self.clients.calls[id as usize].under_way = Some((host, self.ledger.asked(&request)));
                 self.clients.calls[id as usize].obligation = self.obligation(id, host, &request);
+                self.note_cart_write(id, host, &request);
                 self.handle(host, Event::Request(Ticket(id), Box::new(request)));
             }
         }
@@ -230,6 +231,7 @@ impl Cluster {
                 Outcome::Saved { degraded: saved.degraded }
             }
             Reply::Refused(Refusal::IdempotencyKeyReused) => Outcome::Rejected,
+            Reply::Refused(Refusal::CartFull { .. }) => Outcome::CartFull,
             Reply::Refused(_) => Outcome::Refused,
             Reply::TooLarge { .. } => Outcome::NotSent,
             Reply::Inspected(_) => panic!("nobody asked for an inspection"),
@@ -241,6 +243,7 @@ impl Cluster {
                 saved.degraded = true;
             }
         }
+        self.judge_cart_write(id, asked.key(), &reply);
         self.ledger.answered(id, asked, &reply);
         self.conclude(id, outcome);
     }

@@ -18,6 +18,7 @@ mod driver;
 mod exceptions;
 mod faults;
 mod fingerprint;
+mod full_carts;
 mod identity;
 mod inbox;
 mod links;
@@ -73,6 +74,7 @@ pub struct Shape {
     /// Between data centers a and b, a and c, b and c.
     pub round_trips: [Duration; 3],
     pub cache_bytes: usize,
+    pub max_cart_bytes: usize,
     /// How many of a hundred reads that miss the cache have to go to the device.
     pub percent_cold: u8,
     pub repair_interval: Duration,
@@ -108,6 +110,7 @@ impl Default for Shape {
             w: 2,
             round_trips: [12, 20, 28].map(millis),
             cache_bytes: 1 << 20,
+            max_cart_bytes: cartwheel_protocol::DEFAULT_MAX_CART_BYTES,
             percent_cold: 0,
             repair_interval: seconds(10),
             long_memory: None,
@@ -162,6 +165,7 @@ pub struct Cluster {
     /// The entries in the history for what was only slow.
     slow_faults: Vec<usize>,
     clients: Clients,
+    cart_writes: full_carts::CartWrites,
     ledger: Ledger,
     history: history::History,
     /// The last time written in the history, where no two may be equal.
@@ -224,6 +228,7 @@ impl Cluster {
             uplinks: Uplinks::default(),
             slow_faults: Vec::new(),
             clients: Clients::default(),
+            cart_writes: Default::default(),
             history: history::History { setup, ..Default::default() },
             stamp: 0,
             faults: Tally::default(),
@@ -300,7 +305,7 @@ impl Cluster {
     }
 
     fn settings(&self, host: Host, seeds: usize) -> Settings {
-        let Shape { r, w, cache_bytes, repair_interval, pacing, .. } = self.shape;
+        let Shape { r, w, cache_bytes, max_cart_bytes, repair_interval, pacing, .. } = self.shape;
         let expects_new_cluster = !self.machines[host].has_founding_note;
         let usual = Settings::new(self.machines[host].member.clone(), self.layout.clone());
         Settings {
@@ -308,6 +313,7 @@ impl Cluster {
             w,
             seeds,
             cache_bytes,
+            max_cart_bytes,
             repair_interval,
             pacing,
             expects_new_cluster,

@@ -73,7 +73,9 @@ fn an_owner_that_never_moved_in_hands_back_its_few_rows_in_small_steps() {
 /// Peers take no message over 64 MiB. A row that could not be sent would hold up its whole partition.
 #[test]
 fn a_cart_of_thirty_mebibytes_reaches_a_replica_that_missed_it() {
-    let shape = Shape { nodes_per_dc: 1, audit: false, ..Shape::default() };
+    // As if four sides of a split had each filled it to the highest limit.
+    let max_cart_bytes = 4 * cartwheel_protocol::HIGHEST_MAX_CART_BYTES;
+    let shape = Shape { nodes_per_dc: 1, max_cart_bytes, audit: false, ..Shape::default() };
     let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
     cluster.crash(2);
     let changes = (0..32_000).map(|line| Change::Add(format!("{line:01000}"), 1)).collect();

@@ -12,6 +12,7 @@ mod convoys;
 mod deadlines;
 mod dots;
 mod fences;
+mod full_carts;
 mod handoff;
 mod hot_carts;
 mod large_carts;

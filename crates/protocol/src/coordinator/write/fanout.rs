@@ -18,12 +18,10 @@ use crate::membership::{Wait, probe};
 use crate::message::{Acknowledgement, Decline, Id, ReplicaRequest, Size, Stamp};
 use crate::timing::ACKNOWLEDGEMENT_LIFE;
 use crate::timing::write::{
-    ANSWER_WITHIN, HOLD_FOR_OWNERS, LONGEST_RESEND_PAUSE, RECHECK, RESEND_PAUSE, STALLED_RECHECK, STORING,
+    ANSWER_WITHIN, HOLD_FOR_OWNERS, LONGEST_RESEND_PAUSE, MICROS_PER_BYTE, RECHECK, RESEND_PAUSE,
+    STALLED_RECHECK, STORING,
 };
 use crate::{Time, Traffic};
-
-/// A large delta is given the time to cross a link of 4 Mbit/s, before its deadline begins to run.
-const MICROS_PER_BYTE: usize = 2;
 
 #[derive(Debug, Clone, Copy)]
 enum State {

@@ -4,7 +4,7 @@
 //! to another node, never applies a write twice.
 //!
 //! The writers of a batch share the allocation and the delta. One that turns out to have a twin goes round
-//! again, before it is answered.
+//! again, before it is answered. One whose cart may be full leaves the batch for [`size_check`].
 
 pub(super) mod allocate;
 mod delays;
@@ -28,6 +28,7 @@ use self::send_window::{SendWindows, Stream};
 use self::sloppy_quorum::Verdict;
 use super::Progress;
 use super::convoy::Convoy;
+use super::size_check::{self, Doubted, SizeChecks};
 use super::writers::{self, Destination, WriteConvoys, Writer};
 use crate::local::Local;
 use crate::message::{Grant, Id, ReplicaRequest, ReplicaResponse, Size};
@@ -92,7 +93,7 @@ impl Writing {
     pub fn new(local: &mut Local, convoy: Convoy<Destination, Writer>) -> Self {
         let id = local.new_id();
         let stage = match convoy.riders.iter().any(Writer::needs_dots) {
-            true => Stage::Leasing(Leasing::new(convoy.since)),
+            true => Stage::Leasing(Leasing::new(convoy.since, &convoy.riders[0].size_check)),
             false => store(local, id, &convoy),
         };
         let records = RecordTally::default();
@@ -111,29 +112,52 @@ impl Writing {
     }
 
     /// Gives each writer its dots, and begins to store them. Says whether the grants were of any use.
-    pub fn take_grants(&mut self, local: &mut Local, grants: Vec<Grant>, issuers_dead: &Row) -> bool {
+    pub fn take_grants(
+        &mut self,
+        local: &mut Local,
+        size_checks: &mut SizeChecks,
+        issuer: NodeId,
+        grants: Vec<Grant>,
+        issuers_dead: &Row,
+    ) -> bool {
         let waiting = || self.convoy.riders.iter().filter(|writer| writer.needs_dots());
         let fits = |(writer, grant): (&Writer, &Grant)| match grant {
             Grant::Dots(allocation) => writer.can_use(allocation),
             Grant::KeyReused => true,
+            Grant::MayBeFull { .. } => !writer.is_size_checked(),
         };
         if grants.is_empty() || grants.len() != waiting().count() || !waiting().zip(&grants).all(fits) {
             return false;
         }
         let issuers_dead = (!issuers_dead.is_empty()).then(|| Arc::new(issuers_dead.dead()));
         let mut grants = grants.into_iter();
-        self.convoy.riders.retain(|writer| match writer.needs_dots().then(|| grants.next()).flatten() {
-            Some(Grant::Dots(allocation)) => {
-                writer.take_dots(allocation, issuers_dead.clone());
-                true
+        let mut doubted = None;
+        for mut writer in std::mem::take(&mut self.convoy.riders) {
+            match writer.needs_dots().then(|| grants.next()).flatten() {
+                Some(Grant::Dots(allocation)) => {
+                    writer.take_dots(allocation, issuers_dead.clone());
+                    self.convoy.riders.push(writer);
+                }
+                Some(Grant::KeyReused) => {
+                    local.counters.refused_writes += 1;
+                    local.reply(writer.ticket, Reply::Refused(Refusal::IdempotencyKeyReused));
+                }
+                Some(Grant::MayBeFull { excess_bytes }) => {
+                    let batch = doubted.get_or_insert_with(|| Doubted {
+                        destination: self.convoy.route.clone(),
+                        writers: SmallVec::new(),
+                        since: self.convoy.since,
+                        issuer,
+                        excess_bytes: excess_bytes as usize,
+                    });
+                    batch.writers.push(writer);
+                }
+                None => self.convoy.riders.push(writer),
             }
-            Some(Grant::KeyReused) => {
-                local.counters.refused_writes += 1;
-                local.reply(writer.ticket, Reply::Refused(Refusal::IdempotencyKeyReused));
-                false
-            }
-            None => true,
-        });
+        }
+        if let Some(batch) = doubted {
+            size_checks.add(batch);
+        }
         if !self.convoy.riders.is_empty() {
             self.stage = store(local, self.id, &self.convoy);
         }
@@ -174,6 +198,9 @@ impl Writing {
                 Progress::Done
             }
             Stage::Leasing(leasing) => {
+                if leasing.give_up_on_required_owner(local) {
+                    size_check::pass_undecided(local, &mut self.convoy.riders);
+                }
                 let key = &self.convoy.route.key;
                 let waiting = || self.convoy.riders.iter().filter(|writer| writer.needs_dots());
                 let message = |id| ReplicaRequest::Allocate {
@@ -294,5 +321,5 @@ fn answer_writers(
             twins.push(writer);
         }
     }
-    convoys.send_again(local.now, convoy, twins);
+    convoys.send_again(local.now, &convoy.route, convoy.since, twins);
 }

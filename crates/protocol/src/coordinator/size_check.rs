@@ -1,0 +1,266 @@
+//! Deciding whether to refuse a write that an issuer says may overfill its cart.
+//!
+//! The issuer's copy may have missed a clear, so its word refuses nothing. The write takes these steps:
+//!
+//! 1. The coordinator makes an ordinary read of the cart, and [`overflows`] applies the write to what that shows.
+//!    A write that fits asks for its dots again, marked as checked.
+//! 2. A write that overflows and has no idempotency key is refused.
+//! 3. One with a key may be the retry of a stored write. So it asks each of the other owners for dots in turn. An owner
+//!    with its record grants them. It is refused only if every owner answers that the cart may be full.
+//!
+//! Doubt never refuses a write. If the read fails, or either step passes its deadline, the write is marked as checked.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cartwheel_causal::{Allocation, Context, Lane, Line, Need, Plan, Row, Span, whole_number};
+use cartwheel_ring::NodeId;
+use smallvec::SmallVec;
+
+use super::readers::{Asker, ReadConvoys, Readers};
+use super::writers::{Destination, WriteConvoys, Writer};
+use crate::local::Local;
+use crate::message::Id;
+use crate::timing::write::{CHECK_SIZE_UNTIL_AGE, MICROS_PER_BYTE};
+use crate::{Read, Refusal, Reply, Time};
+
+/// How far one write has got with the check.
+#[derive(Clone)]
+pub(super) enum SizeCheck {
+    NotBegun,
+    /// A read has shown that it overflows, and these owners have yet to be asked for its record. There is at least one.
+    AskingOwners {
+        owners: SmallVec<[NodeId; 2]>,
+        deadline: Time,
+    },
+    Passed,
+}
+
+/// The writers of one batch to whom an issuer has answered that the cart may be full.
+pub(super) struct Doubted {
+    pub destination: Destination,
+    pub writers: SmallVec<[Writer; 1]>,
+    /// When the first of them asked.
+    pub since: Time,
+    pub issuer: NodeId,
+    /// By how much the issuer's copy is over the limit already.
+    pub excess_bytes: usize,
+}
+
+/// The batches that are waiting for a read of their cart.
+#[derive(Default)]
+pub(super) struct SizeChecks {
+    /// Those whose issuers have answered during the present event.
+    arriving: Vec<Doubted>,
+    reading: BTreeMap<Id, Doubted>,
+    /// The reads that have ended during the present event, with the cart unless they were refused.
+    ended: Vec<(Id, Option<Arc<Row>>)>,
+    /// How many writers `reading` has.
+    writers: usize,
+}
+
+impl SizeChecks {
+    pub fn add(&mut self, batch: Doubted) {
+        self.arriving.push(batch);
+    }
+
+    /// Takes the next step for each batch that has been added.
+    pub fn start(&mut self, local: &mut Local, reads: &mut ReadConvoys, writes: &mut WriteConvoys) {
+        for batch in self.arriving.drain(..) {
+            // Writers go round in batches that are all at the same step.
+            if let SizeCheck::AskingOwners { owners, deadline } = batch.writers[0].size_check.clone() {
+                batch.ask_owners(local, writes, &owners, deadline);
+                continue;
+            }
+            let id = local.new_id();
+            local.counters.size_checks += batch.writers.len() as u64;
+            Readers::join(local, reads, Asker::SizeCheck(id), Read::of(batch.destination.key.clone()));
+            self.writers += batch.writers.len();
+            self.reading.insert(id, batch);
+        }
+    }
+
+    pub fn read_ended(&mut self, id: Id, cart: Option<Arc<Row>>) {
+        self.ended.push((id, cart));
+    }
+
+    /// Takes the next step for each batch whose read has ended.
+    pub fn decide(&mut self, local: &mut Local, writes: &mut WriteConvoys) {
+        for (id, cart) in std::mem::take(&mut self.ended) {
+            self.decide_one(local, writes, id, cart.as_deref());
+        }
+    }
+
+    fn decide_one(&mut self, local: &mut Local, writes: &mut WriteConvoys, id: Id, cart: Option<&Row>) {
+        let Some(mut batch) = self.reading.remove(&id) else { return };
+        self.writers -= batch.writers.len();
+        let Some(cart) = cart else { return batch.pass_undecided(local, writes) };
+
+        let (cart, limit) = (MeasuredCart::of(cart), local.settings.max_cart_bytes);
+        let (mut fitting, mut keyed) = (SmallVec::new(), SmallVec::new());
+        for mut writer in std::mem::take(&mut batch.writers) {
+            if !overflows(cart, &writer.plan, writer.context.as_ref(), limit) {
+                writer.size_check = SizeCheck::Passed;
+                fitting.push(writer);
+            } else if writer.request.is_some() {
+                keyed.push(writer);
+            } else {
+                refuse(local, &writer);
+            }
+        }
+        writes.send_again(local.now, &batch.destination, batch.since, fitting);
+        // Owners answer in a few bytes, so a large cart does not give them longer.
+        let deadline = batch.deadline().min(local.now + CHECK_SIZE_UNTIL_AGE);
+        let owners = local.owners_of(&batch.destination.key);
+        Doubted { writers: keyed, ..batch }.ask_owners(local, writes, &owners, deadline);
+    }
+
+    pub fn tick(&mut self, local: &mut Local, writes: &mut WriteConvoys) {
+        let now = local.now;
+        for (_, batch) in self.reading.extract_if(.., |_, batch| now >= batch.deadline()) {
+            self.writers -= batch.writers.len();
+            batch.pass_undecided(local, writes);
+        }
+    }
+
+    pub fn waiting_writers(&self) -> usize {
+        self.writers
+    }
+}
+
+impl Doubted {
+    /// A cart that is over its limit gets the time to send the excess as well. With a fixed deadline, a cart that had
+    /// become too large to read in time would grow without end.
+    fn deadline(&self) -> Time {
+        let to_send_excess = Duration::from_micros(self.excess_bytes.saturating_mul(MICROS_PER_BYTE) as u64);
+        self.since + CHECK_SIZE_UNTIL_AGE + to_send_excess
+    }
+
+    /// Sends the writers to one of `owners`, other than the issuer that has just answered. With none left they are refused.
+    fn ask_owners(mut self, local: &mut Local, writes: &mut WriteConvoys, owners: &[NodeId], deadline: Time) {
+        let owners: SmallVec<_> = owners.iter().copied().filter(|owner| *owner != self.issuer).collect();
+        if owners.is_empty() {
+            return self.writers.iter().for_each(|writer| refuse(local, writer));
+        }
+        for writer in &mut self.writers {
+            writer.size_check = SizeCheck::AskingOwners { owners: owners.clone(), deadline };
+        }
+        writes.send_again(local.now, &self.destination, self.since, self.writers);
+    }
+
+    fn pass_undecided(mut self, local: &mut Local, writes: &mut WriteConvoys) {
+        pass_undecided(local, &mut self.writers);
+        writes.send_again(local.now, &self.destination, self.since, self.writers);
+    }
+}
+
+/// Accepts writes whose check could not be finished.
+pub(super) fn pass_undecided(local: &mut Local, writers: &mut [Writer]) {
+    local.counters.size_checks_undecided += writers.len() as u64;
+    writers.iter_mut().for_each(|writer| writer.size_check = SizeCheck::Passed);
+}
+
+fn refuse(local: &mut Local, writer: &Writer) {
+    local.counters.full_cart_refusals += 1;
+    local.reply(writer.ticket, Reply::Refused(Refusal::CartFull { limit: local.settings.max_cart_bytes }));
+}
+
+/// A cart with its size, which is worked out once for a whole batch.
+#[derive(Clone, Copy)]
+struct MeasuredCart<'a> {
+    row: &'a Row,
+    bytes: usize,
+}
+
+impl<'a> MeasuredCart<'a> {
+    fn of(row: &'a Row) -> Self {
+        Self { row, bytes: row.cart_bytes() }
+    }
+}
+
+/// Whether a write would leave the cart over the limit, and larger than it was.
+///
+/// One that only changes the quantities of existing lines never does, though 10 is a byte longer than 9: a shopper must
+/// be able to edit a full cart.
+fn overflows(cart: MeasuredCart, plan: &Plan, context: Option<&Context>, limit: usize) -> bool {
+    let is_overflow = |bytes_after: usize| bytes_after > limit && bytes_after > cart.bytes;
+    let needs: Vec<Need> = plan.needs().collect();
+    if context.is_none() && needs.iter().all(|need| need.value_bytes == 0) {
+        // Plain adds come in large batches, and a merge for each would walk the whole cart.
+        return is_overflow(cart.bytes + cart.row.growth_at_most(&needs));
+    }
+    let delta = plan.delta(context, &unissued_dots(&needs));
+    let is_quantity_edit = |line: Line| {
+        cart.row.has_line(line.field) && line.assignments.iter().all(|it| whole_number(it.value).is_some())
+    };
+    !delta.lines().all(is_quantity_edit) && is_overflow(cart.row.merge(&delta).cart_bytes())
+}
+
+/// Dots to try a write out with, in a lane that no actor has.
+fn unissued_dots(needs: &[Need]) -> Allocation {
+    let mut end = 0;
+    let next_span = |need: &Need| {
+        end += u64::from(need.dots);
+        Span { lane: Lane(u64::MAX), start: end - u64::from(need.dots), end }
+    };
+    Allocation { spans: needs.iter().map(next_span).collect(), ..Allocation::default() }
+}
+
+#[cfg(test)]
+mod tests {
+    use cartwheel_causal::{Actor, Change};
+
+    use super::*;
+
+    fn add(field: &str) -> Change {
+        Change::Add { field: field.as_bytes().into(), quantity: 9 }
+    }
+
+    fn set(field: &str, value: &'static str) -> Change {
+        Change::Set { field: field.as_bytes().into(), value: value.into() }
+    }
+
+    fn remove(field: &str) -> Change {
+        Change::Remove { field: field.as_bytes().into() }
+    }
+
+    #[test]
+    fn the_writes_that_overflow_a_cart() {
+        let plan = Plan::of([add("mug"), set("note", "gift")]);
+        let needs = Vec::from_iter(plan.needs());
+        let spans = Row::default().next_dots(Actor::from_random(1 << 40), &Vec::from_iter(&needs)).unwrap();
+        let row = plan.delta(None, &Allocation { spans, ..Allocation::default() });
+        let cart = MeasuredCart::of(&row);
+        assert_eq!(cart.bytes, 59);
+        let (fresh, stale) = (Context::of(&row), Context::default());
+        let (fresh, stale) = (Some(&fresh), Some(&stale));
+
+        let cases = [
+            ("a new line that just fits", vec![add("pen")], None, 86, false),
+            ("a new line that is a byte too long", vec![add("pen")], None, 85, true),
+            ("the same with a context, fitting", vec![add("pen")], fresh, 86, false),
+            ("the same with a context, too long", vec![add("pen")], fresh, 85, true),
+            ("a line with the empty name", vec![add("")], None, 82, true),
+            ("a longer value that just fits", vec![set("note", "gifts")], fresh, 60, false),
+            ("a longer value that does not", vec![set("note", "gifts")], fresh, 59, true),
+            // From here on the cart is over its limit already.
+            ("an add to a line", vec![add("mug")], None, 10, false),
+            ("an add to a line, beside a new line", vec![add("mug"), add("pen")], None, 10, true),
+            ("a longer quantity", vec![set("mug", "1000")], fresh, 10, false),
+            ("a quantity from a stale context", vec![set("mug", "2")], stale, 10, false),
+            ("a quantity for a new line", vec![set("pen", "1")], fresh, 10, true),
+            ("text in place of a quantity", vec![set("mug", "x")], fresh, 10, true),
+            ("a value of the same length", vec![set("note", "rush")], fresh, 10, false),
+            ("the same, kept beside an unseen value", vec![set("note", "rush")], stale, 10, true),
+            ("the value that the line holds", vec![set("note", "gift")], stale, 10, false),
+            ("a line in place of another", vec![remove("mug"), add("pen")], fresh, 10, false),
+            ("a line in place of an unseen one", vec![remove("mug"), add("pen")], stale, 10, true),
+            ("a clear, and a smaller cart", vec![Change::Clear, add("pen")], fresh, 10, false),
+            ("a clear, and a larger one", vec![Change::Clear, add("a"), add("b"), add("c")], fresh, 10, true),
+        ];
+        for (case, changes, context, limit, expected) in cases {
+            assert_eq!(overflows(cart, &Plan::of(changes), context, limit), expected, "{case}");
+        }
+    }
+}
