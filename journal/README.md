@@ -66,6 +66,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [First limits on clients](client-bounds.md) (mostly superseded): one memory budget, idle timeouts, and checks that keep web pages out.
 - [Memory for replies](client-memory.md): memory is reserved before a read, after 13.5 KB of requests took a node to 3 GiB.
 - [Unauthenticated connections](strangers.md): they have their own limits, and the oldest is closed first.
+- [Sharing a node by credential](sharing.md): whoever has least goes first, so a thousand connections count as one.
 - [The tokens file](tokens-file.md): a mistake in the file never keeps a revoked token working.
 - [Operating the cluster](operating.md): any node gathers the whole cluster's state on demand, and nothing is sent while nobody looks.
 

@@ -135,8 +135,13 @@ impl Page {
             .is(reading.max_connections);
         self.gauge("cartwheel_unauthenticated_connections", "Open connections that have yet to show a token")
             .is(reading.unauthenticated_connections);
-        self.gauge("cartwheel_unauthenticated_bytes", "Bytes held for those of them that have sent much")
+        self.gauge("cartwheel_unauthenticated_bytes", "Bytes in the buffers of those connections")
             .is(reading.unauthenticated_bytes);
+        self.gauge(
+            "cartwheel_client_connection_buffer_bytes",
+            "Bytes in the buffers of the other connections",
+        )
+        .is(reading.connection_buffer_bytes);
         self.gauge("cartwheel_client_buffered_bytes", "Bytes reserved for clients' requests and replies")
             .is(reading.pools.iter().map(|pool| pool.used_bytes).sum::<usize>());
         let mut by_pool = |name, help, figure: fn(&PoolReading) -> usize| {

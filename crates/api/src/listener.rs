@@ -7,22 +7,25 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use cartwheel_runtime::{Handle, PauseEpoch};
+use futures_util::future::try_join_all;
 use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
-use tokio::task::JoinSet;
+use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::auth::Credentials;
-use crate::limits::{Capacity, Limits, Metered, Meters, Protocol, Rejection, Slot, WaitingOn};
+use crate::limits::{Capacity, Credential, Limits, Metered, Meters, Protocol, Rejection, Slot, WaitingOn};
 use crate::store::Store;
 use crate::{Options, http, redis};
 
 /// How many connections the kernel keeps for a listener that has yet to accept them.
 const MAX_BACKLOG: usize = 4096;
+/// Under a flood of connections, those that were accepted get their turns before so many more are.
+const ACCEPTS_IN_A_TURN: u64 = 64;
 /// How long requests under way get to finish when the node stops.
 const DRAIN: Duration = Duration::from_secs(5);
 /// How long a closing connection's input is thrown away. Closing a socket with unread input resets it,
@@ -40,15 +43,15 @@ pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
 
 /// Says when the node is stopping.
-pub struct Stop(watch::Receiver<()>);
+pub struct Stop(watch::Receiver<bool>);
 
 impl Stop {
     pub fn has_come(&self) -> bool {
-        self.0.has_changed().is_err()
+        *self.0.borrow()
     }
 
     pub async fn comes(&self) {
-        _ = self.0.clone().changed().await;
+        _ = self.0.clone().wait_for(|has_come| *has_come).await;
     }
 }
 
@@ -68,6 +71,13 @@ pub struct Shared {
     pub limits: Arc<Limits>,
     pub options: Options,
     pub started: Instant,
+}
+
+impl Shared {
+    /// The credential that a connection starts with.
+    fn newcomers(&self) -> Credential {
+        if self.credentials.has_tokens() { Credential::STRANGERS } else { Credential::ANYONE }
+    }
 }
 
 impl Listeners {
@@ -114,17 +124,24 @@ impl Listeners {
         let Self { options, credentials, limits, http, redis } = self;
         let store = Store::new(handle);
         let shared = Arc::new(Shared { store, credentials, limits, options, started: Instant::now() });
-        let http = http.serve(Service::Http(http::router(&shared, admin)), &shared);
-        let listeners = async {
-            match redis {
-                Some(redis) => tokio::try_join!(http, redis.serve(Service::Redis, &shared)).map(drop),
-                None => http.await,
-            }
+        let scheduler = &shared.limits.scheduler;
+        let running = tokio::spawn(scheduler.clone().run());
+        // Accepting is work for whoever connects, so it takes its turns among the newcomers.
+        let newcomers = shared.newcomers();
+        let start = |listener: Listener, service| {
+            let shared = shared.clone();
+            scheduler.spawn(move || newcomers, async move { listener.serve(service, &shared).await })
         };
-        tokio::select! {
-            outcome = listeners => outcome,
+        let http = start(http, Service::Http(http::router(&shared, admin)));
+        let listeners =
+            try_join_all(redis.map(|redis| start(redis, Service::Redis)).into_iter().chain([http]));
+        let outcome = tokio::select! {
+            outcome = listeners => outcome.map(drop),
             () = shared.limits.enforce_deadlines(&shared.credentials) => unreachable!("it never ends"),
-        }
+        };
+        running.abort();
+        shared.limits.close_all();
+        outcome
     }
 }
 
@@ -171,19 +188,20 @@ impl Listener {
             Service::Http(_) => (Protocol::Http, http::too_many_connections_response()),
             Service::Redis => (Protocol::Redis, format!("-ERR {}\r\n", redis::TOO_MANY_CONNECTIONS)),
         };
-        let mut connections = JoinSet::new();
-        let stop = watch::Sender::new(());
+        let stop = watch::Sender::new(false);
         let mut stopping = std::pin::pin!(shared.store.handle.stopping());
         let mut backlog = redis::Backlog::new(&shared.store.handle, listener.as_fd(), MAX_BACKLOG);
-        loop {
+        for attempt in 1u64.. {
+            if attempt.is_multiple_of(ACCEPTS_IN_A_TURN) {
+                yield_now().await;
+            }
             let accepted = tokio::select! {
                 biased;
                 () = &mut stopping => break,
                 () = backlog.follow_pause() => continue,
-                Some(_) = connections.join_next() => continue,
                 accepted = listener.accept() => accepted,
             };
-            let (socket, from) = match accepted {
+            let (socket, _) = match accepted {
                 Ok(accepted) => accepted,
                 Err(error) => {
                     tracing::warn!("cannot accept a client on {}: {error}", self.address);
@@ -192,7 +210,7 @@ impl Listener {
                 }
             };
             let arrived = backlog.take_one();
-            let Ok(slot) = shared.limits.accept(protocol, from.ip(), shared.credentials.has_tokens()) else {
+            let Ok(slot) = shared.limits.accept(protocol, shared.newcomers()) else {
                 if shared.credentials.tls().is_none() {
                     let _ = SockRef::from(&socket).send(full.as_bytes());
                 }
@@ -207,10 +225,11 @@ impl Listener {
                 shared.clone(),
                 Stop(stop.subscribe()),
             );
-            shared.limits.attach(&client, connections.spawn(connection));
+            shared.limits.spawn(client, connection);
         }
-        drop((listener, stop));
-        let _ = timeout(DRAIN, async { while connections.join_next().await.is_some() {} }).await;
+        drop(listener);
+        stop.send_replace(true);
+        let _ = timeout(DRAIN, stop.closed()).await;
         Ok(())
     }
 }
@@ -229,7 +248,7 @@ async fn serve_connection(
         return;
     }
     let descriptor = socket.as_raw_fd();
-    let socket = Metered { socket, client: client.clone() };
+    let socket = Metered::new(socket, client.clone());
     let mut stream: Box<dyn Stream> = match shared.credentials.tls() {
         None => Box::new(socket),
         Some(tls) => match Box::pin(tls.accept(socket)).await {

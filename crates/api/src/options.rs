@@ -43,7 +43,7 @@ pub struct Options {
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     pub tls_key: Option<PathBuf>,
 
-    /// The most connections to each listener, apart from those that have yet to show a token
+    /// The most connections to each listener, apart from those that have yet to show a token. Tokens share them
     #[arg(long, value_name = "N", default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..))]
     pub max_connections: u32,
 

@@ -6,6 +6,7 @@ use cartwheel_ring::Key;
 use cartwheel_runtime::{Handle, Stopped};
 
 use crate::check::{Checker, Wrong};
+use crate::limits::Client;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -33,8 +34,8 @@ impl Store {
         Self { handle, checker }
     }
 
-    pub async fn write(&self, write: Write) -> Result<Saved, Failure> {
-        saved(self.handle.call(Request::Write(write)).await)
+    pub async fn write(&self, client: &Client, write: Write) -> Result<Saved, Failure> {
+        saved(client.call(&self.handle, Request::Write(write)).await)
     }
 
     pub fn context(&self, key: &Key, found: &Found) -> String {

@@ -80,7 +80,8 @@ impl Room<'_> {
         self.submit_as_of(clock::now(), request)
     }
 
-    fn submit_as_of(self, since: Time, mut request: Request) -> Pending {
+    /// `since` is when the request began to wait for room.
+    pub fn submit_as_of(self, since: Time, mut request: Request) -> Pending {
         if let Request::Write(write) = &mut request
             && write.assigns()
         {

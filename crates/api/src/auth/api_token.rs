@@ -47,6 +47,11 @@ impl Proof {
     pub fn of(secret: &[u8]) -> Self {
         Self(blake3::hash(secret))
     }
+
+    /// Tells apart tokens that are known to work. It is too short to prove anything.
+    pub fn fingerprint(self) -> u64 {
+        u64::from_le_bytes(*self.0.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
 }
 
 /// One line of the file.

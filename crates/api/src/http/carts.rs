@@ -147,12 +147,14 @@ pub async fn write_cart(
     State(shared): State<Arc<Shared>>,
     CartKey(key): CartKey,
     query: Query,
+    reservation: Reservation,
     request: Request,
 ) -> Result<Json<Receipt>, Problem> {
     let (head, body) = request.into_parts();
     let idempotency_key = extract::header(&head.headers, IDEMPOTENCY_KEY)?;
     let body = extract::body(body).await;
-    save(&shared, decode_write(&shared.store.checker, key, &body, query.w, idempotency_key)?).await
+    save(&shared, &reservation, decode_write(&shared.store.checker, key, &body, query.w, idempotency_key)?)
+        .await
 }
 
 pub fn decode_write(

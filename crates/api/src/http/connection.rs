@@ -25,7 +25,7 @@ use super::body::{body_limit, read_body};
 use super::guard::Caller;
 use super::{Problem, Reservation, fast_path, problem};
 use crate::auth::{Proof, Role};
-use crate::limits::{Client, MemoryPermit, Pool, Rejection, WaitingOn};
+use crate::limits::{ALLOWANCE_BYTES, Client, MemoryPermit, Pool, Rejection, WaitingOn};
 use crate::listener::{Shared, Stop, Stream};
 
 /// A request's line and headers: room for the context of an object with very many versions.
@@ -54,6 +54,8 @@ pub async fn serve_connection(
 
 async fn serve_with_hyper(stream: Watched<'_>, router: Router, shared: &Shared, stop: &Stop) {
     let client = stream.client;
+    // hyper does not say what it holds: a buffer that it never shrinks, and a small body or response.
+    client.count_buffers(ALLOWANCE_BYTES);
     let service = service_fn(|request| {
         let router = router.clone();
         async move {
@@ -125,8 +127,8 @@ async fn route(
     proof: Option<Proof>,
 ) -> Result<Response, Problem> {
     let role = admit(shared, &request, proof)?;
-    if role.is_some() {
-        client.authenticate(proof).map_err(|_| too_many_connections())?;
+    if let Some(role) = role {
+        client.authenticate(proof, role).map_err(|_| too_many_connections())?;
     }
     let (head, body) = request.into_parts();
     let mut request = Request::from_parts(head, Body::empty());

@@ -23,7 +23,7 @@ use crate::listener::{Shared, Stop, Stream};
 use crate::store::{self, Failure};
 
 const BUFFER_BYTES: usize = 1 << 10;
-const KEPT_BUFFER_BYTES: usize = 16 << 10;
+const KEPT_BUFFER_BYTES: usize = 2 << 10;
 /// Many clients send a request's head and body apart. One that takes longer than this is slow.
 const PATIENCE: Duration = Duration::from_millis(200);
 
@@ -48,6 +48,7 @@ pub async fn serve_connection(
             Ok(checked) => checked,
             Err(NotPlain::Yet) => {
                 client.timer.set(WaitingOn::Client);
+                client.count_buffers(input.capacity());
                 match timeout(PATIENCE, stream.read_buf(&mut input)).await.unwrap_or(Ok(0))? {
                     0 => return Ok(Some(input)),
                     _ => continue,
@@ -66,6 +67,7 @@ pub async fn serve_connection(
             permit.get_or_insert_with(|| MemoryPermit::empty(client)).resize(output.len());
         }
         client.timer.set(WaitingOn::Client);
+        client.count_buffers(input.capacity() + output.len().min(ALLOWANCE_BYTES));
         stream.write_all(&output).await?;
         stream.flush().await?;
         if is_last {
@@ -74,6 +76,10 @@ pub async fn serve_connection(
         client.timer.set(WaitingOn::Nobody);
         output.clear();
         output.shrink_to(KEPT_BUFFER_BYTES);
+        if input.is_empty() {
+            input.shrink_to(KEPT_BUFFER_BYTES);
+        }
+        client.count_buffers(input.capacity() + output.capacity());
     }
 }
 
@@ -83,8 +89,8 @@ fn check(shared: &Shared, client: &Client, input: &[u8]) -> Result<(Option<Reque
     let proof = plain.caller.proof();
     let role = shared.credentials.role_of(proof);
     plain.caller.admit(shared, role).or(Err(NotPlain::Ever))?;
-    if role.is_some() {
-        client.authenticate(proof).or(Err(NotPlain::Ever))?;
+    if let Some(role) = role {
+        client.authenticate(proof, role).or(Err(NotPlain::Ever))?;
     }
     let request = || plain.request(&shared.store.checker).ok_or(NotPlain::Ever);
     Ok(((plain.caller.path != READY_PATH).then(request).transpose()?, plain.length))
@@ -115,7 +121,7 @@ async fn answer(
             store::found(outcome).map(|found| put_json(&Cart::new(store, &key, &found), output))
         }
         write => {
-            let outcome = store.handle.call(write).await;
+            let outcome = client.call(&store.handle, write).await;
             store::saved(outcome).map(|saved| put_json(&Receipt::new(store, &key, &saved), output))
         }
     };

@@ -126,8 +126,8 @@ impl Receipt {
     }
 }
 
-async fn save(shared: &Shared, write: Write) -> Result<Json<Receipt>, Problem> {
+async fn save(shared: &Shared, reservation: &Reservation, write: Write) -> Result<Json<Receipt>, Problem> {
     let key = write.key.clone();
-    let saved = shared.store.write(write).await?;
+    let saved = shared.store.write(reservation.client(), write).await?;
     Ok(Json(Receipt::new(&shared.store, &key, &saved)))
 }

@@ -87,10 +87,11 @@ pub async fn put_object(
     State(shared): State<Arc<Shared>>,
     ObjectKey(key): ObjectKey,
     query: Query,
+    reservation: Reservation,
     request: Request,
 ) -> Result<Json<Receipt>, Problem> {
     let (head, body) = request.into_parts();
-    write(&shared, key, Edit::Put(extract::body(body).await), query, &head.headers).await
+    write(&shared, &reservation, key, Edit::Put(extract::body(body).await), query, &head.headers).await
 }
 
 /// Delete versions
@@ -106,13 +107,15 @@ pub async fn delete_object(
     State(shared): State<Arc<Shared>>,
     ObjectKey(key): ObjectKey,
     query: Query,
+    reservation: Reservation,
     headers: HeaderMap,
 ) -> Result<Json<Receipt>, Problem> {
-    write(&shared, key, Edit::Delete, query, &headers).await
+    write(&shared, &reservation, key, Edit::Delete, query, &headers).await
 }
 
 async fn write(
     shared: &Shared,
+    reservation: &Reservation,
     key: Key,
     edit: Edit,
     query: Query,
@@ -120,5 +123,5 @@ async fn write(
 ) -> Result<Json<Receipt>, Problem> {
     let context = extract::header(headers, "cartwheel-context")?;
     let idempotency_key = extract::header(headers, IDEMPOTENCY_KEY)?;
-    save(shared, shared.store.checker.write(key, edit, context, query.w, idempotency_key)?).await
+    save(shared, reservation, shared.store.checker.write(key, edit, context, query.w, idempotency_key)?).await
 }

@@ -26,6 +26,10 @@ impl Reservation {
         Self { client: client.clone(), permit: Arc::default() }
     }
 
+    pub(super) fn client(&self) -> &Client {
+        &self.client
+    }
+
     /// Waits for the memory to fetch and show rows of so many bytes. What was reserved before is given back
     /// first, so the caller must have dropped whatever that covered.
     pub async fn reserve_for_rows(&self, bytes: usize) {

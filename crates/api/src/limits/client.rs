@@ -1,102 +1,101 @@
 //! One connection, as the limits see it.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, IoSlice};
-use std::net::IpAddr;
 use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use super::fair_queue::Source;
-use super::idle::{IdleTimer, Look};
-use super::{Limits, Pool, TooManyConnections};
-use crate::auth::Proof;
+use super::idle::{IdleTimer, looks_in};
+use super::{Credential, Limits, Pool, TooManyConnections};
+use crate::auth::{Proof, Role};
 
-/// What a connection's task shares with its permits and with the table of connections. Requests take no lock.
+/// A stranger may send this much and stay light: enough for a TLS handshake and an ordinary request's head.
+const LIGHT_STRANGER_BYTES: usize = 8 << 10;
+/// A connection whose socket never makes it wait ends its turn after so many reads and writes.
+const CALLS_IN_A_TURN: u32 = 8;
+
+/// What a connection's task shares with its permits and with the table of connections.
 pub struct Client {
     pub limits: Arc<Limits>,
     pub timer: IdleTimer,
     pub(super) id: u64,
-    /// It has yet to show a token that works.
-    pub(super) is_stranger: AtomicBool,
+    pub(super) looks_as_stranger: AtomicU32,
     /// What it has drawn from each pool.
     pub(super) held: [AtomicUsize; Pool::ALL.len()],
     /// When it first waited for each, as the number of its ticket.
     pub(super) first_tickets: [OnceLock<u64>; Pool::ALL.len()],
-    address: IpAddr,
-    source: AtomicU64,
-    bytes_read: AtomicU64,
-    bytes_written: AtomicU64,
+    credential: AtomicU64,
+    buffered: AtomicUsize,
+    bytes_moved: AtomicU64,
 }
 
 impl Client {
-    pub(super) fn new(limits: Arc<Limits>, id: u64, address: IpAddr, is_stranger: bool) -> Self {
+    pub(super) fn new(limits: Arc<Limits>, id: u64) -> Self {
         Self {
             limits,
             timer: IdleTimer::default(),
             id,
-            is_stranger: is_stranger.into(),
+            looks_as_stranger: 0.into(),
             held: Default::default(),
             first_tickets: Default::default(),
-            address,
-            source: source_of(address, None).into(),
-            bytes_read: 0.into(),
-            bytes_written: 0.into(),
+            credential: Credential::STRANGERS.0.into(),
+            buffered: 0.into(),
+            bytes_moved: 0.into(),
         }
     }
 
+    pub fn credential(&self) -> Credential {
+        Credential(self.credential.load(Relaxed))
+    }
+
+    pub(super) fn set_credential(&self, credential: Credential) {
+        self.credential.store(credential.0, Relaxed);
+        self.looks_as_stranger.store(0, Relaxed);
+    }
+
+    /// Whether it has yet to show a token that works.
     pub fn is_stranger(&self) -> bool {
-        self.is_stranger.load(Relaxed)
+        self.credential() == Credential::STRANGERS
     }
 
     /// Whether this is a stranger that has used half of its time.
     pub fn is_stranger_near_deadline(&self) -> bool {
-        self.is_stranger() && self.limits.is_near_deadline(self.id)
+        self.is_stranger() && 2 * self.looks_as_stranger.load(Relaxed) >= looks_in(self.limits.timeout)
     }
 
-    /// The client has shown a token that works, so its connection no longer counts as a stranger's.
-    pub fn authenticate(&self, proof: Option<Proof>) -> Result<(), TooManyConnections> {
-        if !self.is_stranger() {
-            return Ok(());
+    /// The client has shown a token that has this role, so its connection now uses that token's share.
+    pub fn authenticate(&self, proof: Option<Proof>, role: Role) -> Result<(), TooManyConnections> {
+        let Some(proof) = proof.filter(|_| self.credential() != Credential::ANYONE) else { return Ok(()) };
+        let credential = Credential::of_token(proof, role);
+        if credential == self.credential() {
+            Ok(())
+        } else {
+            self.limits.authenticate(self, proof, credential)
         }
-        self.source.store(source_of(self.address, proof), Relaxed);
-        self.limits.authenticate(self.id, proof)
     }
 
-    pub(super) fn source(&self) -> Source {
-        Source(self.source.load(Relaxed))
+    /// Says what the connection holds beside its permits. That counts against the budget, but is never waited for.
+    pub fn count_buffers(&self, bytes: usize) {
+        self.buffered.store(bytes, Relaxed);
     }
 
-    /// From the socket, so with TLS before decryption.
-    pub fn bytes_read(&self) -> u64 {
-        self.bytes_read.load(Relaxed)
-    }
-
-    pub fn bytes_written(&self) -> u64 {
-        self.bytes_written.load(Relaxed)
+    pub(super) fn buffered(&self) -> usize {
+        self.buffered.load(Relaxed)
     }
 
     pub(super) fn held(&self, pool: Pool) -> usize {
         self.held[pool as usize].load(Relaxed)
     }
 
-    pub(super) fn look(&self, shortages: &[Pool]) -> Look {
-        Look {
-            bytes_moved: self.bytes_read() + self.bytes_written(),
-            wanted_bytes: shortages.iter().map(|pool| self.held(*pool)).sum(),
-        }
+    /// Read and written, so with TLS as encrypted.
+    pub(super) fn bytes_moved(&self) -> u64 {
+        self.bytes_moved.load(Relaxed)
     }
-}
-
-fn source_of(address: IpAddr, proof: Option<Proof>) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    (address, proof).hash(&mut hasher);
-    hasher.finish()
 }
 
 /// A connection's place in the table, which is given up when dropped.
@@ -110,29 +109,49 @@ impl Drop for Slot {
     }
 }
 
-/// A socket that counts its bytes. It lies beneath TLS, so a stranger's handshake counts too.
+/// A socket that counts its bytes and its calls. It lies beneath TLS, so a stranger's handshake counts too.
 pub struct Metered {
-    pub socket: TcpStream,
-    pub client: Arc<Client>,
+    socket: TcpStream,
+    client: Arc<Client>,
+    read_as_stranger: usize,
+    /// Since it last had to wait.
+    calls: u32,
 }
 
 impl Metered {
-    fn count_written(&self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
-        written.map_ok(|length| {
-            self.client.bytes_written.fetch_add(length as u64, Relaxed);
-            length
-        })
+    pub fn new(socket: TcpStream, client: Arc<Client>) -> Self {
+        Self { socket, client, read_as_stranger: 0, calls: 0 }
+    }
+
+    /// Makes a call that gives the number of bytes that it moved.
+    fn transfer(
+        &mut self,
+        cx: &mut Context,
+        call: impl FnOnce(Pin<&mut TcpStream>, &mut Context) -> Poll<io::Result<usize>>,
+    ) -> Poll<io::Result<usize>> {
+        let calls = std::mem::take(&mut self.calls);
+        if calls == CALLS_IN_A_TURN {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let length = ready!(call(Pin::new(&mut self.socket), cx))?;
+        self.calls = calls + 1;
+        self.client.bytes_moved.fetch_add(length as u64, Relaxed);
+        Poll::Ready(Ok(length))
     }
 }
 
 impl AsyncRead for Metered {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
         let before = into.filled().len();
-        ready!(Pin::new(&mut self.socket).poll_read(cx, into))?;
-        let length = into.filled().len() - before;
-        self.client.bytes_read.fetch_add(length as u64, Relaxed);
+        let length = ready!(self.transfer(cx, |socket, cx| {
+            socket.poll_read(cx, into).map_ok(|()| into.filled().len() - before)
+        }))?;
         if self.client.is_stranger() {
-            self.client.limits.charge_stranger(self.client.id, length);
+            self.read_as_stranger += length;
+            if self.read_as_stranger > LIGHT_STRANGER_BYTES {
+                self.client.limits.note_heavy_stranger(self.client.id);
+            }
         }
         Poll::Ready(Ok(()))
     }
@@ -140,8 +159,7 @@ impl AsyncRead for Metered {
 
 impl AsyncWrite for Metered {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        let written = Pin::new(&mut self.socket).poll_write(cx, bytes);
-        self.count_written(written)
+        self.transfer(cx, |socket, cx| socket.poll_write(cx, bytes))
     }
 
     fn poll_write_vectored(
@@ -149,8 +167,7 @@ impl AsyncWrite for Metered {
         cx: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        let written = Pin::new(&mut self.socket).poll_write_vectored(cx, parts);
-        self.count_written(written)
+        self.transfer(cx, |socket, cx| socket.poll_write_vectored(cx, parts))
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -1,40 +1,41 @@
 //! The table of open connections, and who must go when it is full.
 //!
-//! A connection is a *stranger* until it shows a token. Every client starts as one, so strangers cannot be
-//! refused when there are too many: the attackers would then keep everyone out. The oldest is closed instead,
-//! which is seldom a client, since a client shows its token at once. Strangers have places, bytes and a deadline
-//! of their own, and nothing that they do touches a connection that has authenticated.
+//! When a listener is full, the credential with the most connections loses one to a credential with fewer. If that
+//! is the newcomer's own credential, the newcomer is refused.
+//!
+//! A connection is a *stranger* until it shows a token. Every client starts as one, so strangers cannot be refused:
+//! attackers would then keep everyone out. They have places of their own, and lose their oldest connection instead.
+//! That is seldom a client, since a client shows its token at once.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use tokio::task::AbortHandle;
+use async_task::Task;
 
-use super::idle::looks_in;
-use super::{Client, Limits, Rejection, Slot};
+use super::idle::{Look, looks_in};
+use super::{Client, Credential, Limits, Pool, Rejection, Slot, WaitingOn};
 use crate::auth::{Credentials, Proof};
 
 const MAX_STRANGERS: usize = 2048;
-/// A stranger may send this much and stay light: enough for a TLS handshake and an ordinary request's head.
-const LIGHT_STRANGER_BYTES: usize = 8 << 10;
-/// No connection keeps more than this of what a stranger sends: the longest HTTP head, and a little over.
-const HEAVIEST_STRANGER_BYTES: usize = 288 << 10;
-/// For all heavy strangers together. Only a heavy one is closed to make room here, so it takes a flood of
-/// connections, and not just of bytes, to close a light one.
-const MAX_HEAVY_BYTES: usize = 16 << 20;
+/// Each may have sent the longest HTTP head, so together they hold about 16 MiB. Only a heavy one is closed to make
+/// room here, so it takes a flood of connections, and not just of bytes, to close a light one.
+const MAX_HEAVY_STRANGERS: usize = 64;
 /// File descriptors kept from clients, for the storage engine's 4,096 files and the streams of 600 peers.
 const RESERVED_DESCRIPTORS: usize = 8192;
+/// So many of an admin token's connections do not count against it, or an eighth of a small limit.
+const KEPT_FOR_OPERATORS: usize = 64;
+/// A credential that must lose a connection loses an idle one, if there is one among so many of its oldest.
+const CANDIDATES: usize = 64;
 
 /// Which listener a connection came to.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Protocol {
     Http,
     Redis,
 }
 
-/// Every place for an authenticated connection is taken.
+/// Every place for an authenticated connection is taken, and no other credential has more than its share.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct TooManyConnections;
 
@@ -60,219 +61,239 @@ impl Capacity {
     }
 }
 
-/// How many connections of each kind there are.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct Counts {
-    pub http: usize,
-    pub redis: usize,
-    pub strangers: usize,
-    /// What the heavy ones have sent.
-    pub strangers_bytes: usize,
-}
-
 /// The open connections of both listeners.
 pub struct Connections {
     pub capacity: Capacity,
     table: Mutex<Table>,
 }
 
+impl Connections {
+    pub fn new(capacity: Capacity) -> Self {
+        Self { capacity, table: Mutex::default() }
+    }
+}
+
+/// A set of connections that has a limit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Group {
+    Strangers,
+    /// Those of them that have sent much.
+    HeavyStrangers,
+    Authenticated,
+    /// Those of them that came to one listener.
+    Listener(Protocol),
+}
+
 #[derive(Default)]
 struct Table {
-    /// Ids rise, so the first of any of these is the oldest.
     entries: BTreeMap<u64, Entry>,
-    strangers: BTreeSet<u64>,
-    heavy_strangers: BTreeSet<u64>,
-    heavy_bytes: usize,
-    /// For each [`Protocol`].
-    authenticated: [usize; 2],
+    /// Ids rise, so the first of a set is the oldest. No set is empty.
+    groups: BTreeMap<Group, BTreeMap<Credential, BTreeSet<u64>>>,
     ids_issued: u64,
 }
 
 struct Entry {
     client: Arc<Client>,
     protocol: Protocol,
-    standing: Standing,
-    task: Option<AbortHandle>,
-}
-
-#[derive(Clone, Copy)]
-enum Standing {
-    Stranger { looks: u32, bytes: usize },
-    Authenticated(Option<Proof>),
-}
-
-const NEW_STRANGER: Standing = Standing::Stranger { looks: 0, bytes: 0 };
-
-impl Connections {
-    pub fn new(capacity: Capacity) -> Self {
-        Self { capacity, table: Mutex::default() }
-    }
-
-    pub fn counts(&self) -> Counts {
-        let table = self.table.lock().unwrap();
-        let [http, redis] = table.authenticated;
-        Counts { http, redis, strangers: table.strangers.len(), strangers_bytes: table.heavy_bytes }
-    }
+    proof: Option<Proof>,
+    /// Dropping it closes the connection, as soon as the scheduler gets to it.
+    task: Option<Task<()>>,
 }
 
 impl Table {
-    fn insert(&mut self, entry: Entry) {
+    fn count(&self, group: Group) -> usize {
+        self.groups.get(&group).map_or(0, |members| members.values().map(BTreeSet::len).sum())
+    }
+
+    fn join(&mut self, group: Group, credential: Credential, id: u64) {
+        self.groups.entry(group).or_default().entry(credential).or_default().insert(id);
+    }
+
+    fn insert(&mut self, entry: Entry, credential: Credential) {
         let id = entry.client.id;
-        entry.client.is_stranger.store(matches!(entry.standing, Standing::Stranger { .. }), Relaxed);
-        match entry.standing {
-            Standing::Authenticated(_) => self.authenticated[entry.protocol as usize] += 1,
-            Standing::Stranger { bytes, .. } => {
-                self.strangers.insert(id);
-                if bytes > LIGHT_STRANGER_BYTES {
-                    self.heavy_strangers.insert(id);
-                    self.heavy_bytes += bytes;
-                }
-            }
+        entry.client.set_credential(credential);
+        if credential == Credential::STRANGERS {
+            self.join(Group::Strangers, credential, id);
+        } else {
+            self.join(Group::Authenticated, credential, id);
+            self.join(Group::Listener(entry.protocol), credential, id);
         }
         self.entries.insert(id, entry);
     }
 
     fn remove(&mut self, id: u64) -> Option<Entry> {
         let entry = self.entries.remove(&id)?;
-        match entry.standing {
-            Standing::Authenticated(_) => self.authenticated[entry.protocol as usize] -= 1,
-            Standing::Stranger { bytes, .. } => {
-                self.strangers.remove(&id);
-                if self.heavy_strangers.remove(&id) {
-                    self.heavy_bytes -= bytes;
-                }
+        let credential = entry.client.credential();
+        for members in self.groups.values_mut() {
+            if members.get_mut(&credential).is_some_and(|ids| ids.remove(&id) && ids.is_empty()) {
+                members.remove(&credential);
             }
         }
         Some(entry)
     }
 
-    fn set_standing(&mut self, id: u64, standing: Standing) {
-        if let Some(entry) = self.remove(id) {
-            self.insert(Entry { standing, ..entry });
+    /// The connection that must leave a full group so that one of `newcomer`'s can join it.
+    fn displaced_by(&self, newcomer: Credential, group: Group, kept_for_operators: usize) -> Option<u64> {
+        let members = self.groups.get(&group)?;
+        let weight = |credential: &Credential| {
+            let handicap = if credential.is_operator() { 0 } else { kept_for_operators };
+            members.get(credential).map_or(0, BTreeSet::len) + handicap
+        };
+        let most = members.keys().max_by_key(|credential| weight(credential))?;
+        if newcomer != Credential::STRANGERS && weight(most) <= weight(&newcomer) + 1 {
+            return None;
         }
-    }
-
-    fn has_place_for(&self, protocol: Protocol, capacity: Capacity) -> bool {
-        self.authenticated[protocol as usize] < capacity.for_each_listener
-            && self.authenticated.iter().sum::<usize>() < capacity.authenticated()
-    }
-
-    /// The stranger to close, if there are too many or they have sent too much.
-    fn surplus_stranger(&self, capacity: Capacity) -> Option<u64> {
-        if self.heavy_bytes > MAX_HEAVY_BYTES {
-            return self.heavy_strangers.first().copied();
-        }
-        let is_crowded = self.strangers.len() > MAX_STRANGERS || self.entries.len() > capacity.descriptors;
-        self.strangers.first().copied().filter(|_| is_crowded)
+        let is_idle = |id: &&u64| self.entries[id].client.timer.is(WaitingOn::Nobody);
+        let idle = members[most].iter().take(CANDIDATES).find(is_idle);
+        idle.or(members[most].first()).copied()
     }
 }
 
 impl Limits {
-    /// Takes in a new connection. On a node with no tokens nobody is a stranger.
+    /// Takes in a new connection, which is a stranger unless the node has no tokens.
     pub fn accept(
         self: &Arc<Self>,
         protocol: Protocol,
-        address: IpAddr,
-        is_stranger: bool,
+        credential: Credential,
     ) -> Result<Slot, TooManyConnections> {
         let mut table = self.table();
-        if !is_stranger {
-            self.ensure_place(&table, protocol)?;
-        }
+        self.make_place(&mut table, protocol, credential)?;
         table.ids_issued += 1;
-        let client = Arc::new(Client::new(self.clone(), table.ids_issued, address, is_stranger));
-        let standing = if is_stranger { NEW_STRANGER } else { Standing::Authenticated(None) };
-        table.insert(Entry { client: client.clone(), protocol, standing, task: None });
-        self.evict_strangers(&mut table);
+        let client = Arc::new(Client::new(self.clone(), table.ids_issued));
+        table.insert(Entry { client: client.clone(), protocol, proof: None, task: None }, credential);
         Ok(Slot { client })
     }
 
-    /// Names the task to end if the connection must be closed.
-    pub fn attach(&self, client: &Client, task: AbortHandle) {
-        match self.table().entries.get_mut(&client.id) {
-            Some(entry) => entry.task = Some(task),
-            None => task.abort(),
+    /// Runs a connection's task, in its credential's turns, until it ends or the connection must be closed.
+    pub fn spawn(&self, client: Arc<Client>, connection: impl Future<Output = ()> + Send + 'static) {
+        let id = client.id;
+        let task = self.scheduler.spawn(move || client.credential(), connection);
+        if let Some(entry) = self.table().entries.get_mut(&id) {
+            entry.task = Some(task);
         }
     }
 
+    pub fn close_all(&self) {
+        drop(std::mem::take(&mut *self.table()));
+        self.scheduler.clear();
+    }
+
     pub fn connections_to(&self, protocol: Protocol) -> usize {
-        self.table().authenticated[protocol as usize]
+        self.connections_in(Group::Listener(protocol))
+    }
+
+    pub(super) fn connections_in(&self, group: Group) -> usize {
+        self.table().count(group)
     }
 
     pub(super) fn forget(&self, id: u64) {
         self.table().remove(id);
     }
 
-    pub(super) fn authenticate(&self, id: u64, proof: Option<Proof>) -> Result<(), TooManyConnections> {
+    pub(super) fn authenticate(
+        &self,
+        client: &Client,
+        proof: Proof,
+        credential: Credential,
+    ) -> Result<(), TooManyConnections> {
         let mut table = self.table();
-        let protocol = table.entries.get(&id).ok_or(TooManyConnections)?.protocol;
-        self.ensure_place(&table, protocol)?;
-        table.set_standing(id, Standing::Authenticated(proof));
+        let protocol = table.entries.get(&client.id).ok_or(TooManyConnections)?.protocol;
+        if client.is_stranger() {
+            self.make_place(&mut table, protocol, credential)?;
+        }
+        let entry = table.remove(client.id).ok_or(TooManyConnections)?;
+        table.insert(Entry { proof: Some(proof), ..entry }, credential);
         Ok(())
     }
 
-    pub(super) fn charge_stranger(&self, id: u64, more: usize) {
+    pub(super) fn note_heavy_stranger(&self, id: u64) {
         let mut table = self.table();
-        if let Some(Standing::Stranger { looks, bytes }) = table.entries.get(&id).map(|entry| entry.standing)
-        {
-            let bytes = (bytes + more).min(HEAVIEST_STRANGER_BYTES);
-            table.set_standing(id, Standing::Stranger { looks, bytes });
-            self.evict_strangers(&mut table);
+        if table.entries.contains_key(&id) {
+            table.join(Group::HeavyStrangers, Credential::STRANGERS, id);
+            _ = self.trim(&mut table, Group::HeavyStrangers, MAX_HEAVY_STRANGERS, Credential::STRANGERS);
         }
-    }
-
-    pub(super) fn is_near_deadline(&self, id: u64) -> bool {
-        let standing = self.table().entries.get(&id).map(|entry| entry.standing);
-        matches!(standing, Some(Standing::Stranger { looks, .. }) if 2 * looks >= looks_in(self.timeout))
     }
 
     /// A stranger's deadline runs whatever it sends. So does that of a client whose token has been revoked.
     pub(super) fn look_at_connections(&self, credentials: &Credentials) {
-        let shortages = self.budget.take_shortages();
         let mut table = self.table();
-        let mut overdue = Vec::new();
-        let mut revoked = Vec::new();
-        for (id, Entry { client, standing, .. }) in &mut table.entries {
-            let mut reason = client.timer.advance(client.look(&shortages), self.timeout);
-            match standing {
-                Standing::Authenticated(proof) if credentials.role_of(*proof).is_none() => revoked.push(*id),
-                Standing::Authenticated(_) => {}
-                Standing::Stranger { looks, .. } => {
-                    *looks += 1;
-                    reason = reason.or((*looks > looks_in(self.timeout)).then_some(Rejection::SlowClient));
-                }
+        let (shortages, most_buffered) = (self.budget.take_shortages(), self.count_buffers(&table));
+        let (mut overdue, mut revoked) = (Vec::new(), Vec::new());
+        for (id, Entry { client, proof, .. }) in &table.entries {
+            let has_most = Some(client.credential());
+            let short_pools = Pool::ALL.into_iter().filter(|pool| shortages[*pool as usize] == has_most);
+            let wanted_bytes = short_pools.map(|pool| client.held(pool)).sum::<usize>()
+                + if most_buffered == has_most { client.buffered() } else { 0 };
+            let mut reason =
+                client.timer.advance(Look { bytes_moved: client.bytes_moved(), wanted_bytes }, self.timeout);
+            if !client.is_stranger() {
+                revoked.extend(credentials.role_of(*proof).is_none().then_some(*id));
+            } else if client.looks_as_stranger.fetch_add(1, Relaxed) >= looks_in(self.timeout) {
+                reason = reason.or(Some(Rejection::SlowClient));
             }
             overdue.extend(reason.map(|reason| (*id, reason)));
         }
         for (id, reason) in overdue {
-            self.close(&mut table, id, reason);
+            table.remove(id);
+            self.count(reason);
         }
         for id in revoked {
-            table.set_standing(id, NEW_STRANGER);
+            table.remove(id).into_iter().for_each(|entry| table.insert(entry, Credential::STRANGERS));
         }
-        self.evict_strangers(&mut table);
+        _ = self.trim(&mut table, Group::Strangers, MAX_STRANGERS, Credential::STRANGERS);
     }
 
-    fn ensure_place(&self, table: &Table, protocol: Protocol) -> Result<(), TooManyConnections> {
-        if table.has_place_for(protocol, self.connections.capacity) {
-            return Ok(());
+    /// Adds up the connections' own buffers. If they take more than the pools have left of the budget, gives the
+    /// credential that has most in them.
+    fn count_buffers(&self, table: &Table) -> Option<Credential> {
+        let mut buffered = BTreeMap::<Credential, usize>::new();
+        for Entry { client, .. } in table.entries.values() {
+            *buffered.entry(client.credential()).or_default() += client.buffered();
         }
-        self.count(Rejection::TooManyConnections);
-        Err(TooManyConnections)
+        self.buffers.strangers.store(buffered.remove(&Credential::STRANGERS).unwrap_or(0), Relaxed);
+        let total = buffered.values().sum();
+        self.buffers.clients.store(total, Relaxed);
+        let most = buffered.into_iter().max_by_key(|(_, bytes)| *bytes);
+        most.map(|(credential, _)| credential).filter(|_| total > self.budget.free_bytes())
     }
 
-    fn evict_strangers(&self, table: &mut Table) {
-        while let Some(id) = table.surplus_stranger(self.connections.capacity) {
-            self.close(table, id, Rejection::StrangerEvicted);
+    fn make_place(
+        &self,
+        table: &mut Table,
+        protocol: Protocol,
+        credential: Credential,
+    ) -> Result<(), TooManyConnections> {
+        let capacity = self.connections.capacity;
+        if credential == Credential::STRANGERS {
+            let places = MAX_STRANGERS.min(capacity.descriptors - table.count(Group::Authenticated));
+            return self.trim(table, Group::Strangers, places.saturating_sub(1), credential);
         }
+        self.trim(table, Group::Listener(protocol), capacity.for_each_listener - 1, credential)?;
+        self.trim(table, Group::Authenticated, capacity.authenticated() - 1, credential)
     }
 
-    /// The task is dropped when the runtime next gets to it, and its socket and permits with it.
-    fn close(&self, table: &mut Table, id: u64, reason: Rejection) {
-        if let Some(task) = table.remove(id).and_then(|entry| entry.task) {
-            task.abort();
+    /// Closes connections, for the sake of one of `newcomer`'s, until the group has at most so many.
+    fn trim(
+        &self,
+        table: &mut Table,
+        group: Group,
+        most: usize,
+        newcomer: Credential,
+    ) -> Result<(), TooManyConnections> {
+        let kept_for_operators = (most / 8).clamp(1, KEPT_FOR_OPERATORS);
+        while table.count(group) > most {
+            let Some(id) = table.displaced_by(newcomer, group, kept_for_operators) else {
+                self.count(Rejection::TooManyConnections);
+                return Err(TooManyConnections);
+            };
+            table.remove(id);
+            self.count(if newcomer == Credential::STRANGERS {
+                Rejection::StrangerEvicted
+            } else {
+                Rejection::Displaced
+            });
         }
-        self.count(reason);
+        Ok(())
     }
 
     fn table(&self) -> MutexGuard<'_, Table> {
@@ -285,13 +306,24 @@ pub(super) mod tests {
     use std::time::Duration;
 
     use super::*;
+    use crate::auth::Role;
+
+    fn limits_with(capacity: Capacity) -> Arc<Limits> {
+        Arc::new(Limits::new(256 << 20, capacity, Duration::from_secs(30)))
+    }
 
     pub fn limits() -> Arc<Limits> {
-        Arc::new(Limits::new(256 << 20, Capacity::new(10_000, 1 << 20), Duration::from_secs(30)))
+        limits_with(Capacity::new(10_000, 1 << 20))
     }
 
     pub fn accept(limits: &Arc<Limits>, is_stranger: bool) -> Slot {
-        limits.accept(Protocol::Http, [127, 0, 0, 1].into(), is_stranger).unwrap()
+        limits
+            .accept(Protocol::Http, if is_stranger { Credential::STRANGERS } else { Credential::ANYONE })
+            .unwrap()
+    }
+
+    fn show(slot: &Slot, token: &str, role: Role) -> bool {
+        slot.client.authenticate(Some(Proof::of(token.as_bytes())), role).is_ok()
     }
 
     fn is_open(slot: &Slot) -> bool {
@@ -302,25 +334,44 @@ pub(super) mod tests {
     fn strangers_push_out_older_strangers_and_heavy_ones_only_heavy_ones() {
         let limits = limits();
         let [client, light] = [(); 2].map(|()| accept(&limits, true));
-        client.client.authenticate(None).unwrap();
+        assert!(show(&client, "till", Role::Write));
         let heavy = [(); 100].map(|()| accept(&limits, true));
-        heavy.iter().for_each(|slot| limits.charge_stranger(slot.client.id, 256 << 10));
+        heavy.iter().for_each(|slot| limits.note_heavy_stranger(slot.client.id));
         assert_eq!(heavy.iter().position(is_open), Some(100 - 64));
         assert!(is_open(&light));
 
         let flood: Vec<_> = (0..MAX_STRANGERS).map(|_| accept(&limits, true)).collect();
         assert!(is_open(&client) && !is_open(&light) && flood.iter().all(is_open));
-        assert_eq!(limits.connections.counts().strangers_bytes, 0);
+        assert_eq!(limits.connections_in(Group::HeavyStrangers), 0);
     }
 
     #[test]
     fn clients_and_strangers_together_leave_the_reserved_descriptors() {
-        let limits = Arc::new(Limits::new(256 << 20, Capacity::new(10_000, 1024), Duration::from_secs(30)));
+        let limits = limits_with(Capacity::new(10_000, 1024));
         let slots: Vec<_> = (0..2000).map(|_| accept(&limits, true)).collect();
-        let admitted = slots.iter().filter(|slot| slot.client.authenticate(None).is_ok()).count();
-        assert_eq!(admitted, 448);
+        assert_eq!(slots.iter().filter(|slot| show(slot, "till", Role::Write)).count(), 448);
         let health_check = accept(&limits, true);
         assert!(is_open(&health_check));
         assert_eq!(limits.table().entries.len(), 512);
+    }
+
+    #[test]
+    fn tokens_that_all_want_more_end_with_equal_shares_and_an_operator_always_gets_in() {
+        let limits = limits_with(Capacity::new(90, 1 << 20));
+        let connect = |token: &str, role, count| -> Vec<_> {
+            (0..count).map(|_| accept(&limits, true)).filter(|slot| show(slot, token, role)).collect()
+        };
+        let open = |slots: &Vec<Slot>| slots.iter().filter(|slot| is_open(slot)).count();
+        let first = connect("a", Role::Read, 200);
+        first[5].client.timer.set(WaitingOn::Nobody);
+        let one = connect("b", Role::Write, 1);
+        assert!(is_open(&first[0]) && !is_open(&first[5]), "an idle connection goes before a busy one");
+        drop(one);
+        let all = [first, connect("b", Role::Write, 200), connect("c", Role::Read, 200)];
+        assert_eq!(all.each_ref().map(open), [30; 3]);
+
+        let _one_each: Vec<_> = (0..200).map(|token| connect(&token.to_string(), Role::Read, 1)).collect();
+        assert_eq!(open(&connect("late", Role::Write, 1)), 0);
+        assert_eq!(open(&connect("operator", Role::Admin, 200)), 90 / 8);
     }
 }

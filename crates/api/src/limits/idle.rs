@@ -40,7 +40,7 @@ pub struct IdleTimer {
 pub struct Look {
     /// Read and written, since the connection was accepted.
     pub bytes_moved: u64,
-    /// What it holds in pools that others are short of.
+    /// What it holds of memory that is short, if its credential holds most of that.
     pub wanted_bytes: usize,
 }
 

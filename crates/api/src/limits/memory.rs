@@ -7,22 +7,21 @@
 //! Common ──▶ Requests ──▶ Replies        whoever holds one waits only for those to its right
 //! ```
 //!
-//! A request asks for all that it needs of a pool at once. One that needs more than the pool has gets the pool
-//! to itself. A client that is slow with memory that others wait for is cut off: see `idle`.
+//! A request asks for all that it needs of a pool at once, and `pool` decides who is served. A client that is
+//! slow with memory that others wait for is cut off: see `idle`.
 
 use std::future::poll_fn;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Arc, Mutex, OnceLock};
-use std::task::{Context, Poll, Waker};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use tokio::sync::Notify;
 
-use super::fair_queue::{FairQueue, Source, Ticket};
-use super::{Client, PoolReading, Rejection};
+use super::pool::{Accounts, Ticket};
+use super::{Client, Credential, PoolReading, Rejection};
 
-/// What a connection may hold without drawing on a pool. The limit on connections bounds these.
+/// What a connection may hold without waiting for a pool. It is counted all the same: see [`Client::count_buffers`].
 pub const ALLOWANCE_BYTES: usize = 32 << 10;
 
 /// Spare memory is only for things of which so many would fit in the common pool.
@@ -45,113 +44,75 @@ impl Pool {
 
 /// The pools.
 pub struct Budget {
-    pools: [PoolState; Pool::ALL.len()],
+    pools: [Mutex<Accounts>; Pool::ALL.len()],
     /// Tells those who wait to see whether there is spare memory again.
     second_chance: Notify,
 }
 
-struct PoolState {
-    name: &'static str,
-    capacity: usize,
-    used: AtomicUsize,
-    /// Since the last look, a connection that holds little was denied more.
-    was_short: AtomicBool,
-    queue: Mutex<FairQueue<Waker>>,
-}
-
-/// A place in a pool's queue, which is given up when dropped.
-struct Waiter<'a> {
-    pool: &'a PoolState,
-    ticket: Ticket,
-}
-
-impl<'a> Waiter<'a> {
-    fn new(pool: &'a PoolState, source: Source, first_number: &OnceLock<u64>, bytes: usize) -> Self {
-        let ticket = pool.queue.lock().unwrap().join(
-            source,
-            first_number.get().copied(),
-            bytes,
-            Waker::noop().clone(),
-        );
-        _ = first_number.set(ticket.first_number);
-        Self { pool, ticket }
-    }
-
-    fn poll_turn(&self, cx: &mut Context) -> Poll<()> {
-        let mut queue = self.pool.queue.lock().unwrap();
-        let is_next = queue.next().is_some_and(|(ticket, _)| *ticket == self.ticket);
-        if is_next && self.pool.has_room_for(self.ticket.bytes) {
-            queue.pass_turn(self.ticket);
-            return Poll::Ready(());
-        }
-        queue.get_mut(self.ticket).expect("it leaves only when dropped").clone_from(cx.waker());
-        Poll::Pending
-    }
-}
-
-impl Drop for Waiter<'_> {
-    fn drop(&mut self) {
-        self.pool.queue.lock().unwrap().leave(self.ticket);
-        self.pool.wake_next();
-    }
-}
-
-impl PoolState {
-    fn new(name: &'static str, capacity: usize) -> Self {
-        Self { name, capacity, used: 0.into(), was_short: false.into(), queue: Mutex::default() }
-    }
-
-    fn has_room_for(&self, bytes: usize) -> bool {
-        let used = self.used.load(Relaxed);
-        used == 0 || used.saturating_add(bytes) <= self.capacity
-    }
-
-    fn waiting(&self) -> usize {
-        self.queue.lock().unwrap().len()
-    }
-
-    fn wake_next(&self) {
-        if let Some((_, waker)) = self.queue.lock().unwrap().next() {
-            waker.wake_by_ref();
-        }
-    }
-}
-
 impl Budget {
     pub fn new(bytes: usize) -> Self {
-        let common = PoolState::new("common", bytes / 2);
-        let pools = [common, PoolState::new("requests", bytes / 4), PoolState::new("replies", bytes / 4)];
+        let pools = [bytes / 2, bytes / 4, bytes / 4].map(|capacity| Accounts::new(capacity).into());
         Self { pools, second_chance: Notify::new() }
     }
 
-    fn pool(&self, pool: Pool) -> &PoolState {
-        &self.pools[pool as usize]
+    fn pool(&self, pool: Pool) -> MutexGuard<'_, Accounts> {
+        self.pools[pool as usize].lock().unwrap()
     }
 
     pub fn offer_spare_memory(&self) {
         self.second_chance.notify_waiters();
     }
 
-    /// The pools that somebody has been short of since the last call.
-    pub fn take_shortages(&self) -> Vec<Pool> {
-        let take = |state: &PoolState| state.was_short.swap(false, Relaxed) || state.waiting() > 0;
-        Pool::ALL.into_iter().filter(|pool| take(self.pool(*pool))).collect()
+    /// For each pool that somebody has been short of since the last call, the credential that holds most of it.
+    pub fn take_shortages(&self) -> [Option<Credential>; Pool::ALL.len()] {
+        Pool::ALL.map(|pool| self.pool(pool).take_shortage())
+    }
+
+    /// What the pools leave of the budget.
+    pub fn free_bytes(&self) -> usize {
+        let readings = Pool::ALL.map(|pool| self.read(pool));
+        readings.iter().map(|pool| pool.capacity_bytes.saturating_sub(pool.used_bytes)).sum()
     }
 
     pub fn read(&self, pool: Pool) -> PoolReading {
-        let state = self.pool(pool);
-        PoolReading {
-            name: state.name,
-            capacity_bytes: state.capacity,
-            used_bytes: state.used.load(Relaxed),
-            waiting: state.waiting(),
-        }
+        let (name, pool) = (["common", "requests", "replies"][pool as usize], self.pool(pool));
+        PoolReading { name, capacity_bytes: pool.capacity, used_bytes: pool.used, waiting: pool.wakers.len() }
+    }
+}
+
+/// A place in a pool's queue, which is given up when dropped.
+struct Waiter<'a> {
+    accounts: &'a Mutex<Accounts>,
+    ticket: Ticket,
+}
+
+impl<'a> Waiter<'a> {
+    fn new(client: &'a Client, pool: Pool, bytes: usize) -> Self {
+        let (accounts, first) =
+            (&client.limits.budget.pools[pool as usize], &client.first_tickets[pool as usize]);
+        let ticket = accounts.lock().unwrap().join(client.credential(), first.get().copied(), bytes);
+        _ = first.set(ticket.first_number);
+        Self { accounts, ticket }
+    }
+
+    fn poll_turn(&self, cx: &mut Context) -> Poll<()> {
+        let mut accounts = self.accounts.lock().unwrap();
+        accounts.wakers.insert(self.ticket, cx.waker().clone());
+        if accounts.try_serve(self.ticket) { Poll::Ready(()) } else { Poll::Pending }
+    }
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        self.accounts.lock().unwrap().leave(self.ticket);
     }
 }
 
 /// Bytes that one connection has drawn from one pool. They are given back when it is dropped.
 pub struct MemoryPermit {
     client: Arc<Client>,
+    /// The connection's credential when it drew the first of them.
+    credential: Credential,
     pool: Pool,
     bytes: usize,
 }
@@ -159,7 +120,7 @@ pub struct MemoryPermit {
 impl MemoryPermit {
     /// No bytes yet, of the common pool.
     pub fn empty(client: &Arc<Client>) -> Self {
-        Self { client: client.clone(), pool: Pool::Common, bytes: 0 }
+        Self { client: client.clone(), credential: client.credential(), pool: Pool::Common, bytes: 0 }
     }
 
     /// Memory for one large thing, if the common pool has plenty.
@@ -173,16 +134,13 @@ impl MemoryPermit {
         if let Some(permit) = Self::try_spare(client, bytes) {
             return permit;
         }
-        let mut permit = Self { client: client.clone(), pool, bytes: 0 };
-        let state = client.limits.budget.pool(pool);
-        if state.waiting() > 0 || !state.has_room_for(bytes) {
+        let budget = &client.limits.budget;
+        let waiter = Waiter::new(client, pool, bytes);
+        if !budget.pool(pool).try_serve(waiter.ticket) {
             client.limits.count(Rejection::BuffersFull);
             // The pool may be taken for long by one huge thing after another, so what is of middling size
             // goes on trying for spare memory, and has those who are slow with that cut off.
-            let budget = &client.limits.budget;
-            let common = budget.pool(Pool::Common);
-            let might_be_spare = bytes <= common.capacity / SPARE_SHARES;
-            let waiter = Waiter::new(state, client.source(), &client.first_tickets[pool as usize], bytes);
+            let might_be_spare = bytes <= budget.pool(Pool::Common).capacity / SPARE_SHARES;
             loop {
                 tokio::select! {
                     biased;
@@ -192,9 +150,11 @@ impl MemoryPermit {
                 if let Some(permit) = Self::try_spare(client, bytes) {
                     return permit;
                 }
-                common.was_short.store(true, Relaxed);
+                budget.pool(Pool::Common).was_short = true;
             }
         }
+        let mut permit = Self::empty(client);
+        permit.pool = pool;
         permit.resize(bytes);
         permit
     }
@@ -207,39 +167,35 @@ impl MemoryPermit {
         self.pool
     }
 
-    /// The most of the common pool that one connection may have. It is generous, since some clients send a
-    /// whole pipeline before they read any of its replies.
-    fn connection_limit(&self) -> usize {
-        (self.state().capacity / 4).max(12 << 20)
-    }
-
     /// Grows a common permit to `bytes`, for a pipeline of ordinary commands.
     pub fn try_grow(&mut self, bytes: usize) -> bool {
-        let state = self.state();
-        let capacity = state.capacity;
-        if self.try_grow_within(bytes, capacity) {
+        if self.try_grow_within(bytes, usize::MAX) {
             return true;
         }
         // A connection that has a good part of the pool is no reason to cut off another, or itself.
-        if self.client.held(self.pool) < capacity / 16 {
-            self.state().was_short.store(true, Relaxed);
-        }
+        let mut accounts = self.accounts();
+        accounts.was_short |= self.client.held(self.pool) < accounts.capacity / 16;
         self.client.limits.count(Rejection::BuffersFull);
         false
     }
 
     /// Grows a common permit to `bytes`, for one large thing. Those leave half of the pool to pipelines.
     pub fn try_grow_into_spare(&mut self, bytes: usize) -> bool {
-        let capacity = self.state().capacity;
+        let capacity = self.accounts().capacity;
         bytes <= capacity / SPARE_SHARES && self.try_grow_within(bytes, capacity / 2)
     }
 
+    /// `ceiling` is for all that the credential holds of the pool.
     fn try_grow_within(&mut self, bytes: usize, ceiling: usize) -> bool {
         debug_assert_eq!(self.pool, Pool::Common);
-        let more = bytes.saturating_sub(self.bytes);
-        let fits = self.state().used.load(Relaxed) + more <= ceiling
-            && self.client.held(self.pool) + more <= self.connection_limit()
-            && self.state().waiting() == 0;
+        let (more, credential, accounts) =
+            (bytes.saturating_sub(self.bytes), self.client.credential(), self.accounts());
+        // It is generous, since some clients send a whole pipeline before they read any of its replies.
+        let connection_limit = (accounts.capacity / 4).max(12 << 20);
+        let fits = accounts.can_grant(credential, more)
+            && accounts.held_by(credential) + more <= ceiling
+            && self.client.held(self.pool) + more <= connection_limit;
+        drop(accounts);
         if fits {
             self.resize(self.bytes + more);
         }
@@ -251,12 +207,11 @@ impl MemoryPermit {
         if bytes == self.bytes {
             return;
         }
-        let change = bytes.wrapping_sub(self.bytes);
-        self.state().used.fetch_add(change, Relaxed);
-        self.client.held[self.pool as usize].fetch_add(change, Relaxed);
-        if bytes < self.bytes {
-            self.state().wake_next();
+        if self.bytes == 0 {
+            self.credential = self.client.credential();
         }
+        self.accounts().exchange(self.credential, self.bytes, bytes);
+        self.client.held[self.pool as usize].fetch_add(bytes.wrapping_sub(self.bytes), Relaxed);
         self.bytes = bytes;
     }
 
@@ -275,7 +230,7 @@ impl MemoryPermit {
         Bytes::from_owner(Covered { bytes, _permit: self })
     }
 
-    fn state(&self) -> &PoolState {
+    fn accounts(&self) -> MutexGuard<'_, Accounts> {
         self.client.limits.budget.pool(self.pool)
     }
 }
@@ -295,6 +250,11 @@ mod tests {
 
     const MIB: usize = 1 << 20;
 
+    fn shortages(limits: &crate::limits::Limits) -> Vec<Pool> {
+        let taken = limits.budget.take_shortages();
+        Pool::ALL.into_iter().filter(|pool| taken[*pool as usize].is_some()).collect()
+    }
+
     #[test]
     fn waiters_are_served_in_turn_and_one_too_large_is_served_alone() {
         let limits = limits();
@@ -303,7 +263,7 @@ mod tests {
         let mut holder = reserve(40 * MIB).now_or_never();
         let mut waiters = [1000, 40, 40, 40, 40].map(|mib| Some(reserve(mib * MIB)));
         assert!(waiters.iter_mut().flatten().all(|waiter| waiter.now_or_never().is_none()));
-        assert_eq!(limits.budget.take_shortages(), [Pool::Replies]);
+        assert_eq!(shortages(&limits), [Pool::Replies]);
         waiters[1] = None;
 
         for expected in [0, 4, 2, 3] {
@@ -313,7 +273,7 @@ mod tests {
         }
         drop(holder.unwrap());
         assert_eq!(limits.budget.read(Pool::Replies).used_bytes, 0);
-        assert_eq!(limits.budget.take_shortages(), []);
+        assert_eq!(shortages(&limits), []);
     }
 
     #[test]
@@ -325,13 +285,13 @@ mod tests {
         };
         let spare: [Vec<_>; 2] = [0, 1].map(fill);
         let reserve = |bytes| Box::pin(MemoryPermit::reserve(&slots[2].client, Pool::Replies, bytes));
-        let _large = [(); 2].map(|()| reserve(32 * MIB).now_or_never().unwrap());
+        let _large = [(); 2].map(|()| reserve(28 * MIB).now_or_never().unwrap());
         let mut middling = reserve(MIB);
         for _ in 0..2 {
             assert!((&mut middling).now_or_never().is_none());
             limits.budget.offer_spare_memory();
         }
-        assert_eq!(limits.budget.take_shortages(), [Pool::Common, Pool::Replies]);
+        assert_eq!(shortages(&limits), [Pool::Common, Pool::Replies]);
         drop(spare);
         assert_eq!(middling.now_or_never().map(|permit| permit.pool()), Some(Pool::Common));
     }
@@ -347,10 +307,10 @@ mod tests {
         assert_eq!(large.iter().map(Vec::len).collect::<Vec<_>>(), [32, 32, 0]);
 
         let mut pipelines = [3, 4, 5].map(|index| MemoryPermit::empty(&slots[index].client));
-        assert!(pipelines[0].try_grow(32 * MIB) && pipelines[1].try_grow(32 * MIB));
+        assert!(pipelines[0].try_grow(32 * MIB) && pipelines[1].try_grow(16 * MIB));
         assert!(!pipelines[0].try_grow(33 * MIB));
-        assert_eq!(limits.budget.take_shortages(), []);
+        assert_eq!(shortages(&limits), []);
         assert!(!pipelines[2].try_grow(1));
-        assert_eq!(limits.budget.take_shortages(), [Pool::Common]);
+        assert_eq!(shortages(&limits), [Pool::Common]);
     }
 }

@@ -1,16 +1,18 @@
 //! How full each bound is, and how often it has been met.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
-use super::{Limits, Pool};
+use super::connections::Group;
+use super::{Limits, Pool, Protocol};
 use crate::auth::Credentials;
 
 /// Why a client was turned away or held back.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Rejection {
     TooManyConnections,
+    Displaced,
     StrangerEvicted,
     TlsHandshake,
     SlowClient,
@@ -24,8 +26,9 @@ pub enum Rejection {
     ClosedDuringPause,
 }
 
-const REJECTIONS: [&str; 12] = [
+const REJECTIONS: [&str; 13] = [
     "too_many_connections",
+    "displaced",
     "stranger_evicted",
     "tls_handshake",
     "slow_client",
@@ -49,6 +52,13 @@ impl Rejections {
     }
 }
 
+/// What connections held in their own buffers, at the last look.
+#[derive(Default)]
+pub struct Buffers {
+    pub clients: AtomicUsize,
+    pub strangers: AtomicUsize,
+}
+
 /// The listeners' figures, for the metrics and the status.
 #[derive(Clone)]
 pub struct Meters {
@@ -66,6 +76,8 @@ pub struct Reading {
     pub max_connections: usize,
     pub unauthenticated_connections: usize,
     pub unauthenticated_bytes: usize,
+    /// What the other connections hold beside the pools.
+    pub connection_buffer_bytes: usize,
     pub pools: Vec<PoolReading>,
     /// How often a client was turned away, or held back, for each reason.
     pub rejected: Vec<(&'static str, u64)>,
@@ -83,14 +95,14 @@ pub struct PoolReading {
 
 impl Meters {
     pub fn read(&self) -> Reading {
-        let counts = self.limits.connections.counts();
         let rejected = self.limits.rejections.0.iter().map(|count| count.load(Relaxed));
         Reading {
-            http_connections: counts.http,
-            redis_connections: counts.redis,
+            http_connections: self.limits.connections_to(Protocol::Http),
+            redis_connections: self.limits.connections_to(Protocol::Redis),
             max_connections: self.limits.connections.capacity.authenticated(),
-            unauthenticated_connections: counts.strangers,
-            unauthenticated_bytes: counts.strangers_bytes,
+            unauthenticated_connections: self.limits.connections_in(Group::Strangers),
+            unauthenticated_bytes: self.limits.buffers.strangers.load(Relaxed),
+            connection_buffer_bytes: self.limits.buffers.clients.load(Relaxed),
             pools: Pool::ALL.map(|pool| self.limits.budget.read(pool)).into(),
             rejected: REJECTIONS.into_iter().zip(rejected).collect(),
             tokens_file_fault: self.credentials.tokens_file_fault(),

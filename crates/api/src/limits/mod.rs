@@ -1,41 +1,54 @@
-//! What keeps clients from using up a node.
+//! What keeps any client from taking a node from the others.
 //!
-//! | What | Bound | When it is reached |
-//! |---|---|---|
-//! | Connections that have shown a token | `connections` | A new one is told so, and closed |
-//! | Those that have not, and their bytes | `connections` | The oldest is closed |
-//! | Requests and replies in memory | `memory` | Large ones wait, and pipelines get shallower |
-//! | The time that a client keeps the node waiting | `idle` | Its connection is closed |
+//! Everything is shared by [`Credential`], under one rule: **the credential that has least goes first, and the one
+//! that has most gives way.** More connections or more addresses gain a credential nothing.
+//!
+//! | What | While there is enough | When there is not | Kept for operators |
+//! |---|---|---|---|
+//! | The node's thread (`scheduler`) | A lone credential has all of it | The one that has run least runs next | An equal share, like any credential's |
+//! | The node's queue of requests (`queue`) | First come, first served | Each has the same number of places in line | The same places, and `status` needs none |
+//! | Connections (`connections`) | Anyone may open more | The one that has most loses one | Their first few displace anyone's |
+//! | Memory (`memory`) | One may take most of a pool | The one that holds least is served next, and the one that holds most has its slow clients cut off (`idle`) | One request never waits |
 //!
 //! A reply's size is not known until it has been read, and `reads` is how it comes to be reserved all the same.
 
 mod client;
 mod connections;
-mod fair_queue;
+mod credential;
 mod idle;
 mod memory;
 mod meters;
+mod pool;
+mod queue;
 mod reads;
+mod scheduler;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 pub use self::client::{Client, Metered, Slot};
 use self::connections::Connections;
 pub use self::connections::{Capacity, Protocol, TooManyConnections};
+pub use self::credential::Credential;
 pub use self::idle::WaitingOn;
 use self::memory::Budget;
 pub use self::memory::{ALLOWANCE_BYTES, MemoryPermit, Pool};
-use self::meters::Rejections;
+use self::meters::{Buffers, Rejections};
 pub use self::meters::{Meters, PoolReading, Reading, Rejection};
+use self::queue::Lines;
 use self::reads::SizeHints;
 pub use self::reads::{ReplyMemory, SMALL_ROW_BYTES, memory_to_read, read_within_budget};
+pub use self::scheduler::Scheduler;
 use crate::auth::Credentials;
 
 /// The bounds that all of a node's client connections share.
 pub struct Limits {
     budget: Budget,
+    buffers: Buffers,
     connections: Connections,
+    lines: Lines,
     rejections: Rejections,
+    pub scheduler: Arc<Scheduler>,
     pub size_hints: SizeHints,
     pub timeout: Duration,
 }
@@ -44,8 +57,11 @@ impl Limits {
     pub fn new(budget_bytes: usize, capacity: Capacity, timeout: Duration) -> Self {
         Self {
             budget: Budget::new(budget_bytes),
+            buffers: Buffers::default(),
             connections: Connections::new(capacity),
+            lines: Lines::default(),
             rejections: Rejections::default(),
+            scheduler: Arc::default(),
             size_hints: SizeHints::default(),
             timeout,
         }

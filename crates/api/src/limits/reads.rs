@@ -114,7 +114,7 @@ pub async fn read_within_budget(
             read.max_bytes = if permit.is_some() { OBJECT_GUESS_BYTES } else { SMALL_ROW_BYTES };
         }
         let key = permit.as_ref().map(|_| read.key.clone());
-        match handle.call(Request::Read(read)).await {
+        match memory.client().call(handle, Request::Read(read)).await {
             Ok(Reply::TooLarge { read: again, bytes }) => {
                 read = *again;
                 known_bytes = Some(bytes);

@@ -6,14 +6,14 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::pin::pin;
+use std::mem::MaybeUninit;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use bytes::{Buf, BufMut, BytesMut};
+use bytes::{Buf, BytesMut};
 use futures_util::FutureExt;
-use tokio::io::AsyncReadExt;
-use tokio::task::coop::unconstrained;
+use tokio::io::ReadBuf;
 
 use super::execution::Environment;
 use super::frame::{Frame, NoFrame};
@@ -26,6 +26,8 @@ use crate::limits::{ALLOWANCE_BYTES, Client, MemoryPermit, Rejection, WaitingOn}
 use crate::listener::{Shared, Stream};
 
 const READ_BYTES: usize = 16 << 10;
+/// An idle connection keeps a buffer of up to this size.
+const KEPT_INPUT_BYTES: usize = 2 << 10;
 const MAX_DEPTH: usize = 1024;
 /// A pipeline draws on the budget so much at a time, and gives back what is left at the end of the round.
 const DRAW_BYTES: usize = 256 << 10;
@@ -56,8 +58,7 @@ pub async fn serve_connection(
         connection.session.is_over |= stopping.poll_unpin(cx).is_ready();
         connection.go_round(cx)
     });
-    // A round is bounded, and yields at its end. Tokio's own budget would cut it after 128 replies.
-    let _ = unconstrained(rounds).await;
+    let _ = rounds.await;
 }
 
 struct Connection<'a> {
@@ -90,6 +91,9 @@ impl Connection<'_> {
         }
         let is_waiting = read?.is_pending();
         let has_started = self.start_commands(cx);
+        // After a short read this finds nothing, without a system call, and saves the round that would find that out.
+        let reads_again = !is_waiting && self.input.is_empty() && self.wants_input();
+        let is_waiting = is_waiting || (reads_again && self.read(cx)?.is_pending());
         let has_gathered = self.pipeline.gather(cx, &mut self.output);
         let sent = self.output.send(self.stream, cx)?;
         if self.pipeline.has_futures() {
@@ -102,24 +106,38 @@ impl Connection<'_> {
             return Poll::Ready(Ok(()));
         }
         self.permit.resize(self.held().saturating_sub(ALLOWANCE_BYTES));
+        self.count_buffers();
 
         let has_begun_a_request = !self.input.is_empty() || self.request_memory.is_held();
         let is_mid_request = is_waiting && has_begun_a_request && !self.request_memory.is_waiting();
         let is_clients_move = is_mid_request || !sent.all;
         let timer = &self.environment.client.timer;
-        timer.set(if is_clients_move { WaitingOn::Client } else { WaitingOn::Nobody });
+        timer.set(match () {
+            () if is_clients_move => WaitingOn::Client,
+            () if is_quiet => WaitingOn::Nobody,
+            () => WaitingOn::Node,
+        });
         if has_started || sent.any {
             timer.restart();
         }
 
         // Nothing else would wake this task to read on, or to do what there is now room for.
-        if (self.wants_input() && !is_waiting)
+        if (!is_waiting && (self.wants_input() || reads_again))
             || (!lacks_input && (has_gathered || sent.any))
             || (self.pipeline.is_mid_reply() && sent.any)
         {
             cx.waker().wake_by_ref();
         }
         Poll::Pending
+    }
+
+    /// Tells the limits what the connection holds beside its permits. A large input buffer is freed once it is empty.
+    fn count_buffers(&mut self) {
+        if self.input.is_empty() && self.input.try_reclaim(KEPT_INPUT_BYTES + 1) {
+            self.input = BytesMut::new();
+        }
+        let request = (self.input.len() + self.session.queued_bytes()).min(2 * READ_BYTES);
+        self.environment.client.count_buffers(request + self.held().min(ALLOWANCE_BYTES));
     }
 
     fn held(&self) -> usize {
@@ -139,14 +157,15 @@ impl Connection<'_> {
                 self.request_memory.poll_reserve(cx, self.session.queued_bytes() + self.needed + READ_BYTES)
             );
         }
-        // The buffer grows only for a command that has a permit.
-        let room = match self.needed > READ_BYTES {
-            true => READ_BYTES.max(self.needed - self.input.len()),
-            false => READ_BYTES - self.input.len(),
-        };
-        self.input.reserve(room);
-        let length = ready!(pin!(self.stream.read_buf(&mut (&mut self.input).limit(room))).poll(cx))?;
-        self.has_ended = length == 0;
+        // The buffer grows beyond one read only for a command that has a permit.
+        let room = if self.needed > READ_BYTES { READ_BYTES } else { READ_BYTES - self.input.len() };
+        // Reading onto the stack lets a connection that sends little keep a small buffer.
+        let mut chunk = [const { MaybeUninit::uninit() }; READ_BYTES];
+        let mut chunk = ReadBuf::uninit(&mut chunk[..room]);
+        ready!(Pin::new(&mut *self.stream).poll_read(cx, &mut chunk))?;
+        self.has_ended = chunk.filled().is_empty();
+        self.input.reserve(self.needed.saturating_sub(self.input.len()));
+        self.input.extend_from_slice(chunk.filled());
         Poll::Ready(Ok(()))
     }
 

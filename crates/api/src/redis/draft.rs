@@ -7,6 +7,7 @@ use cartwheel_causal::{Change, Field, Lowering, Plan, Row, Value, whole_number};
 
 use super::hashes::{Action, View, in_redis_words};
 use super::reply::Reply;
+use crate::limits::Scheduler;
 
 /// One command of a transaction.
 pub enum Step {
@@ -57,7 +58,12 @@ impl<'a> Draft<'a> {
 
     /// Writes `EXEC`'s reply, and gives the changes. As in Redis, a command that finds no integer where it
     /// needs one gets an error in its place, and the others go on.
-    pub fn work_out(mut self, steps: &[Step], reply: &mut Reply) -> Result<Vec<Change>, ReplyTooLarge> {
+    pub async fn work_out(
+        mut self,
+        steps: &[Step],
+        reply: &mut Reply,
+        scheduler: &Scheduler,
+    ) -> Result<Vec<Change>, ReplyTooLarge> {
         reply.array(steps.len());
         for step in steps {
             match step {
@@ -65,6 +71,7 @@ impl<'a> Draft<'a> {
                 Step::Add { field, quantity } => self.add(field, *quantity, reply),
                 Step::Act { action, says_ok } => self.act(action, *says_ok, reply),
             }
+            scheduler.take_break().await;
         }
         Ok(self.changes)
     }

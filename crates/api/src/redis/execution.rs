@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::sync::{Arc, Mutex};
 use std::task::Poll;
 
-use cartwheel_protocol::{self as node, Found, Read};
+use cartwheel_protocol::{self as node, Found, Read, Saved, Write};
 use cartwheel_runtime::Stopped;
 
 use super::waiters::{Sequence, Waiters};
@@ -68,6 +68,10 @@ impl Execution<'_> {
     pub async fn read_expecting(&self, read: Read, bytes: Option<usize>) -> Result<Snapshot, Failure> {
         let (outcome, permit) = self.fetch(read, bytes).await;
         Ok(Snapshot { found: store::found(outcome)?, permit })
+    }
+
+    pub async fn write(&self, write: Write) -> Result<Saved, Failure> {
+        self.environment.store.write(self.environment.client, write).await
     }
 }
 

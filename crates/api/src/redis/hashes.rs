@@ -66,7 +66,7 @@ impl HashCommand {
         if needs_writing(&changes, cart) {
             let context = Some(Context::of(cart));
             let write = Write { context, ..Write::of(self.key, Edit::Cart(changes)) };
-            execution.environment.store.write(write).await?;
+            execution.write(write).await?;
         }
         Ok(number)
     }

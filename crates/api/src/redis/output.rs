@@ -10,7 +10,9 @@ use crate::limits::{MemoryPermit, Pool};
 use crate::listener::Stream;
 
 /// An idle connection keeps a buffer of this size.
-const KEPT_BYTES: usize = 16 << 10;
+const KEPT_BYTES: usize = 2 << 10;
+/// A reply of up to this size needs no permit of its own.
+const SMALL_REPLY_BYTES: usize = 16 << 10;
 
 /// A buffer of replies, with the permits of the large ones.
 pub struct Output {
@@ -57,7 +59,7 @@ impl Output {
 
     /// The last reply has so many bytes, and its permit stays with it if that is many.
     pub fn cover_last(&mut self, bytes: usize, mut permit: MemoryPermit) {
-        if bytes > KEPT_BYTES {
+        if bytes > SMALL_REPLY_BYTES {
             permit.resize(bytes);
             self.covers.push_back(Cover { permit, end: self.len() });
         }

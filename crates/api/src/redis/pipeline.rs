@@ -41,8 +41,6 @@ pub const MAX_START_BYTES: usize = COMMAND_BYTES + READ_BYTES;
 const KEPT_PLACES: usize = 32;
 /// How many of the keys of one `DEL` or `EXISTS` are worked on at once, if there is the memory.
 const KEYS_AT_ONCE: usize = 16;
-/// How many commands a connection gets to start when its turn comes at a backlogged node.
-const ROOMS_IN_A_TURN: usize = 64;
 
 /// What the connection knows of a command, apart from its words.
 pub struct Envelope {
@@ -152,8 +150,9 @@ impl<'a> Pipeline<'a> {
     /// Ready if the next command may start.
     pub fn poll_room(&mut self, cx: &mut Context) -> Poll<()> {
         if self.is_held_back {
-            let handle = &self.environment.store.handle;
-            let next = self.next_rooms.get_or_insert_with(|| Box::pin(handle.rooms(ROOMS_IN_A_TURN)));
+            let Environment { store, client, .. } = self.environment;
+            let next =
+                self.next_rooms.get_or_insert_with(|| Box::pin(client.rooms_for_pipeline(&store.handle)));
             self.rooms = ready!(next.poll_unpin(cx));
             (self.is_held_back, self.next_rooms) = (false, None);
         }
@@ -229,12 +228,16 @@ impl<'a> Pipeline<'a> {
             self.take_finished(finished);
         }
         let (depth, length) = (self.depth(), output.len());
-        let mut at = 0;
+        let (scheduler, mut at) = (&self.environment.client.limits.scheduler, 0);
         while self.continue_piecewise(output).is_ready()
             && let Some(queued) = self.places.get(at)
         {
             let may_be_overtaken = self.number_of(queued.sequence).is_some() && self.begun.is_none();
             match self.poll_place(at, cx, output) {
+                Poll::Ready(()) if !self.places.is_empty() && scheduler.is_turn_over() => {
+                    cx.waker().wake_by_ref();
+                    break;
+                }
                 Poll::Ready(()) => {}
                 Poll::Pending if may_be_overtaken => at += 1,
                 Poll::Pending => break,
@@ -301,6 +304,10 @@ impl<'a> Pipeline<'a> {
             }
             Place::Answered(answer) => {
                 begin(reply);
+                // A transaction's reply may be so long that copying it would hold up the node.
+                if reply.bytes.is_empty() && answer.bytes.len() > reply.bytes.capacity() {
+                    std::mem::swap(&mut reply.bytes, &mut answer.bytes);
+                }
                 reply.bytes.append(&mut answer.bytes);
                 None
             }
@@ -394,7 +401,7 @@ impl<'a> Pipeline<'a> {
             }
             let (outcome, permit) = match request {
                 Request::Read(read) => execution.fetch(read, None).await,
-                request => (store.handle.call(request).await, None),
+                request => (client.call(&store.handle, request).await, None),
             };
             (Place::Fetched(Box::new(Fetched { outcome, shape })), permit)
         })

@@ -179,15 +179,18 @@ impl<'a> Session<'a> {
             return Ok(None);
         }
         // Its token may have been out of the file for a moment.
-        if role.is_some() && !self.take_place(self.proof, reply) {
+        if let Some(role) = role
+            && self.client.is_stranger()
+            && !self.take_place(role, reply)
+        {
             return Ok(None);
         }
         spec.parse(&self.shared.store.checker, args).map(Some)
     }
 
-    /// Moves the connection from among the strangers, or ends it if there is no place for it.
-    fn take_place(&mut self, proof: Option<Proof>, reply: &mut Reply) -> bool {
-        if self.client.authenticate(proof).is_err() {
+    /// Moves the connection to its token's share, or ends it if there is no place for it.
+    fn take_place(&mut self, role: Role, reply: &mut Reply) -> bool {
+        if self.client.authenticate(self.proof, role).is_err() {
             reply.error("ERR", TOO_MANY_CONNECTIONS);
             self.is_over = true;
         }
@@ -249,17 +252,17 @@ impl<'a> Session<'a> {
     /// A node with no tokens takes any password, so that clients can be given theirs first.
     fn authenticate(&mut self, secret: &[u8], reply: &mut Reply) -> bool {
         let proof = Some(Proof::of(secret));
-        let is_known = self.shared.credentials.role_of(proof).is_some();
-        match is_known {
-            true => self.proof = proof,
-            false => self.reject(
+        let role = self.shared.credentials.role_of(proof);
+        match role {
+            Some(_) => self.proof = proof,
+            None => self.reject(
                 Rejection::Unauthenticated,
                 "WRONGPASS",
                 "the password must be one of this node's tokens",
                 reply,
             ),
         }
-        is_known && self.take_place(proof, reply)
+        role.is_some_and(|role| self.take_place(role, reply))
     }
 
     fn hello(&mut self, args: Args, reply: &mut Reply) -> Result<(), Wrong> {

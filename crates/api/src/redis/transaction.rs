@@ -139,12 +139,13 @@ impl Batch {
             let cart = &*snapshot.found.decoded;
             let max_bytes = 2 * room.unwrap_or(SMALL_ROW_BYTES).max(snapshot.found.bytes());
             let mut replies = Reply::new(reply.protocol);
-            match Draft::new(cart, max_bytes).work_out(&self.steps, &mut replies) {
+            let scheduler = &execution.environment.client.limits.scheduler;
+            match Draft::new(cart, max_bytes).work_out(&self.steps, &mut replies, scheduler).await {
                 Ok(changes) => {
                     if needs_writing(&changes, cart) {
                         let context = Some(Context::of(cart));
                         let write = Write { context, ..Write::of(self.key, Edit::Cart(changes)) };
-                        execution.environment.store.write(write).await?;
+                        execution.write(write).await?;
                     }
                     *reply = replies;
                     return Ok(snapshot.permit);
@@ -175,7 +176,7 @@ impl Batch {
         let adds: Vec<(&Field, u32)> = self.steps.iter().filter_map(Step::as_add).collect();
         let changes = adds.iter().map(|&(field, quantity)| Change::Add { field: field.clone(), quantity });
         let write = Write { report: true, ..Write::of(self.key, Edit::Cart(changes.collect())) };
-        let saved = execution.environment.store.write(write).await?;
+        let saved = execution.write(write).await?;
         reply.array(adds.len());
         for (index, (field, _)) in adds.iter().enumerate() {
             let later = adds[index + 1..].iter().filter(|(other, _)| other == field);

@@ -9,6 +9,7 @@ mod lowering;
 mod redis;
 mod resp;
 mod security;
+mod sharing;
 mod stock;
 mod strangers;
 mod transactions;

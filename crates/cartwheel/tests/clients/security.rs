@@ -50,6 +50,15 @@ impl Guarded {
         Ok(guarded)
     }
 
+    /// Stops the process while `prepare` runs, so that it finds all that was sent meanwhile at once.
+    pub fn while_stopped<T>(&self, prepare: impl FnOnce() -> Result<T>) -> Result<T> {
+        let pid = self.process.id().to_string();
+        stdout(Command::new("kill").args(["-STOP", &pid]).output()?)?;
+        let prepared = prepare();
+        stdout(Command::new("kill").args(["-CONT", &pid]).output()?)?;
+        prepared
+    }
+
     pub fn peak_memory_mib(&self) -> Result<u64> {
         crate::peak_memory_mib(self.process.id())
     }
