@@ -163,7 +163,8 @@ fn clients_that_do_not_read_stay_within_the_budget_and_starve_nobody() -> Result
 #[test]
 fn replies_larger_than_the_budget_are_served_one_at_a_time_and_in_order() -> Result<()> {
     let cluster = one_node(&["--client-buffer-mib=32"])?;
-    fill_cart(&cluster, "enormous", 12_000)?;
+    // Nearly the largest cart there can be. Reading it takes three times the part of the budget that is for replies.
+    fill_cart(&cluster, "enormous", 8000)?;
     fill_cart(&cluster, "middling", 20)?;
     std::thread::scope(|scope| {
         for number in 0..3 {
@@ -174,7 +175,7 @@ fn replies_larger_than_the_budget_are_served_one_at_a_time_and_in_order() -> Res
                 let commands = [&get, &add, "HKEYS enormous", &get, "EXISTS enormous middling"].repeat(2);
                 let replies = redis(cluster).unwrap().pipeline(&commands).unwrap();
                 assert_eq!([0, 3, 4, 5, 8].map(|at| replies[at].to_string()), ["$-1", "1", ":2", "1", "2"]);
-                assert_eq!([2, 7].map(|at| replies[at].parts().len()), [12_000; 2]);
+                assert_eq!([2, 7].map(|at| replies[at].parts().len()), [8000; 2]);
                 cluster.client(NODE).cart("enormous").unwrap().json().unwrap();
             });
         }

@@ -33,9 +33,16 @@ fn three_nodes() -> Result<Cluster> {
     Cluster::start(Spec { nodes_per_dc: 1, ..Spec::new(BINARY) })
 }
 
+/// Its carts may be as large as any cluster allows, since the tests of memory need large ones.
 fn one_node(flags: &[&str]) -> Result<Cluster> {
     let node_args = flags.iter().map(ToString::to_string).collect();
-    Cluster::start(Spec { datacenters: vec!["east".into()], nodes_per_dc: 1, node_args, ..Spec::new(BINARY) })
+    Cluster::start(Spec {
+        datacenters: vec!["east".into()],
+        nodes_per_dc: 1,
+        init_args: vec![format!("--max-cart-bytes={}", 8 << 20)],
+        node_args,
+        ..Spec::new(BINARY)
+    })
 }
 
 fn redis(cluster: &Cluster) -> Result<Redis> {
