@@ -1,6 +1,7 @@
 # Reserving memory for a reply before its size is known
 
-*2027-01-04. Status: current. It replaces the memory budget in [the first limits on clients](client-bounds.md).*
+*2027-01-04. Status: current, except for the turns by address, which [sharing by credential](sharing.md) replaced. It
+replaces the memory budget in [the first limits on clients](client-bounds.md).*
 
 **Decision.** Every read tells the coordinator how large a row its client has memory for. A larger row ends the read at
 once, and the front end then reserves more memory and reads again. The budget is three pools, which requests wait for in

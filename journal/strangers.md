@@ -1,6 +1,7 @@
 # Unauthenticated connections can push out only each other
 
-*2027-01-04. Status: current. It replaces part of [the first limits on clients](client-bounds.md).*
+*2027-01-04. Status: current. It replaces part of [the first limits on clients](client-bounds.md), and [sharing by
+credential](sharing.md) adds to it.*
 
 **Decision.** A connection that has not yet shown an API token is a *stranger*. Strangers have their own limits on
 connections, bytes and time, apart from those of clients. When there are too many strangers, the node closes the oldest,
