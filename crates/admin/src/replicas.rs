@@ -10,7 +10,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use bytes::Bytes;
 use cartwheel_api::http::{CartKey, ObjectKey, Problem, Reservation, items};
-use cartwheel_causal::{Context, PageCursor, Signer};
+use cartwheel_causal::{Context, PageCursor};
 use cartwheel_protocol::{Found, Inspected, Reply, Request};
 use cartwheel_ring::{Key, NodeId};
 use cartwheel_runtime::Stopped;
@@ -49,7 +49,7 @@ pub(crate) async fn cart_replicas(
         true => within_budget(&reservation, 1, |max_bytes| admin.own_copy(key.clone(), max_bytes)).await?,
         false => admin.copies_within_budget(&key, &reservation).await?,
     };
-    let signer = Signer::new(admin.handle.cluster().context_key.0);
+    let signer = admin.handle.context_keys().signer().clone();
     let replica = move |(owner, copy): (Owner, Option<Copy>)| CartReplica {
         owner,
         items: copy.as_ref().map(|copy| items(&copy.first)),

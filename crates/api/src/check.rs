@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 pub use cartwheel_causal::whole_number as integer;
-use cartwheel_causal::{BadSignature, Change, Dot, Field, PageCursor, Row, Signer};
+use cartwheel_causal::{BadSignature, Change, Dot, Field, PageCursor, Row};
 use cartwheel_protocol::{Edit, Write};
 use cartwheel_ring::{Key, WrongKeyLength};
+use cartwheel_runtime::ContextKeys;
 
 pub const MAX_ITEM_BYTES: usize = 1024;
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
@@ -53,7 +54,7 @@ pub enum Wrong {
 /// The checks that depend on the cluster.
 #[derive(Debug, Clone)]
 pub struct Checker {
-    pub signer: Signer,
+    pub keys: ContextKeys,
     /// N.
     pub replicas: usize,
 }
@@ -71,7 +72,7 @@ impl Checker {
             return Err(Wrong::TokenCount);
         }
         tokens.iter().try_fold(Row::default(), |all, token| {
-            let row = self.signer.verify_token(key.as_bytes(), token.as_ref());
+            let row = self.keys.signer().verify_token(key.as_bytes(), token.as_ref());
             Ok(all.merge(&row.map_err(Wrong::Token)?))
         })
     }
@@ -101,7 +102,7 @@ impl Checker {
         if idempotency_key.is_some_and(|id| !(1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&id.len())) {
             return Err(Wrong::IdempotencyKey);
         }
-        let verify = |signed| self.signer.verify_context(key.as_bytes(), signed);
+        let verify = |signed| self.keys.signer().verify_context(key.as_bytes(), signed);
         let context = context.map(verify).transpose().map_err(Wrong::Context)?;
         let idempotency_key = idempotency_key.map(Bytes::copy_from_slice);
         Ok(Write { context, w, idempotency_key, ..Write::of(key, edit) })

@@ -2,12 +2,13 @@
 
 use cartwheel_causal::Signer;
 use cartwheel_ring::{Key, Space};
+use cartwheel_runtime::ContextKeys;
 
 use crate::check::Checker;
 use crate::{http, redis};
 
 pub(crate) fn checker() -> Checker {
-    Checker { signer: Signer::new([7; 32]), replicas: 3 }
+    Checker { keys: ContextKeys::new(Signer::new([7; 32])), replicas: 3 }
 }
 
 /// Takes `bytes` for a whole request, for a query, for a path and for the body of a cart write. Says whether

@@ -1,6 +1,6 @@
 //! The node, as the doors see it: checked requests in, signed answers out.
 
-use cartwheel_causal::{Context, Signer};
+use cartwheel_causal::Context;
 use cartwheel_protocol::{Found, Refusal, Reply, Request, Saved, Write};
 use cartwheel_ring::Key;
 use cartwheel_runtime::{Handle, Stopped};
@@ -30,7 +30,7 @@ pub struct Store {
 impl Store {
     pub fn new(handle: Handle) -> Self {
         let cluster = handle.cluster();
-        let checker = Checker { signer: Signer::new(cluster.context_key.0), replicas: cluster.replicas() };
+        let checker = Checker { keys: handle.context_keys().clone(), replicas: cluster.replicas() };
         Self { handle, checker }
     }
 
@@ -39,12 +39,12 @@ impl Store {
     }
 
     pub fn context(&self, key: &Key, found: &Found) -> String {
-        self.checker.signer.sign_context(key.as_bytes(), &Context::of(&found.decoded))
+        self.checker.keys.signer().sign_context(key.as_bytes(), &Context::of(&found.decoded))
     }
 
     /// A write's token, and its updated context if it had one.
     pub fn receipt(&self, key: &Key, saved: &Saved) -> (String, Option<String>) {
-        let (signer, key) = (&self.checker.signer, key.as_bytes());
+        let (signer, key) = (self.checker.keys.signer(), key.as_bytes());
         (
             signer.sign_token(key, &saved.token),
             saved.context.as_ref().map(|context| signer.sign_context(key, context)),

@@ -14,11 +14,11 @@ pub struct Args {
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Step {
-    /// First: accept a new secret as well as the old one
+    /// First: accept a new secret and context key as well as the old ones
     Add,
-    /// Then, once every node has that file: send with the new one
+    /// Then, once every node has that file: send and sign with the new ones
     Use,
-    /// Last, once every node has that file: refuse the old one
+    /// Last, once every node has that file: refuse the old ones
     Retire,
 }
 
@@ -29,17 +29,30 @@ pub fn run(Args { step, file }: Args) -> Result<()> {
         Step::Add => {
             ensure!(cluster.next_secret.is_none(), "one is added already: run `cartwheel secret use {path}`");
             cluster.next_secret = Some(Secret::generate());
+            cluster.next_context_key = Some(Secret::generate());
             format!("When every node has it, run `cartwheel secret use {path}`.")
         }
         Step::Use => {
+            ensure!(
+                cluster.old_secret.is_none(),
+                "the last rotation has not ended: run `cartwheel secret retire {path}` first"
+            );
             let next =
                 cluster.next_secret.take().context("there is no new secret: run `cartwheel secret add`")?;
             cluster.old_secret = Some(std::mem::replace(&mut cluster.secret, next));
-            format!("When every node has it, run `cartwheel secret retire {path}`.")
+            if let Some(next) = cluster.next_context_key.take() {
+                cluster.old_context_key = Some(std::mem::replace(&mut cluster.context_key, next));
+            }
+            format!(
+                "When every node has it, and shoppers have had time to read their carts again, run \
+                 `cartwheel secret retire {path}`."
+            )
         }
         Step::Retire => {
             cluster.old_secret.take().context("there is no old secret: run `cartwheel secret use` first")?;
-            "A node that has it refuses the old secret.".to_owned()
+            cluster.old_context_key = None;
+            "A node that has it refuses the old secret, and contexts and tokens from before `secret use`."
+                .to_owned()
         }
     };
     cluster.replace(&file)?;

@@ -204,12 +204,21 @@ fn another_clusters_node_and_garbage_get_nowhere() -> Result<()> {
 }
 
 #[test]
-fn the_secret_rotates_with_no_write_refused_and_no_context_voided() -> Result<()> {
+fn the_secret_rotates_with_no_write_refused_and_contexts_last_until_their_key_is_retired() -> Result<()> {
     let mut cluster = three_nodes()?;
     let before = fs::read_to_string(cluster.cluster_file())?;
     fs::write(cluster.dir().join("before.toml"), &before)?;
     cluster.client("east-1").add("ada", "mug", 2)?.json()?;
     let context = cluster.client("east-1").cart("ada")?.json()?["context"].clone();
+
+    let read = |cluster: &Cluster, name: &str| {
+        anyhow::Ok(cluster.client(name).cart("ada")?.json()?["context"].clone())
+    };
+    let status_with = |cluster: &Cluster, name: &str, context: &serde_json::Value| {
+        anyhow::Ok(
+            cluster.client(name).change("ada", context, json!({"op": "remove", "item": "pen"}))?.status,
+        )
+    };
 
     fails(&mut cartwheel(cluster.dir(), "secret retire cluster.toml"), "run `cartwheel secret use` first");
     for (done, step) in ["add", "use", "retire"].into_iter().enumerate() {
@@ -221,10 +230,23 @@ fn the_secret_rotates_with_no_write_refused_and_no_context_voided() -> Result<()
                 Ok(())
             })?;
             everyone_confirms(&cluster)?;
+            // Nodes are now at different steps, and each accepts what any other signs.
+            for signer in cluster.names() {
+                let fresh = read(&cluster, &signer)?;
+                for verifier in cluster.names() {
+                    assert_eq!(
+                        status_with(&cluster, &verifier, &fresh)?,
+                        200,
+                        "{step}: {signer} to {verifier}"
+                    );
+                }
+            }
+            assert_eq!(status_with(&cluster, &name, &context)?, if step == "retire" { 400 } else { 200 });
         }
     }
     expect_outsider_refused(&mut cluster, "before.toml")?;
 
+    let context = read(&cluster, "east-1")?;
     cluster.stop("west-1")?;
     cluster.restart("west-1")?;
     cluster.client("west-1").change("ada", &context, json!({"op": "clear"}))?.json()?;

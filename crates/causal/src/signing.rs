@@ -23,18 +23,26 @@ enum Purpose {
 
 /// Why a context or a token is turned down.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-#[error("it is damaged, or was not issued by this cluster for this key")]
+#[error(
+    "it is damaged, or was not issued by this cluster for this key, or the key that signed it is retired"
+)]
 pub struct BadSignature;
 
-/// Signs contexts and tokens with the cluster's secret. A `key` must name the key space as well as the key.
+/// Signs contexts and tokens with the cluster's context key. A `key` must name the key space as well as the key.
 #[derive(Clone)]
 pub struct Signer {
     secret: [u8; 32],
+    /// During a rotation, what these have signed is accepted as well.
+    other_secrets: Vec<[u8; 32]>,
 }
 
 impl Signer {
     pub fn new(secret: [u8; 32]) -> Self {
-        Self { secret }
+        Self { secret, other_secrets: Vec::new() }
+    }
+
+    pub fn also_accepting(self, other_secrets: impl IntoIterator<Item = [u8; 32]>) -> Self {
+        Self { other_secrets: other_secrets.into_iter().collect(), ..self }
     }
 
     pub fn sign_context(&self, key: &[u8], context: &Context) -> String {
@@ -57,7 +65,7 @@ impl Signer {
         let mut bytes = Vec::with_capacity(1 + row.len() + MAC_BYTES);
         bytes.push(VERSION);
         bytes.extend_from_slice(row);
-        bytes.extend_from_slice(&self.mac(purpose, key, row));
+        bytes.extend_from_slice(&Self::mac(&self.secret, purpose, key, row));
         BASE64.encode(bytes)
     }
 
@@ -73,14 +81,16 @@ impl Signer {
             return Err(BadSignature);
         };
         // One comparison of whole numbers: its time does not tell how much of a guess was right.
-        if u128::from_le_bytes(*mac) != u128::from_le_bytes(self.mac(purpose, key, row)) {
+        let has_signed =
+            |secret| u128::from_le_bytes(*mac) == u128::from_le_bytes(Self::mac(secret, purpose, key, row));
+        if !has_signed(&self.secret) && !self.other_secrets.iter().any(has_signed) {
             return Err(BadSignature);
         }
         decode(row).map_err(|_| BadSignature)
     }
 
-    fn mac(&self, purpose: Purpose, key: &[u8], row: &[u8]) -> [u8; MAC_BYTES] {
-        let mut hasher = blake3::Hasher::new_keyed(&self.secret);
+    fn mac(secret: &[u8; 32], purpose: Purpose, key: &[u8], row: &[u8]) -> [u8; MAC_BYTES] {
+        let mut hasher = blake3::Hasher::new_keyed(secret);
         hasher.update(&[VERSION, purpose as u8]).update(&(key.len() as u32).to_le_bytes());
         let hash = hasher.update(key).update(row).finalize();
         *hash.as_bytes().first_chunk().expect("a hash is longer than a MAC")

@@ -2,12 +2,13 @@
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
+use cartwheel_causal::Signer;
 use cartwheel_protocol::{DEFAULT_MAX_CART_BYTES, HIGHEST_MAX_CART_BYTES};
 use cartwheel_ring::{ClusterHasher, Domain, Layout, SLOTS};
 use cartwheel_storage::RESTORED_AS;
@@ -36,8 +37,12 @@ pub struct ClusterFile {
     /// During a rotation, these are accepted as well.
     pub next_secret: Option<Secret>,
     pub old_secret: Option<Secret>,
-    /// Signs contexts and tokens. Apart from the secrets, so that rotating those voids none.
+    /// Signs contexts and tokens. It rotates with the secret, but is not derived from it: a restored cluster has
+    /// other secrets, and keeps its shoppers' contexts.
     pub context_key: Secret,
+    /// During a rotation, what these have signed is accepted as well.
+    pub next_context_key: Option<Secret>,
+    pub old_context_key: Option<Secret>,
     /// Keys the hashes that place and compare rows. Stored data depends on it, so it is never rotated.
     pub hash_key: Secret,
     pub datacenters: Vec<String>,
@@ -62,6 +67,10 @@ pub enum ClusterFileError {
     Write(PathBuf, io::Error),
     #[error("{0} already exists, and may be a cluster's only key: choose another path")]
     Exists(PathBuf),
+    #[error(
+        "other users can write the cluster file {0}, and so choose its keys: check it, then run `chmod 600 {0}`"
+    )]
+    Writable(PathBuf),
     #[error("the cluster file {0} is wrong: {1}")]
     Wrong(PathBuf, String),
 }
@@ -82,6 +91,8 @@ impl ClusterFile {
             next_secret: None,
             old_secret: None,
             context_key: Secret::generate(),
+            next_context_key: None,
+            old_context_key: None,
             hash_key: Secret::generate(),
             datacenters,
             replicas_per_dc: 1,
@@ -115,7 +126,21 @@ impl ClusterFile {
     }
 
     pub fn load(path: &Path) -> Result<Self, ClusterFileError> {
-        let text = fs::read_to_string(path).map_err(|error| ClusterFileError::Read(path.into(), error))?;
+        let read = || {
+            let file = fs::File::open(path)?;
+            Ok((file.metadata()?.permissions().mode(), io::read_to_string(file)?))
+        };
+        let (mode, text) = read().map_err(|error| ClusterFileError::Read(path.into(), error))?;
+        if mode & 0o022 != 0 {
+            return Err(ClusterFileError::Writable(path.into()));
+        }
+        // The file's group may read it: that is how Kubernetes hands one to a container.
+        if mode & 0o004 != 0 {
+            let path = path.display();
+            tracing::warn!(
+                "every user can read the cluster's keys: run `chmod 600 {path}`, then rotate them"
+            );
+        }
         Self::parse(&text).map_err(|reason| ClusterFileError::Wrong(path.into(), reason))
     }
 
@@ -177,6 +202,12 @@ impl ClusterFile {
         [&self.secret].into_iter().chain(&self.next_secret).chain(&self.old_secret).map(|it| it.0).collect()
     }
 
+    /// Signs with the context key, and accepts every one that is listed.
+    pub fn signer(&self) -> Signer {
+        let others = self.next_context_key.iter().chain(&self.old_context_key);
+        Signer::new(self.context_key.0).also_accepting(others.map(|key| key.0))
+    }
+
     /// Says what is wrong, if anything is.
     pub fn check(&self) -> Result<(), String> {
         let within = |what: &str, value: usize, most: usize| match (1..=most).contains(&value) {
@@ -230,6 +261,8 @@ impl ClusterFile {
             self.restored_as.as_ref().map(|name| format!("restored_as = {name:?}\n")).unwrap_or_default();
         let context_key = self.context_key.reveal();
         let hash_key = self.hash_key.reveal();
+        let next_context_key = line("next_context_key", self.next_context_key.as_ref()).unwrap_or_default();
+        let old_context_key = line("old_context_key", self.old_context_key.as_ref()).unwrap_or_default();
         format!(
             "# A Cartwheel cluster. Give every node a copy, and nobody else: it holds the keys.\n\
              id = {id:?}\n\
@@ -238,7 +271,8 @@ impl ClusterFile {
              # Nodes prove this to each other. Change it with `cartwheel secret`.\n\
              {secrets}\n\
              # Signs contexts and tokens. Changing it voids those that clients hold.\n\
-             context_key = {context_key:?}\n\n\
+             context_key = {context_key:?}\n\
+             {next_context_key}{old_context_key}\n\
              # Fixed once the cluster is founded: with others, this is another cluster.\n\
              hash_key = {hash_key:?}\n\
              datacenters = {datacenters:?}\n\
@@ -295,8 +329,6 @@ impl std::fmt::Debug for Secret {
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::PermissionsExt;
-
     use super::*;
 
     fn example() -> ClusterFile {
@@ -311,6 +343,21 @@ mod tests {
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
         assert!(matches!(example().create(&path), Err(ClusterFileError::Exists(_))));
         assert_eq!(ClusterFile::load(&path).unwrap(), file);
+    }
+
+    #[test]
+    fn a_file_that_others_can_write_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("cluster.toml");
+        example().create(&path).unwrap();
+        for (mode, is_refused) in
+            [(0o666, true), (0o620, true), (0o602, true), (0o640, false), (0o440, false)]
+        {
+            fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
+            let loaded = ClusterFile::load(&path);
+            assert_eq!(matches!(loaded, Err(ClusterFileError::Writable(_))), is_refused, "{mode:o}");
+            assert_eq!(loaded.is_err(), is_refused, "{mode:o}");
+        }
     }
 
     /// A node with another hash key would look for every row in the wrong place.

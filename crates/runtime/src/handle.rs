@@ -13,7 +13,7 @@ use cartwheel_transport::Control;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::meter::Meter;
-use crate::{ClusterFile, clock};
+use crate::{ClusterFile, ContextKeys, clock};
 
 /// When the node is backlogged this many requests wait for it, and then their senders do.
 const MAX_WAITING_REQUESTS: usize = 1024;
@@ -36,6 +36,7 @@ struct Shared {
     /// As of the end of the driver's last poll.
     pauses: Mutex<PauseDetector>,
     last_pause: watch::Sender<PauseEpoch>,
+    context_keys: ContextKeys,
     cluster: ClusterFile,
     storage: Storage,
     peers: Control,
@@ -125,6 +126,7 @@ impl Handle {
             is_name_contested: AtomicBool::default(),
             pauses: Mutex::new(pauses),
             last_pause: watch::Sender::default(),
+            context_keys: ContextKeys::new(cluster.signer()),
             cluster,
             storage,
             peers,
@@ -235,6 +237,10 @@ impl Handle {
     /// The cluster file as it was when the node started.
     pub fn cluster(&self) -> &ClusterFile {
         &self.0.cluster
+    }
+
+    pub fn context_keys(&self) -> &ContextKeys {
+        &self.0.context_keys
     }
 
     pub fn storage(&self) -> &Storage {

@@ -7,6 +7,7 @@
 mod admission;
 pub mod clock;
 mod cluster_file;
+mod context_keys;
 mod directory;
 mod disk;
 mod driver;
@@ -19,6 +20,7 @@ mod rhythm;
 pub use cartwheel_protocol::{Departure, PauseEpoch};
 pub use cartwheel_transport::{Control, Dropped, Link, Sent, Sockets, Traffic, WrongLink};
 pub use cluster_file::{ClusterFile, ClusterFileError, Secret, check_name};
+pub use context_keys::ContextKeys;
 pub use directory::Seed;
 pub use disk::Scrub;
 pub use driver::{Driver, Parts};

@@ -86,7 +86,8 @@ fn role_for(method: &Method, path: &str) -> Option<Role> {
     }
 }
 
-/// Whether no stranger can own this name: an address, a name with no domain, or one that we were told.
+/// Whether no stranger can own this name: an address, `localhost`, or one that we were told. A name with no domain
+/// is not safe, since a neighbour can answer for it by LLMNR or through a search domain.
 fn is_ours(host: &str, options: &Options) -> bool {
     if host.parse::<SocketAddr>().is_ok() {
         return true;
@@ -95,7 +96,7 @@ fn is_ours(host: &str, options: &Options) -> bool {
     let host = authority.host();
     let advertised = options.advertise_http.as_deref().and_then(split).map(|(host, _)| host);
     let mut allowed = options.allowed_host.iter().map(String::as_str).chain(advertised);
-    !host.contains('.')
-        || host.parse::<IpAddr>().is_ok()
+    host.eq_ignore_ascii_case("localhost")
+        || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
         || allowed.any(|name| name.eq_ignore_ascii_case(host))
 }

@@ -195,6 +195,7 @@ async fn reload_secrets_on(mut signal: Signal, path: PathBuf, handle: Handle) {
         match loaded.map(as_restored) {
             Ok(file) if file.identity() == handle.cluster().identity() => {
                 handle.peers().set_secrets(&file.secrets());
+                handle.context_keys().replace(file.signer());
                 tracing::info!(secrets = file.secrets().len(), "read the cluster's secrets again");
             }
             Ok(file) => {

@@ -269,6 +269,7 @@ fn a_web_page_cannot_drive_a_node_that_has_no_tokens() -> Result<()> {
         // After DNS rebinding the page is on the node's own origin.
         assert_eq!(ask(request, "evil.example:80", "http://evil.example:80")?, "403");
         assert_eq!(ask(request, "evil.example:80", "")?, "403");
+        assert_eq!(ask(request, "evil", "http://evil")?, "403");
     }
     for host in [&own, "localhost:80", "[::1]:80", "carts.example.com"] {
         assert_eq!(ask(remove, host, &format!("http://{host}"))?, "404", "{host}");
