@@ -37,6 +37,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Catching up](catching-up.md): one stored bit for each partition decides when a restarted, wiped or new node may serve reads.
 - [Incarnations](incarnations.md) (partly superseded): peers detect a process that was paused, put back to a snapshot or replaced.
 - [A silent peer shows nothing](silent-peers.md): a pause costs a round trip whoever is down, and any disk can take its name from a silent holder.
+- [What a backup covers](backup-coverage.md): a backup counts the nodes that may have let it down, where it used to fail if there were any.
 - [Restoring a backup](restoring.md): a restore makes a new cluster, after a drill took over production's node names.
 - [Background bytes](background-bytes.md): repair and hint replay send under three times the data that differs, down from four to six times.
 - [Pacing](pacing.md): whoever asks pays for the request and its reply, which made the cap on each link hold.

@@ -3,16 +3,20 @@
 use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
-use cartwheel_runtime::check_name;
+use cartwheel_runtime::{Stopped, check_name};
 use serde::{Deserialize, Serialize};
 
 use crate::Admin;
-use crate::api::Backup;
+use crate::api::{Accepted, Backup, Holdings};
 
 /// Holds what all the copies of one backup have in common, which names a cluster that is restored from them.
 pub const BACKUP_ID_FILE: &str = "backup-id";
+/// Says which writes the copies of one backup hold together.
+pub const COVERAGE_FILE: &str = "coverage.txt";
+const COVERAGE_PATIENCE: Duration = Duration::from_millis(350);
 
 /// An order is repeated to see how far it has got. The number tells that from a later backup of the
 /// same name, which must not be answered with the old copy.
@@ -66,8 +70,36 @@ impl Admin {
             create_whole(&target, fill).with_context(|| format!("cannot write {}", target.display()))
         })
         .await??;
-        let rows_released = self.handle.with_node(|node, _| node.counters().rows_released).await?;
-        Ok(Backup::Saved { path: path.display().to_string(), rows_released })
+        Ok(Backup::Saved { path: path.display().to_string(), holdings: self.holdings().await? })
+    }
+
+    pub(crate) async fn holdings(&self) -> Result<Holdings, Stopped> {
+        let started_micros = self.started_at.duration_since(UNIX_EPOCH).map_or(0, |it| it.as_micros() as u64);
+        self.handle
+            .with_node(move |node, _| Holdings {
+                started_micros,
+                rows_released: node.counters().rows_released,
+                moving_out: node.status().moving_out as u64,
+                members_digest: node.members().digest(),
+            })
+            .await
+    }
+
+    /// Puts the text into this node's copy, if that is of this attempt.
+    pub(crate) async fn note_coverage(&self, attempt: Attempt, text: String) -> Accepted {
+        let path = match &*self.latest_backup.lock().unwrap() {
+            Some((last, Backup::Saved { path, .. })) if *last == attempt => {
+                Path::new(path).join(COVERAGE_FILE)
+            }
+            _ => return Accepted { accepted: false },
+        };
+        let write = tokio::task::spawn_blocking(move || {
+            fs::write(&path, text)?;
+            File::open(path)?.sync_all()
+        });
+        // A disk that hangs must not keep this node from answering other orders.
+        let outcome = tokio::time::timeout(COVERAGE_PATIENCE, write).await;
+        Accepted { accepted: matches!(outcome, Ok(Ok(Ok(())))) }
     }
 }
 

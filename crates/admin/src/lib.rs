@@ -27,7 +27,7 @@ use tracing_appender::non_blocking::ErrorCounter;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub use backup::{BACKUP_ID_FILE, create_whole};
+pub use backup::{BACKUP_ID_FILE, COVERAGE_FILE, create_whole};
 
 #[derive(Debug, Clone, clap::Args)]
 #[group(id = "admin")]
@@ -92,7 +92,9 @@ pub fn start(
         .routes(routes!(replicas::object_replicas))
         .routes(routes!(orders::start_repair))
         .routes(routes!(orders::retune))
+        .routes(routes!(orders::holdings))
         .routes(routes!(orders::back_up))
+        .routes(routes!(orders::note_coverage))
         .routes(routes!(orders::links, orders::set_links))
         .with_state(admin)
         .merge(dashboard::router().into())

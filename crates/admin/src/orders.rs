@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::Admin;
-use crate::api::{Accepted, Backup, Outcomes, Pacing, Retune};
+use crate::api::{Accepted, Backup, Holdings, Outcomes, Pacing, Retune};
 use crate::backup::{Attempt, check_backup_name};
 use crate::roll_call::Order;
 
@@ -54,6 +54,27 @@ pub(crate) async fn back_up(
 ) -> Result<Json<Outcomes<Backup>>, Problem> {
     check_backup_name(&name).map_err(|reason| Problem::new(StatusCode::BAD_REQUEST, reason))?;
     Ok(Json(admin.call_roll(Order::Backup(Attempt { name, number: attempt })).await?.into()))
+}
+
+/// What each member has let go of so far. Asked before a backup, this shows which writes the backup holds
+#[utoipa::path(get, path = "/v1/admin/holdings", tag = "admin",
+    responses((status = 200, description = "Each member's counts", body = Outcomes<Holdings>), Problem))]
+pub(crate) async fn holdings(State(admin): State<Arc<Admin>>) -> Result<Json<Outcomes<Holdings>>, Problem> {
+    Ok(Json(admin.call_roll(Order::Holdings).await?.into()))
+}
+
+/// Have every member put a statement of what a backup holds into its copy
+#[utoipa::path(put, path = "/v1/admin/backups/{name}/coverage", tag = "admin",
+    params(("name" = String, Path), Occasion), request_body(content = String, content_type = "text/plain"),
+    responses((status = 200, description = "Who has done so", body = Outcomes<Accepted>), Problem))]
+pub(crate) async fn note_coverage(
+    State(admin): State<Arc<Admin>>,
+    Path(name): Path<String>,
+    Query(Occasion { attempt }): Query<Occasion>,
+    text: String,
+) -> Result<Json<Outcomes<Accepted>>, Problem> {
+    let attempt = Attempt { name, number: attempt };
+    Ok(Json(admin.call_roll(Order::NoteCoverage { attempt, text }).await?.into()))
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]

@@ -31,7 +31,9 @@ pub(crate) enum Order {
     Report,
     Repair,
     Retune(Retune),
+    Holdings,
     Backup(Attempt),
+    NoteCoverage { attempt: Attempt, text: String },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -169,6 +171,8 @@ impl Admin {
                 tracing::info!(?pacing, "retuned by an operator");
                 to_raw_value(&crate::api::Pacing::from(pacing))
             }
+            Order::Holdings => to_raw_value(&self.holdings().await?),
+            Order::NoteCoverage { attempt, text } => to_raw_value(&self.note_coverage(attempt, text).await),
             Order::Backup(attempt) => to_raw_value(&self.back_up(attempt)),
         };
         Ok(reply.expect("replies are plain data"))

@@ -1,18 +1,23 @@
 //! `cartwheel backup` and `cartwheel restore`.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use cartwheel_admin::api::{self, Node, Outcomes};
-use cartwheel_admin::{BACKUP_ID_FILE, create_whole};
+use cartwheel_admin::api::{self, Holdings, Outcomes};
+use cartwheel_admin::{BACKUP_ID_FILE, COVERAGE_FILE, create_whole};
 use cartwheel_storage::{mark_restored, restored_as};
+use serde_json::json;
 
-use crate::client::{Connection, encode, fetch_overview};
+use crate::client::{Client, Connection, encode, fetch_overview};
+use crate::coverage::{Coverage, Covers, Witness};
 use crate::text::table;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(300);
+const AGREEMENT_PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
 pub struct Backup {
@@ -25,54 +30,86 @@ pub struct Backup {
 impl Backup {
     pub fn run(self) -> Result<()> {
         let client = self.connection.open()?;
-        let released = |node: &Node| Some((node.name.clone(), node.vitals.as_ref()?.done.rows_released));
-        let released_before = fetch_overview(&client)?.nodes().filter_map(released).collect();
-        let attempt = UNIX_EPOCH.elapsed()?.as_micros();
-        let path = format!("/v1/admin/backups/{}?attempt={attempt}", encode(&self.name));
-        let outcomes = loop {
-            let outcomes: Outcomes<api::Backup> = client.send("PUT", &path, &[], &[])?;
-            if !outcomes.nodes.iter().any(|said| matches!(said.outcome, api::Backup::Running)) {
-                break outcomes;
-            }
-            std::thread::sleep(Duration::from_millis(300));
+        let overview = fetch_overview(&client)?;
+        let before = survey(&client)?;
+        let (name, attempt) = (encode(&self.name), UNIX_EPOCH.elapsed()?.as_micros());
+        let members = before.nodes.iter().map(|said| &said.node).chain(&before.unreachable);
+        let copies = make_copies(&client, &format!("/v1/admin/backups/{name}?attempt={attempt}"), members)?;
+
+        let witness = |(name, copy): (&String, &api::Backup)| Witness {
+            name: name.clone(),
+            dc: (overview.datacenters.iter())
+                .find(|dc| dc.nodes.iter().any(|node| node.name == *name))
+                .map(|dc| dc.name.clone()),
+            before: before.nodes.iter().find(|said| said.node == *name).map(|said| said.outcome),
+            after: if let api::Backup::Saved { holdings, .. } = copy { Some(*holdings) } else { None },
         };
-        self.connection.show(&outcomes, |outcomes| {
-            let replied = outcomes.nodes.iter().map(|said| match &said.outcome {
-                api::Backup::Saved { path, .. } => [said.node.clone(), path.clone()],
-                api::Backup::Failed { reason } => [said.node.clone(), format!("failed: {reason}")],
-                api::Backup::Running => [said.node.clone(), "running".into()],
+        let witnesses: Vec<_> = copies.iter().map(witness).collect();
+        let replicas_per_dc = overview.shape.replicas / overview.datacenters.len();
+        let coverage = Coverage::of(&witnesses, overview.shape.w, replicas_per_dc);
+        let statement = coverage.describe();
+        let path = format!("/v1/admin/backups/{name}/coverage?attempt={attempt}");
+        let noted = client.send::<Outcomes<api::Accepted>>("PUT", &path, &[], statement.as_bytes());
+
+        self.connection.show(&json!({"copies": copies, "coverage": coverage}), |_| {
+            let rows = copies.iter().map(|(node, copy)| match copy {
+                api::Backup::Saved { path, .. } => [node.clone(), path.clone()],
+                api::Backup::Failed { reason } => [node.clone(), format!("failed: {reason}")],
+                api::Backup::Running => unreachable!("every copy was waited for"),
             });
-            let silent = outcomes.unreachable.iter().map(|node| [node.clone(), "unreachable".into()]);
-            say!("{}", table(["NODE", "BACKUP, ON ITS OWN MACHINE"], replied.chain(silent)));
+            say!("{}\n\n{statement}", table(["NODE", "BACKUP, ON ITS OWN MACHINE"], rows));
         });
-        check_complete(&released_before, &outcomes)?;
-        eprintln!(
-            "\nComplete. Copy these directories off their machines, and keep the cluster file with them."
+        if !noted.is_ok_and(|noted| noted.nodes.iter().any(|said| said.outcome.accepted)) {
+            eprintln!("No copy has recorded what the backup holds, so keep this output with them.");
+        }
+        ensure!(
+            coverage.covers != Covers::SomeWrites,
+            "the backup is incomplete. Keep it until you have a better one, and take another under a new name"
         );
+        eprintln!("\nCopy these directories off their machines, and keep the cluster file with them.");
         Ok(())
     }
 }
 
-/// The nodes' copies are made moments apart. A write that was saved before is in one of them, unless it
-/// was handed from a node that had yet to make its copy to owners that had made theirs.
-fn check_complete(released_before: &HashMap<String, u64>, outcomes: &Outcomes<api::Backup>) -> Result<()> {
-    let mut missing = outcomes.unreachable.clone();
-    let mut handing_off = Vec::new();
-    for said in &outcomes.nodes {
-        match said.outcome {
-            api::Backup::Saved { rows_released, .. }
-                if released_before.get(&said.node) == Some(&rows_released) => {}
-            api::Backup::Saved { .. } => handing_off.push(said.node.as_str()),
-            _ => missing.push(said.node.clone()),
+/// Asks until the nodes agree on who the members are, or it is plain that they will not soon.
+fn survey(client: &Client) -> Result<Outcomes<Holdings>> {
+    let began = Instant::now();
+    loop {
+        let outcomes: Outcomes<Holdings> = client.get("/v1/admin/holdings")?;
+        let lists: HashSet<_> = outcomes.nodes.iter().map(|said| said.outcome.members_digest).collect();
+        if lists.len() == 1 || began.elapsed() > AGREEMENT_PATIENCE {
+            return Ok(outcomes);
         }
+        std::thread::sleep(POLL_INTERVAL);
     }
-    ensure!(missing.is_empty(), "the backup is incomplete: it lacks {}", missing.join(", "));
-    ensure!(
-        handing_off.is_empty(),
-        "the backup may lack writes that {} handed off meanwhile; take another after `cartwheel status --wait`",
-        handing_off.join(", ")
-    );
-    Ok(())
+}
+
+/// Returns how each member's copy ended, also for those who were members only at the start or only later.
+fn make_copies<'a>(
+    client: &Client,
+    path: &str,
+    members: impl Iterator<Item = &'a String>,
+) -> Result<BTreeMap<String, api::Backup>> {
+    let silent = || api::Backup::Failed { reason: "unreachable".into() };
+    let mut copies: BTreeMap<_, _> = members.map(|name| (name.clone(), silent())).collect();
+    loop {
+        let Outcomes::<api::Backup> { nodes, unreachable } = client.send("PUT", path, &[], &[])?;
+        unreachable.into_iter().for_each(|name| _ = copies.entry(name).or_insert_with(silent));
+        let mut is_running = false;
+        for api::Outcome { node, outcome } in nodes {
+            let copy = copies.entry(node).or_insert_with(silent);
+            match outcome {
+                // A finished copy stays good, whatever becomes of its node.
+                _ if matches!(copy, api::Backup::Saved { .. }) => {}
+                api::Backup::Running => is_running = true,
+                ended => *copy = ended,
+            }
+        }
+        if !is_running {
+            return Ok(copies);
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
 }
 
 #[derive(clap::Args)]
@@ -103,10 +140,14 @@ impl Restore {
         let fill = |draft: &Path| {
             copy_synced(&self.backup, draft)?;
             _ = fs::remove_file(draft.join(BACKUP_ID_FILE));
+            _ = fs::remove_file(draft.join(COVERAGE_FILE));
             Ok(name.iter().try_for_each(|name| mark_restored(draft, name))?)
         };
         create_whole(&std::path::absolute(&self.data_dir)?, fill)
             .with_context(|| format!("cannot restore to {data_dir}"))?;
+        let unknown =
+            |_| "This copy does not say what its backup holds. Another of the backup's copies may.".into();
+        say!("{}\n", fs::read_to_string(self.backup.join(COVERAGE_FILE)).unwrap_or_else(unknown));
         match name {
             Some(name) => say!(
                 "Restored {data_dir} as a node of a NEW cluster, {name}, which never talks to the old one.\n\
@@ -147,19 +188,4 @@ fn copy_synced(from: &Path, to: &Path) -> io::Result<()> {
         io::copy(&mut File::open(from)?, &mut File::create(to)?)?;
     }
     File::open(to)?.sync_all()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_backup_is_not_vouched_for_if_a_node_let_rows_go_meanwhile() {
-        let outcome = api::Backup::Saved { path: String::new(), rows_released: 7 };
-        let outcomes =
-            Outcomes { nodes: vec![api::Outcome { node: "a".into(), outcome }], unreachable: Vec::new() };
-        assert!(check_complete(&[("a".into(), 7)].into(), &outcomes).is_ok());
-        assert!(check_complete(&[("a".into(), 6)].into(), &outcomes).is_err());
-        assert!(check_complete(&HashMap::new(), &outcomes).is_err(), "it was not heard from before");
-    }
 }

@@ -13,6 +13,7 @@ macro_rules! say {
 
 mod backup;
 mod client;
+mod coverage;
 mod data;
 mod members;
 mod progress;

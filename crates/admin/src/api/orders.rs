@@ -89,6 +89,18 @@ impl Retune {
     }
 }
 
+/// Two of these from one node show whether it let go of any row in between, and of what kind.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize, ToSchema)]
+pub struct Holdings {
+    /// When the process started, since 1970. The count below starts again with it.
+    pub started_micros: u64,
+    pub rows_released: u64,
+    /// Partitions that it owned and has yet to hand over.
+    pub moving_out: u64,
+    /// Equal for equal member lists.
+    pub members_digest: u64,
+}
+
 /// How far a node has got with a backup.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "state", rename_all = "snake_case")]
@@ -97,9 +109,8 @@ pub enum Backup {
     Saved {
         /// On the node's own machine.
         path: String,
-        /// The node's count of released rows once the copy was made. If it has not risen since before
-        /// the backup was ordered, no row slipped from this node's copy into an owner's too late.
-        rows_released: u64,
+        /// As they were once the copy was made.
+        holdings: Holdings,
     },
     Failed {
         reason: String,

@@ -33,13 +33,14 @@ fn a_destroyed_cluster_comes_back_with_every_write_saved_before_its_backup() -> 
             }
             anyhow::Ok(())
         });
-        // A slow owner earns a hint, and a backup taken while one is handed off says to take another.
+        // A slow owner earns a hint, and a backup taken while one is handed off may claim less.
         let mut attempts = 0;
         let backup = wait_for("a complete backup", spec(2).patience, || {
             let saved_before = saved.load(Relaxed);
             ensure!(saved_before >= 300);
             attempts += 1;
-            cartwheel(&cluster, &format!("backup take-{attempts}")).text()?;
+            let taken = cartwheel(&cluster, &format!("backup take-{attempts}")).json()?;
+            ensure!(taken["coverage"]["covers"] == "every_write");
             Ok((format!("take-{attempts}"), saved_before))
         });
         is_over.store(true, Relaxed);
@@ -49,10 +50,12 @@ fn a_destroyed_cluster_comes_back_with_every_write_saved_before_its_backup() -> 
     client.add("too-late", "mug", 1)?.json()?;
 
     cluster.kill("west-2")?;
-    expect_in(&cartwheel(&cluster, "backup short").complaint()?, "incomplete: it lacks west-2");
+    expect_in(&cartwheel(&cluster, "backup short").text()?, "Made no copy: west-2.");
     expect_in(&cartwheel(&cluster, &format!("backup {backup}")).complaint()?, "incomplete");
     expect_in(&cartwheel(&cluster, "backup ../escape").complaint()?, "name must be");
-    cluster.kill_all(&cluster.names_except(&["west-2"]))?;
+    cluster.kill("central-2")?;
+    expect_in(&cartwheel(&cluster, "backup shorter").complaint()?, "incomplete");
+    cluster.kill_all(&cluster.names_except(&["west-2", "central-2"]))?;
 
     for node in cluster.nodes() {
         let mut restore = cartwheel(&cluster, "restore --data-dir");

@@ -1,0 +1,178 @@
+//! Backups that are taken under load while things go wrong hold what they say, in a restored cluster of another size.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use anyhow::{Result, ensure};
+use cartwheel_harness::{Client, Cluster, Spec, wait_for};
+use serde_json::{Value, json};
+
+use crate::{Run, cartwheel, expect_in, spec};
+
+/// A cart that was saved with one mug in it.
+#[derive(Clone)]
+struct Saved {
+    key: String,
+    is_degraded: bool,
+}
+
+/// The carts that shoppers have saved so far.
+#[derive(Default)]
+struct Ledger(Mutex<Vec<Saved>>);
+
+impl Ledger {
+    fn saved(&self) -> Vec<Saved> {
+        self.0.lock().unwrap().clone()
+    }
+
+    fn wait_for_more(&self, count: usize) -> Result<()> {
+        let wanted = self.saved().len() + count;
+        wait_for("more writes", spec(1).patience, || {
+            ensure!(self.0.lock().unwrap().len() >= wanted);
+            Ok(())
+        })
+    }
+
+    /// Has four shoppers fill new carts through each client's node while `work` runs. Every write must be saved.
+    fn under_load<T>(
+        &self,
+        prefix: &str,
+        connect: impl Fn() -> Client + Sync,
+        work: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let is_over = AtomicBool::new(false);
+        let shop = |shopper: usize| {
+            let mut client = connect();
+            for number in (0..).take_while(|_| !is_over.load(Relaxed)) {
+                let key = format!("{prefix}-{shopper}-{number}");
+                let is_degraded = client.add(&key, "mug", 1)?.json()?["degraded"] == true;
+                self.0.lock().unwrap().push(Saved { key, is_degraded });
+                std::thread::sleep(std::time::Duration::from_millis(5));
+            }
+            anyhow::Ok(())
+        };
+        std::thread::scope(|scope| {
+            let shoppers: Vec<_> = (0..4).map(|shopper| scope.spawn(move || shop(shopper))).collect();
+            let outcome = work();
+            is_over.store(true, Relaxed);
+            shoppers
+                .into_iter()
+                .try_for_each(|shopper| shopper.join().expect("a shopper panicked"))
+                .and(outcome)
+        })
+    }
+}
+
+/// Returns the backup's coverage, and the carts that it claims to hold.
+fn back_up(cluster: &Cluster, ledger: &Ledger) -> Result<(Value, Vec<Saved>)> {
+    let mut claimed = ledger.saved();
+    let coverage = cartwheel(cluster, "backup outage").json()?["coverage"].take();
+    claimed.retain(|saved| coverage["covers"] == "every_write" || !saved.is_degraded);
+    ensure!(claimed.len() >= 300);
+    Ok((coverage, claimed))
+}
+
+/// Destroys every node, and starts those that have a copy on it. The others are removed.
+fn restore(cluster: &mut Cluster, backup: &Path) -> Result<()> {
+    let running: Vec<_> =
+        cluster.nodes().filter(|node| node.is_running()).map(|node| node.name.clone()).collect();
+    cluster.kill_all(&running)?;
+    let (copied, missing): (Vec<_>, Vec<_>) =
+        cluster.names().into_iter().partition(|name| backup.join(name).exists());
+    for name in &copied {
+        let data_dir = &cluster.node(name).data_dir;
+        fs::remove_dir_all(data_dir)?;
+        let said = cartwheel(cluster, "restore --data-dir").arg(data_dir).arg(backup.join(name)).text()?;
+        expect_in(&said, "This backup holds every write");
+        missing.iter().for_each(|name| expect_in(&said, name));
+    }
+    cluster.restart_all(&copied)?;
+    fs::copy(cluster.node("east-1").data_dir.join("cluster.toml"), cluster.cluster_file())?;
+    missing.iter().try_for_each(|name| cluster.remove(name))
+}
+
+fn expect_mugs(cluster: &Cluster, carts: &[Saved]) -> Result<()> {
+    let mut client = cluster.client("central-1");
+    for Saved { key, .. } in carts {
+        assert_eq!(client.cart(&format!("{key}?strict=true"))?.json()?["items"], json!({"mug": 1}), "{key}");
+    }
+    Ok(())
+}
+
+fn start(vault: &Path) -> Result<Cluster> {
+    Cluster::start(Spec { node_args: vec![format!("--backup-dir={}", vault.display())], ..spec(2) })
+}
+
+#[test]
+fn a_backup_taken_with_a_node_dead_and_the_ring_changing_restores_into_a_smaller_cluster() -> Result<()> {
+    let (vault, ledger) = (tempfile::tempdir()?, Ledger::default());
+    let mut cluster = start(vault.path())?;
+    let address = cluster.node("east-1").http_addr;
+    let connect = || Client::new(address);
+    let (coverage, mut claimed) = ledger.under_load("old", connect, || {
+        ledger.wait_for_more(600)?;
+        // Hints for central-2 are handed off, and partitions move to west-3, so slowly that both outlast the backup.
+        cartwheel(&cluster, "pacing --floor 8KiB --ceiling 8KiB").text()?;
+        cluster.kill("central-2")?;
+        ledger.wait_for_more(600)?;
+        cluster.restart("central-2")?;
+        cluster.join("west")?;
+        cluster.kill("west-2")?;
+        cluster.wait_for("hints and moves", |cluster| {
+            let overview = cluster.client("east-1").get("/v1/admin/overview")?.json()?;
+            let has = |kind: &str| {
+                overview["work"]
+                    .as_array()
+                    .into_iter()
+                    .flatten()
+                    .any(|work| work["kind"] == kind && work["left"] != 0)
+            };
+            ensure!(has("hints") && has("moving_out"));
+            Ok(())
+        })?;
+        back_up(&cluster, &ledger)
+    })?;
+    assert_eq!(coverage["missing"], json!(["west-2"]));
+
+    restore(&mut cluster, &vault.path().join("outage"))?;
+    let after = Ledger::default();
+    after.under_load("new", connect, || {
+        ["east-2", "central-2", "west-1"].into_iter().try_for_each(|name| cluster.leave(name))?;
+        after.wait_for_more(300)
+    })?;
+    cluster.settle()?;
+    assert_eq!(cluster.names().len(), 3);
+    claimed.extend(after.saved());
+    expect_mugs(&cluster, &claimed)
+}
+
+#[test]
+fn a_backup_taken_with_a_data_center_dead_restores_into_a_larger_cluster() -> Result<()> {
+    let (vault, ledger) = (tempfile::tempdir()?, Ledger::default());
+    let mut cluster = start(vault.path())?;
+    let address = cluster.node("east-1").http_addr;
+    let connect = || Client::new(address);
+    let (coverage, mut claimed) = ledger.under_load("old", connect, || {
+        ledger.wait_for_more(400)?;
+        cluster.kill_all(&["west-1", "west-2"])?;
+        ledger.wait_for_more(400)?;
+        back_up(&cluster, &ledger)
+    })?;
+    assert_eq!(
+        (&coverage["covers"], &coverage["missing"]),
+        (&json!("writes_not_degraded"), &json!(["west-1", "west-2"]))
+    );
+
+    restore(&mut cluster, &vault.path().join("outage"))?;
+    let after = Ledger::default();
+    after.under_load("new", connect, || {
+        ["west", "west", "east", "central"].into_iter().try_for_each(|dc| cluster.join(dc).map(drop))?;
+        after.wait_for_more(300)
+    })?;
+    cluster.settle()?;
+    assert_eq!(cluster.names().len(), 8);
+    claimed.extend(after.saved());
+    expect_mugs(&cluster, &claimed)
+}
