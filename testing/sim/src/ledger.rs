@@ -78,7 +78,6 @@ impl Asked {
         self.request.key()
     }
 
-    /// How many votes it needs, if it is a read.
     /// The read need show nothing but the writes whose tokens it sent.
     pub fn excuse_staleness(&mut self) {
         self.confirmed = 0;

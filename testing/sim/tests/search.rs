@@ -1,6 +1,6 @@
 //! Random search, as CI runs it.
 
-use cartwheel_sim::search::{FIRST_LARGE_SEED, run, search};
+use cartwheel_sim::search::{FIRST_FULL_CART_SEED, FIRST_LARGE_SEED, run, search};
 
 #[test]
 fn two_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
@@ -49,6 +49,16 @@ fn clusters_of_over_a_hundred_nodes_keep_the_promises() {
     let report = search(FIRST_LARGE_SEED..FIRST_LARGE_SEED + 8, cartwheel_sim::cores(), |_| false);
     let failures: Vec<String> = report.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn clusters_whose_carts_are_often_full_keep_the_promises() {
+    let report = search(FIRST_FULL_CART_SEED..FIRST_FULL_CART_SEED + 400, cartwheel_sim::cores(), |_| false);
+    let failures: Vec<String> = report.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    for path in ["full_cart_refusals", "size_checks_undecided"] {
+        assert!(report.runs_reaching(path) >= 50, "the search no longer reaches {path}\n{report}");
+    }
 }
 
 #[test]

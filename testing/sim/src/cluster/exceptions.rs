@@ -4,7 +4,8 @@
 //! promises of a degraded one.
 //!
 //! - *Nodes wrongly declared dead.* A quorum of a key's owners were replaced or removed, and run on together unaware.
-//! - *Memory snapshots.* An owner was reverted while every peer that could have told it so was out of reach.
+//! - *Memory snapshots.* An owner was reverted while every peer that could have told it so was out of reach. The
+//!   excuse ends with the first message from such a peer, whether or not the node understands it.
 
 use cartwheel_checker::{self as history, Fault, FaultKind, OperationId};
 use cartwheel_protocol::Time;
@@ -16,11 +17,14 @@ use super::{Cluster, Host, Standing};
 /// How long a node that wakes waits for its peers, on the slowest clock.
 const WAKE_CHECK: history::Time = 310 * (history::SECOND / 1000);
 
-/// The time from a machine's revert until its node found out or stopped.
+/// The time from a machine's revert until its node found out, was told or stopped.
 pub(super) struct Unawareness {
     host: Host,
     /// The running members that had heard from the node since the snapshot, and that it would wait for.
     witnesses: Vec<Host>,
+    /// All the processes that had heard from the node since the snapshot, and that still run.
+    informants: Vec<Host>,
+    reverted_at: Time,
     /// The node's count of reverts in the snapshot.
     reverts_known: u64,
     start: history::Time,
@@ -32,27 +36,39 @@ impl Cluster {
         let process = self.machines[host].process.as_mut().expect("it is running");
         let latest = process.heard.entry(from).or_default();
         *latest = sent.max(*latest);
+        let is_told = |it: &Unawareness| it.informants.contains(&from) && sent > it.reverted_at;
+        if self.unawarenesses.iter().any(|it| it.is_open_at(host) && is_told(it)) {
+            self.end_unawareness(host);
+        }
+    }
+
+    /// What a process has heard is lost with it.
+    pub(super) fn forget_informant(&mut self, host: Host) {
+        self.unawarenesses.iter_mut().for_each(|it| it.informants.retain(|informant| *informant != host));
     }
 
     /// `host` has just been put back to a snapshot that was taken at `snapshot`.
     pub(super) fn begin_unawareness(&mut self, host: Host, snapshot: Time) {
         let node = self.node(host).expect("it is running");
+        let has_heard = |peer: &Host| {
+            let process = self.machines[*peer].process.as_ref();
+            process.is_some_and(|it| it.heard.get(&host).is_some_and(|sent| *sent > snapshot))
+        };
+        let informants: Vec<Host> = self.hosts().filter(has_heard).collect();
         let is_witness = |peer: &Host| {
             let machine = &self.machines[*peer];
             let listed = node.members().get(machine.member.id());
-            machine
-                .process
-                .as_ref()
-                .is_some_and(|it| it.heard.get(&host).is_some_and(|sent| *sent > snapshot))
-                && listed.is_some_and(|it| it.peer_addr == machine.member.peer_addr && !it.phase.is_gone())
+            listed.is_some_and(|it| it.peer_addr == machine.member.peer_addr && !it.phase.is_gone())
                 && node.is_reachable(machine.member.id())
         };
-        let witnesses = self.hosts().filter(is_witness).collect();
+        let witnesses = informants.iter().copied().filter(is_witness).collect();
         let reverts_known = node.counters().reverts;
         let start = self.stamp();
         self.unawarenesses.push(Unawareness {
             host,
             witnesses,
+            informants,
+            reverted_at: self.now,
             reverts_known,
             start,
             end: history::Time::MAX,

@@ -69,6 +69,7 @@ impl Cluster {
         self.end_fault(process.pause.map(|pause| pause.fault));
         self.end_fault(process.contest);
         self.end_unawareness(host);
+        self.forget_informant(host);
         self.machines[host].down = Some(self.begin_fault(FaultKind::Down(self.name(host).into())));
         self.hang_up(host);
         self.break_streams(host);

@@ -30,6 +30,9 @@ const LONG_MEMORY: Duration = seconds(180);
 /// Seeds from here on have clusters of 102 to 150 nodes. Each takes about as long as fifty of the others.
 pub const FIRST_LARGE_SEED: u64 = 1_000_000_000_000;
 
+/// Seeds from here on have clusters of the usual size again, with a limit on carts that a few lines reach.
+pub const FIRST_FULL_CART_SEED: u64 = 2_000_000_000_000;
+
 /// What one seed reached.
 pub struct Run {
     pub faults: Tally,
@@ -122,7 +125,11 @@ impl World {
     fn new(seed: u64, trace: bool) -> Self {
         let mut rng = Rng::with_seed(seed);
         let shape = Shape { trace, long_memory: Some(LONG_MEMORY), ..any_shape(&mut rng) };
-        let shape = if seed >= FIRST_LARGE_SEED { enlarged(shape, &mut rng) } else { shape };
+        let shape = match seed {
+            ..FIRST_LARGE_SEED => shape,
+            FIRST_LARGE_SEED..FIRST_FULL_CART_SEED => enlarged(shape, &mut rng),
+            FIRST_FULL_CART_SEED.. => Shape { max_cart_bytes: pick(&mut rng, &[60, 120, 300]), ..shape },
+        };
         if trace {
             println!("seed {seed}: {shape:?}");
         }

@@ -77,6 +77,21 @@ fn a_reverted_node_does_not_vote_from_its_old_copy() {
     cluster.finish();
 }
 
+/// Holding messages back counts as trouble at every node, which excuses a stale read after a revert. This story holds
+/// none back and asserts nothing itself, so its planted bug shows that the simulator's judges allow no such read.
+#[test]
+fn a_read_after_a_revert_has_no_excuse_while_a_witness_is_healthy() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key);
+    cluster.isolate(&[B]);
+    cluster.save(C, &key, add("mug", 1));
+    cluster.run_for(seconds(3));
+    cluster.mend_all();
+    cluster.revert(A, at_snapshot(&key), Revert::ClockRunsOn);
+    cluster.read(A, &key);
+    cluster.finish();
+}
+
 /// The contract's exception for memory snapshots.
 #[test]
 fn a_reverted_node_votes_while_its_only_witness_is_silent_and_stops_at_its_first_word() {
