@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use serde::de::DeserializeOwned;
 use ureq::tls::TlsConfig;
 
-use crate::{Metrics, Status};
+use crate::{Metrics, Status, Trust};
 
 /// The header for a request whose body is JSON.
 pub const JSON: (&str, &str) = ("content-type", "application/json");
@@ -34,8 +34,12 @@ impl Client {
         Self::with_scheme("http", &host.to_string(), TlsConfig::default(), timeout)
     }
 
-    /// `tls` is used only if `scheme` is `https`.
-    pub fn with_scheme(scheme: &str, host: &str, tls: TlsConfig, timeout: Duration) -> Self {
+    /// The same over HTTPS.
+    pub fn over_tls(host: &str, trust: &Trust, timeout: Duration) -> Self {
+        Self::with_scheme("https", host, trust.for_http(), timeout)
+    }
+
+    fn with_scheme(scheme: &str, host: &str, tls: TlsConfig, timeout: Duration) -> Self {
         let config = ureq::Agent::config_builder()
             .timeout_global(Some(timeout))
             .http_status_as_error(false)

@@ -6,8 +6,9 @@
 mod client;
 mod metrics;
 mod status;
+mod trust;
 
 pub use client::{Advice, Client, JSON};
 pub use metrics::{Metrics, Sample};
 pub use status::{Member, Status};
-pub use ureq::tls;
+pub use trust::Trust;

@@ -1,9 +1,9 @@
-// Throughput and latency over time. The history lives in the page: it begins when you start looking.
+// Throughput and latency over time. The nodes supply the last half hour, and the page adds a reading each second.
 
 import { $, count, duration, html, key, millis, svg } from "./text.js";
 
 const SHORTEST_SPAN_MS = 60_000;
-const LONGEST_SPAN_MS = 300_000;
+const LONGEST_SPAN_MS = 1_800_000;
 /** Readings further apart than this are not joined: the page was hidden, or the node was down. */
 const GAP_MS = 8_000;
 const DC_TONES = 6;
@@ -11,11 +11,19 @@ const MARGIN = { top: 8, right: 46, bottom: 18 };
 
 let history = [];
 
+/** Replaces the readings with what the nodes remember. */
+export function recall({ period_seconds: seconds, periods }) {
+  const now = performance.now();
+  history = periods.map(({ ended_seconds_ago: ago, reads, writes, datacenters: dcs }) => (
+    { at: now - 1000 * ago, reads, writes, dcs, lasts: 1000 * seconds }
+  ));
+}
+
 export function drawCharts(overview) {
   const now = performance.now();
   const dcs = overview.datacenters.map(({ reads, writes }) => ({ reads, writes }));
   history = history.filter((reading) => now - reading.at < LONGEST_SPAN_MS);
-  history.push({ at: now, reads: overview.reads, writes: overview.writes, dcs });
+  history.push({ at: now, reads: overview.reads, writes: overview.writes, dcs, lasts: 0 });
   drawThroughput(overview);
   drawLatency(overview, "reads", 50);
   drawLatency(overview, "writes", 100);
@@ -88,7 +96,8 @@ function plot(chart, label, limit, series) {
 function runs(value) {
   const found = [[]];
   for (const reading of history) {
-    if (value(reading) === null || reading.at - found.at(-1).at(-1)?.at > GAP_MS) found.push([]);
+    const last = found.at(-1).at(-1);
+    if (value(reading) === null || (last && reading.at - last.at > last.lasts + GAP_MS)) found.push([]);
     if (value(reading) !== null) found.at(-1).push(reading);
   }
   return found.filter((run) => run.length);

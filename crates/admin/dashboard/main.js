@@ -1,6 +1,6 @@
 // Asks this node for the overview every second, but only while the page can be seen.
 
-import { drawCharts } from "./charts.js";
+import { drawCharts, recall } from "./charts.js";
 import { drawNodes } from "./nodes.js";
 import { $, count, duration, html } from "./text.js";
 
@@ -34,7 +34,7 @@ function drawWork({ work, health }) {
   const row = ({ kind, left, peak, seconds_left: seconds }) => {
     const [name, unit, tone] = WORK[kind];
     if (!left) return bar("idle", html("b", {}, name), ["none"], 0);
-    const isHeld = kind === "hints" && health.level !== "settling";
+    const isHeld = kind === "hints" && ["impaired", "failing"].includes(health.level);
     const outlook = seconds !== null ? `about ${duration(seconds)} left` : isHeld ? "held for their owners" : "under way";
     return bar(tone, html("b", {}, name), [html("b", {}, count(left)), ` ${unit} · ${outlook}`], left / peak);
   };
@@ -70,23 +70,28 @@ async function signIn(reason) {
   $("#sign-in").hidden = true;
 }
 
-/** The overview, or null if the node does not give one. */
-async function ask() {
+/** The admin API's answer, or null if the node does not give one. */
+async function ask(what) {
   const headers = sessionStorage.token ? { Authorization: `Bearer ${sessionStorage.token}` } : {};
   try {
-    const answer = await fetch("v1/admin/overview", { headers, signal: AbortSignal.timeout(PATIENCE_MS) });
+    const answer = await fetch(`v1/admin/${what}`, { headers, signal: AbortSignal.timeout(PATIENCE_MS) });
     if (answer.status !== 401 && answer.status !== 403) return answer.ok ? await answer.json() : null;
   } catch {
     return null;
   }
   await signIn(sessionStorage.token ? "That token was refused." : "This cluster asks for a token. It is kept in this tab only.");
-  return ask();
+  return ask(what);
 }
 
+// The charts have a gap to fill when the page opens, and whenever it has been hidden.
+let hasGap = true;
 for (;;) {
+  hasGap ||= document.hidden;
   if (!document.hidden) {
-    const overview = await ask();
+    const [overview, history] = [await ask("overview"), hasGap && (await ask("history"))];
     if (overview) {
+      if (history) recall(history);
+      hasGap = false;
       draw(overview);
     } else {
       $("main").className = "stale";

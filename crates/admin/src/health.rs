@@ -68,7 +68,6 @@ pub(crate) fn judge(overview: &Overview) -> Health {
         (Level::Settling, in_state(State::Leaving).collect(), "Leaving"),
         (Level::Settling, in_state(State::Moving).collect(), "Moving partitions"),
         (Level::Settling, in_state(State::CatchingUp).collect(), "Catching up"),
-        (Level::Settling, in_state(State::HoldingHints).collect(), "Holding hints"),
     ] {
         if !nodes.is_empty() {
             note(level, format!("{what}: {}.", names(&nodes)));
@@ -89,7 +88,11 @@ pub(crate) fn judge(overview: &Overview) -> Health {
     findings.sort_by_key(|(level, _)| std::cmp::Reverse(*level));
     let level = findings.first().map_or(Level::Settled, |(level, _)| *level);
     if findings.is_empty() {
-        findings.push((level, "Every node is up, with nothing to catch up on or hand off.".into()));
+        let reason = match in_state(State::HoldingHints).next() {
+            Some(_) => "Every node is up and has caught up. Some hold hints, which is normal.",
+            None => "Every node is up, with nothing to catch up on or hand off.",
+        };
+        findings.push((level, reason.into()));
     }
     Health { level, reasons: findings.into_iter().map(|(_, reason)| reason).collect() }
 }

@@ -1,13 +1,14 @@
 //! What an operator sees and does, through any node: the admin API, the metrics and the dashboard.
 //!
 //! Whatever concerns the whole cluster is done by the node that was asked, which calls the roll of
-//! the members (`roll_call`). So there is no monitoring node, and nothing runs while nobody looks.
+//! the members (`roll_call`). So there is no monitoring node, and nothing is sent while nobody looks.
 
 pub mod api;
 mod backup;
 mod dashboard;
 mod forecast;
 mod health;
+mod history;
 mod members;
 mod metrics;
 mod orders;
@@ -53,6 +54,8 @@ struct Admin {
     started_at: SystemTime,
     calls: roll_call::Calls,
     gathered: Arc<tokio::sync::Mutex<overview::Gathered>>,
+    samples: Mutex<history::Samples>,
+    history_last_asked: tokio::sync::Mutex<tokio::time::Instant>,
     latest_backup: Mutex<Option<(backup::Attempt, api::Backup)>>,
 }
 
@@ -78,13 +81,17 @@ pub fn start(
         started_at: SystemTime::now(),
         calls: roll_call::Calls::new(),
         gathered: Arc::default(),
+        samples: Mutex::default(),
+        history_last_asked: tokio::time::Instant::now().into(),
         latest_backup: Mutex::default(),
     });
     tokio::spawn(admin.clone().hear_asides());
+    tokio::spawn(admin.clone().keep_history());
     OpenApiRouter::new()
         .routes(routes!(metrics::metrics))
         .routes(routes!(members::status))
         .routes(routes!(overview::overview))
+        .routes(routes!(history::history))
         .routes(routes!(members::preview))
         .routes(routes!(members::leave))
         .routes(routes!(members::remove))

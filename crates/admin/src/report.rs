@@ -96,6 +96,12 @@ impl From<Tally> for Recent {
 
 impl Recent {
     pub fn flow<'a>(parts: impl Iterator<Item = &'a Self>) -> Flow {
+        Self::flow_over(RECENT_SECONDS, parts)
+    }
+
+    /// For parts that each cover so many seconds.
+    pub fn flow_over<'a>(seconds: u64, parts: impl Iterator<Item = &'a Self>) -> Flow {
+        let per_second = |count: u64| count as f64 / seconds as f64;
         let mut sum = Self::from(Tally::default());
         for part in parts {
             sum.latencies.iter_mut().zip(&part.latencies).for_each(|(sum, count)| *sum += count);

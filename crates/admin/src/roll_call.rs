@@ -29,6 +29,7 @@ const ROUND: Duration = Duration::from_millis(400);
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Order {
     Report,
+    History,
     Repair,
     Retune(Retune),
     Holdings,
@@ -156,6 +157,7 @@ impl Admin {
     async fn obey(self: &Arc<Self>, order: Order) -> Result<Box<RawValue>, Stopped> {
         let reply = match order {
             Order::Report => to_raw_value(&self.report().await?),
+            Order::History => to_raw_value(&*self.samples.lock().unwrap()),
             Order::Repair => {
                 self.handle.with_node(|node, _| node.start_repair()).await?;
                 to_raw_value(&Accepted { accepted: true })

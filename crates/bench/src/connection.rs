@@ -6,8 +6,10 @@ use std::net::SocketAddr;
 
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use rustls::ClientConnection;
 
 use crate::request::{Answer, Kind};
+use crate::tls;
 use crate::wire::{Undecoded, Wire, redis};
 use crate::workload::Operation;
 
@@ -35,6 +37,7 @@ impl From<io::Error> for Broken {
 
 pub struct Connection {
     stream: TcpStream,
+    session: Option<Box<ClientConnection>>,
     unsent: Vec<u8>,
     /// The start of a reply whose end has not arrived.
     undecoded: Vec<u8>,
@@ -45,7 +48,13 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn open(address: SocketAddr, wire: &dyn Wire, registry: &Registry, token: Token) -> io::Result<Self> {
+    pub fn open(
+        address: SocketAddr,
+        session: Option<ClientConnection>,
+        wire: &dyn Wire,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Self> {
         let mut stream = TcpStream::connect(address)?;
         stream.set_nodelay(true)?;
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
@@ -53,6 +62,7 @@ impl Connection {
         wire.greet(&mut unsent);
         Ok(Self {
             stream,
+            session: session.map(Box::new),
             unsent,
             undecoded: Vec::new(),
             greetings_unanswered: 1,
@@ -79,14 +89,19 @@ impl Connection {
 
     /// Writes as much as the socket takes. It signals when it will take more.
     pub fn flush(&mut self) -> Result<(), Broken> {
+        match self.write() {
+            Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::NotConnected) => Ok(()),
+            outcome => Ok(outcome?),
+        }
+    }
+
+    fn write(&mut self) -> io::Result<()> {
+        if let Some(session) = &mut self.session {
+            return tls::write(session, &mut self.stream, &mut self.unsent);
+        }
         while !self.unsent.is_empty() {
-            match self.stream.write(&self.unsent) {
-                Ok(count) => _ = self.unsent.drain(..count),
-                Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::NotConnected) => {
-                    break;
-                }
-                Err(error) => return Err(error.into()),
-            }
+            let count = self.stream.write(&self.unsent)?;
+            self.unsent.drain(..count);
         }
         Ok(())
     }
@@ -99,7 +114,11 @@ impl Connection {
         mut answered: impl FnMut(Flight, &Answer),
     ) -> Result<(), Broken> {
         loop {
-            let count = match self.stream.read(chunk) {
+            let read = match &mut self.session {
+                Some(session) => tls::read(session, &mut self.stream, chunk),
+                None => self.stream.read(chunk),
+            };
+            let count = match read {
                 Ok(0) => return Err(Broken::Closed),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
                 count => count?,
@@ -127,8 +146,8 @@ impl Connection {
                 rest = &rest[length..];
             }
             self.undecoded.drain(..self.undecoded.len() - rest.len());
-            // A short read emptied the socket, which saves asking again.
-            if count < chunk.len() {
+            // A short read emptied a plain socket, which saves asking again.
+            if count < chunk.len() && self.session.is_none() {
                 return Ok(());
             }
         }

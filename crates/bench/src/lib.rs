@@ -17,10 +17,10 @@ mod request;
 mod ring;
 mod survey;
 mod tally;
+mod tls;
 mod wire;
 mod workload;
 
-use std::net::SocketAddr;
 use std::ops::{Range, RangeInclusive};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
@@ -36,6 +36,7 @@ pub use crate::request::CartId;
 use crate::ring::Ring;
 use crate::survey::{CpuMeter, Survey};
 pub use crate::tally::{Counts, Latencies, Tally, Window};
+pub use crate::tls::Tls;
 use crate::workload::Ranks;
 pub use crate::workload::starting_items;
 
@@ -97,22 +98,22 @@ pub struct Bench {
 
 impl Bench {
     /// Finds the cluster through any of these HTTP addresses, and fills this shard's carts.
-    pub fn preload(seeds: &[SocketAddr], load: &Load) -> Result<Self> {
+    pub fn preload(seeds: &[impl ToString], load: &Load) -> Result<Self> {
         Self::prepare(seeds, load, Lane::preload)
     }
 
     /// The same for a cluster that already holds each cart's [`starting_items`]. Those may be too many to
     /// read, so the audit keeps to the carts that the run writes.
-    pub fn over_stored_carts(seeds: &[SocketAddr], load: &Load) -> Result<Self> {
+    pub fn over_stored_carts(seeds: &[impl ToString], load: &Load) -> Result<Self> {
         Self::prepare(seeds, load, |lane| {
             lane.assume_preloaded();
             Ok(())
         })
     }
 
-    fn prepare(seeds: &[SocketAddr], load: &Load, fill: fn(&mut Lane) -> Result<()>) -> Result<Self> {
+    fn prepare(seeds: &[impl ToString], load: &Load, fill: fn(&mut Lane) -> Result<()>) -> Result<Self> {
         rlimit::increase_nofile_limit(u64::MAX)?;
-        let survey = Survey::new(load.token.clone());
+        let survey = Survey::new(load.token.clone(), load.tls.clone());
         let (ring, status) = survey.discover(seeds)?;
         let ring = Arc::new(Mutex::new(Arc::new(ring)));
         let ranks = (0..load.threads).map(|thread| Ranks {
@@ -230,8 +231,8 @@ impl Bench {
 }
 
 /// The name of each partition's owner in each data center, as stock clients are told.
-pub fn owners(seeds: &[SocketAddr]) -> Result<Vec<String>> {
-    let (ring, _) = Survey::new(None).discover(seeds)?;
+pub fn owners(seeds: &[impl ToString]) -> Result<Vec<String>> {
+    let (ring, _) = Survey::new(None, None).discover(seeds)?;
     ensure!(ring.dcs.iter().all(|dc| !dc.owners.is_empty()), "a data center gave no list of slots");
     let owners = ring.dcs.iter().flat_map(|dc| &dc.owners);
     Ok(owners.map(|&owner| ring.nodes[usize::from(owner)].name.clone()).collect())

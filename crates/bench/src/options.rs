@@ -1,16 +1,17 @@
 //! The command line of `cartwheel bench`.
 
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::str::FromStr;
 
 use clap::{Args, ValueEnum};
 
+use crate::tls::Tls;
+
 #[derive(Args, Clone, Debug)]
 pub struct Options {
     /// The HTTP address of any node. The others are found through it.
-    #[arg(long, env = "CARTWHEEL_ADDR", value_name = "HOST:PORT", value_parser = crate::survey::resolve, default_value = "127.0.0.1:8080")]
-    pub addr: Vec<SocketAddr>,
+    #[arg(long, env = "CARTWHEEL_ADDR", value_name = "HOST:PORT", default_value = "127.0.0.1:8080")]
+    pub addr: Vec<String>,
 
     #[command(flatten)]
     pub load: Load,
@@ -103,6 +104,10 @@ pub struct Load {
     /// The cluster's admin token, if it has one.
     #[arg(long, env = "CARTWHEEL_TOKEN", hide_env_values = true)]
     pub token: Option<String>,
+
+    /// Use TLS, and trust the PEM certificates in this file. Each node's must name the host that it advertises.
+    #[arg(long = "tls-ca", env = "CARTWHEEL_TLS_CA", value_name = "FILE", value_parser = Tls::from_pem_file)]
+    pub tls: Option<Tls>,
 }
 
 impl Load {

@@ -20,6 +20,7 @@ use crate::connection::{Broken, Connection, Flight};
 use crate::options::{Driver, Load};
 use crate::request::{Answer, Request};
 use crate::ring::Ring;
+use crate::tls::Tls;
 use crate::wire::Wire;
 use crate::wire::http::Http;
 use crate::wire::redis::Redis;
@@ -63,6 +64,7 @@ pub struct Pool {
     pub garbled: Vec<String>,
     driver: Driver,
     wire: Box<dyn Wire>,
+    tls: Option<Tls>,
     bundle_limit: usize,
     timeout: Duration,
     peers: Vec<Peer>,
@@ -89,6 +91,7 @@ impl Pool {
                     Box::new(Redis { token: load.token.clone() })
                 }
             },
+            tls: load.tls.clone(),
             bundle_limit: load.connections.unwrap_or(match load.driver {
                 Driver::Multiplexed => 1,
                 Driver::Pipelined => 16,
@@ -155,7 +158,10 @@ impl Pool {
         let addresses = &self.ring.nodes[node];
         let address = if self.driver == Driver::Http { addresses.http } else { addresses.redis };
         let key = self.members.vacant_key();
-        let mut connection = Connection::open(address, &*self.wire, self.poll.registry(), Token(key)).ok()?;
+        let advertised = &self.ring.nodes[node].advertised[usize::from(self.driver != Driver::Http)];
+        let session = self.tls.as_ref().map(|tls| tls.begin(advertised)).transpose().ok()?;
+        let mut connection =
+            Connection::open(address, session, &*self.wire, self.poll.registry(), Token(key)).ok()?;
         if self.driver == Driver::Multiplexed {
             connection.ask_for_any_order();
         }

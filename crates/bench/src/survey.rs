@@ -11,6 +11,7 @@ use cartwheel_admin_client::{Client, Member, Status};
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use crate::ring::{DataCenter, Node, PARTITIONS, Ring};
+use crate::tls::Tls;
 use crate::wire::redis::{self, Redis, SlotRange};
 use crate::wire::{Undecoded, Wire};
 
@@ -19,18 +20,21 @@ const SCRAPING_THREADS: usize = 32;
 
 pub struct Survey {
     token: Option<String>,
+    tls: Option<Tls>,
 }
 
 impl Survey {
-    pub fn new(token: Option<String>) -> Self {
-        Self { token }
+    pub fn new(token: Option<String>, tls: Option<Tls>) -> Self {
+        Self { token, tls }
     }
 
     /// The first view of the cluster, through any one of these nodes.
-    pub fn discover(&self, seeds: &[SocketAddr]) -> Result<(Ring, Status)> {
+    pub fn discover(&self, seeds: &[impl ToString]) -> Result<(Ring, Status)> {
         let mut failure = anyhow!("give the HTTP address of a node with --addr");
-        for &seed in seeds.iter().cycle().take(3 * seeds.len()) {
-            match self.client(seed).status() {
+        for seed in seeds.iter().cycle().take(3 * seeds.len()).map(ToString::to_string) {
+            let host =
+                seed.trim_start_matches("http://").trim_start_matches("https://").trim_end_matches('/');
+            match self.client(host).status() {
                 Ok(status) => return Ok((self.first_ring(&status)?, status)),
                 Err(error) => {
                     failure = error.context(format!("no status from {seed}; is the cluster running?"))
@@ -62,7 +66,7 @@ impl Survey {
     pub fn refresh(&self, ring: &Ring) -> Arc<Ring> {
         let mut ring = ring.clone();
         let any = ring.dcs.iter().flat_map(|dc| &dc.members).choose(&mut rand::rng());
-        if let Some(Ok(status)) = any.map(|&node| self.client(ring.nodes[node].http).status()) {
+        if let Some(Ok(status)) = any.map(|&node| self.client(&ring.nodes[node].advertised[0]).status()) {
             note_members(&mut ring, &status);
         }
         for dc in 0..ring.dcs.len() {
@@ -75,16 +79,25 @@ impl Survey {
         let asked = *ring.dcs[dc].members.choose(&mut rand::rng())?;
         let by_address: BTreeMap<_, _> = ring.nodes.iter().map(|node| &node.advertised[1]).zip(0..).collect();
         let mut owners = vec![asked as u16; PARTITIONS];
-        for (partitions, address) in self.slots(ring.nodes[asked].redis).ok()? {
+        for (partitions, address) in self.slots(&ring.nodes[asked]).ok()? {
             owners.get_mut(partitions)?.fill(*by_address.get(&address)?);
         }
         ring.dcs[dc].owners = owners;
         Some(())
     }
 
-    fn slots(&self, address: SocketAddr) -> Result<Vec<SlotRange>> {
-        let mut stream = TcpStream::connect_timeout(&address, TIMEOUT)?;
+    fn slots(&self, node: &Node) -> Result<Vec<SlotRange>> {
+        let stream = TcpStream::connect_timeout(&node.redis, TIMEOUT)?;
         stream.set_read_timeout(Some(TIMEOUT))?;
+        match &self.tls {
+            Some(tls) => {
+                self.ask_for_slots(rustls::StreamOwned::new(tls.begin(&node.advertised[1])?, stream))
+            }
+            None => self.ask_for_slots(stream),
+        }
+    }
+
+    fn ask_for_slots(&self, mut stream: impl Read + Write) -> Result<Vec<SlotRange>> {
         let (mut bytes, mut chunk) = (Vec::new(), vec![0; 1 << 20]);
         Redis { token: self.token.clone() }.greet(&mut bytes);
         redis::command(&mut bytes, &[b"CLUSTER", b"SLOTS"]);
@@ -95,19 +108,23 @@ impl Survey {
             match redis::decode_slots(&bytes) {
                 Ok(ranges) => return Ok(ranges),
                 Err(Undecoded::Incomplete) if count > 0 => {}
-                Err(_) => bail!("{address} gave no list of slots"),
+                Err(_) => bail!("the node gave no list of slots"),
             }
         }
     }
 
-    fn client(&self, address: SocketAddr) -> Client {
-        Client::new(address, TIMEOUT).with_token(self.token.clone())
+    fn client(&self, host: &str) -> Client {
+        let client = match &self.tls {
+            Some(tls) => Client::over_tls(host, &tls.trust, TIMEOUT),
+            None => Client::new(host, TIMEOUT),
+        };
+        client.with_token(self.token.clone())
     }
 
     /// The CPU seconds of each member that answers.
     pub fn cpu_seconds(&self, ring: &Ring) -> Vec<(usize, f64)> {
         let scrape = |&node: &usize| {
-            let metrics = self.client(ring.nodes[node].http).metrics().ok()?;
+            let metrics = self.client(&ring.nodes[node].advertised[0]).metrics().ok()?;
             Some((node, metrics.sum("process_cpu_seconds_total", &[])?))
         };
         let members: Vec<usize> = ring.dcs.iter().flat_map(|dc| &dc.members).copied().collect();
@@ -141,8 +158,7 @@ fn find_or_add(ring: &mut Ring, member: &Member) -> Option<usize> {
     })
 }
 
-pub fn resolve(address: &str) -> Result<SocketAddr> {
-    let address = address.trim_start_matches("http://").trim_end_matches('/');
+fn resolve(address: &str) -> Result<SocketAddr> {
     address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).context("the host has no address")
 }
 

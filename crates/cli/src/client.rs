@@ -2,13 +2,11 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use cartwheel_admin::api::Overview;
-use cartwheel_admin_client::Advice;
-use cartwheel_admin_client::tls::{Certificate, PemItem, TlsConfig, parse_pem};
+use cartwheel_admin_client::{Advice, Trust};
 pub use cartwheel_admin_client::{Client, JSON};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
@@ -40,31 +38,20 @@ impl Connection {
     pub fn open(&self) -> Result<Client> {
         let implied = if self.tls_ca.is_some() { "https" } else { "http" };
         let (scheme, host) = self.addr.split_once("://").unwrap_or((implied, &self.addr));
-        let mut tls = TlsConfig::builder();
-        if scheme == "https" {
-            let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-            tls = tls.unversioned_rustls_crypto_provider(provider).root_certs(self.roots()?.into());
-        }
         let token = match &self.token_file {
             Some(path) => {
                 Some(fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?)
             }
             None => std::env::var("CARTWHEEL_TOKEN").ok(),
         };
-        let client = Client::with_scheme(scheme, host.trim_end_matches('/'), tls.build(), TIMEOUT);
-        Ok(client.with_token(token.map(|token| token.trim().into())).with_advice(ADVICE))
-    }
-
-    fn roots(&self) -> Result<Vec<Certificate<'static>>> {
-        let Some(path) = &self.tls_ca else {
-            let system = rustls_native_certs::load_native_certs().certs;
-            return Ok(system.iter().map(|der| Certificate::from_der(der).to_owned()).collect());
+        let host = host.trim_end_matches('/');
+        let client = match (scheme, &self.tls_ca) {
+            ("https", Some(path)) => Client::over_tls(host, &Trust::from_pem_file(path)?, TIMEOUT),
+            ("https", None) => Client::over_tls(host, &Trust::system(), TIMEOUT),
+            ("http", _) => Client::new(host, TIMEOUT),
+            _ => bail!("--addr must be HOST:PORT, or begin with http:// or https://"),
         };
-        let pem = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let certificate = |item| if let Ok(PemItem::Certificate(found)) = item { Some(found) } else { None };
-        let roots: Vec<_> = parse_pem(&pem).filter_map(certificate).collect();
-        ensure!(!roots.is_empty(), "{} must hold a certificate in PEM", path.display());
-        Ok(roots)
+        Ok(client.with_token(token.map(|token| token.trim().into())).with_advice(ADVICE))
     }
 
     /// Prints `value` if JSON was asked for, and otherwise calls `for_people`.

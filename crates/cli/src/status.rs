@@ -63,7 +63,7 @@ impl Status {
             let is_brief = !self.all && dc.nodes.len() > MOST_LISTED;
             let mut nodes: Vec<_> = dc.nodes.iter().collect();
             if is_brief {
-                nodes.retain(|node| node.state != State::Settled);
+                nodes.retain(|node| node.state < State::HoldingHints);
                 nodes.sort_by_key(|node| node.state);
                 nodes.truncate(MOST_LISTED);
             }
@@ -95,7 +95,7 @@ fn node_row(node: &Node) -> [String; 9] {
         State::Leaving => style("leaving").magenta(),
         State::Moving => style("moving").magenta(),
         State::CatchingUp => style("catching up").blue(),
-        State::HoldingHints => style("holding hints").yellow(),
+        State::HoldingHints => style("holding hints").green(),
         State::Settled => style("settled").green(),
     };
     row(
@@ -107,8 +107,8 @@ fn node_row(node: &Node) -> [String; 9] {
 }
 
 fn summary_row(dc: &Datacenter) -> [String; 9] {
-    let settled = dc.nodes.iter().filter(|node| node.state == State::Settled).count();
-    let state = format!("{settled} of {} settled", dc.nodes.len());
+    let healthy = dc.nodes.iter().filter(|node| node.state >= State::HoldingHints).count();
+    let state = format!("{healthy} of {} healthy", dc.nodes.len());
     row(format!("all of {}", dc.name), state, &dc.nodes, [&dc.load.reads, &dc.load.writes])
 }
 

@@ -21,6 +21,10 @@ const MAX_WAITING_ERRANDS: usize = 1024;
 /// Further asides are dropped.
 const MAX_WAITING_ASIDES: usize = 1024;
 
+/// What an operator is told about a node that [is rejected](Handle::is_rejected).
+pub const REJECTED: &str = "a peer is listening, but none talks to this node. Most likely they reject it: compare its \
+    cluster file, keys and version with theirs, and read their logs. Otherwise UDP is blocked, or they are all paused";
+
 /// Cheap to clone, and usable from any thread.
 #[derive(Clone)]
 pub struct Handle(Arc<Shared>);
@@ -33,6 +37,7 @@ struct Shared {
     meter: Mutex<Meter>,
     admission_limit: AtomicUsize,
     is_name_contested: AtomicBool,
+    is_rejected: AtomicBool,
     /// As of the end of the driver's last poll.
     pauses: Mutex<PauseDetector>,
     last_pause: watch::Sender<PauseEpoch>,
@@ -124,6 +129,7 @@ impl Handle {
             meter: Mutex::default(),
             admission_limit: AtomicUsize::default(),
             is_name_contested: AtomicBool::default(),
+            is_rejected: AtomicBool::default(),
             pauses: Mutex::new(pauses),
             last_pause: watch::Sender::default(),
             context_keys: ContextKeys::new(cluster.signer()),
@@ -193,6 +199,15 @@ impl Handle {
 
     pub(crate) fn show_name_contested(&self, is_contested: bool) {
         self.0.is_name_contested.store(is_contested, Relaxed);
+    }
+
+    /// Whether the node reaches no member although one is listening. [`REJECTED`] explains it.
+    pub fn is_rejected(&self) -> bool {
+        self.0.is_rejected.load(Relaxed)
+    }
+
+    pub fn show_rejected(&self, is_rejected: bool) {
+        self.0.is_rejected.store(is_rejected, Relaxed);
     }
 
     /// Two of these differ if the process was paused between the calls, for about a third of a second or more.

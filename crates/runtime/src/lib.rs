@@ -25,5 +25,5 @@ pub use directory::Seed;
 pub use disk::Scrub;
 pub use driver::{Driver, Parts};
 pub use founding::FoundingNote;
-pub use handle::{Aside, Handle, Pending, Room, Stopped};
+pub use handle::{Aside, Handle, Pending, REJECTED, Room, Stopped};
 pub use rhythm::Rhythm;

@@ -39,7 +39,7 @@ pub struct Health {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Level {
-    /// Every node is up and has nothing to catch up on, hand off or move.
+    /// Every node is up and has nothing to catch up on or move. Some may hold hints.
     Settled,
     /// Every node is up, and background work is under way.
     Settling,
@@ -99,6 +99,24 @@ pub struct Flow {
     /// Measured at the coordinator. Null if there were no requests.
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
+}
+
+/// The load of the last half hour.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct History {
+    pub period_seconds: u64,
+    /// Oldest first. A period that no node has figures for is left out.
+    pub periods: Vec<Period>,
+}
+
+/// The requests that were finished in one period of the history.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Period {
+    pub ended_seconds_ago: u64,
+    #[serde(flatten)]
+    pub load: Load,
+    /// In the same order as the overview's.
+    pub datacenters: Vec<Load>,
 }
 
 /// One kind of background work, added up over the nodes that replied.

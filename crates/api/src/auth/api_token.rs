@@ -21,7 +21,9 @@ const MIN_SECRET_BYTES: usize = 16;
 /// Each role may also do what those before it may.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum Role {
-    /// Read carts, objects, metrics and the cluster's status
+    /// Read /metrics, which names no cart
+    Metrics,
+    /// Also read carts, objects and the cluster's status
     Read,
     /// Also change carts and objects
     Write,
@@ -32,6 +34,7 @@ pub enum Role {
 impl Role {
     pub fn name(self) -> &'static str {
         match self {
+            Self::Metrics => "metrics",
             Self::Read => "read",
             Self::Write => "write",
             Self::Admin => "admin",
@@ -124,7 +127,7 @@ impl Grant {
             [role, secret] => (Role::from_str(role, false), secret),
             _ => bail!("line {number} must have a role, then a secret"),
         };
-        let Ok(role) = role else { bail!("line {number} must start with read, write or admin") };
+        let Ok(role) = role else { bail!("line {number} must start with read, write, admin or metrics") };
         let is_long = secret.len() >= MIN_SECRET_BYTES;
         ensure!(is_long, "the secret on line {number} must have at least {MIN_SECRET_BYTES} characters");
         Ok(Some(Self { proof: Proof::of(secret.as_bytes()), role }))

@@ -80,6 +80,7 @@ fn role_for(method: &Method, path: &str) -> Option<Role> {
         || path.starts_with("/dashboard/");
     match *method {
         Method::GET | Method::HEAD if is_open => None,
+        Method::GET | Method::HEAD if path == "/metrics" => Some(Role::Metrics),
         Method::GET | Method::HEAD => Some(Role::Read),
         _ if path.starts_with("/v1/carts/") || path.starts_with("/v1/objects/") => Some(Role::Write),
         _ => Some(Role::Admin),

@@ -92,6 +92,9 @@ impl Ready {
             let detail = "this node is finding out whether another process holds its name";
             return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail));
         }
+        if shared.store.handle.is_rejected() {
+            return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, cartwheel_runtime::REJECTED));
+        }
         let fault = shared.credentials.tokens_file_fault();
         Ok(Self { ready: true, warning: fault.map(|_| "the tokens file is wrong; see the node's log") })
     }

@@ -169,6 +169,9 @@ impl<'a> Session<'a> {
         if role < spec.role {
             match role {
                 None => self.reject_stranger(reply),
+                Some(Role::Metrics) => {
+                    self.reject(Rejection::Forbidden, "NOPERM", "this token may only read /metrics", reply)
+                }
                 Some(_) => self.reject(
                     Rejection::Forbidden,
                     "NOPERM",

@@ -3,6 +3,7 @@
 mod args;
 mod logging;
 mod no_member;
+mod rejection;
 pub mod settings;
 
 use std::io;
@@ -22,6 +23,7 @@ use tokio::time::sleep;
 pub use self::args::Args;
 use self::logging::Log;
 pub use self::no_member::NoMember;
+use self::rejection::OwnAddresses;
 
 /// How long a stopping node stays, after its last client, to get its last writes to their other owners.
 const LINGER: Duration = Duration::from_millis(200);
@@ -130,8 +132,11 @@ enum Ending {
 }
 
 async fn serve(args: &Args, parts: Parts, listeners: Option<Listeners>, log: &Log) -> Result<Ending> {
+    let own =
+        OwnAddresses { bound: parts.sockets.addr(), advertised: parts.settings.me.peer_addr.parse().ok() };
     let mut driver = Driver::new(parts)?;
     let handle = driver.handle();
+    tokio::spawn(rejection::watch(handle.clone(), args.seed.clone(), own));
     if let Some(links) = &args.links {
         handle.peers().set_links(serde_json::from_str(links).context("--links is not a list of links")?)?;
     }

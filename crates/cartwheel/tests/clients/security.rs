@@ -216,6 +216,31 @@ fn an_editor_that_empties_the_file_as_it_saves_locks_nobody_out() -> Result<()> 
 }
 
 #[test]
+fn a_token_for_metrics_reads_nothing_else() -> Result<()> {
+    let cluster = Guarded::plan()?;
+    let token = new_token(&cluster.dir().join("tokens"), "metrics")?;
+    let Guarded { cluster, .. } = &Guarded::start(cluster, &["--tokens-file=tokens"])?;
+    let get =
+        |path| cluster.client(NODE).send("GET", path, &[("authorization", &format!("Bearer {token}"))], b"");
+    assert_eq!(get("/metrics")?.status, 200);
+    for path in [
+        "/v1/carts/k",
+        "/v1/objects/k",
+        "/v1/admin/overview",
+        "/v1/admin/replicas/carts/k",
+        "/metrics/../v1/carts/k",
+    ] {
+        assert_eq!(get(path)?.status, 403, "{path}");
+    }
+    let mut till = redis(cluster)?;
+    assert_eq!(till.say(&format!("AUTH {token}"))?, "+OK");
+    for command in ["HGETALL k", "CART.GET k", "OBJ.GET k", "EXISTS k", "MULTI", "HINCRBY k mug 1"] {
+        assert_has(till.say(command)?, "-NOPERM ");
+    }
+    Ok(())
+}
+
+#[test]
 fn both_doors_speak_tls_and_take_up_a_new_certificate() -> Result<()> {
     let cluster = Guarded::plan()?;
     let (dir, http, redis) =

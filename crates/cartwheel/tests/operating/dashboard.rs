@@ -117,6 +117,30 @@ fn it_follows_a_cluster_through_an_outage_and_fits_600_nodes_on_a_screen() -> Re
 }
 
 #[test]
+fn it_opens_with_the_load_from_before_already_drawn() -> Result<()> {
+    let mut cluster = Cluster::start(spec(1))?;
+    let mut shopper = cluster.client("west-1");
+    (0..90).try_for_each(|_| shopper.add("ada", "mug", 1)?.json().map(drop))?;
+    cluster.wait_for("the history to hold every write", |cluster| {
+        let history = cluster.client("east-1").get("/v1/admin/history")?.json()?;
+        let periods = history["periods"].as_array().context("no periods")?;
+        let writes =
+            |rate: &str| 30.0 * periods.iter().filter_map(|it| it.pointer(rate)?.as_f64()).sum::<f64>();
+        let counts =
+            ["/writes/per_second", "/datacenters/2/writes/per_second", "/datacenters/0/writes/per_second"];
+        ensure!(counts.map(|rate| writes(rate).round()) == [90.0, 90.0, 0.0], "{history}");
+        // Until then, the live figures would draw these writes too.
+        ensure!(cluster.client("east-1").get("/v1/admin/overview")?.json()?["writes"]["p99_ms"].is_null());
+        Ok(())
+    })?;
+
+    let mut browser = Browser::open(&cluster)?;
+    browser.wait_until_shown("#writes", "no writes just now")?;
+    assert_eq!(browser.run("return document.querySelectorAll('#writes path.line.dc-2').length")?, 1);
+    Ok(())
+}
+
+#[test]
 fn it_asks_for_a_token_if_the_node_does() -> Result<()> {
     let cluster = Cluster::plan(Spec { datacenters: vec!["east".into()], ..spec(1) })?;
     let tokens = cluster.dir().join("tokens").display().to_string();

@@ -70,6 +70,13 @@ fn prometheus_scrapes_a_cluster_and_raises_the_alarm() -> Result<()> {
             Ok(())
         })?;
     }
+    let grafana: serde_json::Value =
+        serde_json::from_slice(&fs::read(repository().join("deploy/grafana/cartwheel.json"))?)?;
+    let panels = grafana["panels"].as_array().context("no panels")?;
+    for target in panels.iter().flat_map(|panel| panel["targets"].as_array()).flatten() {
+        let query = target["expr"].as_str().context("no query")?;
+        cluster.wait_for("a line in each of Grafana's panels", |_| value_of(query))?;
+    }
     assert_eq!(value_of(r#"absent(ALERTS{alertname="CartwheelWritesRefused"})"#)?, 1.0);
 
     cluster.kill_all(&["central-1", "west-1"])?;

@@ -45,3 +45,25 @@ fn a_rolling_restart_under_load_refuses_no_write() -> Result<()> {
     );
     Ok(())
 }
+
+#[test]
+fn a_node_that_its_peers_reject_is_not_ready_and_one_whose_peers_are_dead_is() -> Result<()> {
+    let mut cluster = Cluster::start(spec(1))?;
+    let readiness = |cluster: &Cluster, name: &str| cluster.client(name).get("/health/ready");
+    let mut file = cartwheel_runtime::ClusterFile::load(&cluster.cluster_file())?;
+    file.secret = cartwheel_runtime::Secret::generate();
+    file.replace(&cluster.cluster_file())?;
+    cluster.stop("west-1")?;
+    cluster.restart("west-1")?;
+
+    let reason = cluster.wait_for("west-1 to notice", |cluster| {
+        let answer = readiness(cluster, "west-1")?;
+        anyhow::ensure!(answer.status == 503);
+        Ok(String::from_utf8(answer.body)?)
+    })?;
+    crate::expect_in(&reason, "compare its cluster file");
+    assert_eq!(readiness(&cluster, "east-1")?.status, 200);
+
+    cluster.kill_all(&["east-1", "central-1"])?;
+    cluster.wait_for("west-1 to be ready", |cluster| readiness(cluster, "west-1")?.json().map(drop))
+}

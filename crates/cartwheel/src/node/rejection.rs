@@ -1,0 +1,83 @@
+//! Notices that the other nodes will not talk to this one.
+//!
+//! A node answers a wrong cluster file with silence, as a dead node would. The difference is that its peer port still
+//! takes TCP connections. So a node that reaches no member tries a few of their ports, and if one is open it stops
+//! calling itself ready. A node whose peers are merely down or cut off stays ready: it may be the first of its cluster.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use cartwheel_runtime::{Handle, Seed};
+use rand::seq::IteratorRandom;
+use tokio::net::TcpSocket;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// An open port must stay silent for so many checks in a row, which is ample for a handshake.
+const CHECKS_TO_CONCLUDE: u32 = 8;
+const PORTS_TRIED: usize = 3;
+
+/// Where this node listens for peers, and where it tells them that it does.
+#[derive(Clone, Copy)]
+pub struct OwnAddresses {
+    pub bound: SocketAddr,
+    pub advertised: Option<SocketAddr>,
+}
+
+/// Runs for as long as the node does.
+pub async fn watch(handle: Handle, seeds: Vec<Seed>, own: OwnAddresses) {
+    let (mut listener, mut silent_checks) = (None, 0u32);
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let Ok(members) = handle.with_node(|node, _| addresses_if_alone(node)).await else { return };
+        // Link shaping drops messages and leaves the ports open.
+        let is_cut_on_purpose = handle.peers().links().iter().any(|link| link.cut);
+        listener = match members.filter(|_| !is_cut_on_purpose) {
+            Some(_) if listener.is_some() => first_open(listener, own).await,
+            Some(members) => first_open(choose(members, seeds.clone(), own).await, own).await,
+            None => None,
+        };
+        silent_checks = if listener.is_some() { silent_checks.saturating_add(1) } else { 0 };
+        handle.show_rejected(silent_checks >= CHECKS_TO_CONCLUDE);
+        if let Some(peer) = listener.filter(|_| silent_checks == CHECKS_TO_CONCLUDE) {
+            tracing::error!(%peer, "not ready: {}", cartwheel_runtime::REJECTED);
+        }
+    }
+}
+
+/// The other members' peer addresses, unless one of them is reachable.
+fn addresses_if_alone(node: &cartwheel_protocol::Node) -> Option<Vec<SocketAddr>> {
+    let others = || node.members().present().filter(|(id, _)| *id != node.id());
+    let is_alone = !others().any(|(id, _)| node.is_reachable(id));
+    is_alone.then(|| others().filter_map(|(_, member)| member.peer_addr.parse().ok()).collect())
+}
+
+async fn choose(members: Vec<SocketAddr>, seeds: Vec<Seed>, own: OwnAddresses) -> Vec<SocketAddr> {
+    let resolve_and_choose = move || {
+        let all = seeds.iter().flat_map(Seed::addresses).chain(members);
+        all.filter(|addr| Some(*addr) != own.advertised).choose_multiple(&mut rand::rng(), PORTS_TRIED)
+    };
+    spawn_blocking(resolve_and_choose).await.unwrap_or_default()
+}
+
+async fn first_open(
+    addresses: impl IntoIterator<Item = SocketAddr>,
+    own: OwnAddresses,
+) -> Option<SocketAddr> {
+    for addr in addresses {
+        if is_another_nodes_open_port(addr, own.bound).await.unwrap_or(false) {
+            return Some(addr);
+        }
+    }
+    None
+}
+
+async fn is_another_nodes_open_port(addr: SocketAddr, bound: SocketAddr) -> std::io::Result<bool> {
+    let socket = if bound.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    // From the peer IP, so that a firewall treats this like any other traffic between nodes.
+    socket.bind(SocketAddr::new(bound.ip(), 0))?;
+    let stream = timeout(CHECK_INTERVAL, socket.connect(addr)).await??;
+    let is_this_node = stream.local_addr()?.ip() == addr.ip() && addr.port() == bound.port();
+    Ok(!is_this_node)
+}
