@@ -23,6 +23,7 @@ out, and a digest of its member list. A node is *doubtful* if it made no copy, r
 |---|---|
 | Fewer than W | Every saved write |
 | Any number that handed off only hints. Of the others, too few to be W owners of one key: with the defaults, those of one data center | Every write that was not degraded, since W owners confirmed it |
+| Dead nodes anywhere, if no partition has lost W owners, the ring stands still and the others have caught up | The same, since the copies are a read quorum for every key. Our first rule lacked this, and called a backup incomplete for any two dead nodes in different data centers |
 | More | Only what some other node held. The command fails, and keeps the copies |
 
 ## Options

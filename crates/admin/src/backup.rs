@@ -76,11 +76,15 @@ impl Admin {
     pub(crate) async fn holdings(&self) -> Result<Holdings, Stopped> {
         let started_micros = self.started_at.duration_since(UNIX_EPOCH).map_or(0, |it| it.as_micros() as u64);
         self.handle
-            .with_node(move |node, _| Holdings {
-                started_micros,
-                rows_released: node.counters().rows_released,
-                moving_out: node.status().moving_out as u64,
-                members_digest: node.members().digest(),
+            .with_node(move |node, _| {
+                let status = node.status();
+                Holdings {
+                    started_micros,
+                    rows_released: node.counters().rows_released,
+                    moving_out: status.moving_out as u64,
+                    catching_up: status.catching_up as u64,
+                    members_digest: node.members().digest(),
+                }
             })
             .await
     }

@@ -103,6 +103,7 @@ fn summarise(
         shape,
         health: Health { level: Level::Settled, reasons: Vec::new() },
         rings_agree: reports.values().all(|report| report.members_digest == members.digest()),
+        members_digest: members.digest(),
         load: load(reports.values()),
         datacenters: layout.datacenters.iter().map(datacenter).collect(),
         by_owners_up,

@@ -13,7 +13,7 @@ use cartwheel_storage::{mark_restored, restored_as};
 use serde_json::json;
 
 use crate::client::{Client, Connection, encode, fetch_overview};
-use crate::coverage::{Coverage, Covers, Witness};
+use crate::coverage::{Coverage, Covers, Ring, Witness};
 use crate::text::table;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
@@ -41,12 +41,20 @@ impl Backup {
             dc: (overview.datacenters.iter())
                 .find(|dc| dc.nodes.iter().any(|node| node.name == *name))
                 .map(|dc| dc.name.clone()),
+            was_up: overview.nodes().any(|node| node.name == *name && node.state > api::State::DiskFailed),
             before: before.nodes.iter().find(|said| said.node == *name).map(|said| said.outcome),
             after: if let api::Backup::Saved { holdings, .. } = copy { Some(*holdings) } else { None },
         };
         let witnesses: Vec<_> = copies.iter().map(witness).collect();
-        let replicas_per_dc = overview.shape.replicas / overview.datacenters.len();
-        let coverage = Coverage::of(&witnesses, overview.shape.w, replicas_per_dc);
+        let fewest_owners_up =
+            overview.by_owners_up.iter().position(|partitions| *partitions > 0).unwrap_or(0);
+        let ring = Ring {
+            w: overview.shape.w,
+            replicas_per_dc: overview.shape.replicas / overview.datacenters.len(),
+            members_digest: overview.members_digest,
+            most_owners_down: overview.shape.replicas - fewest_owners_up,
+        };
+        let coverage = Coverage::of(&witnesses, &ring);
         let statement = coverage.describe();
         let path = format!("/v1/admin/backups/{name}/coverage?attempt={attempt}");
         let noted = client.send::<Outcomes<api::Accepted>>("PUT", &path, &[], statement.as_bytes());

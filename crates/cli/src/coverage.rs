@@ -14,10 +14,37 @@ pub struct Witness {
     pub name: String,
     /// None for a member that joined while the backup was being made.
     pub dc: Option<String>,
+    /// Whether [`Ring::most_owners_down`] took it to be up.
+    pub was_up: bool,
     /// From before any node made its copy.
     pub before: Option<Holdings>,
     /// From after this node made its copy. None if it made none.
     pub after: Option<Holdings>,
+}
+
+/// What is known of the ring, from just before the backup.
+pub struct Ring {
+    pub w: usize,
+    pub replicas_per_dc: usize,
+    pub members_digest: u64,
+    /// Of any one partition.
+    pub most_owners_down: usize,
+}
+
+impl Ring {
+    /// Whether each partition has owners enough for a read quorum among the copies. Owners that have caught up
+    /// hold together every write that was not degraded, on whichever ring it was saved.
+    fn has_a_quorum_everywhere(&self, witnesses: &[Witness]) -> bool {
+        let is_sound = |witness: &Witness| match (&witness.before, &witness.after) {
+            (Some(before), Some(after)) => {
+                before.catching_up == 0
+                    && before.started_micros == after.started_micros
+                    && [before.members_digest, after.members_digest] == [self.members_digest; 2]
+            }
+            _ => false,
+        };
+        self.most_owners_down < self.w && witnesses.iter().filter(|witness| witness.was_up).all(is_sound)
+    }
 }
 
 /// Which of the writes that were saved before it began a backup is sure to hold.
@@ -48,7 +75,8 @@ pub struct Coverage {
 }
 
 impl Coverage {
-    pub fn of(witnesses: &[Witness], w: usize, replicas_per_dc: usize) -> Self {
+    pub fn of(witnesses: &[Witness], ring: &Ring) -> Self {
+        let Ring { w, replicas_per_dc, .. } = *ring;
         let lists: BTreeSet<_> =
             witnesses.iter().flat_map(|it| &it.before).map(|it| it.members_digest).collect();
         let (mut missing, mut moved_rows, mut handed_off_hints) = (Vec::new(), Vec::new(), Vec::new());
@@ -85,7 +113,7 @@ impl Coverage {
         let covers = match missing.len() + moved_rows.len() + handed_off_hints.len() {
             _ if !member_lists_agreed => Covers::SomeWrites,
             doubtful if doubtful < w => Covers::EveryWrite,
-            _ if doubtful_owners < w => Covers::WritesNotDegraded,
+            _ if doubtful_owners < w || ring.has_a_quorum_everywhere(witnesses) => Covers::WritesNotDegraded,
             _ => Covers::SomeWrites,
         };
         let [missing, moved_rows, handed_off_hints] =
@@ -128,7 +156,7 @@ mod tests {
     use super::*;
 
     const QUIET: Holdings =
-        Holdings { started_micros: 1, rows_released: 7, moving_out: 0, members_digest: 9 };
+        Holdings { started_micros: 1, rows_released: 7, moving_out: 0, catching_up: 0, members_digest: 9 };
     type Event = fn(&mut Witness);
     const DIES: Event = |it| it.after = None;
     const HANDS_OFF: Event = |it| it.after = Some(Holdings { rows_released: 8, ..QUIET });
@@ -144,13 +172,18 @@ mod tests {
 
     /// Two nodes in each of the data centers a, b and c, and W=2.
     fn covers(events: &[(&str, Event)], replicas_per_dc: usize) -> Covers {
+        covers_on(events, Ring { w: 2, replicas_per_dc, members_digest: 9, most_owners_down: 2 })
+    }
+
+    fn covers_on(events: &[(&str, Event)], ring: Ring) -> Covers {
         let witnesses = ["a1", "a2", "b1", "b2", "c1", "c2"].map(|name| {
             let dc = Some(name[..1].into());
-            let mut witness = Witness { name: name.into(), dc, before: Some(QUIET), after: Some(QUIET) };
+            let mut witness =
+                Witness { name: name.into(), dc, was_up: true, before: Some(QUIET), after: Some(QUIET) };
             events.iter().filter(|(node, _)| *node == name).for_each(|(_, event)| event(&mut witness));
             witness
         });
-        Coverage::of(&witnesses, 2, replicas_per_dc).covers
+        Coverage::of(&witnesses, &ring).covers
     }
 
     #[test]
@@ -168,6 +201,22 @@ mod tests {
             covers(&[("a1", DIES), ("a2", MOVES_OUT), ("b1", HANDS_OFF)], 1),
             Covers::WritesNotDegraded
         );
+    }
+
+    #[test]
+    fn dead_nodes_that_share_no_partition_hide_only_degraded_writes() {
+        const WAS_DOWN: Event = |it| (it.was_up, it.before, it.after) = (false, None, None);
+        const CATCHES_UP: Event = |it| it.before = Some(Holdings { catching_up: 1, ..QUIET });
+        let with = |event: Event, members_digest, most_owners_down| {
+            let ring = Ring { w: 2, replicas_per_dc: 1, members_digest, most_owners_down };
+            covers_on(&[("a1", WAS_DOWN), ("b2", WAS_DOWN), ("c1", event)], ring)
+        };
+        assert_eq!(with(HANDS_OFF, 9, 1), Covers::WritesNotDegraded);
+        assert_eq!(with(HANDS_OFF, 9, 2), Covers::SomeWrites, "they do share one");
+        assert_eq!(with(HANDS_OFF, 8, 1), Covers::SomeWrites, "that was on another ring");
+        for event in [DIES, RESTARTS, CATCHES_UP, LOSES_A_PARTITION] {
+            assert_eq!(with(event, 9, 1), Covers::SomeWrites);
+        }
     }
 
     #[test]

@@ -97,6 +97,8 @@ pub struct Holdings {
     pub rows_released: u64,
     /// Partitions that it owned and has yet to hand over.
     pub moving_out: u64,
+    /// Partitions that it owns and does not vote in yet.
+    pub catching_up: u64,
     /// Equal for equal member lists.
     pub members_digest: u64,
 }

@@ -14,6 +14,8 @@ pub struct Overview {
     pub health: Health,
     /// Whether every node that replied has the same member list.
     pub rings_agree: bool,
+    /// Of the member list that this was worked out from.
+    pub members_digest: u64,
     #[serde(flatten)]
     pub load: Load,
     pub datacenters: Vec<Datacenter>,

@@ -53,9 +53,10 @@ fn a_destroyed_cluster_comes_back_with_every_write_saved_before_its_backup() -> 
     expect_in(&cartwheel(&cluster, "backup short").text()?, "Made no copy: west-2.");
     expect_in(&cartwheel(&cluster, &format!("backup {backup}")).complaint()?, "incomplete");
     expect_in(&cartwheel(&cluster, "backup ../escape").complaint()?, "name must be");
-    cluster.kill("central-2")?;
+    // Every partition of west-2 has now lost two owners.
+    cluster.kill_all(&["central-1", "central-2"])?;
     expect_in(&cartwheel(&cluster, "backup shorter").complaint()?, "incomplete");
-    cluster.kill_all(&cluster.names_except(&["west-2", "central-2"]))?;
+    cluster.kill_all(&cluster.names_except(&["west-2", "central-1", "central-2"]))?;
 
     for node in cluster.nodes() {
         let mut restore = cartwheel(&cluster, "restore --data-dir");
