@@ -61,6 +61,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Redis pipelines](redis-pipelines.md): commands run concurrently and stay in order for each key, and a queue beat futures by about a fifth.
 - [Stock Redis clients](stock-clients.md): pinging before giving out the cluster's map cut failover to about a second.
 - [Transactions](transactions.md): `MULTI` works on one key, after refusing it let discarded writes through.
+- [Strings and details](reserved-fields.md): they are fields that no client can name, and a key that got both a `SET` and an `HSET` shows both.
+- [Merging a guest's cart](merging-carts.md): the merge first stores what it will move, so that a retry repeats exactly the same add.
 - [Abandoned commands](abandoned-commands.md) (superseded): a Redis command had to prove that its client was still there before it removed anything.
 - [Late commands](late-commands.md): those proofs refused good commands, so a node now only looks for closed connections after a pause.
 - [A fast path for HTTP](http-shortcut.md): plain requests bypass hyper, for 16 to 32% more throughput.

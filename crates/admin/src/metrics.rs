@@ -157,6 +157,11 @@ impl Page {
         by_pool("cartwheel_client_pool_waiting", "Requests that wait for each part", |pool| pool.waiting);
         self.gauge("cartwheel_tokens_file_works", "0 while the tokens file is missing, wrong or open to all")
             .is(u8::from(reading.tokens_file_fault.is_none()));
+        self.counter(
+            "cartwheel_string_versions_replaced_total",
+            "Concurrent versions that SET replaced unseen",
+        )
+        .is(reading.replaced_versions);
         self.counter("cartwheel_client_rejections_total", "Connections and requests turned away");
         for (reason, count) in reading.rejected {
             self.with(&[("reason", reason)], count);

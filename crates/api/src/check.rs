@@ -7,6 +7,8 @@ use cartwheel_protocol::{Edit, Write};
 use cartwheel_ring::{Key, WrongKeyLength};
 use cartwheel_runtime::ContextKeys;
 
+use crate::fields;
+
 pub const MAX_ITEM_BYTES: usize = 1024;
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
 pub const MAX_CHANGES: usize = 1000;
@@ -46,6 +48,9 @@ pub enum Wrong {
     Page,
     #[error("an idempotency key must have 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes; a UUID will do")]
     IdempotencyKey,
+    /// Redis would find this too, but only when it ran the command. So it does not abort a transaction.
+    #[error("{0}")]
+    RedisArgument(String),
     /// The request is not well formed, in the words of the door that found it so.
     #[error("{0}")]
     Syntax(String),
@@ -80,15 +85,20 @@ impl Checker {
     pub fn write(
         &self,
         key: Key,
-        edit: Edit,
+        mut edit: Edit,
         context: Option<&[u8]>,
         w: Option<usize>,
         idempotency_key: Option<&[u8]>,
     ) -> Result<Write, Wrong> {
-        let needs_context = match &edit {
+        let needs_context = match &mut edit {
             Edit::Cart(changes) => {
-                change_count(changes.len())?;
-                changes.iter().any(|change| !matches!(change, Change::Add { .. }))
+                let is_details =
+                    |change: &&Change| matches!(change, Change::Set { field, .. } if !fields::is_item(field));
+                let asked_for = changes.iter().filter(|change| !is_details(change));
+                change_count(asked_for.clone().count())?;
+                let only_adds = { asked_for }.all(|change| matches!(change, Change::Add { .. }));
+                remove_details_with_lines(changes);
+                !only_adds
             }
             Edit::Put(value) if value.len() > MAX_VALUE_BYTES => return Err(Wrong::LargeValue),
             Edit::Put(_) => false,
@@ -99,9 +109,7 @@ impl Checker {
         if needs_context && context.is_none() {
             return Err(Wrong::NoContext);
         }
-        if idempotency_key.is_some_and(|id| !(1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&id.len())) {
-            return Err(Wrong::IdempotencyKey);
-        }
+        idempotency_key.map(self::idempotency_key).transpose()?;
         let verify = |signed| self.keys.signer().verify_context(key.as_bytes(), signed);
         let context = context.map(verify).transpose().map_err(Wrong::Context)?;
         let idempotency_key = idempotency_key.map(Bytes::copy_from_slice);
@@ -133,12 +141,24 @@ pub fn set(name: &[u8], quantity: Option<i64>) -> Result<Change, Wrong> {
     })
 }
 
-/// A `set` to any bytes.
-pub fn assign(name: &[u8], value: &[u8]) -> Result<Change, Wrong> {
-    if value.len() > MAX_VALUE_BYTES {
-        return Err(Wrong::LargeValue);
+pub fn value(value: &[u8]) -> Result<&[u8], Wrong> {
+    if value.len() > MAX_VALUE_BYTES { Err(Wrong::LargeValue) } else { Ok(value) }
+}
+
+pub fn idempotency_key(id: &[u8]) -> Result<&[u8], Wrong> {
+    if (1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&id.len()) { Ok(id) } else { Err(Wrong::IdempotencyKey) }
+}
+
+/// Makes every removal of a line remove its details too.
+fn remove_details_with_lines(changes: &mut Vec<Change>) {
+    if changes.iter().any(|change| matches!(change, Change::Remove { .. })) {
+        for change in std::mem::replace(changes, Vec::with_capacity(changes.len() + 1)) {
+            match change {
+                Change::Remove { field } => changes.extend(fields::removing(field)),
+                change => changes.push(change),
+            }
+        }
     }
-    Ok(Change::Set { field: item(name)?, value: Bytes::copy_from_slice(value) })
 }
 
 fn at_least(least: u32, quantity: Option<i64>) -> Result<u32, Wrong> {

@@ -6,10 +6,12 @@
 
 mod auth;
 mod check;
+mod fields;
 pub mod fuzz;
 pub mod http;
 mod limits;
 mod listener;
+mod merge;
 mod options;
 mod redis;
 mod store;

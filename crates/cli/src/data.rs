@@ -50,7 +50,7 @@ pub struct Cart {
 #[derive(clap::Subcommand, Serialize)]
 #[serde(tag = "op", rename_all = "snake_case")]
 enum CartAction {
-    /// Show its items
+    /// Show every field
     Get { key: String },
     /// Add to an item's quantity
     Add {
@@ -80,11 +80,73 @@ enum CartAction {
     },
 }
 
-#[derive(Serialize, Deserialize)]
+/// A cart, as the API shows it.
+#[derive(Default, Deserialize)]
+#[serde(default)]
 struct Contents {
     items: BTreeMap<String, u64>,
+    values: BTreeMap<String, FieldValue>,
+    concurrent: BTreeMap<String, Concurrent>,
+    details: BTreeMap<String, Value>,
+    concurrent_details: BTreeMap<String, Vec<Value>>,
+    strings: Vec<FieldValue>,
     context: String,
     degraded: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum FieldValue {
+    Text(String),
+    Base64(String),
+}
+
+#[derive(Deserialize)]
+struct Concurrent {
+    values: Vec<FieldValue>,
+    added: u64,
+}
+
+impl FieldValue {
+    fn summary(&self) -> String {
+        match self {
+            Self::Text(text) => summarise_value(&BASE64.encode(text)),
+            Self::Base64(base64) => summarise_value(base64),
+        }
+    }
+}
+
+impl Contents {
+    fn print(&self) {
+        let mut sections = Vec::new();
+        if !self.items.is_empty() {
+            let rows = self.items.iter().map(|(item, quantity)| [harmless(item), count(*quantity)]);
+            sections.push(table(["ITEM", ">QUANTITY"], rows));
+        }
+        let mut section = |headings, rows: Vec<[String; 2]>| {
+            if !rows.is_empty() {
+                sections.push(table(headings, rows));
+            }
+        };
+        let values = self.values.iter().map(|(field, value)| [harmless(field), value.summary()]);
+        section(["FIELD", "VALUE"], values.collect());
+        let details = self.details.iter().flat_map(|(item, latest)| {
+            let all = self.concurrent_details.get(item).map_or(std::slice::from_ref(latest), Vec::as_slice);
+            all.iter().map(move |details| [harmless(item), harmless(&details.to_string())])
+        });
+        section(["ITEM", "DETAILS"], details.collect());
+        let concurrent = self.concurrent.iter().map(|(field, Concurrent { values, added })| {
+            let values: Vec<_> = values.iter().map(FieldValue::summary).collect();
+            [harmless(field), format!("{}, and {} added", values.join(", "), count(*added))]
+        });
+        section(["FIELD", "CONCURRENT WRITES"], concurrent.collect());
+        let strings = (1..).zip(&self.strings).map(|(n, string): (u64, _)| [count(n), string.summary()]);
+        section(["VERSION", "STRING"], strings.collect());
+        match sections.is_empty() {
+            true => say!("The cart is empty."),
+            false => say!("{}", sections.join("\n\n")),
+        }
+    }
 }
 
 impl Cart {
@@ -95,14 +157,11 @@ impl Cart {
         let (client, path) = (self.connection.open()?, self.quorums.path("carts", key));
         let mut body = json!({"changes": [self.action]});
         if !matches!(self.action, Add { .. }) {
-            let cart: Contents = client.get(&path)?;
+            let answer: Value = client.get(&path)?;
+            let cart = Contents::deserialize(&answer)?;
             note_degraded(cart.degraded);
             if let Get { .. } = self.action {
-                let rows = cart.items.iter().map(|(item, quantity)| [harmless(item), count(*quantity)]);
-                self.connection.show(&cart, |cart| match cart.items.is_empty() {
-                    true => say!("The cart is empty."),
-                    false => say!("{}", table(["ITEM", ">QUANTITY"], rows)),
-                });
+                self.connection.show(&answer, |_| cart.print());
                 return Ok(());
             }
             body["context"] = cart.context.into();

@@ -9,11 +9,13 @@ use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
+use bytes::Bytes;
 use cartwheel_causal::{Change, Line, Value};
 use cartwheel_protocol::{Edit, Found, Write};
 use cartwheel_ring::Key;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::Number;
+use serde_json::value::RawValue;
 use smallvec::SmallVec;
 use utoipa::ToSchema;
 
@@ -21,10 +23,12 @@ use super::extract::{self, CartKey, IDEMPOTENCY_KEY, Query};
 use super::parameters::{KeyPath, ReadQuery, WriteHeaders, WriteQuery};
 use super::{Problem, Receipt, Reservation, save};
 use crate::check::{self, Checker, Wrong};
+use crate::fields;
 use crate::listener::Shared;
 use crate::store::Store;
 
 pub const PREFIX: &str = "/v1/carts/";
+const MAX_DETAILS_BYTES: usize = 16 << 10;
 
 /// A cart, as a read shows it.
 #[derive(Serialize, ToSchema)]
@@ -41,6 +45,18 @@ pub struct Cart<'a> {
     #[schema(value_type = BTreeMap<String, Concurrent>, required = false)]
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     concurrent: BTreeMap<Cow<'a, str>, Concurrent>,
+    /// The latest details of each line that has any. Absent if there are none.
+    #[schema(value_type = BTreeMap<String, Object>, required = false, example = json!({"mug": {"cents": 899}}))]
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    details: BTreeMap<Cow<'a, str>, &'a RawValue>,
+    /// For each line that was given different details concurrently: all of them, the earliest first.
+    #[schema(value_type = BTreeMap<String, Vec<Object>>, required = false)]
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    concurrent_details: BTreeMap<Cow<'a, str>, Vec<&'a RawValue>>,
+    /// If Redis's `SET` has written this key: each concurrent version, the earliest first. `clear` removes them.
+    #[schema(required = false)]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    strings: Vec<FieldValue>,
     /// What this read saw. Send it with a write that sets, removes or clears.
     context: String,
     /// Fewer than R caught-up owners answered, so recent writes may be missing.
@@ -70,10 +86,17 @@ impl<'a> Cart<'a> {
             items: SmallVec::new(),
             values: BTreeMap::new(),
             concurrent: BTreeMap::new(),
+            details: BTreeMap::new(),
+            concurrent_details: BTreeMap::new(),
+            strings: Vec::new(),
             context: store.context(key, found),
             degraded: found.degraded,
         };
         for line in found.decoded.lines() {
+            if !fields::is_item(line.field) {
+                cart.show_reserved(&line);
+                continue;
+            }
             let name = String::from_utf8_lossy(line.field);
             if line.has_hidden_writes() {
                 cart.concurrent.insert(name.clone(), Concurrent::of(&line));
@@ -85,6 +108,24 @@ impl<'a> Cart<'a> {
             }
         }
         cart
+    }
+
+    /// Reserved fields sort after all items, so the lines are already there, in order.
+    fn show_reserved(&mut self, line: &Line<'a>) {
+        let versions = fields::versions(line).into_iter();
+        if line.field == fields::STRING {
+            let strings = versions.filter_map(|stored| fields::string_in(Value::Bytes(stored)));
+            self.strings = strings.map(FieldValue::of).collect();
+        } else if let Some(item) = fields::item_detailed_by(line.field).map(String::from_utf8_lossy)
+            && (self.items.binary_search_by(|(name, _)| name.cmp(&item)).is_ok()
+                || self.values.contains_key(&item))
+        {
+            let all: Vec<&RawValue> = versions.filter_map(|json| serde_json::from_slice(json).ok()).collect();
+            self.details.extend(all.last().map(|latest| (item.clone(), *latest)));
+            if all.len() > 1 {
+                self.concurrent_details.insert(item, all);
+            }
+        }
     }
 }
 
@@ -169,8 +210,33 @@ pub fn decode_write(
         Wrong::Syntax(format!("{:.300}; a body looks like {example}", error.to_string()))
     })?;
     check::change_count(changes.len())?;
-    let changes = changes.into_iter().map(Fields::check).collect::<Result<_, _>>()?;
-    checker.write(key, Edit::Cart(changes), context.as_deref().map(str::as_bytes), w, idempotency_key)
+    let mut checked = Vec::with_capacity(changes.len());
+    for mut fields in changes {
+        let details = fields.details.take();
+        let change = fields.check()?;
+        let details = details.map(|details| assigning_details(&change, &details)).transpose()?;
+        checked.push(change);
+        checked.extend(details);
+    }
+    checker.write(key, Edit::Cart(checked), context.as_deref().map(str::as_bytes), w, idempotency_key)
+}
+
+/// The change that stores the details which came with `change`. They are kept as the client wrote them.
+fn assigning_details(change: &Change, details: &RawValue) -> Result<Change, Wrong> {
+    let json = details.get();
+    match change {
+        Change::Add { field, .. } | Change::Set { field, .. }
+            if json.starts_with('{') && json.len() <= MAX_DETAILS_BYTES =>
+        {
+            Ok(Change::Set {
+                field: fields::details_of(field),
+                value: Bytes::copy_from_slice(json.as_bytes()),
+            })
+        }
+        _ => Err(Wrong::Syntax(format!(
+            "details must be a JSON object of at most {MAX_DETAILS_BYTES} bytes, on an add or on a set above 0"
+        ))),
+    }
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -189,6 +255,7 @@ struct Fields {
     op: String,
     item: Option<String>,
     quantity: Option<Number>,
+    details: Option<Box<RawValue>>,
 }
 
 impl Fields {
@@ -224,6 +291,9 @@ enum Shape {
         item: String,
         #[schema(minimum = 1, maximum = 1_000_000)]
         quantity: u32,
+        /// Any object of at most 16 KiB, such as a price and options. It goes when the line goes.
+        #[schema(value_type = Option<Object>)]
+        details: Option<()>,
     },
     /// Replaces what the context saw of this item. Of concurrent sets the largest is shown. 0 removes.
     Set {
@@ -231,6 +301,9 @@ enum Shape {
         item: String,
         #[schema(minimum = 0, maximum = 1_000_000)]
         quantity: u32,
+        /// Replaces the details that the context saw. Without it, the line keeps them.
+        #[schema(value_type = Option<Object>)]
+        details: Option<()>,
     },
     /// Takes out all the units of this item that the context saw. To take out some, use `set`.
     Remove {

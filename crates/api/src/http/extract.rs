@@ -50,7 +50,7 @@ pub fn key_in(space: Space, path: &str) -> Result<Key, Wrong> {
 pub struct Query {
     r: Option<usize>,
     pub w: Option<usize>,
-    strict: Option<bool>,
+    pub strict: Option<bool>,
     after: Vec<String>,
     page: Option<PageCursor>,
 }

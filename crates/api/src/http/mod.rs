@@ -6,6 +6,7 @@ mod connection;
 mod extract;
 mod fast_path;
 mod guard;
+mod merge;
 mod objects;
 mod parameters;
 mod plain;
@@ -51,6 +52,7 @@ struct Api;
 pub(crate) fn router(shared: &Arc<Shared>, admin: OpenApiRouter) -> Router {
     let (router, mut api) = OpenApiRouter::with_openapi(Api::openapi())
         .routes(routes!(carts::read_cart, carts::write_cart))
+        .routes(routes!(merge::merge_carts))
         .routes(routes!(objects::read_object, objects::put_object, objects::delete_object))
         .routes(routes!(ready))
         .with_state(shared.clone())

@@ -26,7 +26,7 @@ impl Reservation {
         Self { client: client.clone(), permit: Arc::default() }
     }
 
-    pub(super) fn client(&self) -> &Client {
+    pub(super) fn client(&self) -> &Arc<Client> {
         &self.client
     }
 

@@ -81,6 +81,8 @@ pub struct Reading {
     pub pools: Vec<PoolReading>,
     /// How often a client was turned away, or held back, for each reason.
     pub rejected: Vec<(&'static str, u64)>,
+    /// The concurrent versions that `SET` has replaced, apart from those that `GET` showed.
+    pub replaced_versions: u64,
     pub tokens_file_fault: Option<String>,
 }
 
@@ -105,6 +107,7 @@ impl Meters {
             connection_buffer_bytes: self.limits.buffers.clients.load(Relaxed),
             pools: Pool::ALL.map(|pool| self.limits.budget.read(pool)).into(),
             rejected: REJECTIONS.into_iter().zip(rejected).collect(),
+            replaced_versions: self.limits.replaced_versions.load(Relaxed),
             tokens_file_fault: self.credentials.tokens_file_fault(),
         }
     }

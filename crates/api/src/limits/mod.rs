@@ -24,6 +24,8 @@ mod reads;
 mod scheduler;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 pub use self::client::{Client, Metered, Slot};
@@ -48,6 +50,7 @@ pub struct Limits {
     connections: Connections,
     lines: Lines,
     rejections: Rejections,
+    replaced_versions: AtomicU64,
     pub scheduler: Arc<Scheduler>,
     pub size_hints: SizeHints,
     pub timeout: Duration,
@@ -61,6 +64,7 @@ impl Limits {
             connections: Connections::new(capacity),
             lines: Lines::default(),
             rejections: Rejections::default(),
+            replaced_versions: AtomicU64::default(),
             scheduler: Arc::default(),
             size_hints: SizeHints::default(),
             timeout,
@@ -69,6 +73,10 @@ impl Limits {
 
     pub fn count(&self, rejection: Rejection) {
         self.rejections.count(rejection);
+    }
+
+    pub fn count_replaced_versions(&self, count: usize) {
+        self.replaced_versions.fetch_add(count as u64, Relaxed);
     }
 
     /// Closes, for ever, the connections that have had their time. One timer serves them all.

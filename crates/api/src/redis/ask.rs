@@ -1,14 +1,14 @@
 //! Commands that are one request to the node, as nearly all are, and the shapes of their replies.
 
-use cartwheel_causal::{Field, Line, Value};
+use cartwheel_causal::{Field, Line, Value, whole_number};
 use cartwheel_protocol::{self as node, Found, Request, Saved};
 use cartwheel_ring::{Key, Space};
 use cartwheel_runtime::Stopped;
 
 use smallvec::SmallVec;
 
-use super::hashes::View;
 use super::reply::Reply;
+use super::view::{Contents, View};
 use crate::check::encode_page;
 use crate::store::{self, Failure, Store};
 
@@ -27,9 +27,24 @@ pub enum Shape {
     Receipt(Key),
     /// A line's quantity, as those who confirmed a write know it.
     Quantity(Field),
+    /// The same for `HINCRBY`, which takes its add back if the sum turns out not to fit in 64 bits.
+    Increment { key: Key, field: Field },
 }
 
 impl Shape {
+    /// The key and the add, if this is the outcome of an `HINCRBY` that overflowed.
+    pub fn overflow_in<'a>(
+        &'a self,
+        outcome: &'a Result<node::Reply, Stopped>,
+    ) -> Option<(&'a Key, &'a Saved)> {
+        match (self, outcome) {
+            (Self::Increment { key, field }, Ok(node::Reply::Saved(saved))) if overflows(saved, field) => {
+                Some((key, saved))
+            }
+            _ => None,
+        }
+    }
+
     pub fn fill(
         &self,
         outcome: Result<node::Reply, Stopped>,
@@ -37,14 +52,16 @@ impl Shape {
         reply: &mut Reply,
     ) -> Result<(), Failure> {
         match self {
-            Self::View(view) => view.show(&store::found(outcome)?.decoded, reply)?,
+            Self::View(view) => _ = view.show(&*store::found(outcome)?.decoded, reply, usize::MAX),
             Self::Contents(key) => contents(key, &store::found(outcome)?, store, reply),
             Self::Receipt(key) => {
                 let saved = store::saved(outcome)?;
                 let (token, context) = store.receipt(key, &saved);
                 reply.array(3).flag(saved.degraded).bulk(token).optional(context);
             }
-            Self::Quantity(field) => _ = reply.integer(quantity_after_add(&store::saved(outcome)?, field)),
+            Self::Quantity(field) | Self::Increment { field, .. } => {
+                _ = reply.integer(quantity_after_add(&store::saved(outcome)?, field))
+            }
         }
         Ok(())
     }
@@ -59,12 +76,23 @@ pub fn quantity_after_add(saved: &Saved, field: &[u8]) -> i64 {
     saved.known.as_ref().and_then(|known| known.line(field)).map_or(0, number)
 }
 
+/// Whether the field's value and the units added to it come to more than a number can show.
+pub fn overflows(saved: &Saved, field: &[u8]) -> bool {
+    saved.known.as_ref().and_then(|known| known.line(field)).is_some_and(|line| {
+        let assigned = line.assignments.iter().filter_map(|assignment| whole_number(assignment.value)).max();
+        assigned.unwrap_or(0).checked_add_unsigned(line.added).is_none()
+    })
+}
+
 fn contents(key: &Key, found: &Found, store: &Store, reply: &mut Reply) {
     let context = store.context(key, found);
     match key.space() {
         Space::Cart => {
-            let lines =
-                SmallVec::<[_; 16]>::from_iter(found.decoded.lines().map(|line| (line.field, line.value())));
+            let lines = SmallVec::<[_; 16]>::from_iter(Contents::lines(&*found.decoded));
+            if lines.is_empty() && found.decoded.is_only_a_string() {
+                reply.wrong_type();
+                return;
+            }
             reply.array(3).flag(found.degraded).bulk(context).array(2 * lines.len());
             for (field, value) in lines {
                 match value {

@@ -1,13 +1,19 @@
 //! The table of commands. It drives both the parser and `COMMAND`, by which clients learn where the keys are.
 
-use super::ask::Ask;
+use cartwheel_protocol::{Read, Request};
+use cartwheel_ring::{Key, Space};
+
+use super::ask::{Ask, Shape};
 use super::cluster::Question;
-use super::hashes::{self, HashCommand};
+use super::draft::Step;
+use super::keys::{self, Counting};
 use super::reply::Reply;
 use super::transaction::Batch;
-use super::{own, quote, syntax};
+use super::view::View;
+use super::{hashes, own, quote, strings, syntax};
 use crate::auth::Role;
-use crate::check::{Checker, Wrong};
+use crate::check::{Checker, MAX_CHANGES, Wrong};
+use crate::merge::Merge;
 
 /// The words after a command's name.
 pub type Args<'a> = &'a [&'a [u8]];
@@ -24,14 +30,16 @@ pub enum Work {
     Own(Ask),
     /// A read or an add that keeps its place among the hash commands on its key.
     Hash(Ask),
-    /// It answers with its number, or if it is `HMSET` with OK.
-    Count {
-        command: HashCommand,
-        says_ok: bool,
-    },
+    /// A transaction, or a single command that reads and may then write.
+    Batch(Batch),
     /// `DEL` or `EXISTS` of several keys.
-    Sum(Vec<HashCommand>),
-    Transaction(Batch),
+    Count {
+        counting: Counting,
+        keys: Vec<Key>,
+    },
+    /// `MGET`.
+    Strings(Vec<Key>),
+    Merge(Merge),
     Cluster(Question),
 }
 
@@ -42,6 +50,7 @@ pub enum Chore {
     Auth,
     Client,
     Command,
+    Config,
     Discard,
     Echo,
     Exec,
@@ -78,7 +87,7 @@ pub struct Spec {
 }
 
 /// The busiest come first: they are searched in order.
-static SPECS: [Spec; 36] = [
+static SPECS: [Spec; 47] = [
     keyed("cart.get", -2, Role::Read, own::cart_get),
     keyed("cart.write", -3, Role::Write, own::cart_write),
     keyed("hgetall", 2, Role::Read, hashes::hgetall),
@@ -86,16 +95,27 @@ static SPECS: [Spec; 36] = [
     keyed("cart.add", -4, Role::Write, own::cart_add),
     keyed("hset", -4, Role::Write, hashes::hset),
     keyed("hdel", -3, Role::Write, hashes::hdel),
-    Spec { keys: Keys::All, ..keyed("del", -2, Role::Write, hashes::del) },
+    Spec { keys: Keys::All, ..keyed("del", -2, Role::Write, keys::del) },
     keyed("hget", 3, Role::Read, hashes::hget),
+    keyed("get", 2, Role::Read, strings::get),
+    keyed("set", -3, Role::Write, strings::set),
     keyed("hmget", -3, Role::Read, hashes::hmget),
     keyed("hkeys", 2, Role::Read, hashes::hkeys),
     keyed("hvals", 2, Role::Read, hashes::hvals),
     keyed("hlen", 2, Role::Read, hashes::hlen),
     keyed("hexists", 3, Role::Read, hashes::hexists),
-    Spec { keys: Keys::All, ..keyed("exists", -2, Role::Read, hashes::exists) },
+    Spec { keys: Keys::All, ..keyed("exists", -2, Role::Read, keys::exists) },
     keyed("hmset", -4, Role::Write, hashes::hmset),
-    Spec { keys: Keys::All, ..keyed("unlink", -2, Role::Write, hashes::del) },
+    Spec { keys: Keys::All, ..keyed("unlink", -2, Role::Write, keys::del) },
+    keyed("hsetnx", 4, Role::Write, hashes::hsetnx),
+    keyed("hstrlen", 3, Role::Read, hashes::hstrlen),
+    keyed("hscan", -3, Role::Read, hashes::hscan),
+    keyed("hrandfield", -2, Role::Read, hashes::hrandfield),
+    Spec { keys: Keys::All, ..keyed("mget", -2, Role::Read, strings::mget) },
+    keyed("getdel", 2, Role::Write, strings::getdel),
+    keyed("type", 2, Role::Read, keys::type_of),
+    // The guest's key is not declared, or cluster clients would refuse two keys in different slots.
+    keyed("cart.merge", -5, Role::Write, own::cart_merge),
     keyed("obj.get", -2, Role::Read, own::obj_get),
     keyed("obj.put", -3, Role::Write, own::obj_put),
     keyed("obj.del", -3, Role::Write, own::obj_del),
@@ -111,6 +131,7 @@ static SPECS: [Spec; 36] = [
     chore("client", -2, Chore::Client),
     chore("command", -1, Chore::Command),
     chore("info", -1, Chore::Info),
+    chore("config", -2, Chore::Config),
     chore("select", 2, Chore::Select),
     // Any node serves any key, so these have nothing to switch.
     chore("readonly", 1, Chore::Ok),
@@ -183,6 +204,28 @@ pub fn describe(args: Args, reply: &mut Reply) -> Result<(), Wrong> {
         }
     }
     Ok(())
+}
+
+/// A command that is one read, whose reply is about as large as the row at most.
+pub fn show(key: &[u8], view: View) -> Parsed {
+    let request = Request::Read(Read::of(Key::new(Space::Cart, key)?));
+    Ok(Work::Hash(Ask { request, shape: Shape::View(view) }))
+}
+
+/// A command that is worked out against a read, and may then write.
+pub fn step(key: &[u8], step: Step) -> Parsed {
+    Ok(Work::Batch(Batch::of_one(Key::new(Space::Cart, key)?, step)))
+}
+
+pub fn each<T>(words: Args, parse: impl Fn(&[u8]) -> Result<T, Wrong>) -> Result<Vec<T>, Wrong> {
+    if words.len() > MAX_CHANGES {
+        return syntax(format!("a command may name at most {MAX_CHANGES} keys or items; send several"));
+    }
+    words.iter().map(|word| parse(word)).collect()
+}
+
+pub fn bad_argument<T>(error: impl Into<String>) -> Result<T, Wrong> {
+    Err(Wrong::RedisArgument(error.into()))
 }
 
 pub fn is(word: &[u8], keyword: &str) -> bool {

@@ -1,29 +1,79 @@
-//! A cart as a transaction's commands see it: the row that was read, with their own changes laid over it.
+//! A key as commands see it: the row that was read, with their own changes laid over it.
+//!
+//! Every command that reads before it writes is worked out here, whether alone or in a transaction.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use cartwheel_causal::{Change, Field, Lowering, Plan, Row, Value, whole_number};
+use cartwheel_causal::{CannotLower, Change, Field, Lowering, Plan, Row, Value, whole_number};
 
-use super::hashes::{Action, View, in_redis_words};
 use super::reply::Reply;
-use crate::limits::Scheduler;
+use super::view::{Contents, ReplyTooLarge, View};
+use crate::fields;
 
-/// One command of a transaction.
+pub const NOT_AN_INTEGER: &str = "hash value is not an integer";
+pub const OVERFLOW: &str = "increment or decrement would overflow";
+
+/// One command on one key.
 pub enum Step {
     Show(View),
-    Add { field: Field, quantity: u32 },
-    Act { action: Action, says_ok: bool },
+    /// Its arguments are wrong in a way that Redis reports only when it runs the command.
+    Fail(String),
+    /// A positive `HINCRBY`.
+    Add {
+        field: Field,
+        quantity: u32,
+    },
+    /// Any other `HINCRBY`.
+    Lower {
+        field: Field,
+        by: u32,
+    },
+    /// `HSET`, or `HMSET`, which answers OK instead of a count.
+    Set {
+        pairs: Vec<(Field, Bytes)>,
+        says_ok: bool,
+    },
+    SetIfAbsent {
+        field: Field,
+        value: Bytes,
+    },
+    Remove(Vec<Field>),
+    Delete,
+    SetString(SetString),
+    /// `GETDEL`.
+    TakeString,
+}
+
+/// `SET`, with its options.
+pub struct SetString {
+    /// From [`fields::stored_string`].
+    pub stored: Bytes,
+    /// False for `NX`, and true for `XX`.
+    pub only_if_exists: Option<bool>,
+    pub shows_old_value: bool,
 }
 
 impl Step {
-    /// The most that it adds to the write.
+    /// The most fields that it changes.
     pub fn changes(&self) -> usize {
         match self {
-            Self::Show(_) | Self::Act { action: Action::Exists, .. } => 0,
-            Self::Act { action: Action::Set(changes) | Action::Remove(changes), .. } => changes.len(),
-            Self::Add { .. } | Self::Act { action: Action::Lower { .. } | Action::Clear, .. } => 1,
+            Self::Show(_) | Self::Fail(_) => 0,
+            Self::Set { pairs, .. } => pairs.len(),
+            Self::Remove(items) => items.len(),
+            _ => 1,
         }
+    }
+
+    /// Whether it means something without a read, and so must not be refused for want of one.
+    pub fn is_blind(&self) -> bool {
+        matches!(
+            self,
+            Self::Fail(_)
+                | Self::Add { .. }
+                | Self::Set { .. }
+                | Self::SetString(SetString { only_if_exists: None, shows_old_value: false, .. })
+        )
     }
 
     pub fn as_add(&self) -> Option<(&Field, u32)> {
@@ -34,82 +84,104 @@ impl Step {
     }
 }
 
-/// The replies need more memory than was reserved.
-pub struct ReplyTooLarge;
-
-/// The cart so far, and the changes that made it so.
+/// The key so far, and the changes that made it so.
 pub struct Draft<'a> {
     read: &'a Row,
     /// None for a field that has been removed.
     overlay: BTreeMap<Field, Option<Bytes>>,
-    length: usize,
-    changes: Vec<Change>,
+    line_count: usize,
+    pub changes: Vec<Change>,
     /// What those changes come to, which a lowering must know.
     plan: Plan,
+    /// The concurrent versions that a `SET` has replaced, apart from the one that `GET` would have shown.
+    pub replaced_versions: usize,
     max_reply_bytes: usize,
 }
 
 impl<'a> Draft<'a> {
-    pub fn new(cart: &'a Row, max_reply_bytes: usize) -> Self {
-        let length = cart.lines().count();
+    pub fn new(read: &'a Row, max_reply_bytes: usize) -> Self {
         let (overlay, changes, plan) = Default::default();
-        Self { read: cart, overlay, length, changes, plan, max_reply_bytes }
+        let line_count = read.line_count();
+        Self { read, overlay, line_count, changes, plan, replaced_versions: 0, max_reply_bytes }
     }
 
-    /// Writes `EXEC`'s reply, and gives the changes. As in Redis, a command that finds no integer where it
-    /// needs one gets an error in its place, and the others go on.
-    pub async fn work_out(
-        mut self,
-        steps: &[Step],
-        reply: &mut Reply,
-        scheduler: &Scheduler,
-    ) -> Result<Vec<Change>, ReplyTooLarge> {
-        reply.array(steps.len());
-        for step in steps {
-            match step {
-                Step::Show(view) => self.show(view, reply)?,
-                Step::Add { field, quantity } => self.add(field, *quantity, reply),
-                Step::Act { action, says_ok } => self.act(action, *says_ok, reply),
+    /// Writes one command's reply. As in Redis, a command that fails changes nothing, and later ones go on.
+    pub fn take(&mut self, step: &Step, reply: &mut Reply) -> Result<(), ReplyTooLarge> {
+        let lines_before = self.line_count;
+        match step {
+            Step::Show(view) => view.show(self, reply, self.max_reply_bytes)?,
+            Step::Fail(error) => _ = reply.error("ERR", error),
+            Step::Delete => {
+                reply.flag(self.exists());
+                self.clear();
             }
-            scheduler.take_break().await;
-        }
-        Ok(self.changes)
-    }
-
-    fn act(&mut self, action: &Action, says_ok: bool, reply: &mut Reply) {
-        let before = self.length;
-        match action {
-            Action::Exists => _ = reply.flag(before > 0),
-            Action::Clear => {
-                self.overlay.clear();
-                self.length = 0;
-                self.record(Change::Clear);
-                reply.flag(before > 0);
-            }
-            Action::Lower { item, by } => match self.read.lowering(&self.plan, item, *by) {
-                Ok(Lowering { change, result }) => self.increment(item, change, result, reply),
-                Err(why) => _ = reply.error("ERR", in_redis_words(why)),
-            },
-            Action::Set(changes) | Action::Remove(changes) => {
-                for change in changes {
-                    match change {
-                        Change::Set { field, value } => self.put(field, Some(value.clone())),
-                        Change::Remove { field } => self.put(field, None),
-                        _ => unreachable!("these actions have no other changes"),
-                    }
-                    self.record(change.clone());
+            Step::SetString(set) => self.set_string(set, reply)?,
+            Step::TakeString => {
+                View::String.show(self, reply, self.max_reply_bytes)?;
+                if !self.is_only_a_hash() {
+                    self.put(&fields::STRING.into(), None);
+                    self.record(Change::Remove { field: fields::STRING.into() });
                 }
-                _ = if says_ok { reply.status("OK") } else { reply.integer(self.length.abs_diff(before)) };
+            }
+            _ if self.is_only_a_string() => _ = reply.wrong_type(),
+            Step::Add { field, quantity } => self.add(field, *quantity, reply),
+            Step::Lower { field, by } => self.lower(field, *by, reply),
+            Step::Set { pairs, says_ok } => {
+                pairs.iter().for_each(|(field, value)| self.assign(field, value));
+                _ = if *says_ok { reply.status("OK") } else { reply.integer(self.line_count - lines_before) };
+            }
+            Step::SetIfAbsent { field, value } => {
+                if self.value(field).is_none() {
+                    self.assign(field, value);
+                }
+                reply.integer(self.line_count - lines_before);
+            }
+            Step::Remove(items) => {
+                for item in items {
+                    self.put(item, None);
+                    fields::removing(item.clone()).into_iter().for_each(|change| self.record(change));
+                }
+                reply.integer(lines_before - self.line_count);
             }
         }
+        Ok(())
+    }
+
+    fn set_string(&mut self, set: &SetString, reply: &mut Reply) -> Result<(), ReplyTooLarge> {
+        let goes_ahead = set.only_if_exists.is_none_or(|wanted| wanted == self.exists());
+        if set.shows_old_value {
+            View::String.show(self, reply, self.max_reply_bytes)?;
+        } else if goes_ahead {
+            reply.status("OK");
+        } else {
+            reply.value(None);
+        }
+        if goes_ahead && !(set.shows_old_value && self.is_only_a_hash()) {
+            if let Some(string) = self.row().and_then(|row| row.line(fields::STRING)) {
+                let others = fields::versions(&string).len().saturating_sub(1);
+                self.replaced_versions += others + usize::from(self.read.has_lines());
+            }
+            self.clear();
+            self.assign(&fields::STRING.into(), &set.stored);
+        }
+        Ok(())
     }
 
     fn add(&mut self, field: &Field, quantity: u32, reply: &mut Reply) {
-        let sum =
-            |number: i64| number.checked_add(quantity.into()).ok_or("increment or decrement would overflow");
-        match self.number(field).and_then(sum) {
+        match self.number(field).and_then(|number| number.checked_add(quantity.into()).ok_or(OVERFLOW)) {
             Ok(sum) => self.increment(field, Change::Add { field: field.clone(), quantity }, sum, reply),
             Err(error) => _ = reply.error("ERR", error),
+        }
+    }
+
+    fn lower(&mut self, field: &Field, by: u32, reply: &mut Reply) {
+        match self.read.lowering(&self.plan, field, by) {
+            Ok(Lowering { result, .. }) if by == 0 && self.value(field).is_some() => {
+                _ = reply.integer(result)
+            }
+            Ok(Lowering { change, result }) => self.increment(field, change, result, reply),
+            Err(CannotLower::NotANumber) => _ = reply.error("ERR", NOT_AN_INTEGER),
+            Err(CannotLower::Overflow) => _ = reply.error("ERR", OVERFLOW),
         }
     }
 
@@ -120,82 +192,65 @@ impl<'a> Draft<'a> {
         reply.integer(result);
     }
 
+    fn assign(&mut self, field: &Field, value: &Bytes) {
+        self.put(field, Some(value.clone()));
+        self.record(Change::Set { field: field.clone(), value: value.clone() });
+    }
+
+    fn clear(&mut self) {
+        self.overlay.clear();
+        self.line_count = 0;
+        self.record(Change::Clear);
+    }
+
     fn record(&mut self, change: Change) {
         self.plan.push(change.clone());
         self.changes.push(change);
     }
 
-    /// The row that was read, unless the transaction has cleared it.
-    fn cart(&self) -> Option<&'a Row> {
-        (!self.plan.clears()).then_some(self.read)
-    }
-
-    fn show(&self, view: &View, reply: &mut Reply) -> Result<(), ReplyTooLarge> {
-        match view {
-            View::All => {
-                reply.map(self.length);
-                self.lines().try_for_each(|(field, value)| self.write(Some(value), reply.bulk(field)))?;
-            }
-            View::Fields => {
-                reply.array(self.length);
-                self.lines().try_for_each(|(field, _)| self.write(Some(Value::Bytes(field)), reply))?;
-            }
-            View::Values => {
-                reply.array(self.length);
-                self.lines().try_for_each(|(_, value)| self.write(Some(value), reply))?;
-            }
-            View::Length => _ = reply.integer(self.length),
-            View::Has(field) => _ = reply.flag(self.value(field).is_some()),
-            View::Number(field) => {
-                _ = match self.number(field) {
-                    Ok(number) => reply.integer(number),
-                    Err(error) => reply.error("ERR", error),
-                }
-            }
-            View::One(field) => self.write(self.value(field), reply)?,
-            View::Some(fields) => {
-                reply.array(fields.len());
-                fields.iter().try_for_each(|field| self.write(self.value(field), reply))?;
-            }
-        }
-        Ok(())
-    }
-
-    fn write(&self, value: Option<Value>, reply: &mut Reply) -> Result<(), ReplyTooLarge> {
-        if reply.value(value).bytes.len() > self.max_reply_bytes { Err(ReplyTooLarge) } else { Ok(()) }
-    }
-
     fn put(&mut self, field: &Field, value: Option<Bytes>) {
-        self.length = self.length + usize::from(value.is_some()) - usize::from(self.value(field).is_some());
+        if fields::is_item(field) {
+            self.line_count += usize::from(value.is_some());
+            self.line_count -= usize::from(self.value(field).is_some());
+        }
         self.overlay.insert(field.clone(), value);
     }
 
-    fn value(&self, field: &[u8]) -> Option<Value<'_>> {
-        match self.overlay.get(field) {
-            Some(value) => value.as_deref().map(Value::Bytes),
-            None => self.cart()?.line(field).map(|line| line.value()),
-        }
+    /// The row that was read, unless a command has cleared it.
+    fn row(&self) -> Option<&'a Row> {
+        (!self.plan.clears()).then_some(self.read)
     }
 
     fn number(&self, field: &[u8]) -> Result<i64, &'static str> {
         match self.value(field) {
             None => Ok(0),
             Some(Value::Number(number)) => Ok(number),
-            Some(Value::Bytes(bytes)) => whole_number(bytes).ok_or("hash value is not an integer"),
+            Some(Value::Bytes(bytes)) => whole_number(bytes).ok_or(NOT_AN_INTEGER),
+        }
+    }
+}
+
+impl Contents for Draft<'_> {
+    fn value(&self, field: &[u8]) -> Option<Value<'_>> {
+        match self.overlay.get(field) {
+            Some(value) => value.as_deref().map(Value::Bytes),
+            None => self.row()?.value(field),
         }
     }
 
-    /// Those that the transaction has written come last.
+    /// Those that the commands have written come last.
     fn lines(&self) -> impl Iterator<Item = (&[u8], Value<'_>)> {
-        let read = self
-            .cart()
-            .into_iter()
-            .flat_map(Row::lines)
-            .filter(|line| !self.overlay.contains_key(line.field));
-        let written = self
-            .overlay
-            .iter()
-            .filter_map(|(field, value)| Some((&field[..], Value::Bytes(value.as_ref()?))));
-        read.map(|line| (line.field, line.value())).chain(written)
+        let read = self.row().into_iter().flat_map(Contents::lines);
+        let written = self.overlay.iter().filter(|(field, _)| fields::is_item(field));
+        read.filter(|(field, _)| !self.overlay.contains_key(*field))
+            .chain(written.filter_map(|(field, value)| Some((&field[..], Value::Bytes(value.as_ref()?)))))
+    }
+
+    fn line_count(&self) -> usize {
+        self.line_count
+    }
+
+    fn has_lines(&self) -> bool {
+        self.line_count > 0
     }
 }

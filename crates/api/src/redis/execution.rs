@@ -4,7 +4,9 @@ use std::future::poll_fn;
 use std::sync::{Arc, Mutex};
 use std::task::Poll;
 
-use cartwheel_protocol::{self as node, Found, Read, Saved, Write};
+use cartwheel_causal::{Change, Context, Row};
+use cartwheel_protocol::{self as node, Edit, Found, Read, Saved, Write};
+use cartwheel_ring::Key;
 use cartwheel_runtime::Stopped;
 
 use super::waiters::{Sequence, Waiters};
@@ -72,6 +74,25 @@ impl Execution<'_> {
 
     pub async fn write(&self, write: Write) -> Result<Saved, Failure> {
         self.environment.store.write(self.environment.client, write).await
+    }
+
+    /// Writes changes with the context of the row that they were worked out against.
+    ///
+    /// It writes a removal even if the read shows nothing to remove: the read may have seen an earlier removal that
+    /// was never saved, and the client is about to be told that it is. Only a key that was never written is spared.
+    pub async fn write_over(&self, key: Key, read: &Row, changes: Vec<Change>) -> Result<(), Failure> {
+        let makes_a_row =
+            changes.iter().any(|change| matches!(change, Change::Set { .. } | Change::Add { .. }));
+        if makes_a_row || !(changes.is_empty() || read.is_empty()) {
+            self.write(Write { context: Some(Context::of(read)), ..Write::of(key, Edit::Cart(changes)) })
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Removes the units that an add has just saved, and nothing else.
+    pub async fn take_back(&self, key: Key, add: &Saved) -> Result<(), Failure> {
+        self.write_over(key, &add.token, vec![Change::Clear]).await
     }
 }
 

@@ -4,7 +4,8 @@
 //! bytes ─frame─▶ words ─session, commands─▶ work ─pipeline─▶ replies
 //! ```
 //!
-//! The commands themselves are in `hashes`, `own` and `cluster`. A command is dropped only if its client
+//! The commands are parsed in `hashes`, `strings`, `keys`, `own`, `cluster` and `info`. Those that only read are answered
+//! by `view`, and those that read and then write by `draft`. A command is dropped only if its client
 //! closed the connection while the node was paused: see `pauses`.
 
 mod ask;
@@ -15,16 +16,22 @@ mod draft;
 mod execution;
 mod frame;
 mod hashes;
+mod info;
 mod key_order;
+mod keys;
 mod output;
 mod own;
+mod pattern;
 mod pauses;
 mod piecewise;
 mod pipeline;
 mod reply;
 mod request_memory;
 mod session;
+mod strings;
 mod transaction;
+mod unsupported;
+mod view;
 mod waiters;
 
 pub use commands::Spec;

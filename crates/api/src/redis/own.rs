@@ -1,4 +1,4 @@
-//! Cartwheel's own commands: all that HTTP offers, in words that any Redis client can send.
+//! Cartwheel's own commands: contexts, tokens, quorums and objects, in words that any Redis client can send.
 
 use bytes::Bytes;
 use cartwheel_causal::Change;
@@ -7,13 +7,15 @@ use cartwheel_ring::{Key, Space};
 
 use super::ask::{Ask, Shape};
 use super::commands::{Args, Parsed, Work, is};
-use super::{hashes, quote, syntax};
+use super::{quote, syntax};
 use crate::check::{self, Checker, Wrong};
+use crate::merge::Merge;
 
 const CART_GET: &str = "CART.GET key [R n] [STRICT] [AFTER token]...";
 const CART_WRITE: &str =
     "CART.WRITE key [CONTEXT c] [W n] [ID k] (ADD item n | SET item n | REMOVE item | CLEAR)...";
 const CART_ADD: &str = "CART.ADD key item n [ID k] [W n]";
+const CART_MERGE: &str = "CART.MERGE key guest ID k [W n] [STRICT]";
 const OBJ_GET: &str = "OBJ.GET key [R n] [STRICT] [AFTER token]... [PAGE p]";
 const OBJ_PUT: &str = "OBJ.PUT key value [CONTEXT c] [W n] [ID k]";
 const OBJ_DEL: &str = "OBJ.DEL key context [W n] [ID k]";
@@ -73,7 +75,23 @@ pub fn cart_write(checker: &Checker, args: Args) -> Parsed {
 pub fn cart_add(checker: &Checker, args: Args) -> Parsed {
     let (key, change) = (Key::new(Space::Cart, args[0])?, check::add(args[1], check::integer(args[2]))?);
     let options = Options::default().and(checker, &args[3..], CART_ADD)?;
-    Ok(Work::Own(hashes::add(options.write(checker, key, Edit::Cart(vec![change]))?, args[1])))
+    let write = Write { report: true, ..options.write(checker, key, Edit::Cart(vec![change]))? };
+    Ok(Work::Own(Ask { request: Request::Write(write), shape: Shape::Quantity(args[1].into()) }))
+}
+
+pub fn cart_merge(checker: &Checker, args: Args) -> Parsed {
+    let (cart, guest) = (Key::new(Space::Cart, args[0])?, Key::new(Space::Cart, args[1])?);
+    let (mut options, mut rest, mut strict) = (Options::default(), &args[2..], false);
+    while let [word, later @ ..] = options.take(checker, rest)? {
+        if !is(word, "strict") {
+            return out_of_place(word, CART_MERGE);
+        }
+        (rest, strict) = (later, true);
+    }
+    if options.context.is_some() {
+        return out_of_place(b"CONTEXT", CART_MERGE);
+    }
+    Merge::new(cart, guest, options.id, options.w, strict).map(Work::Merge)
 }
 
 pub fn obj_put(checker: &Checker, args: Args) -> Parsed {

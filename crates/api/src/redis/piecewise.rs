@@ -7,8 +7,8 @@ use std::task::Poll;
 use cartwheel_causal::Field;
 use cartwheel_protocol::Found;
 
-use super::hashes::put_value;
 use super::reply::Reply;
+use super::view::Contents;
 use crate::limits::SMALL_ROW_BYTES;
 
 /// The fields that have yet to be written.
@@ -20,6 +20,10 @@ pub struct Piecewise {
 impl Piecewise {
     /// Writes as much as was reserved for, which is nearly always everything, and returns the rest.
     pub fn begin(found: Found, fields: Vec<Field>, output: &mut Reply) -> Option<Self> {
+        if found.decoded.is_only_a_string() {
+            output.wrong_type();
+            return None;
+        }
         output.array(fields.len());
         let mut rest = Self { found, fields: fields.into_iter() };
         rest.fill(output, output.bytes.len() + rest.piece_bytes()).is_pending().then_some(rest)
@@ -38,7 +42,7 @@ impl Piecewise {
         while output.bytes.len() < until
             && let Some(field) = self.fields.next()
         {
-            put_value(output, self.found.decoded.line(&field).as_ref());
+            output.value(self.found.decoded.value(&field));
         }
         if self.fields.len() == 0 { Poll::Ready(()) } else { Poll::Pending }
     }

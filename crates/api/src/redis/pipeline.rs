@@ -14,6 +14,7 @@ use std::collections::VecDeque;
 use std::task::{Context, Poll, ready};
 
 use cartwheel_protocol::{self as node, Request};
+use cartwheel_ring::Key;
 use cartwheel_runtime::{Pending, Room, Stopped};
 use futures_util::future::BoxFuture;
 use futures_util::stream::{self, FuturesUnordered};
@@ -22,12 +23,15 @@ use futures_util::{FutureExt, StreamExt};
 use super::ask::{Ask, Shape};
 use super::cluster::MAP_GUESS_BYTES;
 use super::commands::Work;
+use super::draft::OVERFLOW;
 use super::execution::{Environment, Execution};
-use super::hashes::{HashCommand, View};
 use super::key_order::{Access, KeyOrder, Turn};
+use super::keys::{Counting, KEYS_AT_ONCE};
 use super::output::Output;
 use super::piecewise::Piecewise;
 use super::reply::{Protocol, Reply};
+use super::strings::read_strings;
+use super::view::View;
 use super::waiters::Sequence;
 use crate::limits::{MemoryPermit, Pool, ReplyMemory, SMALL_ROW_BYTES, memory_to_read};
 use crate::store::{Failure, Store};
@@ -39,8 +43,6 @@ const READ_BYTES: usize = memory_to_read(SMALL_ROW_BYTES);
 pub const MAX_START_BYTES: usize = COMMAND_BYTES + READ_BYTES;
 /// An idle connection keeps room for this many commands.
 const KEPT_PLACES: usize = 32;
-/// How many of the keys of one `DEL` or `EXISTS` are worked on at once, if there is the memory.
-const KEYS_AT_ONCE: usize = 16;
 
 /// What the connection knows of a command, apart from its words.
 pub struct Envelope {
@@ -181,28 +183,38 @@ impl<'a> Pipeline<'a> {
         );
         let mut reply = Reply::new(protocol);
         let place = match work {
-            Work::Own(ask) => self.ask(execution, ask, None),
+            Work::Own(ask) => self.ask(execution, ask, None, protocol),
             Work::Hash(ask) => {
                 let turn =
                     self.key_order.take(ask.request.key(), if reads { Access::Read } else { Access::Add });
-                self.ask(execution, ask, Some(turn))
+                self.ask(execution, ask, Some(turn), protocol)
             }
-            Work::Sum(commands) => {
-                let sum = self.sum(execution, commands);
+            Work::Count { counting, keys } => {
+                let sum = self.count(execution, counting, keys);
                 self.run(execution, async move {
                     let outcome = sum.await.map(|sum| _ = reply.integer(sum));
                     (answered(outcome, reply), None)
                 })
             }
-            Work::Count { command, says_ok } => {
-                let turn = self.key_order.take(&command.key, command.access());
+            Work::Strings(keys) => {
+                let turns: Vec<_> = keys.iter().map(|key| self.key_order.take(key, Access::Read)).collect();
                 self.run(execution, async move {
-                    let outcome = command.run(execution, turn).await;
-                    let show = |number| _ = if says_ok { reply.status("OK") } else { reply.integer(number) };
-                    (answered(outcome.map(show), reply), None)
+                    for turn in &turns {
+                        turn.come().await;
+                    }
+                    match read_strings(execution, keys, &mut reply).await {
+                        Ok(permit) => (Place::Answered(reply), Some(permit)),
+                        Err(failure) => (answered(Err(failure), reply), None),
+                    }
                 })
             }
-            Work::Transaction(batch) => {
+            Work::Merge(merge) => self.run(execution, async move {
+                let outcome = merge.run(execution.environment.store, &execution).await;
+                let outcome =
+                    outcome.map(|merged| _ = reply.array(2).flag(merged.degraded).optional(merged.token));
+                (answered(outcome, reply), None)
+            }),
+            Work::Batch(batch) => {
                 let turn = self.key_order.take(&batch.key, batch.access());
                 self.run(execution, async move {
                     match batch.run(execution, turn, &mut reply).await {
@@ -290,6 +302,11 @@ impl<'a> Pipeline<'a> {
                     self.repeat_large_reads(cx);
                     return Poll::Pending;
                 }
+                if shape.overflow_in(&outcome).is_some() {
+                    self.take_outcome(at, outcome);
+                    cx.waker().wake_by_ref();
+                    return Poll::Pending;
+                }
                 begin(reply);
                 render(shape, outcome, store, reply)
             }
@@ -359,11 +376,17 @@ impl<'a> Pipeline<'a> {
         let Place::Asked { shape, turn, .. } = std::mem::replace(&mut queued.place, Place::Running) else {
             unreachable!("only such a command has an outcome");
         };
+        let protocol = queued.protocol;
         self.places[at].place = match outcome {
             Ok(node::Reply::TooLarge { read, bytes }) => self.run(execution, async move {
                 let (outcome, permit) = execution.fetch(*read, Some(bytes)).await;
                 drop(turn);
                 (Place::Fetched(Box::new(Fetched { outcome, shape })), permit)
+            }),
+            outcome if shape.overflow_in(&outcome).is_some() => self.run(execution, async move {
+                let place = conclude(execution, Fetched { outcome, shape }, protocol).await;
+                drop(turn);
+                (place, None)
             }),
             outcome => Place::Fetched(Box::new(Fetched { outcome, shape })),
         };
@@ -382,6 +405,7 @@ impl<'a> Pipeline<'a> {
         execution: Execution<'a>,
         Ask { mut request, shape }: Ask,
         turn: Option<Turn>,
+        protocol: Protocol,
     ) -> Place {
         let Environment { store, client, .. } = self.environment;
         let mut is_small = true;
@@ -403,22 +427,23 @@ impl<'a> Pipeline<'a> {
                 Request::Read(read) => execution.fetch(read, None).await,
                 request => (client.call(&store.handle, request).await, None),
             };
-            (Place::Fetched(Box::new(Fetched { outcome, shape })), permit)
+            (conclude(execution, Fetched { outcome, shape }, protocol).await, permit)
         })
     }
 
     /// It goes on after a failure: a turn given up early would let later commands overtake earlier ones.
-    fn sum(
+    fn count(
         &mut self,
         execution: Execution<'a>,
-        commands: Vec<HashCommand>,
+        counting: Counting,
+        keys: Vec<Key>,
     ) -> impl Future<Output = Result<i64, Failure>> + use<'a> {
-        let in_line = |command: HashCommand| (self.key_order.take(&command.key, command.access()), command);
-        let commands: Vec<_> = commands.into_iter().map(in_line).collect();
-        let wanted = KEYS_AT_ONCE.min(commands.len());
+        let in_line = |key: Key| (self.key_order.take(&key, counting.access()), key);
+        let keys: Vec<_> = keys.into_iter().map(in_line).collect();
+        let wanted = KEYS_AT_ONCE.min(keys.len());
         let permit = MemoryPermit::try_spare(self.environment.client, wanted * READ_BYTES);
         let at_once = if permit.is_some() { wanted } else { 1 };
-        let counts = stream::iter(commands).map(move |(turn, command)| command.run(execution, turn));
+        let counts = stream::iter(keys).map(move |(turn, key)| counting.run(key, execution, turn));
         counts.buffer_unordered(at_once).collect::<Vec<_>>().map(move |counts| {
             drop(permit);
             counts.into_iter().sum()
@@ -452,6 +477,16 @@ fn render(
         reply.failure(&failure);
     }
     None
+}
+
+/// Passes on the node's answer. An `HINCRBY` that overflowed is first taken back, and is answered with Redis's error.
+async fn conclude(execution: Execution<'_>, fetched: Fetched, protocol: Protocol) -> Place {
+    let Some((key, add)) = fetched.shape.overflow_in(&fetched.outcome) else {
+        return Place::Fetched(Box::new(fetched));
+    };
+    let mut reply = Reply::new(protocol);
+    let outcome = Box::pin(execution.take_back(key.clone(), add)).await;
+    answered(outcome.map(|()| _ = reply.error("ERR", OVERFLOW)), reply)
 }
 
 fn answered(outcome: Result<(), Failure>, mut reply: Reply) -> Place {

@@ -85,6 +85,10 @@ impl Reply {
         self.line(b'-', format!("{code} {detail}").replace(['\r', '\n'], " ").as_bytes())
     }
 
+    pub fn wrong_type(&mut self) -> &mut Self {
+        self.error("WRONGTYPE", "Operation against a key holding the wrong kind of value")
+    }
+
     /// The codes are our own: on `TRYAGAIN` or `CLUSTERDOWN`, stock clients would quietly resend the write.
     pub fn failure(&mut self, failure: &Failure) -> &mut Self {
         let code = match failure {

@@ -1,19 +1,19 @@
 //! What a connection remembers from one command to the next, and the commands that concern only that.
 
 use super::commands::{self, Args, Chore, Command, Spec, Work, is, unknown_subcommand, wrong_arity};
+use super::draft::Step;
 use super::frame::{Limits, NoFrame};
+use super::info::{self, REDIS_VERSION};
 use super::pipeline::{Envelope, Pipeline};
 use super::reply::{Protocol, Reply};
 use super::request_memory::RequestMemory;
 use super::transaction::Transaction;
-use super::{TOO_MANY_CONNECTIONS, quote, syntax};
+use super::{TOO_MANY_CONNECTIONS, syntax, unsupported};
 use crate::auth::{Proof, Role};
 use crate::check::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES, Wrong};
-use crate::limits::{Client, Protocol as Listener, Rejection};
+use crate::limits::{Client, Rejection};
 use crate::listener::Shared;
 
-/// The Redis whose replies ours are shaped after. Clients pick their features by it.
-const REDIS_VERSION: &str = "7.0.0";
 const MAX_NAME_BYTES: usize = 256;
 
 pub struct Session<'a> {
@@ -130,7 +130,7 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// As in Redis, any error dooms the transaction, but for a nested `MULTI`.
+    /// As in Redis, any error dooms the transaction, but for a nested `MULTI` and a wrong argument of a known command.
     fn admit_in_transaction(
         &mut self,
         name: &[u8],
@@ -150,6 +150,9 @@ impl<'a> Session<'a> {
             Ok(None) if is(name, "exec") || is(name, "discard") => return Ok(None),
             Ok(Some(command)) => transaction.queue(command, bytes).map(|()| true),
             Ok(None) => Ok(false),
+            Err(Wrong::RedisArgument(error)) => {
+                transaction.queue_step(Step::Fail(error), bytes).map(|()| true)
+            }
             Err(wrong) => Err(wrong),
         };
         if queued == Ok(true) {
@@ -207,12 +210,7 @@ impl<'a> Session<'a> {
             self.is_over = true;
             return syntax("this port speaks the Redis protocol; send HTTP to the node's --http-addr");
         }
-        let advice = if is(name, "watch") {
-            "there is no compare-and-set, but a CART.WRITE replaces only what its context saw"
-        } else {
-            "Cartwheel stores carts and objects, and COMMAND lists what it has"
-        };
-        syntax(format!("unknown command {}; {advice}", quote(name)))
+        syntax(unsupported::complaint(name))
     }
 
     fn answer(&mut self, chore: Chore, args: Args, reply: &mut Reply) -> Result<(), Wrong> {
@@ -247,7 +245,8 @@ impl<'a> Session<'a> {
             (Chore::Hello, _) => self.hello(args, reply)?,
             (Chore::Client, _) => self.client(args, reply)?,
             (Chore::Command, _) => commands::describe(args, reply)?,
-            (Chore::Info, _) => _ = reply.text(&self.info(args)),
+            (Chore::Info, _) => _ = reply.text(&info::info(self.shared, args)),
+            (Chore::Config, _) => info::config(self.shared, args, reply)?,
         }
         Ok(())
     }
@@ -320,26 +319,6 @@ impl<'a> Session<'a> {
         }
         self.name = (!name.is_empty()).then(|| name.to_vec());
         Ok(())
-    }
-
-    fn info(&self, wanted: Args) -> String {
-        let (version, uptime) = (env!("CARGO_PKG_VERSION"), self.shared.started.elapsed().as_secs());
-        let server = format!(
-            "redis_version:{REDIS_VERSION}\r\nredis_mode:cluster\r\nserver_name:cartwheel\r\n\
-             cartwheel_version:{version}\r\nuptime_in_seconds:{uptime}"
-        );
-        let clients = format!("connected_clients:{}", self.shared.limits.connections_to(Listener::Redis));
-        let sections = [
-            ("Server", server.as_str()),
-            ("Clients", &clients),
-            ("Persistence", "loading:0"),
-            ("Replication", "role:master\r\nconnected_slaves:0\r\nmaster_repl_offset:0"),
-            ("Cluster", "cluster_enabled:1"),
-        ];
-        let is_named = |name: &str| wanted.iter().any(|word| is(word, name));
-        let wants_all = wanted.is_empty() || ["all", "default", "everything"].into_iter().any(is_named);
-        let sections = sections.into_iter().filter(|(title, _)| wants_all || is_named(title));
-        sections.map(|(title, lines)| format!("# {title}\r\n{lines}\r\n")).collect::<Vec<_>>().join("\r\n")
     }
 
     fn reject_stranger(&self, reply: &mut Reply) {

@@ -1,43 +1,47 @@
-//! `MULTI` … `EXEC`, for hash commands on one key.
+//! `MULTI` … `EXEC` on one key, and the commands that read before they write, which run as a transaction of one.
 //!
-//! The commands are worked out against one read and become one write, so they appear together or not at all.
-//! That is all that is promised: as with a single `HSET`, other clients' writes merge with it and are not kept
-//! out. A transaction that only adds needs no read, as `HINCRBY` needs none.
+//! The commands are worked out against one read and become one write with that read's context, so they appear together
+//! or not at all. That is all that is promised: other clients' writes merge with it and are not kept out. A
+//! transaction that only adds needs no read, as `HINCRBY` needs none.
 
-use cartwheel_causal::{Change, Context, Field};
+use cartwheel_causal::{Change, Field};
 use cartwheel_protocol::{Edit, Read, Request, Write};
 use cartwheel_ring::Key;
 
-use super::ask::{Ask, Shape, quantity_after_add};
+use super::ask::{Ask, Shape, overflows, quantity_after_add};
 use super::commands::{Command, Work};
-use super::draft::{Draft, ReplyTooLarge, Step};
+use super::draft::{Draft, Step};
 use super::execution::Execution;
-use super::hashes::{Action, HashCommand, needs_writing};
 use super::key_order::{Access, Turn};
 use super::reply::Reply;
 use super::syntax;
+use super::view::ReplyTooLarge;
 use crate::auth::Role;
 use crate::check::{MAX_CHANGES, MAX_REQUEST_BYTES, Wrong};
 use crate::limits::{MemoryPermit, SMALL_ROW_BYTES};
 use crate::store::Failure;
 
 /// A transaction's reply is made whole before its write, and may repeat a cart many times.
-const MAX_REPLY_BYTES: usize = 64 << 20;
+pub const MAX_REPLY_BYTES: usize = 64 << 20;
 
 /// The commands since `MULTI`.
 #[derive(Default)]
 pub struct Transaction {
-    batch: Option<Batch>,
+    /// None until a command with right arguments has named one.
+    key: Option<Key>,
+    steps: Vec<Step>,
     changes: usize,
     bytes: usize,
     /// A command was refused, so none will be applied.
     is_doomed: bool,
 }
 
-/// The commands of a transaction, once it has any.
+/// Commands on one key that share a read and a write.
 pub struct Batch {
     pub key: Key,
     steps: Vec<Step>,
+    /// Whether they came after `MULTI`, so that their replies form an array.
+    is_transaction: bool,
 }
 
 impl Transaction {
@@ -53,16 +57,21 @@ impl Transaction {
     /// `bytes` is the memory that this command takes.
     pub fn queue(&mut self, command: Command, bytes: usize) -> Result<(), Wrong> {
         let Some((key, step)) = step_of(command) else {
-            return syntax("a transaction may have only hash commands, DEL and EXISTS, all on one key");
+            return syntax(
+                "a transaction may have only hash commands, GET, SET, GETDEL, DEL, EXISTS and TYPE, all on one key",
+            );
         };
-        if self.is_doomed {
-            return Ok(());
-        }
-        let batch = self.batch.get_or_insert_with(|| Batch { key: key.clone(), steps: Vec::new() });
-        if batch.key != key {
+        if !self.is_doomed && *self.key.get_or_insert_with(|| key.clone()) != key {
             return syntax(
                 "a transaction may name only one key; in redis-py, use pipeline(transaction=False)",
             );
+        }
+        self.queue_step(step, bytes)
+    }
+
+    pub fn queue_step(&mut self, step: Step, bytes: usize) -> Result<(), Wrong> {
+        if self.is_doomed {
+            return Ok(());
         }
         self.changes += step.changes().max(1);
         self.bytes += bytes;
@@ -72,30 +81,33 @@ impl Transaction {
                 MAX_REQUEST_BYTES / 2
             ));
         }
-        batch.steps.push(step);
+        self.steps.push(step);
         Ok(())
     }
 
     /// Gives the work to do, or else writes the reply. `role` is the client's now, which it may not have
     /// been when it queued the commands.
     pub fn commit(self, role: Option<Role>, reply: &mut Reply) -> Option<Work> {
-        let writes = self.batch.as_ref().is_some_and(|batch| batch.access() != Access::Read);
+        let writes = self.steps.iter().any(|step| step.changes() > 0);
         if self.is_doomed || (writes && role < Some(Role::Write)) {
             reply.error("EXECABORT", "Transaction discarded because of previous errors.");
             return None;
         }
-        if self.batch.is_none() {
-            reply.array(0);
-        }
-        self.batch.map(Work::Transaction)
+        let Some(key) = self.key else {
+            reply.array(self.steps.len());
+            for step in &self.steps {
+                let Step::Fail(error) = step else { unreachable!("any other step names a key") };
+                reply.error("ERR", error);
+            }
+            return None;
+        };
+        Some(Work::Batch(Batch { key, steps: self.steps, is_transaction: true }))
     }
 }
 
 fn step_of(command: Command) -> Option<(Key, Step)> {
     match command {
-        Command::Node(Work::Count { command: HashCommand { key, action }, says_ok }) => {
-            Some((key, Step::Act { action, says_ok }))
-        }
+        Command::Node(Work::Batch(Batch { key, mut steps, .. })) => Some((key, steps.pop()?)),
         Command::Node(Work::Hash(Ask { request: Request::Read(read), shape: Shape::View(view) })) => {
             Some((read.key, Step::Show(view)))
         }
@@ -111,6 +123,10 @@ fn step_of(command: Command) -> Option<(Key, Step)> {
 }
 
 impl Batch {
+    pub fn of_one(key: Key, step: Step) -> Self {
+        Self { key, steps: vec![step], is_transaction: false }
+    }
+
     pub fn access(&self) -> Access {
         if self.steps.iter().all(|step| step.changes() == 0) {
             Access::Read
@@ -129,60 +145,83 @@ impl Batch {
         reply: &mut Reply,
     ) -> Result<Option<MemoryPermit>, Failure> {
         turn.come().await;
-        if self.access() == Access::Add {
-            return self.add(execution, reply).await.map(|()| None);
+        if self.access() == Access::Add && self.add_without_reading(execution, reply).await? {
+            return Ok(None);
         }
+        let limits = &execution.environment.client.limits;
+        let read = Read { or_any_copy: self.steps.iter().all(Step::is_blind), ..Read::of(self.key.clone()) };
         // The read's memory is for the reply too, so a reply that is larger asks for a larger read.
         let mut room = None;
         loop {
-            let snapshot = execution.read_expecting(self.read(), room).await?;
-            let cart = &*snapshot.found.decoded;
+            let snapshot = execution.read_expecting(read.clone(), room).await?;
+            let row = &*snapshot.found.decoded;
             let max_bytes = 2 * room.unwrap_or(SMALL_ROW_BYTES).max(snapshot.found.bytes());
-            let mut replies = Reply::new(reply.protocol);
-            let scheduler = &execution.environment.client.limits.scheduler;
-            match Draft::new(cart, max_bytes).work_out(&self.steps, &mut replies, scheduler).await {
-                Ok(changes) => {
-                    if needs_writing(&changes, cart) {
-                        let context = Some(Context::of(cart));
-                        let write = Write { context, ..Write::of(self.key, Edit::Cart(changes)) };
-                        execution.write(write).await?;
-                    }
+            let (mut draft, mut replies) = (Draft::new(row, max_bytes), Reply::new(reply.protocol));
+            match self.work_out(&mut draft, &mut replies, execution).await {
+                Ok(()) => {
+                    let Draft { changes, replaced_versions, .. } = draft;
+                    execution.write_over(self.key, row, changes).await?;
+                    limits.count_replaced_versions(replaced_versions);
                     *reply = replies;
-                    return Ok(snapshot.permit);
+                    // A short reply must not keep a large row's memory while it waits for earlier replies.
+                    return Ok(snapshot.permit.filter(|_| reply.bytes.len() > SMALL_ROW_BYTES));
                 }
                 Err(ReplyTooLarge) if max_bytes < MAX_REPLY_BYTES => {
                     room = Some((2 * max_bytes).min(MAX_REPLY_BYTES / 2));
                 }
-                Err(ReplyTooLarge) => {
+                Err(ReplyTooLarge) if self.is_transaction => {
                     reply.error(
                         "EXECABORT",
                         "Transaction discarded because it reads too much; send its reads apart",
                     );
                     return Ok(None);
                 }
+                Err(ReplyTooLarge) => {
+                    reply.error("ERR", "the reply would be too large; ask for less");
+                    return Ok(None);
+                }
             }
         }
     }
 
-    /// Adds and `HSET`s mean something without a read, so they are not refused for want of one.
-    fn read(&self) -> Read {
-        let is_blind =
-            |step: &Step| matches!(step, Step::Add { .. } | Step::Act { action: Action::Set(_), .. });
-        Read { or_any_copy: self.steps.iter().all(is_blind), ..Read::of(self.key.clone()) }
+    async fn work_out(
+        &self,
+        draft: &mut Draft<'_>,
+        replies: &mut Reply,
+        execution: Execution<'_>,
+    ) -> Result<(), ReplyTooLarge> {
+        if !self.is_transaction {
+            return draft.take(&self.steps[0], replies);
+        }
+        replies.array(self.steps.len());
+        for step in &self.steps {
+            draft.take(step, replies)?;
+            execution.environment.client.limits.scheduler.take_break().await;
+        }
+        Ok(())
     }
 
-    /// Each add is answered with the final quantity, less the adds that follow it.
-    async fn add(self, execution: Execution<'_>, reply: &mut Reply) -> Result<(), Failure> {
+    /// Each add is answered with the final quantity, less the adds that follow it. If one overflowed, all are taken
+    /// back and the result is false: only a read can tell which of them fit.
+    async fn add_without_reading(
+        &self,
+        execution: Execution<'_>,
+        reply: &mut Reply,
+    ) -> Result<bool, Failure> {
         let adds: Vec<(&Field, u32)> = self.steps.iter().filter_map(Step::as_add).collect();
         let changes = adds.iter().map(|&(field, quantity)| Change::Add { field: field.clone(), quantity });
-        let write = Write { report: true, ..Write::of(self.key, Edit::Cart(changes.collect())) };
+        let write = Write { report: true, ..Write::of(self.key.clone(), Edit::Cart(changes.collect())) };
         let saved = execution.write(write).await?;
+        if adds.iter().any(|(field, _)| overflows(&saved, field)) {
+            execution.take_back(self.key.clone(), &saved).await?;
+            return Ok(false);
+        }
         reply.array(adds.len());
         for (index, (field, _)) in adds.iter().enumerate() {
             let later = adds[index + 1..].iter().filter(|(other, _)| other == field);
             let later: i64 = later.map(|(_, quantity)| i64::from(*quantity)).sum();
             reply.integer(quantity_after_add(&saved, field).saturating_sub(later));
         }
-        Ok(())
+        Ok(true)
     }
 }

@@ -3,15 +3,18 @@
 mod abandoned;
 mod bad_input;
 mod bounds;
+mod details;
 mod full_carts;
 mod http;
 mod lowering;
+mod merging;
 mod redis;
 mod resp;
 mod security;
 mod sharing;
 mod stock;
 mod strangers;
+mod strings;
 mod transactions;
 mod versus_redis;
 

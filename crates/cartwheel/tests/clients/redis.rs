@@ -113,7 +113,11 @@ fn what_is_not_supported_is_an_error_and_does_nothing() -> Result<()> {
     let cluster = one_node(&["--advertise-redis=carts.example.com:7000"])?;
     let mut redis = redis(&cluster)?;
     for command in [
-        "SET k v",
+        "SET k v EX 10",
+        "SET k v NX PXAT 1",
+        "SETEX k 10 v",
+        "HINCRBYFLOAT k mug 0.5",
+        "CONFIG SET save 1",
         "EXPIRE k 1",
         "FLUSHALL",
         "WATCH k",
@@ -124,6 +128,10 @@ fn what_is_not_supported_is_an_error_and_does_nothing() -> Result<()> {
     ] {
         assert_has(redis.say(command)?, "-ERR ");
     }
+    assert_eq!(redis.say("EXISTS k")?, ":0");
+    // Redisson repeats a script for ever if it is told "unknown command".
+    assert_has(redis.say("EVALSHA 0 1 k")?, "-ERR 'EVALSHA' is not supported; there are no scripts");
+    assert_eq!(redis.say("CONFIG GET SAVE append*")?, "[appendfsync always appendonly yes save ]");
     assert_eq!(redis.say("HINCRBY k mug 1")?, ":1");
 
     assert_has(redis.say("HELLO 4")?, "-NOPROTO ");

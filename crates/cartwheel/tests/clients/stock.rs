@@ -160,6 +160,17 @@ fn jedis() -> Result<()> {
 }
 
 #[test]
+fn redis_benchmark_runs_without_a_warning() -> Result<()> {
+    let cluster = crate::one_node(&[])?;
+    let address = cluster.node(NODE).redis_addr;
+    let flags = format!("-h {} -p {} -t hset,set,get -n 200 -r 50 -q", address.ip(), address.port());
+    let output = with_client("redis-benchmark").args(flags.split(' ')).output()?;
+    assert_eq!((output.status.success(), String::from_utf8(output.stderr)?.as_str()), (true, ""));
+    assert_eq!(String::from_utf8(output.stdout)?.matches("requests per second").count(), 3);
+    Ok(())
+}
+
+#[test]
 fn redis_cli() -> Result<()> {
     let mut cluster = Cluster::start(Spec::new(BINARY))?;
     let url = format!("redis://{}", cluster.node(NODE).redis_addr);

@@ -20,8 +20,17 @@ fn a_transaction_that_is_discarded_refused_or_left_open_applies_nothing() -> Res
     let add = "HINCRBY k mug 1";
     assert_eq!(last_reply(&mut client, &["MULTI", add, "DISCARD"])?, "+OK");
     assert_eq!(last_reply(&mut client, &["MULTI", "MULTI", "EXEC"])?, "[]");
-    for unsupported in ["HINCRBY other mug 1", "DEL k other", "NONSENSE", "HSET k", "WATCH k", "OBJ.PUT k v"]
-    {
+    for unsupported in [
+        "HINCRBY other mug 1",
+        "DEL k other",
+        "NONSENSE",
+        "HSET k",
+        "WATCH k",
+        "OBJ.PUT k v",
+        "SET k v EX 1",
+        "EXPIRE k 1",
+        "HINCRBY k mug 1000001",
+    ] {
         assert_has(last_reply(&mut client, &["MULTI", add, unsupported, add, "EXEC"])?, "-EXECABORT ");
     }
     assert_has(client.say("EXEC")?, "-ERR EXEC without MULTI");

@@ -1,4 +1,4 @@
-//! The same hash commands, sent to a real Redis and to Cartwheel.
+//! The same hash and string commands, sent to a real Redis and to Cartwheel.
 
 use std::net::{SocketAddr, TcpListener};
 
@@ -21,6 +21,9 @@ fn real_redis(cluster: &Cluster) -> Result<(Program, Redis)> {
     Ok((server, wait_for("Redis", 5 * PATIENCE, || Redis::connect(address))?))
 }
 
+const PATTERN_PARTS: [&str; 14] =
+    ["*", "*", "?", "m", "u", "g", "ug", "[a-n]", "[^m]", "[u-a]", r"\*", r"[\]u]", "[", "^"];
+
 /// Commands that stay clear of the known differences. Nothing is added to `note`, which holds any bytes.
 fn random_commands(random: &mut StdRng) -> Vec<String> {
     let mut pick = |choices: &[&'static str]| *choices.choose(random).unwrap();
@@ -28,9 +31,58 @@ fn random_commands(random: &mut StdRng) -> Vec<String> {
     let [x, y, z] = [(); 3].map(|()| pick(&["mug", "pen", "tea", "thé", "", "\0"]));
     let text = pick(&["blue", "", "007", "-0", "1.5", "\0é", "9223372036854775808", "-9223372036854775808"]);
     let (n, m) = (random.random_range(1..10), random.random_range(10..=1_000_000));
-    match random.random_range(0..23) {
-        // The read between keeps two adds from overlapping.
-        0..4 => vec![format!("HINCRBY {key} {x} {m}"), format!("HLEN {key}")],
+    let options = [(); 2]
+        .map(|()| *["", "", " NX", " xx", " GET", " KEEPTTL", " NOW"].choose(random).unwrap())
+        .concat();
+    let pattern: String =
+        (0..random.random_range(0..5)).map(|_| *PATTERN_PARTS.choose(random).unwrap()).collect();
+    let count = random.random_range(-3..3);
+    let numbers = ["a", "b", "c"].choose(random).unwrap();
+    let key = if random.random_ratio(1, 4) { "mixed" } else { key };
+    match random.random_range(0..38) {
+        // The read between keeps two adds from overlapping. With no read, an add cannot tell that a key is a string.
+        0..4 if key != "mixed" => vec![format!("HINCRBY {key} {x} {m}"), format!("HLEN {key}")],
+        0..4 | 23 | 24 => vec![format!("SET mixed {text}{options}")],
+        25 => vec![format!("GET {key}"), format!("TYPE {key}")],
+        26 => vec![format!("MGET mixed {other} {key} none")],
+        27 => vec![format!("GETDEL {key}")],
+        28 => {
+            vec![format!("HSETNX {key} {x} {n}"), format!("HSTRLEN {key} {y}"), format!("HSTRLEN {key} note")]
+        }
+        29 => vec![
+            format!("HINCRBY {key} {x} 0"),
+            format!("HEXISTS {key} {x}"),
+            format!("HINCRBY {key} note 0"),
+        ],
+        30 => vec![format!("HSCAN {key} 0"), format!("HSCAN {key} x")],
+        // Redis takes a hash's type and existence before its options, and its `*` has quirks on an empty field.
+        31 | 32 => vec![
+            "HSET names mug 1 mud 2 pen 3 m-g 4 m]g 5 * 6 mugmug 7 ^ 8".into(),
+            format!("HSCAN names 0 COUNT {count} MATCH {pattern}"),
+            format!("HSCAN names 0 MATCH {pattern}"),
+        ],
+        // Its answers can be compared when it has no choice.
+        33 => vec![
+            format!("HRANDFIELD {key} 100"),
+            format!("HRANDFIELD {key} 0"),
+            format!("HRANDFIELD {key} x"),
+        ],
+        34 => vec![
+            format!("HSET one mug {n}"),
+            format!("HRANDFIELD one {count} WITHVALUES"),
+            format!("HRANDFIELD one {count}"),
+            "HRANDFIELD one".into(),
+            "HRANDFIELD none".into(),
+            format!("HRANDFIELD none {count}"),
+        ],
+        35 => vec![
+            format!("HSET {numbers} {x} {}", i64::MAX - 5),
+            format!("HINCRBY {numbers} {x} {n}"),
+            format!("HGET {numbers} {x}"),
+            format!("HINCRBY {numbers} {x} 6"),
+            format!("HINCRBY {numbers} {x} -1"),
+            format!("HDEL {numbers} {x}"),
+        ],
         4 => vec![format!("HSET {key} {x} {n} {y} {m} {z} {n}")],
         5 => vec![
             format!("HMSET {key} {x} {m}"),
@@ -67,7 +119,12 @@ fn essence(command: &str, reply: Value) -> Value {
         entries.concat()
     };
     match reply {
-        Value::Array(parts) if !command.starts_with("HMGET") => Value::Array(sorted(parts)),
+        Value::Array(parts) if command.starts_with("HSCAN") => {
+            Value::Array(vec![parts[0].clone(), essence("HGETALL", parts[1].clone())])
+        }
+        Value::Array(parts) if !command.starts_with("HMGET") && !command.starts_with("MGET") => {
+            Value::Array(sorted(parts))
+        }
         Value::Map(parts) => Value::Map(sorted(parts)),
         Value::Line(line) => Value::Line(line.split(';').next().unwrap().into()),
         reply => reply,
@@ -103,10 +160,14 @@ fn random_transactions_on_one_key_get_the_same_replies() -> Result<()> {
     let ((_server, mut real), mut ours) = (real_redis(&cluster)?, redis(&cluster)?);
     let seed = rand::random();
     let mut random = StdRng::seed_from_u64(seed);
-    for round in 0..300 {
+    for round in 0..600 {
         let hello = format!("HELLO {}", 2 + round % 2);
         real.call(&hello).and(ours.call(&hello))?;
         let mut commands: Vec<_> = (0..round % 8).map(|_| command_for_a_transaction(&mut random)).collect();
+        // A transaction of adds alone does not read, so it cannot tell that the key is a string.
+        if real.say("TYPE k")? == "+string" {
+            commands.push("TYPE k".into());
+        }
         commands.push("HGETALL k".into());
         let [expected, got] = [&mut real, &mut ours].map(|redis| {
             let (last, queued) = commands.split_last().unwrap();
@@ -126,7 +187,17 @@ fn command_for_a_transaction(random: &mut StdRng) -> String {
     let [x, y] = [(); 2].map(|()| *["mug", "pen", "note"].choose(random).unwrap());
     let counter = *["mug", "pen"].choose(random).unwrap();
     let n = random.random_range(1..5);
-    match random.random_range(0..16) {
+    match random.random_range(0..26) {
+        16 => format!("SET k {n}{}", ["", " NX", " XX", " GET", " NX GET", " NX XX"].choose(random).unwrap()),
+        17 => format!("{} k", ["GET", "TYPE"].choose(random).unwrap()),
+        18 => "GETDEL k".into(),
+        19 => format!("HSETNX k {x} {n}"),
+        20 => format!("HINCRBY k {x} 0"),
+        21 => ["HINCRBY k mug 1.5", "HSET k mug 1 pen"].choose(random).unwrap().to_string(),
+        22 => format!("HSET k {counter} {}", i64::MAX - 3),
+        23 => format!("HSTRLEN k {x}"),
+        24 => "HSCAN k 0 MATCH *e*".into(),
+        25 => "HRANDFIELD k 9".into(),
         0..4 => format!("HINCRBY k {counter} {n}"),
         4 | 5 => format!("HINCRBY k {x} -{n}"),
         6 => format!("HSET k {x} {n} {y} 0"),
@@ -140,7 +211,37 @@ fn command_for_a_transaction(random: &mut StdRng) -> String {
     }
 }
 
-/// Each row is a row of the table in `docs/clients.md`.
+#[test]
+fn adds_that_overflow_in_a_transaction_fail_alone() -> Result<()> {
+    let cluster = three_nodes()?;
+    let ((_server, mut real), mut ours) = (real_redis(&cluster)?, redis(&cluster)?);
+    let set = format!("HSET k mug {}", i64::MAX - 3);
+    let adds = ["HINCRBY k mug 2", "HINCRBY k pen 1", "HINCRBY k mug 2", "HINCRBY k mug 1"];
+    let commands = [&[&set, "MULTI"], &adds[..], &["EXEC", "HMGET k mug pen", "HINCRBY k mug -5"]].concat();
+    assert_eq!(ours.pipeline(&commands)?, real.pipeline(&commands)?);
+    Ok(())
+}
+
+/// A command that is added must be compared with Redis here, unless it has no keys or is Cartwheel's own.
+#[test]
+fn every_command_is_documented_and_those_on_keys_are_compared() -> Result<()> {
+    let mut random = StdRng::seed_from_u64(0);
+    let compared: Vec<_> = (0..2000).flat_map(|_| random_commands(&mut random)).collect();
+    for command in redis(&crate::one_node(&[])?)?.call("COMMAND")?.parts() {
+        let name = command.parts()[0].to_string().to_uppercase();
+        let page = include_str!("../../../../docs/redis-commands.md");
+        assert!(page.contains(&format!("`{name}`")), "docs/redis-commands.md lacks {name}");
+        if command.parts()[3].to_string() != ":0" && !name.contains('.') {
+            assert!(
+                compared.iter().any(|words| words.starts_with(&format!("{name} "))),
+                "{name} is never sent"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Each row is a difference that `docs/redis-commands.md` lists.
 #[test]
 fn the_known_differences_are_as_documented() -> Result<()> {
     let cluster = three_nodes()?;
@@ -151,6 +252,17 @@ fn the_known_differences_are_as_documented() -> Result<()> {
         (&["HINCRBY b mug 1000001"], ":1000001", "-ERR"),
         (&["HSET e pen 1 mug 1", "HKEYS e"], "[pen mug]", "[mug pen]"),
         (&["HSET f mug 1", "EXPIRE f 60"], ":1", "-ERR"),
+        (
+            &["SET s text", "HINCRBY s mug 1"],
+            "-WRONGTYPE Operation against a key holding the wrong kind of value",
+            ":1",
+        ),
+        (&["SET t text EX 60"], "+OK", "-ERR"),
+        (&["HINCRBYFLOAT u mug 0.5"], "0.5", "-ERR"),
+        (&["HSCAN none 0 COUNT 0"], "[0 []]", "-ERR"),
+        (&["HRANDFIELD none -10001"], "[]", "-ERR"),
+        (&["MULTI", "MGET none"], "+QUEUED", "-ERR"),
+        (&["DISCARD"], "+OK", "+OK"),
         (&[&long_item], ":1", "-ERR"),
         (&["MULTI", "HSET h mug 1", "HSET i mug 1", "EXEC", "HLEN h"], ":1", ":0"),
     ] {

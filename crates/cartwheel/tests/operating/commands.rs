@@ -24,6 +24,15 @@ fn carts_and_objects_are_read_written_and_shown_on_every_owner() -> Result<()> {
     run("cart clear a/b").text()?;
     expect_in(&run("cart get a/b").text()?, "empty");
 
+    let add = json!({"op": "add", "item": "mug", "quantity": 1, "details": {"colour": "blue"}});
+    cluster.client("east-1").change("detailed", &json!(null), add)?.json()?;
+    let mut redis = std::net::TcpStream::connect(cluster.node("east-1").redis_addr)?;
+    std::io::Write::write_all(&mut redis, b"HSET detailed note gift\r\nSET blob words\r\nQUIT\r\n")?;
+    assert_eq!(std::io::read_to_string(redis)?, ":1\r\n+OK\r\n+OK\r\n");
+    let shown = run("cart get detailed").text()?;
+    ["mug", r#"{"colour":"blue"}"#, "note", "gift"].iter().for_each(|part| expect_in(&shown, part));
+    expect_in(&run("cart get blob").text()?, "words");
+
     // Too much for one page.
     let values: Vec<_> = (0..7).map(|byte| vec![byte; 1 << 20]).collect();
     for value in &values {

@@ -1,0 +1,72 @@
+//! The fields of a row that are not lines of the cart.
+//!
+//! An item's name is UTF-8, which never has a byte above 0xF4. So a field that begins with such a byte can be
+//! named by no client, and the API keeps its own data there. To the rest of the node these are ordinary fields.
+//! Their values are never whole numbers, so of concurrent values the latest is shown, and none is a quantity.
+
+use bytes::Bytes;
+use cartwheel_causal::{Assignment, Change, Field, Line, Row, Value};
+
+const FIRST_RESERVED: u8 = 0xF5;
+/// Followed by an identifier: what a merge that is under way is moving out of this cart.
+const MERGE_PLAN: u8 = 0xFD;
+/// Followed by an item's name: the details of that item's line, as a JSON object.
+const DETAILS: u8 = 0xFE;
+/// The value of a Redis string.
+pub const STRING: &[u8] = &[0xFF];
+/// Stored in front of a string, so that `SET k 2` can show instead of a concurrent, earlier `SET k 5`.
+const STRING_TAG: u8 = b's';
+
+pub fn is_item(field: &[u8]) -> bool {
+    field.first().is_none_or(|first| *first < FIRST_RESERVED)
+}
+
+/// The lines that clients see.
+pub fn lines(row: &Row) -> impl Iterator<Item = Line<'_>> {
+    row.lines().filter(|line| is_item(line.field))
+}
+
+pub fn stored_string(string: &[u8]) -> Bytes {
+    [&[STRING_TAG], string].concat().into()
+}
+
+/// The string in a value of the field [`STRING`].
+pub fn string_in(value: Value<'_>) -> Option<&[u8]> {
+    match value {
+        Value::Bytes([STRING_TAG, string @ ..]) => Some(string),
+        _ => None,
+    }
+}
+
+/// Every value of a field, the earliest first. A value that was assigned several times is listed at its latest.
+pub fn versions<'a>(line: &Line<'a>) -> Vec<&'a [u8]> {
+    let mut latest_first: Vec<Assignment> = line.assignments.to_vec();
+    latest_first.sort_unstable_by(|a, b| b.cmp(a));
+    let mut listed = std::collections::BTreeSet::new();
+    latest_first.retain(|assignment| listed.insert(assignment.value));
+    latest_first.iter().rev().map(|assignment| assignment.value).collect()
+}
+
+pub fn details_of(item: &[u8]) -> Field {
+    prefixed(DETAILS, item)
+}
+
+/// The item whose details a field holds.
+pub fn item_detailed_by(field: &[u8]) -> Option<&[u8]> {
+    field.strip_prefix(&[DETAILS])
+}
+
+/// The changes that remove a line together with its details.
+pub fn removing(item: Field) -> [Change; 2] {
+    [Change::Remove { field: details_of(&item) }, Change::Remove { field: item }]
+}
+
+pub fn merge_plan(id: &[u8]) -> Field {
+    prefixed(MERGE_PLAN, id)
+}
+
+fn prefixed(prefix: u8, rest: &[u8]) -> Field {
+    let mut field = Field::from_slice(&[prefix]);
+    field.extend_from_slice(rest);
+    field
+}

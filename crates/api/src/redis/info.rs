@@ -1,0 +1,61 @@
+//! `INFO` and `CONFIG GET`: enough for stock clients and tools to start. A node's real figures are at `/metrics`.
+
+use super::commands::{Args, is, unknown_subcommand};
+use super::pattern::Pattern;
+use super::reply::Reply;
+use crate::check::Wrong;
+use crate::limits::Protocol as Listener;
+use crate::listener::Shared;
+
+/// The Redis whose replies ours are shaped after. Clients pick their features by it.
+pub const REDIS_VERSION: &str = "7.0.0";
+/// `CONFIG GET` looks at no more patterns than this.
+const MAX_PATTERNS: usize = 64;
+
+pub fn info(shared: &Shared, wanted: Args) -> String {
+    let (version, uptime) = (env!("CARGO_PKG_VERSION"), shared.started.elapsed().as_secs());
+    let port = shared.options.redis_addr.map_or(0, |address| address.port());
+    let server = format!(
+        "redis_version:{REDIS_VERSION}\r\nredis_mode:cluster\r\nserver_name:cartwheel\r\n\
+         cartwheel_version:{version}\r\ntcp_port:{port}\r\nuptime_in_seconds:{uptime}"
+    );
+    let clients = format!("connected_clients:{}", shared.limits.connections_to(Listener::Redis));
+    let sections = [
+        ("Server", server.as_str()),
+        ("Clients", &clients),
+        ("Memory", "maxmemory:0\r\nmaxmemory_policy:noeviction"),
+        ("Persistence", "loading:0\r\naof_enabled:1"),
+        ("Replication", "role:master\r\nconnected_slaves:0\r\nmaster_repl_offset:0"),
+        ("Cluster", "cluster_enabled:1"),
+    ];
+    let is_named = |name: &str| wanted.iter().any(|word| is(word, name));
+    let wants_all = wanted.is_empty() || ["all", "default", "everything"].into_iter().any(is_named);
+    let sections = sections.into_iter().filter(|(title, _)| wants_all || is_named(title));
+    sections.map(|(title, lines)| format!("# {title}\r\n{lines}\r\n")).collect::<Vec<_>>().join("\r\n")
+}
+
+/// The settings are those with which Redis would behave most like Cartwheel.
+pub fn config(shared: &Shared, args: Args, reply: &mut Reply) -> Result<(), Wrong> {
+    let patterns = match args {
+        [what, patterns @ ..] if is(what, "get") && (1..=MAX_PATTERNS).contains(&patterns.len()) => patterns,
+        _ => return unknown_subcommand(args[0], "CONFIG", "only GET"),
+    };
+    let patterns = patterns.iter().map(|pattern| Pattern::new(&pattern.to_ascii_lowercase()));
+    let patterns = patterns.collect::<Result<Vec<_>, _>>()?;
+    let max_clients = shared.options.max_connections.to_string();
+    let mut settings = vec![
+        ("appendfsync", "always"),
+        ("appendonly", "yes"),
+        ("cluster-enabled", "yes"),
+        ("databases", "1"),
+        ("maxclients", &max_clients),
+        ("maxmemory", "0"),
+        ("maxmemory-policy", "noeviction"),
+        ("notify-keyspace-events", ""),
+        ("save", ""),
+    ];
+    settings.retain(|(name, _)| patterns.iter().any(|pattern| pattern.matches(name.as_bytes())));
+    reply.map(settings.len());
+    settings.iter().for_each(|(name, value)| _ = reply.bulk(name).bulk(value));
+    Ok(())
+}

@@ -1,0 +1,59 @@
+//! The commands that take a key of either type: `DEL`, `UNLINK`, `EXISTS` and `TYPE`.
+
+use cartwheel_causal::Change;
+use cartwheel_protocol::Read;
+use cartwheel_ring::{Key, Space};
+
+use super::commands::{Args, Parsed, Work, each, show, step};
+use super::draft::Step;
+use super::execution::Execution;
+use super::key_order::{Access, Turn};
+use super::view::{Contents, View};
+use crate::check::Checker;
+use crate::store::Failure;
+
+/// How many of the keys of one command are worked on at once.
+pub const KEYS_AT_ONCE: usize = 16;
+
+/// A command that answers with how many of its keys existed.
+#[derive(Clone, Copy)]
+pub enum Counting {
+    Exists,
+    Delete,
+}
+
+impl Counting {
+    pub fn access(self) -> Access {
+        match self {
+            Self::Exists => Access::Read,
+            Self::Delete => Access::Alone,
+        }
+    }
+
+    /// Does the work for one key.
+    pub async fn run(self, key: Key, execution: Execution<'_>, turn: Turn) -> Result<i64, Failure> {
+        turn.come().await;
+        let snapshot = execution.read(Read::of(key.clone())).await?;
+        let row = &*snapshot.found.decoded;
+        if let Self::Delete = self {
+            execution.write_over(key, row, vec![Change::Clear]).await?;
+        }
+        Ok(row.exists().into())
+    }
+
+    fn of_each(self, keys: Args) -> Parsed {
+        Ok(Work::Count { counting: self, keys: each(keys, |key| Ok(Key::new(Space::Cart, key)?))? })
+    }
+}
+
+pub fn exists(_: &Checker, keys: Args) -> Parsed {
+    if let [key] = keys { show(key, View::Exists) } else { Counting::Exists.of_each(keys) }
+}
+
+pub fn del(_: &Checker, keys: Args) -> Parsed {
+    if let [key] = keys { step(key, Step::Delete) } else { Counting::Delete.of_each(keys) }
+}
+
+pub fn type_of(_: &Checker, args: Args) -> Parsed {
+    show(args[0], View::Type)
+}

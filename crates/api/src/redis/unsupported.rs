@@ -1,0 +1,31 @@
+//! What to tell a client that sends a command which Cartwheel does not have.
+
+use super::commands::is;
+use super::quote;
+
+pub const NO_EXPIRY: &str = "keys cannot expire yet, so store the key without a deadline and DEL it yourself";
+
+/// Commands, separated by spaces, and what to do instead of them.
+const ADVICE: [(&str, &str); 9] = [
+    ("expire pexpire expireat pexpireat expiretime pexpiretime ttl pttl persist", NO_EXPIRY),
+    ("setex psetex getex hexpire hpexpire", NO_EXPIRY),
+    ("eval eval_ro evalsha evalsha_ro script fcall fcall_ro", "there are no scripts; use MULTI on one key"),
+    ("watch", "there is no compare-and-set, but a CART.WRITE replaces only what its context saw"),
+    ("hincrbyfloat incrbyfloat", "only whole numbers add up across replicas, so count cents with HINCRBY"),
+    ("incr incrby decr decrby", "concurrent changes to a string do not add up; use HINCRBY"),
+    ("setnx", "use SET key value NX, which is no lock"),
+    ("getset", "use SET key value GET"),
+    ("mset", "send a SET for each key"),
+];
+
+/// The commands that have advice are not called unknown. Redisson takes "unknown command" in reply to a script for
+/// the answer of an old Redis, and tries again for ever.
+pub fn complaint(name: &[u8]) -> String {
+    match ADVICE.iter().find(|(names, _)| names.split(' ').any(|known| is(name, known))) {
+        Some((_, advice)) => format!("{} is not supported; {advice}", quote(name)),
+        None => format!(
+            "unknown command {}; Cartwheel has hashes, strings and objects, and COMMAND lists the commands",
+            quote(name)
+        ),
+    }
+}

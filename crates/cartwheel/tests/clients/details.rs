@@ -1,0 +1,75 @@
+//! A line's details come and go with the line.
+
+use anyhow::Result;
+use serde_json::{Value, json};
+
+use crate::{NODE, one_node, redis};
+
+const NO_CONTEXT: &Value = &Value::Null;
+
+fn add(item: &str, details: Value) -> Value {
+    json!({"op": "add", "item": item, "quantity": 1, "details": details})
+}
+
+#[test]
+fn every_way_to_remove_a_line_removes_its_details() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let (mut redis, mut http) = (redis(&cluster)?, cluster.client(NODE));
+    let item = "m".repeat(1024);
+    for way in ["remove", "set", "clear", "HDEL", "CART.WRITE", "DEL"] {
+        http.change("k", NO_CONTEXT, add(&item, json!({"cents": 899})))?.json()?;
+        let cart = http.cart("k")?.json()?;
+        assert_eq!((&cart["details"], cart.get("values")), (&json!({&item: {"cents": 899}}), None));
+        assert_eq!(redis.say("HLEN k")?, ":1");
+        match way {
+            "remove" | "set" => {
+                _ = http
+                    .change("k", &cart["context"], json!({"op": way, "item": item, "quantity": 0}))?
+                    .json()?
+            }
+            "clear" => _ = http.change("k", &cart["context"], json!({"op": way}))?.json()?,
+            "HDEL" => _ = redis.call(&format!("HDEL k {item}"))?,
+            "CART.WRITE" => {
+                _ = redis.call(&format!(
+                    "CART.WRITE k CONTEXT {} REMOVE {item}",
+                    cart["context"].as_str().unwrap()
+                ))?
+            }
+            _ => _ = redis.call("DEL k")?,
+        }
+        http.add("k", &item, 1)?.json()?;
+        let cart = http.cart("k")?.json()?;
+        assert_eq!((&cart["items"][&item], cart.get("details")), (&json!(1), None), "after {way}");
+    }
+    Ok(())
+}
+
+#[test]
+fn details_are_replaced_only_by_a_write_that_saw_them() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let mut http = cluster.client(NODE);
+    let [blue, red, green] = ["blue", "red", "green"].map(|colour| json!({"colour": colour}));
+    http.change("k", NO_CONTEXT, add("mug", blue.clone()))?.json()?;
+    let early = http.cart("k")?.json()?;
+    (0..2).try_for_each(|_| http.change("k", NO_CONTEXT, add("mug", red.clone()))?.json().map(drop))?;
+    let cart = http.cart("k")?.json()?;
+    assert_eq!((&cart["details"]["mug"], &cart["concurrent_details"]["mug"]), (&red, &json!([blue, red])));
+
+    http.change("k", &early["context"], json!({"op": "remove", "item": "mug"}))?.json()?;
+    let cart = http.cart("k")?.json()?;
+    assert_eq!((&cart["items"]["mug"], &cart["details"]["mug"]), (&json!(2), &red));
+    let set =
+        http.change("k", &cart["context"], json!({"op": "set", "item": "mug", "quantity": 5}))?.json()?;
+    assert_eq!(http.cart("k")?.json()?["details"]["mug"], red);
+    http.change("k", &set["context"], json!({"op": "set", "item": "mug", "quantity": 5, "details": green}))?
+        .json()?;
+    let cart = http.cart("k")?.json()?;
+    assert_eq!((&cart["details"]["mug"], cart.get("concurrent_details")), (&green, None));
+
+    let removal = json!({"op": "remove", "item": "mug", "details": {}});
+    for wrong in [add("pen", json!(5)), add("pen", json!({"long": "x".repeat(16 << 10)})), removal] {
+        assert_eq!(http.change("k", &cart["context"], wrong)?.status, 400);
+    }
+    assert_eq!(http.cart("k")?.json()?["items"], json!({"mug": 5}));
+    Ok(())
+}
