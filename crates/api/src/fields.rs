@@ -17,6 +17,7 @@ pub const STRING: &[u8] = &[0xFF];
 /// Stored in front of a string, so that `SET k 2` can show instead of a concurrent, earlier `SET k 5`.
 const STRING_TAG: u8 = b's';
 
+#[inline]
 pub fn is_item(field: &[u8]) -> bool {
     field.first().is_none_or(|first| *first < FIRST_RESERVED)
 }

@@ -5,8 +5,6 @@ use cartwheel_protocol::{self as node, Found, Request, Saved};
 use cartwheel_ring::{Key, Space};
 use cartwheel_runtime::Stopped;
 
-use smallvec::SmallVec;
-
 use super::reply::Reply;
 use super::view::{Contents, View};
 use crate::check::encode_page;
@@ -88,13 +86,12 @@ fn contents(key: &Key, found: &Found, store: &Store, reply: &mut Reply) {
     let context = store.context(key, found);
     match key.space() {
         Space::Cart => {
-            let lines = SmallVec::<[_; 16]>::from_iter(Contents::lines(&*found.decoded));
-            if lines.is_empty() && found.decoded.is_only_a_string() {
+            let Some(lines) = found.decoded.hash() else {
                 reply.wrong_type();
                 return;
-            }
+            };
             reply.array(3).flag(found.degraded).bulk(context).array(2 * lines.len());
-            for (field, value) in lines {
+            for &(field, value) in &lines {
                 match value {
                     Value::Number(number) => reply.bulk(field).integer(number),
                     Value::Bytes(bytes) => reply.bulk(field).bulk(bytes),

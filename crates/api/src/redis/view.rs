@@ -11,12 +11,22 @@ use super::pattern::Pattern;
 use super::reply::{Protocol, Reply};
 use crate::fields;
 
+/// Each line's field, and what it shows.
+pub type Lines<'a> = SmallVec<[(&'a [u8], Value<'a>); 16]>;
+
 /// A key's lines and string: those of a row, or of a row with a transaction's changes laid over it.
 pub trait Contents {
     fn value(&self, field: &[u8]) -> Option<Value<'_>>;
 
     /// Without the reserved fields.
     fn lines(&self) -> impl Iterator<Item = (&[u8], Value<'_>)>;
+
+    /// The lines, or `None` if the key holds only a string. Only a key with no lines pays for looking.
+    fn hash(&self) -> Option<Lines<'_>> {
+        let mut lines = Lines::new();
+        self.lines().for_each(|line| lines.push(line));
+        (!lines.is_empty() || self.string().is_none()).then_some(lines)
+    }
 
     fn line_count(&self) -> usize {
         self.lines().count()
@@ -92,7 +102,7 @@ impl View {
         max_bytes: usize,
     ) -> Result<(), ReplyTooLarge> {
         let is_wrong_type = match self {
-            Self::Exists | Self::Type => false,
+            Self::Exists | Self::Type | Self::All => false,
             Self::String => key.is_only_a_hash(),
             _ => key.is_only_a_string(),
         };
@@ -100,7 +110,7 @@ impl View {
             reply.wrong_type();
             return Ok(());
         }
-        let lines = || SmallVec::<[_; 8]>::from_iter(key.lines());
+        let lines = || key.hash().unwrap_or_default();
         let put = |reply: &mut Reply, value: Option<Value>| {
             if reply.value(value).bytes.len() > max_bytes { Err(ReplyTooLarge) } else { Ok(()) }
         };
@@ -115,7 +125,10 @@ impl View {
             Self::Type => _ = reply.status(if key.string().is_some() { "string" } else { "none" }),
             Self::String => put(reply, key.string().map(Value::Bytes))?,
             Self::All => {
-                let lines = lines();
+                let Some(lines) = key.hash() else {
+                    reply.wrong_type();
+                    return Ok(());
+                };
                 reply.map(lines.len());
                 lines.iter().try_for_each(|line| put_line(reply, *line, true))?;
             }

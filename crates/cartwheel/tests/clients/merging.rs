@@ -67,6 +67,33 @@ fn the_largest_merge_fits_in_one_write() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn attempts_that_race_through_every_node_merge_once() -> Result<()> {
+    const GUESTS: usize = 200;
+    let mut cluster = three_nodes()?;
+    let for_each_guest =
+        |command: &str| Vec::from_iter((0..GUESTS).map(|n| command.replace('#', &n.to_string())));
+    redis(&cluster)?.pipeline(&for_each_guest("HSET guest# mug 2 note gift"))?;
+    let merges = for_each_guest("CART.MERGE user# guest# ID login");
+    thread::scope(|scope| {
+        for node in cluster.nodes() {
+            let (mut redis, merges) = (Redis::connect(node.redis_addr).unwrap(), &merges);
+            scope.spawn(move || {
+                redis.pipeline(merges).unwrap().iter().for_each(|reply| assert_has(reply, "[:0 "))
+            });
+        }
+    });
+    cluster.settle()?;
+    let mut redis = redis(&cluster)?;
+    for (command, expected) in [("HGETALL user#", "[mug 2 note gift]"), ("EXISTS guest#", ":0")] {
+        redis
+            .pipeline(&for_each_guest(command))?
+            .iter()
+            .for_each(|reply| assert_eq!(reply.to_string(), expected));
+    }
+    Ok(())
+}
+
 /// A merge at W = 3 with one owner down stores its write and then fails, as if its node had crashed there.
 #[test]
 fn a_retry_finishes_an_attempt_that_stopped_though_the_guest_has_changed() -> Result<()> {
