@@ -253,4 +253,8 @@ impl Contents for Draft<'_> {
     fn has_lines(&self) -> bool {
         self.line_count > 0
     }
+
+    fn is_only_a_string(&self) -> bool {
+        self.line_count == 0 && self.string().is_some()
+    }
 }
