@@ -51,3 +51,16 @@ Reading before every add would cost each one a round trip, for the sake of a cas
 
 `RMap.put` is a script. Redisson takes an error that begins "ERR unknown command" for the answer of an older Redis, and sends the script again, for ever. Commands that we know
 and do not support now get "is not supported".
+
+## What it costs
+
+The table gives the instructions of the node's main thread for one operation (callgrind, dev profile, one node, three runs of 8,192 operations). The operations have the holiday
+workload's mix, on 256 small carts, in pipelines of 64.
+
+| Commands | Before (`04e7c7d`) | First version (`6278665`) | Now |
+|---|---|---|---|
+| `CART.GET` and `CART.WRITE`, as the holiday workload sends them | 36,466 (35,938–37,277) | 36,995 (36,368–37,868) | 36,727 (36,487–37,006) |
+| `HGETALL`, `HINCRBY`, `HSET`, `HDEL` and `DEL` | 33,739 (33,543–34,214) | 35,187 (34,717–35,391) | 34,251 (34,099–34,907) |
+
+We guessed that checking a key's type would be free, but the first version cost the hash commands 4%, partly because each looked up the string's field. The busiest now look only if the key has no
+lines. What is left is 0.7% for the holiday workload, which is less than the runs differ, and 1.5% for the hash commands. Those now share one implementation with transactions, where there were two.
