@@ -30,6 +30,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Batching by key](convoys.md): requests for a hot cart share one read or one delta, which took it from 1,200 to 75,000 operations a second.
 - [Slow requests](slow-requests.md): sending datagrams twice on lossy links took read p99 from 64 to 37 ms, but a paused node's clients still miss the target.
 - [Fixed deadlines](deadlines.md): after six bugs in which slow nodes blocked writes, lateness now only brings in more nodes.
+- [Health and the retry budget](health-and-budget.md): limits for each sender added up to storms, so every retry and ping is now paid for by receiver.
+- [Hot carts](hot-carts.md): coordinators wait for a slow issuer, where all 600 used to number their own writes.
 
 ## Membership, catching up and repair
 

@@ -1,8 +1,8 @@
 # Fixed deadlines for a write, and no starting again
 
 *2027-01-04. Status: current. It replaces the rules for refusing a write and finding fallbacks in [failure
-detection](failure-detection.md). Its probe of every member is [a known defect at 600
-nodes](../docs/known-defects.md#storms-at-600-nodes).*
+detection](failure-detection.md). Its probe of every member caused storms at 600 nodes, and is now
+[one shared search](health-and-budget.md).*
 
 **Decision.** A write treats a node as late after a fixed time, which no estimate of that node's speed can lengthen.
 Lateness only makes the write ask more nodes. Acknowledgements never expire, and a write is refused only when other

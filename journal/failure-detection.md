@@ -1,8 +1,8 @@
 # Each node judges its peers for itself
 
 *2027-01-04. Status: partly superseded. [Fixed deadlines](deadlines.md) now decide when a write is refused and how it
-finds fallbacks. The pings described here are [a known defect at 600
-nodes](../docs/known-defects.md#storms-at-600-nodes).*
+finds fallbacks. The pings described here caused storms at 600 nodes, and are now paid for from
+[a budget](health-and-budget.md).*
 
 **Decision.** We use no failure detection library, and gossip carries no verdicts. Each node judges each peer by its own
 unanswered requests to that peer. A quick verdict, *suspect*, decides only whom to ask first, and a slow one,

@@ -32,9 +32,12 @@ added for one failing seed.
 |---|---|---|
 | The other owners of its partitions | The cost does not grow with the cluster | Any node can coordinate a write, so the only witness may be no owner. A stale read would then happen with a witness in reach, which the contract does not allow |
 | The 64 peers that it heard from last | Bounded, and exact in small clusters | The same hole, only rarer |
-| **Every member, waiting at most 300 ms** | Exactly the contract | One small datagram to each member. Members that were unreachable before the pause are not waited for |
+| **Every member, waiting at most 300 ms** | Exactly the contract | One small datagram to each member. Members that were unreachable before the pause get one round trip |
 
 The first option becomes exact once only owners replicate writes, and should replace the third then.
+
+**Wrong guess: that a member which was unreachable before the pause need not be waited for at all.** After a revert, "before the pause" is the snapshot, and the member
+may have come back since and be the only witness. An independent check showed a stale strict read that way.
 
 **A late witness must not undo writes.** When a peer proves a revert that no pause gave away, the node takes its unanswered writes back out of
 its own rows, because their dots may have been issued twice. That can lose a value that only this node held. Under the old rule a visible pause

@@ -97,6 +97,12 @@ impl Row {
         })
     }
 
+    /// Whether this row has seen any dot of `span`.
+    pub fn has_seen(&self, span: Span) -> bool {
+        let next = self.runs.partition_point(|run| run.span.bound() <= span.first());
+        self.runs.get(next).is_some_and(|run| run.span.first() < span.bound())
+    }
+
     /// Only the last run in each lane, which is enough never to issue a dot twice.
     #[must_use]
     pub fn tips(&self) -> Self {

@@ -44,10 +44,10 @@ counters! {
     shared_writes,
     /// Messages sent again, or to another replica, because a reply was late
     hedges,
-    /// Hedges put off because too many replies were late for hedging to help
-    hedges_postponed,
-    /// Times that every member was probed, because a write could not find W nodes
-    call_outs,
+    /// Times that a resend or hedge was put off, because the retry budget for that peer was empty
+    retries_postponed,
+    /// Sweeps over the members, begun because a write could not find W nodes
+    searches,
     /// Acknowledgements that came so far apart that their nodes were asked to confirm them
     confirmations,
     /// Large deltas that had to wait for room on a stream
@@ -66,6 +66,8 @@ counters! {
     allocations,
     /// Unused allocations taken back
     allocations_returned,
+    /// Requests for dots that waited, because their key had a full window of grants whose writes had not come
+    allocations_held_back,
     /// Times that returned dots found no other write, and were declared dead
     allocations_voided,
     /// Actors given up in order to forget their counters

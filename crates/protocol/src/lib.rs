@@ -10,15 +10,18 @@
 //! - `coordinator`: takes a client's read or write to the replicas, and answers it.
 //! - `replica`: keeps rows and issues dots.
 //! - `readiness`: knows how far this node's copy of each partition can be trusted.
-//! - `membership`: spreads the member list, and notices who is silent.
+//! - `membership`: spreads the member list.
+//! - `health`: the failure detector. `budget`: pays for every resend, hedge and ping.
 //! - `identity`: finds out whether the process has been paused, reverted or replaced.
 //! - `background`: catching up, Merkle repair and handoff, all under one pacer.
 //! - `store`: rows and their Merkle trees, laid out on a disk.
 
 mod background;
 mod backoff;
+mod budget;
 mod coordinator;
 mod counters;
+mod health;
 mod idempotency;
 mod identity;
 mod local;

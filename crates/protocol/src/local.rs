@@ -8,10 +8,11 @@ use cartwheel_causal::Row;
 use cartwheel_ring::{Key, Member, NodeId, Owners, Partition, Phase};
 
 use crate::background::{Links, Markers, Pacer};
-use crate::coordinator::HedgeBudget;
+use crate::budget::{Budget, Purpose};
+use crate::health::{DiskHealth, FailureDetector, Health};
 use crate::idempotency::{IdempotencyId, IdempotencyRecord, Twins};
 use crate::identity::{Contacts, Name, StoredName, Written};
-use crate::membership::{FailureDetector, View};
+use crate::membership::View;
 use crate::message::{Body, Id};
 use crate::readiness::PartitionStates;
 use crate::replica::Issuer;
@@ -65,14 +66,14 @@ pub(crate) struct Local {
     /// When the node last heard of a removal or a replacement, or may have.
     fenced_at: Time,
     pub view: View,
-    pub liveness: FailureDetector,
+    pub detector: FailureDetector,
     pub store: Store,
     pub partitions: PartitionStates,
     pub issuer: Issuer,
     pub pacer: Pacer,
     pub links: Links,
     pub markers: Markers,
-    pub hedges: HedgeBudget,
+    pub budget: Budget,
     pub counters: Counters,
     pub rng: fastrand::Rng,
 
@@ -115,14 +116,14 @@ impl Local {
             contacts: Contacts::new(&mut rng),
             fenced_at: now,
             view: View::new(layout),
-            liveness: FailureDetector::new(layout.datacenters.len()),
+            detector: FailureDetector::new(settings.me.id(), layout.datacenters.len()),
             store: Store::new(layout.clone(), settings.cache_bytes),
             partitions: PartitionStates::new(layout),
             issuer: Issuer::default(),
             pacer: Pacer::new(settings.pacing, now),
             links: Links::new(dc, layout.datacenters.len()),
             markers: Markers::default(),
-            hedges: HedgeBudget::default(),
+            budget: Budget::default(),
             counters: Counters::default(),
             outputs: VecDeque::new(),
             unanswered: Map::default(),
@@ -266,7 +267,8 @@ impl Local {
         for record in &news {
             self.store.put_member(record);
             if record.phase.is_gone() {
-                self.liveness.forget(record.id());
+                self.detector.forget(record.id());
+                self.budget.forget(record.id());
                 self.markers.forget(record.id());
             }
         }
@@ -387,23 +389,49 @@ impl Local {
         self.view.members().get(self.me).map_or(Phase::Active, |me| me.phase)
     }
 
-    pub fn is_suspect(&self, node: NodeId) -> bool {
-        self.liveness.is_suspect(node, self.now)
+    pub fn health(&self, node: NodeId) -> Health {
+        if node == self.me {
+            Health::Healthy
+        } else {
+            self.detector.health(node, || self.view.dc_of(node), self.now)
+        }
+    }
+
+    pub fn is_down(&self, node: NodeId) -> bool {
+        self.health(node) == Health::Down
+    }
+
+    pub fn is_reachable(&self, node: NodeId) -> bool {
+        node == self.me || self.detector.is_reachable(node, self.view.dc_of(node), self.now)
+    }
+
+    pub fn disk_health_mut(&mut self, node: NodeId) -> &mut DiskHealth {
+        self.detector.disk_mut(node, self.view.dc_of(node))
+    }
+
+    /// Says whether the budget allows one more resend or hedge to `node`, which then counts as sent.
+    pub fn pay_for_retry(&mut self, node: NodeId) -> bool {
+        let is_paid = self.pay(node, Purpose::Retry);
+        self.counters.retries_postponed += u64::from(!is_paid);
+        is_paid
+    }
+
+    pub fn pay(&mut self, node: NodeId, purpose: Purpose) -> bool {
+        node == self.me || self.budget.spend(node, purpose, self.view.present().len(), self.now)
     }
 
     /// Whether a node may be only slow. No request is refused for want of one that may.
     pub fn may_yet_answer(&self, node: NodeId) -> bool {
-        node == self.me || (self.liveness.may_yet_answer(node, self.now) && self.view.is_present(node))
+        node == self.me || (self.detector.may_yet_answer(node, self.now) && self.view.is_present(node))
     }
 
-    /// For sorting nodes, best first: this one, then the others by distance, and suspects last.
-    pub fn remoteness(&self, node: NodeId) -> (bool, u64) {
+    /// For sorting nodes, nearest first: this one, then its data center, then the others by their round trips.
+    pub fn distance(&self, node: NodeId) -> u64 {
         if node == self.me {
-            return (false, 0);
+            return 0;
         }
         let dc = self.view.dc_of(node);
-        let distance = if dc == self.dc { 1 } else { 2 + self.liveness.distance(dc).as_micros() as u64 };
-        (self.is_suspect(node), distance)
+        if dc == self.dc { 1 } else { 2 + self.detector.distance(dc).as_micros() as u64 }
     }
 
     pub fn new_id(&mut self) -> Id {
@@ -415,6 +443,7 @@ impl Local {
         if to == self.me {
             return self.loopback.push_back((ReplyTo { node: to, traffic: Traffic::Request }, body.into()));
         }
+        self.counters.hedges += u64::from(traffic == Traffic::Hedge);
         let message = Message::new(body);
         self.outputs.push_back(Output::Send { to: Destination::Member(to), traffic, message });
     }
@@ -422,10 +451,15 @@ impl Local {
     /// Sends a message that calls for a reply, so that silence counts against the receiver.
     pub fn ask(&mut self, to: NodeId, traffic: Traffic, body: impl Into<Body>) {
         if to != self.me {
-            self.liveness.asked(to, self.view.dc_of(to), self.now);
+            self.detector.asked(to, self.view.dc_of(to), self.now);
         }
-        self.counters.hedges += u64::from(traffic == Traffic::Hedge);
         self.send(to, traffic, body);
+    }
+
+    /// The same, for a message whose reply waits for an fsync. Silence about that says nothing of a node whose disk is known to be slow.
+    pub fn ask_disk(&mut self, to: NodeId, traffic: Traffic, body: impl Into<Body>) {
+        let is_slow = self.detector.disk(to).delay().is_some_and(|delay| !delay.is_prompt());
+        if is_slow { self.send(to, traffic, body) } else { self.ask(to, traffic, body) }
     }
 
     pub fn answer(&mut self, reply_to: ReplyTo, body: impl Into<Body>) {

@@ -62,7 +62,7 @@ impl Message {
             Body::Wake(WakeMessage::Refused) => "refused",
             Body::Request(ReplicaRequest::Read { .. }) => "read",
             Body::Request(ReplicaRequest::Allocate { .. }) => "allocate",
-            Body::Request(ReplicaRequest::Return { .. }) => "return",
+            Body::Request(ReplicaRequest::Cancel { .. }) => "cancel",
             Body::Request(ReplicaRequest::RecordsVerdict { .. }) => "records-verdict",
             Body::Request(ReplicaRequest::Store(_)) => "store",
             Body::Request(ReplicaRequest::Confirm { .. }) => "confirm",
@@ -73,6 +73,7 @@ impl Message {
             Body::Request(ReplicaRequest::Backfill(_)) => "backfill",
             Body::Response(ReplicaResponse::Found { .. }) => "found",
             Body::Response(ReplicaResponse::Allocated { .. }) => "allocated",
+            Body::Response(ReplicaResponse::Cancelled { .. }) => "cancelled",
             Body::Response(ReplicaResponse::Stored { .. }) => "stored",
             Body::Response(ReplicaResponse::Confirmed { .. }) => "confirmed",
             Body::Response(ReplicaResponse::Knocked) => "knocked",
@@ -194,9 +195,9 @@ pub(crate) enum ReplicaRequest {
         writes: Vec<Wanted>,
         with_dead: bool,
     },
-    /// "This allocation's dots were never used, and never will be."
-    Return {
-        allocation: Id,
+    /// "The dots for these requests, granted or not, were never used and never will be."
+    Cancel {
+        allocations: Vec<Id>,
     },
     /// Whether the idempotency records of this write are safe, or the replica must deliver them.
     RecordsVerdict {
@@ -289,6 +290,11 @@ pub(crate) enum ReplicaResponse {
         id: Id,
         grants: Vec<Grant>,
         dead: Row,
+        /// Many coordinators are asking for this key's dots.
+        is_hot: bool,
+    },
+    Cancelled {
+        allocations: Vec<Id>,
     },
     /// In place of a second copy of a large page, and behind the first.
     AlreadySent {

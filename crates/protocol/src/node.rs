@@ -205,12 +205,12 @@ impl Node {
     /// something that limps, and not of overload, which slows every reply.
     pub fn has_prompt_quorum(&self) -> bool {
         let others = self.local.settings.w.max(2) - 1;
-        self.local.liveness.prompt_peers(self.local.now).take(others).count() == others
+        self.local.detector.has_prompt_peers(others, self.local.now)
     }
 
     /// The round trip to the farthest data center that has replied, when nothing is queued.
     pub fn longest_round_trip(&self) -> Duration {
-        self.local.liveness.longest_distance()
+        self.local.detector.longest_distance()
     }
 
     /// Tells a member to hand everything over and exit.
@@ -268,7 +268,7 @@ impl Node {
     }
 
     pub fn is_reachable(&self, member: NodeId) -> bool {
-        self.local.liveness.is_reachable(member, self.local.now)
+        self.local.is_reachable(member)
     }
 
     /// Asks each member of this data center for a sign of life.
@@ -305,11 +305,7 @@ impl Node {
 
     fn route(&mut self, from: ReplyTo, body: Body) {
         let local = &mut self.local;
-        if body.is_reply() {
-            local.liveness.replied(from.node, local.now);
-        } else {
-            local.liveness.heard_from(from.node, local.now);
-        }
+        local.detector.received(from.node, local.view.dc_of(from.node), body.is_reply(), local.now);
         if let Some(urgency) = body.urgency() {
             return self.admit(Waiting { from, body, hold: Hold::new(urgency) });
         }
@@ -393,7 +389,7 @@ impl Node {
         self.local.real_now = previous.max(now);
         if self.pauses.epoch() != epoch {
             self.woke(previous);
-            self.local.liveness.forgive(self.local.now);
+            self.local.detector.reset_after_pause(self.local.now);
         }
     }
 

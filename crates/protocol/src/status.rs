@@ -81,8 +81,8 @@ pub(crate) fn of(
 ) -> Status {
     let member = |(id, member): (_, &Arc<Member>)| MemberStatus {
         member: member.clone(),
-        reachable: local.liveness.is_reachable(id, local.now),
-        round_trip: local.liveness.round_trip(id),
+        reachable: local.is_reachable(id),
+        round_trip: local.detector.round_trip(id),
     };
     let mut status = Status {
         members: local.view.members().present().map(member).collect(),

@@ -15,7 +15,12 @@ impl Time {
         Self(micros)
     }
 
-    pub const fn as_micros(self) -> u64 {
+    /// So long before this moment, or the clock's origin.
+    pub(crate) fn saturating_sub(self, duration: Duration) -> Self {
+        Self(self.0.saturating_sub(duration.as_micros() as u64))
+    }
+
+    pub fn as_micros(self) -> u64 {
         self.0
     }
 }

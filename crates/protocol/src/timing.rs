@@ -14,6 +14,9 @@ use crate::time::millis;
 /// the other nodes, or will have to ask for its acknowledgements to be confirmed.
 pub(crate) const ACKNOWLEDGEMENT_LIFE: Duration = millis(2000);
 
+/// How long a resend that the budget could not pay for waits before it tries again.
+pub(crate) const BUDGET_PAUSE: Duration = millis(25);
+
 /// Whether the durations are in strictly rising order.
 const fn is_rising(durations: &[Duration]) -> bool {
     match durations {
@@ -60,7 +63,7 @@ pub(crate) mod write {
         most_silence: millis(150),
         deadline: millis(400),
         short_deadline: millis(120),
-        hurry_at_age: millis(500),
+        hurry_at_age: millis(430),
     };
     pub const STORING: Limits = Limits {
         usual_times: 3,
@@ -95,17 +98,23 @@ pub(crate) mod write {
     /// How far one datagram may overtake another without causing a delta to be sent twice.
     pub const REORDERING: Duration = millis(30);
 
-    /// How often, at most, every member is asked to show that it can write.
-    pub const PROBE_ALL_INTERVAL: Duration = millis(400);
-    /// How long their answers are ranked for, and how long any node's delay is remembered.
+    /// A write that is this old, and still lacks W nodes in prospect, searches the whole cluster. Were it sooner,
+    /// disks that are slow everywhere would set off a search on every node, though they save each write in time.
+    pub const SEARCH_AT_AGE: Duration = millis(1100);
+    /// In the search for W nodes: between one sample of the members and the next, and between sweeps over them all.
+    pub const SAMPLE_PAUSE: Duration = millis(50);
+    pub const SWEEP_PAUSE: Duration = millis(400);
+    pub const SWEEP_PAUSE_PER_MEMBER: Duration = millis(20);
+    /// How long the nodes that it has found are ranked for.
     pub const RANKING_LIFE: Duration = millis(20);
-    pub const DELAY_MEMORY: Duration = millis(5000);
 
-    /// What a healthy node needs for a write, from across a continent.
-    const HEALTHY: Duration = millis(100);
-    /// The oldest that a write is when it has its dots: after two owners and a fallback, from the coordinator itself.
-    const ALLOCATED: Duration =
-        sum(&[ALLOCATING.hurry_at_age, ALLOCATING.short_deadline, ALLOCATING.short_deadline]);
+    const HEALTHY: Duration = super::health::IN_TIME;
+    /// The oldest that a write is when it has its dots: after two owners and two fallbacks, from the coordinator itself.
+    const ALLOCATED: Duration = sum(&[
+        ALLOCATING.hurry_at_age,
+        ALLOCATING.short_deadline.saturating_mul(3),
+        super::hot_keys::PONG_WAIT,
+    ]);
     const _: () =
         assert!(is_rising(&[sum(&[LONGEST_GATHERING, ALLOCATING.short_deadline]), ALLOCATING.hurry_at_age]));
     const _: () = assert!(is_rising(&[sum(&[ALLOCATED, STORING.short_deadline]), STORING.hurry_at_age]));
@@ -125,7 +134,7 @@ pub(crate) mod write {
     ]));
     // Nobody is refused before the members have been probed, and no write that is answered in time needs confirming.
     const _: () = assert!(is_rising(&[
-        sum(&[STORING.hurry_at_age, STORING.short_deadline, PROBE_ALL_INTERVAL, HEALTHY]),
+        sum(&[SEARCH_AT_AGE, SAMPLE_PAUSE.saturating_mul(3), HEALTHY, HEALTHY]),
         REFUSE_AFTER,
         ANSWER_WITHIN
     ]));
@@ -142,6 +151,12 @@ pub(crate) mod read {
 
     /// While owners that are alive have yet to reply: when to settle for a degraded answer.
     pub const DEGRADE_AFTER: Duration = millis(1000);
+    /// Once all have replied: how long to keep asking for a token's write, or for an owner to become ready.
+    pub const TOKEN_PATIENCE: Duration = millis(120);
+    pub const READINESS_PATIENCE: Duration = millis(400);
+    pub const ASK_AGAIN_AFTER: Duration = millis(40);
+    /// How often a read with a replica in doubt is looked at.
+    pub const RECHECK: Duration = millis(6);
     /// The longest pause before a replica is asked again.
     pub const LONGEST_RESEND_PAUSE: Duration = millis(4000);
     /// For how long a replica answers each repeat of a question with another copy of a middling page.
@@ -151,9 +166,28 @@ pub(crate) mod read {
     const _: () = assert!(is_rising(&[LONGEST_RESEND_PAUSE.saturating_mul(2), SENT_PAGE_MEMORY]));
 }
 
+/// Those that keep a hot key's row small.
+pub(crate) mod hot_keys {
+    use super::{Duration, millis};
+    use crate::backoff::Backoff;
+
+    /// How long a grant of dots takes up room in its key's window, and how long a request waits for room.
+    pub const GRANT_LIFE: Duration = millis(1000);
+    /// How long dots that were cancelled wait for a write that needs the very same.
+    pub const SPARE_LIFE: Duration = millis(1000);
+    /// How long a coordinator remembers that an issuer called a key hot.
+    pub const HOT_MEMORY: Duration = millis(30_000);
+    /// Between the repeats of a cancellation, and for how long they go on with no answer.
+    pub const CANCELS: Backoff = Backoff { first: millis(100), doublings: 4 };
+    pub const CANCEL_FOR: Duration = millis(3_600_000);
+    /// How long a write waits for fallbacks in its own data center to answer a ping, and how long an answer is good for.
+    pub const PONG_WAIT: Duration = millis(40);
+    pub const LATELY: Duration = millis(1000);
+}
+
 /// Background work's. None of them makes anything start over.
 pub(crate) mod background {
-    use super::{Duration, detector, is_rising, millis};
+    use super::{Duration, health, is_rising, millis};
     use crate::backoff::Backoff;
 
     /// When a request is overdue, at the soonest, by how often it has been lost.
@@ -171,15 +205,14 @@ pub(crate) mod background {
     /// An owner that is moving in may not be for hours.
     pub const REST: Backoff = Backoff { first: millis(300), doublings: 3 };
 
-    const _: () =
-        assert!(is_rising(&[detector::LONG_SILENCE, OVERDUE.first, STALLED_AFTER, GIVE_UP_SILENCE]));
+    const _: () = assert!(is_rising(&[health::LONG_SILENCE, OVERDUE.first, STALLED_AFTER, GIVE_UP_SILENCE]));
 }
 
 /// The failure detector's.
-pub(crate) mod detector {
+pub(crate) mod health {
     use super::{Duration, is_rising, millis};
 
-    /// A peer with many requests unanswered is a suspect after this much more than its link explains.
+    /// A peer with many requests unanswered is down after this much more than its link explains.
     pub const SHORT_SILENCE: Duration = millis(40);
     /// With few unanswered, after this much more.
     pub const LONG_SILENCE: Duration = millis(350);
@@ -195,17 +228,26 @@ pub(crate) mod detector {
     /// A longer round trip is taken for this.
     pub const LONGEST_ROUND_TRIP: Duration = millis(60_000);
 
-    /// How often to ping a peer that is late with a write, a suspect, and an unreachable peer.
-    pub const EARLY_PROBE_INTERVAL: Duration = millis(20);
-    pub const SUSPECT_PROBE_INTERVAL: Duration = millis(90);
-    pub const UNREACHABLE_PROBE_INTERVAL: Duration = millis(400);
-    /// How soon, and how often, a silent peer that a request needs is also tried by stream.
-    pub const STREAM_PROBE_INTERVAL: Duration = millis(1000);
+    /// A healthy node answers within this from across a continent.
+    pub const IN_TIME: Duration = millis(100);
+    /// A reply that took this much longer than the link explains has been in a queue.
+    pub const LAG: Duration = millis(25);
+    /// How long it is remembered that a peer was catching up, and how long it took to write.
+    pub const CATCHING_UP_MEMORY: Duration = millis(200);
+    pub const WRITE_DELAY_MEMORY: Duration = millis(5000);
 
-    // Each verdict is reached only after a probe has had the chance to prevent it.
-    const _: () =
-        assert!(is_rising(&[EARLY_PROBE_INTERVAL, SHORT_SILENCE, SUSPECT_PROBE_INTERVAL, LONG_SILENCE]));
-    const _: () = assert!(is_rising(&[LONG_SILENCE, UNREACHABLE_PROBE_INTERVAL, UNREACHABLE_SILENCE]));
+    /// Acknowledgements that come this close together are taken to have been released by one fsync.
+    pub const ONE_FSYNC: Duration = millis(5);
+
+    /// The pause between pings to a troubled peer grows from the first of these to the second, if the budget allows.
+    pub const SHORTEST_PING_PAUSE: Duration = millis(20);
+    pub const LONGEST_PING_PAUSE: Duration = millis(400);
+    /// How soon, and how often, a silent peer that a request needs is also tried by stream.
+    pub const KNOCK_PAUSE: Duration = millis(1000);
+
+    // Each verdict is reached only after a ping has had the chance to prevent it.
+    const _: () = assert!(is_rising(&[SHORTEST_PING_PAUSE, SHORT_SILENCE, LONG_SILENCE]));
+    const _: () = assert!(is_rising(&[LONGEST_PING_PAUSE, UNREACHABLE_SILENCE]));
     const _: () = assert!(is_rising(&[UNREACHABLE_SILENCE, GIVE_UP_SILENCE, GIVE_UP_UNANSWERED]));
 }
 
@@ -244,8 +286,6 @@ pub(crate) mod retries {
     pub const CONFIRMATION_WAIT: Duration = millis(3000);
     /// An owner that turned records down is left alone for this long.
     pub const DELIVERY_BACKOFF: Duration = millis(200);
-    /// How long returned dots wait for a write that needs the very same.
-    pub const SPARE_LIFE: Duration = millis(1000);
 
     const _: () = assert!(is_rising(&[
         RETRY_WINDOW.saturating_add(LONGEST_OUTAGE).saturating_add(LONGEST_SAFE_ATTEMPT),
@@ -259,7 +299,7 @@ pub(crate) mod retries {
 
 /// Those of pauses and fences.
 pub(crate) mod identity {
-    use super::{Duration, detector, is_rising, millis};
+    use super::{Duration, health, is_rising, millis};
     use crate::backoff::Backoff;
 
     /// Lateness for a tick beyond this is not held against peers, or against the requests under way.
@@ -271,8 +311,10 @@ pub(crate) mod identity {
 
     /// How long a node that has woken waits for its peers' echoes.
     pub const CHECK_PATIENCE: Duration = millis(300);
+    /// By how much an answer may take longer than the shortest round trip of its link.
+    pub const ROUND_TRIP_SLACK: Duration = millis(8);
     /// How long the holder of a name must be silent to lose it, by how often the challenger has taken it before.
-    pub const HOLDER_SILENCE: Backoff = Backoff { first: detector::UNREACHABLE_SILENCE, doublings: 4 };
+    pub const HOLDER_SILENCE: Backoff = Backoff { first: health::UNREACHABLE_SILENCE, doublings: 4 };
     /// How often either question is repeated.
     pub const ASK_AGAIN_AFTER: Duration = millis(100);
     /// By how much one node's clock may run faster than another's.

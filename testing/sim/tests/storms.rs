@@ -1,6 +1,4 @@
-//! The storm scenarios that the protocol passes, in clusters small enough to simulate in seconds.
-//!
-//! docs/known-defects.md lists those that it does not pass yet. Each of them gets a test here when it is cured.
+//! The storm scenarios, in clusters small enough to simulate in a minute or so.
 
 use cartwheel_sim::storm::{Scenario, Storm};
 
@@ -22,6 +20,21 @@ fn empty_nodes_with_plain_names_found_a_cluster_too() {
 #[test]
 fn a_whole_cluster_restarts_under_load_within_thirty_seconds() {
     assert_passes(&Storm::new(Scenario::Restart, 120));
+}
+
+/// With the load that each node had in the storms on real machines.
+fn under_real_load(scenario: Scenario) -> Storm {
+    Storm { scale: 100.0, after: 20, ..Storm::new(scenario, 60) }
+}
+
+#[test]
+fn a_machines_power_cut_starts_no_storm() {
+    assert_passes(&under_real_load(Scenario::PowerCut));
+}
+
+#[test]
+fn slow_disks_everywhere_start_no_storm() {
+    assert_passes(&under_real_load(Scenario::SlowDisks));
 }
 
 /// No protocol could serve this load through these links, so this shows that the verdict can fail.

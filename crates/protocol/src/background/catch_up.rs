@@ -115,10 +115,7 @@ impl CatchUp {
     fn plan(&self, local: &Local, syncs: &Syncs) -> BTreeMap<NodeId, Vec<Partition>> {
         let is_free = |peer: NodeId| {
             let is_rested = self.asked.get(&peer).is_none_or(|asked| local.now - asked.at >= ASK_INTERVAL);
-            peer != local.me
-                && is_rested
-                && syncs.can_start(peer, Purpose::CatchUp)
-                && !local.is_suspect(peer)
+            peer != local.me && is_rested && syncs.can_start(peer, Purpose::CatchUp) && !local.is_down(peer)
         };
         let members = local.view.present();
         let free: Vec<_> = (0..members.len()).filter(|member| is_free(members[*member])).collect();
@@ -159,7 +156,7 @@ impl CatchUp {
     /// no suspect, but no sync with it ends.
     fn absent(&self, local: &Local, syncs: &Syncs) -> Vec<NodeId> {
         let is_absent = |node: &NodeId| {
-            local.is_suspect(*node)
+            local.is_down(*node)
                 || syncs.is_stalled(*node)
                 || self.asked.get(node).is_some_and(|asked| asked.times > 1)
         };

@@ -98,7 +98,9 @@ impl Handoff {
             next: Some(0),
             hold: Hold::new(Urgency::Background),
         };
-        handoff.recipients.sort_by_key(|recipient| local.remoteness(recipient.node));
+        handoff
+            .recipients
+            .sort_by_key(|recipient| (local.is_down(recipient.node), local.distance(recipient.node)));
         if handoff.is_surveyed_by_hash {
             // A new owner turns this down until it has fetched the partition, so begin with an empty chunk.
             handoff.survey(local, 0..recipients.len());

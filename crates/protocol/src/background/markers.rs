@@ -63,9 +63,9 @@ impl Markers {
 
 /// Sends a marker, if one is due. A suspect gets none, so that one is due as soon as it is back.
 pub(super) fn send(local: &mut Local, peer: NodeId) {
-    let is_suspect = local.is_suspect(peer);
+    let is_down = local.is_down(peer);
     let stream = local.markers.0.entry(peer).or_default();
-    if is_suspect || local.now < stream.next_marker {
+    if is_down || local.now < stream.next_marker {
         return;
     }
     stream.last_marker = local.now;

@@ -11,8 +11,8 @@ use cartwheel_ring::NodeId;
 use super::links;
 use super::markers::{self, Fate};
 use crate::backoff::Backoff;
+use crate::health::Wait;
 use crate::local::Local;
-use crate::membership::Wait;
 use crate::message::{HandoffStep, Id, RepairMessage};
 use crate::store::HashRange;
 use crate::timing::background::{GIVE_UP_SILENCE, OVERDUE, STALLED_AFTER};
@@ -92,7 +92,7 @@ impl PendingRequest {
     /// Whether it is overdue, and its peer shows no sign of working through what it has been asked.
     pub fn is_stalled(&self, local: &Local) -> bool {
         let is_overdue = self.is_in_flight && local.now >= self.due;
-        (is_overdue && local.is_suspect(self.peer)) || (self.tries > 0 && self.waited(local) >= STALLED_AFTER)
+        (is_overdue && local.is_down(self.peer)) || (self.tries > 0 && self.waited(local) >= STALLED_AFTER)
     }
 
     /// Since it was sent, or since its peer answered another request.
@@ -131,7 +131,7 @@ impl PendingRequest {
         }
         self.set_aside += reply;
 
-        let usual = local.liveness.patience(self.peer, Wait::NetworkAndDisk);
+        let usual = local.detector.timeout(self.peer, Wait::NetworkAndDisk);
         let overdue = Backoff { first: OVERDUE.first.max(4 * usual), ..OVERDUE };
         self.due = local.now + overdue.pause(self.tries);
         if self.tries == 0 {
@@ -147,8 +147,8 @@ impl PendingRequest {
 /// Whether no reply is to be expected of a peer. A former member hands its rows over with requests of its own.
 pub(super) fn is_gone(local: &Local, peer: NodeId) -> bool {
     let has_left = local.view.members().get(peer).is_none_or(|member| member.phase.is_gone());
-    let is_silent = local.liveness.silence(peer, local.now) >= GIVE_UP_SILENCE;
-    has_left || (is_silent && !local.liveness.may_yet_answer(peer, local.now))
+    let is_silent = local.detector.silence(peer, local.now) >= GIVE_UP_SILENCE;
+    has_left || (is_silent && !local.detector.may_yet_answer(peer, local.now))
 }
 
 pub(super) fn likely_reply_bytes(request: &RepairMessage) -> i64 {

@@ -114,7 +114,7 @@ impl RecordDelivery {
     /// Whether some owner that is in reach still lacks records that this node holds.
     pub fn is_behind(&self, local: &Local) -> bool {
         let is_owed = |route: Route, until: Sequence| {
-            self.deliveries.cursor(route) < until && local.liveness.is_reachable(route.owner, local.now)
+            self.deliveries.cursor(route) < until && local.is_reachable(route.owner)
         };
         let is_any_owed = |(&partition, &until): (&Partition, &Sequence)| {
             local
@@ -218,10 +218,7 @@ impl Deliveries {
             self.advance(local, route, &chunk.entries, chunk.end);
             return Ok(());
         }
-        if self.shipments.contains_key(&route)
-            || self.backoffs.contains_key(&owner)
-            || local.is_suspect(owner)
-        {
+        if self.shipments.contains_key(&route) || self.backoffs.contains_key(&owner) || local.is_down(owner) {
             return Ok(());
         }
         let chunk = local.store.undelivered_chunk(partition, from, until)?;

@@ -78,7 +78,7 @@ impl Inspection {
             return Progress::Done;
         }
         let elapsed = local.now - self.began;
-        let patience = |node| if local.is_suspect(node) { SUSPECT_PATIENCE } else { PATIENCE };
+        let patience = |node| if local.is_down(node) { SUSPECT_PATIENCE } else { PATIENCE };
         if self.awaited.iter().all(|node| elapsed >= patience(*node)) {
             local.reply(self.ticket, Reply::Inspected(std::mem::take(&mut self.owners)));
             return Progress::Done;

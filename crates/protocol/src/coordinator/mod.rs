@@ -1,21 +1,18 @@
 //! The node that a client reached takes its request to the replicas and answers it.
 
 mod convoy;
-mod hedging;
 mod inspect;
 mod read;
-mod read_repair;
 mod readers;
 mod size_check;
 mod write;
 mod writers;
 
-pub(crate) use self::hedging::HedgeBudget;
 use self::readers::{Asker, ReadConvoys, Readers};
 use self::size_check::SizeChecks;
-use self::write::allocate::{self, Leases};
+use self::write::Allocations;
 use self::writers::{WriteConvoys, Writer};
-use self::{inspect::Inspection, read_repair::ReadRepairs, write::Replicas, write::Writing};
+use self::{inspect::Inspection, read::ReadRepairs, write::Replicas, write::Writing};
 use crate::local::{Local, ReplyTo};
 use crate::message::{Id, ReplicaResponse};
 use crate::store::Footprint;
@@ -36,7 +33,7 @@ pub(crate) struct Coordinator {
     inspections: Map<Id, Inspection>,
     read_convoys: ReadConvoys,
     write_convoys: WriteConvoys,
-    leases: Leases,
+    allocations: Allocations,
     replicas: Replicas,
     repairs: ReadRepairs,
     size_checks: SizeChecks,
@@ -60,7 +57,6 @@ impl Coordinator {
     fn start_convoys(&mut self, local: &mut Local) {
         self.size_checks.start(local, &mut self.read_convoys, &mut self.write_convoys);
         while let Some(convoy) = self.read_convoys.next_to_leave() {
-            local.hedges.earn();
             let id = local.new_id();
             let mut readers = Box::new(Readers::new(local, id, convoy));
             if readers.advance(local, &mut self.read_convoys, &mut self.repairs, &mut self.size_checks)
@@ -71,14 +67,13 @@ impl Coordinator {
         }
         self.size_checks.decide(local, &mut self.write_convoys);
         while let Some(convoy) = self.write_convoys.next_to_leave() {
-            local.hedges.earn();
             let writing = Box::new(Writing::new(local, convoy));
             self.start_write(local, writing);
         }
     }
 
     fn start_write(&mut self, local: &mut Local, mut writing: Box<Writing>) {
-        if writing.advance(local, &mut self.write_convoys, &mut self.leases, &mut self.replicas)
+        if writing.advance(local, &mut self.write_convoys, &mut self.allocations, &mut self.replicas)
             == Progress::UnderWay
         {
             self.writes.insert(writing.id(), writing);
@@ -124,20 +119,28 @@ impl Coordinator {
                     self.reads.remove(&id);
                 }
             }
-            ReplicaResponse::Allocated { id, grants, dead } => {
-                let Some(write) = self.leases.close(id) else { return };
-                let writing = self.writes.get_mut(&write);
-                if !writing.is_some_and(|writing| {
-                    writing.take_grants(local, &mut self.size_checks, from, grants, &dead)
-                }) {
-                    return allocate::give_back(local, from, id);
+            ReplicaResponse::Cancelled { allocations } => {
+                self.allocations.acknowledged(from, &allocations, local.now)
+            }
+            ReplicaResponse::Allocated { id, grants, dead, is_hot } => {
+                let Some(write) = self.allocations.write_of(id) else { return };
+                if let Some(writing) = self.writes.get_mut(&write) {
+                    if is_hot {
+                        self.allocations.note_hot(writing.key(), local.now);
+                    }
+                    if !writing.can_use(&grants) {
+                        return self.allocations.cancel(local, from, id);
+                    }
+                    self.allocations.close(id);
+                    writing.cancel_allocations(local, &mut self.allocations);
+                    writing.take_grants(local, &mut self.size_checks, from, grants, &dead);
                 }
                 self.advance_write(local, write);
             }
             ReplicaResponse::Stored { id, .. }
             | ReplicaResponse::Confirmed { id, .. }
             | ReplicaResponse::Declined { id, .. } => {
-                let id = self.leases.write_of(id).unwrap_or(id);
+                let id = self.allocations.write_of(id).unwrap_or(id);
                 if let Some(writing) = self.writes.get_mut(&id) {
                     writing.answered(local, from, answer);
                     self.advance_write(local, id);
@@ -149,7 +152,7 @@ impl Coordinator {
 
     fn advance_write(&mut self, local: &mut Local, id: Id) {
         if self.writes.get_mut(&id).is_some_and(|writing| {
-            writing.advance(local, &mut self.write_convoys, &mut self.leases, &mut self.replicas)
+            writing.advance(local, &mut self.write_convoys, &mut self.allocations, &mut self.replicas)
                 == Progress::Done
         }) {
             self.writes.remove(&id);
@@ -163,7 +166,7 @@ impl Coordinator {
             inspections,
             read_convoys,
             write_convoys,
-            leases,
+            allocations,
             replicas,
             repairs,
             size_checks,
@@ -175,11 +178,11 @@ impl Coordinator {
         });
         writes.retain(|_, write| {
             local.now < write.wake
-                || write.advance(local, write_convoys, leases, replicas) == Progress::UnderWay
+                || write.advance(local, write_convoys, allocations, replicas) == Progress::UnderWay
         });
         inspections.retain(|_, inspection| inspection.advance(local) == Progress::UnderWay);
         size_checks.tick(local, write_convoys);
-        leases.expire(local.now);
+        allocations.tick(local);
         repairs.send_due(local);
         read_convoys.tick(local.now);
         write_convoys.tick(local.now);
@@ -196,9 +199,9 @@ impl Coordinator {
         self.start_convoys(local);
     }
 
-    /// No dots that were asked for before now will be returned: a past that was lost may have used them.
+    /// No request for dots from before now will be used or cancelled: a past that was lost may have used them.
     pub fn forget_allocations(&mut self) {
-        self.leases = Leases::default();
+        self.allocations.forget_open();
     }
 
     /// What the unanswered writes may have left on this node's own disk.

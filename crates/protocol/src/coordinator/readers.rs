@@ -7,8 +7,7 @@ use cartwheel_ring::Key;
 
 use super::Progress;
 use super::convoy::{Convoy, Convoys};
-use super::read::Reading;
-use super::read_repair::ReadRepairs;
+use super::read::{ReadRepairs, Reading};
 use super::size_check::SizeChecks;
 use crate::local::Local;
 use crate::message::Id;

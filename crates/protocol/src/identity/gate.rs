@@ -17,7 +17,7 @@ use super::Contest;
 use crate::local::Local;
 use crate::message::WakeMessage;
 use crate::store::{Footprint, Hold};
-use crate::timing::identity::{ASK_AGAIN_AFTER, CHECK_PATIENCE};
+use crate::timing::identity::{ASK_AGAIN_AFTER, CHECK_PATIENCE, ROUND_TRIP_SLACK};
 use crate::{Time, Traffic};
 
 /// How many peers are asked after a short pause. The node waits for half of them.
@@ -79,6 +79,8 @@ pub(crate) struct WakeCheck {
     /// The check was begun again, because the process was paused in the middle of it.
     is_second: bool,
     awaited: Vec<NodeId>,
+    /// The check lasts at least until then.
+    earliest_end: Time,
     /// How many of the awaited peers need not answer.
     spared: usize,
     next_ask: Time,
@@ -86,13 +88,14 @@ pub(crate) struct WakeCheck {
 
 impl WakeCheck {
     pub fn after_short_pause(local: &mut Local) -> Self {
-        let mut peers: Vec<_> = other_members(local).filter(|node| !local.is_suspect(*node)).collect();
+        let mut peers: Vec<_> = other_members(local).filter(|node| !local.is_down(*node)).collect();
         peers.sort_by_key(|node| Reverse(local.contacts.last_heard(*node)));
         peers.truncate(ASKED_AFTER_SHORT_PAUSE);
         let woke = local.real_now;
         Self {
             woke,
             is_long: false,
+            earliest_end: woke,
             is_second: false,
             spared: peers.len() / 2,
             awaited: peers,
@@ -100,13 +103,15 @@ impl WakeCheck {
         }
     }
 
-    /// Members that were unreachable before the pause are asked once, and not waited for.
+    /// Members that were unreachable before the pause are asked once, and given one round trip to answer.
     pub fn after_long_pause(local: &mut Local) -> Self {
         let (awaited, unreachable): (Vec<_>, _) =
-            other_members(local).partition(|node| local.liveness.is_reachable(*node, local.now));
+            other_members(local).partition(|node| local.is_reachable(*node));
         let woke = local.real_now;
         ask(local, &unreachable, woke);
-        Self { woke, is_long: true, is_second: false, spared: 0, awaited, next_ask: woke }
+        let round_trip = local.detector.longest_distance() + ROUND_TRIP_SLACK;
+        let earliest_end = if unreachable.is_empty() { woke } else { woke + round_trip };
+        Self { woke, earliest_end, is_long: true, is_second: false, spared: 0, awaited, next_ask: woke }
     }
 
     /// The check to make after a long pause in the middle of this one. There is only one such: a starved node that began
@@ -124,7 +129,8 @@ impl WakeCheck {
 
     /// Asks whoever is due, and returns the finding once there is one.
     pub fn advance(&mut self, local: &mut Local) -> Option<Finding> {
-        if self.awaited.len() <= self.spared || local.real_now - self.woke >= CHECK_PATIENCE {
+        let is_answered = self.awaited.len() <= self.spared && local.real_now >= self.earliest_end;
+        if is_answered || local.real_now - self.woke >= CHECK_PATIENCE {
             return Some(if self.is_long { Finding::LongPause } else { Finding::Hiccup });
         }
         if local.real_now >= self.next_ask {
@@ -134,8 +140,8 @@ impl WakeCheck {
         None
     }
 
-    pub fn next_ask(&self) -> Time {
-        self.next_ask
+    pub fn next_tick(&self, now: Time) -> Time {
+        if now < self.earliest_end { self.next_ask.min(self.earliest_end) } else { self.next_ask }
     }
 }
 

@@ -20,7 +20,7 @@ pub struct RollCall(Time);
 
 impl RollCall {
     pub(crate) fn begin(local: &mut Local) -> Self {
-        let due: Vec<_> = local.dc_peers().filter(|node| !local.liveness.is_awaited(*node)).collect();
+        let due: Vec<_> = local.dc_peers().filter(|node| !local.detector.is_awaited(*node)).collect();
         due.into_iter().for_each(|node| ping(local, node));
         Self(local.now)
     }
@@ -28,8 +28,8 @@ impl RollCall {
     pub(crate) fn present(self, local: &Local) -> Option<Vec<NodeId>> {
         let mut present = vec![local.me];
         for node in local.dc_peers() {
-            let silence = local.liveness.silence(node, local.now);
-            if !local.liveness.is_awaited(node) || silence < local.now - self.0 {
+            let silence = local.detector.silence(node, local.now);
+            if !local.detector.is_awaited(node) || silence < local.now - self.0 {
                 present.push(node);
             } else if silence < PATIENCE {
                 return None;

@@ -168,7 +168,7 @@ impl Node {
         match &mut self.gate {
             Gate::Checking(check) => match check.advance(&mut self.local) {
                 Some(finding) => self.conclude(finding),
-                None => self.next_tick = check.next_ask(),
+                None => self.next_tick = check.next_tick(self.local.real_now),
             },
             Gate::Discarding(tainted) => {
                 tainted.retain_mut(|Tainted { footprint, hold }| {

@@ -7,6 +7,7 @@ use cartwheel_causal::{Allocation, LINE_BYTES, Need, Row};
 use cartwheel_ring::{Key, Space};
 use smallvec::SmallVec;
 
+use super::grant_window::GrantWindows;
 use super::issuer::{Issued, Requester};
 use crate::Map;
 use crate::idempotency::IdempotencyRecord;
@@ -30,6 +31,7 @@ enum Source {
 
 pub(super) fn allocate(
     local: &mut Local,
+    windows: &mut GrantWindows,
     from: ReplyTo,
     id: Id,
     key: &Key,
@@ -56,11 +58,11 @@ pub(super) fn allocate(
             if key.space() == Space::Cart && !is_blind {
                 hold_back_growth(&row, writes, &mut sources, local.settings.max_cart_bytes);
             }
-            grant(local, key, (!is_blind).then_some(&*row), writes, sources, requester)
+            grant(local, windows, key, (!is_blind).then_some(&*row), writes, sources, requester)
         }
     };
     let dead = if with_dead { row.dead() } else { Row::default() };
-    local.answer(from, ReplicaResponse::Allocated { id, grants, dead });
+    local.answer(from, ReplicaResponse::Allocated { id, grants, dead, is_hot: windows.is_hot(key) });
     Ok(())
 }
 
@@ -80,6 +82,7 @@ fn look_up(local: &mut Local, key: &Key, writes: &[Wanted]) -> Result<(Arc<Row>,
 /// `row` is `None` if it could not be read.
 fn grant(
     local: &mut Local,
+    windows: &mut GrantWindows,
     key: &Key,
     row: Option<&Row>,
     writes: &[Wanted],
@@ -115,6 +118,9 @@ fn grant(
     }
     if let Some(requester) = requester {
         local.counters.allocations += 1;
+        if let Some(dots) = spans.first() {
+            windows.granted(key, requester, *dots, local.now);
+        }
         let new = needs.into_iter().cloned().zip(spans).collect();
         local.issuer.remember(requester, partition, key, grants.clone(), new);
     }

@@ -20,7 +20,7 @@ use cartwheel_ring::{Key, NodeId, Partition};
 use smallvec::SmallVec;
 
 use crate::message::{Grant, Id};
-use crate::timing::retries::SPARE_LIFE;
+use crate::timing::hot_keys::SPARE_LIFE;
 use crate::{Map, Time};
 
 /// When this many keys have outstanding dots, their actors are given up.
@@ -28,6 +28,8 @@ const MAX_OUTSTANDING_KEYS: usize = 16_384;
 /// Beyond this many runs, only the last outstanding run of each lane is remembered. The rest serve only to
 /// tell which lines are busy.
 const MAX_OUTSTANDING_RUNS: usize = 256;
+/// How many allocations may pass over several returned spans, before those are declared dead.
+const SPARE_CHANCES: usize = 1024;
 /// Only this many of the latest allocations can be repeated or returned.
 const MAX_ALLOCATIONS: usize = 8192;
 
@@ -55,6 +57,9 @@ struct Outstanding {
     spares: BTreeMap<Need, Vec<Span>>,
     /// When the oldest of those was returned.
     spare_since: Time,
+    /// For how many more allocations they are kept, however old. A fallback may be left with a window of them at the end
+    /// of one outage, and can use them in the next.
+    chances_left: usize,
 }
 
 /// An allocation that was made for another node.
@@ -73,7 +78,8 @@ struct Granted {
 pub(crate) struct Issuer {
     actors: Map<Partition, Actor>,
     outstanding: Map<Key, Outstanding>,
-    granted: Map<Requester, Granted>,
+    /// `None` for a request that has been cancelled, so that a late copy of it is granted nothing.
+    granted: Map<Requester, Option<Granted>>,
     granted_order: VecDeque<Requester>,
     /// See [`Issuer::blind`].
     blind: Option<Box<Self>>,
@@ -138,28 +144,43 @@ impl Issuer {
         grants: Vec<Grant>,
         new: Vec<(Need, Span)>,
     ) {
-        if self.granted_order.len() == MAX_ALLOCATIONS {
-            self.granted_order.pop_front().and_then(|oldest| self.granted.remove(&oldest));
+        self.note(requester, Some(Granted { partition, key: key.clone(), grants, new }));
+    }
+
+    /// Returns what had been noted of the request before.
+    fn note(&mut self, requester: Requester, granted: Option<Granted>) -> Option<Granted> {
+        let earlier = self.granted.insert(requester, granted);
+        if earlier.is_none() {
+            self.granted_order.push_back(requester);
+            if self.granted_order.len() > MAX_ALLOCATIONS {
+                self.granted_order.pop_front().and_then(|oldest| self.granted.remove(&oldest));
+            }
         }
-        self.granted_order.push_back(requester);
-        self.granted.insert(requester, Granted { partition, key: key.clone(), grants, new });
+        earlier.flatten()
     }
 
-    /// What this same request was given before.
+    pub fn has_answered(&self, requester: Requester) -> bool {
+        self.granted.contains_key(&requester)
+    }
+
+    /// What this same request was given before. That is nothing if it has been cancelled.
     pub fn repeat(&self, requester: Requester, key: &Key) -> Option<Vec<Grant>> {
-        self.granted
-            .get(&requester)
-            .filter(|granted| granted.key == *key)
-            .map(|granted| granted.grants.clone())
+        match self.granted.get(&requester)? {
+            Some(granted) => (granted.key == *key).then(|| granted.grants.clone()),
+            None => Some(Vec::new()),
+        }
     }
 
-    /// Takes back an allocation that its coordinator will never use. Only the first return counts.
+    /// Cancels a request whose coordinator will never use its dots. Says whether it had been granted any.
     pub fn take_back(&mut self, requester: Requester, now: Time) -> bool {
-        let Some(granted) = self.granted.remove(&requester) else { return false };
+        let Some(granted) = self.note(requester, None) else { return false };
         let outstanding =
             self.outstanding.entry(granted.key).or_insert_with(|| Outstanding::new(granted.partition));
         if outstanding.spares.is_empty() {
             outstanding.spare_since = now;
+            outstanding.chances_left = 0;
+        } else {
+            outstanding.chances_left = SPARE_CHANCES;
         }
         for (need, span) in granted.new {
             outstanding.spares.entry(need).or_default().push(span);
@@ -206,7 +227,13 @@ impl Issuer {
 
 impl Outstanding {
     fn new(partition: Partition) -> Self {
-        Self { partition, issued: Row::default(), spares: BTreeMap::new(), spare_since: Time::default() }
+        Self {
+            partition,
+            issued: Row::default(),
+            spares: BTreeMap::new(),
+            spare_since: Time::default(),
+            chances_left: 0,
+        }
     }
 
     fn take_spare(&mut self, need: &Need) -> Option<Span> {
@@ -219,7 +246,8 @@ impl Outstanding {
     }
 
     fn void_stale_spares(&mut self, now: Time) -> Row {
-        if self.spares.is_empty() || now - self.spare_since < SPARE_LIFE {
+        self.chances_left = self.chances_left.saturating_sub(1);
+        if self.spares.is_empty() || now - self.spare_since < SPARE_LIFE || self.chances_left > 0 {
             return Row::default();
         }
         Row::killing(std::mem::take(&mut self.spares).into_values().flatten())

@@ -1,6 +1,7 @@
 //! What a node does for coordinators: it reads, issues dots and stores.
 
 mod allocate;
+mod grant_window;
 mod issuer;
 mod large_pages;
 mod report;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use cartwheel_causal::Dot;
 use cartwheel_ring::{Key, Partition};
 
+use self::grant_window::GrantWindows;
 pub(crate) use self::issuer::Issuer;
 use self::issuer::Requester;
 use self::large_pages::LargePages;
@@ -34,6 +36,7 @@ const MAX_BACKFILLS: usize = 256;
 pub(crate) struct Replica {
     backfilled: Map<Key, Time>,
     large_pages: LargePages,
+    windows: GrantWindows,
 }
 
 impl Replica {
@@ -59,7 +62,13 @@ impl Replica {
                 Ok(())
             }
             ReplicaRequest::Allocate { id, ref key, ref writes, with_dead } => {
-                allocate::allocate(local, from, id, key, writes, with_dead)
+                let requester = Requester { coordinator: from.node, id };
+                if self.windows.is_full(key) && from.node != local.me && !local.issuer.has_answered(requester)
+                {
+                    self.windows.hold(local, key, requester, from, request);
+                    return Ok(());
+                }
+                allocate::allocate(local, &mut self.windows, from, id, key, writes, with_dead)
             }
             ReplicaRequest::Store(ref request) => self.store(local, from.by_datagram(), request),
             ReplicaRequest::Confirm { id, stamp, partition } => {
@@ -78,10 +87,14 @@ impl Replica {
                 local.store.take_verdict(Origin { coordinator: from.node, write }, are_safe);
                 Ok(())
             }
-            ReplicaRequest::Return { allocation } => {
-                let requester = Requester { coordinator: from.node, id: allocation };
-                local.counters.allocations_returned +=
-                    u64::from(local.issuer.take_back(requester, local.now));
+            ReplicaRequest::Cancel { ref allocations } => {
+                for &id in allocations {
+                    let requester = Requester { coordinator: from.node, id };
+                    local.counters.allocations_returned +=
+                        u64::from(local.issuer.take_back(requester, local.now));
+                    self.windows.cancel(local, requester);
+                }
+                local.answer(from, ReplicaResponse::Cancelled { allocations: allocations.clone() });
                 Ok(())
             }
             ReplicaRequest::Mend(ref parcel) => {
@@ -99,6 +112,7 @@ impl Replica {
     }
 
     pub fn beat(&mut self, local: &mut Local) {
+        self.windows.beat(local);
         self.large_pages.forget_old(local.now);
         self.backfilled.retain(|_, asked| local.now - *asked < BACKFILL_INTERVAL);
         local.store.expire_records(local.now);
@@ -125,6 +139,9 @@ impl Replica {
         let news = report.as_ref().map(|report| report.news(local, &delta.key, &row)).transpose()?.flatten();
         let merged = local.keep(delta, &row)?;
         let (key, partition) = (&delta.key, local.partition_of(&delta.key));
+        if from.node != local.me {
+            self.windows.stored(local, key, &row);
+        }
         local.counters.hints_stored += u64::from(!local.partitions.of(partition).is_owner);
 
         let acknowledgement = acknowledge(local, stamp, partition);
@@ -144,7 +161,7 @@ impl Replica {
             self.backfilled.insert(key.clone(), local.now);
             // Each owner is an issuer, and the only one sure to have no gaps in its own lanes.
             for &owner in local.owners_of(key).iter() {
-                if owner != local.me && !local.is_suspect(owner) {
+                if owner != local.me && !local.is_down(owner) {
                     local.counters.backfills += 1;
                     local.send(owner, Traffic::Request, ReplicaRequest::Backfill(key.clone()));
                 }

@@ -59,7 +59,6 @@ impl Cluster {
             let machine = &self.machines[*peer];
             let listed = node.members().get(machine.member.id());
             listed.is_some_and(|it| it.peer_addr == machine.member.peer_addr && !it.phase.is_gone())
-                && node.is_reachable(machine.member.id())
         };
         let witnesses = informants.iter().copied().filter(is_witness).collect();
         let reverts_known = node.counters().reverts;

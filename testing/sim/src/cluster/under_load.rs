@@ -9,7 +9,7 @@ use super::{Cluster, Host};
 
 impl Cluster {
     /// Reads a cart from a machine's disk, where [`Cluster::stored`] would ask the ledger.
-    pub(crate) fn row_on_disk(&self, host: Host, key: &Key) -> Row {
+    pub fn row_on_disk(&self, host: Host, key: &Key) -> Row {
         self.machines[host].disk.look(|disk| self.ledger.read(disk, key)).row
     }
 

@@ -43,7 +43,7 @@ impl Cast {
 pub const STORIES: [Story; 3] = [
     Story {
         name: "a lease comes too late, is returned, and is leased again",
-        watches: &["allocate", "allocated", "return", "store"],
+        watches: &["allocate", "allocated", "cancel", "store"],
         scene: |cluster, cast| {
             cluster.pause(cast.owner);
             cluster.begin(cast.other, &cast.key, add("mug", 1));

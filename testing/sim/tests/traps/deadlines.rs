@@ -38,7 +38,7 @@ fn an_uplink_that_slows_by_degrees_holds_no_write_up() {
 }
 
 #[test]
-fn nor_do_two_disks_that_turn_slow_and_then_hang() {
+fn two_disks_that_turn_slow_and_then_hang_hold_no_write_up() {
     let key = cart("k");
     let (mut cluster, [a, b, c]) = nine(&key);
     [b, c].into_iter().for_each(|owner| cluster.limp_disk(owner, steady(700)));
@@ -233,7 +233,7 @@ fn a_retry_that_meets_its_twin_among_hung_disks_does_not_search_for_fallbacks_tw
     let attempts = [first, second]
         .map(|host| cluster.begin(host, &key, Write { idempotency_key: Some(1), ..add("mug", 1) }));
     assert!(cluster.run_until(seconds(2), |cluster| cluster.counters().get("twins_stored_again") > 0));
-    cluster.run_for(millis(300));
+    cluster.run_for(millis(100));
     assert!(attempts.into_iter().all(|attempt| cluster.says(attempt) == "saved (degraded)"));
     cluster.finish();
 }
@@ -359,5 +359,19 @@ fn a_stream_that_stays_stalled_after_its_link_has_recovered_holds_no_write_up() 
     let began = cluster.now();
     cluster.save(a, &cart("k"), many_items(1));
     assert!(cluster.now() - began < seconds(2));
+    cluster.finish();
+}
+
+#[test]
+fn resends_to_owners_that_are_late_stay_a_share_of_the_requests() {
+    const WRITES: u64 = 2000;
+    let (mut cluster, [a, b, c]) = three();
+    [b, c].into_iter().for_each(|owner| cluster.limp_disk(owner, steady(700)));
+    for number in 0..WRITES {
+        cluster.begin(a, &cart(&number.to_string()), add("mug", 1));
+        cluster.run_for(millis(2));
+    }
+    let resends = cluster.counters().get("hedges");
+    assert!(resends < 2 * WRITES / 8 + 200, "an eighth for each owner, and a trickle: {resends}");
     cluster.finish();
 }

@@ -86,13 +86,14 @@ fn a_return_that_arrives_twice_is_honoured_once() {
     let key = cart("k");
     let (mut cluster, [a, ..]) = nine(&key);
     let [impatient, other] = neighbours(&cluster, a);
-    cluster.hold(move |packet| packet.from == a && packet.kind == "allocated");
+    cluster.hold(move |packet| (packet.from == a && packet.kind == "allocated") || packet.kind == "cancel");
     cluster.save(impatient, &key, add("mug", 1));
-    let late = cluster.take_held();
-    cluster.hold(|packet| packet.kind == "return");
+    let (mut cancellations, late): (Vec<_>, _) =
+        cluster.take_held().into_iter().partition(|it| it.kind == "cancel");
+    cluster.hold(|packet| packet.kind == "cancel");
     late.into_iter().for_each(|packet| cluster.deliver(packet));
 
-    let given_back = cluster.take_held().remove(0);
+    let given_back = cancellations.remove(0);
     for _ in 0..2 {
         cluster.deliver(given_back.clone());
         cluster.save(other, &key, add("mug", 1));

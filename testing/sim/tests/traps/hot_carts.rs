@@ -1,8 +1,10 @@
 //! A busy cart's row stays small.
 
+use cartwheel_causal::Row;
 use cartwheel_checker::Write;
 use cartwheel_protocol::Traffic;
-use cartwheel_sim::{add, cart, millis, remove, seconds, set};
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, Shape, SlowLink, add, cart, millis, remove, seconds, set};
 
 use crate::{neighbours, nine, three};
 
@@ -116,4 +118,136 @@ fn a_copy_that_gets_half_the_writes_asks_for_the_whole_row() {
     cluster.run_for(seconds(1));
     assert!(cluster.counters().get("backfills") > 0 && most < 40, "{most} runs");
     cluster.finish();
+}
+
+/// Lines that are only ever added to, so that nothing but the bound keeps their runs together.
+const BUSY_LINES: usize = 10;
+/// An issuer's window of unconfirmed grants, and as many again for grants that have outlived their second in it.
+const GAPS_PER_ACTOR: usize = 2 * 64;
+
+/// A cart that takes a thousand writes a second through every node of a cluster.
+struct HotCart {
+    cluster: Cluster,
+    key: Key,
+    owners: Vec<Host>,
+    writes: usize,
+}
+
+impl HotCart {
+    fn in_cluster_of(nodes_per_dc: usize) -> Self {
+        let shape = Shape { nodes_per_dc, audit: false, watches_disks: false, ..Shape::default() };
+        let (cluster, key) = (Cluster::settled(shape, 0), cart("hot"));
+        let mut hot = Self { owners: cluster.owners(&key), cluster, key, writes: 0 };
+        hot.write_for(1000);
+        hot
+    }
+
+    /// Asserts the bound of `docs/promises.md` all the while. It has neither the coordinators nor the writes in it.
+    fn write_for(&mut self, milliseconds: usize) {
+        for _ in 0..milliseconds {
+            self.writes += 1;
+            let coordinator = self.writes % self.cluster.hosts().len();
+            let item = format!("item{}", self.writes / 7 % BUSY_LINES);
+            if self.cluster.is_awake(coordinator) {
+                self.cluster.begin(coordinator, &self.key, add(&item, 1 + self.writes as u64 % 2));
+            }
+            self.cluster.run_for(millis(1));
+            if self.writes.is_multiple_of(100) {
+                let row = self.row();
+                let bound = row.actor_count() * (5 * BUSY_LINES + 2 * GAPS_PER_ACTOR);
+                assert!(
+                    row.run_count() <= bound,
+                    "{} runs from {} actors",
+                    row.run_count(),
+                    row.actor_count()
+                );
+            }
+        }
+    }
+
+    fn row(&self) -> Row {
+        self.cluster.row_on_disk(self.owners[0], &self.key)
+    }
+}
+
+#[test]
+fn a_hot_cart_whose_owners_limp_grows_with_neither_its_coordinators_nor_its_writes() {
+    for nodes_per_dc in [10, 40] {
+        let mut hot = HotCart::in_cluster_of(nodes_per_dc);
+        for _ in 0..15 {
+            hot.owners.iter().for_each(|owner| hot.cluster.pause(*owner));
+            hot.write_for(800);
+            hot.owners.iter().for_each(|owner| hot.cluster.resume(*owner));
+            hot.write_for(700);
+        }
+        hot.cluster.run_for(seconds(20));
+        let row = hot.row();
+        assert!(
+            row.actor_count() <= 9,
+            "an owner and two fallbacks in each data center: {}",
+            row.actor_count()
+        );
+        assert!(row.encode().len() < 1024, "{} bytes in {} runs", row.encode().len(), row.run_count());
+    }
+}
+
+#[test]
+fn coordinators_of_a_hot_cart_wait_for_issuers_that_are_all_overloaded() {
+    let mut hot = HotCart::in_cluster_of(20);
+    let everyone = Vec::from_iter(hot.cluster.hosts());
+    for host in everyone {
+        hot.cluster.slow_links_of(&[host], SlowLink { delay: millis(300), ..SlowLink::default() });
+    }
+    hot.write_for(4000);
+    hot.cluster.heal();
+    hot.cluster.run_for(seconds(20));
+    assert!(hot.row().actor_count() <= 9, "{} actors", hot.row().actor_count());
+    assert_eq!(hot.cluster.counters().get("refused_writes"), 0);
+}
+
+#[test]
+fn coordinators_that_are_cut_off_together_share_an_issuer() {
+    let mut hot = HotCart::in_cluster_of(40);
+    let ring = hot.cluster.node(0).unwrap().ring().clone();
+    let preferred = ring.preference_list(0, hot.cluster.layout().partition_of(&hot.key));
+    let last_twenty = Vec::from_iter(preferred.skip(20));
+    let is_among_them = |host: &Host| last_twenty.contains(&hot.cluster.node(*host).unwrap().id());
+    let island = Vec::from_iter(hot.cluster.hosts().filter(is_among_them));
+    hot.cluster.isolate(&island);
+    hot.write_for(3000);
+    hot.cluster.mend_all();
+    hot.cluster.run_for(seconds(20));
+    assert!(hot.row().actor_count() <= 3 + 2, "{} actors", hot.row().actor_count());
+    assert_eq!(hot.cluster.counters().get("refused_writes"), 0);
+}
+
+#[test]
+fn a_cancellation_that_is_lost_is_repeated_until_its_dots_are_back() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    let [impatient, _] = neighbours(&cluster, a);
+    cluster.hold(move |packet| (packet.from == a && packet.kind == "allocated") || packet.kind == "cancel");
+    cluster.save(impatient, &key, add("mug", 1));
+    cluster.run_for(seconds(5));
+    cluster.take_held();
+    cluster.release();
+    cluster.run_for(seconds(5));
+    assert_eq!(cluster.counters().get("allocations_returned"), 1);
+    cluster.finish();
+}
+
+#[test]
+fn an_issuer_grants_a_window_of_dots_and_holds_back_further_requests() {
+    let mut hot = HotCart::in_cluster_of(40);
+    let (issuer, granted) = (hot.owners[0], hot.cluster.counters().get("allocations"));
+    let coordinators = Vec::from_iter(
+        hot.cluster.hosts().filter(|host| !hot.owners.contains(host) && hot.cluster.dc(*host) == 0),
+    );
+    hot.cluster.run_for(millis(100));
+    hot.cluster.hold(move |packet| packet.from == issuer);
+    for &coordinator in coordinators.iter().cycle().take(3 * coordinators.len()) {
+        hot.cluster.begin(coordinator, &hot.key, add("item0", 1));
+    }
+    hot.cluster.run_for(millis(5));
+    assert!((64..70).contains(&(hot.cluster.counters().get("allocations") - granted)));
 }

@@ -92,6 +92,32 @@ fn a_read_after_a_revert_has_no_excuse_while_a_witness_is_healthy() {
     cluster.finish();
 }
 
+/// The witness is further from the reverted node than the stale owner is.
+#[test]
+fn a_witness_that_was_unreachable_at_the_snapshot_is_waited_for() {
+    let key = cart("k");
+    let (reverted, witness, stale) = (C, B, A);
+    let at_snapshot = || {
+        let mut cluster = at_snapshot(&key);
+        cluster.isolate(&[witness]);
+        cluster.run_for(seconds(20));
+        assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(reverted)));
+        cluster
+    };
+    let mut cluster = at_snapshot();
+    cluster.mend_all();
+    cluster.cut(&[reverted], &[stale]);
+    cluster.run_for(seconds(3));
+    cluster.hold(move |packet| packet.to == stale && may_bring_rows(packet));
+    cluster.save(witness, &key, add("mug", 1));
+    cluster.run_for(seconds(3));
+    cluster.mend_all();
+    cluster.revert(reverted, at_snapshot(), Revert::ClockRunsOn);
+    let read = cluster.read_with(reverted, &key, Read { strict: true, ..read_of(2) });
+    assert_ne!(cluster.says(read), "1 pen");
+    cluster.finish();
+}
+
 /// The contract's exception for memory snapshots.
 #[test]
 fn a_reverted_node_votes_while_its_only_witness_is_silent_and_stops_at_its_first_word() {

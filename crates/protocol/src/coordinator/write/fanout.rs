@@ -8,19 +8,19 @@ use cartwheel_ring::{NodeId, Owners, Partition, Phase};
 use smallvec::SmallVec;
 
 use super::Replicas;
-use super::delays::Delay;
+use super::search::Proven;
 use super::send_window::Stream;
 use super::sloppy_quorum::{self, Awaited, BLIND_WAVES, Holding, Pace, SPARE_WAVES, Search, Tally, Verdict};
 use crate::backoff::Backoff;
-use crate::coordinator::hedging::POSTPONEMENT;
+use crate::health::{Wait, WriteDelay};
 use crate::local::Local;
-use crate::membership::{Wait, probe};
+use crate::membership::{probe, watch};
 use crate::message::{Acknowledgement, Decline, Id, ReplicaRequest, Size, Stamp};
-use crate::timing::ACKNOWLEDGEMENT_LIFE;
 use crate::timing::write::{
     ANSWER_WITHIN, HOLD_FOR_OWNERS, LONGEST_RESEND_PAUSE, MICROS_PER_BYTE, RECHECK, RESEND_PAUSE,
     STALLED_RECHECK, STORING,
 };
+use crate::timing::{ACKNOWLEDGEMENT_LIFE, BUDGET_PAUSE};
 use crate::{Time, Traffic};
 
 #[derive(Debug, Clone, Copy)]
@@ -109,7 +109,7 @@ pub(super) struct Fanout {
 }
 
 impl Fanout {
-    pub fn new(local: &Local, order: Order) -> Self {
+    pub fn new(local: &mut Local, order: Order) -> Self {
         let mut fanout = Self {
             order,
             size: Size::of(order.bytes),
@@ -123,6 +123,7 @@ impl Fanout {
             needed_waves: 0,
             wake: local.now,
         };
+        watch(local, &fanout.owners);
         let allowance = fanout.time_to_send();
         fanout.targets.extend(fanout.owners.iter().map(|owner| Target::new(*owner, local.now, allowance)));
         fanout
@@ -155,7 +156,7 @@ impl Fanout {
         let holding = Holding { since: local.now, until: stamp.sent, is_early };
         target.state = State::Acknowledged { run, as_owner, holding };
         if self.size == Size::Small {
-            local.liveness.timed(from, Wait::NetworkAndDisk, local.now - stamp.sent);
+            local.detector.timed(from, Wait::NetworkAndDisk, local.now - stamp.sent, local.now);
         }
         if !is_early {
             self.begin_confirming(local.now);
@@ -226,11 +227,11 @@ impl Fanout {
         tally
     }
 
-    pub fn verdict(&self, local: &Local, replicas: &Replicas, tally: &Tally) -> Verdict {
+    pub fn verdict(&self, local: &Local, tally: &Tally) -> Verdict {
         let may_store = |node: &&NodeId| {
             let is_ruled_out = match self.target(**node).map(|target| target.state) {
                 Some(State::Declined(reason)) => reason != Decline::BufferFull,
-                _ => replicas.delays.is_unable_since(**node, self.order.arrived),
+                _ => local.detector.disk(**node).is_unable_since(self.order.arrived),
             };
             !is_ruled_out && local.may_yet_answer(**node)
         };
@@ -269,8 +270,8 @@ impl Fanout {
         }
     }
 
-    /// Also tells `replicas` of the nodes that are overdue.
-    fn tally(&self, local: &Local, replicas: &mut Replicas) -> Tally {
+    /// Also tells the failure detector of the nodes that are overdue.
+    fn tally(&self, local: &mut Local, replicas: &Replicas) -> Tally {
         let holdings = self.targets.iter().filter_map(Target::holding);
         let as_owners = self.targets.iter().filter(|target| target.is_acknowledged_as_owner());
         let saved_on_owners = sloppy_quorum::held_together(as_owners.filter_map(Target::holding));
@@ -301,14 +302,16 @@ impl Fanout {
             let pace = sloppy_quorum::pace(awaited, &STORING);
             tally.on_time += usize::from(pace == Pace::OnTime);
             tally.late += usize::from(pace == Pace::Late);
-            tally.unsuspected += usize::from(!awaited.is_suspect);
-            let is_too_slow =
-                || replicas.delays.of(target.node).is_some_and(|it| it.duration() >= HOLD_FOR_OWNERS);
+            tally.not_down += usize::from(!awaited.is_down);
+            let is_too_slow = || {
+                local.detector.disk(target.node).delay().is_some_and(|it| it.duration() >= HOLD_FOR_OWNERS)
+            };
             let is_in_prospect =
-                pace == Pace::OnTime || !(tally.is_large || awaited.is_suspect || is_too_slow());
+                pace == Pace::OnTime || !(tally.is_large || awaited.is_down || is_too_slow());
             tally.owners_in_prospect += usize::from(is_owner && is_in_prospect);
             if awaited.waited >= STORING.short_deadline && self.size != Size::Large {
-                replicas.delays.found_overdue(target.node, target.asked, local.now);
+                let now = local.now;
+                local.disk_health_mut(target.node).found_overdue(target.asked, now);
             }
         }
         tally
@@ -321,20 +324,23 @@ impl Fanout {
             Size::Small | Size::Medium => target.asked,
         };
         let waited = (local.now - since).saturating_sub(target.allowance);
-        let is_suspect = local.is_suspect(target.node);
+        let is_down = local.is_down(target.node);
         if waited < STORING.least_silence {
             // Nothing else can matter yet, and nearly every write ends here.
-            return Awaited { waited, is_suspect, ..Awaited::default() };
+            return Awaited { waited, is_down, ..Awaited::default() };
         }
         let is_large = self.size == Size::Large;
-        let was_late =
-            replicas.delays.of(target.node).is_some_and(|delay| delay.duration() >= STORING.deadline);
+        let was_late = local
+            .detector
+            .disk(target.node)
+            .delay()
+            .is_some_and(|delay| delay.duration() >= STORING.deadline);
         Awaited {
             age: if is_large { Duration::ZERO } else { local.now - self.order.arrived },
             waited,
-            silence: local.liveness.silence(target.node, local.now),
-            usual: local.liveness.patience(target.node, Wait::NetworkAndDisk),
-            is_suspect,
+            silence: local.detector.silence(target.node, local.now),
+            usual: local.detector.timeout(target.node, Wait::NetworkAndDisk),
+            is_down,
             has_short_deadline: !is_large && (was_late || !is_owner),
         }
     }
@@ -346,34 +352,45 @@ impl Fanout {
             Search::None => {}
             Search::Spare { count } => {
                 self.spare_waves += 1;
-                self.add_preferred(local, replicas, count, false);
+                self.add_preferred(local, count, false);
                 if self.targets.len() == before {
                     self.spare_waves = SPARE_WAVES;
                 }
             }
-            Search::Blind { count, probe_all } => {
+            Search::Blind { count, is_hedge } => {
                 self.needed_waves += 1;
-                self.add_preferred(local, replicas, count, true);
-                if probe_all {
-                    replicas.delays.probe_all(local);
+                let count = if is_hedge { self.pay_for_hedges(local, count) } else { count };
+                self.add_preferred(local, count, true);
+                for fallback in self.targets[before..].iter().filter(|_| is_hedge) {
+                    let now = local.now;
+                    local.disk_health_mut(fallback.node).presume_slow(now);
                 }
                 if self.targets.len() == before {
                     self.needed_waves = BLIND_WAVES;
                 }
             }
-            Search::Proven { count } => {
-                replicas.delays.probe_all(local);
+            Search::Proven { count, may_widen } => {
                 self.add_proven(local, replicas, count, tally.age);
+                if may_widen && self.targets.len() < before + count {
+                    replicas.search.widen(local);
+                }
             }
         }
+        self.targets[before..].iter().for_each(|fallback| watch(local, &[fallback.node]));
         self.targets.len() > before
+    }
+
+    /// How many of `count` fallbacks the budget will pay for, out of the account of a node that they are to stand in for.
+    fn pay_for_hedges(&self, local: &mut Local, count: usize) -> usize {
+        let late = self.targets.iter().find(|target| self.is_awaited(target) && target.node != local.me);
+        late.map_or(count, |late| (0..count).take_while(|_| local.pay_for_retry(late.node)).count())
     }
 
     /// Fallbacks come from this data center first, and in ring order, so that all its coordinators
     /// choose the same one and a key's hints merge there.
-    fn add_preferred(&mut self, local: &Local, replicas: &Replicas, count: usize, is_needed: bool) {
+    fn add_preferred(&mut self, local: &Local, count: usize, is_needed: bool) {
         let mut dcs: SmallVec<[usize; 4]> = (0..local.settings.layout.datacenters.len()).collect();
-        dcs.sort_by_key(|dc| (*dc != local.dc, local.liveness.distance(*dc)));
+        dcs.sort_by_key(|dc| (*dc != local.dc, local.detector.distance(*dc)));
         let partition = self.order.partition;
         let everyone = || dcs.iter().flat_map(|dc| local.view.ring().preference_list(*dc, partition));
         let is_staying = |node: &NodeId| {
@@ -383,9 +400,9 @@ impl Fanout {
         // Only after a wave has failed: in a data center that is cut off, every write needs a first one.
         let myself = (is_needed && self.needed_waves > 1).then_some(local.me);
         let is_likely = |node: &NodeId| {
-            local.liveness.silence(*node, local.now) < STORING.most_silence
-                && !local.is_suspect(*node)
-                && replicas.delays.of(*node).is_none_or(Delay::is_prompt)
+            local.detector.silence(*node, local.now) < STORING.most_silence
+                && !local.is_down(*node)
+                && local.detector.disk(*node).delay().is_none_or(WriteDelay::is_prompt)
         };
         let candidates = myself.into_iter().chain(everyone().filter(is_staying)).chain(leaving);
         self.add(local.now, count, candidates.filter(is_likely).map(|node| (node, Duration::ZERO)));
@@ -393,8 +410,8 @@ impl Fanout {
 
     /// A write that is too late for its promise will take a slow node too, if that is much faster than those it has.
     fn add_proven(&mut self, local: &Local, replicas: &mut Replicas, count: usize, age: Duration) {
-        let candidates = replicas.delays.proven(local).iter().filter_map(|&(node, delay)| {
-            if Delay::Took(delay).is_prompt() {
+        let candidates = replicas.search.proven(local).iter().filter_map(|&Proven { node, took: delay }| {
+            if WriteDelay::Took(delay).is_prompt() {
                 Some((node, Duration::ZERO))
             } else {
                 (age >= ANSWER_WITHIN && 2 * delay < age).then_some((node, 2 * delay))
@@ -406,7 +423,7 @@ impl Fanout {
     /// Each candidate comes with the extra time that it is to be given.
     fn add(&mut self, now: Time, count: usize, candidates: impl Iterator<Item = (NodeId, Duration)>) {
         let wanted = self.targets.len() + count;
-        for (node, extra) in candidates {
+        for (node, extra) in candidates.take_while(|_| count > 0) {
             if self.target(node).is_none() {
                 self.targets.push(Target::new(node, now, self.time_to_send() + extra));
             }
@@ -444,9 +461,9 @@ impl Fanout {
         match target.state {
             State::Acknowledged { .. } => is_needed && self.is_awaited(target),
             State::Declined(reason) => is_needed && reason != Decline::Malformed,
-            State::Awaited if !local.is_suspect(target.node) => true,
+            State::Awaited if !local.is_down(target.node) => true,
             State::Awaited => {
-                let is_long_dead = || !local.liveness.is_reachable(target.node, local.now);
+                let is_long_dead = || !local.is_reachable(target.node);
                 is_needed && (local.now - target.asked >= STORING.most_silence || !is_long_dead())
             }
         }
@@ -461,7 +478,7 @@ impl Fanout {
     ) {
         let (Order { write, partition, bytes, .. }, stream) =
             (self.order, self.stream_to(self.targets[index].node));
-        let due = self.next_try(local, replicas, &self.targets[index]);
+        let due = self.next_try(local, &self.targets[index]);
         let is_stuck = self.is_stuck_in_stream(local, replicas, &self.targets[index]);
         let target = &mut self.targets[index];
         if local.now < due {
@@ -473,30 +490,30 @@ impl Fanout {
             probe(local, target.node);
         }
         let traffic = if is_first { Traffic::Request } else { Traffic::Hedge };
+        let is_datagram = target.holding().is_some() || self.size == Size::Small || is_stuck;
+        if is_datagram && !is_first && !local.pay_for_retry(target.node) {
+            target.postponed = local.now + BUDGET_PAUSE;
+            self.wake = self.wake.min(target.postponed);
+            return;
+        }
         if target.holding().is_some() {
             local.counters.confirmations += u64::from(is_first);
             let stamp = Stamp { sent: local.now, size: Size::Small };
             local.ask(target.node, traffic, ReplicaRequest::Confirm { id: write, stamp, partition });
         } else if self.size == Size::Small {
-            if target.tries == 1 && !local.hedges.spend(local.now - target.asked) {
-                local.counters.hedges_postponed += 1;
-                target.postponed = local.now + POSTPONEMENT;
-                self.wake = self.wake.min(target.postponed);
-                return;
-            }
             // A node that answers later, smaller requests promptly may be behind a path that drops this one.
             let is_swallowed = local.now - target.asked >= STORING.deadline
-                && replicas.delays.of(target.node).is_some_and(Delay::is_prompt);
+                && local.detector.disk(target.node).delay().is_some_and(WriteDelay::is_prompt);
             // Once only: a stream drops nothing, so further copies would pile up on a slow one.
             let goes_by_stream = is_swallowed && !is_first && !target.has_gone_by_stream;
             target.has_gone_by_stream |= goes_by_stream;
             let traffic = if goes_by_stream { Traffic::Ordered } else { traffic };
-            local.ask(target.node, traffic, store(Stamp { sent: local.now, size: Size::Small }));
+            local.ask_disk(target.node, traffic, store(Stamp { sent: local.now, size: Size::Small }));
         } else if is_stuck {
             // The stamp is not the stream's, because the first copy still takes up room in its window.
             local.ask(target.node, Traffic::Hedge, store(Stamp { sent: local.now, size: Size::Small }));
         } else if replicas.windows.holds(stream, write) || !local.may_yet_answer(target.node) {
-            target.postponed = local.now + POSTPONEMENT;
+            target.postponed = local.now + BUDGET_PAUSE;
             return;
         } else {
             local.counters.stores_resent += u64::from(!is_first);
@@ -505,7 +522,7 @@ impl Fanout {
         }
         target.tries += 1;
         target.last_tried = local.now;
-        self.wake = self.wake.min(self.next_try(local, replicas, &self.targets[index]));
+        self.wake = self.wake.min(self.next_try(local, &self.targets[index]));
     }
 
     /// Whether a delta that the write needs in time has been sent once, into a stream that has since delivered nothing
@@ -520,20 +537,20 @@ impl Fanout {
             && self.acknowledged().count() < self.order.w
             && replicas.windows.holds(stream, self.order.write)
             && !replicas.windows.is_waiting(stream, self.order.write)
-            && replicas.delays.of(target.node).is_some_and(Delay::is_prompt)
+            && local.detector.disk(target.node).delay().is_some_and(WriteDelay::is_prompt)
     }
 
     /// The pause doubles from the node's usual time, up to a fixed one. It is longer only for a node that has just been
     /// found to take longer, or in a write that has stalled, so that waiting writes cost ever less.
-    fn next_try(&self, local: &Local, replicas: &Replicas, target: &Target) -> Time {
+    fn next_try(&self, local: &Local, target: &Target) -> Time {
         let Some(retries) = target.tries.checked_sub(1) else { return target.postponed };
-        let usual = local.liveness.patience(target.node, Wait::NetworkAndDisk);
+        let usual = local.detector.timeout(target.node, Wait::NetworkAndDisk);
         // A node that is known to be sitting on other writes has probably not lost this one.
-        let is_behind = matches!(replicas.delays.of(target.node), Some(Delay::AtLeast(_)));
+        let is_behind = matches!(local.detector.disk(target.node).delay(), Some(WriteDelay::AtLeast(_)));
         let skipped = if is_behind { 2 } else { 0 };
         let mut pause = Backoff { first: usual, doublings: 6 }.pause(retries + skipped).min(RESEND_PAUSE);
         if pause == RESEND_PAUSE {
-            if let Some(Delay::Took(delay)) = replicas.delays.of(target.node) {
+            if let Some(WriteDelay::Took(delay)) = local.detector.disk(target.node).delay() {
                 pause = pause.max(delay + delay / 4);
             }
             pause = pause.max((target.last_tried - self.began) / 4).min(LONGEST_RESEND_PAUSE);

@@ -6,24 +6,26 @@
 //! The writers of a batch share the allocation and the delta. One that turns out to have a twin goes round
 //! again, before it is answered. One whose cart may be full leaves the batch for [`size_check`].
 
-pub(super) mod allocate;
-mod delays;
+mod allocate;
+mod allocations;
 mod fanout;
 mod records;
 mod replicate;
+mod search;
 mod send_window;
 mod sloppy_quorum;
 
 use std::sync::Arc;
 
 use cartwheel_causal::Row;
-use cartwheel_ring::NodeId;
+use cartwheel_ring::{Key, NodeId};
 use smallvec::SmallVec;
 
-use self::allocate::{Leases, Leasing};
-use self::delays::Delays;
+use self::allocate::Allocating;
+pub(super) use self::allocations::Allocations;
 use self::records::RecordTally;
 use self::replicate::Storing;
+use self::search::Search;
 use self::send_window::{SendWindows, Stream};
 use self::sloppy_quorum::Verdict;
 use super::Progress;
@@ -31,7 +33,7 @@ use super::convoy::Convoy;
 use super::size_check::{self, Doubted, SizeChecks};
 use super::writers::{self, Destination, WriteConvoys, Writer};
 use crate::local::Local;
-use crate::message::{Grant, Id, ReplicaRequest, ReplicaResponse, Size};
+use crate::message::{Grant, Id, ReplicaRequest, ReplicaResponse, Size, Stamp};
 use crate::store::Footprint;
 use crate::timing::write::LINGER;
 use crate::{Refusal, Reply, Ticket, Time, Traffic};
@@ -39,7 +41,7 @@ use crate::{Refusal, Reply, Ticket, Time, Traffic};
 /// What all of a coordinator's writes know of the replicas together.
 #[derive(Default)]
 pub(super) struct Replicas {
-    delays: Delays,
+    search: Search,
     windows: SendWindows,
 }
 
@@ -49,7 +51,7 @@ impl Replicas {
         match *response {
             ReplicaResponse::Stored { id, acknowledgement, .. } => {
                 let stamp = acknowledgement.stamp;
-                self.delays.answered(from, stamp, local.now);
+                note_confirmation(local, from, stamp);
                 if stamp.size != Size::Small {
                     self.windows.acknowledged(local, Stream { to: from, size: stamp.size }, id);
                 }
@@ -57,9 +59,10 @@ impl Replicas {
             ReplicaResponse::Probed { stamp, can_write } => {
                 self.windows.probe_answered(local.now, from, stamp);
                 if can_write {
-                    self.delays.answered(from, stamp, local.now);
+                    note_confirmation(local, from, stamp);
                 } else {
-                    self.delays.found_unable(from, stamp.sent, local.now);
+                    let now = local.now;
+                    local.disk_health_mut(from).found_unable(stamp.sent, now);
                 }
             }
             _ => {}
@@ -67,14 +70,21 @@ impl Replicas {
     }
 
     pub fn tick(&mut self, local: &mut Local) {
-        self.delays.forget_old(local.now);
         self.windows.tick(local);
+    }
+}
+
+fn note_confirmation(local: &mut Local, from: NodeId, stamp: Stamp) {
+    // A large message's delay says more about the message than about the node.
+    if stamp.size != Size::Large {
+        let now = local.now;
+        local.disk_health_mut(from).confirmed(stamp.sent, now);
     }
 }
 
 #[expect(clippy::large_enum_variant, reason = "every write ends in the largest, and is boxed whole")]
 enum Stage {
-    Leasing(Leasing),
+    Allocating(Allocating),
     Storing(Storing),
 }
 
@@ -93,8 +103,8 @@ impl Writing {
     pub fn new(local: &mut Local, convoy: Convoy<Destination, Writer>) -> Self {
         let id = local.new_id();
         let stage = match convoy.riders.iter().any(Writer::needs_dots) {
-            true => Stage::Leasing(Leasing::new(convoy.since, &convoy.riders[0].size_check)),
-            false => store(local, id, &convoy),
+            true => Stage::Allocating(Allocating::new(convoy.since, &convoy.riders[0].size_check)),
+            false => store(local, id, &convoy, None),
         };
         let records = RecordTally::default();
         Self { id, convoy, stage, answered: None, records, began: local.real_now, wake: local.now }
@@ -111,7 +121,28 @@ impl Writing {
         stored.map(|writer| writer.footprint(&self.convoy.route.key))
     }
 
-    /// Gives each writer its dots, and begins to store them. Says whether the grants were of any use.
+    pub fn key(&self) -> &Key {
+        &self.convoy.route.key
+    }
+
+    /// Whether an issuer's answer has what each writer that is waiting for dots asked for.
+    pub fn can_use(&self, grants: &[Grant]) -> bool {
+        let waiting = || self.convoy.riders.iter().filter(|writer| writer.needs_dots());
+        let fits = |(writer, grant): (&Writer, &Grant)| match grant {
+            Grant::Dots(allocation) => writer.can_use(allocation),
+            Grant::KeyReused => true,
+            Grant::MayBeFull { .. } => !writer.is_size_checked(),
+        };
+        !grants.is_empty() && grants.len() == waiting().count() && waiting().zip(grants).all(fits)
+    }
+
+    pub fn cancel_allocations(&mut self, local: &mut Local, allocations: &mut Allocations) {
+        if let Stage::Allocating(allocating) = &mut self.stage {
+            allocating.cancel_all(local, allocations);
+        }
+    }
+
+    /// Gives each writer its dots, out of grants that it [can use](Self::can_use), and begins to store them.
     pub fn take_grants(
         &mut self,
         local: &mut Local,
@@ -119,16 +150,7 @@ impl Writing {
         issuer: NodeId,
         grants: Vec<Grant>,
         issuers_dead: &Row,
-    ) -> bool {
-        let waiting = || self.convoy.riders.iter().filter(|writer| writer.needs_dots());
-        let fits = |(writer, grant): (&Writer, &Grant)| match grant {
-            Grant::Dots(allocation) => writer.can_use(allocation),
-            Grant::KeyReused => true,
-            Grant::MayBeFull { .. } => !writer.is_size_checked(),
-        };
-        if grants.is_empty() || grants.len() != waiting().count() || !waiting().zip(&grants).all(fits) {
-            return false;
-        }
+    ) {
         let issuers_dead = (!issuers_dead.is_empty()).then(|| Arc::new(issuers_dead.dead()));
         let mut grants = grants.into_iter();
         let mut doubted = None;
@@ -159,14 +181,13 @@ impl Writing {
             size_checks.add(batch);
         }
         if !self.convoy.riders.is_empty() {
-            self.stage = store(local, self.id, &self.convoy);
+            self.stage = store(local, self.id, &self.convoy, Some(issuer));
         }
-        true
     }
 
     pub fn answered(&mut self, local: &mut Local, from: NodeId, answer: ReplicaResponse) {
         match (&mut self.stage, answer) {
-            (Stage::Leasing(leasing), ReplicaResponse::Declined { .. }) => leasing.declined(from),
+            (Stage::Allocating(allocating), ReplicaResponse::Declined { .. }) => allocating.declined(from),
             (Stage::Storing(storing), ReplicaResponse::Stored { acknowledgement, row, records, .. }) => {
                 if let Some(report) = records {
                     let is_owner = storing.fanout.is_from_owner(from, acknowledgement);
@@ -189,16 +210,16 @@ impl Writing {
         &mut self,
         local: &mut Local,
         convoys: &mut WriteConvoys,
-        leases: &mut Leases,
+        allocations: &mut Allocations,
         replicas: &mut Replicas,
     ) -> Progress {
         match &mut self.stage {
-            Stage::Leasing(..) if self.convoy.riders.is_empty() => {
+            Stage::Allocating(..) if self.convoy.riders.is_empty() => {
                 convoys.arrived(local.now, &self.convoy);
                 Progress::Done
             }
-            Stage::Leasing(leasing) => {
-                if leasing.give_up_on_required_owner(local) {
+            Stage::Allocating(allocating) => {
+                if allocating.give_up_on_required_owner(local, allocations) {
                     size_check::pass_undecided(local, &mut self.convoy.riders);
                 }
                 let key = &self.convoy.route.key;
@@ -209,14 +230,14 @@ impl Writing {
                     writes: waiting().map(Writer::wanted).collect(),
                     with_dead: waiting().any(Writer::has_context),
                 };
-                self.wake = leasing.advance(local, leases, self.id, key, message);
+                self.wake = allocating.advance(local, allocations, self.id, &self.convoy.route, message);
                 Progress::UnderWay
             }
             Stage::Storing(storing) => {
                 let tally = storing.advance(local, replicas);
                 self.wake = storing.fanout.wake;
                 if self.answered.is_none() {
-                    let degraded = match storing.fanout.verdict(local, replicas, &tally) {
+                    let degraded = match storing.fanout.verdict(local, &tally) {
                         Verdict::Wait => return Progress::UnderWay,
                         Verdict::Saved => false,
                         Verdict::Degraded => true,
@@ -288,11 +309,16 @@ fn store(
     local: &mut Local,
     id: Id,
     Convoy { route, riders, since, .. }: &Convoy<Destination, Writer>,
+    issuer: Option<NodeId>,
 ) -> Stage {
     let report = writers::fields_to_report(riders);
     let mut storing = Storing::new(local, id, *since, writers::pack(&route.key, riders), route.w, report);
     if let Some(stored_on) = riders.first().and_then(|writer| writer.stored_on.as_deref()) {
         storing.fanout.add_known_fallbacks(local.now, stored_on);
+    }
+    // The delta confirms the grant, so a fallback that issued its dots gets it too.
+    if let Some(issuer) = issuer.filter(|issuer| *issuer != local.me) {
+        storing.fanout.add_known_fallbacks(local.now, &[issuer]);
     }
     Stage::Storing(storing)
 }

@@ -13,11 +13,12 @@
 use std::time::Duration;
 
 use crate::Time;
-use crate::timing::write::{HOLD_FOR_OWNERS, HOLD_UNTIL_AGE, Limits, REFUSE_AFTER, STORING};
+use crate::timing::write::{HOLD_FOR_OWNERS, HOLD_UNTIL_AGE, Limits, REFUSE_AFTER, SEARCH_AT_AGE, STORING};
 
 /// With W in prospect, the search for the remaining copies stops after this many waves.
 pub(super) const SPARE_WAVES: u32 = 3;
-/// Without W in prospect, so many waves go to nodes that are merely not known to be slow.
+/// Without W in prospect, so many waves go to nodes that are merely not known to be slow. If the write has
+/// enough nodes that are only late, there is one.
 pub(super) const BLIND_WAVES: u32 = 2;
 /// One node that calls a delta malformed may be at fault itself. If this many do, all will.
 const MALFORMED_WITNESSES: usize = 2;
@@ -33,7 +34,7 @@ pub(super) struct Awaited {
     pub silence: Duration,
     /// The time within which it usually answers.
     pub usual: Duration,
-    pub is_suspect: bool,
+    pub is_down: bool,
     /// It has been slow of late, or the write has already lost time over the node that this one replaces.
     pub has_short_deadline: bool,
 }
@@ -53,7 +54,7 @@ pub(super) fn pace(node: Awaited, limits: &Limits) -> Pace {
         (limits.usual_times * node.usual).clamp(limits.least_silence, limits.most_silence);
     let is_hurried = node.has_short_deadline || node.age >= limits.hurry_at_age;
     let deadline = if is_hurried { limits.short_deadline } else { limits.deadline };
-    if node.is_suspect || node.silence.min(node.waited) >= tolerated_silence {
+    if node.is_down || node.silence.min(node.waited) >= tolerated_silence {
         Pace::Silent
     } else if node.waited >= deadline {
         Pace::Late
@@ -81,8 +82,8 @@ pub(super) struct Tally {
     pub acknowledged: usize,
     pub on_time: usize,
     pub late: usize,
-    /// The nodes that are awaited, at whatever pace, and are no suspects.
-    pub unsuspected: usize,
+    /// The nodes that are awaited, at whatever pace, and are not down.
+    pub not_down: usize,
     /// The owners that have acknowledged, or that may well do so while the answer is held for them.
     pub owners_in_prospect: usize,
     /// The nodes that found the delta malformed.
@@ -101,15 +102,17 @@ pub(super) enum Search {
     Spare {
         count: usize,
     },
-    /// They are needed for W, and are taken from the preference list. With `probe_all`, every member is also
-    /// asked to show that it can write, in case these fail too.
+    /// They are needed for W, and are taken from the preference list. If the write would be saved without them, were
+    /// its late nodes to answer, they are hedges, which the budget must pay for.
     Blind {
         count: usize,
-        probe_all: bool,
+        is_hedge: bool,
     },
-    /// They are needed for W, and only nodes that have shown that they can write will do. Every member is probed.
+    /// They are needed for W, and only nodes that have shown that they can write will do. If too few have, a write
+    /// that is about to miss its promised time has the other members probed.
     Proven {
         count: usize,
+        may_widen: bool,
     },
 }
 
@@ -122,10 +125,11 @@ pub(super) fn search(tally: &Tally) -> Search {
         return if is_wanted { Search::Spare { count } } else { Search::None };
     }
     let missing = tally.copies - prospects;
-    if tally.needed_waves < BLIND_WAVES {
-        Search::Blind { count: missing << tally.needed_waves, probe_all: tally.needed_waves > 0 }
+    let is_hedge = prospects + tally.late >= tally.w;
+    if tally.needed_waves < if is_hedge { 1 } else { BLIND_WAVES } {
+        Search::Blind { count: missing << tally.needed_waves, is_hedge }
     } else {
-        Search::Proven { count: missing }
+        Search::Proven { count: missing, may_widen: tally.age >= SEARCH_AT_AGE }
     }
 }
 
@@ -159,7 +163,7 @@ pub(super) fn verdict(tally: &Tally, count_in_reach: impl FnOnce() -> usize) -> 
 
 /// Whether a write that has been answered has done what it can for its remaining copies. Repair does the rest.
 pub(super) fn is_finished(tally: &Tally) -> bool {
-    let may_need_resending = tally.unsuspected > 0 && tally.storing_for < STORING.deadline;
+    let may_need_resending = tally.not_down > 0 && tally.storing_for < STORING.deadline;
     tally.acknowledged >= tally.copies || (tally.on_time == 0 && !may_need_resending)
 }
 
@@ -205,7 +209,7 @@ mod tests {
         acknowledged: 0,
         on_time: 0,
         late: 0,
-        unsuspected: 0,
+        not_down: 0,
         owners_in_prospect: 0,
         malformed: 0,
         spare_waves: 0,
@@ -227,7 +231,7 @@ mod tests {
             ("quiet for two usual times", Awaited { silence: millis(60), ..after(60) }, Pace::OnTime),
             ("quiet for three", Awaited { silence: millis(90), ..after(90) }, Pace::Silent),
             ("was quiet before it was asked", Awaited { silence: millis(300), ..after(10) }, Pace::OnTime),
-            ("a suspect", Awaited { is_suspect: true, ..after(0) }, Pace::Silent),
+            ("a node that is down", Awaited { is_down: true, ..after(0) }, Pace::Silent),
             (
                 "slow of late, but given a chance",
                 Awaited { has_short_deadline: true, ..after(149) },
@@ -259,14 +263,32 @@ mod tests {
             ("the third owner is late", Tally { acknowledged: 2, late: 1, ..FRESH }, Search::None),
             ("the third owner is silent", Tally { on_time: 2, ..FRESH }, Search::Spare { count: 1 }),
             ("and so were its fallbacks", Tally { acknowledged: 2, spare_waves: 3, ..FRESH }, Search::None),
-            ("two owners are late", short, Search::Blind { count: 2, probe_all: false }),
+            ("two owners are late", short, Search::Blind { count: 2, is_hedge: true }),
             ("their fallbacks are on time", Tally { on_time: 2, needed_waves: 1, ..short }, Search::None),
-            ("or are not", Tally { needed_waves: 1, ..short }, Search::Blind { count: 4, probe_all: true }),
-            ("nor are the next", Tally { needed_waves: 2, ..short }, Search::Proven { count: 2 }),
             (
-                "however many",
-                Tally { needed_waves: 99, spare_waves: 3, ..short },
-                Search::Proven { count: 2 },
+                "or are silent too",
+                Tally { needed_waves: 1, late: 0, ..short },
+                Search::Blind { count: 4, is_hedge: false },
+            ),
+            (
+                "or are late too",
+                Tally { needed_waves: 1, ..short },
+                Search::Proven { count: 2, may_widen: false },
+            ),
+            (
+                "two owners are silent",
+                Tally { late: 0, ..short },
+                Search::Blind { count: 2, is_hedge: false },
+            ),
+            (
+                "nor are the next",
+                Tally { needed_waves: 2, ..short },
+                Search::Proven { count: 2, may_widen: false },
+            ),
+            (
+                "and time is running out",
+                Tally { needed_waves: 99, spare_waves: 3, age: SEARCH_AT_AGE, ..short },
+                Search::Proven { count: 2, may_widen: true },
             ),
         ];
         for (case, tally, expected) in cases {

@@ -52,9 +52,9 @@ impl World {
             }
             match request {
                 Request::Open(replies) => {
+                    step(&|world| world.requests[index].0 = Request::Returned);
                     for dots in replies {
                         step(&|world| world.requests[index].0 = Request::Used(dots.clone()));
-                        step(&|world| world.requests[index].0 = Request::Returned);
                     }
                 }
                 Request::Used(dots) => step(&|world| {
@@ -99,10 +99,15 @@ impl World {
             self.issuer.remember(requester(index), PARTITION, key, grants.clone(), new);
             grants
         });
-        let [Grant::Dots(allocation)] = &grants[..] else { panic!("there is one grant") };
+        self.requests[index].1 += 1;
+        let [Grant::Dots(allocation)] = &grants[..] else {
+            return assert!(
+                matches!(self.requests[index].0, Request::Returned),
+                "only a cancelled request gets nothing"
+            );
+        };
         let dots = Row::live(field, allocation.spans[0]);
         assert_eq!(dots.quantity(field), count.into());
-        self.requests[index].1 += 1;
         if let Request::Open(replies) = &mut self.requests[index].0
             && !replies.contains(&dots)
         {

@@ -29,7 +29,7 @@ struct Repair {
 }
 
 #[derive(Default)]
-pub(super) struct ReadRepairs {
+pub(in crate::coordinator) struct ReadRepairs {
     due: VecDeque<Repair>,
     behind: Map<Key, SmallVec<[NodeId; 2]>>,
     bytes: usize,

@@ -4,34 +4,34 @@
 //! in a few bytes and one that differs replies with its row. Either way it is one round trip. A reply
 //! that is late is asked for again and from the next owner as well, and whichever comes first counts.
 
-use std::sync::Arc;
-use std::time::Duration;
+mod page;
+mod quorum;
+mod repair;
 
-use bytes::Bytes;
-use cartwheel_causal::{Dot, Row};
-use cartwheel_ring::{NodeId, Owners, Space};
+use std::sync::Arc;
+
+use cartwheel_causal::Row;
+use cartwheel_ring::{NodeId, Owners};
 use smallvec::SmallVec;
 
-use super::hedging::POSTPONEMENT;
-use super::read_repair::ReadRepairs;
+pub(super) use self::page::answer;
+use self::quorum::{Tally, Verdict};
+pub(super) use self::repair::ReadRepairs;
 use crate::backoff::Backoff;
+use crate::health::{Health, Wait};
 use crate::local::{Local, ReplyTo};
-use crate::membership::{Wait, probe};
+use crate::membership::{probe, watch};
 use crate::message::{Id, ReplicaRequest};
 use crate::readiness::Readiness;
 use crate::store::{Digest, Page, PageStart, Parcel};
-use crate::time::millis;
-use crate::timing::read::{DEGRADE_AFTER, LONGEST_RESEND_PAUSE};
+use crate::timing::BUDGET_PAUSE;
+use crate::timing::read::{ASK_AGAIN_AFTER, LONGEST_RESEND_PAUSE, RECHECK, TOKEN_PATIENCE};
 use crate::{Found, Read, Refusal, Time, Traffic};
 
-/// Once all have replied: how long to keep asking for a token's write, or for one to become fit.
-const TOKEN_PATIENCE: Duration = millis(120);
-const FITNESS_PATIENCE: Duration = millis(400);
-const ASK_AGAIN_AFTER: Duration = millis(40);
-const RECHECK: Duration = millis(6);
 /// How far down each data center's preference list to look for a previous owner.
 const PREVIOUS_OWNERS_ASKED: usize = 4;
 
+/// A replica that the read has been put to.
 struct Asked {
     node: NodeId,
     tries: u32,
@@ -39,14 +39,15 @@ struct Asked {
     /// When to ask it again.
     due: Time,
     is_awaited: bool,
-    /// It has said that it is waiting for a slow disk.
-    has_declined: bool,
+    /// Its first reply is overdue, or it has said that it is waiting for a slow disk.
+    is_late: bool,
     has_replied: bool,
     readiness: Readiness,
     /// Which of the read's copies it holds.
     copy: Option<usize>,
 }
 
+/// One read, from its first question to its answer.
 pub(super) struct Reading {
     id: Id,
     pub read: Read,
@@ -75,6 +76,7 @@ impl Reading {
         let now = local.now;
         let (owners, state) =
             (local.owners_of(&read.key), local.partitions.of(local.partition_of(&read.key)));
+        watch(local, &owners);
         let (asked, copies) = (SmallVec::new(), SmallVec::new());
         let mut reading = Self {
             id,
@@ -110,7 +112,7 @@ impl Reading {
                 sent: now,
                 due,
                 is_awaited: false,
-                has_declined: false,
+                is_late: false,
                 has_replied: true,
                 readiness,
                 copy: Some(0),
@@ -143,10 +145,10 @@ impl Reading {
         asked.has_replied = true;
         // Only the first try is sent as a request, so such a reply's round trip is known.
         if traffic == Traffic::Request || asked.tries == 1 {
-            local.liveness.timed(from, Wait::Network, local.now - asked.sent);
+            local.detector.timed(from, Wait::Network, local.now - asked.sent, local.now);
         }
         if readiness < Readiness::Quorum {
-            local.liveness.found_catching_up(from, local.now);
+            local.detector.found_catching_up(from, local.now);
         }
         let copy = match page {
             Some(page) if readiness == Readiness::WriteOnly && fits => {
@@ -176,7 +178,7 @@ impl Reading {
 
     /// The replica may yet answer, so it is still awaited; but another is asked at once.
     pub fn declined(&mut self, from: NodeId) {
-        self.asked.iter_mut().filter(|asked| asked.node == from).for_each(|asked| asked.has_declined = true);
+        self.asked.iter_mut().filter(|asked| asked.node == from).for_each(|asked| asked.is_late = true);
     }
 
     /// The replica says that it has sent its page. The page would have come first, so if it is awaited it was lost.
@@ -194,55 +196,59 @@ impl Reading {
         local: &mut Local,
         repairs: &mut ReadRepairs,
     ) -> Option<Result<Found, Refusal>> {
-        let votes = self.asked.iter().filter(|asked| asked.readiness == Readiness::Quorum).count();
-        let r = self.votes_needed(local, votes);
-        let has_tokens = self.read.after.is_empty()
-            || self.merged.as_ref().is_some_and(|row| row.covers(&self.read.after));
-        if votes >= r && has_tokens {
+        let mut tally = self.tally(local);
+        if quorum::is_complete(&tally) {
             return Some(Ok(self.finish(local, repairs, false)));
         }
-
-        self.postpone_hedges(local);
-        let may_degrade = !self.copies.is_empty() && !self.read.strict;
-        self.ask_owners(local, if votes >= r { self.owners.len() } else { r }, may_degrade);
-        let elapsed = local.now - self.began;
-        let is_expected = |node| !local.is_suspect(node) && local.may_yet_answer(node);
-        let is_hopeful = self.asked.iter().any(|asked| asked.is_awaited && is_expected(asked.node));
-        if may_degrade
-            && (elapsed >= DEGRADE_AFTER || !is_hopeful && (has_tokens || elapsed >= TOKEN_PATIENCE))
-        {
-            return Some(Ok(self.finish(local, repairs, true)));
+        self.asked.iter_mut().for_each(|asked| asked.is_late |= asked.is_awaited && local.now >= asked.due);
+        self.wake = local.now + BUDGET_PAUSE;
+        self.ask_owners(local, &tally);
+        if !tally.has_copy && !self.expects_reply(local) {
+            self.ask_previous_owners(local);
         }
-        let has_asked_more = !is_hopeful && self.copies.is_empty() && self.ask_previous_owners(local);
-        // A suspect is worth waiting for, when the alternative is a refusal: it may only be slow.
-        let may_reply = |asked: &Asked| !asked.has_replied && local.may_yet_answer(asked.node);
-        // A read that will make do with any copy has a write waiting behind it, and that is promised in time.
-        let is_out_of_time = self.read.or_any_copy && elapsed >= DEGRADE_AFTER;
-        let is_patient =
-            is_hopeful || has_asked_more || (!is_out_of_time && self.asked.iter().any(may_reply));
-        if !is_patient && elapsed >= FITNESS_PATIENCE {
-            if self.read.or_any_copy {
+        tally.expects_reply = self.expects_reply(local);
+        tally.may_get_reply = self.asked.iter().any(|it| !it.has_replied && local.may_yet_answer(it.node));
+        match quorum::verdict(&tally) {
+            Verdict::Wait => {}
+            Verdict::Answer => return Some(Ok(self.finish(local, repairs, false))),
+            Verdict::Degraded => return Some(Ok(self.finish(local, repairs, true))),
+            Verdict::AnyCopy => {
                 let merged = self.merged.take().unwrap_or_default();
                 self.merged =
                     Some(self.unfit.iter().fold(merged, |merged, copy| Arc::new(merged.merge(copy))));
                 return Some(Ok(self.finish(local, repairs, true)));
             }
-            let refusal = if self.copies.is_empty() { Refusal::Unavailable } else { Refusal::OnlyDegraded };
-            return Some(Err(refusal));
+            Verdict::Refused(refusal) => return Some(Err(refusal)),
         }
 
-        self.ask_again(local, !is_hopeful && !has_asked_more);
-        let due = self
-            .asked
-            .iter()
-            .filter(|asked| asked.is_awaited && asked.tries == 1)
-            .map(|asked| asked.due)
-            .min();
-        self.wake = due.filter(|_| is_hopeful).unwrap_or(local.now + RECHECK);
-        if !has_tokens {
+        self.ask_again(local, !tally.expects_reply);
+        let first_due = self.asked.iter().filter(|it| it.is_awaited && !it.is_late).map(|it| it.due).min();
+        self.wake = self.wake.min(first_due.filter(|_| tally.expects_reply).unwrap_or(local.now + RECHECK));
+        if !tally.has_tokens {
             self.look_again_nearby(local);
         }
         None
+    }
+
+    /// What has come so far. It says nothing yet of the replies that are awaited.
+    fn tally(&self, local: &Local) -> Tally {
+        let after = &self.read.after;
+        Tally {
+            r: self.read.r.unwrap_or(local.settings.r),
+            owners: self.owners.len(),
+            is_strict: self.read.strict,
+            takes_any_copy: self.read.or_any_copy,
+            age: local.now - self.began,
+            votes: self.asked.iter().filter(|asked| asked.readiness == Readiness::Quorum).count(),
+            has_vouched_vote: self.has_vouched_vote,
+            has_copy: !self.copies.is_empty(),
+            has_tokens: after.is_empty() || self.merged.as_ref().is_some_and(|row| row.covers(after)),
+            ..Tally::default()
+        }
+    }
+
+    fn expects_reply(&self, local: &Local) -> bool {
+        self.asked.iter().any(|it| it.is_awaited && !local.is_down(it.node) && local.may_yet_answer(it.node))
     }
 
     /// A reply has come from a replica that another owner has lately taken for a member.
@@ -250,50 +256,40 @@ impl Reading {
         self.has_vouched_vote |= readiness == Readiness::Quorum && owners == self.owners.digest();
     }
 
-    /// An owner that is cut off cannot know that it has been removed or replaced. In a quorum of two the other
-    /// owner knows. Alone, it needs another's recent word, and a strict read relies on no clock to say "recent".
-    fn votes_needed(&self, local: &Local, votes: usize) -> usize {
-        let r = self.read.r.unwrap_or(local.settings.r);
-        let may_stand_alone = !self.read.strict && (votes == 0 || self.has_vouched_vote);
-        if may_stand_alone { r } else { r.max(self.owners.len().min(2)) }
-    }
-
-    fn postpone_hedges(&mut self, local: &mut Local) {
-        for asked in self.asked.iter_mut().filter(|asked| asked.is_awaited && asked.tries == 1) {
-            if local.now >= asked.due && !local.hedges.spend(local.now - asked.sent) {
-                local.counters.hedges_postponed += 1;
-                asked.due = local.now + POSTPONEMENT;
-            }
-        }
-    }
-
-    /// Asks more owners, nearest first, until `wanted` of them have voted or can be expected to.
-    fn ask_owners(&mut self, local: &mut Local, wanted: usize, skip_suspects: bool) {
+    /// Asks more owners, nearest first, until enough have voted or can be expected to. To ask one in place of an owner
+    /// that is merely late is a hedge, which the budget must pay for.
+    fn ask_owners(&mut self, local: &mut Local, tally: &Tally) {
         let is_promising =
-            |local: &Local, node| !local.is_suspect(node) && !local.liveness.is_catching_up(node, local.now);
-        let is_on_time = |asked: &Asked| {
-            asked.is_awaited && !asked.has_declined && asked.tries == 1 && local.now < asked.due
+            |local: &Local, node| !local.is_down(node) && !local.detector.is_catching_up(node, local.now);
+        let awaited = || {
+            self.asked.iter().filter(|it| {
+                it.is_awaited && it.readiness < Readiness::Quorum && is_promising(local, it.node)
+            })
         };
-        let will_vote = |asked: &&Asked| {
-            asked.readiness == Readiness::Quorum || is_on_time(asked) && is_promising(local, asked.node)
-        };
-        let mut expected = self.asked.iter().filter(will_vote).count();
-        let is_late = self.asked.iter().any(|asked| asked.is_awaited && !is_on_time(asked));
+        let late = awaited().filter(|asked| asked.is_late).count();
+        let mut expected = tally.votes + awaited().count() - late;
+        let wanted = quorum::owners_wanted(tally);
         while expected < wanted {
             let unasked =
                 self.owners.iter().filter(|owner| self.asked.iter().all(|asked| asked.node != **owner));
-            let Some(&owner) = unasked.min_by_key(|owner| slowness(local, **owner)) else { return };
-            if skip_suspects && local.is_suspect(owner) {
+            let Some(&owner) = unasked.min_by_key(|owner| (local.health(**owner), local.distance(**owner)))
+            else {
+                return;
+            };
+            let is_hedge = expected + late >= wanted;
+            if (quorum::can_degrade(tally) && local.health(owner) == Health::Down)
+                || (is_hedge && !local.pay_for_retry(owner))
+            {
                 return;
             }
             expected += usize::from(is_promising(local, owner));
-            self.ask(local, owner, if is_late { Traffic::Hedge } else { Traffic::Request });
+            self.ask(local, owner, if is_hedge { Traffic::Hedge } else { Traffic::Request });
         }
     }
 
     /// When every owner of a partition is new at once, only those they took over from can answer. The same
     /// nodes are its first fallbacks.
-    fn ask_previous_owners(&mut self, local: &mut Local) -> bool {
+    fn ask_previous_owners(&mut self, local: &mut Local) {
         let (partition, ring) = (local.partition_of(&self.read.key), local.view.ring());
         let depth = local.settings.layout.replicas_per_dc + PREVIOUS_OWNERS_ASKED;
         let likely = (0..local.settings.layout.datacenters.len())
@@ -303,23 +299,22 @@ impl Reading {
             .filter(|node| !self.read.or_any_copy || *node != local.me)
             .chain(self.read.or_any_copy.then_some(local.me));
         let is_unasked = |node: &NodeId| self.asked.iter().all(|asked| asked.node != *node);
-        let nodes: Vec<_> = likely.filter(is_unasked).filter(|node| !local.is_suspect(*node)).collect();
+        let nodes: Vec<_> = likely.filter(is_unasked).filter(|node| !local.is_down(*node)).collect();
         for node in &nodes {
             self.ask(local, *node, Traffic::Request);
         }
-        !nodes.is_empty()
     }
 
     fn ask(&mut self, local: &mut Local, node: NodeId, traffic: Traffic) {
         local.ask(node, traffic, self.question());
-        let (sent, due) = (local.now, local.now + local.liveness.patience(node, Wait::Network));
+        let (sent, due) = (local.now, local.now + local.detector.timeout(node, Wait::Network));
         self.asked.push(Asked {
             node,
             tries: 1,
             sent,
             due,
             is_awaited: true,
-            has_declined: false,
+            is_late: false,
             has_replied: false,
             readiness: Readiness::WriteOnly,
             copy: None,
@@ -332,13 +327,20 @@ impl Reading {
             let asked = &mut self.asked[index];
             let node = asked.node;
             if local.now >= asked.due && (asked.is_awaited || even_answered && self.owners.contains(&node)) {
-                let pause = Backoff { first: local.liveness.patience(node, Wait::Network), doublings: 4 }
+                let pause = Backoff { first: local.detector.timeout(node, Wait::Network), doublings: 4 }
                     .pause(asked.tries)
                     .min(LONGEST_RESEND_PAUSE);
-                if local.is_suspect(node) {
+                if local.is_down(node) {
                     probe(local, node);
                 }
-                (asked.tries, asked.due, asked.is_awaited) = (asked.tries + 1, local.now + pause, true);
+                if !local.pay_for_retry(node) {
+                    asked.due = local.now + BUDGET_PAUSE;
+                    continue;
+                }
+                asked.tries += 1;
+                asked.due = local.now + pause;
+                asked.is_awaited = true;
+                asked.is_late = true;
                 local.ask(node, Traffic::Hedge, self.question());
             }
         }
@@ -349,11 +351,17 @@ impl Reading {
         self.wake = self.wake.min(local.now + RECHECK);
         let has_answered = |asked: &&mut Asked| !asked.is_awaited && asked.copy.is_some();
         let nearest =
-            self.asked.iter_mut().filter(has_answered).min_by_key(|asked| local.remoteness(asked.node));
+            self.asked.iter_mut().filter(has_answered).min_by_key(|asked| local.distance(asked.node));
         let Some(asked) = nearest.filter(|asked| local.view.dc_of(asked.node) == local.dc) else { return };
-        if local.now >= self.next_look && local.now - self.began < TOKEN_PATIENCE {
+        if local.now >= self.next_look
+            && local.now - self.began < TOKEN_PATIENCE
+            && local.pay_for_retry(asked.node)
+        {
             let node = asked.node;
-            (asked.tries, asked.is_awaited, self.next_look) = (asked.tries + 1, true, local.now + RECHECK);
+            asked.tries += 1;
+            asked.is_awaited = true;
+            asked.is_late = true;
+            self.next_look = local.now + RECHECK;
             local.ask(node, Traffic::Hedge, self.question());
         }
     }
@@ -395,65 +403,10 @@ impl Reading {
         };
         if !self.asked.iter().any(is_behind)
             && let Some(least) =
-                first_asked.map(|asked| local.liveness.distance(local.view.dc_of(asked.node))).max()
+                first_asked.map(|asked| local.detector.distance(local.view.dc_of(asked.node))).max()
         {
             local.pacer.observe((local.now - self.began).saturating_sub(least));
         }
         found
     }
-}
-
-/// For sorting owners, best first.
-fn slowness(local: &Local, owner: NodeId) -> impl Ord + use<> {
-    let (is_suspect, distance) = local.remoteness(owner);
-    (is_suspect, local.liveness.is_lagging(owner), distance)
-}
-
-/// The answer, from the merged row in both its forms and the replicas' pages, with the dot of each value.
-///
-/// An object's page ends where the shortest of theirs does. Up to there, a version that is live in the
-/// merge is live on some replica and within that replica's page, so its value is at hand. If all
-/// of one replica's page is dead in the merge, the answer may have a `next` and no version.
-pub(super) fn answer(
-    read: &Read,
-    whole: Arc<Row>,
-    encoded: Bytes,
-    copies: &[Page],
-    degraded: bool,
-) -> (Found, Vec<(Dot, Bytes)>) {
-    if read.key.space() == Space::Cart {
-        return (
-            Found { row: encoded, decoded: whole, values: Vec::new(), next: None, degraded },
-            Vec::new(),
-        );
-    }
-    let whole = whole.versions_left(&read.page);
-    let value_of = |dot: Dot| {
-        copies.iter().find_map(|copy| {
-            Some(&copy.values[copy.values.binary_search_by_key(&dot, |(dot, _)| *dot).ok()?])
-        })
-    };
-    let end = copies.iter().filter_map(|copy| copy.until).min();
-    let (mut values, mut next) = (Vec::new(), None);
-    for dot in whole.live_dots(read.page.from) {
-        match value_of(dot).filter(|_| end.is_none_or(|end| dot < end)) {
-            Some(version) => values.push(version.clone()),
-            None => {
-                next = Some(dot);
-                break;
-            }
-        }
-    }
-    let (page, bare) =
-        (whole.page(read.page.from, next), values.iter().map(|(_, value)| value.clone()).collect());
-    (
-        Found {
-            row: page.encode().into(),
-            decoded: Arc::new(page),
-            values: bare,
-            next: next.map(|until| whole.cursor_after(&read.page, until)),
-            degraded,
-        },
-        values,
-    )
 }

@@ -1,0 +1,59 @@
+//! Making the client's answer out of the replicas' copies.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cartwheel_causal::{Dot, Row};
+use cartwheel_ring::Space;
+
+use crate::store::Page;
+use crate::{Found, Read};
+
+/// The answer, from the merged row in both its forms and the replicas' pages, with the dot of each value.
+///
+/// An object's page ends where the shortest of theirs does. Up to there, a version that is live in the
+/// merge is live on some replica and within that replica's page, so its value is at hand. If all
+/// of one replica's page is dead in the merge, the answer may have a `next` and no version.
+pub(in crate::coordinator) fn answer(
+    read: &Read,
+    whole: Arc<Row>,
+    encoded: Bytes,
+    copies: &[Page],
+    degraded: bool,
+) -> (Found, Vec<(Dot, Bytes)>) {
+    if read.key.space() == Space::Cart {
+        return (
+            Found { row: encoded, decoded: whole, values: Vec::new(), next: None, degraded },
+            Vec::new(),
+        );
+    }
+    let whole = whole.versions_left(&read.page);
+    let value_of = |dot: Dot| {
+        copies.iter().find_map(|copy| {
+            Some(&copy.values[copy.values.binary_search_by_key(&dot, |(dot, _)| *dot).ok()?])
+        })
+    };
+    let end = copies.iter().filter_map(|copy| copy.until).min();
+    let (mut values, mut next) = (Vec::new(), None);
+    for dot in whole.live_dots(read.page.from) {
+        match value_of(dot).filter(|_| end.is_none_or(|end| dot < end)) {
+            Some(version) => values.push(version.clone()),
+            None => {
+                next = Some(dot);
+                break;
+            }
+        }
+    }
+    let (page, bare) =
+        (whole.page(read.page.from, next), values.iter().map(|(_, value)| value.clone()).collect());
+    (
+        Found {
+            row: page.encode().into(),
+            decoded: Arc::new(page),
+            values: bare,
+            next: next.map(|until| whole.cursor_after(&read.page, until)),
+            degraded,
+        },
+        values,
+    )
+}

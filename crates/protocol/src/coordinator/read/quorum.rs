@@ -1,0 +1,139 @@
+//! The read quorum of Dynamo (section 4.5): when a read is answered, and whether the answer is degraded.
+//!
+//! These are the only rules for that. They are functions of counts and durations, and the parent module does what they say.
+//! Time alone refuses nothing: a read waits for every replica that may be only slow.
+
+use std::time::Duration;
+
+use crate::Refusal;
+use crate::timing::read::{DEGRADE_AFTER, READINESS_PATIENCE, TOKEN_PATIENCE};
+
+/// Where a read stands.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Tally {
+    pub r: usize,
+    pub owners: usize,
+    /// The client would rather be refused than get a degraded answer.
+    pub is_strict: bool,
+    /// The client would rather have any copy, however old, or none, than be refused.
+    pub takes_any_copy: bool,
+    pub age: Duration,
+
+    /// The owners that have answered, have caught up, and agree with the coordinator about the ring.
+    pub votes: usize,
+    /// One of them has lately been taken for a member by another owner.
+    pub has_vouched_vote: bool,
+    /// Some replica that is fit to answer has answered.
+    pub has_copy: bool,
+    /// The copies include every write whose token the client sent.
+    pub has_tokens: bool,
+    /// A replica that is not down has yet to reply to the latest question.
+    pub expects_reply: bool,
+    /// A replica has never replied, and has not been given up on.
+    pub may_get_reply: bool,
+}
+
+/// What to tell the client.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Verdict {
+    Wait,
+    Answer,
+    Degraded,
+    /// Degraded, and with the copies of replicas that have not caught up.
+    AnyCopy,
+    Refused(Refusal),
+}
+
+/// An owner that is cut off cannot know that it has been removed or replaced. In a quorum of two the other owner
+/// knows. Alone, it needs another's recent word, and a strict read relies on no clock to say "recent".
+pub(super) fn votes_needed(tally: &Tally) -> usize {
+    let may_stand_alone = !tally.is_strict && (tally.votes == 0 || tally.has_vouched_vote);
+    if may_stand_alone { tally.r } else { tally.r.max(tally.owners.min(2)) }
+}
+
+pub(super) fn is_complete(tally: &Tally) -> bool {
+    tally.votes >= votes_needed(tally) && tally.has_tokens
+}
+
+/// How many owners should have voted, or be about to. A token's write may be on any of them.
+pub(super) fn owners_wanted(tally: &Tally) -> usize {
+    if tally.votes >= votes_needed(tally) { tally.owners } else { votes_needed(tally) }
+}
+
+pub(super) fn can_degrade(tally: &Tally) -> bool {
+    tally.has_copy && !tally.is_strict
+}
+
+pub(super) fn verdict(tally: &Tally) -> Verdict {
+    if is_complete(tally) {
+        return Verdict::Answer;
+    }
+    let is_as_good_as_it_gets = !tally.expects_reply && (tally.has_tokens || tally.age >= TOKEN_PATIENCE);
+    if can_degrade(tally) && (is_as_good_as_it_gets || tally.age >= DEGRADE_AFTER) {
+        return Verdict::Degraded;
+    }
+    // A read that takes any copy has a write waiting behind it, and that is promised in time.
+    let is_out_of_time = tally.takes_any_copy && tally.age >= DEGRADE_AFTER;
+    if tally.expects_reply || (tally.may_get_reply && !is_out_of_time) || tally.age < READINESS_PATIENCE {
+        Verdict::Wait
+    } else if tally.takes_any_copy {
+        Verdict::AnyCopy
+    } else {
+        Verdict::Refused(if tally.has_copy { Refusal::OnlyDegraded } else { Refusal::Unavailable })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::time::millis;
+
+    #[test]
+    fn how_a_read_is_answered() {
+        use Verdict::{Answer, AnyCopy, Degraded, Refused, Wait};
+        let nothing = Tally { r: 2, owners: 3, has_tokens: true, ..Tally::default() };
+        let one_vote = Tally { votes: 1, has_copy: true, ..nothing };
+        let two_votes = Tally { votes: 2, ..one_vote };
+        let after = |age, tally| Tally { age: millis(age), ..tally };
+        let expecting = |tally| Tally { expects_reply: true, may_get_reply: true, ..tally };
+        let with_a_silent_owner = |tally| Tally { may_get_reply: true, ..tally };
+        let strict = |tally| Tally { is_strict: true, ..tally };
+        let any_copy = |tally| Tally { takes_any_copy: true, ..tally };
+        let lone_vouched_vote = Tally { r: 1, has_vouched_vote: true, ..one_vote };
+        let without_token = Tally { has_tokens: false, ..two_votes };
+        let cases = [
+            ("R votes", two_votes, Answer),
+            ("a second vote is on its way", expecting(one_vote), Wait),
+            ("a second vote is a second late", after(1000, expecting(one_vote)), Degraded),
+            ("the other owners are down", with_a_silent_owner(one_vote), Degraded),
+            (
+                "strict, and an owner may be only slow",
+                after(60_000, strict(with_a_silent_owner(one_vote))),
+                Wait,
+            ),
+            (
+                "strict, and the others are given up on",
+                after(400, strict(one_vote)),
+                Refused(Refusal::OnlyDegraded),
+            ),
+            ("no owner has caught up, but one may be about to", after(399, nothing), Wait),
+            ("no owner has caught up", after(400, nothing), Refused(Refusal::Unavailable)),
+            ("any copy will do, and no owner has caught up", after(400, any_copy(nothing)), AnyCopy),
+            (
+                "any copy will do, and the owners are silent",
+                after(1000, any_copy(with_a_silent_owner(nothing))),
+                AnyCopy,
+            ),
+            ("any copy will do, and an owner is only slow", after(5000, any_copy(expecting(nothing))), Wait),
+            ("r=1 from an owner in touch with another", lone_vouched_vote, Answer),
+            ("r=1 from an owner that may have been replaced", Tally { r: 1, ..one_vote }, Degraded),
+            ("r=1, strict", strict(expecting(lone_vouched_vote)), Wait),
+            ("r=1 with one owner in all", Tally { r: 1, owners: 1, ..one_vote }, Answer),
+            ("a token's write may be on its way", after(119, without_token), Wait),
+            ("a token's write has not come", after(120, without_token), Degraded),
+        ];
+        for (story, tally, expected) in cases {
+            assert_eq!(verdict(&tally), expected, "{story}");
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! What a node knows of a whole data center: how far away it is, and whether it has fallen silent.
+//!
+//! A data center that is cut off is one fact, and not one for each of its members. Once a few of them have ignored this
+//! node and nothing at all has come from there, they all count as down. The first message from any of them ends that.
+
+use std::time::Duration;
+
+use cartwheel_ring::NodeId;
+use smallvec::SmallVec;
+
+use super::round_trips::{Estimate, LONGEST_SAMPLE, Wait};
+use crate::Time;
+use crate::timing::health::UNREACHABLE_SILENCE;
+
+/// So many silent members speak for the rest. With a fifth of them dead, six picked at random are all dead once in 15,000 times.
+const WITNESSES: usize = 6;
+/// How much the shortest round trip is allowed to grow at each beat.
+const DRIFT: Duration = Duration::from_micros(20);
+
+#[derive(Clone)]
+pub(super) struct Datacenter {
+    /// Indexed by [`Wait`]. They are the first guess for a peer there.
+    pub estimates: [Estimate; 2],
+    /// About the shortest recent round trip: what the link itself costs.
+    min_round_trip: Option<Duration>,
+    /// The members that have been asked something since anything last came from there, and when the first was.
+    ignored_by: SmallVec<[NodeId; WITNESSES]>,
+    silent_since: Time,
+    is_down: bool,
+}
+
+impl Datacenter {
+    pub fn new() -> Self {
+        Self {
+            estimates: [Estimate::UNKNOWN; 2],
+            min_round_trip: None,
+            ignored_by: SmallVec::new(),
+            silent_since: Time::default(),
+            is_down: false,
+        }
+    }
+
+    pub fn asked(&mut self, member: NodeId, now: Time) {
+        if self.ignored_by.is_empty() {
+            self.silent_since = now;
+        }
+        if self.ignored_by.len() < WITNESSES && !self.ignored_by.contains(&member) {
+            self.ignored_by.push(member);
+        }
+    }
+
+    /// Something has come from there. Says whether the data center was down until now.
+    pub fn heard(&mut self) -> bool {
+        self.ignored_by.clear();
+        std::mem::take(&mut self.is_down)
+    }
+
+    pub fn timed(&mut self, wait: Wait, took: Duration) {
+        self.estimates[wait as usize].add(took);
+        if let Wait::Network = wait {
+            self.min_round_trip = Some(self.distance().min(took));
+        }
+    }
+
+    pub fn beat(&mut self, now: Time) {
+        self.is_down = self.ignored_by.len() == WITNESSES && now - self.silent_since >= UNREACHABLE_SILENCE;
+        // A link that has really become longer must be able to say so.
+        let steady = self.estimates[Wait::Network as usize].steady_minimum();
+        self.min_round_trip = self.min_round_trip.map(|least| (least + DRIFT).max(steady));
+    }
+
+    pub fn is_down(&self) -> bool {
+        self.is_down
+    }
+
+    pub fn min_round_trip(&self) -> Option<Duration> {
+        self.min_round_trip
+    }
+
+    /// The same, or a long time if nothing has replied from there yet.
+    pub fn distance(&self) -> Duration {
+        self.min_round_trip.unwrap_or(LONGEST_SAMPLE)
+    }
+}

@@ -1,0 +1,321 @@
+//! The failure detector: who replies, and how soon. Every role asks this one model.
+//!
+//! It learns from the requests and replies that flow anyway. Only a peer that is in trouble is pinged, and the
+//! [budget](crate::budget) pays for that, so a node is watched closely by the few that work with it and seldom by the rest.
+//! Everything is first-hand: a node never takes another's word that a member is down, so one overloaded or
+//! half-connected node cannot talk the cluster out of a healthy one.
+//!
+//! A peer is [`Health::Healthy`], [`Health::Slow`] or [`Health::Down`]. Calling it down only makes requests go
+//! elsewhere first, which costs nothing if it is wrong, so that can be said within tens of milliseconds. Two things take
+//! longer. After seconds it is **unreachable**, and operators are told. Later still it is **given up on**, and only
+//! then can a request be refused for want of it.
+
+mod datacenter;
+mod disk;
+mod peer;
+mod round_trips;
+
+use std::time::Duration;
+
+use cartwheel_ring::NodeId;
+
+use self::datacenter::Datacenter;
+pub(crate) use self::disk::{DiskHealth, WriteDelay};
+use self::peer::{Peer, Silence};
+use self::round_trips::Estimate;
+pub(crate) use self::round_trips::Wait;
+use crate::timing::health::{
+    CATCHING_UP_MEMORY, IN_TIME, KNOCK_PAUSE, LAG, LONGEST_ROUND_TRIP, PROMPTNESS_LIFE,
+};
+use crate::{Map, Time};
+
+/// How a peer is doing, best first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Health {
+    Healthy,
+    /// It replies, but it is working through a queue.
+    Slow,
+    /// It has left requests unanswered for longer than its link explains, or its whole data center has.
+    Down,
+}
+
+/// What one node knows of the health of the others.
+pub(crate) struct FailureDetector {
+    me: NodeId,
+    /// Only those that this node has asked something. Of this node itself, only the disk is kept.
+    peers: Map<NodeId, Peer>,
+    datacenters: Vec<Datacenter>,
+    /// Of the last ping that any peer answered. All of that time may have passed in this node's own queue, and
+    /// the other peers' replies would then be waiting there too.
+    last_round_trip: Duration,
+}
+
+/// What is observed.
+impl FailureDetector {
+    pub fn new(me: NodeId, datacenters: usize) -> Self {
+        Self {
+            me,
+            peers: Map::default(),
+            datacenters: vec![Datacenter::new(); datacenters],
+            last_round_trip: Duration::ZERO,
+        }
+    }
+
+    pub fn asked(&mut self, node: NodeId, dc: usize, now: Time) {
+        self.datacenters[dc].asked(node, now);
+        self.peer(node, dc).asked(now);
+    }
+
+    /// A message has come from `node`, which is in the data center `dc`. Only a reply shows that a link works both ways.
+    pub fn received(&mut self, node: NodeId, dc: usize, is_reply: bool, now: Time) {
+        if node == self.me {
+            return;
+        }
+        if self.datacenters[dc].heard() {
+            self.peers.values_mut().filter(|peer| peer.dc == dc).for_each(|peer| peer.silence = None);
+        }
+        match self.peers.get_mut(&node) {
+            Some(peer) if is_reply => peer.replied(now),
+            Some(peer) => peer.heard(now),
+            None => {}
+        }
+    }
+
+    pub fn timed(&mut self, node: NodeId, wait: Wait, took: Duration, now: Time) {
+        if let Some(peer) = self.peers.get_mut(&node).filter(|_| node != self.me) {
+            if took <= IN_TIME {
+                peer.answered_in_time = peer.answered_in_time.max(now.saturating_sub(took));
+            }
+            let datacenter = &mut self.datacenters[peer.dc];
+            datacenter.timed(wait, took);
+            peer.timed(wait, took, datacenter.distance());
+        }
+    }
+
+    pub fn ping_answered(&mut self, node: NodeId, took: Duration, now: Time) {
+        self.timed(node, Wait::Network, took, now);
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.last_round_trip = took.min(LONGEST_ROUND_TRIP);
+            self.last_round_trip = peer.last_round_trip;
+        }
+    }
+
+    pub fn found_catching_up(&mut self, node: NodeId, now: Time) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.catching_up_until = now + CATCHING_UP_MEMORY;
+        }
+    }
+
+    /// For noting how a write went. `node` may be this node itself.
+    pub fn disk_mut(&mut self, node: NodeId, dc: usize) -> &mut DiskHealth {
+        &mut self.peer(node, dc).disk
+    }
+
+    /// Every silence starts again, so that nobody is given up on without being asked.
+    pub fn reset_after_pause(&mut self, now: Time) {
+        for peer in self.peers.values_mut() {
+            peer.silence = peer.silence.map(|_| Silence::since(now));
+        }
+        self.datacenters.iter_mut().for_each(|datacenter| _ = datacenter.heard());
+    }
+
+    pub fn forget(&mut self, node: NodeId) {
+        self.peers.remove(&node);
+    }
+
+    /// Returns how many peers have become unreachable since the last beat.
+    pub fn beat(&mut self, now: Time) -> u64 {
+        self.datacenters.iter_mut().for_each(|datacenter| datacenter.beat(now));
+        let mut newly_unreachable = 0;
+        for peer in self.peers.values_mut() {
+            peer.beat(now);
+            if is_unreachable(peer, &self.datacenters, now)
+                && let Some(silence) = &mut peer.silence
+            {
+                newly_unreachable += u64::from(!std::mem::replace(&mut silence.is_reported, true));
+            }
+        }
+        newly_unreachable
+    }
+
+    fn peer(&mut self, node: NodeId, dc: usize) -> &mut Peer {
+        self.peers.entry(node).or_insert_with(|| Peer::new(dc, self.datacenters[dc].estimates))
+    }
+}
+
+/// What is concluded. `dc` is always the data center of `node`.
+impl FailureDetector {
+    pub fn health(&self, node: NodeId, dc: impl FnOnce() -> usize, now: Time) -> Health {
+        match self.peers.get(&node) {
+            Some(peer) if peer.is_down(now) || self.datacenters[peer.dc].is_down() => Health::Down,
+            Some(peer) if peer.is_lagging => Health::Slow,
+            None if self.datacenters.iter().any(Datacenter::is_down) && self.datacenters[dc()].is_down() => {
+                Health::Down
+            }
+            _ => Health::Healthy,
+        }
+    }
+
+    pub fn is_reachable(&self, node: NodeId, dc: usize, now: Time) -> bool {
+        !self.datacenters[dc].is_down()
+            && self.peers.get(&node).is_none_or(|peer| !is_unreachable(peer, &self.datacenters, now))
+    }
+
+    /// Whether it has not been given up on. That takes having asked the peer itself.
+    pub fn may_yet_answer(&self, node: NodeId, now: Time) -> bool {
+        self.peers.get(&node).is_none_or(|peer| {
+            !is_unreachable(peer, &self.datacenters, now)
+                || !peer.has_outlasted(peer.last_round_trip.max(self.last_round_trip), now)
+        })
+    }
+
+    /// How long it has left a request unanswered without replying to anything else either.
+    pub fn silence(&self, node: NodeId, now: Time) -> Duration {
+        self.peers.get(&node).map_or(Duration::ZERO, |peer| peer.silent_for(now))
+    }
+
+    pub fn is_awaited(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.silence.is_some())
+    }
+
+    pub fn is_catching_up(&self, node: NodeId, now: Time) -> bool {
+        self.peers.get(&node).is_some_and(|peer| now < peer.catching_up_until)
+    }
+
+    /// The unreachable peers in the data centers that are not down as a whole.
+    pub fn unreachable(&self, now: Time) -> impl Iterator<Item = NodeId> {
+        let is_named = move |peer: &Peer| {
+            !self.datacenters[peer.dc].is_down() && is_unreachable(peer, &self.datacenters, now)
+        };
+        self.peers.iter().filter(move |(_, peer)| is_named(peer)).map(|(id, _)| *id)
+    }
+
+    /// Whether the peer has answered a request that was sent `since` then, as fast as a healthy node far away would.
+    pub fn has_answered_in_time(&self, node: NodeId, since: Time) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.answered_in_time > since)
+    }
+
+    /// Whether `count` peers have.
+    pub fn have_answered_in_time(&self, count: usize, since: Time) -> bool {
+        self.peers.values().filter(|peer| peer.answered_in_time > since).take(count).count() == count
+    }
+
+    /// Whether the replies of `count` peers have lately taken little more than their links explain, however long those are.
+    pub fn has_prompt_peers(&self, count: usize, now: Time) -> bool {
+        let is_prompt = |peer: &&Peer| {
+            peer.last_replied > now.saturating_sub(PROMPTNESS_LIFE)
+                && !peer.is_lagging
+                && !is_unreachable(peer, &self.datacenters, now)
+                && peer.estimates[Wait::Network as usize].mean() <= self.distance(peer.dc) + LAG
+        };
+        self.peers.values().filter(is_prompt).take(count).count() == count
+    }
+
+    pub fn disk(&self, node: NodeId) -> DiskHealth {
+        self.peers.get(&node).map(|peer| peer.disk).unwrap_or_default()
+    }
+
+    pub fn disks(&self) -> impl Iterator<Item = (NodeId, &DiskHealth)> {
+        self.peers.iter().map(|(id, peer)| (*id, &peer.disk))
+    }
+
+    /// How long to wait for a reply before trying something else as well.
+    pub fn timeout(&self, node: NodeId, wait: Wait) -> Duration {
+        self.peers.get(&node).map_or(Estimate::UNKNOWN, |peer| peer.estimates[wait as usize]).timeout()
+    }
+
+    pub fn round_trip(&self, node: NodeId) -> Option<Duration> {
+        Some(self.peers.get(&node)?.estimates[Wait::Network as usize].mean()).filter(|mean| !mean.is_zero())
+    }
+
+    /// The round trip to a data center when nothing is queued.
+    pub fn distance(&self, dc: usize) -> Duration {
+        self.datacenters[dc].distance()
+    }
+
+    /// The same, for the farthest data center that has replied.
+    pub fn longest_distance(&self) -> Duration {
+        self.datacenters.iter().filter_map(Datacenter::min_round_trip).max().unwrap_or_default()
+    }
+}
+
+/// Whom to ping. The caller pays for each ping from the budget.
+impl FailureDetector {
+    /// The troubled peers that are due a ping, those that have waited longest first.
+    pub fn due_pings(&self, now: Time) -> impl Iterator<Item = NodeId> + use<> {
+        let due = self.peers.iter().filter(|(_, peer)| peer.is_troubled() && peer.is_due_a_ping(now));
+        let mut due: Vec<_> = due.map(|(id, peer)| (peer.pinged, *id)).collect();
+        due.sort_unstable();
+        due.into_iter().map(|(_, id)| id)
+    }
+
+    /// Whether a peer is due a ping, which then counts as sent.
+    pub fn take_ping(&mut self, node: NodeId, now: Time) -> bool {
+        match self.peers.get_mut(&node) {
+            Some(peer) if !peer.is_due_a_ping(now) => false,
+            Some(peer) => {
+                peer.pinged = now;
+                true
+            }
+            None => true,
+        }
+    }
+
+    /// Whether a peer that is on its way to being given up on is due a ping by stream, which then counts as sent.
+    pub fn take_knock(&mut self, node: NodeId, now: Time) -> bool {
+        let is_fading = self.silence(node, now) >= KNOCK_PAUSE && self.may_yet_answer(node, now);
+        let peer = self.peers.get_mut(&node).filter(|peer| is_fading && now - peer.knocked >= KNOCK_PAUSE);
+        peer.map(|peer| peer.knocked = now).is_some()
+    }
+}
+
+/// Where the whole data center is silent, two ignored requests are evidence enough. Otherwise it takes three.
+fn is_unreachable(peer: &Peer, datacenters: &[Datacenter], now: Time) -> bool {
+    peer.is_unreachable(if datacenters[peer.dc].is_down() { 2 } else { 3 }, now)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::time::millis;
+
+    #[test]
+    fn a_longer_link_is_believed_and_a_queue_is_not() {
+        for (round_trips, distance, health) in
+            [([40, 42], 30..42, Health::Healthy), ([40, 90], 0..2, Health::Slow)]
+        {
+            let (mut detector, node, now) =
+                (FailureDetector::new(NodeId(0), 1), NodeId::of("west-1"), Time::default());
+            detector.asked(node, 0, now);
+            detector.timed(node, Wait::Network, millis(1), now);
+            for round_trip in round_trips.into_iter().cycle().take(400) {
+                detector.timed(node, Wait::Network, millis(round_trip), now);
+            }
+            detector.beat(now);
+            detector.timed(node, Wait::Network, millis(40), now);
+            assert!(distance.contains(&detector.distance(0).as_millis()));
+            assert_eq!(detector.health(node, || 0, now), health);
+        }
+    }
+
+    #[test]
+    fn a_silent_data_center_is_one_fact_and_its_first_message_ends_it() {
+        let (mut detector, start) = (FailureDetector::new(NodeId(0), 2), Time::default());
+        let members: Vec<_> = (0..200).map(|number| NodeId::of(&format!("west-{number}"))).collect();
+        let count_down = |detector: &FailureDetector, now| {
+            members.iter().filter(|node| detector.health(**node, || 1, now) == Health::Down).count()
+        };
+        members[..5].iter().for_each(|node| detector.asked(*node, 1, start));
+        let later = start + millis(3000);
+        detector.beat(later);
+        assert_eq!(count_down(&detector, later), 5);
+
+        detector.asked(members[5], 1, later);
+        detector.beat(later);
+        assert_eq!(count_down(&detector, later), 200);
+        assert!(detector.may_yet_answer(members[199], later + millis(60_000)), "it was never asked");
+
+        detector.received(members[100], 1, false, later);
+        assert_eq!(count_down(&detector, later), 0);
+    }
+}

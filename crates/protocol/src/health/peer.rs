@@ -1,0 +1,152 @@
+//! What a node knows of one peer, and what that comes to.
+
+use std::time::Duration;
+
+use super::disk::DiskHealth;
+use super::round_trips::{Estimate, Wait};
+use crate::Time;
+use crate::timing::health::{
+    GIVE_UP_SILENCE, GIVE_UP_UNANSWERED, LAG, LONG_SILENCE, LONGEST_PING_PAUSE, SHORT_SILENCE,
+    SHORTEST_PING_PAUSE, UNREACHABLE_SILENCE,
+};
+
+/// This many unanswered requests are evidence enough after a short silence; fewer need a long one.
+const MANY_ASKS: u32 = 16;
+
+pub(super) struct Peer {
+    pub dc: usize,
+    /// Indexed by [`Wait`].
+    pub estimates: [Estimate; 2],
+    pub disk: DiskHealth,
+    pub silence: Option<Silence>,
+    pub last_replied: Time,
+    /// When the latest request was sent that it has answered in time.
+    pub answered_in_time: Time,
+    /// When its own last request or ping came.
+    last_heard: Time,
+    /// Of the last ping that it answered, however long that took.
+    pub last_round_trip: Duration,
+    /// Its last reply took longer than the link explains, so it had waited in a queue.
+    pub is_lagging: bool,
+    /// Since when it has been silent or lagging at every beat.
+    troubled_since: Option<Time>,
+    pub pinged: Time,
+    pub knocked: Time,
+    /// Until then it is not expected to vote.
+    pub catching_up_until: Time,
+}
+
+/// Requests that a peer has not replied to, nor to any since.
+#[derive(Clone, Copy)]
+pub(super) struct Silence {
+    /// When the first of them was sent.
+    pub since: Time,
+    pub unanswered: u32,
+    /// When the peer was first heard from again. Its replies may be a slow round trip behind that.
+    reappeared: Option<Time>,
+    pub is_reported: bool,
+}
+
+impl Silence {
+    pub fn since(now: Time) -> Self {
+        Self { since: now, unanswered: 0, reappeared: None, is_reported: false }
+    }
+}
+
+impl Peer {
+    pub fn new(dc: usize, estimates: [Estimate; 2]) -> Self {
+        Self {
+            dc,
+            estimates,
+            disk: DiskHealth::default(),
+            silence: None,
+            last_replied: Time::default(),
+            answered_in_time: Time::default(),
+            last_heard: Time::default(),
+            last_round_trip: Duration::ZERO,
+            is_lagging: false,
+            troubled_since: None,
+            pinged: Time::default(),
+            knocked: Time::default(),
+            catching_up_until: Time::default(),
+        }
+    }
+
+    pub fn asked(&mut self, now: Time) {
+        let silence = self.silence.get_or_insert(Silence::since(now));
+        silence.unanswered = silence.unanswered.saturating_add(1);
+    }
+
+    pub fn replied(&mut self, now: Time) {
+        self.is_lagging |= self.silent_for(now) > LONG_SILENCE;
+        self.silence = None;
+        self.last_replied = now;
+    }
+
+    /// A message that is no reply shows that the peer is alive, though not that it can be reached.
+    pub fn heard(&mut self, now: Time) {
+        // Once only, or a peer that is heard seldom over a link that is cut one way would be waited for without end.
+        if let Some(silence) = &mut self.silence
+            && now - silence.since.max(self.last_heard) > UNREACHABLE_SILENCE
+        {
+            silence.reappeared.get_or_insert(now);
+        }
+        self.last_heard = now;
+    }
+
+    /// `distance` is the shortest round trip to the peer's data center.
+    pub fn timed(&mut self, wait: Wait, took: Duration, distance: Duration) {
+        let estimate = &mut self.estimates[wait as usize];
+        if let Wait::Network = wait {
+            self.is_lagging = took > distance + LAG;
+            // Its queue has gone, and the times that it caused would put off every hedge.
+            if !self.is_lagging && estimate.mean() > 2 * (distance + LAG) {
+                *estimate = Estimate::UNKNOWN;
+            }
+        }
+        estimate.add(took);
+    }
+
+    pub fn silent_for(&self, now: Time) -> Duration {
+        self.silence.map_or(Duration::ZERO, |silence| now - silence.since)
+    }
+
+    /// Whether it has left requests unanswered for longer than its link explains.
+    pub fn is_down(&self, now: Time) -> bool {
+        let Some(Silence { since, unanswered, .. }) = self.silence else { return false };
+        let allowed = if unanswered >= MANY_ASKS { SHORT_SILENCE } else { LONG_SILENCE };
+        now - since > allowed && now - since > allowed + self.estimates[Wait::Network as usize].timeout()
+    }
+
+    /// Whether it has ignored several requests for seconds. One lost ping is not a death.
+    pub fn is_unreachable(&self, least_unanswered: u32, now: Time) -> bool {
+        self.silence
+            .is_some_and(|it| now - it.since >= UNREACHABLE_SILENCE && it.unanswered >= least_unanswered)
+    }
+
+    /// Whether its silence is too long even for a link whose round trip is `round_trip`.
+    pub fn has_outlasted(&self, round_trip: Duration, now: Time) -> bool {
+        self.silence.is_some_and(|Silence { since, reappeared, .. }| {
+            now - since.max(self.last_heard) >= GIVE_UP_SILENCE + 2 * round_trip
+                || now - reappeared.unwrap_or(since) >= GIVE_UP_UNANSWERED + 2 * round_trip
+        })
+    }
+
+    pub fn beat(&mut self, now: Time) {
+        self.disk.forget_if_old(now);
+        let is_troubled = self.is_lagging || self.silent_for(now) > SHORT_SILENCE;
+        self.troubled_since = is_troubled.then(|| self.troubled_since.unwrap_or(now));
+    }
+
+    pub fn is_troubled(&self) -> bool {
+        self.troubled_since.is_some()
+    }
+
+    /// The longer its trouble lasts, and the longer its pongs take, the less it is pinged. Otherwise the pings
+    /// themselves would keep a thin link full, or a starved node busy, for ever.
+    pub fn is_due_a_ping(&self, now: Time) -> bool {
+        let troubled_for = self.troubled_since.map_or(Duration::ZERO, |since| now - since);
+        let longest = LONGEST_PING_PAUSE.max(self.last_round_trip / 2);
+        now - self.pinged >= (troubled_for / 6).clamp(SHORTEST_PING_PAUSE, longest)
+    }
+}
