@@ -28,10 +28,13 @@ pub(crate) async fn status(State(admin): State<Arc<Admin>>) -> Result<Json<api::
     Ok(Json(api::Status { node: admin.name.clone(), shape: admin.shape(), members, vitals }))
 }
 
-fn member(MemberStatus { member, reachable, round_trip }: &MemberStatus) -> api::Member {
+fn member(MemberStatus { member, number, reachable, round_trip }: &MemberStatus) -> api::Member {
     api::Member {
         name: member.name.clone(),
         dc: member.dc.clone(),
+        number: *number,
+        machine: member.machine.clone(),
+        rack: member.rack.clone(),
         reachable: *reachable,
         leaving: member.phase == Phase::Leaving,
         peer_addr: member.peer_addr.clone(),

@@ -257,8 +257,8 @@ impl Local {
         let (mut has_dc_changed, records) = (false, Vec::from_iter(records));
         for record in &records {
             let listed = self.view.members().get(record.id());
-            has_dc_changed |=
-                record.dc == self.settings.me.dc && listed.map(|it| it.stage()) < Some(record.stage());
+            has_dc_changed |= record.dc == self.settings.me.dc
+                && listed.is_none_or(|listed| self.settings.layout.may_move_partitions(listed, record));
             if listed.is_some_and(|listed| fences(record, listed)) {
                 self.fenced_at = self.now;
             }

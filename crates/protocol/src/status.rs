@@ -60,6 +60,8 @@ pub struct Status {
 #[derive(Debug, Clone)]
 pub struct MemberStatus {
     pub member: Arc<Member>,
+    /// Its number within its data center. A member that is leaving has none.
+    pub number: Option<u32>,
     /// As this node finds it.
     pub reachable: bool,
     pub round_trip: Option<Duration>,
@@ -81,6 +83,7 @@ pub(crate) fn of(
 ) -> Status {
     let member = |(id, member): (_, &Arc<Member>)| MemberStatus {
         member: member.clone(),
+        number: local.view.ring().number_of(id),
         reachable: local.is_reachable(id),
         round_trip: local.detector.round_trip(id),
     };

@@ -1,4 +1,5 @@
-//! The member list: one record for each name, merged by keeping the later incarnation and the later phase.
+//! The member list: one record for each name, merged by keeping the later incarnation, the later phase
+//! and the later claim to a number.
 //!
 //! Whether a member can be reached is deliberately not in here. That differs from one observer to the
 //! next and never changes the ring; joining, leaving and removal do.
@@ -10,6 +11,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+
+use crate::NumberClaim;
 
 /// The list is hashed in this many buckets, so two nodes can find the records they differ on
 /// without sending all of them.
@@ -82,7 +85,13 @@ pub struct Member {
     pub name: String,
     pub incarnation: Incarnation,
     pub phase: Phase,
+    /// Like the phase, this belongs to the name and not to one process. It lasts through restarts, wipes, moves and
+    /// replacements, until the name leaves. [`Ring::number_of`](crate::Ring::number_of) says which number is in force.
+    pub number_claim: Option<NumberClaim>,
     pub dc: String,
+    /// Members of a data center that name the same machine, or the same rack, are expected to fail together.
+    pub machine: String,
+    pub rack: Option<String>,
     /// Addresses are opaque here; only the transport and the clients read them.
     pub peer_addr: String,
     pub http_addr: String,
@@ -90,13 +99,16 @@ pub struct Member {
 }
 
 impl Member {
-    /// A member as it first announces itself, with no addresses yet.
+    /// A member as it first announces itself, on a machine of its own and with no addresses yet.
     pub fn new(name: &str, dc: &str) -> Self {
         Self {
             name: name.to_owned(),
             incarnation: Incarnation::default(),
             phase: Phase::Active,
+            number_claim: None,
             dc: dc.to_owned(),
+            machine: name.to_owned(),
+            rack: None,
             peer_addr: String::new(),
             http_addr: String::new(),
             redis_addr: None,
@@ -107,19 +119,28 @@ impl Member {
         NodeId::of(&self.name)
     }
 
-    /// Whether this record is of a later process than `other`, whatever their phases. A disk that was rolled
+    pub fn claimed_number(&self) -> Option<u32> {
+        self.number_claim.map(|claim| claim.number)
+    }
+
+    /// Whether this record is of a later process than `other`, whatever their phases and numbers. A disk that was rolled
     /// back can use one incarnation twice, so the addresses break a tie.
     pub fn is_later_than(&self, other: &Self) -> bool {
         fn order(member: &Member) -> impl Ord {
-            let Member { incarnation, dc, peer_addr, http_addr, redis_addr, .. } = member;
-            (incarnation, dc, peer_addr, http_addr, redis_addr)
+            let Member { incarnation, dc, peer_addr, http_addr, redis_addr, machine, rack, .. } = member;
+            (incarnation, dc, peer_addr, http_addr, redis_addr, machine, rack)
         }
         order(self) > order(other)
     }
 
     /// Whether merging `other` into this record would change nothing.
     pub fn covers(&self, other: &Self) -> bool {
-        !other.is_later_than(self) && self.stage() >= other.stage()
+        !other.is_later_than(self) && self.stage() >= other.stage() && !other.has_later_claim_than(self)
+    }
+
+    /// A name that joins again starts with no claim, since its old number may be another member's by then.
+    pub fn has_later_claim_than(&self, other: &Self) -> bool {
+        (self.incarnation.generation, self.number_claim) > (other.incarnation.generation, other.number_claim)
     }
 
     /// How far the name has got in its comings and goings.
@@ -137,14 +158,23 @@ impl Member {
         hasher.finish()
     }
 
+    fn roster_entry(&self) -> u64 {
+        xxh3_64([self.process_mark(), self.phase as u64].map(u64::to_le_bytes).as_flattened())
+    }
+
     fn digest(&self) -> u64 {
         let Incarnation { generation, term, disk, revision } = self.incarnation;
         let mut hasher = Xxh3Default::new();
         for number in [generation, term, disk, revision, self.phase as u32] {
             hasher.update(&number.to_le_bytes());
         }
+        if let Some(NumberClaim { earlier_claims, number }) = self.number_claim {
+            hasher.update([earlier_claims, number].map(u32::to_le_bytes).as_flattened());
+        }
         let redis_addr = self.redis_addr.as_deref().unwrap_or_default();
-        for text in [&self.name, &self.dc, &self.peer_addr, &self.http_addr, redis_addr] {
+        let rack = self.rack.as_deref().unwrap_or_default();
+        for text in [&self.name, &self.dc, &self.machine, rack, &self.peer_addr, &self.http_addr, redis_addr]
+        {
             hasher.update(text.as_bytes());
             hasher.update(&[0xff]);
         }
@@ -158,11 +188,12 @@ pub struct Members {
     records: BTreeMap<NodeId, Arc<Member>>,
     buckets: [u64; BUCKETS],
     digest: u64,
+    roster: u64,
 }
 
 impl Default for Members {
     fn default() -> Self {
-        Self { records: BTreeMap::new(), buckets: [0; BUCKETS], digest: 0 }
+        Self { records: BTreeMap::new(), buckets: [0; BUCKETS], digest: 0, roster: 0 }
     }
 }
 
@@ -173,16 +204,22 @@ impl Members {
         let old = self.records.get(&id);
         let record = match old {
             Some(old) if old.covers(&record) => return false,
-            // An order to leave may have been given to a record that the member has since replaced.
+            // An order to leave may have been given to a record that the member has since replaced. And a new process
+            // announces itself without the claim, which it inherits here.
             Some(old) if !record.covers(old) => {
                 let later = if record.is_later_than(old) { &record } else { old };
-                Arc::new(Member { phase: record.phase.max(old.phase), ..(**later).clone() })
+                Arc::new(Member {
+                    phase: record.phase.max(old.phase),
+                    number_claim: record.number_claim.max(old.number_claim),
+                    ..(**later).clone()
+                })
             }
             _ => record,
         };
         let change = old.map_or(0, |old| old.digest()) ^ record.digest();
         self.buckets[id.bucket()] ^= change;
         self.digest ^= change;
+        self.roster ^= old.map_or(0, |old| old.roster_entry()) ^ record.roster_entry();
         self.records.insert(id, record);
         true
     }
@@ -204,6 +241,12 @@ impl Members {
     /// Equal on two nodes when their lists are.
     pub fn digest(&self) -> u64 {
         self.digest
+    }
+
+    /// Equal on two nodes when they list the same processes in the same phases. Unlike the digest, it does not change
+    /// when a member takes its first term or claims its number, as hundreds do while a cluster is founded.
+    pub fn roster(&self) -> u64 {
+        self.roster
     }
 
     pub fn buckets(&self) -> &[u64; BUCKETS] {

@@ -3,16 +3,23 @@
 //! A partition goes to the first members clockwise from it that are not already full. Plain
 //! consistent hashing leaves the fullest of 200 members with a third more than the mean; the cap holds
 //! it to a sixth, for about a tenth more movement when members come and go.
+//!
+//! A circle knows its members only by their numbers, so data centers with the same numbers have the same circle.
 
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
-use crate::{Member, NodeId, Partition, Phase};
+use smallvec::SmallVec;
 
-const VIRTUAL_NODES: u64 = 256;
+use crate::Partition;
+use crate::location::{Location, Locations};
+
+const VIRTUAL_NODES: u32 = 256;
 /// A member is full at this percentage of the mean.
 const CAP_PERCENT: usize = 115;
 /// Odd, so that multiplying by it visits every partition once.
 const SCATTER: u16 = 10_125;
+/// Every cluster has the same positions, so their luck can be chosen. Of sixteen seeds, this one moved the fewest partitions.
+const POSITION_SEED: u64 = 3;
 const VACANT: u32 = u32::MAX;
 
 /// Everything that a circle depends on.
@@ -20,28 +27,19 @@ const VACANT: u32 = u32::MAX;
 pub(crate) struct Plan {
     pub partitions: u16,
     pub replicas: usize,
-    /// By id.
+    /// In the order of their numbers.
     pub members: Vec<Claimant>,
 }
 
+/// What a circle knows of a member.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Claimant {
-    id: NodeId,
     /// What its virtual nodes are drawn from.
-    place: u64,
+    pub number: u32,
     /// One that is leaving owns nothing, but keeps its place on the circle, so that those who
     /// take over from it can find it.
-    is_active: bool,
-}
-
-impl Claimant {
-    /// `cart-7.east` and `cart-7.west` are **mirrors**: a name's own data center, as its last part, does not
-    /// count toward its place. Mirrors own the same partitions, so a node's requests go to one peer
-    /// in each data center and share packets, where they would otherwise be scattered over a hundred.
-    pub fn new(id: NodeId, member: &Member) -> Self {
-        let stem = member.name.strip_suffix(&member.dc).filter(|stem| stem.ends_with('.'));
-        Self { id, place: stem.map_or(id, NodeId::of).0, is_active: member.phase == Phase::Active }
-    }
+    pub is_active: bool,
+    pub location: Location,
 }
 
 #[derive(Debug)]
@@ -54,8 +52,8 @@ pub(crate) struct Circle {
 }
 
 impl Circle {
-    /// Circles in use are shared: a change in one data center leaves the others' as they were, and the
-    /// thousands of nodes in a simulation need one copy between them.
+    /// Circles in use are shared: data centers of mirrors need only one, most changes to the member list leave it as
+    /// it was, and the thousands of nodes in a simulation need one copy between them.
     pub fn shared(plan: Plan) -> Arc<Self> {
         static IN_USE: Mutex<Vec<Weak<Circle>>> = Mutex::new(Vec::new());
         let in_use = || IN_USE.lock().unwrap_or_else(PoisonError::into_inner);
@@ -79,7 +77,7 @@ impl Circle {
         let each = VIRTUAL_NODES.min(plan.partitions.into());
         let mut points = Vec::with_capacity(plan.members.len() * each as usize);
         for (index, member) in plan.members.iter().enumerate() {
-            points.extend((0..each).map(|n| (position(member.place.wrapping_add(n)), index as u32)));
+            points.extend((0..each).map(|n| (position(member.number, n), index as u32)));
         }
         points.sort_unstable();
         let mut circle = Self { plan, points, seats: Vec::new() };
@@ -87,25 +85,64 @@ impl Circle {
         circle
     }
 
+    /// Every partition gets its first owner before any gets its second. So first owners do not depend on machines and
+    /// racks, and are mirrors even in data centers whose machines differ.
     fn fill_seats(&self) -> Vec<u32> {
         let Plan { partitions, replicas, ref members } = self.plan;
         let mut seats = vec![VACANT; usize::from(partitions) * replicas];
-        let active = members.iter().filter(|member| member.is_active).count();
-        let cap = (seats.len() * CAP_PERCENT).div_ceil(100 * active.max(1));
+        let active = || members.iter().filter(|member| member.is_active);
+        let locations = active().map(|member| member.location).collect();
         let mut loads = vec![0; members.len()];
-        // In scattered order, or the members near the end of the circle would do all the filling up.
-        for partition in (0..partitions).map(|n| Partition(n.wrapping_mul(SCATTER) % partitions)) {
-            let seats = &mut seats[partition.index() * replicas..][..replicas];
-            for seat in 0..replicas.min(active) {
-                let free =
-                    || self.lap(partition).filter(|m| members[*m as usize].is_active && !seats.contains(m));
-                // With few members and several replicas, the only ones left may all be full.
-                let chosen = free().find(|m| loads[*m as usize] < cap).or_else(|| free().next());
-                seats[seat] = chosen.expect("there are more active members than filled seats");
-                loads[seats[seat] as usize] += 1;
+        for seat in 0..replicas.min(active().count()) {
+            let cap = (usize::from(partitions) * (seat + 1) * CAP_PERCENT).div_ceil(100 * active().count());
+            // In scattered order, or the members near the end of the circle would do all the filling up.
+            for partition in (0..partitions).map(|n| Partition(n.wrapping_mul(SCATTER) % partitions)) {
+                let seats = &mut seats[partition.index() * replicas..][..replicas];
+                let chosen =
+                    self.next_owner(partition, &seats[..seat], &locations, |member| loads[member] >= cap);
+                seats[seat] = chosen as u32;
+                loads[chosen] += 1;
             }
         }
         seats
+    }
+
+    /// The first member clockwise that shares least with the owners so far, and is not full. Keeping copies apart comes
+    /// before an even load, so a full member is chosen if all that share as little are full.
+    fn next_owner(
+        &self,
+        partition: Partition,
+        seated: &[u32],
+        locations: &Locations,
+        is_full: impl Fn(usize) -> bool,
+    ) -> usize {
+        let members = &self.plan.members;
+        let holders: SmallVec<[Location; 4]> =
+            seated.iter().map(|it| members[*it as usize].location).collect();
+        let rank = |member: usize| (members[member].location.sharing_with(&holders), is_full(member));
+        let is_free = |member: usize| members[member].is_active && !seated.contains(&(member as u32));
+        self.first_of_best_rank(partition, (locations.least_sharing_with(&holders), false), rank, is_free)
+            .expect("there are more active members than filled seats")
+    }
+
+    /// Of the eligible members with the lowest rank, the first clockwise. The walk ends early at a member of rank `ideal`.
+    pub fn first_of_best_rank<R: Ord>(
+        &self,
+        partition: Partition,
+        ideal: R,
+        rank: impl Fn(usize) -> R,
+        is_eligible: impl Fn(usize) -> bool,
+    ) -> Option<usize> {
+        let mut best = None;
+        for member in self.clockwise(partition) {
+            if best.is_none_or(|best| rank(member) < rank(best)) && is_eligible(member) {
+                best = Some(member);
+                if rank(member) <= ideal {
+                    break;
+                }
+            }
+        }
+        best
     }
 
     /// The member of every virtual node, clockwise from a partition.
@@ -116,36 +153,25 @@ impl Circle {
         after.iter().chain(before).map(|(_, member)| *member)
     }
 
-    pub fn owners(&self, partition: Partition) -> impl Iterator<Item = NodeId> {
-        self.seated(partition).map(|member| self.id_of(member))
-    }
-
     /// A partition's owners, as indexes into the plan's members.
     pub fn seated(&self, partition: Partition) -> impl Iterator<Item = usize> {
         let seats = &self.seats[partition.index() * self.plan.replicas..][..self.plan.replicas];
         seats.iter().filter(|seat| **seat != VACANT).map(|seat| *seat as usize)
     }
 
-    pub fn id_of(&self, member: usize) -> NodeId {
-        self.plan.members[member].id
-    }
-
     /// Every member once, clockwise from a partition.
-    pub fn clockwise(&self, partition: Partition) -> impl Iterator<Item = NodeId> {
-        let members = &self.plan.members;
-        let mut met = smallvec::SmallVec::<[u64; 4]>::from_elem(0, members.len().div_ceil(64));
-        let is_new = move |member: &u32| {
-            let (word, bit) = (&mut met[*member as usize / 64], 1 << (member % 64));
+    pub fn clockwise(&self, partition: Partition) -> impl Iterator<Item = usize> {
+        let count = self.plan.members.len();
+        let mut met = SmallVec::<[u64; 4]>::from_elem(0, count.div_ceil(64));
+        let is_new = move |member: &usize| {
+            let (word, bit) = (&mut met[member / 64], 1 << (member % 64));
             std::mem::replace(word, *word | bit) & bit == 0
         };
-        self.lap(partition).filter(is_new).take(members.len()).map(|member| members[member as usize].id)
-    }
-
-    pub fn member_count(&self) -> usize {
-        self.plan.members.len()
+        self.lap(partition).map(|member| member as usize).filter(is_new).take(count)
     }
 }
 
-fn position(of: u64) -> u32 {
-    (xxhash_rust::xxh3::xxh3_64(&of.to_le_bytes()) >> 32) as u32
+fn position(number: u32, virtual_node: u32) -> u32 {
+    let bytes = [number, virtual_node].map(u32::to_le_bytes);
+    (xxhash_rust::xxh3::xxh3_64_with_seed(bytes.as_flattened(), POSITION_SEED) >> 32) as u32
 }

@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
+use crate::location::{Location, Locations};
+use crate::numbering::numbers_of;
 use crate::placement::{Circle, Claimant, Plan};
-use crate::{ClusterHasher, Domain, Key, Members, NodeId, Partition, SLOTS};
+use crate::{ClusterHasher, Domain, Key, Member, Members, NodeId, NumberClaim, Partition, SLOTS};
 
 /// The shape of a cluster, fixed when it is founded.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -41,6 +43,13 @@ impl Layout {
         (0..self.partitions).map(Partition)
     }
 
+    /// Whether any partition may have changed hands between a member's `listed` record and `news` of it. The records in
+    /// between are not known, so that may be so even if the two give the same ring.
+    pub fn may_move_partitions(&self, listed: &Member, news: &Member) -> bool {
+        let may_have_changed_machine = self.replicas_per_dc > 1 && news.is_later_than(listed);
+        news.stage() > listed.stage() || news.has_later_claim_than(listed) || may_have_changed_machine
+    }
+
     pub fn dc_index(&self, dc: &str) -> Option<usize> {
         self.datacenters.iter().position(|name| name == dc)
     }
@@ -70,40 +79,93 @@ impl std::ops::Deref for Owners {
     }
 }
 
+/// Who owns each partition, and who stands in for them, under one member list.
 #[derive(Debug, Clone)]
 pub struct Ring {
-    /// One for each data center, in the layout's order.
-    circles: Vec<Arc<Circle>>,
-    /// For each circle, its members' process marks. A restart does not redraw a circle.
-    marks: Vec<Vec<u64>>,
+    /// In the layout's order.
+    datacenters: Vec<Datacenter>,
+}
+
+/// One data center's part of the ring.
+#[derive(Debug, Clone)]
+struct Datacenter {
+    circle: Arc<Circle>,
+    /// In the circle's order.
+    members: Vec<Placed>,
+    /// Indexes into `members`, in the order of their ids.
+    by_id: Vec<usize>,
+    locations: Locations,
+}
+
+/// What the ring knows of a member, beside its place on the circle.
+#[derive(Debug, Clone)]
+struct Placed {
+    id: NodeId,
+    process_mark: u64,
+    number: Option<u32>,
+    location: Location,
+}
+
+impl Datacenter {
+    fn new(layout: &Layout, dc: &str, members: &Members) -> Self {
+        let (ids, records): (Vec<NodeId>, Vec<&Member>) = members
+            .present()
+            .filter(|(_, member)| member.dc == dc)
+            .map(|(id, member)| (id, &**member))
+            .unzip();
+        let numbers = numbers_of(&records);
+        // A leaver stays where its last claim put it, just behind any member that has its number now.
+        let place = |index: usize| numbers[index].or(records[index].claimed_number()).unwrap_or(u32::MAX);
+        let mut order = Vec::from_iter(0..records.len());
+        order.sort_by_key(|index| (place(*index), numbers[*index].is_none()));
+        let locations = Location::of_each(order.iter().map(|index| records[*index]));
+
+        let (mut claimants, mut placed, mut by_id) = (Vec::new(), Vec::new(), vec![0; order.len()]);
+        for (index, location) in order.into_iter().zip(locations) {
+            let number = numbers[index];
+            claimants.push(Claimant {
+                number: place(index),
+                is_active: number.is_some(),
+                // A lone owner has no other to keep apart from, and one circle then serves whatever the machines.
+                location: if layout.replicas_per_dc > 1 { location } else { Location::default() },
+            });
+            by_id[index] = placed.len();
+            placed.push(Placed {
+                id: ids[index],
+                process_mark: records[index].process_mark(),
+                number,
+                location,
+            });
+        }
+        let plan =
+            Plan { partitions: layout.partitions, replicas: layout.replicas_per_dc, members: claimants };
+        let locations = placed.iter().map(|member| member.location).collect();
+        Self { circle: Circle::shared(plan), members: placed, by_id, locations }
+    }
+
+    fn index_of(&self, id: NodeId) -> Option<usize> {
+        let at = self.by_id.binary_search_by_key(&id, |index| self.members[*index].id).ok()?;
+        Some(self.by_id[at])
+    }
+
+    fn owners(&self, partition: Partition) -> impl Iterator<Item = &Placed> {
+        self.circle.seated(partition).map(|index| &self.members[index])
+    }
 }
 
 impl Ring {
     pub fn new(layout: &Layout, members: &Members) -> Self {
-        let circle = |dc: &String| {
-            let local = members.present().filter(|(_, member)| member.dc == *dc);
-            Circle::shared(Plan {
-                partitions: layout.partitions,
-                replicas: layout.replicas_per_dc,
-                members: local.map(|(id, member)| Claimant::new(id, member)).collect(),
-            })
-        };
-        let marks = |dc: &String| {
-            let local = members.present().filter(|(_, member)| member.dc == *dc);
-            local.map(|(_, member)| member.process_mark()).collect()
-        };
         Self {
-            circles: layout.datacenters.iter().map(circle).collect(),
-            marks: layout.datacenters.iter().map(marks).collect(),
+            datacenters: layout.datacenters.iter().map(|dc| Datacenter::new(layout, dc, members)).collect(),
         }
     }
 
     pub fn owners(&self, partition: Partition) -> Owners {
         let mut owners = Owners::default();
-        for (circle, marks) in self.circles.iter().zip(&self.marks) {
-            for member in circle.seated(partition) {
-                owners.nodes.push(circle.id_of(member));
-                owners.marks = owners.marks.wrapping_add(marks[member]);
+        for dc in &self.datacenters {
+            for owner in dc.owners(partition) {
+                owners.nodes.push(owner.id);
+                owners.marks = owners.marks.wrapping_add(owner.process_mark);
             }
         }
         owners
@@ -111,16 +173,57 @@ impl Ring {
 
     /// A partition's owners in one data center, named by its index in the layout.
     pub fn owners_in(&self, dc: usize, partition: Partition) -> impl Iterator<Item = NodeId> {
-        self.circles[dc].owners(partition)
+        self.datacenters[dc].owners(partition).map(|owner| owner.id)
     }
 
-    /// A data center's members, leaving ones included, in the order of their claim to a partition.
-    /// After its owners come its preferred fallbacks, who are also its likely previous owners.
+    /// A data center's members, leaving ones included, clockwise from a partition. Its owners are among the first,
+    /// and so are its likely previous owners.
     pub fn preference_list(&self, dc: usize, partition: Partition) -> impl Iterator<Item = NodeId> {
-        self.circles[dc].clockwise(partition)
+        let dc = &self.datacenters[dc];
+        dc.circle.clockwise(partition).map(|index| dc.members[index].id)
+    }
+
+    /// The members of a data center that should take further copies of a write, best first.
+    ///
+    /// They come in the order of the preference list, except that one which shares a rack with a holder comes after all
+    /// that share nothing, and one which shares a machine comes last. Each member that is returned counts as a holder from
+    /// then on. That is why members that cannot take a copy must be left out by `is_usable`, and not afterwards.
+    ///
+    /// Each step usually looks at a few members, and at most at all of them.
+    pub fn fallbacks<'a, F: Fn(NodeId) -> bool>(
+        &'a self,
+        dc: usize,
+        partition: Partition,
+        holders: &[NodeId],
+        is_usable: F,
+    ) -> impl Iterator<Item = NodeId> + use<'a, F> {
+        let dc = &self.datacenters[dc];
+        let mut holders: SmallVec<[usize; 6]> = holders.iter().filter_map(|id| dc.index_of(*id)).collect();
+        std::iter::from_fn(move || {
+            let taken: SmallVec<[Location; 6]> = holders.iter().map(|it| dc.members[*it].location).collect();
+            let chosen = dc.circle.first_of_best_rank(
+                partition,
+                dc.locations.least_sharing_with(&taken),
+                |index| dc.members[index].location.sharing_with(&taken),
+                |index| !holders.contains(&index) && is_usable(dc.members[index].id),
+            )?;
+            holders.push(chosen);
+            Some(dc.members[chosen].id)
+        })
     }
 
     pub fn members_in(&self, dc: usize) -> usize {
-        self.circles[dc].member_count()
+        self.datacenters[dc].members.len()
+    }
+
+    /// An active member's number within its data center, whether it has claimed it yet or not.
+    pub fn number_of(&self, id: NodeId) -> Option<u32> {
+        self.datacenters.iter().find_map(|dc| dc.members[dc.index_of(id)?].number)
+    }
+
+    /// The record with which a listed member claims its number, if that is only provisional so far.
+    pub fn claim_for(&self, member: &Member) -> Option<Member> {
+        let number = self.number_of(member.id()).filter(|number| member.claimed_number() != Some(*number))?;
+        Some(Member { number_claim: Some(NumberClaim::after(member.number_claim, number)), ..member.clone() })
     }
 }

@@ -13,11 +13,6 @@ fn empty_nodes_found_a_cluster_under_load_within_thirty_seconds() {
 }
 
 #[test]
-fn empty_nodes_with_plain_names_found_a_cluster_too() {
-    assert_passes(&Storm { plain_names: true, ..Storm::new(Scenario::Founding, 60) });
-}
-
-#[test]
 fn a_whole_cluster_restarts_under_load_within_thirty_seconds() {
     assert_passes(&Storm::new(Scenario::Restart, 120));
 }

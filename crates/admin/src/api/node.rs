@@ -35,6 +35,11 @@ pub struct Shape {
 pub struct Member {
     pub name: String,
     pub dc: String,
+    /// Its number within its data center, which decides its partitions. A member that is leaving has none.
+    pub number: Option<u32>,
+    /// Within a data center, copies are kept on different machines and racks where there are any.
+    pub machine: String,
+    pub rack: Option<String>,
     pub reachable: bool,
     /// It owns nothing any more, but still handing over what it holds.
     pub leaving: bool,

@@ -21,12 +21,18 @@ pub struct Args {
     /// The file that `cartwheel init` wrote
     #[arg(long, value_name = "FILE")]
     pub cluster: PathBuf,
-    /// The node's name, which is its place on the ring, also after its disk is wiped
+    /// The node's name, which keeps its place on the ring, also after its disk is wiped
     #[arg(long, value_parser = |name: &str| check_name("a name", name).map(|()| name.to_owned()))]
     pub name: String,
     /// Its data center: one of those in the cluster file
     #[arg(long)]
     pub dc: String,
+    /// The machine that it runs on. Nodes on one machine share copies only if they must [default: its peer IP]
+    #[arg(long, value_name = "NAME", value_parser = |name: &str| check_name("a machine", name).map(|()| name.to_owned()))]
+    pub machine: Option<String>,
+    /// The rack that its machine is in. Nodes in one rack share copies only if they must
+    #[arg(long, value_name = "NAME", value_parser = |name: &str| check_name("a rack", name).map(|()| name.to_owned()))]
+    pub rack: Option<String>,
     /// Where it keeps its data
     #[arg(long, value_name = "DIR")]
     pub data_dir: PathBuf,

@@ -48,7 +48,14 @@ pub fn run(args: Args) -> Result<()> {
     let listen = || -> Result<(Listeners, Member)> {
         let listeners = Listeners::bind(args.clients.clone())?;
         let (http_addr, redis_addr) = listeners.advertised(peer_addr.ip());
-        let me = Member { peer_addr: peer_addr.to_string(), http_addr, redis_addr, ..Member::new(name, dc) };
+        let me = Member {
+            peer_addr: peer_addr.to_string(),
+            http_addr,
+            redis_addr,
+            machine: args.machine.clone().unwrap_or_else(|| peer_addr.ip().to_string()),
+            rack: args.rack.clone(),
+            ..Member::new(name, dc)
+        };
         Ok((listeners, me))
     };
     let (listeners, me) = listen()?;

@@ -51,8 +51,8 @@ pub(crate) enum Claim {
 /// This process's name, and its claim to it.
 #[derive(Debug, Clone)]
 pub(crate) struct Name {
-    /// The phase is the member list's to say, and means nothing here. The term is zero while the process does not
-    /// hold the name, so that peers refuse it.
+    /// The phase and the number are the member list's to say, and mean nothing here. The term is zero while the process
+    /// does not hold the name, so that peers refuse it.
     record: Member,
     claim: Claim,
     /// The disk was empty at the start, and the cluster has yet to hear of it.
@@ -122,6 +122,11 @@ impl Name {
         self.has_lost && self.claim == Claim::Contested
     }
 
+    /// Whether the process knows that the name is its own.
+    pub fn is_held(&self) -> bool {
+        !self.is_unread && self.claim == Claim::Held
+    }
+
     pub fn is_unread(&self) -> bool {
         self.is_unread
     }
@@ -138,7 +143,7 @@ impl Name {
     /// The cluster knows this process. From now on a removal keeps it out.
     pub fn mark_known(&mut self) {
         self.is_newcomer = false;
-        if !self.is_unread && self.claim == Claim::Held {
+        if self.is_held() {
             self.record.incarnation.term = self.record.incarnation.term.max(1);
         }
     }
@@ -219,7 +224,7 @@ impl Name {
     }
 
     fn announcement(&self, phase: Phase) -> Arc<Member> {
-        Arc::new(Member { phase, ..self.record.clone() })
+        Arc::new(Member { phase, number_claim: None, ..self.record.clone() })
     }
 }
 

@@ -1,11 +1,21 @@
 //! The member list as this node knows it, with the ring that follows from it.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use cartwheel_ring::{Layout, Member, Members, NodeId, Ring};
 
-use crate::Map;
 use crate::store::Digest;
+use crate::{Map, Time};
+
+/// A peer that is behind by no more changes than this is sent just those.
+const CHANGES_REMEMBERED: usize = 16;
+
+/// One step in the history of this node's list.
+struct Change {
+    list_before: Digest,
+    member: NodeId,
+}
 
 pub(crate) struct View {
     members: Members,
@@ -18,6 +28,10 @@ pub(crate) struct View {
     /// Whether this list is known to be the real cluster's, and not just the few nodes that an empty
     /// disk has met so far. Until then the node takes writes, but vouches for no partition.
     pub founded: bool,
+    /// The latest last.
+    changes: VecDeque<Change>,
+    /// The list is not compared with another node's, bucket by bucket, again before this.
+    pub(super) next_comparison: Time,
 }
 
 impl View {
@@ -30,6 +44,8 @@ impl View {
             present: Vec::new(),
             dc_sizes: vec![0; layout.datacenters.len()],
             founded: false,
+            changes: VecDeque::new(),
+            next_comparison: Time::default(),
         }
     }
 
@@ -41,11 +57,16 @@ impl View {
     ) -> Vec<Arc<Member>> {
         let mut news = Vec::new();
         for record in records {
+            let list_before = self.digest();
             if let Some(dc) = layout.dc_index(&record.dc)
                 && self.members.merge(record.clone())
             {
                 let merged = self.members.get(record.id()).expect("it was just merged").clone();
                 self.dcs.insert(merged.id(), layout.dc_index(&merged.dc).unwrap_or(dc));
+                if self.changes.len() == CHANGES_REMEMBERED {
+                    self.changes.pop_front();
+                }
+                self.changes.push_back(Change { list_before, member: merged.id() });
                 news.push(merged);
             }
         }
@@ -58,12 +79,29 @@ impl View {
         news
     }
 
+    /// The members whose records have changed since this node's list had that digest, if it had it lately.
+    pub fn changed_since(&self, list: Digest) -> Option<Vec<NodeId>> {
+        let first = self.changes.iter().position(|change| change.list_before == list)?;
+        Some(self.changes.range(first..).map(|change| change.member).collect())
+    }
+
+    /// The present record of each of these members, once.
+    pub fn records_of(&self, mut members: Vec<NodeId>) -> Vec<Arc<Member>> {
+        members.sort_unstable();
+        members.dedup();
+        members.into_iter().filter_map(|id| self.members.get(id).cloned()).collect()
+    }
+
     pub fn members(&self) -> &Members {
         &self.members
     }
 
     pub fn digest(&self) -> Digest {
         Digest(self.members.digest())
+    }
+
+    pub fn roster(&self) -> Digest {
+        Digest(self.members.roster())
     }
 
     pub fn ring(&self) -> &Ring {

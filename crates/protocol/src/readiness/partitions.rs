@@ -81,7 +81,7 @@ impl PartitionStates {
         }
     }
 
-    /// Someone has come or gone in this data center. If the disk is old, that may be old news, and this node
+    /// Someone has come, gone or changed places in this data center. If the disk is old, that may be old news, and this node
     /// may have lost a partition and got it back since. So wherever it has yet to vote, it moves in again.
     pub fn move_in_again(&mut self, store: &mut Store) {
         for partition in self.catching_up.clone() {

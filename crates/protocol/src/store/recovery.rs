@@ -55,9 +55,10 @@ impl Stored {
     /// say where they are.
     pub fn forget_addresses(&mut self) {
         let forget = |record: &Member| Member {
-            incarnation: record.incarnation,
-            phase: record.phase,
-            ..Member::new(&record.name, &record.dc)
+            peer_addr: String::new(),
+            http_addr: String::new(),
+            redis_addr: None,
+            ..record.clone()
         };
         let members: Members = self.members.iter().map(|record| forget(record)).collect();
         self.members = members.all().map(|(_, record)| record.clone()).collect();

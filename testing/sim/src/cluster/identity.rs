@@ -48,6 +48,7 @@ impl Cluster {
         let address = past.machines[host].member.peer_addr.clone();
         if address != self.machines[host].member.peer_addr {
             self.set_address(host, address);
+            self.machines[host].member.machine = past.machines[host].member.machine.clone();
         }
         let down = self.machines[host].down.take();
         self.end_fault(down);
@@ -80,6 +81,7 @@ impl Cluster {
         assert!(self.node(host).is_none());
         self.faults.count("move to a new address");
         let address = format!("{}/{}", self.name(host), self.faults.get("move to a new address"));
+        self.machines[host].member.machine = address.clone();
         self.set_address(host, address);
     }
 

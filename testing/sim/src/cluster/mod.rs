@@ -67,6 +67,12 @@ pub struct Shape {
     /// At most three.
     pub datacenters: usize,
     pub nodes_per_dc: usize,
+    /// How many nodes each data center has beyond `nodes_per_dc`. Data centers of unequal size have nodes with no mirror.
+    pub extra_nodes: [usize; 3],
+    /// How many nodes say that they share a machine, and how many of those machines share a rack. They still fail one by
+    /// one. An `uplink` overrules the first.
+    pub nodes_per_machine: usize,
+    pub machines_per_rack: Option<usize>,
     pub replicas_per_dc: usize,
     pub partitions: u16,
     pub r: usize,
@@ -88,8 +94,6 @@ pub struct Shape {
     pub timer_resolution: Duration,
     /// If set, nodes share machines, and their messages share packets.
     pub uplink: Option<Uplink>,
-    /// Whether the nodes are called `cart-1.a`, `cart-1.b` and so on, which own the same partitions, or `a1` and `b1`.
-    pub has_mirrored_names: bool,
     /// Whether the ledger is shown every change to a disk, which takes time in proportion to the number of keys.
     pub watches_disks: bool,
     /// Whether the ledger holds the nodes to its invariants, which takes time, and honest messages.
@@ -104,6 +108,9 @@ impl Default for Shape {
         Self {
             datacenters: 3,
             nodes_per_dc: 3,
+            extra_nodes: [0; 3],
+            nodes_per_machine: 1,
+            machines_per_rack: None,
             replicas_per_dc: 1,
             partitions: 8,
             r: 2,
@@ -118,7 +125,6 @@ impl Default for Shape {
             cpu: Cpu::default(),
             timer_resolution: Duration::from_micros(1),
             uplink: None,
-            has_mirrored_names: false,
             watches_disks: true,
             audit: true,
             trace: std::env::var_os("CARTWHEEL_TRACE").is_some(),
@@ -240,6 +246,9 @@ impl Cluster {
         };
         for host in 0..cluster.shape.datacenters * cluster.shape.nodes_per_dc {
             cluster.add_machine(host % cluster.shape.datacenters);
+        }
+        for dc in 0..cluster.shape.datacenters {
+            (0..cluster.shape.extra_nodes[dc]).for_each(|_| _ = cluster.add_machine(dc));
         }
         cluster
     }

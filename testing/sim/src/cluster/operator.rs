@@ -20,17 +20,17 @@ impl Cluster {
     pub(super) fn add_machine_as(&mut self, dc: usize, namesake: Option<Host>) -> Host {
         let host = self.machines.len();
         let number = 1 + self.machines.iter().filter(|machine| machine.dc == dc).count();
-        let label = match self.shape.has_mirrored_names {
-            true => format!("cart-{number}.{}", DATACENTERS[dc]),
-            false => format!("{}{number}", DATACENTERS[dc]),
-        };
+        let label = format!("{}{number}", DATACENTERS[dc]);
         let name = namesake.map_or(&label, |namesake| &self.machines[namesake].member.name);
         let mut member = Member::new(name, DATACENTERS[dc]);
         // Addresses of the usual length, so that gossip weighs what it would.
         // Nodes that share a machine have its IP address, and ports of their own.
-        let sharing = self.shape.uplink.map_or(1, |uplink| uplink.nodes_per_machine);
+        let sharing =
+            self.shape.uplink.map_or(self.shape.nodes_per_machine, |uplink| uplink.nodes_per_machine);
         let (ip, offset) = (1 + (number - 1) / sharing, (number - 1) % sharing);
-        let address = |port| format!("10.{dc}.{}.{}:{}", ip / 250, ip % 250, port + offset);
+        member.machine = format!("10.{dc}.{}.{}", ip / 250, ip % 250);
+        member.rack = self.shape.machines_per_rack.map(|machines| format!("rack-{}", (ip - 1) / machines));
+        let address = |port| format!("{}:{}", member.machine, port + offset);
         (member.peer_addr, member.http_addr, member.redis_addr) =
             (address(7000), address(8080), Some(address(6379)));
 

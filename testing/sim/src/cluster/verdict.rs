@@ -166,6 +166,11 @@ impl Cluster {
         if !first.members().present().map(|(id, _)| self.hosts[&id]).all(|host| self.node(host).is_some()) {
             return Err("a member is listed and is not running".into());
         }
+        if let Some((_, member)) =
+            first.members().present().find(|(_, it)| first.ring().claim_for(it).is_some())
+        {
+            return Err(format!("{} has yet to claim its number", member.name));
+        }
         if let Some(id) = self.unanswered() {
             return Err(format!("#{id} has no answer"));
         }

@@ -90,6 +90,9 @@ fn any_shape(rng: &mut Rng) -> Shape {
     Shape {
         // Now and then, more than a newcomer counts as its neighbours.
         nodes_per_dc: if rng.u8(..32) == 0 { 8 } else { rng.usize(replicas_per_dc..=3) },
+        extra_nodes: if rng.u8(..4) == 0 { [(); 3].map(|()| rng.usize(..=2)) } else { [0; 3] },
+        nodes_per_machine: pick(rng, &[1, 1, 2, 8]),
+        machines_per_rack: pick(rng, &[None, None, Some(2)]),
         replicas_per_dc,
         partitions: 1 << rng.u8(1..=4),
         r,
@@ -108,12 +111,7 @@ fn any_shape(rng: &mut Rng) -> Shape {
 
 /// The same cluster with over a hundred nodes. Most of them own some partition, and a few own none.
 fn enlarged(shape: Shape, rng: &mut Rng) -> Shape {
-    Shape {
-        nodes_per_dc: rng.usize(34..=50),
-        partitions: pick(rng, &[64, 256]),
-        has_mirrored_names: rng.bool(),
-        ..shape
-    }
+    Shape { nodes_per_dc: rng.usize(34..=50), partitions: pick(rng, &[64, 256]), ..shape }
 }
 
 fn pick<T: Clone>(rng: &mut Rng, among: &[T]) -> T {

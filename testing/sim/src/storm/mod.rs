@@ -59,9 +59,6 @@ pub struct Storm {
     /// They share fifteen machines, so a multiple of 15 is best
     #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u16).range(15..))]
     pub nodes: u16,
-    /// Give the nodes names that are not mirrors of each other
-    #[arg(long)]
-    pub plain_names: bool,
     /// Add the hot cart to a scenario that has none
     #[arg(long)]
     pub hot_cart: bool,
@@ -150,13 +147,12 @@ impl Storm {
 
     fn describe(&self) -> String {
         let Uplink { nodes_per_machine, packets_per_second, .. } = self.uplink();
-        let names = if self.plain_names { "plain" } else { "mirrored" };
         let hot_cart = match self.has_hot_cart() {
             true => format!(", and {:.0} writes a second to one cart", self.hot_writes_per_second()),
             false => String::new(),
         };
         format!(
-            "{:?}: {} nodes with {names} names, {nodes_per_machine} to a machine whose link carries \
+            "{:?}: {} nodes, {nodes_per_machine} to a machine whose link carries \
              {packets_per_second} packets a second; {:.0} operations a second{hot_cart}",
             self.scenario,
             self.nodes / 3 * 3,
@@ -210,7 +206,6 @@ impl Storm {
             cpu: CPU,
             timer_resolution: millis(self.timer.into()),
             uplink: Some(self.uplink()),
-            has_mirrored_names: !self.plain_names,
             audit: false,
             watches_disks: false,
             ..Shape::default()

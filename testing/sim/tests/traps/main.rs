@@ -22,6 +22,7 @@ mod link_cap;
 mod lowering;
 mod membership;
 mod pages;
+mod placement;
 mod quorums;
 mod reads;
 mod reports;

@@ -387,16 +387,13 @@ impl Fanout {
     }
 
     /// Fallbacks come from this data center first, and in ring order, so that all its coordinators
-    /// choose the same one and a key's hints merge there.
+    /// choose the same one and a key's hints merge there. Those beside a node that has a copy come last.
     fn add_preferred(&mut self, local: &Local, count: usize, is_needed: bool) {
         let mut dcs: SmallVec<[usize; 4]> = (0..local.settings.layout.datacenters.len()).collect();
         dcs.sort_by_key(|dc| (*dc != local.dc, local.detector.distance(*dc)));
         let partition = self.order.partition;
-        let everyone = || dcs.iter().flat_map(|dc| local.view.ring().preference_list(*dc, partition));
-        let is_staying = |node: &NodeId| {
-            local.view.members().get(*node).is_some_and(|member| member.phase == Phase::Active)
-        };
-        let leaving = everyone().take_while(|_| is_needed).filter(|node| !is_staying(node));
+        let is_staying =
+            |node: NodeId| local.view.members().get(node).is_some_and(|member| member.phase == Phase::Active);
         // Only after a wave has failed: in a data center that is cut off, every write needs a first one.
         let myself = (is_needed && self.needed_waves > 1).then_some(local.me);
         let is_likely = |node: &NodeId| {
@@ -404,8 +401,22 @@ impl Fanout {
                 && !local.is_down(*node)
                 && local.detector.disk(*node).delay().is_none_or(WriteDelay::is_prompt)
         };
-        let candidates = myself.into_iter().chain(everyone().filter(is_staying)).chain(leaving);
-        self.add(local.now, count, candidates.filter(is_likely).map(|node| (node, Duration::ZERO)));
+        let may_hold = |target: &&Target| match target.state {
+            State::Acknowledged { .. } => true,
+            State::Awaited => is_likely(&target.node),
+            State::Declined(_) => false,
+        };
+        let holders: SmallVec<[NodeId; 8]> = self.targets.iter().filter(may_hold).map(|it| it.node).collect();
+        let is_new = |node: &NodeId| self.target(*node).is_none() && is_likely(node);
+        let (holders, is_new) = (&holders, &is_new);
+        let fallbacks = |staying: bool| {
+            let is_usable = move |node| is_new(&node) && Some(node) != myself && is_staying(node) == staying;
+            dcs.iter().flat_map(move |dc| local.view.ring().fallbacks(*dc, partition, holders, is_usable))
+        };
+        let leaving = is_needed.then(|| fallbacks(false)).into_iter().flatten();
+        let candidates = myself.into_iter().filter(is_new).chain(fallbacks(true)).chain(leaving);
+        let chosen: SmallVec<[NodeId; 8]> = candidates.take(count).collect();
+        self.add(local.now, count, chosen.into_iter().map(|node| (node, Duration::ZERO)));
     }
 
     /// A write that is too late for its promise will take a slow node too, if that is much faster than those it has.

@@ -1,9 +1,13 @@
-//! Balance and movement, at the size the ring is meant for.
+//! Placement, at the size that the ring is meant for. Run with `--nocapture` to see the figures in the journal.
+
+mod machines;
+mod numbering;
+mod peers;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cartwheel_ring::{Layout, Member, Members, NodeId, Phase, Ring, SLOTS};
+use cartwheel_ring::{Layout, Member, Members, NodeId, NumberClaim, Phase, Ring, SLOTS};
 
 fn layout(datacenters: &[&str], replicas_per_dc: usize) -> Layout {
     Layout {
@@ -14,8 +18,17 @@ fn layout(datacenters: &[&str], replicas_per_dc: usize) -> Layout {
     }
 }
 
+/// A member that has claimed the number in its name.
 fn member(dc: &str, number: usize) -> Member {
-    Member::new(&format!("{dc}-{number}"), dc)
+    let number_claim = Some(NumberClaim { earlier_claims: 0, number: number as u32 });
+    Member { number_claim, ..Member::new(&format!("{dc}-{number}"), dc) }
+}
+
+/// Adds a member, which then claims its number.
+fn join(layout: &Layout, members: &mut Members, joiner: Member) {
+    members.merge(Arc::new(joiner.clone()));
+    let claim = Ring::new(layout, members).claim_for(&joiner).expect("it had no claim");
+    members.merge(Arc::new(claim));
 }
 
 fn owners(layout: &Layout, members: &Members) -> Vec<NodeId> {
@@ -72,19 +85,17 @@ fn owners_are_distinct_members_spread_over_the_data_centers() {
 fn mirrors_share_their_partitions_and_one_that_is_missing_parts_few_others() {
     let datacenters = ["east", "west"];
     let layout = layout(&datacenters, 1);
-    let mirror = |dc: &'static str, number| Member::new(&format!("cart-{number}.{dc}"), dc);
-    let mut members: Members = datacenters.iter().flat_map(|dc| (0..200).map(|n| mirror(dc, n))).collect();
+    let mut members: Members = datacenters.iter().flat_map(|dc| (0..200).map(|n| member(dc, n))).collect();
     let parted = |members: &Members| {
         let ring = Ring::new(&layout, members);
-        let stem = |owner: NodeId| members.get(owner).unwrap().name.split('.').next();
         layout
             .all_partitions()
             .map(|it| ring.owners(it))
-            .filter(|owners| stem(owners[0]) != stem(owners[1]))
+            .filter(|owners| ring.number_of(owners[0]) != ring.number_of(owners[1]))
             .count()
     };
     assert_eq!(parted(&members), 0);
-    members.merge(Arc::new(Member { phase: Phase::Leaving, ..mirror("west", 7) }));
+    members.merge(Arc::new(Member { phase: Phase::Leaving, ..member("west", 7) }));
     assert!((1..2 * usize::from(SLOTS) / 200).contains(&parted(&members)));
 }
 
