@@ -46,7 +46,7 @@ spec:
       securityContext: { runAsNonRoot: true, fsGroup: 10001, fsGroupChangePolicy: OnRootMismatch }
       affinity:
         podAntiAffinity:
-          # W counts nodes, so two on one machine would be one copy passing for two.
+          # A node takes its pod's IP for its machine. To run several on one machine, give them --machine instead.
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: kubernetes.io/hostname
               labelSelector:

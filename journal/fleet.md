@@ -1,6 +1,6 @@
 # What running 600 nodes taught us
 
-*2027-01-04. Status: current for mirrors; the rest describes runs made before version 0.1. Later runs found [storms that
+*2027-01-04. Status: mirrors are now [made by number](mirrors.md), and not by name; the rest describes runs made before version 0.1. Later runs found [storms that
 are still open](../docs/known-defects.md#storms-at-600-nodes).*
 
 **Decision.** Rehearse a large run at its full node count on a few machines first, because storms depend on the number

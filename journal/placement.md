@@ -4,7 +4,7 @@
 
 **Decision.** Placement is consistent hashing with bounded loads. Partitions are spaced evenly around each data center's
 ring, and no node may own more than 1.15 times its fair share. At 200 nodes, the fullest node holds 1.16 times the mean,
-and a join or leave moves 1.12 times the least possible data.
+and a join or leave moves 1.10 times the least possible data.
 
 ## The problem
 
@@ -43,7 +43,10 @@ The table is for sixty joins and leaves, with 200 members and 16,384 partitions
 We chose 1.15. A cap of 1.12 looks better still, but it is one step from the point where movement jumps, and where that
 point lies depends on the nodes' names.
 
+That table was made while a member's virtual nodes were drawn from its name. They are now drawn from
+[its number](mirrors.md#balance-and-movement), and the same test gives 1.160 and 1.101 at a cap of 1.15.
+
 ## What it costs
 
-With a cap, one member's arrival can move a partition between two other members. That is the extra 12%. It is also why
+With a cap, one member's arrival can move a partition between two other members. That is the extra 10%. It is also why
 [catching up](catching-up.md) cannot assume that a partition's previous owner is simply the next node on the ring.

@@ -18,7 +18,7 @@ const FOUND_UNREACHABLE: &str = "cartwheel_members_found_unreachable_total";
 #[derive(clap::Args)]
 #[group(id = "many-nodes")]
 pub struct Args {
-    /// The nodes' names. "cart-{number}.{dc}" makes mirrors
+    /// The nodes' names
     #[arg(long, default_value = "{dc}-{number}")]
     names: String,
     /// How long to watch the idle cluster

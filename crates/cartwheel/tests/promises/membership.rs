@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use cartwheel_harness::{Cluster, Links, Recorder, Spec, Workload};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{each_cart, expect_on_all_owners, expect_promises_kept, keys, spec};
 
@@ -102,4 +102,32 @@ fn a_whole_cluster_can_be_replaced_at_once() -> Result<()> {
     })?;
     expect_promises_kept(&mut cluster, recorder)?;
     expect_on_all_owners(&mut cluster, each_cart(keys(200), json!({"mug": 1})))
+}
+
+#[test]
+fn a_node_that_joins_takes_over_the_number_and_the_keys_of_one_that_left() -> Result<()> {
+    let mut cluster = Cluster::start(Spec { node_args: vec!["--rack=r1".into()], ..spec(2) })?;
+    let listed = |cluster: &Cluster, name: &str| -> Result<Value> {
+        let status = cluster.client("west-1").status()?;
+        let member = status["members"].as_array().into_iter().flatten().find(|member| member["name"] == name);
+        member.cloned().with_context(|| format!("{name} is not listed"))
+    };
+    let owners = |cluster: &Cluster| -> Result<Vec<_>> {
+        keys(50).map(|key| Ok(BTreeSet::from_iter(cluster.owners(&format!("carts/{key}"))?))).collect()
+    };
+    let (leaver, before) = (listed(&cluster, "east-1")?, owners(&cluster)?);
+    assert_eq!(BTreeSet::from_iter(&before).len(), 2, "six nodes are two sets of mirrors");
+    assert_eq!(leaver["machine"].as_str(), leaver["peer_addr"].as_str().and_then(|it| it.split(':').next()));
+    assert_eq!(leaver["rack"], "r1");
+
+    cluster.leave("east-1")?;
+    cluster.settle()?;
+    let joiner = cluster.join("east")?;
+    cluster.settle()?;
+    assert!(leaver["number"].is_u64());
+    assert_eq!(listed(&cluster, &joiner)?["number"], leaver["number"]);
+    let heir = |owner: &String| if owner == "east-1" { joiner.clone() } else { owner.clone() };
+    let expected = Vec::from_iter(before.iter().map(|owners| BTreeSet::from_iter(owners.iter().map(heir))));
+    assert_eq!(owners(&cluster)?, expected);
+    Ok(())
 }

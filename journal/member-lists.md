@@ -1,0 +1,48 @@
+# Spreading the member list
+
+*2027-01-04. Status: current.*
+
+**Decision.** A node compares its member list with another's at a bounded rate, however many peers differ from it. A peer that has only missed
+the latest news is sent just that news. And a founder counts as known once it lists the same *processes* as a founded peer, whatever else differs.
+
+## The problem
+
+Founding 600 empty nodes on real machines peaked at 1.5 GB/s of gossip.
+
+A node that is not yet founded pings all of its seeds five times a second. Every pong that showed a different list started a comparison of buckets. While
+600 nodes are joining, every bucket differs, so a comparison sent the whole list, about 50 KB, in each direction. With five seeds, that is
+600 × 25 × 100 KB, which matches the 1.5 GB a second, and the seeds handle all of it. Every sync that met a different list started another comparison.
+
+## What changed
+
+1. **A pause between comparisons**, of 100 ms in a small cluster and 0.7 s at 600 nodes. It grows with the list, so the bytes a second do not.
+2. **The second half of a comparison sends only what the peer lacks.** The peer has just sent all that it has in those buckets.
+3. **A node remembers the hashes of its last 16 lists.** If a ping or a pong carries one of them, the node knows exactly which records the peer has missed.
+   Before, a missed join cost a whole bucket each way, which is a 64th of the list and so grows with the cluster.
+4. **Greetings carry a second hash, the *roster*,** which covers only which processes are listed, and their phases.
+
+## Our wrong guess
+
+We expected the first three to be enough. They did cut the bytes, but founding then took 22 s. A node is founded when its list equals a founded peer's, and
+being founded changes its own record, which takes its first term and [claims its number](mirrors.md). So each founder made the lists differ again for all
+the others, and they got through at about a dozen a second. The roster does not change with either, and it says all that being founded needs: that the node knows every member, and that
+the cluster lists this very process.
+
+The table is for 600 simulated nodes that start together, with no load. The time is until all are founded, have claimed their numbers and hold the same list. Peaks are over half a second.
+
+| Version | Time | Peak | In all | Seeds |
+|---|--:|--:|--:|--:|
+| Changes 1 to 3 | 22.5 s | 66 MB/s | 163 MB | 1 |
+| With the roster | 7.5 s | 66 MB/s | 119 MB | 1 |
+| The same, passing on at most 8 records as a rumour and not 64 | 11.0 and 11.5 s | 63 and 69 MB/s | 105 and 110 MB | 2 |
+| **With the roster, and comparing even while the list is changing** | **4.0 s** | **74 MB/s** | **134 and 135 MB** | 2 |
+| The same, with rumours of at most 8 | 5.5 s | 67 and 72 MB/s | 149 and 150 MB | 2 |
+
+A node used to put off comparisons until its own list had been still for a while. The pause between comparisons does that rule's job, so the rule has gone.
+
+@JOIN@
+
+## What is left
+
+Gossip is no longer the main cost of founding. Each founder must still sync with other nodes before it votes, and reads that arrive meanwhile ask many nodes in vain.
+[Known defects](../docs/known-defects.md#storms-at-600-nodes) has the figures.
