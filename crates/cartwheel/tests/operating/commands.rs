@@ -115,10 +115,12 @@ fn a_change_to_the_ring_is_previewed_exactly_and_watched_until_the_data_has_move
     })?;
     expect_carts_on_all_owners(&cluster)?;
 
-    cluster.kill_all(&["east-2", "central-1", "west-2"])?;
+    let mut owners = (0..100).filter_map(|key| cluster.owners(&format!("carts/{key}")).ok());
+    let doomed = owners.find(|owners| owners.contains(&"east-2".into())).context("east-2 owns no cart")?;
+    cluster.kill_all(&doomed)?;
     expect_in(&cartwheel(&cluster, "remove east-2").complaint()?, "their data is LOST");
     expect_in(&cartwheel(&cluster, "status").text()?, "of the keys have no owner up");
-    cluster.restart_all(&["central-1", "west-2"])?;
+    cluster.restart_all(&Vec::from_iter(doomed.iter().filter(|name| *name != "east-2")))?;
     cartwheel(&cluster, "remove east-2 --yes").text()?;
     expect_carts_on_all_owners(&cluster)
 }
