@@ -161,8 +161,6 @@ pub(crate) enum WakeMessage {
 pub(crate) struct Greeting {
     pub sender: Arc<Member>,
     pub members: Digest,
-    /// The sender's [`Members::roster`](cartwheel_ring::Members::roster).
-    pub roster: Digest,
     pub founded: bool,
     pub expects_new_cluster: bool,
     /// A few members that the sender cannot reach, for the receiver to check for itself.

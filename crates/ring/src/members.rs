@@ -158,10 +158,6 @@ impl Member {
         hasher.finish()
     }
 
-    fn roster_entry(&self) -> u64 {
-        xxh3_64([self.process_mark(), self.phase as u64].map(u64::to_le_bytes).as_flattened())
-    }
-
     fn digest(&self) -> u64 {
         let Incarnation { generation, term, disk, revision } = self.incarnation;
         let mut hasher = Xxh3Default::new();
@@ -188,12 +184,11 @@ pub struct Members {
     records: BTreeMap<NodeId, Arc<Member>>,
     buckets: [u64; BUCKETS],
     digest: u64,
-    roster: u64,
 }
 
 impl Default for Members {
     fn default() -> Self {
-        Self { records: BTreeMap::new(), buckets: [0; BUCKETS], digest: 0, roster: 0 }
+        Self { records: BTreeMap::new(), buckets: [0; BUCKETS], digest: 0 }
     }
 }
 
@@ -219,7 +214,6 @@ impl Members {
         let change = old.map_or(0, |old| old.digest()) ^ record.digest();
         self.buckets[id.bucket()] ^= change;
         self.digest ^= change;
-        self.roster ^= old.map_or(0, |old| old.roster_entry()) ^ record.roster_entry();
         self.records.insert(id, record);
         true
     }
@@ -241,12 +235,6 @@ impl Members {
     /// Equal on two nodes when their lists are.
     pub fn digest(&self) -> u64 {
         self.digest
-    }
-
-    /// Equal on two nodes when they list the same processes in the same phases. Unlike the digest, it does not change
-    /// when a member takes its first term or claims its number, as hundreds do while a cluster is founded.
-    pub fn roster(&self) -> u64 {
-        self.roster
     }
 
     pub fn buckets(&self) -> &[u64; BUCKETS] {

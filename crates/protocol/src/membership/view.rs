@@ -100,10 +100,6 @@ impl View {
         Digest(self.members.digest())
     }
 
-    pub fn roster(&self) -> Digest {
-        Digest(self.members.roster())
-    }
-
     pub fn ring(&self) -> &Ring {
         &self.ring
     }

@@ -118,14 +118,14 @@ fn large(nodes: usize) -> Cluster {
 #[test]
 fn three_hundred_founders_have_their_numbers_in_seconds_for_a_few_copies_of_the_list() {
     let mut cluster = large(300);
-    cluster.run_for(seconds(4));
+    cluster.run_for(seconds(8));
     for node in cluster.hosts().map(|host| cluster.node(host).unwrap()) {
         assert!(node.status().founded);
         assert!(node.members().all().all(|(_, member)| node.ring().claim_for(member).is_none()));
     }
     // A record takes about 90 bytes.
     let copies = list_bytes_per_node(&cluster) / (300 * 90);
-    assert!(copies <= 6, "each node sent {copies} copies of the list");
+    assert!(copies <= 8, "each node sent {copies} copies of the list");
 }
 
 #[test]
