@@ -22,8 +22,6 @@ const CLUSTER_FILE: &str = "cluster.toml";
 pub struct Spec {
     pub binary: PathBuf,
     pub datacenters: Vec<String>,
-    /// The pattern of the nodes' names. The default, `{dc}-{number}`, gives `east-1`, `east-2` and so on.
-    pub node_names: String,
     pub nodes_per_dc: usize,
     pub replicas_per_dc: usize,
     pub links: Links,
@@ -45,7 +43,6 @@ impl Spec {
         Self {
             binary: binary.into(),
             datacenters: ["east", "central", "west"].map(String::from).into(),
-            node_names: "{dc}-{number}".into(),
             nodes_per_dc: 3,
             replicas_per_dc: 1,
             links: Links::default(),
@@ -151,7 +148,7 @@ impl Cluster {
 
     fn plan_node(&mut self, dc: &str) -> Result<String> {
         let number = self.all_nodes().iter().filter(|node| node.dc == dc).count() + 1;
-        let name = self.spec.node_names.replace("{dc}", dc).replace("{number}", &number.to_string());
+        let name = format!("{dc}-{number}");
         let SocketAddr::V4(first) = self.subnet.local_addr()? else { bail!("not IPv4") };
         // Each 250 nodes share the subnet's addresses, on further ports.
         let (round, host) = (self.all_nodes().len() / 250, self.all_nodes().len() % 250);

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use cartwheel_admin_client::Metrics;
 use cartwheel_bench::{Bench, Load};
-use cartwheel_harness::{Cluster, Node, Spec, wait_for_each};
+use cartwheel_harness::{Cluster, Node, wait_for_each};
 
 use crate::findings::Findings;
 use crate::metrics::{CPU_SECONDS, RESIDENT_BYTES, SENT_BYTES};
@@ -18,9 +18,6 @@ const FOUND_UNREACHABLE: &str = "cartwheel_members_found_unreachable_total";
 #[derive(clap::Args)]
 #[group(id = "many-nodes")]
 pub struct Args {
-    /// The nodes' names
-    #[arg(long, default_value = "{dc}-{number}")]
-    names: String,
     /// How long to watch the idle cluster
     #[arg(long, value_name = "SECONDS", default_value_t = 20)]
     idle: u64,
@@ -32,7 +29,7 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<Findings> {
     let spec = args.stage.spec(&["--log-level=error".into()], 200, 1)?;
-    let mut cluster = Cluster::plan(Spec { node_names: args.names.clone(), ..spec })?;
+    let mut cluster = Cluster::plan(spec)?;
     let mut findings = Findings::new(format!("{} nodes on one machine", cluster.nodes().count()));
 
     time_change(&mut cluster, &mut findings, "Founding", |cluster| cluster.restart_all(&cluster.names()))?;
