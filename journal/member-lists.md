@@ -43,9 +43,10 @@ The table is for 600 simulated nodes that start together, with no load. The time
 | The same, with rumours of at most 8 | 5.5 s | 67 and 72 MB/s | 149 and 150 MB | 2 |
 | **Changes 1 to 4** | **7.5 s** | **70 MB/s** | **182 MB** | 1 |
 
-@JOIN@
+A join costs each of 30 nodes 1,064 bytes of records and buckets, and each of 300 nodes 1,001 (the mean of six joins, in
+`a_join_costs_a_node_no_more_in_a_large_cluster_than_in_a_small_one`). The joiner itself must fetch the whole list.
 
 ## What is left
 
-Gossip is no longer the main cost of founding. Each founder must still sync with other nodes before it votes, and reads that arrive meanwhile ask many nodes in vain.
+We have not run the new gossip on real machines, nor founded 600 simulated nodes under load to the end. Each founder must still sync with other nodes before it votes, and reads that arrive meanwhile ask many nodes in vain.
 [Known defects](../docs/known-defects.md#storms-at-600-nodes) has the figures.

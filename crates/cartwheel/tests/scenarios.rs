@@ -68,8 +68,6 @@ fn carts_that_were_loaded_in_bulk_are_served_through_a_kill_and_a_salvage() {
 
 #[test]
 fn mirrored_nodes_found_a_cluster_take_a_join_and_a_leave_and_serve_a_load() {
-    run(
-        "many-nodes --nodes-per-dc 2 --links none --partitions 64 --idle 1 --rate 500 \
-         --warm-up 0 --seconds 2 --carts 1000",
-    );
+    run("many-nodes --nodes-per-dc 2 --links none --partitions 64 --idle 1 --rate 500 \
+         --warm-up 0 --seconds 2 --carts 1000");
 }
