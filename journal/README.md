@@ -40,6 +40,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Keeping copies apart](machines-and-racks.md): within a data center, copies share a machine or a rack only when they must.
 - [Spreading the member list](member-lists.md): founding 600 nodes takes a twentieth of the gossip, and a join costs a node the same at any size.
 - [Catching up](catching-up.md): one stored bit for each partition decides when a restarted, wiped or new node may serve reads.
+- [Previous owners](previous-owners.md): a voter tells a newcomer whom to catch up from, so that a dead stranger holds nobody up.
 - [Incarnations](incarnations.md) (partly superseded): peers detect a process that was paused, put back to a snapshot or replaced.
 - [A silent peer shows nothing](silent-peers.md): a pause costs a round trip whoever is down, and any disk can take its name from a silent holder.
 - [What a backup covers](backup-coverage.md): a backup counts the nodes that may have let it down, where it used to fail if there were any.

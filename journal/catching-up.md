@@ -1,6 +1,6 @@
 # When a replica's answers may be trusted again
 
-*2027-01-04. Status: current. Its cost at 600 nodes is [a known defect](../docs/known-defects.md#answers-and-refusals).*
+*2027-01-04. Status: current, except that a newcomer now usually asks a voter for the [previous owners](previous-owners.md), and not its whole data center.*
 
 **Decision.** Each owner stores one bit for each partition, *moved in*, which says that it has finished copying that
 partition. After any start, a node *votes* (counts towards read quorums) only once it has compared its data with all the
@@ -62,9 +62,10 @@ tests.
 
 ## What it costs
 
-While a member is dead and not yet removed, no new or wiped node in its data center votes. When a census is needed, a
-dead member anywhere has that effect. The waiting nodes still answer, and reads rely on the other owners or are marked
-degraded. We preferred that to a wrong answer.
+Under these rules alone, while a member is dead and not yet removed, no new or wiped node in its data center votes. When a
+census is needed, a dead member anywhere has that effect. The waiting nodes still answer, and reads rely on the other owners
+or are marked degraded. We preferred that to a wrong answer. At 600 nodes some member is nearly always dead, so these rules
+are now the fallback, for when no other owner can name the [previous owners](previous-owners.md).
 
 ## Founding
 

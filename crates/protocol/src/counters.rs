@@ -116,6 +116,10 @@ counters! {
     background_requests_lost,
     /// Partitions that began to vote after syncing with enough other owners
     caught_up_from_owners,
+    /// Partitions that began to vote after syncing with the other owners and the previous owners that those named
+    caught_up_from_previous_owners,
+    /// Times that a partition had too many previous owners to remember, so that newcomers must ask more members
+    previous_owner_lists_overflowed,
     /// Partitions that began to vote after syncing with every member
     caught_up_by_census,
     /// Times that late replies slowed the background work

@@ -263,6 +263,7 @@ impl Local {
                 self.fenced_at = self.now;
             }
         }
+        let ring_before = self.view.ring().clone();
         let news = self.view.merge(&self.settings.layout, records);
         for record in &news {
             self.store.put_member(record);
@@ -274,6 +275,8 @@ impl Local {
         }
         if !news.is_empty() && self.store.is_open() {
             self.partitions.follow(self.view.ring(), self.dc, self.me, &mut self.store);
+            self.counters.previous_owner_lists_overflowed +=
+                self.partitions.note_previous_owners(&ring_before, &self.view);
             if has_dc_changed {
                 self.partitions.move_in_again(&mut self.store);
             }

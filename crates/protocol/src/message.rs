@@ -16,12 +16,12 @@ use crate::background::Steps;
 use crate::idempotency::{IdempotencyRecord, KeyedRequest, RecordReport, Twins};
 use crate::identity::Envelope;
 use crate::message_kinds::message_kinds;
-use crate::readiness::{PartitionState, Readiness};
+use crate::readiness::{PartitionState, PreviousOwners, Readiness};
 use crate::replica::ReportWanted;
 use crate::store::{Cursor, Description, Digest, HashRange, Lens, Page, Parcel, Position, Print};
 use crate::{Time, Traffic};
 
-pub const WIRE_VERSION: u8 = 3;
+pub const WIRE_VERSION: u8 = 4;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Message {
@@ -396,7 +396,7 @@ pub(crate) enum RepairMessage {
         members: Digest,
         shared: Digest,
     },
-    /// Sorted partitions, and a hash for each group of their roots.
+    /// Sorted partitions, and a hash for each group of their roots. With no hashes it asks only for their states.
     Compare {
         id: Id,
         steps: Steps,
@@ -411,6 +411,8 @@ pub(crate) enum RepairMessage {
         /// The sender has only just heard of a removal or a replacement, and the old process may still vote.
         is_fencing: bool,
         states: Vec<(PartitionState, u16)>,
+        /// Sorted. A partition in which the sender votes has none unless it is listed.
+        previous_owners: Vec<(Partition, PreviousOwners)>,
         roots: Vec<(u16, Vec<Print>)>,
     },
     Describe {
@@ -455,6 +457,8 @@ pub(crate) enum RepairMessage {
         id: Id,
         partition: Partition,
         owners: u32,
+        /// The least that the receiver must have reached, to accept.
+        readiness: Readiness,
         step: HandoffStep,
     },
     Handed {

@@ -6,7 +6,7 @@
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 
 /// The version of everything on the wire, the protocols' messages included.
-pub const WIRE_VERSION: u8 = 3;
+pub const WIRE_VERSION: u8 = 4;
 pub(crate) const TAG_BYTES: usize = 16;
 /// Stands for the receiver when a node writes to a seed, whose name it does not know.
 pub(crate) const ANYONE: u64 = 0;

@@ -25,7 +25,7 @@ use super::pacer::cost;
 use super::pending_request::PendingRequest;
 use crate::local::Local;
 use crate::message::{HandoffStep, Id, RepairMessage, Verdict};
-use crate::readiness::Ownership;
+use crate::readiness::{Ownership, Readiness};
 use crate::store::{Cursor, Digest, HashRange, Hold, Parcel, Position, StoreUnavailable, read_all};
 use crate::timing::background::BUSY;
 
@@ -79,7 +79,8 @@ pub(super) struct Handoff {
     owners: Owners,
     recipients: Vec<Recipient>,
     chunk: Vec<Held>,
-    is_surveyed_by_hash: bool,
+    /// A previous owner holds the whole partition, so it compares hashes of stretches before it offers rows.
+    is_previous_owner: bool,
     /// Where the next chunk begins.
     next: Option<u32>,
     hold: Hold,
@@ -94,14 +95,14 @@ impl Handoff {
             owners: local.view.ring().owners(partition),
             recipients: recipients.iter().map(recipient).collect(),
             chunk: Vec::new(),
-            is_surveyed_by_hash: local.partitions.of(partition).ownership == Ownership::Releasing,
+            is_previous_owner: local.partitions.of(partition).ownership == Ownership::Releasing,
             next: Some(0),
             hold: Hold::new(Urgency::Background),
         };
         handoff
             .recipients
             .sort_by_key(|recipient| (local.is_down(recipient.node), local.distance(recipient.node)));
-        if handoff.is_surveyed_by_hash {
+        if handoff.is_previous_owner {
             // A new owner turns this down until it has fetched the partition, so begin with an empty chunk.
             handoff.survey(local, 0..recipients.len());
         }
@@ -247,7 +248,7 @@ impl Handoff {
         local.pacer.spend((cost::SCANNED + cost::RELEASED) * self.chunk.len() as i64);
 
         self.recipients.iter_mut().for_each(|recipient| recipient.stage = Stage::Waiting);
-        self.survey(local, 0..if self.is_surveyed_by_hash { 1 } else { self.recipients.len() });
+        self.survey(local, 0..if self.is_previous_owner { 1 } else { self.recipients.len() });
         Ok(())
     }
 
@@ -257,7 +258,7 @@ impl Handoff {
             (stretch, Digest::of_all(rows.iter().map(|held| held.cover)))
         };
         let (hashed, unhashed) =
-            self.chunk.split_at(if self.is_surveyed_by_hash { self.chunk.len() } else { 0 });
+            self.chunk.split_at(if self.is_previous_owner { self.chunk.len() } else { 0 });
         let stretches = hashed.chunks(ROWS_PER_SURVEYED_STRETCH).map(summarise).collect();
         let survey = HandoffStep::Survey { stretches, unhashed: unhashed.len() as u16 };
         recipients.for_each(|index| self.send(local, index, Stage::Surveying, survey.clone()));
@@ -270,7 +271,7 @@ impl Handoff {
             stretches.contains(&((row / ROWS_PER_SURVEYED_STRETCH) as u16))
                 && [digest, cover].iter().all(|digest| theirs.binary_search(digest).is_err())
         };
-        let in_doubt = (0..self.chunk.len()).filter(|&row| !self.is_surveyed_by_hash || differs(row));
+        let in_doubt = (0..self.chunk.len()).filter(|&row| !self.is_previous_owner || differs(row));
         self.recipients[index].stage = Stage::Surveyed(in_doubt.collect());
     }
 
@@ -285,7 +286,7 @@ impl Handoff {
         let offer = HandoffStep::Offer {
             outlines: Outlines(outlines.collect::<Result<_, _>>()?),
             positions: held().map(|held| Position(held.position)).collect(),
-            wants_covers: self.is_surveyed_by_hash && index == 0,
+            wants_covers: self.is_previous_owner && index == 0,
         };
         self.send(local, index, Stage::Offering(rows.clone()), offer);
         Ok(())
@@ -327,15 +328,27 @@ impl Handoff {
     }
 
     fn send(&mut self, local: &mut Local, index: usize, stage: Stage, step: HandoffStep) {
+        let readiness = self.readiness_of_recipients();
         let (partition, owners, recipient) =
             (self.partition, self.owners.digest(), &mut self.recipients[index]);
         recipient.pending = Some(PendingRequest::send(local, recipient.node, |id| RepairMessage::Hand {
             id,
             partition,
             owners,
+            readiness,
             step,
         }));
         (recipient.stage, recipient.doublings) = (stage, recipient.doublings / 2);
+    }
+
+    /// A previous owner's rows may be the only ones of a saved write. Newcomers look for those on owners, and on the
+    /// previous owners that a voter knows of. An owner that never voted may be neither, so it must not have them alone.
+    fn readiness_of_recipients(&self) -> Readiness {
+        if self.is_previous_owner && self.is_to_all_owners() {
+            Readiness::Quorum
+        } else {
+            Readiness::DegradedOnly
+        }
     }
 
     fn release(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {

@@ -99,8 +99,8 @@ impl Background {
             RepairMessage::Fetch { id, partition, ref stretches, ref held, ref resume, most_bytes } => {
                 serve::fetch(local, from, id, partition, stretches, held.clone(), resume.clone(), most_bytes)?
             }
-            RepairMessage::Hand { id, partition, owners, ref step } => {
-                serve::take_over(local, from, id, partition, owners, step.clone())?
+            RepairMessage::Hand { id, partition, owners, readiness, ref step } => {
+                serve::take_over(local, from, id, partition, owners, readiness, step.clone())?
             }
             RepairMessage::Deliver { id, partition, owners, ref records } => {
                 serve::take_records(local, from, id, partition, owners, records)?

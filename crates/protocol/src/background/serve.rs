@@ -10,7 +10,7 @@ use super::syncs::GROUP;
 use crate::idempotency::IdempotencyRecord;
 use crate::local::{Local, ReplyTo};
 use crate::message::{HandoffStep, Id, RepairMessage, Verdict};
-use crate::readiness::Readiness;
+use crate::readiness::{PreviousOwners, Readiness};
 use crate::store::{Cursor, Digest, HashRange, Lens, Parcel, Print, StoreUnavailable, read_all};
 
 /// A request that names more things than this did not come from a sound peer.
@@ -27,6 +27,17 @@ pub(super) fn compare(local: &mut Local, from: ReplyTo, id: Id, steps: &Steps, l
     }
     let all: Vec<_> = partitions.iter().map(|partition| local.partitions.of(*partition)).collect();
     let states = all.chunk_by(|a, b| a == b).map(|run| (run[0], run.len() as u16)).collect();
+
+    // Only catching up has a use for these, and it compares whole hashes.
+    let is_wanted = |partition: &&Partition| {
+        matches!(lens, Lens::Whole) && local.partitions.of(**partition).readiness == Readiness::Quorum
+    };
+    let previous_owners = partitions
+        .iter()
+        .filter(is_wanted)
+        .map(|partition| (*partition, local.partitions.previous_owners(*partition)))
+        .filter(|(_, previous)| *previous != PreviousOwners::NONE)
+        .collect();
 
     let mut roots = Vec::new();
     for (index, (group, theirs)) in partitions.chunks(GROUP).zip(groups).enumerate() {
@@ -46,6 +57,7 @@ pub(super) fn compare(local: &mut Local, from: ReplyTo, id: Id, steps: &Steps, l
             members: local.view.digest(),
             is_fencing: local.is_fencing(),
             states,
+            previous_owners,
             roots,
         },
     );
@@ -106,6 +118,7 @@ pub(super) fn take_over(
     id: Id,
     partition: Partition,
     owners: u32,
+    readiness: Readiness,
     step: HandoffStep,
 ) -> Result<(), StoreUnavailable> {
     if !local.partitions.has(partition) {
@@ -113,6 +126,7 @@ pub(super) fn take_over(
     }
     let verdict = match step {
         _ if !can_take_over(local, partition, owners) => Verdict::NotReady,
+        _ if local.partitions.of(partition).readiness < readiness => Verdict::NotReady,
         HandoffStep::Survey { .. } if !has_credit_for_peer(local) => Verdict::Busy,
         HandoffStep::Survey { stretches, unhashed } if stretches.len() <= MAX_NAMED => {
             let (before, mut differing, mut rows) = (local.store.rows_scanned(), Vec::new(), Vec::new());

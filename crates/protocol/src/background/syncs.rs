@@ -17,7 +17,7 @@ use crate::Map;
 use crate::local::Local;
 use crate::membership::reconcile;
 use crate::message::{Id, RepairMessage};
-use crate::readiness::{PartitionState, Readiness};
+use crate::readiness::{PartitionState, PreviousOwners, Readiness};
 use crate::store::{Digest, HashRange, Lens, Print};
 
 /// Roots are first compared this many at a time.
@@ -32,19 +32,29 @@ const MAX_QUEUED: usize = 32_768;
 /// How many queued partitions to pass over, because they are being synced already, before giving up for now.
 const MAX_PASSED_OVER: usize = 64;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Purpose {
     CatchUp,
     Repair,
+    /// Only to hear the peer's [`Testimony`]. No roots are compared and no rows are fetched.
+    Inquiry,
 }
 
-/// A partition that has been synced from a peer in order to catch up.
-#[derive(Debug, Clone, Copy)]
+/// What a peer says of itself and a partition, when it is asked to compare.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(super) struct Testimony {
+    pub state: PartitionState,
+    pub previous_owners: PreviousOwners,
+}
+
+/// A partition that has been synced from a peer in order to catch up, or that an inquiry has asked about.
+#[derive(Debug, Clone)]
 pub(super) struct Synced {
     pub peer: NodeId,
     pub partition: Partition,
-    /// The peer's, when the sync began.
-    pub state: PartitionState,
+    pub is_inquiry: bool,
+    /// From when the sync began.
+    pub testimony: Testimony,
     /// The epoch that the sync began in, if the peer held the same member list.
     pub epoch: Option<u64>,
 }
@@ -73,7 +83,6 @@ enum Start {
     Nudged(Vec<HashRange>),
 }
 
-#[derive(Clone, Copy)]
 struct Job {
     /// None for a nudge.
     purpose: Option<Purpose>,
@@ -97,7 +106,7 @@ pub(super) struct Syncs {
 impl Syncs {
     pub fn can_start(&self, peer: NodeId, purpose: Purpose) -> bool {
         let has_room = self.comparisons.len() < MAX_COMPARISONS + self.stalled_comparisons
-            && (purpose == Purpose::CatchUp || self.len() < MAX_QUEUED);
+            && (purpose != Purpose::Repair || self.len() < MAX_QUEUED);
         has_room && !self.open.contains_key(&(peer, purpose))
     }
 
@@ -118,11 +127,12 @@ impl Syncs {
         let partitions: Vec<_> =
             partitions.iter().map(|&partition| (partition, local.store.root(partition))).collect();
         let lens = match purpose {
-            Purpose::CatchUp => Lens::Whole,
+            Purpose::CatchUp | Purpose::Inquiry => Lens::Whole,
             Purpose::Repair => Lens::Short { salt: local.rng.u8(..) },
         };
         let groups = partitions
             .chunks(GROUP)
+            .filter(|_| purpose != Purpose::Inquiry)
             .map(|group| lens.print(Digest::of_all(group.iter().map(|(_, root)| *root))))
             .collect();
         let pending =
@@ -151,7 +161,8 @@ impl Syncs {
     ) {
         let is_sound = local.partitions.has(partition) && stretches.len() <= MAX_NAMED;
         if is_sound && local.partitions.of(partition).is_owner && self.len() < MAX_QUEUED {
-            let synced = Synced { peer, partition, state: PartitionState::default(), epoch: None };
+            let synced =
+                Synced { peer, partition, is_inquiry: false, testimony: Testimony::default(), epoch: None };
             self.queues[1].push_front((Job { purpose: None, synced }, Start::Nudged(stretches)));
             self.start_descents(local);
         }
@@ -159,13 +170,16 @@ impl Syncs {
 
     pub fn replied(&mut self, local: &mut Local, from: NodeId, reply: RepairMessage) {
         match reply {
-            RepairMessage::Compared { id, run, members, is_fencing, states, roots } => {
+            RepairMessage::Compared { id, run, members, is_fencing, states, previous_owners, roots } => {
                 if self.comparisons.get(&id).is_some_and(|comparison| comparison.peer == from)
                     && let Some(mut comparison) = self.comparisons.remove(&id)
                 {
                     comparison.pending.answered(local);
-                    comparison.epoch = comparison.epoch.filter(|_| !is_fencing);
-                    self.compared(local, &comparison, run, members, &states, &roots);
+                    // No vote rests on an inquiry, so it need not wait for a fence.
+                    comparison.epoch =
+                        comparison.epoch.filter(|_| !is_fencing || comparison.purpose == Purpose::Inquiry);
+                    let testimonies = testimonies(&comparison.partitions, &states, &previous_owners);
+                    self.compared(local, &comparison, run, members, testimonies, &roots);
                     self.close(local, from, comparison.purpose);
                 }
             }
@@ -187,7 +201,7 @@ impl Syncs {
         comparison: &Comparison,
         run: Id,
         members: Digest,
-        states: &[(PartitionState, u16)],
+        testimonies: impl Iterator<Item = Testimony>,
         roots: &[(u16, Vec<Print>)],
     ) {
         let Comparison { peer, purpose, lens, .. } = *comparison;
@@ -195,20 +209,26 @@ impl Syncs {
         if members != local.view.digest() {
             reconcile(local, peer);
         }
-        let states = states.iter().flat_map(|(state, count)| std::iter::repeat_n(*state, (*count).into()));
-        for (index, (&(partition, sent), state)) in comparison.partitions.iter().zip(states).enumerate() {
+        for (index, (&(partition, sent), testimony)) in
+            comparison.partitions.iter().zip(testimonies).enumerate()
+        {
             let sent = lens.print(sent);
             let root = match roots.binary_search_by_key(&(index / GROUP), |(group, _)| usize::from(*group)) {
                 Ok(at) => roots[at].1.get(index % GROUP).copied().unwrap_or(Print::EMPTY),
                 Err(_) => sent,
             };
-            let synced = Synced { peer, partition, state, epoch };
+            let (own, theirs) = (local.partitions.of(partition), testimony.state);
+            let synced =
+                Synced { peer, partition, is_inquiry: purpose == Purpose::Inquiry, testimony, epoch };
             // A replica that is still unfit is fetching everything anyway.
             let is_fit = |state: PartitionState| state.is_owner && state.readiness > Readiness::WriteOnly;
             match purpose {
+                Purpose::Inquiry => self.finished.push(synced),
+                // A voter is only waiting for the peer to vote too, so that it can forget the peer's predecessors.
+                Purpose::CatchUp
+                    if own.readiness == Readiness::Quorum && theirs.readiness < Readiness::Quorum => {}
                 Purpose::CatchUp if root == sent || root == Print::EMPTY => self.finished.push(synced),
-                Purpose::Repair
-                    if root == sent || !is_fit(state) || !is_fit(local.partitions.of(partition)) => {}
+                Purpose::Repair if root == sent || !is_fit(theirs) || !is_fit(own) => {}
                 _ => {
                     *self.open.entry((peer, purpose)).or_default() += 1;
                     self.queues[purpose as usize]
@@ -316,11 +336,11 @@ impl Syncs {
 
     fn end(&mut self, local: &mut Local, job: Job, step: Step) {
         local.counters.syncs_abandoned += u64::from(step == Step::Abandoned);
-        if step == Step::Finished && job.purpose == Some(Purpose::CatchUp) {
-            self.finished.push(job.synced);
-        }
         if let Some(purpose) = job.purpose {
             self.close(local, job.synced.peer, purpose);
+        }
+        if step == Step::Finished && job.purpose == Some(Purpose::CatchUp) {
+            self.finished.push(job.synced);
         }
     }
 
@@ -341,4 +361,22 @@ impl Syncs {
     pub fn len(&self) -> usize {
         self.queues.iter().map(VecDeque::len).sum::<usize>() + self.descents.len()
     }
+}
+
+/// Unpacks what a `Compared` says of each partition that was asked about, in order.
+fn testimonies(
+    partitions: &[(Partition, Digest)],
+    states: &[(PartitionState, u16)],
+    previous_owners: &[(Partition, PreviousOwners)],
+) -> impl Iterator<Item = Testimony> {
+    let states = states.iter().flat_map(|(state, count)| std::iter::repeat_n(*state, (*count).into()));
+    partitions.iter().zip(states).map(|((partition, _), state)| {
+        let previous_owners = match previous_owners.binary_search_by_key(partition, |(listed, _)| *listed) {
+            _ if state.readiness < Readiness::Quorum => PreviousOwners::Unknown,
+            Ok(at) if previous_owners[at].1.names().len() > MAX_NAMED => PreviousOwners::Unknown,
+            Ok(at) => previous_owners[at].1.clone(),
+            Err(_) => PreviousOwners::NONE,
+        };
+        Testimony { state, previous_owners }
+    })
 }

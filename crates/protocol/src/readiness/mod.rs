@@ -6,16 +6,21 @@
 //! has ever finished taking the partition over, which makes it a source that others can catch up from.
 //!
 //! - `partitions` keeps those states.
+//! - `previous_owners` keeps what a voter knows of the members that have lost a partition.
 //! - [`rule`] says what a node's syncs have earned it, and whom it should sync with next.
 //!
-//! `background/catch_up.rs` gathers the facts for the rule, and does what it says.
+//! `background/catch_up` gathers the facts for the rule, and does what it says.
 
+#[cfg(test)]
+mod model;
 mod partitions;
+mod previous_owners;
 pub(crate) mod rule;
 
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::partitions::PartitionStates;
+pub(crate) use self::previous_owners::{PreviousOwners, Seats};
 
 /// What a node's copy of a partition may be used for. Each level includes the ones before it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

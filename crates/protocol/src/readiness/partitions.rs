@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use cartwheel_ring::{Layout, NodeId, Partition, Ring};
 
-use super::{Ownership, PartitionState, Readiness};
+use super::previous_owners::PreviousOwnerLists;
+use super::{Ownership, PartitionState, PreviousOwners, Readiness, Seats};
+use crate::membership::View;
 use crate::store::Store;
 
 /// One [`PartitionState`] for each partition of the ring, owned or not.
@@ -12,12 +14,18 @@ pub(crate) struct PartitionStates {
     all: Vec<PartitionState>,
     catching_up: BTreeSet<Partition>,
     strays: BTreeSet<Partition>,
+    previous_owners: PreviousOwnerLists,
 }
 
 impl PartitionStates {
     pub fn new(layout: &Layout) -> Self {
         let all = vec![PartitionState::default(); layout.partitions.into()];
-        Self { all, catching_up: BTreeSet::new(), strays: BTreeSet::new() }
+        Self {
+            all,
+            catching_up: BTreeSet::new(),
+            strays: BTreeSet::new(),
+            previous_owners: PreviousOwnerLists::default(),
+        }
     }
 
     /// Takes back what the disk says. It counts only if the disk also holds the ring that it was stored under.
@@ -61,6 +69,7 @@ impl PartitionStates {
                 self.all[partition.index()] = PartitionState { is_owner, readiness, ..self.of(partition) };
                 self.catching_up.remove(&partition);
                 self.strays.remove(&partition);
+                self.previous_owners.forget_partition(partition);
             }
             let now = self.of(partition);
             if is_owner && now.readiness < Readiness::Quorum {
@@ -71,8 +80,51 @@ impl PartitionStates {
         }
     }
 
+    /// After [`Self::follow`], notes who has lost the partitions in which this node still votes. Returns how many
+    /// lists have overflowed.
+    pub fn note_previous_owners(&mut self, before: &Ring, view: &View) -> u64 {
+        let is_previous_owner = |Seats { partition, dc }, node| {
+            view.ring().owners_in(dc, partition).all(|owner| owner != node) && view.is_present(node)
+        };
+        self.previous_owners.retain(is_previous_owner);
+        let mut overflowed = 0;
+        for (partition, state) in (0..).map(Partition).zip(&self.all) {
+            if state.readiness == Readiness::Quorum {
+                for node in before.owners(partition).iter().copied() {
+                    let seats = Seats { partition, dc: view.dc_of(node) };
+                    if is_previous_owner(seats, node) {
+                        overflowed += u64::from(self.previous_owners.add(seats, node));
+                    }
+                }
+            }
+        }
+        overflowed
+    }
+
+    /// What this node can tell a newcomer to the partition.
+    pub fn previous_owners(&self, partition: Partition) -> PreviousOwners {
+        match self.of(partition).readiness {
+            Readiness::Quorum => self.previous_owners.of(partition),
+            _ => PreviousOwners::Unknown,
+        }
+    }
+
+    /// The seats whose previous owners this node still has to remember.
+    pub fn unsettled(&self) -> impl Iterator<Item = Seats> {
+        self.previous_owners.unsettled()
+    }
+
+    pub fn is_unsettled(&self, seats: Seats) -> bool {
+        self.previous_owners.is_unsettled(seats)
+    }
+
+    pub fn forget_previous_owners(&mut self, seats: Seats) {
+        self.previous_owners.forget(seats);
+    }
+
     /// As at a start: no copy is read until it has caught up.
     pub fn distrust(&mut self) {
+        self.previous_owners = PreviousOwnerLists::default();
         for (partition, state) in (0..).map(Partition).zip(&mut self.all) {
             state.readiness = Readiness::WriteOnly;
             if state.is_owner {

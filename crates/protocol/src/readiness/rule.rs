@@ -2,15 +2,17 @@
 //!
 //! These are the only rules for that. They are functions of plain facts about one partition.
 //!
-//! A saved write that was not degraded is on W owners that had moved in. So a node that has synced with
-//! all the other such owners has it too, whatever disks have been lost, and may vote. It makes no difference
-//! whether the node is new to the partition or only restarted, except that a newcomer must also sync with
-//! the rest of its data center. One of those is the owner it replaces: that is the cheap place to copy from, and
-//! once that owner has replied under the new ring it no longer votes under the old.
+//! A saved write that was not degraded is on W owners that voted. To vote, a node must sync with every other owner.
+//! It must also be sure that the **previous owners** have been synced with: they may hold such a write, and once one
+//! has replied under the new ring it no longer votes under the old. There are three ways to be sure of that.
 //!
-//! When too few owners have moved in, as when several change at once or a cluster is founded, nobody knows
-//! where the writes are. The node then takes a **census**: it syncs with every member. That needs them all
-//! to be up. Until they are it only answers, once it has synced with another owner and with all that are.
+//! 1. An owner that has moved in has seen to the previous owners in its own data center. So if all have moved in, as
+//!    after a restart, nothing more is needed. If all but this node have, it can sync with its whole data center.
+//! 2. Another owner is a **guide**: it votes, and knows who the previous owners are. The node syncs with those.
+//!    This is the usual way for a new or wiped node, and the cluster's size makes no difference to it.
+//! 3. Otherwise nobody knows where the writes are, as when a cluster is founded or all of a partition's owners change.
+//!    The node takes a **census**: it syncs with every member. That needs them all to be up. Until they are it only
+//!    answers, once it has synced with another owner and with all that are.
 
 use super::{PartitionState, Readiness};
 
@@ -23,6 +25,23 @@ pub(crate) enum Coverage {
     /// Only members that are out of reach remain.
     AllInReach,
     All,
+}
+
+impl Coverage {
+    /// That of several sets together.
+    pub fn least(sets: impl Iterator<Item = Self>) -> Self {
+        sets.min().unwrap_or(Self::All)
+    }
+}
+
+/// Whether another owner votes, and knows who the previous owners are.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Guide {
+    #[default]
+    None,
+    /// One has said so, but has not been synced with since.
+    Heard,
+    Synced,
 }
 
 /// Where an owner stands with one partition in which it does not vote.
@@ -41,9 +60,18 @@ pub(crate) struct Facts {
     pub synced_owners: usize,
     pub moved_in_owners: usize,
     pub owners: Coverage,
+    /// Whether every other owner that is in reach has said what its state is.
+    pub has_heard_owners: bool,
+    pub guide: Guide,
+    /// The previous owners that the guides name.
+    pub previous_owners: Coverage,
+    /// Those of the owners and previous owners that are in this node's data center.
+    pub nearby: Coverage,
     /// The other members in this node's data center.
     pub dc_peers: Coverage,
     pub members: Coverage,
+    /// Whether it is this node's turn to sync with a whole data center, or with every member.
+    pub may_sweep: bool,
 }
 
 impl Facts {
@@ -65,6 +93,7 @@ impl Facts {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Grounds {
     Owners,
+    Guide,
     Census,
 }
 
@@ -74,6 +103,11 @@ pub(crate) fn grounds_to_vote(facts: &Facts) -> Option<Grounds> {
         None
     } else if facts.has_enough_owners() && has_told_predecessor {
         Some(Grounds::Owners)
+    } else if facts.guide == Guide::Synced
+        && facts.owners == Coverage::All
+        && facts.previous_owners == Coverage::All
+    {
+        Some(Grounds::Guide)
     } else if facts.members == Coverage::All {
         Some(Grounds::Census)
     } else {
@@ -98,28 +132,47 @@ pub(crate) fn is_enough_to_answer(own: PartitionState, peer: PartitionState) -> 
     peer.readiness > Readiness::WriteOnly || (peer.is_owner && (peer.has_moved_in() || own.has_moved_in()))
 }
 
-/// The members to sync with next. Each level includes the ones before it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// Whom to turn to next.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Sources {
-    /// Those of its data center that a newcomer has not synced with.
+    /// Fetch nothing yet, and ask the other owners what they know.
+    Inquiry,
+    /// The owners and previous owners in this node's data center, which are the cheap place to copy from.
+    Nearby,
+    /// The rest of its data center, since nobody knows which of them had the partition.
     DcPeers,
-    /// The other owners, until each has been found to have moved in.
+    /// The other owners, and the previous owners that they name.
     Owners,
-    /// Every member that has not been synced with.
+    /// Those, and every other member.
     Census,
 }
 
 pub(crate) fn sources(facts: &Facts) -> Sources {
-    let can_copy_nearby = !facts.own.has_moved_in() && facts.dc_peers == Coverage::Partial;
+    let has_guide = facts.guide > Guide::None;
+    if !facts.own.has_moved_in() {
+        if !facts.has_heard_owners {
+            return Sources::Inquiry;
+        } else if has_guide && facts.nearby == Coverage::Partial {
+            return Sources::Nearby;
+        } else if !has_guide && facts.dc_peers == Coverage::Partial {
+            return if facts.may_sweep { Sources::DcPeers } else { Sources::Inquiry };
+        }
+    }
     // With an owner out of reach no census can end in a vote, but a partial one can still end in answers.
     let needed = if facts.has_only_empty_owners() { Coverage::AllInReach } else { Coverage::All };
-    if can_copy_nearby || facts.has_enough_owners() {
-        Sources::DcPeers
-    } else if facts.owners >= needed {
+    let needs_census = !has_guide && !facts.has_enough_owners() && facts.owners >= needed;
+    if needs_census && facts.may_sweep && facts.old_acknowledgements_expired {
         Sources::Census
     } else {
         Sources::Owners
     }
+}
+
+/// Whether a voter may forget a partition's previous owners in one data center, having synced with so many of the
+/// present owners there and found them voting. It counts itself if it is one. A seat that is empty has nobody in it
+/// to have synced with its last holder.
+pub(crate) fn may_forget_previous_owners(voting_owners: usize, replicas_per_dc: usize) -> bool {
+    voting_owners >= replicas_per_dc
 }
 
 #[cfg(test)]
@@ -134,7 +187,15 @@ mod tests {
     const RESTARTED: PartitionState = PartitionState { ownership: Ownership::Owned, ..NEW };
 
     fn unsynced(own: PartitionState) -> Facts {
-        Facts { own, old_acknowledgements_expired: true, replicas: 3, other_owners: 2, ..Facts::default() }
+        Facts {
+            own,
+            may_sweep: true,
+            has_heard_owners: true,
+            old_acknowledgements_expired: true,
+            replicas: 3,
+            other_owners: 2,
+            ..Facts::default()
+        }
     }
 
     /// It has synced with both other owners, of which so many had moved in.
@@ -147,6 +208,7 @@ mod tests {
     #[test]
     fn what_syncs_earn() {
         let (restarted, new) = (with_owners(RESTARTED, 2), with_owners(NEW, 2));
+        let guided = Facts { guide: Guide::Synced, previous_owners: All, ..new };
         let one_of_two = Facts { other_owners: 1, synced_owners: 1, ..with_owners(RESTARTED, 1) };
         let cases = [
             ("nothing", unsynced(RESTARTED), WriteOnly),
@@ -158,6 +220,11 @@ mod tests {
             ),
             ("a newcomer without its data center", Facts { dc_peers: AllInReach, ..new }, DegradedOnly),
             ("a newcomer with it", Facts { dc_peers: All, ..new }, Quorum),
+            ("a newcomer with a guide", guided, Quorum),
+            ("while another owner is new too", Facts { moved_in_owners: 1, ..guided }, Quorum),
+            ("a guide that was only heard", Facts { guide: Guide::Heard, ..guided }, DegradedOnly),
+            ("a previous owner is dead", Facts { previous_owners: AllInReach, ..guided }, DegradedOnly),
+            ("an owner is dead", Facts { owners: AllInReach, moved_in_owners: 1, ..guided }, DegradedOnly),
             ("another owner is new", with_owners(RESTARTED, 1), DegradedOnly),
             ("a census", Facts { members: All, ..with_owners(NEW, 0) }, Quorum),
             ("a census less the dead", Facts { members: AllInReach, ..with_owners(NEW, 0) }, DegradedOnly),
@@ -174,6 +241,7 @@ mod tests {
 
     #[test]
     fn whom_to_sync_with_next() {
+        let guided = Facts { guide: Guide::Heard, ..unsynced(NEW) };
         let one_in_reach = |own, moved_in| Facts {
             synced_owners: 1,
             owners: AllInReach,
@@ -181,7 +249,21 @@ mod tests {
             ..with_owners(own, moved_in)
         };
         let cases = [
-            ("a newcomer", unsynced(NEW), Sources::DcPeers),
+            ("a newcomer", Facts { has_heard_owners: false, ..unsynced(NEW) }, Sources::Inquiry),
+            ("with a guide", guided, Sources::Nearby),
+            ("whose predecessor is dead", Facts { nearby: AllInReach, ..guided }, Sources::Owners),
+            (
+                "a guide spares a census",
+                Facts { guide: Guide::Synced, ..with_owners(RESTARTED, 1) },
+                Sources::Owners,
+            ),
+            ("with no guide", unsynced(NEW), Sources::DcPeers),
+            ("before its turn", Facts { may_sweep: false, ..unsynced(NEW) }, Sources::Inquiry),
+            (
+                "a census before its turn",
+                Facts { may_sweep: false, ..with_owners(RESTARTED, 1) },
+                Sources::Owners,
+            ),
             ("with its data center dead", Facts { dc_peers: AllInReach, ..unsynced(NEW) }, Sources::Owners),
             ("a restart", unsynced(RESTARTED), Sources::Owners),
             ("another owner is new", with_owners(RESTARTED, 1), Sources::Census),

@@ -6,6 +6,14 @@ use cartwheel_sim::{Cluster, Shape, add, cart, millis, seconds};
 
 use crate::{beside, cart_bound_for, may_bring_rows, neighbours, nine, three};
 
+/// Whether the owner that keeps its disk still remembers the previous owners. If it does not, the story also keeps
+/// the leaver out of reach for a while, so that no sync with it happens by luck.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Guide {
+    Votes,
+    HasRestarted,
+}
+
 #[test]
 fn a_node_that_restarts_alone_takes_writes_and_serves_no_reads() {
     let (key, (mut cluster, [a, ..])) = (cart("k"), three());
@@ -144,6 +152,11 @@ fn a_previous_owner_on_an_old_disk_does_not_confirm_a_write_as_an_owner() {
 /// With only two owners left, one of a write's two copies may be on the node that is leaving.
 #[test]
 fn a_wiped_owner_does_not_vote_without_a_leaver_that_nobody_replaces() {
+    wipe_an_owner_while_another_leaves(Guide::Votes);
+    wipe_an_owner_while_another_leaves(Guide::HasRestarted);
+}
+
+fn wipe_an_owner_while_another_leaves(guide: Guide) {
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
     cluster.isolate(&[a]);
     cluster.save(b, &key, add("mug", 1));
@@ -152,8 +165,18 @@ fn a_wiped_owner_does_not_vote_without_a_leaver_that_nobody_replaces() {
     cluster.mend_all();
     cluster.hold(move |packet| packet.from == c && packet.kind == "survey");
     cluster.leave(c, c);
+    if guide == Guide::HasRestarted {
+        cluster.run_for(millis(500));
+        cluster.isolate(&[c]);
+        cluster.restart(a);
+    }
     cluster.start(b);
     cluster.run_for(seconds(10));
+    if guide == Guide::HasRestarted {
+        assert_eq!(cluster.shows(a, &key), "nothing (degraded)");
+        cluster.mend_all();
+        cluster.run_for(seconds(10));
+    }
     assert_eq!(cluster.shows(a, &key), "1 mug");
     cluster.finish();
 }
@@ -269,6 +292,11 @@ fn a_death_during_the_founding_leaves_reads_degraded_and_not_refused() {
 /// Its disk says that it has moved in, but that was before it was replaced. The write is with its replacement.
 #[test]
 fn an_old_disk_does_not_vouch_for_a_partition_that_it_has_lost_and_regained() {
+    regain_a_partition_on_an_old_disk(Guide::Votes);
+    regain_a_partition_on_an_old_disk(Guide::HasRestarted);
+}
+
+fn regain_a_partition_on_an_old_disk(guide: Guide) {
     let (mut cluster, [a, b, c]) = three();
     let key = cart_bound_for(&cluster, &["a2"]);
     cluster.run_for(millis(100));
@@ -285,10 +313,20 @@ fn an_old_disk_does_not_vouch_for_a_partition_that_it_has_lost_and_regained() {
     cluster.take_held();
     cluster.hold(move |packet| packet.from == newcomer && matches!(packet.kind, "survey" | "nudge"));
     cluster.leave(newcomer, c);
+    if guide == Guide::HasRestarted {
+        cluster.run_for(millis(200));
+        cluster.isolate(&[newcomer]);
+        cluster.restart(c);
+    }
     cluster.start(b);
     cluster.run_for(seconds(1));
     cluster.start(a);
     cluster.run_for(seconds(10));
+    if guide == Guide::HasRestarted {
+        assert_eq!(cluster.shows(c, &key), "nothing (degraded)");
+        cluster.mend_all();
+        cluster.run_for(seconds(10));
+    }
     assert_eq!(cluster.shows(c, &key), "1 mug");
     cluster.finish();
 }

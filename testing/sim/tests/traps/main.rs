@@ -21,6 +21,7 @@ mod large_values;
 mod link_cap;
 mod lowering;
 mod membership;
+mod newcomers;
 mod pages;
 mod placement;
 mod quorums;

@@ -1,0 +1,466 @@
+//! One partition through joins, leaves, removals, restarts and lost disks, in random schedules.
+//!
+//! The model uses the real rule and the real lists of previous owners, and no messages or clocks, so it tries far more
+//! changes of ring than the simulator can. Its placement is an arbitrary function of a data center's active members,
+//! so any change may move any seat. Of the saved writes of which a copy survives, a node that begins to vote must hold
+//! all that are older than its syncs, and any read quorum must together hold them all.
+
+use cartwheel_ring::{NodeId, Partition};
+use fastrand::Rng;
+
+use super::previous_owners::PreviousOwnerLists;
+use super::rule::{self, Coverage, Facts, Guide};
+use super::{Ownership, PartitionState, PreviousOwners, Readiness, Seats};
+
+const DCS: usize = 3;
+const NODES: usize = 3 * DCS;
+const STEPS: usize = 120;
+/// A disk that is lost takes its member list back in time. If all owners lose theirs, nothing remembers a ring.
+const MOST_LOST_DISKS: usize = 2;
+const PARTITION: Partition = Partition(0);
+
+/// A mistake that the model must find.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Flaw {
+    SkipPreviousOwners,
+    ForgetWithoutRows,
+    ForgetForAnEmptySeat,
+    ReleaseToOwnersThatDoNotVote,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    #[default]
+    Unlisted,
+    Active,
+    Leaving,
+    Gone,
+}
+
+#[derive(Clone, Copy)]
+enum Step {
+    TellMost,
+    TellOne,
+    Sync,
+    Conclude,
+    /// Agrees on the member list with most nodes, syncs with them, and concludes.
+    CatchUp,
+    HandOver,
+    Write,
+    Join,
+    Leave,
+    LeaveAllJoiners,
+    Remove,
+    Restart,
+    BackUp,
+    RollBack,
+    Wipe,
+}
+
+/// The steps of one run, each as often as it is likely. A run leaves out about half of the optional kinds, because
+/// a deep schedule usually needs something not to happen.
+fn menu(rng: &mut Rng) -> Vec<Step> {
+    use Step::*;
+    let mut menu = [vec![CatchUp; 16], vec![Write; 8], vec![Join; 2]].concat();
+    let frequent = [TellMost, TellOne, Sync, Conclude, HandOver].map(|step| vec![step; 12]);
+    let rare = [Leave, LeaveAllJoiners, Remove, Restart, BackUp, RollBack, Wipe].map(|step| vec![step]);
+    menu.extend(frequent.into_iter().chain(rare).filter(|_| rng.bool()).flatten());
+    menu
+}
+
+type List = [Stage; NODES];
+
+fn is_present(list: &List, node: usize) -> bool {
+    matches!(list[node], Stage::Active | Stage::Leaving)
+}
+
+fn seats_of(node: usize) -> Seats {
+    Seats { partition: PARTITION, dc: node % DCS }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Disk {
+    list: List,
+    is_owner: bool,
+    ownership: Ownership,
+    /// A bit for each write: those that it holds, and those that it has confirmed or has been handed.
+    rows: u64,
+    entrusted: u64,
+}
+
+#[derive(Clone, Default)]
+struct Node {
+    is_running: bool,
+    disk: Disk,
+    backup: Disk,
+    readiness: Readiness,
+    previous_owners: PreviousOwnerLists,
+    /// What each member said when it was synced with, under the present list.
+    synced: [Option<(PartitionState, PreviousOwners)>; NODES],
+    /// How many writes had been saved at the first of those syncs.
+    writes_before_syncs: u32,
+}
+
+impl Node {
+    fn state(&self) -> PartitionState {
+        PartitionState {
+            is_owner: self.disk.is_owner,
+            ownership: self.disk.ownership,
+            readiness: self.readiness,
+        }
+    }
+
+    fn votes(&self) -> bool {
+        self.is_running && self.readiness == Readiness::Quorum
+    }
+}
+
+struct World {
+    flaw: Option<Flaw>,
+    seats_per_dc: usize,
+    placement: u64,
+    menu: Vec<Step>,
+    rng: Rng,
+    nodes: [Node; NODES],
+    joined: [bool; NODES],
+    writes: u32,
+    lost_disks: usize,
+    /// It takes part in nothing, and keeps its state.
+    cut_off: Option<usize>,
+    has_voted_without_a_write: bool,
+}
+
+impl World {
+    fn new(seed: u64, flaw: Option<Flaw>) -> Self {
+        let mut rng = Rng::with_seed(seed);
+        let seats_per_dc = if rng.u8(..4) == 0 { 2 } else { 1 };
+        let joined: [bool; NODES] = std::array::from_fn(|node| node < DCS * seats_per_dc);
+        let list = joined.map(|has_joined| if has_joined { Stage::Active } else { Stage::Unlisted });
+        let disk = Disk { list, is_owner: true, ownership: Ownership::Owned, ..Disk::default() };
+        let founder =
+            Node { is_running: true, disk, backup: disk, readiness: Readiness::Quorum, ..Node::default() };
+        let nodes = joined.map(|has_joined| if has_joined { founder.clone() } else { Node::default() });
+        Self {
+            flaw,
+            seats_per_dc,
+            placement: rng.u64(..),
+            menu: menu(&mut rng),
+            rng,
+            nodes,
+            joined,
+            writes: 0,
+            lost_disks: 0,
+            cut_off: (seed % 2 == 1).then_some(0),
+            has_voted_without_a_write: false,
+        }
+    }
+
+    fn owners(&self, list: &List) -> Vec<usize> {
+        let mut owners = Vec::new();
+        for dc in 0..DCS {
+            let mut active: Vec<_> =
+                (dc..NODES).step_by(DCS).filter(|node| list[*node] == Stage::Active).collect();
+            Rng::with_seed(active.iter().fold(self.placement, |seed, node| seed ^ 1 << node))
+                .shuffle(&mut active);
+            owners.extend(active.into_iter().take(self.seats_per_dc));
+        }
+        owners.sort_unstable();
+        owners
+    }
+
+    fn is_in_reach(&self, node: usize) -> bool {
+        self.nodes[node].is_running && self.cut_off != Some(node)
+    }
+
+    fn surviving_writes(&self) -> u64 {
+        self.nodes.iter().fold(0, |writes, node| writes | node.disk.entrusted)
+    }
+
+    fn owners_at(&self, node: usize) -> Vec<usize> {
+        self.owners(&self.nodes[node].disk.list)
+    }
+
+    fn learn(&mut self, me: usize, news: List) {
+        let old = self.nodes[me].disk.list;
+        let list: List = std::array::from_fn(|node| old[node].max(news[node]));
+        if list == old {
+            return;
+        }
+        let (before, after) = (self.owners(&old), self.owners(&list));
+        let node = &mut self.nodes[me];
+        node.disk.list = list;
+        node.synced = Default::default();
+        if after.contains(&me) != node.disk.is_owner {
+            node.disk.is_owner = !node.disk.is_owner;
+            node.disk.ownership =
+                if node.disk.is_owner { Ownership::Bootstrapping } else { Ownership::Releasing };
+            node.readiness = node.readiness.min(Readiness::DegradedOnly);
+            node.previous_owners.forget_partition(PARTITION);
+        }
+        let has_dc_changed = (me % DCS..NODES).step_by(DCS).any(|peer| list[peer] != old[peer]);
+        if node.votes() {
+            before
+                .into_iter()
+                .for_each(|owner| _ = node.previous_owners.add(seats_of(owner), NodeId(owner as u64)));
+            node.previous_owners
+                .retain(|_, id| is_present(&list, id.0 as usize) && !after.contains(&(id.0 as usize)));
+        } else if node.disk.is_owner && has_dc_changed {
+            node.disk.ownership = Ownership::Bootstrapping;
+        }
+    }
+
+    fn sync(&mut self, me: usize, peer: usize) {
+        let theirs = self.nodes[peer].clone();
+        let previous_owners =
+            if theirs.votes() { theirs.previous_owners.of(PARTITION) } else { PreviousOwners::Unknown };
+        let node = &mut self.nodes[me];
+        if !(node.votes() && (!theirs.votes() || self.flaw == Some(Flaw::ForgetWithoutRows))) {
+            node.disk.rows |= theirs.disk.rows;
+        }
+        if rule::is_enough_to_answer(node.state(), theirs.state()) {
+            node.readiness = node.readiness.max(Readiness::DegradedOnly);
+        }
+        if node.disk.list == theirs.disk.list && is_present(&node.disk.list, peer) {
+            if node.synced.iter().all(Option::is_none) {
+                node.writes_before_syncs = self.writes;
+            }
+            node.synced[peer] = Some((theirs.state(), previous_owners));
+        }
+    }
+
+    fn facts(&self, me: usize) -> Facts {
+        let node = &self.nodes[me];
+        let mut owners = self.owners_at(me);
+        owners.retain(|owner| *owner != me);
+        let said = || owners.iter().filter_map(|owner| node.synced[*owner].as_ref());
+        let coverage = |includes: &dyn Fn(usize) -> bool| {
+            let mut others = (0..NODES).filter(|peer| *peer != me && is_present(&node.disk.list, *peer));
+            if others.all(|peer| !includes(peer) || node.synced[peer].is_some()) {
+                Coverage::All
+            } else {
+                Coverage::Partial
+            }
+        };
+        // The first guide alone, since one must be enough.
+        let guide = said().map(|(_, named)| named).find(|named| **named != PreviousOwners::Unknown);
+        let named =
+            guide.filter(|_| self.flaw != Some(Flaw::SkipPreviousOwners)).map_or(&[][..], |it| it.names());
+        Facts {
+            own: node.state(),
+            old_acknowledgements_expired: true,
+            replicas: DCS * self.seats_per_dc,
+            other_owners: owners.len(),
+            has_leavers: node.disk.list.contains(&Stage::Leaving),
+            moved_in_owners: said().filter(|(state, _)| state.has_moved_in()).count(),
+            owners: coverage(&|peer| owners.contains(&peer)),
+            guide: if guide.is_some() { Guide::Synced } else { Guide::None },
+            previous_owners: coverage(&|peer| named.contains(&NodeId(peer as u64))),
+            dc_peers: coverage(&|peer| peer % DCS == me % DCS),
+            members: coverage(&|_| true),
+            ..Facts::default()
+        }
+    }
+
+    /// Begins to vote, or forgets previous owners, if the syncs so far allow it.
+    fn conclude(&mut self, me: usize) {
+        let (facts, owners) = (self.facts(me), self.owners_at(me));
+        let surviving = self.surviving_writes();
+        let node = &mut self.nodes[me];
+        if node.votes() {
+            for dc in 0..DCS {
+                let there = || owners.iter().filter(|owner| **owner % DCS == dc);
+                let votes = |owner: usize| {
+                    node.synced[owner].as_ref().is_some_and(|(it, _)| it.readiness == Readiness::Quorum)
+                };
+                let voting = there().filter(|owner| **owner == me || votes(**owner)).count();
+                let seats = if self.flaw == Some(Flaw::ForgetForAnEmptySeat) {
+                    there().count()
+                } else {
+                    self.seats_per_dc
+                };
+                if rule::may_forget_previous_owners(voting, seats) {
+                    node.previous_owners.forget(Seats { partition: PARTITION, dc });
+                }
+            }
+        } else if rule::grounds_to_vote(&facts).is_some() {
+            self.has_voted_without_a_write |=
+                (surviving & !node.disk.rows).trailing_zeros() < node.writes_before_syncs;
+            node.readiness = Readiness::Quorum;
+            node.disk.ownership = Ownership::Owned;
+            node.synced = Default::default();
+        }
+    }
+
+    fn hand_over(&mut self, me: usize) {
+        let owners = self.owners_at(me);
+        let needed = if self.flaw == Some(Flaw::ReleaseToOwnersThatDoNotVote) {
+            Readiness::DegradedOnly
+        } else {
+            Readiness::Quorum
+        };
+        let accepts = |owner: &usize| {
+            self.is_in_reach(*owner)
+                && self.nodes[*owner].readiness >= needed
+                && self.owners_at(*owner) == owners
+        };
+        if owners.is_empty() || !owners.iter().all(accepts) {
+            return;
+        }
+        let Disk { list, rows, entrusted, .. } = self.nodes[me].disk;
+        for owner in owners {
+            self.nodes[owner].disk.rows |= rows;
+            self.nodes[owner].disk.entrusted |= entrusted;
+        }
+        self.restart(me, Disk { list, ..Disk::default() });
+        if list[me] == Stage::Leaving && self.rng.bool() {
+            self.order(me, me, Stage::Gone);
+        }
+    }
+
+    fn order(&mut self, via: usize, node: usize, stage: Stage) {
+        self.learn(via, std::array::from_fn(|other| if other == node { stage } else { Stage::Unlisted }));
+    }
+
+    fn restart(&mut self, me: usize, disk: Disk) {
+        self.nodes[me] = Node { is_running: true, disk, backup: self.nodes[me].backup, ..Node::default() };
+    }
+
+    /// A node with an empty disk takes its list from a member.
+    fn start_empty(&mut self, me: usize, via: usize) {
+        let list = self.nodes[via].disk.list;
+        self.restart(me, Disk::default());
+        self.order(me, me, Stage::Active);
+        self.learn(me, list);
+        self.joined[me] = true;
+    }
+
+    fn step(&mut self) {
+        if self.rng.u8(..50) == 0 {
+            self.cut_off = self.cut_off.xor(Some(self.rng.usize(..DCS)));
+        }
+        let running: Vec<_> = (0..NODES).filter(|node| self.is_in_reach(*node)).collect();
+        if running.is_empty() {
+            return;
+        }
+        let [me, peer] = [(); 2].map(|()| running[self.rng.usize(..running.len())]);
+        let some: Vec<_> =
+            running.iter().copied().filter(|node| *node != me && self.rng.u8(..5) > 0).collect();
+        let may_lose_disk = self.lost_disks < MOST_LOST_DISKS && peer != me;
+        let disk = self.nodes[me].disk;
+        // A change of members is made in one data center, or alike in all of them.
+        let number = self.rng.usize(..NODES);
+        let changed =
+            if self.rng.bool() { number..number + 1 } else { number / DCS * DCS..number / DCS * DCS + DCS };
+        match self.menu[self.rng.usize(..self.menu.len())] {
+            Step::TellMost => some.into_iter().for_each(|node| self.learn(node, disk.list)),
+            Step::TellOne => self.learn(peer, disk.list),
+            Step::Sync if disk.is_owner => some.into_iter().for_each(|node| self.sync(me, node)),
+            Step::Conclude if disk.is_owner => self.conclude(me),
+            Step::CatchUp if disk.is_owner => {
+                some.iter().for_each(|node| self.learn(me, self.nodes[*node].disk.list));
+                some.iter().for_each(|node| self.learn(*node, self.nodes[me].disk.list));
+                if self.nodes[me].disk.is_owner {
+                    some.into_iter().for_each(|node| self.sync(me, node));
+                    self.conclude(me);
+                }
+            }
+            Step::HandOver if !disk.is_owner => self.hand_over(me),
+            Step::Write if self.writes < u64::BITS && self.vote_together(me, peer) => {
+                for node in [me, peer] {
+                    self.nodes[node].disk.rows |= 1 << self.writes;
+                    self.nodes[node].disk.entrusted |= 1 << self.writes;
+                }
+                self.writes += 1;
+            }
+            Step::Join => {
+                for joiner in changed {
+                    if !self.joined[joiner] {
+                        self.start_empty(joiner, me);
+                    }
+                }
+            }
+            Step::Leave => {
+                for leaver in changed.filter(|node| disk.list[*node] == Stage::Active) {
+                    self.order(me, leaver, Stage::Leaving);
+                }
+            }
+            Step::LeaveAllJoiners => {
+                for leaver in
+                    (DCS * self.seats_per_dc..NODES).filter(|node| disk.list[*node] == Stage::Active)
+                {
+                    self.order(me, leaver, Stage::Leaving);
+                }
+            }
+            Step::Remove if may_lose_disk && is_present(&disk.list, peer) => {
+                self.lost_disks += usize::from(self.nodes[peer].disk.rows != 0);
+                self.nodes[peer] = Node::default();
+                self.order(me, peer, Stage::Gone);
+            }
+            Step::Restart => self.restart(me, disk),
+            Step::BackUp => self.nodes[me].backup = disk,
+            Step::RollBack if may_lose_disk && self.nodes[me].backup.list[me] != Stage::Unlisted => {
+                self.lost_disks += 1;
+                self.restart(me, Disk { entrusted: 0, ..self.nodes[me].backup });
+            }
+            Step::Wipe if may_lose_disk => {
+                self.lost_disks += 1;
+                self.start_empty(me, peer);
+            }
+            _ => {}
+        }
+    }
+
+    fn vote_together(&self, one: usize, other: usize) -> bool {
+        one != other
+            && self.nodes[one].votes()
+            && self.nodes[other].votes()
+            && self.owners_at(one) == self.owners_at(other)
+    }
+
+    /// W is 2, so R is N - 1.
+    fn can_serve_a_stale_read(&self) -> bool {
+        let surviving = self.surviving_writes();
+        let voters: Vec<_> = (0..NODES).filter(|node| self.nodes[*node].votes()).collect();
+        (0..self.writes).filter(|write| surviving >> write & 1 == 1).any(|write| {
+            let lacking = || voters.iter().filter(|node| self.nodes[**node].disk.rows >> write & 1 == 0);
+            let r = DCS * self.seats_per_dc - 1;
+            lacking().count() >= r
+                && lacking()
+                    .any(|one| lacking().filter(|other| self.vote_together(*one, **other)).count() + 1 >= r)
+        })
+    }
+}
+
+fn fails(seed: u64, flaw: Option<Flaw>) -> bool {
+    let mut world = World::new(seed, flaw);
+    (0..STEPS).any(|_| {
+        world.step();
+        world.has_voted_without_a_write || world.can_serve_a_stale_read()
+    })
+}
+
+#[test]
+fn no_schedule_loses_sight_of_a_write() {
+    assert_eq!((0..100_000).find(|seed| fails(*seed, None)), None);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn no_schedule_of_three_million_loses_sight_of_a_write() {
+    assert_eq!((0..3_000_000).find(|seed| fails(*seed, None)), None);
+}
+
+/// Each search starts just before the first seed that is known to fail, to save time.
+#[test]
+fn each_flaw_loses_sight_of_a_write() {
+    let flaws = [
+        (Flaw::SkipPreviousOwners, 0),
+        (Flaw::ForgetForAnEmptySeat, 0),
+        (Flaw::ForgetWithoutRows, 85_000),
+        (Flaw::ReleaseToOwnersThatDoNotVote, 689_000),
+    ];
+    for (flaw, first) in flaws {
+        let seed = (first..3_000_000).find(|seed| fails(*seed, Some(flaw)));
+        assert!(seed.is_some_and(|seed| !fails(seed, None)), "{flaw:?}: {seed:?}");
+    }
+}
