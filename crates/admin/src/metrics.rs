@@ -201,7 +201,12 @@ impl Page {
             "Times that a path was found to drop large datagrams",
         )
         .is(peers.narrowings());
-        self.gauge("cartwheel_peer_streams", "Open connections to and from peers").is(peers.streams());
+        self.gauge("cartwheel_peer_links", "Peers to which a link is up").is(peers.links_up());
+        self.gauge("cartwheel_peer_streams", "Open TCP connections with peers").is(peers.connections());
+        self.counter("cartwheel_peer_handshakes_total", "Handshake messages that took public-key work")
+            .is(peers.handshakes());
+        self.counter("cartwheel_peer_link_resets_total", "Times that messages to a peer may have been lost")
+            .is(peers.resets());
         self.gauge("cartwheel_peer_queued_bytes", "Bytes waiting to be written to peers")
             .is(peers.queued_bytes());
     }

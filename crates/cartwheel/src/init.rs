@@ -1,10 +1,10 @@
-//! `cartwheel init`: writes a cluster file.
+//! `cartwheel init`: writes a cluster file, and the admission key beside it.
 
 use std::path::PathBuf;
 
-use anyhow::{Error, Result};
+use anyhow::{Error, Result, ensure};
 use cartwheel_protocol::DEFAULT_MAX_CART_BYTES;
-use cartwheel_runtime::ClusterFile;
+use cartwheel_runtime::{ClusterFile, ClusterFileError};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -50,10 +50,17 @@ impl Shape {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let cluster = args.shape.cluster(args.datacenters)?;
+    let mut cluster = args.shape.cluster(args.datacenters)?;
+    ensure!(!args.file.exists(), ClusterFileError::Exists(args.file));
+    let admission_key = cluster.create_admission_key(&args.file)?;
     cluster.create(&args.file)?;
     let (path, n, r, w) = (args.file.display(), cluster.replicas(), cluster.r, cluster.w);
     println!("Wrote {path}: cluster {}, N={n}, R={r}, W={w}. Keep it private.", cluster.id);
-    println!("Copy it to each machine, and start a node there with `cartwheel node --cluster {path} ...`.");
+    println!(
+        "Wrote {}: the admission key. Whoever has both files can join the cluster.\n\
+         For a trial, copy both to each machine, and start a node there with `cartwheel node --cluster {path} ...`.\n\
+         In production, keep the key off the nodes, and give each a credential from `cartwheel admit`.",
+        admission_key.display()
+    );
     Ok(())
 }

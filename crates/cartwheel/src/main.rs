@@ -1,5 +1,6 @@
 //! The `cartwheel` command: one module for each subcommand.
 
+mod admit;
 mod dev;
 mod init;
 mod node;
@@ -29,6 +30,8 @@ enum Command {
     Dev(dev::Args),
     /// Write the file that makes a new cluster
     Init(init::Args),
+    /// Issue the credential with which one node joins a cluster
+    Admit(admit::Args),
     /// Run a node
     Node(Box<node::Args>),
     /// Change the secret in a cluster file, with no downtime
@@ -67,6 +70,7 @@ fn run(command: Command) -> Result<()> {
     match command {
         Command::Dev(args) => dev::run(args),
         Command::Init(args) => init::run(args),
+        Command::Admit(args) => admit::run(args),
         Command::Node(args) => node::run(*args),
         Command::Secret(args) => secret::run(args),
         Command::Token(args) => token::run(args),

@@ -1,4 +1,4 @@
-//! `cartwheel secret`: the three steps of a rotation.
+//! `cartwheel secret`: the three steps of a rotation, and the replacement of the admission key.
 
 use std::path::PathBuf;
 
@@ -20,12 +20,23 @@ enum Step {
     Use,
     /// Last, once every node has that file: refuse the old ones
     Retire,
+    /// No part of a rotation: replace an admission key that is lost or stolen, which voids every credential
+    Admission,
 }
 
 pub fn run(Args { step, file }: Args) -> Result<()> {
     let mut cluster = ClusterFile::load(&file)?;
     let path = file.display();
     let next = match step {
+        Step::Admission => {
+            let key = cluster.create_admission_key(&file)?;
+            cluster.replace(&file)?;
+            println!(
+                "Changed {path}, and wrote {}. Restart every node with that cluster file and a new credential.",
+                key.display()
+            );
+            return Ok(());
+        }
         Step::Add => {
             ensure!(cluster.next_secret.is_none(), "one is added already: run `cartwheel secret use {path}`");
             cluster.next_secret = Some(Secret::generate());

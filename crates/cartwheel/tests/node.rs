@@ -4,13 +4,15 @@ use std::fs;
 use std::io::Write;
 use std::net::{TcpStream, UdpSocket};
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use cartwheel_harness::{Cluster, Spec, wait_for};
+use cartwheel_runtime::ClusterFile;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::json;
@@ -86,6 +88,72 @@ fn a_node_with_an_edited_layout_cannot_join() -> Result<()> {
     let mut cluster = three_nodes()?;
     write_with_fewer_partitions(&cluster, "edited.toml")?;
     expect_outsider_refused(&mut cluster, "edited.toml")
+}
+
+fn admission_key_in(dir: &Path) -> Result<PathBuf> {
+    let path = dir.join("cluster.toml");
+    Ok(ClusterFile::load(&path)?.admission_key_path(&path))
+}
+
+#[test]
+fn the_cluster_file_alone_admits_no_node() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    fs::remove_file(admission_key_in(cluster.dir())?)?;
+    expect_outsider_refused(&mut cluster, "cluster.toml")?;
+    let logs: String = cluster.names().iter().map(|name| log_of(&cluster, name)).collect();
+    assert!(logs.contains("not signed by this cluster's admission key") && !logs.contains("outsider"));
+
+    // A node that has admitted itself does not need the key again.
+    cluster.kill("east-1")?;
+    cluster.restart("east-1")?;
+    cluster.settle()?;
+    everyone_confirms(&cluster)
+}
+
+#[test]
+fn a_node_that_is_given_a_credential_joins_without_the_admission_key_on_any_disk() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    cluster.client("east-1").add("ada?w=3", "mug", 2)?.json()?;
+    let dir = cluster.dir().to_owned();
+    fs::rename(admission_key_in(&dir)?, dir.join("vault"))?;
+    let admit = "admit --cluster cluster.toml --name east-1 --dc east east-1.toml";
+    fails(&mut cartwheel(&dir, admit), "cannot read admission-");
+    fails(cartwheel(&dir, admit).arg("--admission-key=cluster.toml"), "is not this cluster's admission key");
+    succeeds(cartwheel(&dir, admit).arg("--admission-key=vault"));
+    for private in ["vault", "east-1.toml", "east-1/credential.toml"] {
+        assert_eq!(fs::metadata(dir.join(private))?.permissions().mode() & 0o777, 0o600);
+    }
+    let other_node = NODE.replace("east-1", "east-2") + " --credential east-1.toml";
+    fails(&mut cartwheel(&dir, &other_node), "its credential is for east-1 in east");
+
+    cluster.kill("east-1")?;
+    cluster.wipe("east-1")?;
+    let words = cluster.command("east-1");
+    let mut command = Command::new(&words[0]);
+    command.args(&words[1..]).args(["--stop-with-stdin", "--credential"]).arg(dir.join("east-1.toml"));
+    let mut node = command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn()?;
+    let cart = wait_for("a read from every owner", Duration::from_secs(60), || {
+        cluster.client("east-1").cart("ada?r=3&strict=true")?.json()
+    });
+    node.wait()?;
+    assert_eq!(cart?["items"], json!({"mug": 2}));
+    Ok(())
+}
+
+#[test]
+fn a_node_whose_credential_is_damaged_admits_itself_again() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let kept = cluster.node("east-1").data_dir.join("credential.toml");
+    let harms: [fn(&str) -> String; 2] =
+        [|text| text[..200].into(), |text| text.replace("issued = 1", "issued = 2")];
+    for harm in harms {
+        cluster.kill("east-1")?;
+        fs::write(&kept, harm(&fs::read_to_string(&kept)?))?;
+        cluster.restart("east-1")?;
+        cluster.settle()?;
+    }
+    assert_eq!(log_of(&cluster, "east-1").matches("has admitted itself").count(), 3);
+    everyone_confirms(&cluster)
 }
 
 #[test]
@@ -255,6 +323,6 @@ fn the_secret_rotates_with_no_write_refused_and_contexts_last_until_their_key_is
     let files = before + &fs::read_to_string(cluster.cluster_file())?;
     let keys: Vec<_> = files.split('"').filter(|word| word.len() == 44).collect();
     let logs: String = cluster.names().iter().map(|name| log_of(&cluster, name)).collect();
-    assert!(keys.len() == 6 && !keys.iter().any(|key| logs.contains(key)));
+    assert!(keys.len() == 8 && !keys.iter().any(|key| logs.contains(key)));
     Ok(())
 }

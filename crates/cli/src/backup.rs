@@ -159,12 +159,13 @@ impl Restore {
         match name {
             Some(name) => say!(
                 "Restored {data_dir} as a node of a NEW cluster, {name}, which never talks to the old one.\n\
-                 Start it with its old name, the old cluster file, and other restored nodes as seeds. It writes the new\n\
+                 Start it with its old name, the old cluster file, and other restored nodes as seeds. A backup holds no\n\
+                 credential, so it also needs --credential or the admission key. It writes the new\n\
                  cluster's file, with secrets of its own, to {data_dir}/cluster.toml: use that from then on.\n\
                  To put a node back into the cluster that it came from, restore with --same-cluster instead."
             ),
             None => say!(
-                "Restored {data_dir}. Start the node on it, with the name and the cluster file that it had."
+                "Restored {data_dir}. Start the node on it, with the name, the cluster file and the credential that it had."
             ),
         }
         Ok(())

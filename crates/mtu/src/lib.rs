@@ -16,7 +16,8 @@
 //!
 //! A question without an answer proves nothing, since the peer may be down. It is repeated, at length by stream.
 //!
-//! Times are durations from any fixed origin. The transport and the simulator both drive this code.
+//! Times are durations from any fixed origin. Only the simulator still drives this code: the transport has a simpler
+//! rule of its own.
 //!
 //! [RFC 8899]: https://www.rfc-editor.org/rfc/rfc8899
 

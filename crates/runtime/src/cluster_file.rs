@@ -32,7 +32,9 @@ pub struct ClusterFile {
     /// In seconds since 1970.
     #[serde(default)]
     pub created: u64,
-    /// What this node proves to its peers.
+    /// What nodes check each other's credentials with. Only a file from an earlier version has none.
+    pub admission_public_key: Option<Secret>,
+    /// A node answers no handshake from anyone who lacks this.
     pub secret: Secret,
     /// During a rotation, these are accepted as well.
     pub next_secret: Option<Secret>,
@@ -75,18 +77,27 @@ pub enum ClusterFileError {
     Wrong(PathBuf, String),
 }
 
-fn unix_seconds() -> u64 {
+/// Writes a file that only its owner can read. It never replaces one.
+pub(crate) fn create_private(path: &Path, text: &str) -> io::Result<()> {
+    let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()
+}
+
+pub(crate) fn unix_seconds() -> u64 {
     UNIX_EPOCH.elapsed().map_or(0, |age| age.as_secs())
 }
 
 impl ClusterFile {
-    /// A new cluster with fresh keys, one replica in each data center, and R = W = 2.
+    /// A new cluster with fresh keys, one replica in each data center, and R = W = 2. It has yet to be given an
+    /// admission key, by [`Self::create_admission_key`].
     pub fn generate(datacenters: Vec<String>) -> Self {
         let quorum = datacenters.len().min(2);
         Self {
             id: format!("{:016x}", rand::random::<u64>()),
             restored_as: None,
             created: unix_seconds(),
+            admission_public_key: None,
             secret: Secret::generate(),
             next_secret: None,
             old_secret: None,
@@ -106,7 +117,7 @@ impl ClusterFile {
     /// The file of the cluster that was restored from this one's backup under `name`.
     ///
     /// Each machine works it out by itself, so its secrets are derived and not drawn. They tell nothing of the
-    /// original's. The hash key stays because the data is laid out by it, and the context key so that shoppers'
+    /// original's. The admission key stays, since it is the same operator's. The hash key stays because the data is laid out by it, and the context key so that shoppers'
     /// contexts outlive a disaster. Those stay exact, since neither cluster issues a dot that the other did.
     pub fn into_restored(self, name: &str) -> Self {
         if self.restored_as.as_deref() == Some(name) {
@@ -146,12 +157,7 @@ impl ClusterFile {
 
     /// Writes a file that only its owner can read. It never replaces one.
     pub fn create(&self, path: &Path) -> Result<(), ClusterFileError> {
-        let write = || {
-            let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-            file.write_all(self.render().as_bytes())?;
-            file.sync_all()
-        };
-        write().map_err(|error| match error.kind() {
+        create_private(path, &self.render()).map_err(|error| match error.kind() {
             ErrorKind::AlreadyExists => ClusterFileError::Exists(path.into()),
             _ => ClusterFileError::Write(path.into(), error),
         })
@@ -259,6 +265,7 @@ impl ClusterFile {
         let secrets: String = secrets.into_iter().flatten().collect();
         let restored_as =
             self.restored_as.as_ref().map(|name| format!("restored_as = {name:?}\n")).unwrap_or_default();
+        let admission = line("admission_public_key", self.admission_public_key.as_ref()).unwrap_or_default();
         let context_key = self.context_key.reveal();
         let hash_key = self.hash_key.reveal();
         let next_context_key = line("next_context_key", self.next_context_key.as_ref()).unwrap_or_default();
@@ -268,8 +275,10 @@ impl ClusterFile {
              id = {id:?}\n\
              {restored_as}\
              created = {created}\n\n\
-             # Nodes prove this to each other. Change it with `cartwheel secret`.\n\
+             # A node answers no handshake from anyone who lacks this. Change it with `cartwheel secret`.\n\
              {secrets}\n\
+             # A node must also show a credential that was signed by this key. See `cartwheel admit`.\n\
+             {admission}\n\
              # Signs contexts and tokens. Changing it voids those that clients hold.\n\
              context_key = {context_key:?}\n\
              {next_context_key}{old_context_key}\n\

@@ -100,7 +100,7 @@ impl Directory {
             tracing::info!(member = name, dc, ?phase, peer_addr, "heard of a member");
             self.introduced.insert(id, member.clone());
             if let Ok(addr) = peer_addr.parse() {
-                peers.introduce(id.0, Card { name, dc, addr });
+                peers.introduce(id.0, Card { name: name.clone(), dc: dc.clone(), addr });
             }
         }
     }

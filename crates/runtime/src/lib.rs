@@ -13,12 +13,15 @@ mod disk;
 mod driver;
 mod founding;
 mod handle;
+mod key_files;
 pub mod meter;
 mod readers;
 mod rhythm;
 
 pub use cartwheel_protocol::{Departure, PauseEpoch};
-pub use cartwheel_transport::{Control, Dropped, Link, Sent, Sockets, Traffic, WrongLink};
+pub use cartwheel_transport::{
+    AdmissionKey, Control, Dropped, Link, NodeKey, Sent, Sockets, Traffic, WrongLink,
+};
 pub use cluster_file::{ClusterFile, ClusterFileError, Secret, check_name};
 pub use context_keys::ContextKeys;
 pub use directory::Seed;
@@ -26,4 +29,5 @@ pub use disk::Scrub;
 pub use driver::{Driver, Parts};
 pub use founding::FoundingNote;
 pub use handle::{Aside, Handle, Pending, REJECTED, Room, Stopped};
+pub use key_files::{KeyFileError, create_credential_file, load_credential_file};
 pub use rhythm::Rhythm;

@@ -10,7 +10,7 @@ use std::task::Poll;
 use std::thread;
 use std::time::Duration;
 
-use cartwheel_transport::{Card, Peers, Settings, Sockets, To, Traffic};
+use cartwheel_transport::{AdmissionKey, Card, Peers, Settings, Sockets, To, Traffic};
 use nix::time::ClockId;
 
 const WARM_UP_TURNS: usize = 1000;
@@ -44,17 +44,19 @@ async fn node(
     traffic: Traffic,
     per_turn: usize,
 ) -> Duration {
+    let operator = AdmissionKey([2; 32]);
+    let card = |index: usize| Card { name: (index + 1).to_string(), dc: String::new(), addr: addrs[index] };
     let settings = Settings {
         cluster_id: "shop".into(),
         secrets: vec![[1; 32]],
+        admission: operator.public(),
         datacenters: Vec::new(),
-        me: me as u64 + 1,
-        card: Card { name: String::new(), dc: String::new(), addr: addrs[me] },
+        key: operator.admit(&card(me).name, "", 0),
+        card: card(me),
+        id_of: |name| name.parse().unwrap(),
     };
     let mut peers = Peers::start(sockets, settings).unwrap();
-    for (id, &addr) in (1..).zip(&addrs) {
-        peers.introduce(id, Card { name: "", dc: "", addr });
-    }
+    (0..addrs.len()).for_each(|index| peers.introduce(index as u64 + 1, card(index)));
     let cpu = || Duration::from(ClockId::CLOCK_THREAD_CPUTIME_ID.now().unwrap());
     let mut start = cpu();
     for turn in 0..WARM_UP_TURNS + TURNS {
@@ -69,7 +71,7 @@ async fn node(
         tokio::task::yield_now().await;
         thread::sleep(Duration::from_millis(1));
         tokio::task::yield_now().await;
-        while poll_fn(|cx| Poll::Ready(peers.poll_receive(cx, |_, _, _| {}))).await.is_ready() {}
+        while poll_fn(|cx| Poll::Ready(peers.poll_receive(cx, |_| {}))).await.is_ready() {}
     }
     cpu() - start
 }

@@ -7,26 +7,57 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use tokio::sync::watch;
 
-use crate::keys::Root;
+use crate::keys::ClusterKey;
 use crate::parcel::{CLASSES, Traffic};
 use crate::shaping::{Link, WrongLink};
 
 /// The data center of a seed that has not answered yet.
 const UNKNOWN_DC: &str = "unknown";
 
+/// The transport's counters and settings. Clones share them.
 #[derive(Clone)]
 pub struct Control(Arc<Shared>);
 
 struct Shared {
     cluster_id: String,
-    roots: watch::Sender<Vec<Root>>,
+    cluster_keys: watch::Sender<Vec<ClusterKey>>,
     links: watch::Sender<Vec<Link>>,
     /// By destination: each data center, and then [`UNKNOWN_DC`].
     sent: Vec<(String, [Tally; CLASSES.len()])>,
     dropped: [AtomicU64; Dropped::ALL.len()],
-    streams: AtomicUsize,
+    gauges: [AtomicUsize; 3],
+    handshakes: AtomicU64,
+    resets: AtomicU64,
     narrowings: AtomicU64,
-    queued_bytes: Arc<AtomicUsize>,
+    silences: AtomicU64,
+    failed_connections: AtomicU64,
+    refusals: AtomicU64,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Gauge {
+    Links,
+    Connections,
+    QueuedBytes,
+}
+
+/// An amount that counts towards a gauge for as long as this exists.
+pub(crate) struct Share {
+    control: Control,
+    gauge: Gauge,
+    amount: usize,
+}
+
+impl Share {
+    pub fn amount(&self) -> usize {
+        self.amount
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.control.0.gauges[self.gauge as usize].fetch_sub(self.amount, Relaxed);
+    }
 }
 
 #[derive(Default)]
@@ -44,25 +75,29 @@ pub struct Sent<'a> {
     pub packets: u64,
 }
 
-/// Why a message or a parcel went no further.
+/// Why a message or a packet went no further.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Dropped {
-    /// It was not sealed by this cluster for this node.
+    /// It did not come from a node that is admitted to this cluster.
     Stranger,
+    /// It is a second copy, and the first has arrived.
     Repeated,
+    /// It has arrived before, or is too old to tell.
+    Replayed,
     TooLarge,
     QueueFull,
     Unreachable,
     /// Link shaping lost it, or had cut its link.
     Shaped,
-    /// It had waited through a pause of this node.
+    /// It had waited through a pause of this node, or belongs to a link that has been reset.
     Stale,
 }
 
 impl Dropped {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Stranger,
         Self::Repeated,
+        Self::Replayed,
         Self::TooLarge,
         Self::QueueFull,
         Self::Unreachable,
@@ -71,7 +106,8 @@ impl Dropped {
     ];
 
     pub fn name(self) -> &'static str {
-        ["stranger", "repeated", "too_large", "queue_full", "unreachable", "shaped", "stale"][self as usize]
+        ["stranger", "repeated", "replayed", "too_large", "queue_full", "unreachable", "shaped", "stale"]
+            [self as usize]
     }
 }
 
@@ -80,23 +116,28 @@ impl Control {
         let destinations = datacenters.iter().map(String::as_str).chain([UNKNOWN_DC]);
         let control = Self(Arc::new(Shared {
             cluster_id: cluster_id.to_owned(),
-            roots: watch::Sender::default(),
+            cluster_keys: watch::Sender::default(),
             links: watch::Sender::default(),
             sent: destinations.map(|dc| (dc.to_owned(), Default::default())).collect(),
             dropped: Default::default(),
-            streams: AtomicUsize::default(),
-            narrowings: AtomicU64::default(),
-            queued_bytes: Arc::default(),
+            gauges: Default::default(),
+            handshakes: Default::default(),
+            resets: Default::default(),
+            narrowings: Default::default(),
+            silences: Default::default(),
+            failed_connections: Default::default(),
+            refusals: Default::default(),
         }));
         control.set_secrets(secrets);
         control
     }
 
-    /// The first secret seals what this node sends. Any of them opens what it receives.
+    /// This node's hellos use the first secret, and it answers those that use any. A link that was made under a
+    /// secret which is no longer listed is reset.
     pub fn set_secrets(&self, secrets: &[[u8; 32]]) {
         assert!(!secrets.is_empty(), "a cluster has a secret");
-        let roots: Vec<_> = secrets.iter().map(|secret| Root::new(&self.0.cluster_id, secret)).collect();
-        self.0.roots.send_if_modified(|old| std::mem::replace(old, roots) != *old);
+        let keys = secrets.iter().map(|secret| ClusterKey::new(&self.0.cluster_id, secret));
+        self.0.cluster_keys.send_replace(keys.collect());
     }
 
     /// Replaces the shaping of what this node sends.
@@ -125,9 +166,24 @@ impl Control {
         self.0.dropped[reason as usize].load(Relaxed)
     }
 
-    /// Open streams, in both directions.
-    pub fn streams(&self) -> usize {
-        self.0.streams.load(Relaxed)
+    /// How many links are up.
+    pub fn links_up(&self) -> usize {
+        self.0.gauges[Gauge::Links as usize].load(Relaxed)
+    }
+
+    /// How many TCP connections those links have.
+    pub fn connections(&self) -> usize {
+        self.0.gauges[Gauge::Connections as usize].load(Relaxed)
+    }
+
+    /// How many hellos and welcomes this node has done public-key work for.
+    pub fn handshakes(&self) -> u64 {
+        self.0.handshakes.load(Relaxed)
+    }
+
+    /// How often [`crate::Event::Reset`] has been reported.
+    pub fn resets(&self) -> u64 {
+        self.0.resets.load(Relaxed)
     }
 
     /// How often a path has been found to carry only smaller datagrams than it did.
@@ -135,21 +191,21 @@ impl Control {
         self.0.narrowings.load(Relaxed)
     }
 
-    /// Bytes that wait to be written to streams.
+    /// Bytes that wait for a handshake, or to be written to a stream.
     pub fn queued_bytes(&self) -> usize {
-        self.0.queued_bytes.load(Relaxed)
+        self.0.gauges[Gauge::QueuedBytes as usize].load(Relaxed)
     }
 
-    pub(crate) fn roots(&self) -> watch::Receiver<Vec<Root>> {
-        self.0.roots.subscribe()
+    pub(crate) fn watch_cluster_keys(&self) -> watch::Receiver<Vec<ClusterKey>> {
+        self.0.cluster_keys.subscribe()
     }
 
     pub(crate) fn watch_links(&self) -> watch::Receiver<Vec<Link>> {
         self.0.links.subscribe()
     }
 
-    pub(crate) fn queued_total(&self) -> Arc<AtomicUsize> {
-        self.0.queued_bytes.clone()
+    pub(crate) fn destinations(&self) -> usize {
+        self.0.sent.len()
     }
 
     /// The index that [`Self::count_sent`] takes for a data center.
@@ -167,31 +223,52 @@ impl Control {
         self.0.dropped[reason as usize].fetch_add(1, Relaxed);
     }
 
+    pub(crate) fn count_handshake(&self) {
+        self.0.handshakes.fetch_add(1, Relaxed);
+    }
+
+    pub(crate) fn count_reset(&self) {
+        self.0.resets.fetch_add(1, Relaxed);
+    }
+
+    pub(crate) fn share(&self, gauge: Gauge, amount: usize) -> Share {
+        self.0.gauges[gauge as usize].fetch_add(amount, Relaxed);
+        Share { control: self.clone(), gauge, amount }
+    }
+
     pub(crate) fn count_narrowing(&self, peer: SocketAddr, limit: usize) {
-        let times = self.0.narrowings.fetch_add(1, Relaxed) + 1;
-        if times.is_power_of_two() {
+        if let Some(times) = count_for_log(&self.0.narrowings) {
             tracing::warn!(%peer, limit, times, "a path drops datagrams, so messages over its limit will go by TCP");
         }
     }
 
-    /// Counts a stream as open for as long as the result lives.
-    pub(crate) fn count_stream(&self) -> impl Drop + use<> {
-        struct Open(Control);
-        impl Drop for Open {
-            fn drop(&mut self) {
-                self.0.0.streams.fetch_sub(1, Relaxed);
-            }
+    pub(crate) fn warn_of_silence(&self, peer: SocketAddr) {
+        if let Some(times) = count_for_log(&self.0.silences) {
+            tracing::warn!(
+                %peer,
+                times,
+                "a peer answers no handshake, and is unreachable: it is down or cut off, it refuses this node's \
+                 cluster file or credential, or the path does not carry UDP packets of 576 bytes"
+            );
         }
-        self.0.streams.fetch_add(1, Relaxed);
-        Open(self.clone())
     }
 
-    /// Logs ever more rarely, so that a stranger cannot fill the log.
+    pub(crate) fn warn_of_no_connection(&self, peer: SocketAddr, error: &dyn Display) {
+        if let Some(times) = count_for_log(&self.0.failed_connections) {
+            tracing::warn!(%peer, times, %error, "a peer answered by UDP, but no TCP connection could be made");
+        }
+    }
+
     pub(crate) fn refuse(&self, from: SocketAddr, reason: &dyn Display) {
         self.count_dropped(Dropped::Stranger);
-        let times = self.dropped(Dropped::Stranger);
-        if times.is_power_of_two() {
+        if let Some(times) = count_for_log(&self.0.refusals) {
             tracing::warn!(%from, times, "refused a stranger on the peer port: {reason}");
         }
     }
+}
+
+/// Counts an event, and returns the count if this one is to be logged. That happens ever more rarely, so that
+/// neither a stranger nor a fault can fill the log.
+fn count_for_log(counter: &AtomicU64) -> Option<u64> {
+    Some(counter.fetch_add(1, Relaxed) + 1).filter(|times| times.is_power_of_two())
 }

@@ -1,5 +1,5 @@
-//! The framing with no socket under it, for fuzzers. No input may panic it, and nothing may come out of it
-//! that a member did not seal.
+//! The wire formats with no socket under them, for fuzzers. No input may panic them, and nothing may come out of
+//! them that a member did not seal.
 //!
 //! No fuzzer guesses a MAC. So the input is used three ways: as a stranger's bytes, as what a member seals,
 //! and as damage to that on its way.
@@ -7,34 +7,62 @@
 use std::io::Cursor;
 use std::sync::Arc;
 
-use tokio::io::{AsyncReadExt, duplex, join, sink};
+use tokio::io::AsyncReadExt;
 use tokio::sync::Semaphore;
 
-use crate::accept::{LARGE_FRAMES_BYTES, read_frame};
-use crate::datagram::{MAX_PARCEL_BYTES, Openers, Sealer, uncouple};
-use crate::handshake::{self, LENGTH_BYTES};
-use crate::keys::Root;
-use crate::parcel::Parcel;
+use crate::control::Control;
+use crate::credential::{AdmissionKey, Card};
+use crate::handshake::Identity;
+use crate::keys::{Channel, ClusterKey, SessionKeys};
+use crate::packet::{HandshakePacket, Kind, MAX_PACKET_BYTES, NOISE_MESSAGE_BYTES, Packet, SessionId};
+use crate::parcel::{self, Traffic};
+use crate::session::{OVERHEAD_BYTES, Remarks, Session};
+use crate::stream::{LARGE_FRAMES_BYTES, Preamble, Queues, Reader, Records};
 
-const SENDER: u64 = 1;
-const RECEIVER: u64 = 2;
+const SESSION: SessionId = SessionId([7; 8]);
 
 pub fn transport(input: &[u8]) {
     let Some((&[part, damaged], rest)) = input.split_first_chunk() else { return };
     let (damage, rest) = rest.split_at(rest.len().min(3 * usize::from(damaged % 4)));
     let parcels: Vec<_> = rest.split(|byte| *byte == b'\n').take(16).collect();
-    let root = Root::new("fuzz", &[1; 32]);
     let runtime = || tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
     match part % 4 {
         0 => unpack(rest),
-        1 => datagrams(root, &parcels, damage, rest),
-        2 => runtime().block_on(handshakes(root, rest)),
-        _ => runtime().block_on(frames(root, &parcels, damage, rest)),
+        1 => datagrams(&parcels, damage, rest),
+        2 => handshakes(damage, rest),
+        _ => runtime().block_on(frames(&parcels, damage, rest)),
     }
 }
 
+pub(crate) fn cluster_key() -> ClusterKey {
+    ClusterKey::new("fuzz", &[1; 32])
+}
+
+pub(crate) fn control() -> Control {
+    Control::new("fuzz", &[[1; 32]], &[])
+}
+
+pub(crate) fn identity(name: &str) -> Identity {
+    let operator = AdmissionKey([2; 32]);
+    let card = Card { name: name.into(), dc: "east".into(), addr: ([127, 0, 0, 1], 7000).into() };
+    Identity::new(card, operator.admit(name, "east", 0), operator.public()).expect("the name is short")
+}
+
+/// The keys at the two ends of a session.
+fn keys() -> [Arc<SessionKeys>; 2] {
+    [SessionKeys::new([3; 32], [4; 32]), SessionKeys::new([4; 32], [3; 32])].map(Arc::new)
+}
+
+pub(crate) fn sessions() -> [Session; 2] {
+    keys().map(|keys| Session::new(SESSION, keys))
+}
+
+pub(crate) fn records() -> [Records; 2] {
+    keys().map(|keys| Records::new(SESSION, keys, Channel::Foreground))
+}
+
 fn unpack(bytes: &[u8]) {
-    let unpacked: usize = Parcel::read(bytes).into_iter().flatten().map(|message| 1 + message.len()).sum();
+    let unpacked: usize = parcel::messages(bytes).map(|(_, message)| 2 + message.len()).sum();
     assert!(unpacked <= bytes.len());
 }
 
@@ -46,61 +74,65 @@ fn spoil(wire: &mut [u8], damage: &[u8]) {
 }
 
 /// A member's train, then the same again, then a stranger's.
-fn datagrams(root: Root, parcels: &[&[u8]], damage: &[u8], forged: &[u8]) {
-    let mut unopened: Vec<_> = parcels.iter().map(|it| &it[..it.len().min(MAX_PARCEL_BYTES)]).collect();
-    let (mut sealer, mut train) = (Sealer::new(&root, SENDER, RECEIVER), Vec::new());
-    for parcel in &unopened {
-        sealer.seal(parcel, &mut train, None);
-        train.resize(train.len() + parcel.len() % 4, 0);
-    }
+fn datagrams(parcels: &[&[u8]], damage: &[u8], forged: &[u8]) {
+    let largest = MAX_PACKET_BYTES - OVERHEAD_BYTES;
+    let mut unopened: Vec<_> = parcels.iter().map(|it| &it[..it.len().min(largest)]).collect();
+    let ([mut near, mut far], mut train) = (sessions(), Vec::new());
+    unopened.iter().for_each(|parcel| near.seal(Remarks::default(), parcel, &mut train, None));
     spoil(&mut train, damage);
-    let mut openers = Openers::new(RECEIVER, vec![root]);
     for mut train in [train.clone(), train, forged.to_vec()] {
-        for datagram in uncouple(&mut train) {
-            let Ok((sender, parcel)) = openers.open(datagram.sealed) else { continue };
-            assert_eq!(sender, SENDER);
-            unopened.remove(unopened.iter().position(|sealed| *sealed == parcel).expect("it opens once"));
-            unpack(parcel);
+        let mut train = &mut train[..];
+        while let Some(packet) = Packet::take(&mut train) {
+            assert!(packet.as_handshake(&[cluster_key()]).is_none());
+            assert!(!packet.is_unknown_from(([127, 0, 0, 1], 7000).into(), &[cluster_key()]));
+            let Ok(opened) = far.open(packet.bytes) else { continue };
+            unopened
+                .remove(unopened.iter().position(|sealed| *sealed == opened.parcel).expect("it opens once"));
+            unpack(opened.parcel);
         }
     }
     assert!(unopened.is_empty() || !damage.is_empty());
 }
 
-async fn handshakes(root: Root, forged: &[u8]) {
-    assert!(handshake::answer(&mut join(forged, sink()), &[root], RECEIVER).await.is_err());
-    assert!(handshake::dial(&mut join(forged, sink()), &root, SENDER, RECEIVER).await.is_err());
+/// The forger has the cluster's secret, so its MACs are right. It has no node's key.
+fn handshakes(damage: &[u8], forged: &[u8]) {
+    let (near, far) = (identity("near"), identity("far"));
+    let initiation = near.initiate(cluster_key());
+    let mut noise = forged.to_vec();
+    noise.resize(NOISE_MESSAGE_BYTES, 0);
+    assert!(far.respond(&HandshakePacket { noise, ..initiation.hello }).is_err());
 
-    // Whoever has recorded a hello gets a welcome, and no further.
-    let mut recorded = join(&[][..], Vec::new());
-    _ = handshake::dial(&mut recorded, &root, SENDER, RECEIVER).await;
-    let replayed = Cursor::new(recorded.into_inner().1).chain(forged);
-    assert!(handshake::answer(&mut join(replayed, sink()), &[root], RECEIVER).await.is_err());
+    let mut hello = HandshakePacket { noise: initiation.hello.noise.clone(), ..initiation.hello };
+    spoil(&mut hello.noise, damage);
+    assert_eq!(far.respond(&hello).is_ok(), hello.noise == initiation.hello.noise);
+
+    let (genuine, _) = far.respond(&initiation.hello).expect("members shake hands");
+    let mut welcome = HandshakePacket { kind: Kind::Welcome, noise: genuine.noise.clone(), ..genuine };
+    spoil(&mut welcome.noise, damage);
+    assert_eq!(near.finish(initiation, &welcome).is_ok(), welcome.noise == genuine.noise);
 }
 
-/// A member's frames, and a stranger's bytes behind them.
-async fn frames(root: Root, parcels: &[&[u8]], damage: &[u8], forged: &[u8]) {
-    let ((mut near, mut far), roots) = (duplex(1024), [root]);
-    let (mut dialled, (mut answered, sender, _)) = tokio::try_join!(
-        handshake::dial(&mut near, &root, SENDER, RECEIVER),
-        handshake::answer(&mut far, &roots, RECEIVER)
-    )
-    .expect("members shake hands");
+/// A member's frames, and a stranger's bytes behind them. A parcel that begins with `L` is made large.
+async fn frames(parcels: &[&[u8]], damage: &[u8], forged: &[u8]) {
+    assert!(forged.first_chunk().is_none_or(|bytes| Preamble(*bytes).verify(&keys()[1]).is_none()));
 
-    let mut wire = Vec::new();
-    for parcel in parcels {
-        let mut frame = [&[0; LENGTH_BYTES], *parcel].concat();
-        dialled.seal(&mut frame);
-        wire.extend(frame);
-    }
+    let enlarge =
+        |parcel: &&[u8]| [parcel, &vec![0; if parcel.starts_with(b"L") { 140_000 } else { 1 }][..]].concat();
+    let parcels: Vec<_> = parcels.iter().map(enlarge).collect();
+    let ([mut sealing, opening], mut queues, mut wire) = (records(), Queues::default(), Vec::new());
+    parcels.iter().for_each(|parcel| queues.push(Traffic::Bulk, parcel.clone(), &control()));
+    while queues.write_record(&mut sealing, &mut wire) {}
     spoil(&mut wire, damage);
-    let (mut stream, memory) =
-        (Cursor::new(wire).chain(forged), Arc::new(Semaphore::new(LARGE_FRAMES_BYTES)));
-    let mut unopened = parcels.iter().copied();
-    while let Ok(arrival) = read_frame(&mut stream, &mut answered, sender, &memory).await {
-        assert_eq!(Some(&arrival.parcel[..]), unopened.next());
-        unpack(&arrival.parcel);
+
+    let memory = Arc::new(Semaphore::new(LARGE_FRAMES_BYTES));
+    let (mut socket, mut reader) = (Cursor::new(wire).chain(forged), Reader::new(opening, memory.clone()));
+    let mut unopened = parcels.iter();
+    while let Ok(frame) = reader.next(&mut socket).await {
+        assert!(frame.parcel.is_empty() || Some(&frame.parcel) == unopened.next());
+        unpack(&frame.parcel);
     }
     assert!(unopened.next().is_none() || !damage.is_empty());
+    drop(reader);
     assert_eq!(memory.available_permits(), LARGE_FRAMES_BYTES);
 }
 

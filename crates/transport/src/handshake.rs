@@ -1,125 +1,173 @@
-//! How a stream begins, and its frames. Frames go one way, from the node that dialled.
+//! The Noise handshake, `IXpsk0`: a hello and a welcome, in which each end shows its card and its credential.
 //!
-//! ```text
-//! hello   = version:u8 sender:u64 public_key mac      the dialler knows the secret, and whom it wants
-//! welcome = public_key mac                            so does the other, and it is that node
-//! frame   = length:u32 sealed(parcel) tag             the first is empty: the hello was no replay
-//! ```
-//!
-//! The key follows from the secret and an X25519 exchange, as in Noise's `NNpsk0`. A stranger is
-//! turned away by the MAC, before it has cost any curve arithmetic or any memory.
+//! IX is the pattern in which neither end knows the other's public key beforehand, as with a seed. The session's
+//! keys depend on both ends' ephemeral keys, so a recording stays closed to whoever later steals every stored key.
+//! A hello proves nothing about its sender and may be a replay, so it carries no message, and the responder makes
+//! no use of the session until the initiator has sealed something with it.
 
-use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
 
-use aws_lc_rs::agreement::{EphemeralPrivateKey, UnparsedPublicKey, X25519, agree_ephemeral};
-use aws_lc_rs::rand::SystemRandom;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use serde::{Deserialize, Serialize};
+use snow::{Builder, HandshakeState};
 
-use crate::keys::{ANYONE, Cipher, NOT_OURS, Purpose, Root, TAG_BYTES, WIRE_VERSION};
+use crate::credential::{AdmissionPublicKey, Card, Credential, NodeKey, Refusal};
+use crate::keys::{ClusterKey, SessionKeys, TAG_BYTES, random_bytes};
+use crate::packet::{HandshakePacket, Kind, NOISE_MESSAGE_BYTES, SessionId};
 
-pub(crate) const LENGTH_BYTES: usize = 4;
+const PROTOCOL: &str = "Noise_IXpsk0_25519_AESGCM_SHA256";
+/// What a Noise message leaves after an ephemeral key, a sealed static key and the payload's tag.
+const PAYLOAD_BYTES: usize = NOISE_MESSAGE_BYTES - 32 - (32 + TAG_BYTES) - TAG_BYTES;
 
-/// One end of a stream whose handshake is done.
-pub(crate) struct Session {
-    cipher: Cipher,
-    frames: u64,
+/// The payload of both messages.
+#[derive(Serialize, Deserialize)]
+struct Introduction {
+    card: Card,
+    credential: Credential,
 }
 
-impl Session {
-    /// Turns `frame`, which is room for the length and then a parcel, into what goes on the wire.
-    pub fn seal(&mut self, frame: &mut Vec<u8>) {
-        self.cipher.seal(self.frames, frame, LENGTH_BYTES);
-        self.frames += 1;
-        let length = (frame.len() - LENGTH_BYTES) as u32;
-        frame[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
+/// What this node shows in a handshake, and what it asks of the other end.
+pub(crate) struct Identity {
+    pub card: Card,
+    private_key: [u8; 32],
+    payload: Vec<u8>,
+    admission: AdmissionPublicKey,
+}
+
+/// A handshake that this node has begun. The same hello is sent until it is answered, so a dead peer costs no
+/// public-key work, and an answer counts however late it is.
+pub(crate) struct Initiation {
+    state: Box<HandshakeState>,
+    pub hello: HandshakePacket,
+}
+
+/// The result of a handshake.
+pub(crate) struct Agreement {
+    pub id: SessionId,
+    pub peer: Card,
+    pub keys: Arc<SessionKeys>,
+    pub is_initiator: bool,
+    /// The session ends when this key's secret is retired.
+    pub cluster_key: ClusterKey,
+}
+
+impl Identity {
+    /// `None` if the names are too long for a handshake.
+    pub fn new(card: Card, key: NodeKey, admission: AdmissionPublicKey) -> Option<Self> {
+        let mut payload = vec![0; PAYLOAD_BYTES];
+        let introduction = Introduction { card: card.clone(), credential: key.credential };
+        postcard::to_slice(&introduction, &mut payload).ok()?;
+        Some(Self { card, private_key: key.private_key, payload, admission })
     }
 
-    /// Turns what followed a frame's length into its parcel.
-    pub fn open(&mut self, sealed: &mut Vec<u8>) -> io::Result<()> {
-        let length = self.cipher.open(self.frames, sealed).ok_or_else(stranger)?.len();
-        self.frames += 1;
-        sealed.truncate(length);
-        Ok(())
+    pub fn initiate(&self, cluster_key: ClusterKey) -> Initiation {
+        let session = SessionId(random_bytes());
+        let mut state = self.begin(session, &cluster_key, true);
+        let noise = self.write(&mut state).expect("the first message depends on no input");
+        let hello = HandshakePacket { kind: Kind::Hello, session, stamp: Duration::ZERO, noise, cluster_key };
+        Initiation { state: Box::new(state), hello }
+    }
+
+    /// Returns the welcome to send.
+    pub fn respond(&self, hello: &HandshakePacket) -> Result<(HandshakePacket, Agreement), Refusal> {
+        let mut state = self.begin(hello.session, &hello.cluster_key, false);
+        let peer = self.read(&mut state, hello)?;
+        let welcome = HandshakePacket { kind: Kind::Welcome, noise: self.write(&mut state)?, ..*hello };
+        Ok((welcome, agree(&mut state, hello, peer)))
+    }
+
+    pub fn finish(
+        &self,
+        mut initiation: Initiation,
+        welcome: &HandshakePacket,
+    ) -> Result<Agreement, Refusal> {
+        let peer = self.read(&mut initiation.state, welcome)?;
+        Ok(agree(&mut initiation.state, &initiation.hello, peer))
+    }
+
+    fn begin(&self, session: SessionId, cluster_key: &ClusterKey, is_initiator: bool) -> HandshakeState {
+        let build = || {
+            let builder = Builder::new(PROTOCOL.parse()?).prologue(&session.0)?;
+            let builder = builder.psk(0, &cluster_key.psk)?.local_private_key(&self.private_key)?;
+            if is_initiator { builder.build_initiator() } else { builder.build_responder() }
+        };
+        build().expect("the protocol's name and the keys' lengths are fixed")
+    }
+
+    fn write(&self, state: &mut HandshakeState) -> Result<Vec<u8>, Refusal> {
+        let mut noise = vec![0; NOISE_MESSAGE_BYTES];
+        state.write_message(&self.payload, &mut noise).map_err(|_| Refusal::NotOurs)?;
+        Ok(noise)
+    }
+
+    fn read(&self, state: &mut HandshakeState, packet: &HandshakePacket) -> Result<Card, Refusal> {
+        let mut payload = [0; PAYLOAD_BYTES];
+        state.read_message(&packet.noise, &mut payload).map_err(|_| Refusal::NotOurs)?;
+        let Introduction { card, credential } =
+            postcard::from_bytes(&payload).map_err(|_| Refusal::NotOurs)?;
+        let public_key = state.get_remote_static().unwrap_or_default();
+        credential.check(self.admission, public_key, &card.name, &card.dc)?;
+        Ok(card)
     }
 }
 
-pub(crate) async fn dial(
-    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    root: &Root,
-    me: u64,
-    receiver: u64,
-) -> io::Result<Session> {
-    let (private, public) = key_pair()?;
-    let hello = hello_mac(root, me, receiver, &public);
-    stream.write_all(&[&[WIRE_VERSION][..], &me.to_le_bytes(), &public, hello.as_bytes()].concat()).await?;
+/// Takes the keys out of `snow`, whose transport mode has neither our cipher nor our channels: see [`SessionKeys`].
+fn agree(state: &mut HandshakeState, hello: &HandshakePacket, peer: Card) -> Agreement {
+    let (initiators, responders) = state.dangerously_get_raw_split();
+    let is_initiator = state.is_initiator();
+    let keys = match is_initiator {
+        true => SessionKeys::new(initiators, responders),
+        false => SessionKeys::new(responders, initiators),
+    };
+    Agreement { id: hello.session, peer, keys: Arc::new(keys), is_initiator, cluster_key: hello.cluster_key }
+}
 
-    let (theirs, mac): ([u8; 32], [u8; 32]) = (read(stream).await?, read(stream).await?);
-    let welcome = root.derive(Purpose::Welcome, &[hello.as_bytes(), &theirs]);
-    if welcome != mac {
-        return Err(stranger());
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::credential::AdmissionKey;
+    use crate::fuzz::{cluster_key, identity};
+    use crate::keys::Channel;
+
+    /// Whether `receiver` opens what `sender` seals.
+    fn opens(sender: &Agreement, receiver: &Agreement) -> bool {
+        let mut sealed = b"two mugs".to_vec();
+        sender.keys.seal(Channel::Datagrams, 0, &mut sealed, 0);
+        receiver.keys.open(Channel::Datagrams, 0, &mut sealed).is_some()
     }
-    let mut session = agree(root, welcome, private, &theirs)?;
-    let mut proof = vec![0; LENGTH_BYTES];
-    session.seal(&mut proof);
-    stream.write_all(&proof).await?;
-    Ok(session)
-}
 
-/// Gives the session, who dialled, and the secret that they proved.
-pub(crate) async fn answer(
-    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    roots: &[Root],
-    me: u64,
-) -> io::Result<(Session, u64, Root)> {
-    let version = stream.read_u8().await?;
-    if version != WIRE_VERSION {
-        let reason = format!("it does not speak version {WIRE_VERSION} of the peer protocol");
-        return Err(io::Error::new(ErrorKind::InvalidData, reason));
+    /// The thief has the recorded handshake, the cluster's secret, and the private keys of both ends.
+    #[test]
+    fn no_stored_key_opens_a_recording() {
+        let (a, b) = (identity("a"), identity("b"));
+        let initiation = a.initiate(cluster_key());
+        let (welcome, at_b) = b.respond(&initiation.hello).unwrap();
+        let (_, thief_as_b) = b.respond(&initiation.hello).unwrap();
+        let at_a = a.finish(initiation, &welcome).unwrap();
+        assert!(opens(&at_a, &at_b) && opens(&at_b, &at_a));
+        assert!(!opens(&at_a, &at_a), "a packet that is sent back must not open");
+        assert!(!opens(&at_a, &thief_as_b));
+
+        let mut state = a.begin(welcome.session, &cluster_key(), true);
+        a.write(&mut state).unwrap();
+        assert!(a.read(&mut state, &welcome).is_err(), "the thief, as a, could read the welcome");
     }
-    let sender = stream.read_u64_le().await?;
-    let (theirs, mac): ([u8; 32], [u8; 32]) = (read(stream).await?, read(stream).await?);
-    let knows = |root: &&Root| [me, ANYONE].iter().any(|&id| hello_mac(root, sender, id, &theirs) == mac);
-    let root = roots.iter().find(knows).ok_or_else(stranger)?;
 
-    let (private, public) = key_pair()?;
-    let welcome = root.derive(Purpose::Welcome, &[&mac, &public]);
-    stream.write_all([public, welcome.into()].as_flattened()).await?;
-    let mut session = agree(root, welcome, private, &theirs)?;
-    let proof: [u8; LENGTH_BYTES + TAG_BYTES] = read(stream).await?;
-    session.open(&mut proof[LENGTH_BYTES..].to_vec())?;
-    Ok((session, sender, *root))
-}
+    /// A credential is no secret: every peer is shown it.
+    #[test]
+    fn a_copied_credential_is_refused_at_either_end() {
+        let (honest, thief) = (identity("a"), Identity { private_key: random_bytes(), ..identity("b") });
+        assert_eq!(honest.respond(&thief.initiate(cluster_key()).hello).err(), Some(Refusal::OtherKey));
+        let initiation = honest.initiate(cluster_key());
+        let (welcome, _) = thief.respond(&initiation.hello).unwrap();
+        assert_eq!(honest.finish(initiation, &welcome).err(), Some(Refusal::OtherKey));
+    }
 
-fn hello_mac(root: &Root, sender: u64, receiver: u64, public: &[u8; 32]) -> blake3::Hash {
-    root.derive(Purpose::Hello, &[&sender.to_le_bytes(), &receiver.to_le_bytes(), public])
-}
-
-fn key_pair() -> io::Result<(EphemeralPrivateKey, [u8; 32])> {
-    let no_key = |_| io::Error::other("the system has no randomness to give");
-    let private = EphemeralPrivateKey::generate(&X25519, &SystemRandom::new()).map_err(no_key)?;
-    let public = private.compute_public_key().map_err(no_key)?;
-    Ok((private, public.as_ref().try_into().expect("an X25519 key is 32 bytes")))
-}
-
-/// The welcome's MAC covers everything said before it.
-fn agree(
-    root: &Root,
-    welcome: blake3::Hash,
-    mine: EphemeralPrivateKey,
-    theirs: &[u8],
-) -> io::Result<Session> {
-    let derive = |shared: &[u8]| root.derive(Purpose::Stream, &[welcome.as_bytes(), shared]);
-    let theirs = UnparsedPublicKey::new(&X25519, theirs);
-    let key = agree_ephemeral(mine, theirs, stranger(), |shared| Ok(derive(shared)))?;
-    Ok(Session { cipher: Cipher::new(key), frames: 0 })
-}
-
-async fn read<const N: usize>(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<[u8; N]> {
-    let mut bytes = [0; N];
-    stream.read_exact(&mut bytes).await?;
-    Ok(bytes)
-}
-
-fn stranger() -> io::Error {
-    io::Error::new(ErrorKind::InvalidData, NOT_OURS)
+    #[test]
+    fn the_longest_names_fit_a_handshake() {
+        let (name, operator) = ("n".repeat(63), AdmissionKey::generate());
+        let card =
+            Card { name: format!("{name}~0badcafe"), dc: name.clone(), addr: "[::1]:65535".parse().unwrap() };
+        assert!(Identity::new(card, operator.admit(&name, &name, u64::MAX), operator.public()).is_some());
+    }
 }

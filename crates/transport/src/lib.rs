@@ -1,33 +1,42 @@
-//! Carries messages between nodes: encrypted, authenticated, and with no promise that they arrive.
+//! Carries messages between nodes, over one encrypted link to each peer.
 //!
-//! A node has one port, for datagrams and streams alike. Small messages travel as datagrams, which
-//! need no handshake and never wait for one another. Large ones, and all background traffic, travel
-//! on streams: one for each peer and class of traffic, dialled on first use and closed when idle.
-//! Whatever one turn of the node's loop sends to one peer shares a parcel, and so one encryption and
-//! one trip through the kernel.
+//! Either side makes the link when it first has something to send, with one round trip of the Noise protocol in
+//! which each end shows its [`Credential`]. Messages wait meanwhile. The link then serves both directions:
 //!
-//! What counts as small is found for each path by [`cartwheel_mtu`], so no size is lost for ever where TCP works.
+//! - Small requests, replies and gossip travel as **datagrams**. These may be lost or reordered, but never wait for
+//!   one another. All that one turn of the node's loop sends to a peer shares a packet.
+//! - Everything else travels on a **stream** for its class of [`Traffic`], over TCP. A stream delivers every message
+//!   in order, or the link reports [`Event::Reset`].
 //!
-//! The protocols retry by themselves, so a full queue or a broken stream simply drops.
+//! Whatever goes wrong with a link, the cure is the same: the link is reset, and the next message makes a new one.
+//!
+//! Start reading at `peers`, which is what the node's loop calls. A `dial` is a link that is being made by a
+//! `handshake`, and a `link` is one that is up. Its `session` seals datagrams, and `stream` runs its connections.
 
 mod accept;
+mod allowance;
 mod control;
-mod datagram;
+mod credential;
 mod dial;
 pub mod fuzz;
 mod handshake;
 mod keys;
+mod link;
+mod liveness;
 mod loss;
+mod outlet;
+mod packet;
 mod parcel;
+mod path_mtu;
 mod peers;
-mod route;
+mod session;
 mod shaping;
 mod socket;
+mod stream;
 
 pub use control::{Control, Dropped, Sent};
-pub use keys::WIRE_VERSION;
-pub use parcel::{Card, MAX_MESSAGE_BYTES, Traffic};
-pub use peers::{Peers, Settings};
-pub use route::To;
+pub use credential::{AdmissionKey, AdmissionPublicKey, Card, Credential, NodeKey, Refusal};
+pub use parcel::{MAX_MESSAGE_BYTES, Traffic};
+pub use peers::{Event, Peers, Settings, To};
 pub use shaping::{Link, WrongLink};
 pub use socket::Sockets;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// Loss is judged over this many datagrams, and the limits below are counts out of them.
-pub(crate) const SAMPLE: u32 = 1000;
+const SAMPLE: u32 = 1000;
 const DOUBLE_FROM: u32 = 5;
 const DOUBLE_UNTIL: u32 = 2;
 /// This much is more likely a link that is full, perhaps of our copies. It is left alone for a while.

@@ -1,7 +1,8 @@
 //! Makes loopback behave like the links between data centers, without root.
 //!
-//! The sender holds each parcel back until it would have arrived. A lost datagram is gone. A lost
-//! packet of a stream is sent again, and everything behind it waits, as it would in TCP.
+//! The sender holds each packet and frame back until it would have arrived. A lost datagram is gone. A lost
+//! packet of a stream is sent again, and everything behind it waits, as it would in TCP. A frame that meets a cut
+//! resets its link.
 
 use std::time::Duration;
 
@@ -50,11 +51,23 @@ pub(crate) struct Shape {
     loss: f64,
 }
 
-/// What the shaping remembers of a stream.
+/// What the shaping remembers of a TCP connection.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Flow {
     last_sent: Instant,
-    last_due: Instant,
+    /// When the last frame that was held arrives.
+    last_due: Option<Instant>,
+}
+
+impl Flow {
+    /// A connection that is dialled now, which takes a round trip.
+    pub fn dialled(now: Instant, shape: Option<Shape>) -> Self {
+        Self { last_sent: now, last_due: shape.map(|shape| now + 3 * shape.delay + shape.jitter) }
+    }
+
+    pub fn held_until(&self) -> Option<Instant> {
+        self.last_due
+    }
 }
 
 impl Shape {
@@ -69,19 +82,18 @@ impl Shape {
         (!random.random_bool(self.loss)).then(|| now + self.one_way(random))
     }
 
-    /// When a frame of so many packets arrives, if it does. A stream that has no flow yet is dialled first.
+    /// When a frame of so many packets arrives, if it does.
     pub fn frame(
         &self,
         now: Instant,
         packets: usize,
-        flow: &mut Option<Flow>,
+        flow: &mut Flow,
         random: &mut impl Rng,
     ) -> Option<Instant> {
         if self.loss == 1.0 {
             return None;
         }
         let round_trip = 2 * self.delay + self.jitter;
-        let flow = flow.get_or_insert(Flow { last_sent: now, last_due: now + 2 * round_trip + self.delay });
         let mut due = now + self.one_way(random);
         if random.random_bool(1.0 - (1.0 - self.loss).powf(packets as f64)) {
             // The next packet shows the gap a round trip later, and TCP allows a quarter more for
@@ -92,8 +104,8 @@ impl Shape {
                 due += round_trip + RETRANSMISSION_TIMEOUT;
             }
         }
-        *flow = Flow { last_sent: now, last_due: flow.last_due.max(due) };
-        Some(flow.last_due)
+        *flow = Flow { last_sent: now, last_due: flow.last_due.max(Some(due)) };
+        flow.last_due
     }
 
     fn one_way(&self, random: &mut impl Rng) -> Duration {
@@ -114,7 +126,8 @@ mod tests {
     fn loss_drops_a_datagram_but_stalls_a_stream() {
         let links = [Link { to: "west".into(), delay_ms: 10.0, loss: 0.01, ..Link::default() }];
         let shape = Shape::find(&links, "west-1", "west").unwrap();
-        let (start, mut random, mut flow) = (Instant::now(), SmallRng::seed_from_u64(1), None);
+        let (start, mut random) = (Instant::now(), SmallRng::seed_from_u64(1));
+        let mut flow = Flow::dialled(start, Some(shape));
         let sends = || (0..10_000).map(|n| start + n * MS);
 
         let arrived = sends().filter_map(|now| Some(shape.datagram(now, &mut random)? - now));
@@ -122,7 +135,7 @@ mod tests {
 
         let dues: Vec<_> = sends().map(|now| shape.frame(now, 1, &mut flow, &mut random).unwrap()).collect();
         assert!(dues.is_sorted());
-        assert_eq!(dues[0] - start, 50 * MS, "two round trips to dial");
+        assert_eq!(dues[0] - start, 30 * MS, "a round trip to dial");
         let held_up = sends().zip(dues).filter(|(now, due)| *due - *now > 10 * MS).count();
         assert!((1500..3500).contains(&held_up), "each loss holds up some 26 frames, not {held_up} in all");
     }

@@ -2,7 +2,7 @@
 //!
 //! Most of a datagram's cost is its trip through the kernel. Several for one peer make that trip as a
 //! train (Linux calls it segmentation offload), and are separate packets only on the wire. All but the
-//! last of a train must be of one length, so they are padded with zeros.
+//! last of a train must be of the full length.
 
 use std::array;
 use std::io::{self, IoSlice, IoSliceMut};
@@ -19,13 +19,11 @@ use nix::sys::socket::{
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use crate::datagram::MAX_DATAGRAM_BYTES;
+use crate::packet::MAX_PACKET_BYTES;
 
 const BATCH: usize = 32;
 /// The most that the kernel couples: 46 datagrams.
 const MAX_TRAIN_BYTES: usize = 65_535;
-/// A datagram that would need more padding than this ends its train.
-static PADDING: [u8; 350] = [0; _];
 /// Room for what arrives while the node is busy. Beyond it, the kernel drops.
 const BUFFER_BYTES: usize = 4 << 20;
 
@@ -70,25 +68,43 @@ impl Sockets {
 pub(crate) struct DatagramSocket<Label> {
     /// Watched for reading alone: every send would otherwise wake us, to say that there is room again.
     udp: AsyncFd<UdpSocket>,
-    /// Room for a batch of trains. Most of it is never touched, and so takes no memory.
-    inbox: Vec<u8>,
-    inbox_headers: MultiHeaders<SockaddrStorage>,
     outbox: Vec<u8>,
     queued: Vec<Queued<Label>>,
     outbox_headers: MultiHeaders<SockaddrStorage>,
     sends_trains: bool,
 }
 
+/// One batch of what has arrived.
+pub(crate) struct Inbox {
+    /// Room for a batch of trains. Most of it is never touched, and so takes no memory.
+    buffers: Vec<u8>,
+    headers: MultiHeaders<SockaddrStorage>,
+    /// The sender and the length of the train in each buffer.
+    arrived: Vec<(Option<SocketAddr>, usize)>,
+}
+
+impl Inbox {
+    pub fn new() -> Self {
+        let headers = MultiHeaders::preallocate(BATCH, None);
+        Self { buffers: vec![0; BATCH * MAX_TRAIN_BYTES], headers, arrived: Vec::new() }
+    }
+
+    /// Takes each train, with its sender.
+    pub fn trains(&mut self) -> impl Iterator<Item = (SocketAddr, &mut [u8])> {
+        let trains = self.arrived.drain(..).zip(self.buffers.chunks_mut(MAX_TRAIN_BYTES));
+        trains.filter_map(|((from, length), buffer)| Some((from?, &mut buffer[..length])))
+    }
+}
+
 struct Queued<Label> {
     to: SocketAddr,
     span: Range<usize>,
-    may_be_padded: bool,
     label: Label,
 }
 
 impl<Label: Copy> DatagramSocket<Label> {
     pub fn new(udp: UdpSocket) -> io::Result<Self> {
-        let sends_trains = setsockopt(&udp, sockopt::UdpGsoSegment, &(MAX_DATAGRAM_BYTES as i32)).is_ok();
+        let sends_trains = setsockopt(&udp, sockopt::UdpGsoSegment, &(MAX_PACKET_BYTES as i32)).is_ok();
         // Without this the kernel uncouples trains for us, which is only slower.
         _ = setsockopt(&udp, sockopt::UdpGroSegment, &true);
         // SAFETY: a `UdpSocket` owns its descriptor, and we never swap it for another.
@@ -96,8 +112,6 @@ impl<Label: Copy> DatagramSocket<Label> {
         let udp = unsafe { AsyncFd::register_with_interest(udp, Interest::READABLE)? };
         Ok(Self {
             udp,
-            inbox: vec![0; BATCH * MAX_TRAIN_BYTES],
-            inbox_headers: MultiHeaders::preallocate(BATCH, None),
             outbox: Vec::new(),
             queued: Vec::new(),
             outbox_headers: MultiHeaders::preallocate(BATCH, None),
@@ -105,31 +119,24 @@ impl<Label: Copy> DatagramSocket<Label> {
         })
     }
 
+    pub fn sends_trains(&self) -> bool {
+        self.sends_trains
+    }
+
     /// Takes one batch of the datagrams and trains that have arrived.
-    pub fn poll_receive(
-        &mut self,
-        cx: &mut Context,
-        mut each: impl FnMut(SocketAddr, &mut [u8]),
-    ) -> Poll<()> {
+    pub fn poll_receive(&mut self, cx: &mut Context, inbox: &mut Inbox) -> Poll<()> {
         let Ok(mut readiness) = ready!(self.udp.poll_read_ready(cx)) else {
             return Poll::Pending;
         };
-        let mut buffers = self.inbox.chunks_mut(MAX_TRAIN_BYTES);
+        let mut buffers = inbox.buffers.chunks_mut(MAX_TRAIN_BYTES);
         let mut slices: [_; BATCH] =
             array::from_fn(|_| [IoSliceMut::new(buffers.next().unwrap_or_default())]);
-        let (mut arrived, mut count) = ([(0, None); BATCH], 0);
         let (fd, flags) = (self.udp.as_raw_fd(), MsgFlags::empty());
-        for train in recvmmsg(fd, &mut self.inbox_headers, &mut slices, flags, None).into_iter().flatten() {
-            arrived[count] = (train.bytes, train.address.as_ref().and_then(to_std));
-            count += 1;
+        for train in recvmmsg(fd, &mut inbox.headers, &mut slices, flags, None).into_iter().flatten() {
+            inbox.arrived.push((train.address.as_ref().and_then(to_std), train.bytes));
         }
-        if count < BATCH {
+        if inbox.arrived.len() < BATCH {
             readiness.clear_ready();
-        }
-        for (buffer, (length, from)) in self.inbox.chunks_mut(MAX_TRAIN_BYTES).zip(&arrived[..count]) {
-            if let Some(from) = from {
-                each(*from, &mut buffer[..*length]);
-            }
         }
         Poll::Ready(())
     }
@@ -141,16 +148,10 @@ impl<Label: Copy> DatagramSocket<Label> {
     }
 
     /// Queues the datagram that `write` appends.
-    pub fn queue(
-        &mut self,
-        to: SocketAddr,
-        may_be_padded: bool,
-        label: Label,
-        write: impl FnOnce(&mut Vec<u8>),
-    ) {
+    pub fn queue(&mut self, to: SocketAddr, label: Label, write: impl FnOnce(&mut Vec<u8>)) {
         let start = self.outbox.len();
         write(&mut self.outbox);
-        self.queued.push(Queued { to, span: start..self.outbox.len(), may_be_padded, label });
+        self.queued.push(Queued { to, span: start..self.outbox.len(), label });
     }
 
     /// Sends what is queued, and reports each datagram's length on the wire, or why it was not sent.
@@ -182,7 +183,7 @@ impl<Label: Copy> DatagramSocket<Label> {
             tracing::info!("the network cannot segment datagrams, so they will be sent one by one");
             self.sends_trains = false;
         } else {
-            self.sends_trains = setsockopt(udp, sockopt::UdpGsoSegment, &(MAX_DATAGRAM_BYTES as i32)).is_ok();
+            self.sends_trains = setsockopt(udp, sockopt::UdpGsoSegment, &(MAX_PACKET_BYTES as i32)).is_ok();
         }
         sent
     }
@@ -194,19 +195,15 @@ impl<Label: Copy> DatagramSocket<Label> {
         report: &mut impl FnMut(Label, Result<usize, Errno>),
     ) -> Option<usize> {
         let can_couple = |front: &Queued<_>, back: &Queued<_>| {
-            let is_nearly_full = MAX_DATAGRAM_BYTES - front.span.len() <= PADDING.len();
-            self.sends_trains && front.to == back.to && front.may_be_padded && is_nearly_full
+            self.sends_trains && front.to == back.to && front.span.len() == MAX_PACKET_BYTES
         };
         let runs = self.queued[from..].chunk_by(can_couple);
-        let trains: Vec<_> = runs.flat_map(|run| run.chunks(MAX_TRAIN_BYTES / MAX_DATAGRAM_BYTES)).collect();
+        let trains: Vec<_> = runs.flat_map(|run| run.chunks(MAX_TRAIN_BYTES / MAX_PACKET_BYTES)).collect();
         let addrs: Vec<_> = trains.iter().map(|train| Some(train[0].to.into())).collect();
-        let mut slices = Vec::with_capacity(2 * self.queued.len());
-        for (queued, padding) in trains.iter().flat_map(|train| padded(train)) {
-            slices
-                .extend([IoSlice::new(&self.outbox[queued.span.clone()]), IoSlice::new(&PADDING[..padding])]);
-        }
+        let slices = self.queued[from..].iter().map(|queued| IoSlice::new(&self.outbox[queued.span.clone()]));
+        let slices: Vec<_> = slices.collect();
         let mut rest = &slices[..];
-        let slices: Vec<_> = trains.iter().filter_map(|train| rest.split_off(..2 * train.len())).collect();
+        let slices: Vec<_> = trains.iter().filter_map(|train| rest.split_off(..train.len())).collect();
 
         let (fd, mut done) = (self.udp.as_raw_fd(), 0);
         while done < trains.len() {
@@ -218,19 +215,13 @@ impl<Label: Copy> DatagramSocket<Label> {
             }
             // A firewall or a missing route refuses one train. Those behind it may still go.
             let count = sent.unwrap_or(0).max(1);
-            for (queued, padding) in trains[done..done + count].iter().flat_map(|train| padded(train)) {
-                report(queued.label, sent.map(|_| queued.span.len() + padding));
+            for queued in trains[done..done + count].iter().copied().flatten() {
+                report(queued.label, sent.map(|_| queued.span.len()));
             }
             done += count;
         }
         None
     }
-}
-
-/// Each datagram of a train, with the padding that it needs.
-fn padded<Label>(train: &[Queued<Label>]) -> impl Iterator<Item = (&Queued<Label>, usize)> {
-    let padding = |index, length| if index + 1 < train.len() { MAX_DATAGRAM_BYTES - length } else { 0 };
-    train.iter().enumerate().map(move |(index, queued)| (queued, padding(index, queued.span.len())))
 }
 
 fn to_std(addr: &SockaddrStorage) -> Option<SocketAddr> {
@@ -244,7 +235,7 @@ mod tests {
     /// Queues three full datagrams for each address, and gives how many were sent.
     fn send(socket: &mut DatagramSocket<()>, addresses: &[SocketAddr]) -> usize {
         for to in addresses.iter().flat_map(|to| [*to; 3]) {
-            socket.queue(to, true, (), |out| out.extend([7; MAX_DATAGRAM_BYTES]));
+            socket.queue(to, (), |out| out.extend([7; MAX_PACKET_BYTES]));
         }
         let mut sent = 0;
         socket.flush(|(), outcome| sent += usize::from(outcome.is_ok()));
@@ -265,7 +256,7 @@ mod tests {
         assert_eq!(send(&mut socket, &[good]), 3);
         assert!(!socket.sends_trains);
         for _ in 0..6 {
-            assert_eq!(receiver.recv(&mut [0; 2000]).unwrap(), MAX_DATAGRAM_BYTES);
+            assert_eq!(receiver.recv(&mut [0; 2000]).unwrap(), MAX_PACKET_BYTES);
         }
     }
 }

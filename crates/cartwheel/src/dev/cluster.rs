@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cartwheel_launcher::{Launcher, Node, Route, Settings, Shaping};
-use cartwheel_runtime::Link;
+use cartwheel_runtime::{ClusterFile, Link};
 
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
@@ -79,7 +79,11 @@ fn claim(dir: &Path) -> Result<File> {
     let lock = File::create(dir.join(LOCK))?;
     ensure!(lock.try_lock().is_ok(), "a cluster already runs in {shown}: stop it, or choose another --dir");
     _ = fs::remove_dir_all(dir.join("nodes"));
-    _ = fs::remove_file(dir.join("cluster.toml"));
+    let cluster_path = dir.join("cluster.toml");
+    if let Ok(old) = ClusterFile::load(&cluster_path) {
+        _ = fs::remove_file(old.admission_key_path(&cluster_path));
+    }
+    _ = fs::remove_file(cluster_path);
     _ = fs::remove_file(remote::socket_in(dir));
     Ok(lock)
 }
@@ -93,10 +97,11 @@ impl Cluster {
         let Plan { delay_ms, jitter_ms, loss, .. } = plan;
         Link { to: "each data center".into(), delay_ms, jitter_ms, loss, cut: false }.check()?;
         ensure!(plan.ip.is_loopback(), "--ip must be a loopback address: these nodes ask for no credentials");
-        let (file, path) =
+        let (mut file, path) =
             (plan.shape.cluster(DATACENTERS.map(String::from).into())?, dir.join("cluster.toml"));
         let (count, replicas) = (usize::from(plan.nodes), file.replicas());
         ensure!(count >= replicas, "{replicas} replicas need as many nodes: give --nodes {replicas} or more");
+        file.create_admission_key(&path)?;
         file.create(&path)?;
 
         let mut launcher = Launcher::new(Settings {

@@ -21,6 +21,10 @@ pub struct Args {
     /// The file that `cartwheel init` wrote
     #[arg(long, value_name = "FILE")]
     pub cluster: PathBuf,
+    /// The file that `cartwheel admit` wrote for this node [default: one that the node keeps in its data directory,
+    /// and issues to itself if the admission key is beside the cluster file]
+    #[arg(long, value_name = "FILE")]
+    pub credential: Option<PathBuf>,
     /// The node's name, which keeps its place on the ring, also after its disk is wiped
     #[arg(long, value_parser = |name: &str| check_name("a name", name).map(|()| name.to_owned()))]
     pub name: String,

@@ -1,6 +1,7 @@
 //! `cartwheel node`: puts a node's parts together, and runs it until it is told to stop or has left.
 
 mod args;
+mod credential;
 mod logging;
 mod no_member;
 mod rejection;
@@ -38,7 +39,7 @@ pub fn run(args: Args) -> Result<()> {
         cluster.datacenters.contains(dc),
         "this cluster has no data center {dc}: give --dc one of {known}"
     );
-    // A node has a few streams for each peer, and one for each client.
+    // A node has a few connections for each peer, and one for each client.
     _ = rlimit::increase_nofile_limit(u64::MAX);
 
     let sockets = Sockets::bind(args.peer_addr).with_context(|| {
@@ -61,6 +62,7 @@ pub fn run(args: Args) -> Result<()> {
     let (listeners, me) = listen()?;
     let identity = Identity { cluster_id: cluster.identity(), node_name: name.clone() };
     let storage = Storage::open(&args.data_dir, identity, args.storage())?;
+    let key = credential::find(&args, &cluster)?;
     tracing::info!(name, dc, cluster = cluster.id, %peer_addr, version = env!("CARGO_PKG_VERSION"), "starting");
 
     let mut seeds = args.seed.clone();
@@ -69,6 +71,7 @@ pub fn run(args: Args) -> Result<()> {
     let bound_addr = sockets.addr();
     let parts = |sockets, me: &Member| Parts {
         cluster: cluster.clone(),
+        key: key.clone(),
         settings: args.settings(&cluster, me.clone()),
         seeds: seeds.clone(),
         founding_note: FoundingNote::if_unwritten(&args.cluster, &cluster),
@@ -227,7 +230,7 @@ async fn explain_founding(handle: Handle) {
         tracing::warn!(
             members = status.members.len(),
             "not part of a cluster yet: every data center needs its nodes, and the seeds must \
-             be up, reachable by UDP and TCP, and have this cluster file"
+             be up, reachable by UDP and TCP, and have this cluster file, and this node needs a credential"
         );
         sleep(4 * FOUNDING_REMINDER).await;
     }

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
 use cartwheel_harness::{Client, Cluster, Spec, wait_for};
+use cartwheel_runtime::ClusterFile;
 use serde_json::{Value, json};
 
 use crate::{Run, cartwheel, expect_in, spec};
@@ -111,6 +112,11 @@ fn a_restored_copy_is_a_new_cluster_and_never_touches_the_old_one() -> Result<()
 
     let mut drill = Cluster::plan(spec(1))?;
     fs::copy(production.cluster_file(), drill.cluster_file())?;
+    let file = ClusterFile::load(&drill.cluster_file())?;
+    fs::copy(
+        file.admission_key_path(&production.cluster_file()),
+        file.admission_key_path(&drill.cluster_file()),
+    )?;
     for node in drill.nodes() {
         let mut restore = cartwheel(&production, "restore --data-dir");
         expect_in(

@@ -73,6 +73,8 @@ fn start_on(folder: &Path) -> Result<()> {
     let mut cluster = Cluster::plan(Spec { datacenters: vec!["east".into()], ..spec(1) })?;
     fs::copy(folder.join("cluster.toml"), cluster.cluster_file())?;
     fs::set_permissions(cluster.cluster_file(), fs::Permissions::from_mode(0o600))?;
+    // The folder keeps no admission key.
+    cartwheel(&cluster, "secret admission").arg(cluster.cluster_file()).text()?;
     cartwheel(&cluster, "restore --same-cluster --data-dir")
         .arg(&cluster.node("east-1").data_dir)
         .arg(folder.join("east-1"))

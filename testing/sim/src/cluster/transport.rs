@@ -1,4 +1,4 @@
-//! The way from one node to another, as `cartwheel-transport` has it.
+//! The way from one node to another, as `cartwheel-transport` had it before its links had handshakes.
 //!
 //! A small message is a datagram, which travels alone. Large ones and all background work go on streams, one
 //! for each peer and kind of traffic, where each waits for those before it. What counts as small is decided by

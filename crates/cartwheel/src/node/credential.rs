@@ -1,0 +1,51 @@
+//! Finds the key and the credential that a node shows its peers.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use cartwheel_runtime::{AdmissionKey, ClusterFile, NodeKey, create_credential_file, load_credential_file};
+
+use super::Args;
+
+/// Where a node keeps the credential file that it has issued to itself, within its data directory.
+const KEPT_FILE: &str = "credential.toml";
+
+/// Takes the file that `--credential` names, or else the one in the data directory. If that is missing or damaged, the
+/// node admits itself with the admission key beside the cluster file. Call this with the data directory locked.
+pub fn find(args: &Args, cluster: &ClusterFile) -> Result<NodeKey> {
+    let (admission, name, dc) = (cluster.admission()?, &args.name, &args.dc);
+    let load = |path: &Path| -> Result<NodeKey> {
+        let key = load_credential_file(path)?;
+        key.check(admission, name, dc)
+            .with_context(|| format!("{} does not admit {name} in {dc}", path.display()))?;
+        Ok(key)
+    };
+    if let Some(given) = &args.credential {
+        return load(given);
+    }
+    let kept = args.data_dir.join(KEPT_FILE);
+    let not_kept = match load(&kept) {
+        Ok(key) => return Ok(key),
+        Err(error) => format!("{error:#}"),
+    };
+    match cluster.admit(&cluster.admission_key_path(&args.cluster), name, dc) {
+        Ok(key) => {
+            tracing::info!("the node has admitted itself, with the admission key beside the cluster file");
+            _ = fs::remove_file(&kept);
+            // A node starts even when its disk is full.
+            if let Err(error) = create_credential_file(&kept, &key) {
+                tracing::warn!(%error, "the node will need the admission key again at its next start");
+            }
+            Ok(key)
+        }
+        // It runs on, as a node with the wrong cluster file does, and it is its peers that keep it out.
+        Err(not_admitted) => {
+            tracing::error!(
+                "this node has no credential, so every peer will refuse it: issue one with `cartwheel admit`, and \
+                 start the node with --credential ({not_kept}; {not_admitted})"
+            );
+            Ok(AdmissionKey::generate().admit(name, dc, 0))
+        }
+    }
+}

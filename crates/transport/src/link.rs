@@ -1,0 +1,318 @@
+//! A link that is up: a session with one process, its datagrams and its TCP connections.
+
+use std::mem;
+use std::time::Duration;
+
+use tokio::net::TcpStream;
+use tokio::time::Instant;
+
+use crate::control::{Dropped, Gauge, Share};
+use crate::handshake::Agreement;
+use crate::keys::Channel;
+use crate::liveness::{Liveness, Verdict, patience};
+use crate::outlet::{HeldFrame, Outlet, Route};
+use crate::packet::MAX_PACKET_BYTES;
+use crate::parcel::{self, CLASSES, MAX_PREFIX_BYTES, PADDING, Traffic};
+use crate::path_mtu::PathMtu;
+use crate::session::{OVERHEAD_BYTES, Remarks, Session};
+use crate::shaping::Flow;
+use crate::stream::{Connection, FULL_FRAME_BYTES, Records};
+
+/// A stream with more than this waiting is full.
+pub(crate) const MAX_BACKLOG_BYTES: usize = 32 << 20;
+/// A hedge is a second try, and its sender will make a third. So on a stream where one has waited for this long,
+/// further ones are refused: the copies would pile up faster than they leave.
+const LONGEST_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// A datagram that lacks no more than this of the full size is padded, so that the next can join its train.
+const MAX_PADDING_BYTES: usize = 350;
+/// A node that is reading a stream, and has sent no datagram for this long, sends one. The stream may have filled the
+/// path so that its sender's knocks are lost, and the sender must still hear that the link works.
+const QUIET: Duration = Duration::from_millis(500);
+/// A link ends when it has carried nothing for this long, or is this old. So old keys do not stay in memory.
+const LONGEST_IDLE: Duration = Duration::from_secs(600);
+const LONGEST_LIFE: Duration = Duration::from_secs(24 * 3600);
+
+/// Why a link is reset.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Failure {
+    /// One of its TCP connections ended, or could not be made.
+    Closed,
+    Silent,
+    StreamFull,
+    /// Link shaping has cut it.
+    Cut,
+    /// The peer does not know the session, or has made a new one.
+    Forgotten,
+    /// This process may be, or was shown to be, a copy from a memory snapshot.
+    Reverted,
+    SecretRetired,
+    Expired,
+}
+
+pub(crate) struct Link {
+    pub agreement: Agreement,
+    /// The id of the name that the peer has proved.
+    pub peer: u64,
+    pub route: Route,
+    /// Whether it is on the list of those to flush.
+    pub is_loaded: bool,
+    pub session: Session,
+    path: PathMtu,
+    liveness: Liveness,
+    /// The parcel for the next datagram.
+    pub parcel: Vec<u8>,
+    /// The class of that parcel's first message, and how many of its bytes are of other classes.
+    parcel_traffic: Traffic,
+    others_bytes: usize,
+    /// Whether to send a datagram at the next flush even if there is no message for it.
+    owes_datagram: bool,
+    /// The parcels for the streams' next frames, by class.
+    frames: [Vec<u8>; CLASSES.len()],
+    /// By channel.
+    connections: [Option<Connection>; Channel::CONNECTIONS.len()],
+    /// What link shaping remembers of the foreground's connection, and of the background's.
+    flows: [Flow; 2],
+    made: Instant,
+    last_sent: Instant,
+    last_heard: Instant,
+    _counted: Share,
+}
+
+impl Link {
+    pub fn new(agreement: Agreement, peer: u64, route: Route, round_trip: Duration, outlet: &Outlet) -> Self {
+        let now = Instant::now();
+        let mut link = Self {
+            peer,
+            route,
+            is_loaded: false,
+            session: Session::new(agreement.id, agreement.keys.clone()),
+            path: PathMtu::new(),
+            liveness: Liveness::new(now, round_trip),
+            parcel: Vec::new(),
+            parcel_traffic: Traffic::Gossip,
+            others_bytes: 0,
+            // The responder waits for this before it uses the session.
+            owes_datagram: agreement.is_initiator,
+            frames: Default::default(),
+            connections: Default::default(),
+            flows: [Flow::dialled(now, route.shape); 2],
+            made: now,
+            last_sent: now,
+            last_heard: now,
+            _counted: outlet.control().share(Gauge::Links, 1),
+            agreement,
+        };
+        // Made at once, so that a large reply to a small request need not wait for a dial.
+        link.connection(Channel::Foreground, outlet);
+        link
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.liveness.round_trip()
+    }
+
+    pub fn has_expired(&self, now: Instant) -> bool {
+        now - self.last_heard > LONGEST_IDLE || now - self.made > LONGEST_LIFE
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.connections.iter().flatten().map(|connection| connection.queues().bytes()).sum()
+    }
+
+    /// Has the next flush send a datagram, which a peer that has lost the session will complain of.
+    pub fn test(&mut self) {
+        self.owes_datagram = true;
+    }
+
+    pub fn send(&mut self, traffic: Traffic, message: &[u8], outlet: &mut Outlet) -> Result<(), Failure> {
+        let (bytes, room) = (MAX_PREFIX_BYTES + message.len(), self.path.limit() - OVERHEAD_BYTES);
+        if traffic.needs_stream() || bytes > room {
+            return self.send_by_stream(traffic, message, outlet);
+        }
+        if self.parcel.len() + bytes > room {
+            let joins_a_train = self.path.limit() == MAX_PACKET_BYTES && outlet.socket.sends_trains();
+            if joins_a_train && self.route.shape.is_none() && room - self.parcel.len() <= MAX_PADDING_BYTES {
+                self.parcel.resize(room, PADDING);
+            }
+            self.send_datagram(Instant::now(), false, outlet);
+        }
+        let before = self.parcel.len();
+        parcel::append(&mut self.parcel, traffic, message);
+        if before == 0 {
+            self.parcel_traffic = traffic;
+        } else if traffic != self.parcel_traffic {
+            self.others_bytes += self.parcel.len() - before;
+            outlet.control().count_sent(self.route.destination, traffic, self.parcel.len() - before, 0);
+        }
+        Ok(())
+    }
+
+    fn send_by_stream(
+        &mut self,
+        traffic: Traffic,
+        message: &[u8],
+        outlet: &mut Outlet,
+    ) -> Result<(), Failure> {
+        if traffic == Traffic::Hedge
+            && self.connection(Channel::Foreground, outlet).queues().delay(traffic) >= LONGEST_HEDGE_DELAY
+        {
+            outlet.control().count_dropped(Dropped::QueueFull);
+            return Ok(());
+        }
+        let frame = &mut self.frames[traffic as usize];
+        frame.reserve(MAX_PREFIX_BYTES + message.len());
+        parcel::append(frame, traffic, message);
+        if frame.len() >= FULL_FRAME_BYTES {
+            self.send_frame(Instant::now(), traffic, outlet)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Sends the parcels that are being filled.
+    pub fn flush(&mut self, now: Instant, outlet: &mut Outlet) -> Result<(), Failure> {
+        let has_messages = !self.parcel.is_empty();
+        let verdict = match has_messages {
+            true => self.liveness.sent(now, self.session.next_serial()),
+            false => Verdict::CarryOn,
+        };
+        if verdict == Verdict::GiveUp {
+            return Err(Failure::Silent);
+        } else if self.session.is_spent() {
+            return Err(Failure::Expired);
+        }
+        if has_messages || self.owes_datagram {
+            self.send_datagram(now, false, outlet);
+        }
+        if has_messages {
+            for bytes in self.path.take_probes(now) {
+                self.parcel.resize(bytes - OVERHEAD_BYTES, PADDING);
+                self.send_datagram(now, true, outlet);
+            }
+            // A knock has its own datagram, in case it is their size that the others are lost for.
+            if verdict == Verdict::Knock || self.path.is_in_doubt() {
+                self.send_datagram(now, true, outlet);
+            }
+        }
+        CLASSES.into_iter().try_for_each(|traffic| self.send_frame(now, traffic, outlet))
+    }
+
+    fn send_datagram(&mut self, now: Instant, is_knock: bool, outlet: &mut Outlet) {
+        let report = self.path.sending(self.session.next_serial(), OVERHEAD_BYTES + self.parcel.len());
+        let traffic = mem::replace(&mut self.parcel_traffic, Traffic::Gossip);
+        let label = self.route.label(traffic, mem::take(&mut self.others_bytes));
+        outlet.send_datagram(now, self.route, label, |out, again| {
+            self.session.seal(Remarks { is_knock, report }, &self.parcel, out, again)
+        });
+        self.parcel.clear();
+        (self.owes_datagram, self.last_sent) = (false, now);
+    }
+
+    fn send_frame(&mut self, now: Instant, traffic: Traffic, outlet: &mut Outlet) -> Result<(), Failure> {
+        if self.frames[traffic as usize].is_empty() {
+            return Ok(());
+        }
+        let frame = HeldFrame {
+            session: self.agreement.id,
+            traffic,
+            parcel: mem::take(&mut self.frames[traffic as usize]),
+        };
+        let flow = &mut self.flows[usize::from(traffic == Traffic::Background)];
+        let is_held = match (self.route.shape, flow.held_until()) {
+            (Some(shape), _) => outlet.delay_frame(now, shape, flow, frame),
+            // The shaping has been lifted, and this frame must not overtake those that it still holds.
+            (None, Some(due)) if outlet.next_due().is_some_and(|next| next <= due) => {
+                outlet.hold_frame(due, frame)
+            }
+            (None, _) => return self.push_frame(frame, outlet),
+        };
+        if is_held { Ok(()) } else { Err(Failure::Cut) }
+    }
+
+    /// Puts a frame on its stream, once link shaping has let it go.
+    pub fn push_frame(&mut self, frame: HeldFrame, outlet: &Outlet) -> Result<(), Failure> {
+        let (HeldFrame { traffic, parcel, .. }, route, patience) =
+            (frame, self.route, patience(self.round_trip()));
+        let connection = self.connection(self.channel_for(traffic), outlet);
+        if connection.queues().backlog(traffic) > MAX_BACKLOG_BYTES {
+            return Err(Failure::StreamFull);
+        }
+        outlet.count_frame(route, traffic, &parcel);
+        connection.push(traffic, parcel, patience, outlet.control());
+        Ok(())
+    }
+
+    /// If both ends dial for background traffic at once, each keeps to its own connection, and so to its order.
+    fn channel_for(&self, traffic: Traffic) -> Channel {
+        if traffic != Traffic::Background {
+            return Channel::Foreground;
+        }
+        let mut channels = [Channel::BackgroundFromInitiator, Channel::BackgroundFromResponder];
+        channels.sort_by_key(|channel| !self.dials(*channel));
+        channels
+            .into_iter()
+            .find(|channel| self.connections[*channel as usize].is_some())
+            .unwrap_or(channels[0])
+    }
+
+    fn dials(&self, channel: Channel) -> bool {
+        self.agreement.is_initiator != (channel == Channel::BackgroundFromResponder)
+    }
+
+    fn connection(&mut self, channel: Channel, outlet: &Outlet) -> &mut Connection {
+        let (peer, patience) = (self.dials(channel).then_some(self.route.addr), patience(self.round_trip()));
+        self.connections[channel as usize].get_or_insert_with(|| {
+            let records = Records::new(self.agreement.id, self.agreement.keys.clone(), channel);
+            Connection::start(&outlet.surroundings, records, peer, patience)
+        })
+    }
+
+    /// Takes a connection that the peer has dialled. Each channel is taken once, so a replay of one is refused.
+    pub fn accept(&mut self, channel: Channel, socket: TcpStream, outlet: &Outlet) -> bool {
+        !self.dials(channel)
+            && self.connection(channel, outlet).awaited.take().is_some_and(|it| it.send(socket).is_ok())
+    }
+
+    /// A record has come on one of the connections.
+    pub fn heard_by_stream(&mut self, now: Instant) {
+        self.liveness.heard();
+        self.last_heard = now;
+        self.owes_datagram |= now - self.last_sent >= QUIET;
+    }
+
+    pub fn owes_datagram(&self) -> bool {
+        self.owes_datagram
+    }
+
+    /// Returns the datagram's parcel, or why it is dropped. The outer error resets the link.
+    pub fn open<'a>(
+        &mut self,
+        now: Instant,
+        packet: &'a mut [u8],
+        outlet: &mut Outlet,
+    ) -> Result<Result<&'a [u8], Dropped>, Failure> {
+        let bytes = packet.len();
+        let opened = match self.session.open(packet) {
+            Ok(opened) => opened,
+            Err(reason) => {
+                // The peer may have been put back to a snapshot. Our acknowledgement will show it so.
+                self.owes_datagram |= reason == Dropped::Replayed;
+                return Ok(Err(reason));
+            }
+        };
+        if opened.acknowledged > self.session.next_serial() {
+            return Err(Failure::Reverted);
+        }
+        self.owes_datagram |= opened.remarks.is_knock;
+        self.last_heard = now;
+        self.liveness.heard();
+        self.liveness.acknowledged(now, opened.acknowledged);
+        outlet.losses[self.route.destination].add(now, opened.count);
+        let limit = self.path.limit();
+        self.path.received(now, bytes, opened.acknowledged, opened.remarks.report);
+        if self.path.limit() < limit {
+            outlet.control().count_narrowing(self.route.addr, self.path.limit());
+        }
+        Ok(Ok(opened.parcel))
+    }
+}

@@ -1,0 +1,425 @@
+//! The transport as the node's loop sees it: send, flush, receive.
+
+mod handshakes;
+mod receive;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, mem};
+
+use foldhash::HashMap;
+use tokio::net::TcpListener;
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::time::Instant;
+
+use self::handshakes::Handshakes;
+use crate::allowance::Allowance;
+use crate::control::{Control, Dropped};
+use crate::credential::{AdmissionPublicKey, Card, NodeKey};
+use crate::dial::{Dial, is_small};
+use crate::handshake::Identity;
+use crate::keys::ClusterKey;
+use crate::link::{Failure, Link};
+use crate::outlet::{Outlet, Route};
+use crate::packet::SessionId;
+use crate::parcel::{self, MAX_MESSAGE_BYTES, Traffic};
+use crate::shaping::{self, Shape};
+use crate::socket::{DatagramSocket, Inbox, Sockets};
+use crate::stream::{Arrival, LARGE_FRAMES_BYTES, Surroundings};
+use crate::{accept, dial};
+
+/// When more than this waits for all peers together, the peer with the most loses it.
+const MAX_QUEUED_BYTES: usize = 256 << 20;
+const MAX_WAITING_ARRIVALS: usize = 256;
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// A dial that no message has prompted for this long is forgotten, and so is what a seed's address stood for.
+const FORGET_AFTER: Duration = Duration::from_secs(60);
+/// Anyone can send a datagram of an unknown session, so the answers to those are rationed.
+const UNKNOWN_INTERVAL: Duration = Duration::from_millis(1);
+const UNKNOWN_BURST: u32 = 1024;
+
+/// Who this node is, and whom it lets in.
+pub struct Settings {
+    /// Nodes that differ in this do not shake hands.
+    pub cluster_id: String,
+    /// As for [`Control::set_secrets`].
+    pub secrets: Vec<[u8; 32]>,
+    pub admission: AdmissionPublicKey,
+    pub datacenters: Vec<String>,
+    pub card: Card,
+    pub key: NodeKey,
+    /// Gives the id of the node that has a name.
+    pub id_of: fn(&str) -> u64,
+}
+
+/// Where a message is to go.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum To {
+    Member(u64),
+    /// Whichever node of the cluster listens there.
+    Seed(SocketAddr),
+}
+
+/// What the links have to tell the node.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Event<'a> {
+    Message {
+        from: u64,
+        traffic: Traffic,
+        bytes: &'a [u8],
+    },
+    /// Anything that was sent to this peer or by it before now may be lost. No message on a stream is lost, or
+    /// arrives out of order, without this being reported at its sender.
+    Reset(u64),
+}
+
+/// A node's links to all its peers.
+///
+/// A link belongs to the address that the peer advertises, and so to a process. Two processes can have one name
+/// while one replaces the other. An address has a link or a dial, and never both.
+pub struct Peers {
+    identity: Identity,
+    id_of: fn(&str) -> u64,
+    members: HashMap<u64, Card>,
+    /// The member that was last said to be at each address.
+    addresses: HashMap<SocketAddr, u64>,
+    links: HashMap<SocketAddr, Box<Link>>,
+    /// The address of the link that has each session.
+    sessions: HashMap<SessionId, SocketAddr>,
+    dials: HashMap<SocketAddr, Dial>,
+    /// When dials are to send their hellos.
+    hellos_due: BTreeSet<(Instant, SocketAddr)>,
+    /// Addresses that were answered by a node which advertises another, as a seed's may be.
+    aliases: HashMap<SocketAddr, Alias>,
+    handshakes: Handshakes,
+    /// The links that have something to send at the next flush.
+    loaded: Vec<SocketAddr>,
+    /// What [`Self::poll_receive`] has yet to report: resets, and a parcel of this node's messages to itself.
+    resets: VecDeque<u64>,
+    loopback: Vec<u8>,
+    unknowns: Allowance,
+    outlet: Outlet,
+    /// Absent only while it is being read.
+    inbox: Option<Inbox>,
+    arrivals: mpsc::Receiver<Arrival>,
+    cluster_keys: watch::Receiver<Vec<ClusterKey>>,
+    shaping: watch::Receiver<Vec<shaping::Link>>,
+    started: Instant,
+    next_sweep: Instant,
+}
+
+struct Alias {
+    advertised: SocketAddr,
+    learnt: Instant,
+}
+
+impl Peers {
+    /// Must be called within a tokio runtime, which then runs the TCP connections.
+    pub fn start(sockets: Sockets, settings: Settings) -> io::Result<Self> {
+        let Settings { cluster_id, secrets, admission, datacenters, card, key, id_of } = settings;
+        let identity =
+            Identity::new(card, key, admission).ok_or(io::Error::other("the node's name is too long"))?;
+        let control = Control::new(&cluster_id, &secrets, &datacenters);
+        let (cluster_keys, shaping) = (control.watch_cluster_keys(), control.watch_links());
+        let (arriving, arrivals) = mpsc::channel(MAX_WAITING_ARRIVALS);
+        let (ip, memory) = (sockets.addr().ip(), Arc::new(Semaphore::new(LARGE_FRAMES_BYTES)));
+        tokio::spawn(accept::run(TcpListener::from_std(sockets.tcp)?, arriving.clone()));
+        let surroundings = Surroundings { ip, control, arrivals: arriving, memory };
+        let started = Instant::now();
+        Ok(Self {
+            identity,
+            id_of,
+            members: HashMap::default(),
+            addresses: HashMap::default(),
+            links: HashMap::default(),
+            sessions: HashMap::default(),
+            dials: HashMap::default(),
+            hellos_due: BTreeSet::new(),
+            aliases: HashMap::default(),
+            handshakes: Handshakes::new(),
+            loaded: Vec::new(),
+            resets: VecDeque::new(),
+            loopback: Vec::new(),
+            unknowns: Allowance::new(UNKNOWN_INTERVAL, UNKNOWN_BURST),
+            outlet: Outlet::new(DatagramSocket::new(sockets.udp)?, surroundings),
+            inbox: Some(Inbox::new()),
+            arrivals,
+            cluster_keys,
+            shaping,
+            started,
+            next_sweep: started + SWEEP_INTERVAL,
+        })
+    }
+
+    pub fn control(&self) -> &Control {
+        self.outlet.control()
+    }
+
+    /// Says where a member is.
+    pub fn introduce(&mut self, id: u64, card: Card) {
+        let addr = card.addr;
+        if let Some(old) = self.members.insert(id, card).filter(|old| old.addr != addr) {
+            self.addresses.remove(&old.addr);
+            // What was sent to the old address has no order with what is sent to the new one.
+            self.report_reset(id);
+        }
+        self.addresses.insert(addr, id);
+    }
+
+    /// Adds a message to what will leave for its peer. Nothing is sure to leave before [`Self::flush`].
+    pub fn send(&mut self, to: To, traffic: Traffic, message: &[u8]) {
+        let (addr, receiver) = match to {
+            To::Member(id) => (self.members.get(&id).map(|card| card.addr), Some(id)),
+            To::Seed(addr) => (Some(addr), None),
+        };
+        match addr {
+            _ if message.len() > MAX_MESSAGE_BYTES => {
+                self.lose(receiver, traffic, message, Dropped::TooLarge)
+            }
+            Some(addr) => self.send_to(addr, receiver, traffic, message),
+            None => self.lose(receiver, traffic, message, Dropped::Unreachable),
+        }
+        while self.control().queued_bytes() > MAX_QUEUED_BYTES && self.drop_longest_queue() {}
+    }
+
+    fn send_to(&mut self, addr: SocketAddr, receiver: Option<u64>, traffic: Traffic, message: &[u8]) {
+        let Some(link) = self.links.get_mut(&addr) else {
+            return self.send_without_link(addr, receiver, traffic, message);
+        };
+        if !mem::replace(&mut link.is_loaded, true) {
+            self.loaded.push(addr);
+        }
+        if receiver.is_some_and(|id| id != link.peer) {
+            // Another node has the address, unless it has vanished without a word.
+            link.test();
+            self.lose(receiver, traffic, message, Dropped::Unreachable);
+        } else if let Err(failure) = link.send(traffic, message, &mut self.outlet) {
+            self.reset(addr, failure);
+        }
+    }
+
+    fn send_without_link(
+        &mut self,
+        addr: SocketAddr,
+        receiver: Option<u64>,
+        traffic: Traffic,
+        message: &[u8],
+    ) {
+        let addr = self.aliases.get(&addr).map_or(addr, |alias| alias.advertised);
+        if self.links.contains_key(&addr) {
+            self.send_to(addr, receiver, traffic, message);
+        } else if addr != self.identity.card.addr {
+            let (now, control) = (Instant::now(), self.outlet.control());
+            let dial = self.dials.entry(addr).or_insert_with(|| Dial::new(now, Duration::ZERO));
+            dial.push(receiver, traffic, message, control);
+            self.hellos_due.insert((dial.next_hello, addr));
+            self.shed(now, addr, false);
+        } else if receiver.is_none_or(|id| id == (self.id_of)(&self.identity.card.name)) {
+            parcel::append(&mut self.loopback, traffic, message);
+        } else {
+            self.lose(receiver, traffic, message, Dropped::Unreachable);
+        }
+    }
+
+    fn lose(&mut self, receiver: Option<u64>, traffic: Traffic, message: &[u8], reason: Dropped) {
+        self.control().count_dropped(reason);
+        if let Some(id) = receiver.filter(|_| !is_small(traffic, message)) {
+            self.report_reset(id);
+        }
+    }
+
+    /// As [`Dial::shed`].
+    fn shed(&mut self, now: Instant, addr: SocketAddr, all: bool) {
+        let mut receivers = Vec::new();
+        if let Some(dial) = self.dials.get_mut(&addr) {
+            dial.shed(now, all, self.outlet.control(), |id| receivers.push(id));
+        }
+        receivers.into_iter().for_each(|id| self.report_reset(id));
+    }
+
+    /// Returns false if nothing is queued.
+    fn drop_longest_queue(&mut self) -> bool {
+        let links = self.links.iter().map(|(addr, link)| (link.queued_bytes(), *addr));
+        let dials = self.dials.iter().map(|(addr, dial)| (dial.queued_bytes(), *addr));
+        let Some((1.., addr)) = links.chain(dials).max() else { return false };
+        self.shed(Instant::now(), addr, true);
+        self.reset(addr, Failure::StreamFull);
+        true
+    }
+
+    fn report_reset(&mut self, id: u64) {
+        if !self.resets.contains(&id) {
+            self.resets.push_back(id);
+            self.control().count_reset();
+        }
+    }
+
+    /// Ends the link to an address. The next message for it makes a new one.
+    fn reset(&mut self, addr: SocketAddr, failure: Failure) {
+        let Some(link) = self.links.remove(&addr) else { return };
+        tracing::debug!(peer = link.agreement.peer.name, %addr, ?failure, "a link was reset");
+        self.sessions.remove(&link.agreement.id);
+        self.report_reset(link.peer);
+        self.dials.insert(addr, Dial::new(Instant::now(), link.round_trip()));
+        for (traffic, message) in parcel::messages(&link.parcel) {
+            self.send_without_link(addr, Some(link.peer), traffic, message);
+        }
+    }
+
+    fn reset_where(&mut self, failure: Failure, is_affected: impl Fn(&Link) -> bool) {
+        let affected = self.links.iter().filter(|(_, link)| is_affected(link)).map(|(addr, _)| *addr);
+        affected.collect::<Vec<_>>().into_iter().for_each(|addr| self.reset(addr, failure));
+    }
+
+    /// Sends what has gathered, and does a bounded amount of work on handshakes.
+    pub fn flush(&mut self) {
+        let now = Instant::now();
+        self.follow_control();
+        if now >= self.next_sweep {
+            self.sweep(now);
+        }
+        self.shake_hands(now);
+        while let Some(addr) = self.loaded.pop() {
+            let Some(link) = self.links.get_mut(&addr) else { continue };
+            link.is_loaded = false;
+            if let Err(failure) = link.flush(now, &mut self.outlet) {
+                self.reset(addr, failure);
+            }
+        }
+        self.send_hellos(now);
+        while let Some(frame) = self.outlet.release(now) {
+            if let Some(&addr) = self.sessions.get(&frame.session)
+                && let Some(link) = self.links.get_mut(&addr)
+                && let Err(failure) = link.push_frame(frame, &self.outlet)
+            {
+                self.reset(addr, failure);
+            }
+        }
+        self.outlet.flush();
+    }
+
+    fn sweep(&mut self, now: Instant) {
+        self.next_sweep = now + SWEEP_INTERVAL;
+        self.reset_where(Failure::Expired, |link| link.has_expired(now));
+        Vec::from_iter(self.dials.keys().copied()).into_iter().for_each(|addr| self.shed(now, addr, false));
+        self.dials.retain(|_, dial| dial.queued_bytes() > 0 || now < dial.next_hello + FORGET_AFTER);
+        self.aliases.retain(|_, alias| now < alias.learnt + FORGET_AFTER);
+        self.handshakes.sweep(now);
+    }
+
+    /// When to flush, and to poll, even if nothing has been sent or has arrived.
+    pub fn next_flush(&self) -> Instant {
+        let has_news = !self.resets.is_empty() || !self.loopback.is_empty();
+        let next_hello = self.hellos_due.first().map(|(due, _)| *due);
+        let times = [
+            has_news.then_some(self.started),
+            next_hello,
+            self.handshakes.next_due(),
+            self.outlet.next_due(),
+        ];
+        times.into_iter().flatten().fold(self.next_sweep, Instant::min)
+    }
+
+    /// Forgets every key that a handshake has made, so that none is used again. For a process that may have been put
+    /// back to a memory snapshot. Each link is reset, and is made again by the next message for it.
+    pub fn rekey(&mut self) {
+        self.reset_where(Failure::Reverted, |_| true);
+        self.abandon_handshakes(|_| true);
+    }
+
+    /// Drops the datagrams that are waiting, unopened.
+    pub fn discard_datagrams(&mut self) {
+        let control = self.control().clone();
+        self.outlet.socket.discard(|| control.count_dropped(Dropped::Stale));
+    }
+
+    fn follow_control(&mut self) {
+        if self.cluster_keys.has_changed().is_ok_and(|changed| changed) {
+            let keys = self.cluster_keys.borrow_and_update().clone();
+            self.reset_where(Failure::SecretRetired, |link| !keys.contains(&link.agreement.cluster_key));
+            self.abandon_handshakes(|key| !keys.contains(key));
+        }
+        if self.shaping.has_changed().is_ok_and(|changed| changed) {
+            let shaping = self.shaping.borrow_and_update();
+            for link in self.links.values_mut() {
+                link.route.shape = Shape::find(&shaping, &link.agreement.peer.name, &link.agreement.peer.dc);
+            }
+        }
+    }
+
+    fn route_to(&self, card: &Card) -> Route {
+        let shape = Shape::find(&self.shaping.borrow(), &card.name, &card.dc);
+        Route { addr: card.addr, shape, destination: self.control().destination(&card.dc) }
+    }
+
+    /// The route to an address whose node has not said who it is. It is that of the member listed there, if any.
+    fn route_to_address(&self, addr: SocketAddr) -> Route {
+        match self.addresses.get(&addr).and_then(|id| self.members.get(id)) {
+            Some(card) => self.route_to(card),
+            None => Route { addr, shape: None, destination: self.control().destination("") },
+        }
+    }
+
+    /// Keeps a peer whose UDP port answers and whose TCP port refuses from being dialled without pause.
+    fn delay_next_hello(&mut self, now: Instant, addr: SocketAddr) {
+        if let Some(dial) = self.dials.get_mut(&addr) {
+            dial.next_hello = now + dial::LONGEST_PAUSE;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+    use std::task::Poll;
+
+    use super::*;
+    use crate::credential::AdmissionKey;
+
+    fn start(name: &str) -> Peers {
+        let (sockets, operator) = (Sockets::bind(([127, 0, 0, 1], 0).into()).unwrap(), AdmissionKey([2; 32]));
+        let settings = Settings {
+            cluster_id: "shop".into(),
+            secrets: vec![[1; 32]],
+            admission: operator.public(),
+            datacenters: Vec::new(),
+            card: Card { name: name.into(), dc: "east".into(), addr: sockets.addr() },
+            key: operator.admit(name, "east", 0),
+            id_of: |name| name.len() as u64,
+        };
+        Peers::start(sockets, settings).unwrap()
+    }
+
+    /// Runs both until `done` holds for the count of the messages that have arrived, and for the first node.
+    async fn run(nodes: &mut [Peers; 2], done: impl Fn(usize, &Peers) -> bool) {
+        let (deadline, mut messages) = (Instant::now() + Duration::from_secs(60), 0);
+        while !done(messages, &nodes[0]) {
+            assert!(Instant::now() < deadline, "it never happened");
+            for node in nodes.iter_mut() {
+                node.flush();
+                tokio::time::sleep(Duration::from_millis(1)).await;
+                let mut count =
+                    |event: Event| messages += usize::from(matches!(event, Event::Message { .. }));
+                _ = poll_fn(|cx| Poll::Ready(node.poll_receive(cx, &mut count))).await;
+            }
+        }
+    }
+
+    /// The node has not noticed, so it does not call [`Peers::rekey`], and its peer drops its datagrams as replays.
+    #[tokio::test]
+    async fn one_datagram_shows_a_node_that_it_was_put_back_to_a_snapshot() {
+        let mut nodes = [start("a"), start("bb")];
+        let addr = nodes[1].identity.card.addr;
+        for _ in 0..5 {
+            nodes[0].send(To::Seed(addr), Traffic::Request, b"before");
+            run(&mut nodes, |messages, _| messages == 1).await;
+        }
+        nodes[0].links.get_mut(&addr).unwrap().session.rewind();
+        nodes[0].send(To::Seed(addr), Traffic::Request, b"lost");
+        run(&mut nodes, |_, reverted| reverted.control().resets() == 1).await;
+        nodes[0].send(To::Seed(addr), Traffic::Request, b"after");
+        run(&mut nodes, |messages, _| messages == 1).await;
+    }
+}

@@ -1,0 +1,180 @@
+//! What comes in: packets from the UDP socket, and records and connections from the TCP tasks.
+
+use std::mem;
+use std::net::SocketAddr;
+use std::task::{Context, Poll};
+
+use tokio::net::TcpStream;
+use tokio::time::Instant;
+
+use super::{Event, Peers};
+use crate::control::Dropped;
+use crate::credential::Refusal;
+use crate::link::Failure;
+use crate::packet::{Kind, Packet, SessionId, encode_unknown};
+use crate::parcel;
+use crate::session::is_sealed_with;
+use crate::stream::{Arrival, Preamble};
+
+/// The most that one call of [`Peers::poll_receive`] takes from the TCP tasks.
+const ARRIVALS_PER_POLL: usize = 16;
+
+fn deliver(from: u64, parcel: &[u8], each: &mut impl FnMut(Event)) {
+    parcel::messages(parcel).for_each(|(traffic, bytes)| each(Event::Message { from, traffic, bytes }));
+}
+
+impl Peers {
+    /// Hands over a bounded amount of what has happened. When it is ready, there may be more, and `cx` will not be
+    /// woken for that.
+    pub fn poll_receive(&mut self, cx: &mut Context, mut each: impl FnMut(Event)) -> Poll<()> {
+        let now = Instant::now();
+        self.follow_control();
+        self.report_resets(&mut each);
+        if !self.loopback.is_empty() {
+            deliver((self.id_of)(&self.identity.card.name), &mem::take(&mut self.loopback), &mut each);
+        }
+
+        let mut inbox = self.inbox.take().expect("the inbox is put back after each use");
+        let mut poll = self.outlet.socket.poll_receive(cx, &mut inbox);
+        for (from, mut train) in inbox.trains() {
+            // One sender's packets make a train. After one that is bad the rest are not looked at, so a stranger
+            // cannot multiply the cost of its bytes by cutting them small.
+            while !train.is_empty() {
+                let packet = Packet::take(&mut train).ok_or(Dropped::Stranger);
+                match packet.and_then(|packet| self.take_packet(now, from, packet, &mut each)) {
+                    Ok(()) => continue,
+                    Err(Dropped::Stranger) => self.control().refuse(from, &Refusal::NotOurs),
+                    Err(reason) => self.control().count_dropped(reason),
+                }
+                break;
+            }
+        }
+        self.inbox = Some(inbox);
+
+        for _ in 0..ARRIVALS_PER_POLL {
+            let Poll::Ready(Some(arrival)) = self.arrivals.poll_recv(cx) else { break };
+            self.take_arrival(now, arrival, &mut each);
+            poll = Poll::Ready(());
+        }
+        self.report_resets(&mut each);
+        poll
+    }
+
+    /// Called before any message of a new session is delivered, so that the old session's reset comes first.
+    fn report_resets(&mut self, each: &mut impl FnMut(Event)) {
+        self.resets.drain(..).for_each(|id| each(Event::Reset(id)));
+    }
+
+    fn take_packet(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        packet: Packet,
+        each: &mut impl FnMut(Event),
+    ) -> Result<(), Dropped> {
+        match packet.kind {
+            Kind::Datagram => return self.take_datagram(now, from, packet, each),
+            Kind::Hello | Kind::Welcome => {
+                let handshake = packet.as_handshake(&self.cluster_keys.borrow()).ok_or(Dropped::Stranger)?;
+                self.queue_handshake(now, from, handshake);
+            }
+            Kind::Unknown => {
+                let addr = *self.sessions.get(&packet.session).ok_or(Dropped::Stale)?;
+                if !packet.is_unknown_from(addr, &self.cluster_keys.borrow()) {
+                    return Err(Dropped::Stranger);
+                }
+                self.reset(addr, Failure::Forgotten);
+                // The node has messages for this peer, and will try them again. The link should be ready by then.
+                self.hellos_due.insert((now, addr));
+            }
+        }
+        Ok(())
+    }
+
+    fn take_datagram(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        packet: Packet,
+        each: &mut impl FnMut(Event),
+    ) -> Result<(), Dropped> {
+        let addr = match self.sessions.get(&packet.session) {
+            Some(addr) => *addr,
+            None => {
+                let Some(keys) = self.handshakes.offered_keys(packet.session) else {
+                    self.answer_unknown(now, from, packet.session);
+                    return Err(Dropped::Stale);
+                };
+                if !is_sealed_with(keys, packet.bytes) {
+                    return Err(Dropped::Stranger);
+                }
+                self.confirm_offer(now, packet.session);
+                self.report_resets(each);
+                *self.sessions.get(&packet.session).ok_or(Dropped::Stale)?
+            }
+        };
+        let link = self.links.get_mut(&addr).ok_or(Dropped::Stale)?;
+        match link.open(now, packet.bytes, &mut self.outlet) {
+            Ok(Ok(parcel)) => deliver(link.peer, parcel, each),
+            Ok(Err(Dropped::Stranger)) => return Err(Dropped::Stranger),
+            Ok(Err(reason)) => self.outlet.control().count_dropped(reason),
+            Err(failure) => {
+                self.reset(addr, failure);
+                self.hellos_due.insert((now, addr));
+                return Err(Dropped::Stale);
+            }
+        }
+        if link.owes_datagram() && !mem::replace(&mut link.is_loaded, true) {
+            self.loaded.push(addr);
+        }
+        Ok(())
+    }
+
+    /// Tells a peer that this node has restarted or has reset their link, so that it need not wait to find out.
+    fn answer_unknown(&mut self, now: Instant, to: SocketAddr, session: SessionId) {
+        if self.unknowns.take(now) {
+            let unknown = encode_unknown(session, self.identity.card.addr, &self.cluster_keys.borrow()[0]);
+            self.outlet.send_signal(now, self.route_to_address(to), unknown);
+        }
+    }
+
+    fn take_arrival(&mut self, now: Instant, arrival: Arrival, each: &mut impl FnMut(Event)) {
+        match arrival {
+            Arrival::Connection { socket, from, preamble } => {
+                if self.take_connection(now, socket, &preamble).is_none() {
+                    tracing::debug!(%from, "a TCP connection belongs to no session");
+                    self.control().count_dropped(Dropped::Stranger);
+                }
+                self.report_resets(each);
+            }
+            Arrival::Record { session, frame } => {
+                let Some(link) = self.sessions.get(&session).and_then(|addr| self.links.get_mut(addr)) else {
+                    return self.control().count_dropped(Dropped::Stale);
+                };
+                link.heard_by_stream(now);
+                if link.owes_datagram() && !mem::replace(&mut link.is_loaded, true) {
+                    self.loaded.push(link.route.addr);
+                }
+                deliver(link.peer, &frame.parcel, each);
+            }
+            Arrival::Closed { session, error, was_connected } => {
+                let Some(&addr) = self.sessions.get(&session) else { return };
+                tracing::debug!(%addr, %error, "a peer's TCP connection ended");
+                self.reset(addr, Failure::Closed);
+                if !was_connected {
+                    self.control().warn_of_no_connection(addr, &error);
+                    self.delay_next_hello(now, addr);
+                }
+            }
+        }
+    }
+
+    fn take_connection(&mut self, now: Instant, socket: TcpStream, preamble: &Preamble) -> Option<()> {
+        let session = preamble.session();
+        if self.handshakes.offered_keys(session).is_some_and(|keys| preamble.verify(keys).is_some()) {
+            self.confirm_offer(now, session);
+        }
+        let link = self.links.get_mut(self.sessions.get(&session)?)?;
+        link.accept(preamble.verify(&link.agreement.keys)?, socket, &self.outlet).then_some(())
+    }
+}

@@ -1,0 +1,433 @@
+//! Streams: reliable, ordered queues of messages, one for each class of traffic, that share a TCP connection.
+//!
+//! ```text
+//! connection = preamble record*      the dialler sends the preamble, and then both ends send records
+//! preamble   = session:u64 channel:u8 tag
+//! record     = length:u32 sealed(bytes frame_length:u32) tag
+//! ```
+//!
+//! A frame is a parcel of one class's messages. The classes take turns. A small frame is one record, and has a
+//! `frame_length` of zero. A large frame is cut into records, so that other classes' small frames can pass it. Only
+//! one large frame is under way on a connection, so a reader never waits for memory while it holds some.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use nix::sys::socket::{setsockopt, sockopt};
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::tcp::WriteHalf;
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, timeout};
+
+use crate::control::{Control, Gauge, Share};
+use crate::keys::{Channel, SessionKeys, TAG_BYTES};
+use crate::packet::SessionId;
+use crate::parcel::{CLASSES, MAX_MESSAGE_BYTES, Traffic};
+
+pub(crate) const LENGTH_BYTES: usize = 4;
+/// What a record adds to its bytes.
+pub(crate) const RECORD_OVERHEAD_BYTES: usize = 2 * LENGTH_BYTES + TAG_BYTES;
+/// A frame takes no further message once it is this large.
+pub(crate) const FULL_FRAME_BYTES: usize = 32 << 10;
+const LARGEST_SMALL_FRAME_BYTES: usize = 128 << 10;
+const PIECE_BYTES: usize = 32 << 10;
+const MAX_FRAME_BYTES: usize = MAX_MESSAGE_BYTES + 2 * FULL_FRAME_BYTES;
+/// Large frames being read, or waiting for the node, share this much memory. Further ones wait in TCP.
+pub(crate) const LARGE_FRAMES_BYTES: usize = 256 << 20;
+/// A large frame of which no record comes for this long gives its memory back. One that is only slow does not.
+const LONGEST_STALL: Duration = Duration::from_secs(60);
+/// The kernel takes no more than this ahead of what it can send, so that the classes' turns mean something.
+const UNSENT_BYTES: u32 = 64 << 10;
+
+/// What the tasks of the connections tell the node's loop.
+pub(crate) enum Arrival {
+    Connection {
+        socket: TcpStream,
+        from: SocketAddr,
+        preamble: Preamble,
+    },
+    /// The frame is empty for a record that is only part of one.
+    Record {
+        session: SessionId,
+        frame: Frame,
+    },
+    Closed {
+        session: SessionId,
+        error: io::Error,
+        was_connected: bool,
+    },
+}
+
+/// A parcel that came by stream.
+#[derive(Default)]
+pub(crate) struct Frame {
+    pub parcel: Vec<u8>,
+    _memory: Option<OwnedSemaphorePermit>,
+}
+
+/// Proves that a connection belongs to a session. Its tag is that of the channel's record 0, which is empty.
+pub(crate) struct Preamble(pub [u8; 9 + TAG_BYTES]);
+
+impl Preamble {
+    fn encode(session: SessionId, channel: Channel, keys: &SessionKeys) -> Vec<u8> {
+        let mut out = [&session.0[..], &[channel as u8]].concat();
+        keys.seal(channel, 0, &mut out, 9);
+        out
+    }
+
+    pub fn session(&self) -> SessionId {
+        SessionId(*self.0.first_chunk().expect("a preamble begins with its session"))
+    }
+
+    /// The connection's channel, if the preamble is genuine.
+    pub fn verify(&self, keys: &SessionKeys) -> Option<Channel> {
+        let channel = *Channel::CONNECTIONS.get(usize::from(self.0[8]))?;
+        keys.open(channel, 0, &mut self.0[9..].to_vec()).map(|_| channel)
+    }
+}
+
+/// What all of a node's connections share.
+#[derive(Clone)]
+pub(crate) struct Surroundings {
+    /// The address that connections are dialled from.
+    pub ip: IpAddr,
+    pub control: Control,
+    pub arrivals: mpsc::Sender<Arrival>,
+    pub memory: Arc<Semaphore>,
+}
+
+/// The node's end of one TCP connection, which a task runs. Dropping it closes the connection at once.
+pub(crate) struct Connection {
+    outbox: Arc<Outbox>,
+    task: AbortHandle,
+    /// Until the peer has dialled a connection that is its to dial.
+    pub awaited: Option<oneshot::Sender<TcpStream>>,
+}
+
+struct Outbox {
+    queues: Mutex<Queues>,
+    is_filled: Notify,
+}
+
+#[derive(Default)]
+pub(crate) struct Queues {
+    by_class: [Queue; CLASSES.len()],
+    /// The class whose turn is next.
+    turn: usize,
+    /// The class whose first frame is large and under way, and how much of it has gone.
+    large: Option<(usize, usize)>,
+    /// How long sent bytes may go unacknowledged.
+    patience: Duration,
+}
+
+#[derive(Default)]
+struct Queue {
+    frames: VecDeque<Queued>,
+    bytes: usize,
+}
+
+struct Queued {
+    parcel: Vec<u8>,
+    since: Instant,
+    _share: Share,
+}
+
+impl Connection {
+    /// Dials `peer`, or with `None` waits for the peer's connection to be passed through [`Self::awaited`].
+    pub fn start(
+        surroundings: &Surroundings,
+        records: Records,
+        peer: Option<SocketAddr>,
+        patience: Duration,
+    ) -> Self {
+        let queues = Mutex::new(Queues { patience, ..Queues::default() });
+        let outbox = Arc::new(Outbox { queues, is_filled: Notify::new() });
+        let (awaited, accepted) = oneshot::channel();
+        let (surroundings, its_outbox) = (surroundings.clone(), outbox.clone());
+        let task = tokio::spawn(async move {
+            let connect = async {
+                match peer {
+                    Some(peer) => dial(surroundings.ip, peer, &records).await,
+                    None => accepted.await.map_err(io::Error::other),
+                }
+            };
+            let socket = timeout(patience, connect).await.unwrap_or_else(|late| Err(late.into()));
+            let (was_connected, session) = (socket.is_ok(), records.session);
+            let Err(error) = async { serve(socket?, records, &its_outbox, &surroundings).await }.await;
+            _ = surroundings.arrivals.send(Arrival::Closed { session, error, was_connected }).await;
+        });
+        Self { outbox, task: task.abort_handle(), awaited: peer.is_none().then_some(awaited) }
+    }
+
+    pub fn queues(&self) -> MutexGuard<'_, Queues> {
+        self.outbox.queues()
+    }
+
+    pub fn push(&self, traffic: Traffic, parcel: Vec<u8>, patience: Duration, control: &Control) {
+        let mut queues = self.queues();
+        queues.patience = patience;
+        queues.push(traffic, parcel, control);
+        self.outbox.is_filled.notify_one();
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.task.abort();
+        *self.queues() = Queues::default();
+    }
+}
+
+impl Outbox {
+    fn queues(&self) -> MutexGuard<'_, Queues> {
+        self.queues.lock().expect("nothing panics while it holds the queues")
+    }
+}
+
+impl Queues {
+    pub fn push(&mut self, traffic: Traffic, parcel: Vec<u8>, control: &Control) {
+        let queue = &mut self.by_class[traffic as usize];
+        queue.bytes += parcel.capacity();
+        let _share = control.share(Gauge::QueuedBytes, parcel.capacity());
+        queue.frames.push_back(Queued { parcel, since: Instant::now(), _share });
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.by_class.iter().map(|queue| queue.bytes).sum()
+    }
+
+    /// The bytes of a class that wait behind its first frame, which may be of any size.
+    pub fn backlog(&self, traffic: Traffic) -> usize {
+        let queue = &self.by_class[traffic as usize];
+        queue.bytes - queue.frames.front().map_or(0, |first| first.parcel.capacity())
+    }
+
+    /// How long a class's first frame has been waiting.
+    pub fn delay(&self, traffic: Traffic) -> Duration {
+        self.by_class[traffic as usize].frames.front().map_or(Duration::ZERO, |first| first.since.elapsed())
+    }
+
+    /// Appends the next record to `out`, if there is anything to send.
+    pub fn write_record(&mut self, records: &mut Records, out: &mut Vec<u8>) -> bool {
+        for class in (self.turn..CLASSES.len()).chain(0..self.turn) {
+            let queue = &mut self.by_class[class];
+            let Some(Queued { parcel, .. }) = queue.frames.front() else { continue };
+            if parcel.len() <= LARGEST_SMALL_FRAME_BYTES {
+                records.seal(parcel, 0, out);
+            } else {
+                let (large_class, sent) = self.large.get_or_insert((class, 0));
+                if *large_class != class {
+                    continue;
+                }
+                let end = parcel.len().min(*sent + PIECE_BYTES);
+                records.seal(&parcel[std::mem::replace(sent, end)..end], parcel.len(), out);
+                self.large.take_if(|_| end == parcel.len());
+            }
+            if self.large.is_none_or(|(large_class, _)| large_class != class) {
+                queue.bytes -= parcel.capacity();
+                queue.frames.pop_front();
+            }
+            self.turn = (class + 1) % CLASSES.len();
+            return true;
+        }
+        false
+    }
+}
+
+/// Seals or opens the records of one direction of a connection, in order.
+#[derive(Clone)]
+pub(crate) struct Records {
+    session: SessionId,
+    keys: Arc<SessionKeys>,
+    channel: Channel,
+    /// Of the last record.
+    number: u64,
+}
+
+impl Records {
+    pub fn new(session: SessionId, keys: Arc<SessionKeys>, channel: Channel) -> Self {
+        Self { session, keys, channel, number: 0 }
+    }
+
+    fn seal(&mut self, bytes: &[u8], frame_length: usize, out: &mut Vec<u8>) {
+        self.number += 1;
+        out.reserve(RECORD_OVERHEAD_BYTES + bytes.len());
+        out.extend(((bytes.len() + LENGTH_BYTES + TAG_BYTES) as u32).to_le_bytes());
+        let from = out.len();
+        out.extend_from_slice(bytes);
+        out.extend((frame_length as u32).to_le_bytes());
+        self.keys.seal(self.channel, self.number, out, from);
+    }
+
+    /// Returns the record's bytes and its `frame_length`.
+    async fn read(&mut self, socket: &mut (impl AsyncRead + Unpin)) -> io::Result<(Vec<u8>, usize)> {
+        let length = socket.read_u32_le().await? as usize;
+        if length > LARGEST_SMALL_FRAME_BYTES + RECORD_OVERHEAD_BYTES {
+            return Err(ErrorKind::InvalidData.into());
+        }
+        let mut record = vec![0; length];
+        socket.read_exact(&mut record).await?;
+        self.number += 1;
+        let plain = self.keys.open(self.channel, self.number, &mut record);
+        let (bytes, frame_length) = plain.and_then(<[u8]>::split_last_chunk).ok_or(ErrorKind::InvalidData)?;
+        let (length, frame_length) = (bytes.len(), u32::from_le_bytes(*frame_length) as usize);
+        record.truncate(length);
+        Ok((record, frame_length))
+    }
+}
+
+/// Puts frames together from a connection's records.
+pub(crate) struct Reader {
+    records: Records,
+    memory: Arc<Semaphore>,
+    /// The large frame that is under way, and its full length.
+    large: Option<(Frame, usize)>,
+}
+
+impl Reader {
+    pub fn new(records: Records, memory: Arc<Semaphore>) -> Self {
+        Self { records, memory, large: None }
+    }
+
+    /// Reads one record. The frame is empty unless that record completes one.
+    pub async fn next(&mut self, socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Frame> {
+        let (bytes, frame_length) = match self.large {
+            Some(_) => timeout(LONGEST_STALL, self.records.read(socket)).await??,
+            None => self.records.read(socket).await?,
+        };
+        if frame_length == 0 {
+            return Ok(Frame { parcel: bytes, _memory: None });
+        }
+        let (mut frame, length) = match self.large.take() {
+            Some(under_way) => under_way,
+            None if frame_length > MAX_FRAME_BYTES => return Err(ErrorKind::InvalidData.into()),
+            None => {
+                let _memory = self.memory.clone().acquire_many_owned(frame_length as u32).await.ok();
+                (Frame { parcel: Vec::with_capacity(frame_length), _memory }, frame_length)
+            }
+        };
+        frame.parcel.extend(bytes);
+        if frame.parcel.len() >= length {
+            return Ok(frame);
+        }
+        self.large = Some((frame, length));
+        Ok(Frame::default())
+    }
+}
+
+async fn dial(from: IpAddr, to: SocketAddr, records: &Records) -> io::Result<TcpStream> {
+    let socket = if to.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    if !from.is_unspecified() {
+        // Otherwise binding would reserve a port for this one connection, and a machine has few.
+        setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
+        socket.bind(SocketAddr::new(from, 0))?;
+    }
+    let mut socket = socket.connect(to).await?;
+    // On loopback, dialling a dead node's port can be given that very port, and would then hold it.
+    if socket.local_addr()? == to {
+        socket.set_zero_linger()?;
+        return Err(ErrorKind::ConnectionRefused.into());
+    }
+    socket.write_all(&Preamble::encode(records.session, records.channel, &records.keys)).await?;
+    Ok(socket)
+}
+
+/// Reads and writes until either fails.
+async fn serve(
+    mut socket: TcpStream,
+    records: Records,
+    outbox: &Outbox,
+    surroundings: &Surroundings,
+) -> io::Result<std::convert::Infallible> {
+    let _counted = surroundings.control.share(Gauge::Connections, 1);
+    socket.set_nodelay(true)?;
+    if records.channel == Channel::Foreground {
+        SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES)?;
+    }
+    let (reading, writing) = socket.split();
+    let (session, mut reader) = (records.session, Reader::new(records.clone(), surroundings.memory.clone()));
+    let read = async {
+        let mut reading = BufReader::with_capacity(4 << 10, reading);
+        loop {
+            let frame = reader.next(&mut reading).await?;
+            let arrival = Arrival::Record { session, frame };
+            surroundings.arrivals.send(arrival).await.map_err(|_| ErrorKind::BrokenPipe)?;
+        }
+    };
+    tokio::select! {
+        ended = read => ended,
+        ended = write(writing, records, outbox) => ended,
+    }
+}
+
+async fn write(
+    mut socket: WriteHalf<'_>,
+    mut records: Records,
+    outbox: &Outbox,
+) -> io::Result<std::convert::Infallible> {
+    let mut kernels_patience = Duration::ZERO;
+    loop {
+        let mut out = Vec::new();
+        let patience = {
+            let mut queues = outbox.queues();
+            while out.len() < PIECE_BYTES && queues.write_record(&mut records, &mut out) {}
+            queues.patience
+        };
+        if std::mem::replace(&mut kernels_patience, patience) != patience {
+            SockRef::from(socket.as_ref()).set_tcp_user_timeout(Some(patience))?;
+        }
+        match out.is_empty() {
+            true => outbox.is_filled.notified().await,
+            false => socket.write_all(&out).await?,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::duplex;
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::fuzz::{control, records};
+
+    /// Sends the frames at 1,000 bytes a second, and returns the length of each in the order of arrival.
+    async fn arrivals(frames: &[(Traffic, usize)]) -> Vec<usize> {
+        let ([mut sealing, opening], mut queues, mut wire) = (records(), Queues::default(), Vec::new());
+        frames.iter().for_each(|(traffic, length)| queues.push(*traffic, vec![0; *length], &control()));
+        while queues.write_record(&mut sealing, &mut wire) {}
+        assert_eq!(queues.bytes(), 0);
+        let (mut near, mut far) = duplex(1024);
+        tokio::spawn(async move {
+            for part in wire.chunks(1000) {
+                sleep(Duration::from_secs(1)).await;
+                near.write_all(part).await.unwrap();
+            }
+        });
+        let mut reader = Reader::new(opening, Arc::new(Semaphore::new(LARGE_FRAMES_BYTES)));
+        let mut lengths = Vec::new();
+        while let Ok(frame) = reader.next(&mut far).await {
+            lengths.extend(Some(frame.parcel.len()).filter(|length| *length > 0));
+        }
+        lengths
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_frame_may_take_any_time_so_long_as_records_keep_coming() {
+        assert_eq!(arrivals(&[(Traffic::Bulk, 3_000_000)]).await, [3_000_000]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn small_frames_pass_a_large_one_of_another_class_and_never_of_their_own() {
+        let (request, ordered, bulk) = (Traffic::Request, Traffic::Ordered, Traffic::Bulk);
+        let frames =
+            [(request, 900_000), (request, 1), (bulk, 200_000), (bulk, 2), (ordered, 3), (ordered, 4)];
+        assert_eq!(arrivals(&frames).await, [3, 4, 900_000, 1, 200_000, 2]);
+    }
+}

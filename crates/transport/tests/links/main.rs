@@ -1,0 +1,7 @@
+//! Transports talking over loopback, each behind a relay that can record, delay, narrow and cut.
+
+mod attacks;
+mod delivery;
+mod network;
+mod paths;
+mod recovery;

@@ -1,0 +1,95 @@
+//! Paths that are narrow or long.
+
+use std::time::Duration;
+
+use cartwheel_transport::Traffic;
+use tokio::time::Instant;
+
+use crate::network::{LONG_ENOUGH, Node, Received, pair};
+
+/// Sends the messages together, again and again, until all of one attempt have arrived. The receiver keeps talking.
+async fn insist(a: &mut Node, b: &mut Node, traffic: Traffic, sizes: &[usize]) {
+    let deadline = Instant::now() + LONG_ENOUGH;
+    for attempt in 0_u32.. {
+        assert!(Instant::now() < deadline, "messages of {sizes:?} bytes never arrive");
+        for size in sizes {
+            let mut message = attempt.to_le_bytes().to_vec();
+            message.resize(*size, 1);
+            a.send(b.id, traffic, &message);
+        }
+        b.send(a.id, Traffic::Request, b"anything?");
+        for _ in 0..3 {
+            a.turn().await;
+            b.turn().await;
+        }
+        let count = |last: &Received| b.received.iter().filter(|it| it.bytes[..4] == last.bytes[..4]).count();
+        if b.received.last().map(count) == Some(sizes.len()) {
+            return b.received.clear();
+        }
+    }
+}
+
+#[tokio::test]
+async fn no_size_is_lost_for_ever_on_a_narrow_path() {
+    for (largest_datagram, size) in [(1372, 1340), (1252, 1250), (972, 1000), (548, 600)] {
+        for narrows_later in [false, true] {
+            let (mut a, mut b) = pair().await;
+            if narrows_later {
+                insist(&mut a, &mut b, Traffic::Request, &[size]).await;
+            }
+            for node in [&a, &b] {
+                node.way().largest_datagram = Some(largest_datagram);
+            }
+            for _ in 0..3 {
+                insist(&mut a, &mut b, Traffic::Request, &[size]).await;
+            }
+            assert!(a.control().narrowings() > 0 && a.resets.is_empty());
+        }
+    }
+}
+
+/// Half a link would look healthy to the failure detector, and lose every message of some sizes.
+#[tokio::test]
+async fn a_path_too_narrow_for_a_handshake_carries_nothing_and_the_sender_is_told() {
+    let (mut a, mut b) = pair().await;
+    b.way().largest_datagram = Some(547);
+    a.send(b.id, Traffic::Gossip, b"tiny");
+    a.send(b.id, Traffic::Ordered, b"tiny");
+    b.send(a.id, Traffic::Gossip, b"tiny");
+    b.run_with(&mut a, |a| !a.resets.is_empty()).await;
+    assert!(a.received.is_empty() && b.received.is_empty());
+}
+
+#[tokio::test]
+async fn small_messages_are_not_packed_or_padded_beyond_what_a_path_carries() {
+    for (largest_datagram, sizes) in [(548, &[100; 30][..]), (1399, &[1100; 4])] {
+        let (mut a, mut b) = pair().await;
+        b.way().largest_datagram = Some(largest_datagram);
+        insist(&mut a, &mut b, Traffic::Request, sizes).await;
+        let by_stream = [&a, &b].map(|node| node.way().connections.concat().len());
+        assert!(by_stream.iter().sum::<usize>() < 100, "they should still go by datagram");
+    }
+}
+
+#[tokio::test]
+async fn a_healthy_path_carries_no_probe() {
+    let (mut a, mut b) = pair().await;
+    a.reaches(&mut b).await;
+    let before = [a.packets_sent(), b.packets_sent()];
+    for size in (100..1350).step_by(25) {
+        a.send(b.id, Traffic::Request, &vec![1; size]);
+        a.run_with(&mut b, |b| !b.received.is_empty()).await;
+        b.send(a.id, Traffic::Request, &vec![1; 1400 - size]);
+        b.run_with(&mut a, |a| !a.received.is_empty()).await;
+        (a.received, b.received) = Default::default();
+    }
+    assert_eq!([a.packets_sent(), b.packets_sent()], before.map(|packets| packets + 50));
+}
+
+#[tokio::test]
+async fn a_link_is_made_over_a_path_that_takes_seconds() {
+    let (mut a, mut b) = pair().await;
+    b.way().delay = Duration::from_millis(3300);
+    insist(&mut a, &mut b, Traffic::Background, &[10]).await;
+    insist(&mut a, &mut b, Traffic::Request, &[10]).await;
+}
