@@ -2,6 +2,11 @@
 # for its zone:
 #
 #   kubectl create secret generic cartwheel --from-file=cluster.toml --from-file=tokens
+#   mkdir credentials
+#   for pod in {east,central,west}-{0..2}; do
+#     cartwheel admit --cluster cluster.toml --name $pod --dc ${pod%-*} credentials/$pod
+#   done
+#   kubectl create secret generic cartwheel-credentials --from-file=credentials
 #   for dc in east central west; do sed "s/DATACENTER/$dc/" kubernetes.yaml | kubectl apply -f -; done
 apiVersion: v1
 kind: Service
@@ -59,6 +64,7 @@ spec:
             - --name=$(POD_NAME)
             - --dc=DATACENTER
             - --cluster=/etc/cartwheel/cluster.toml
+            - --credential=/etc/cartwheel-credential
             - --tokens-file=/etc/cartwheel/tokens
             - --data-dir=/var/lib/cartwheel/data
             - --peer-addr=$(POD_IP):9080
@@ -87,7 +93,11 @@ spec:
           volumeMounts:
             - { name: data, mountPath: /var/lib/cartwheel }
             - { name: secrets, mountPath: /etc/cartwheel, readOnly: true }
+            # The container sees its own credential and no other.
+            - { name: credentials, mountPath: /etc/cartwheel-credential, subPathExpr: $(POD_NAME), readOnly: true }
       volumes:
+        - name: credentials
+          secret: { secretName: cartwheel-credentials, defaultMode: 0440 }
         - name: secrets
           secret: { secretName: cartwheel, defaultMode: 0440 }
   volumeClaimTemplates:

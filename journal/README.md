@@ -51,7 +51,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 ## The network
 
 - [Transport](transport.md): datagrams beat TCP for requests, with read p99 of 38 ms against 70 under packet loss.
-- [Path MTU](path-mtu.md): datagrams start large, and a path is probed only when they seem to vanish.
+- [The link](link.md): Noise over UDP and TCP costs about half of QUIC's CPU time for a message, and each node has its own key.
+- [Path MTU](path-mtu.md): datagrams start large, and shrink only when they seem to vanish. The link has a simpler rule now.
 - [Send windows](send-windows.md): large writes wait for room in each stream, where they used to be resent until they were refused.
 - [Markers](markers.md): a background request is resent only when it is proved lost, so a slow link no longer stops catching up.
 

@@ -1,9 +1,9 @@
 # Datagrams for requests, streams for bulk
 
-*2027-01-04. Status: current. [Path MTU discovery](path-mtu.md) later changed what counts as small, and made a stream's timeouts follow the round trip.*
+*2027-01-04. Status: partly replaced. The choice of datagrams stands. [The link](link.md) replaced the keys, the dialling and the healing.*
 
 **Decision.** Small requests between nodes travel as UDP datagrams, and bulk data on TCP streams. With 0.1% packet loss and a data center out, read p99 was 38 ms
-over datagrams and 70 ms over TCP. Datagram keys are derived without a handshake, by a construction of our own that is [a known defect](../docs/known-defects.md#security).
+over datagrams and 70 ms over TCP. Datagram keys were derived without a handshake, by a construction of our own.
 
 **Problem.** An operation is about four messages of 30 to 300 bytes, and has 18 µs of CPU in all. With a data center out
 there is no third replica to hedge to, and one lost packet stalls everything behind it on a TCP connection. At 600 nodes each
