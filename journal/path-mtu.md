@@ -1,6 +1,6 @@
 # Path MTU, with no probes on a healthy path
 
-*2027-01-04. Status: replaced by a simpler rule, in [the link](link.md#path-mtu). Only the simulator still uses this one.*
+*2027-01-04. Status: replaced by a simpler rule, in [the link](link.md#path-mtu). The crate `mtu` was last at `0442714`.*
 
 **Decision.** Each datagram reports the largest that has come the other way. A size that is sent and never reported starts a check by padded probes, and
 whatever exceeds the result goes by TCP. The rule is the pure crate `mtu`, which the transport and the simulator both drive.

@@ -56,11 +56,7 @@ impl Cluster {
         let machine = &mut self.machines[host];
         let process = machine.process.as_mut().expect("it is running");
         match event {
-            Event::Arrival(arrival) => {
-                if let Some(packet) = self.unwrap_arrival(host, arrival) {
-                    self.receive(packet);
-                }
-            }
+            Event::Arrival(arrival) => self.receive(arrival.packet),
             Event::Request(ticket, request) => {
                 self.drive(host, |node, now| node.request(now, ticket, *request))
             }

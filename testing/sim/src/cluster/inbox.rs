@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use cartwheel_checker::FaultKind;
-use cartwheel_mtu::Carrier;
 use cartwheel_protocol::Time;
 
+use super::transport::Carrier;
 use super::{Cluster, Event, Host};
 use crate::millis;
 

@@ -35,13 +35,6 @@ impl Impairment {
     }
 }
 
-/// Why a datagram did not get through.
-#[derive(Debug, Clone, Copy)]
-pub enum Dropped {
-    TooLarge,
-    QueueFull,
-}
-
 /// The part of a stream that is under way.
 pub struct Window {
     pub bytes: usize,
@@ -67,30 +60,25 @@ impl Links {
         on_path.map(|it| crept(it.link.delay, it.link.creep, it.since, now)).max().unwrap_or_default()
     }
 
-    /// Queues a datagram, and says how long it waits.
-    pub fn queue_datagram(
-        &mut self,
-        from: Host,
-        to: Host,
-        bytes: usize,
-        now: Time,
-    ) -> Result<Duration, Dropped> {
+    pub fn largest_datagram(&self, from: Host, to: Host) -> Option<usize> {
+        self.0.iter().filter(|it| it.lies_on(from, to)).filter_map(|it| it.link.largest_datagram).min()
+    }
+
+    /// Queues a datagram, and says how long it waits. None if the queue is full.
+    pub fn queue_datagram(&mut self, from: Host, to: Host, bytes: usize, now: Time) -> Option<Duration> {
         const HEADER_BYTES: usize = 28;
         let mut wait = Duration::ZERO;
         for impairment in self.0.iter_mut().filter(|impairment| impairment.lies_on(from, to)) {
-            if impairment.link.largest_datagram.is_some_and(|largest| bytes > largest) {
-                return Err(Dropped::TooLarge);
-            }
             if let Some(bottleneck) = impairment.link.bottleneck {
                 if impairment.free_at - now > bottleneck.queue {
-                    return Err(Dropped::QueueFull);
+                    return None;
                 }
                 impairment.free_at =
                     impairment.free_at.max(now) + time_for(HEADER_BYTES + bytes, bottleneck.bytes_per_second);
                 wait = wait.max(impairment.free_at - now);
             }
         }
-        Ok(wait)
+        Some(wait)
     }
 
     /// Queues the next part of a stream that has `waiting` bytes to send. None if nothing limits it.

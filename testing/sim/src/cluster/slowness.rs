@@ -24,7 +24,7 @@ pub struct SlowLink {
     /// What each stream can carry, as when TCP keeps a small window. Datagrams are not affected, so a low
     /// rate makes ordinary rows behave like huge ones at no cost to the simulator.
     pub stream_bytes_per_second: Option<u64>,
-    /// Larger datagrams vanish. Streams are not affected.
+    /// The path has a small MTU, so larger messages go by stream.
     pub largest_datagram: Option<usize>,
 }
 

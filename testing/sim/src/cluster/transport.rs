@@ -1,27 +1,29 @@
-//! The way from one node to another, as `cartwheel-transport` had it before its links had handshakes.
+//! The way from one node to another, as `cartwheel-transport` has it.
 //!
 //! A small message is a datagram, which travels alone. Large ones and all background work go on streams, one
-//! for each peer and kind of traffic, where each waits for those before it. What counts as small is decided by
-//! the real [`Path`], from the real probes. Packing several messages into one datagram, and dialling, are modelled only
-//! in a cluster with an [`Uplink`](super::Uplink): see `packing`.
+//! for each peer and kind of traffic, where each waits for those before it. Packing several messages into one
+//! datagram, and dialling, are modelled only in a cluster with an [`Uplink`](super::Uplink): see `packing`.
+//!
+//! Not modelled: the handshake of a link, its knocks, and the lost datagrams by which it finds a path's MTU. The
+//! transport's own tests cover those.
 
 mod packing;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cartwheel_mtu::{Carrier, Path, Probe, must_shed};
 use cartwheel_protocol::{Time, Traffic};
 
 pub(super) use self::packing::Outbox;
-use super::links::Dropped;
 use super::uplinks::Burst;
 use super::{Cluster, Event, Host, Packet};
 use crate::millis;
 
 /// What sealing and framing add to a message.
 const ENVELOPE_BYTES: usize = 48;
-const SMALL_PROBE_BYTES: usize = 100;
+const LARGEST_DATAGRAM_BYTES: usize = 1400;
+/// A stream on which hedges have been waiting for this long refuses further ones.
+const LONGEST_HEDGE_DELAY: Duration = millis(1000);
 /// A stream with this much waiting drops further messages.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// TCP sends a lost packet again after this and a round trip.
@@ -30,49 +32,26 @@ const RETRANSMISSION: Duration = millis(200);
 /// What is on its way to a host.
 #[derive(Clone)]
 pub(super) struct Arrival {
-    pub from: Host,
-    pub cargo: Cargo,
+    pub packet: Packet,
     pub carrier: Carrier,
-    /// As for [`Path::received`].
-    report: usize,
-    /// The size of the datagram that it is in, perhaps with others.
-    datagram_bytes: usize,
 }
 
-#[derive(Clone)]
-pub(super) enum Cargo {
-    Message(Packet),
-    Probe(Probe),
+/// How a message travels.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Carrier {
+    Datagram,
+    Stream,
 }
 
 impl Arrival {
-    /// A message that a script delivers, which no path learns anything from.
+    /// A message that a script delivers.
     pub fn by_hand(packet: Packet) -> Self {
-        Self {
-            from: packet.from,
-            cargo: Cargo::Message(packet),
-            carrier: Carrier::Stream,
-            report: 0,
-            datagram_bytes: 0,
-        }
+        Self { packet, carrier: Carrier::Stream }
     }
 }
 
-impl Cargo {
-    pub fn bytes(&self) -> usize {
-        match self {
-            Self::Message(packet) => ENVELOPE_BYTES + packet.bytes.len(),
-            Self::Probe(Probe::Padding { bytes, .. }) => *bytes,
-            Self::Probe(_) => SMALL_PROBE_BYTES,
-        }
-    }
-
-    fn kind(&self) -> &'static str {
-        match self {
-            Self::Message(packet) => packet.kind,
-            Self::Probe(_) => "probe",
-        }
-    }
+fn wire_bytes(packet: &Packet) -> usize {
+    ENVELOPE_BYTES + packet.bytes.len()
 }
 
 /// When a datagram arrives.
@@ -85,13 +64,12 @@ struct Flight {
 /// What a machine keeps for one peer. It dies with the machine's process.
 #[derive(Default)]
 pub(super) struct Route {
-    path: Path,
     streams: Vec<Stream>,
 }
 
 struct Stream {
     traffic: Traffic,
-    queue: VecDeque<Cargo>,
+    queue: VecDeque<Packet>,
     /// Of those in the queue.
     queued_bytes: usize,
     sent_bytes: usize,
@@ -110,8 +88,8 @@ fn may_be_datagram(traffic: Traffic) -> bool {
 
 impl Cluster {
     /// The largest datagram that one machine would send to another now.
-    pub fn datagram_limit(&self, from: Host, to: Host) -> usize {
-        self.machines[from].routes.get(to).map_or(cartwheel_mtu::LARGEST, |route| route.path.limit())
+    fn datagram_limit(&self, from: Host, to: Host) -> usize {
+        self.links.largest_datagram(from, to).unwrap_or(usize::MAX).min(LARGEST_DATAGRAM_BYTES)
     }
 
     pub(super) fn transmit(&mut self, packet: Packet) {
@@ -119,78 +97,11 @@ impl Cluster {
         if self.shape.uplink.is_some() {
             return self.machines[from].outbox.push(packet);
         }
-        let bytes = ENVELOPE_BYTES + packet.bytes.len();
-        if may_be_datagram(traffic) && bytes <= self.route(from, to).path.limit() {
-            self.send_messages_as_datagram(from, to, bytes, [Cargo::Message(packet)]);
-        } else if self.queue_message_on_stream(packet) {
+        let bytes = wire_bytes(&packet);
+        if may_be_datagram(traffic) && bytes <= self.datagram_limit(from, to) {
+            self.send_datagram(from, to, bytes, [packet]);
+        } else if self.queue_on_stream(packet) {
             self.wake_stream(from, to, traffic);
-        }
-        self.poll_path(from, to);
-    }
-
-    fn send_messages_as_datagram(
-        &mut self,
-        from: Host,
-        to: Host,
-        bytes: usize,
-        messages: impl IntoIterator<Item = Cargo>,
-    ) {
-        let now = self.now - Time::default();
-        let path = &mut self.route(from, to).path;
-        let report = path.take_report();
-        path.sent(now, bytes);
-        self.send_datagram(from, to, bytes, messages, report);
-    }
-
-    /// Says whether the stream took the message.
-    fn queue_message_on_stream(&mut self, packet: Packet) -> bool {
-        let Packet { from, to, traffic, .. } = packet;
-        let cargo = Cargo::Message(packet);
-        if may_be_datagram(traffic) && must_shed(self.backlogged(from, to, traffic)) {
-            self.lose(from, to, &cargo, "stream behind");
-            return false;
-        }
-        self.queue_on_stream(from, to, traffic, cargo)
-    }
-
-    /// Sends the probes of a path that are due.
-    fn poll_path(&mut self, from: Host, to: Host) {
-        let (now, mut probes) = (self.now - Time::default(), Vec::new());
-        let path = &mut self.route(from, to).path;
-        path.poll(now, |probe, carrier| probes.push((probe, carrier)));
-        if path.limit() > 0 && self.shape.uplink.is_some() {
-            let outbox = &mut self.machines[from].outbox;
-            probes.retain(|(_, carrier)| {
-                *carrier == Carrier::Datagram || outbox.pay_for_stream_probe(self.now)
-            });
-        }
-        self.send_probes(from, to, probes);
-    }
-
-    /// The transport's part in an arrival. Gives the message, if it was one.
-    pub(super) fn unwrap_arrival(&mut self, to: Host, arrival: Arrival) -> Option<Packet> {
-        let Arrival { from, cargo, carrier, report, datagram_bytes } = arrival;
-        let now = self.now - Time::default();
-        let path = &mut self.route(to, from).path;
-        match cargo {
-            Cargo::Message(packet) => {
-                if carrier == Carrier::Datagram {
-                    path.received(datagram_bytes, report);
-                }
-                Some(packet)
-            }
-            Cargo::Probe(probe) => {
-                let limit = path.limit();
-                let mut probes = Vec::new();
-                path.probed(now, probe, carrier, |probe, carrier| probes.push((probe, carrier)));
-                let new_limit = path.limit();
-                if new_limit != limit {
-                    trace!(self, "{} limits datagrams for {} to {new_limit}", self.name(to), self.name(from));
-                    self.faults.add("datagram limit lowered", (new_limit < limit).into());
-                }
-                self.send_probes(to, from, probes);
-                None
-            }
         }
     }
 
@@ -230,26 +141,14 @@ impl Cluster {
         &mut streams[index]
     }
 
-    /// How long a stream has had messages waiting, probes aside.
+    /// How long a stream has had messages waiting.
     fn backlogged(&mut self, from: Host, to: Host, traffic: Traffic) -> Duration {
         let now = self.now;
         let stream = self.stream(from, to, traffic);
-        if !stream.queue.iter().any(|cargo| matches!(cargo, Cargo::Message(_))) {
+        if stream.queue.is_empty() {
             stream.backlogged_since = now;
         }
         now - stream.backlogged_since
-    }
-
-    fn send_probes(&mut self, from: Host, to: Host, probes: Vec<(Probe, Carrier)>) {
-        for (probe, carrier) in probes {
-            self.faults.count("probe of a path's MTU");
-            let cargo = Cargo::Probe(probe);
-            if carrier == Carrier::Datagram {
-                self.send_datagram(from, to, cargo.bytes(), [cargo], 0);
-            } else if self.queue_on_stream(from, to, Traffic::Gossip, cargo) {
-                self.wake_stream(from, to, Traffic::Gossip);
-            }
-        }
     }
 
     /// One datagram of `bytes`. All its contents arrive together, or are lost together.
@@ -258,21 +157,18 @@ impl Cluster {
         from: Host,
         to: Host,
         bytes: usize,
-        contents: impl IntoIterator<Item = Cargo>,
-        report: usize,
+        contents: impl IntoIterator<Item = Packet>,
     ) {
-        let mut contents = contents.into_iter().peekable();
-        let is_probe = matches!(contents.peek(), Some(Cargo::Probe(_)));
-        let flight = self.launch_datagram(from, to, bytes, is_probe);
-        for cargo in contents {
+        let flight = self.launch_datagram(from, to, bytes);
+        for packet in contents {
             let Flight { arrives, second_copy_arrives } = match flight {
                 Ok(flight) => flight,
                 Err(why) => {
-                    self.lose(from, to, &cargo, why);
+                    self.lose(from, to, &packet, why);
                     continue;
                 }
             };
-            let arrival = Arrival { from, cargo, carrier: Carrier::Datagram, report, datagram_bytes: bytes };
+            let arrival = Arrival { packet, carrier: Carrier::Datagram };
             if let Some(at) = second_copy_arrives {
                 self.agenda.schedule(at, (to, Event::Arrival(arrival.clone())));
             }
@@ -281,33 +177,22 @@ impl Cluster {
     }
 
     /// Decides when a datagram arrives, or says why it does not.
-    fn launch_datagram(
-        &mut self,
-        from: Host,
-        to: Host,
-        bytes: usize,
-        is_probe: bool,
-    ) -> Result<Flight, &'static str> {
+    fn launch_datagram(&mut self, from: Host, to: Host, bytes: usize) -> Result<Flight, &'static str> {
         let uplink_wait = self.cross_uplinks(from, to, Burst::new(1, bytes)).ok_or("uplink full")?;
         if self.network.is_cut(from, to) {
             return Err("cut");
         }
-        let wait = self.links.queue_datagram(from, to, bytes, self.now).map_err(|dropped| {
-            let why = match dropped {
-                Dropped::TooLarge => "datagram too large for its path",
-                Dropped::QueueFull => "datagram dropped from a full link",
-            };
+        let Some(wait) = self.links.queue_datagram(from, to, bytes, self.now) else {
+            let why = "datagram dropped from a full link";
             self.faults.count(why);
-            why
-        })?;
+            return Err(why);
+        };
         let fate = self.network.fate(&mut self.rng, &mut self.faults);
         if fate.is_lost {
             return Err("weather");
         }
         let distance = self.distance(from, to);
-        // Probes leave back to back, and stay in order.
-        let most_jitter = if is_probe { 0 } else { distance.as_micros().min(1000) as u64 };
-        let jitter = Duration::from_micros(self.rng.u64(..=most_jitter));
+        let jitter = Duration::from_micros(self.rng.u64(..=distance.as_micros().min(1000) as u64));
         let at = self.now + uplink_wait + wait + distance + self.links.delay(from, to, self.now);
         Ok(Flight {
             arrives: at + fate.detour.unwrap_or(jitter),
@@ -316,19 +201,24 @@ impl Cluster {
     }
 
     /// Says whether the stream took it. It is sent only after [`Self::wake_stream`].
-    fn queue_on_stream(&mut self, from: Host, to: Host, traffic: Traffic, cargo: Cargo) -> bool {
+    fn queue_on_stream(&mut self, packet: Packet) -> bool {
+        let Packet { from, to, traffic, .. } = packet;
+        if traffic == Traffic::Hedge && self.backlogged(from, to, traffic) >= LONGEST_HEDGE_DELAY {
+            self.lose(from, to, &packet, "stream behind");
+            return false;
+        }
         if self.network.is_cut(from, to) {
-            self.lose(from, to, &cargo, "cut");
+            self.lose(from, to, &packet, "cut");
             return false;
         }
         let stream = self.stream(from, to, traffic);
         if stream.queued_bytes > MAX_QUEUED_BYTES {
             self.faults.count("message dropped from a full stream");
-            self.lose(from, to, &cargo, "stream full");
+            self.lose(from, to, &packet, "stream full");
             return false;
         }
-        stream.queued_bytes += cargo.bytes();
-        stream.queue.push_back(cargo);
+        stream.queued_bytes += wire_bytes(&packet);
+        stream.queue.push_back(packet);
         true
     }
 
@@ -378,24 +268,25 @@ impl Cluster {
     fn dispatch_whole_messages(&mut self, from: Host, to: Host, traffic: Traffic) {
         loop {
             let stream = self.stream(from, to, traffic);
-            let Some(cargo) = stream.queue.pop_front_if(|cargo| cargo.bytes() <= stream.sent_bytes) else {
+            let Some(packet) = stream.queue.pop_front_if(|packet| wire_bytes(packet) <= stream.sent_bytes)
+            else {
                 return;
             };
-            stream.queued_bytes -= cargo.bytes();
-            stream.sent_bytes -= cargo.bytes();
-            self.dispatch(from, to, traffic, cargo);
+            stream.queued_bytes -= wire_bytes(&packet);
+            stream.sent_bytes -= wire_bytes(&packet);
+            self.dispatch(from, to, traffic, packet);
         }
     }
 
     /// The last byte of a message has left. A stream that breaks and is dialled again can lose a message or
-    /// let others pass it, and the transport promises nothing, so the weather is not kept off streams.
-    fn dispatch(&mut self, from: Host, to: Host, traffic: Traffic, cargo: Cargo) {
+    /// let others pass it, and the protocols are not yet told of that, so the weather is not kept off streams.
+    fn dispatch(&mut self, from: Host, to: Host, traffic: Traffic, packet: Packet) {
         if self.network.is_cut(from, to) {
-            return self.lose(from, to, &cargo, "cut");
+            return self.lose(from, to, &packet, "cut");
         }
         let fate = self.network.fate(&mut self.rng, &mut self.faults);
         if fate.is_lost && self.rng.bool() {
-            return self.lose(from, to, &cargo, "weather");
+            return self.lose(from, to, &packet, "weather");
         }
         let one_way = self.distance(from, to) + self.links.delay(from, to, self.now);
         let retransmission = if fate.is_lost { RETRANSMISSION + 2 * one_way } else { Duration::ZERO };
@@ -404,15 +295,15 @@ impl Cluster {
         let stream = self.stream(from, to, traffic);
         stream.last_arrival = stream.last_arrival.max(earliest);
         let at = stream.last_arrival;
-        let arrival = Arrival { from, cargo, carrier: Carrier::Stream, report: 0, datagram_bytes: 0 };
+        let arrival = Arrival { packet, carrier: Carrier::Stream };
         if let Some(detour) = fate.second_copy {
             self.agenda.schedule(at + detour, (to, Event::Arrival(arrival.clone())));
         }
         self.agenda.schedule(at + fate.detour.unwrap_or_default(), (to, Event::Arrival(arrival)));
     }
 
-    fn lose(&self, from: Host, to: Host, cargo: &Cargo, why: &str) {
-        trace!(self, "{} -> {} lost ({why}): {}", self.name(from), self.name(to), cargo.kind());
+    fn lose(&self, from: Host, to: Host, packet: &Packet, why: &str) {
+        trace!(self, "{} -> {} lost ({why}): {}", self.name(from), self.name(to), packet.kind);
     }
 
     /// One way, on a healthy link.

@@ -27,7 +27,7 @@ pub(super) struct Window {
     pub dials: u64,
     pub most_sent_by_a_node: u64,
     pub most_sent_to_a_node: u64,
-    /// Every kind of message, and then the transport's own probes.
+    /// Every kind of message.
     pub kinds: Vec<KindSent>,
     pub answers: Answers,
     /// How often some node came to think a healthy one unreachable.
@@ -58,7 +58,6 @@ struct Totals {
     at: Time,
     wire: WireCounts,
     messages: MessagesSent,
-    path_probes: u64,
 }
 
 impl Totals {
@@ -67,7 +66,6 @@ impl Totals {
             at: cluster.now(),
             wire: cluster.wire_counts().clone(),
             messages: cluster.messages_sent().clone(),
-            path_probes: cluster.faults().get("probe of a path's MTU"),
         }
     }
 }
@@ -156,8 +154,6 @@ impl Watch {
             bytes: new.bytes - old.bytes,
             ..new
         };
-        let path_probes =
-            KindSent { kind: "(mtu)", messages: self.before.path_probes - before.path_probes, bytes: 0 };
         Window {
             length: cluster.now() - before.at,
             events: std::mem::take(&mut self.events),
@@ -168,13 +164,7 @@ impl Watch {
             dials: new.dials - old.dials,
             most_sent_by_a_node: most(&old.sent_by, &new.sent_by),
             most_sent_to_a_node: most(&old.sent_to, &new.sent_to),
-            kinds: before
-                .messages
-                .iter()
-                .zip(self.before.messages.iter())
-                .map(since)
-                .chain([path_probes])
-                .collect(),
+            kinds: before.messages.iter().zip(self.before.messages.iter()).map(since).collect(),
             answers,
             wrongly_unreachable: std::mem::take(&mut self.wrongly_unreachable),
             hot_row: hot_key.and_then(|key| row_size(cluster, key)),

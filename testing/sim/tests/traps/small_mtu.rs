@@ -1,9 +1,9 @@
-//! A path that drops large datagrams, and says nothing, loses no size of message for ever.
+//! On a path with a small MTU, messages that are meant for datagrams go by stream. The protocols must not mind.
 
 use std::cell::Cell;
 use std::rc::Rc;
 
-use cartwheel_sim::{Cluster, Shape, SlowLink, Weather, add, cart, millis, seconds};
+use cartwheel_sim::{Cluster, SlowLink, add, cart, seconds};
 
 use crate::three;
 
@@ -29,14 +29,13 @@ fn writes_and_reads_of_every_size_cross_a_narrow_path() {
             cluster.save(a, &key, write);
             assert!(cluster.shows(b, &key).ends_with(&item));
         }
-        assert!(cluster.datagram_limit(a, b) <= largest_datagram);
         cluster.finish_slowly();
     }
 }
 
 #[test]
-fn a_cluster_works_where_no_datagram_passes_and_goes_back_to_them() {
-    let (mut cluster, [a, b, c]) = three();
+fn a_cluster_works_when_every_message_goes_by_stream() {
+    let (mut cluster, [a, _, c]) = three();
     let fault = narrow_every_path(&mut cluster, 0);
     cluster.restart(c);
     cluster.run_for(seconds(20));
@@ -45,32 +44,7 @@ fn a_cluster_works_where_no_datagram_passes_and_goes_back_to_them() {
 
     cluster.mend_link(fault);
     cluster.run_for(seconds(15));
-    assert_eq!(cluster.datagram_limit(a, b), 1400);
     cluster.finish();
-}
-
-#[test]
-fn paths_that_only_lose_a_packet_in_a_thousand_are_seldom_probed() {
-    for (nodes_per_dc, gap) in [(3, millis(2)), (3, millis(50)), (20, millis(2))] {
-        let mut cluster =
-            Cluster::settled(Shape { nodes_per_dc, partitions: 64, audit: false, ..Shape::default() }, 0);
-        cluster.set_weather(Weather { loss: 0.001, ..Weather::default() });
-        let messages = Rc::new(Cell::new(0));
-        let counted = messages.clone();
-        cluster.tamper(move |_| counted.set(counted.get() + 1));
-        let before = cluster.faults().get("probe of a path's MTU");
-        for number in 0..3000 {
-            let item = "x".repeat(1 + number * 37 % 300);
-            cluster.begin(number % cluster.hosts().len(), &cart(&(number % 101).to_string()), add(&item, 1));
-            cluster.run_for(gap);
-        }
-        let probes = cluster.faults().get("probe of a path's MTU") - before;
-        println!(
-            "{nodes_per_dc} nodes a data center, a write every {gap:?}: {probes} probes, {} messages",
-            messages.get()
-        );
-        assert!(probes * 100 < messages.get());
-    }
 }
 
 #[test]

@@ -5,12 +5,12 @@
 
 use std::time::Duration;
 
-use cartwheel_protocol::{Time, Traffic};
+use cartwheel_protocol::Traffic;
 
-use super::{Cargo, Cluster, ENVELOPE_BYTES, Host, Packet, RETRANSMISSION, may_be_datagram};
+use super::{Cluster, ENVELOPE_BYTES, Host, Packet, RETRANSMISSION, may_be_datagram};
 use crate::cluster::links::Window;
 use crate::cluster::uplinks::Burst;
-use crate::{millis, seconds};
+use crate::seconds;
 
 /// A node that is never idle still ends its turn after this many events.
 const LONGEST_TURN: usize = 128;
@@ -28,32 +28,16 @@ const HANDSHAKE_PACKETS: usize = 3;
 const HANDSHAKE_BYTES: usize = 200;
 const REDIAL_AFTER: Duration = seconds(1);
 
-/// The transport sends a node's probes of silent peers by stream at this interval, after a burst of so many.
-const STREAM_PROBE_INTERVAL: Duration = millis(500);
-const STREAM_PROBE_BURST: u32 = 32;
-
 /// What one node has to send when its turn ends.
 #[derive(Default)]
 pub(in crate::cluster) struct Outbox {
     messages: Vec<Packet>,
     events_in_turn: usize,
-    /// When the stream probes so far will have been paid for.
-    stream_probes_paid: Time,
 }
 
 impl Outbox {
     pub(super) fn push(&mut self, packet: Packet) {
         self.messages.push(packet);
-    }
-
-    /// Whether one more probe may go by stream now.
-    pub(super) fn pay_for_stream_probe(&mut self, now: Time) -> bool {
-        let paid = self.stream_probes_paid.max(now) + STREAM_PROBE_INTERVAL;
-        let can_pay = paid <= now + STREAM_PROBE_BURST * STREAM_PROBE_INTERVAL;
-        if can_pay {
-            self.stream_probes_paid = paid;
-        }
-        can_pay
     }
 }
 
@@ -90,27 +74,26 @@ impl Cluster {
         traffic: Traffic,
         messages: impl Iterator<Item = Packet>,
     ) {
-        let limit = self.route(from, to).path.limit();
+        let limit = self.datagram_limit(from, to);
         let (mut datagram, mut bytes, mut needs_stream) = (Vec::new(), 0, false);
         for packet in messages {
             let size = packet.bytes.len();
             if !may_be_datagram(traffic) || ENVELOPE_BYTES + size > limit {
-                needs_stream |= self.queue_message_on_stream(packet);
+                needs_stream |= self.queue_on_stream(packet);
                 continue;
             }
             if bytes + LENGTH_BYTES + size > limit && !datagram.is_empty() {
-                self.send_messages_as_datagram(from, to, bytes, datagram.drain(..));
+                self.send_datagram(from, to, bytes, datagram.drain(..));
             }
             bytes = if datagram.is_empty() { ENVELOPE_BYTES + size } else { bytes + LENGTH_BYTES + size };
-            datagram.push(Cargo::Message(packet));
+            datagram.push(packet);
         }
         if !datagram.is_empty() {
-            self.send_messages_as_datagram(from, to, bytes, datagram);
+            self.send_datagram(from, to, bytes, datagram);
         }
         if needs_stream {
             self.wake_stream(from, to, traffic);
         }
-        self.poll_path(from, to);
     }
 
     /// The next step of a stream that has `waiting` bytes to send. The window is empty if that step is to dial, or
@@ -162,7 +145,7 @@ impl Cluster {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Cpu, Shape, Uplink, add, cart};
+    use crate::{Cpu, Shape, Uplink, add, cart, millis};
 
     /// How many packets a node sends for twenty writes to different carts that arrive at the same moment.
     fn packets_for_twenty_writes(per_event: Duration) -> u64 {
