@@ -79,9 +79,9 @@ fn wiped_owners_vote_while_a_stranger_in_their_data_center_is_dead() {
 
 /// Kills one node, and lets another join beside it. Returns what a read from all owners says of each cart that the
 /// joiner has taken from the dead node, or else of each in which the dead node has had no part.
-fn join_beside_the_dead(replicas_per_dc: usize, from_the_dead: bool) -> BTreeSet<String> {
+fn join_beside(dead: Host, replicas_per_dc: usize, from_the_dead: bool) -> BTreeSet<String> {
     let mut cluster = fifteen(replicas_per_dc);
-    let (dead, via) = (0, 1);
+    let via = 1;
     let before: Vec<_> = carts(100).map(|key| (cluster.owners(&key), key)).collect();
     before.iter().for_each(|(_, key)| _ = cluster.save(via, key, add("mug", 1)));
     cluster.crash(dead);
@@ -97,6 +97,11 @@ fn join_beside_the_dead(replicas_per_dc: usize, from_the_dead: bool) -> BTreeSet
     }
     cluster.finish();
     answers
+}
+
+/// The same for each member of the first data center, since the joiner takes nothing from some of them.
+fn join_beside_the_dead(replicas_per_dc: usize, from_the_dead: bool) -> BTreeSet<String> {
+    (0..15).step_by(3).flat_map(|dead| join_beside(dead, replicas_per_dc, from_the_dead)).collect()
 }
 
 #[test]
