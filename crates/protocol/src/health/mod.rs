@@ -25,7 +25,7 @@ use self::peer::{Peer, Silence};
 use self::round_trips::Estimate;
 pub(crate) use self::round_trips::Wait;
 use crate::timing::health::{
-    CATCHING_UP_MEMORY, IN_TIME, KNOCK_PAUSE, LAG, LONGEST_ROUND_TRIP, PROMPTNESS_LIFE,
+    CATCHING_UP_MEMORY, IN_TIME, KNOCK_PAUSE, LAG, LONGEST_PING_PAUSE, LONGEST_ROUND_TRIP, PROMPTNESS_LIFE,
 };
 use crate::{Map, Time};
 
@@ -241,9 +241,12 @@ impl FailureDetector {
 
 /// Whom to ping. The caller pays for each ping from the budget.
 impl FailureDetector {
-    /// The troubled peers that are due a ping, those that have waited longest first.
+    /// The troubled peers that are due a ping although no request may be waiting for them, those that have waited longest
+    /// first. The more there are, the likelier it is that they share one full link, so the pause grows with their number.
     pub fn due_pings(&self, now: Time) -> impl Iterator<Item = NodeId> + use<> {
-        let due = self.peers.iter().filter(|(_, peer)| peer.is_troubled() && peer.is_due_a_ping(now));
+        let troubled = || self.peers.iter().filter(|(_, peer)| peer.is_troubled());
+        let longest_pause = LONGEST_PING_PAUSE * troubled().count() as u32;
+        let due = troubled().filter(|(_, peer)| peer.is_due_a_ping(longest_pause, now));
         let mut due: Vec<_> = due.map(|(id, peer)| (peer.pinged, *id)).collect();
         due.sort_unstable();
         due.into_iter().map(|(_, id)| id)
@@ -252,7 +255,7 @@ impl FailureDetector {
     /// Whether a peer is due a ping, which then counts as sent.
     pub fn take_ping(&mut self, node: NodeId, now: Time) -> bool {
         match self.peers.get_mut(&node) {
-            Some(peer) if !peer.is_due_a_ping(now) => false,
+            Some(peer) if !peer.is_due_a_ping(LONGEST_PING_PAUSE, now) => false,
             Some(peer) => {
                 peer.pinged = now;
                 true
@@ -261,10 +264,13 @@ impl FailureDetector {
         }
     }
 
-    /// Whether a peer that is on its way to being given up on is due a ping by stream, which then counts as sent.
+    /// Whether a silent peer is due a ping by stream, which then counts as sent. One that has been given up on is
+    /// tried ever more seldom.
     pub fn take_knock(&mut self, node: NodeId, now: Time) -> bool {
-        let is_fading = self.silence(node, now) >= KNOCK_PAUSE && self.may_yet_answer(node, now);
-        let peer = self.peers.get_mut(&node).filter(|peer| is_fading && now - peer.knocked >= KNOCK_PAUSE);
+        let silence = self.silence(node, now);
+        let pause = if self.may_yet_answer(node, now) { KNOCK_PAUSE } else { silence / 2 };
+        let peer =
+            self.peers.get_mut(&node).filter(|peer| silence >= KNOCK_PAUSE && now - peer.knocked >= pause);
         peer.map(|peer| peer.knocked = now).is_some()
     }
 }

@@ -6,8 +6,8 @@ use super::disk::DiskHealth;
 use super::round_trips::{Estimate, Wait};
 use crate::Time;
 use crate::timing::health::{
-    GIVE_UP_SILENCE, GIVE_UP_UNANSWERED, LAG, LONG_SILENCE, LONGEST_PING_PAUSE, SHORT_SILENCE,
-    SHORTEST_PING_PAUSE, UNREACHABLE_SILENCE,
+    GIVE_UP_SILENCE, GIVE_UP_UNANSWERED, LAG, LONG_SILENCE, SHORT_SILENCE, SHORTEST_PING_PAUSE,
+    UNREACHABLE_SILENCE,
 };
 
 /// This many unanswered requests are evidence enough after a short silence; fewer need a long one.
@@ -144,9 +144,9 @@ impl Peer {
 
     /// The longer its trouble lasts, and the longer its pongs take, the less it is pinged. Otherwise the pings
     /// themselves would keep a thin link full, or a starved node busy, for ever.
-    pub fn is_due_a_ping(&self, now: Time) -> bool {
+    pub fn is_due_a_ping(&self, longest_pause: Duration, now: Time) -> bool {
         let troubled_for = self.troubled_since.map_or(Duration::ZERO, |since| now - since);
-        let longest = LONGEST_PING_PAUSE.max(self.last_round_trip / 2);
+        let longest = longest_pause.max(self.last_round_trip / 2);
         now - self.pinged >= (troubled_for / 6).clamp(SHORTEST_PING_PAUSE, longest)
     }
 }
