@@ -73,6 +73,9 @@ pub(crate) async fn note_coverage(
     Query(Occasion { attempt }): Query<Occasion>,
     text: String,
 ) -> Result<Json<Outcomes<Accepted>>, Problem> {
+    if text.is_empty() {
+        return Err(Problem::new(StatusCode::BAD_REQUEST, "the body must say what the backup covers"));
+    }
     let attempt = Attempt { name, number: attempt };
     Ok(Json(admin.call_roll(Order::NoteCoverage { attempt, text }).await?.into()))
 }
