@@ -154,7 +154,7 @@ fn clients_that_do_not_read_stay_within_the_budget_and_starve_nobody() -> Result
     assert_eq!(redis(&cluster)?.say("HINCRBY k mug 1")?, ":1");
     assert_eq!(redis(&cluster)?.call("HKEYS large")?.parts().len(), 2000);
     assert_eq!(client.cart("middling")?.json()?["items"].as_object().map(|items| items.len()), Some(60));
-    let growth = peak_memory_mib(node.pid().unwrap())? - before;
+    let growth = peak_memory_mib(node.pid().unwrap())?.saturating_sub(before);
     assert!(growth < 100, "a budget of 32 MiB took {growth}");
     drop(deaf);
     wait_for_metric(&mut client, BUFFERED, &[], |bytes| bytes == 0.0)
@@ -194,7 +194,7 @@ fn a_field_named_many_times_is_sent_as_fast_as_it_is_taken() -> Result<()> {
     let fields = replies[0].parts();
     assert!(fields[..200].iter().all(|field| *field == fields[0]) && fields[0].to_string().len() == 1 << 20);
     assert_eq!(format!("{} {} {}", fields[200], fields[201], replies[1]), "1 $-1 1");
-    let growth = peak_memory_mib(cluster.node(NODE).pid().unwrap())? - before;
+    let growth = peak_memory_mib(cluster.node(NODE).pid().unwrap())?.saturating_sub(before);
     assert!(growth < 32, "it took {growth} MiB");
     Ok(())
 }

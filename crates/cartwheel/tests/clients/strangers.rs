@@ -104,7 +104,7 @@ fn unfinished_heads_spend_nothing_of_the_clients_budget() -> Result<()> {
     let long =
         head.replace("GET / HTTP/1.1", &format!("GET /v1/carts/k HTTP/1.1\r\nauthorization: Bearer {token}"));
     assert_has(last_words(cluster.node(NODE).http_addr, long + "\r\n\r\n")?, "200 OK");
-    let growth = node.peak_memory_mib()? - before;
+    let growth = node.peak_memory_mib()?.saturating_sub(before);
     assert!(growth < 100, "150 MB of heads took {growth} MiB");
     Ok(())
 }
