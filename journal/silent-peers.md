@@ -85,3 +85,15 @@ used to replace a node only once every member knew it, and now does so at any mo
 
 A stale read is excused only under the contract's two conditions, which `testing/sim/src/cluster/exceptions.rs` works out from what only the simulator can see.
 After a revert that means that no peer which had heard from the node since the snapshot was healthy and in reach.
+
+## A witness that knows only a later life
+
+Random search found three stale reads in 42,000 seeds (2410, 22596 and 39123, before the fix), all alike. The whole cluster restarted, and then one
+machine was put back to a snapshot from before the restart. Its peers had heard from it since the snapshot, but only from the restarted
+process. They took the old life for a new one and objected to nothing. We had assumed that a witness always knows both lives.
+
+Lives are random, so no peer can tell which of two came first. We considered numbering them on disk, but a wiped disk starts again at
+zero, and every later pause would then look like a revert. Instead a check now says how long the pause was, and the peer says whether
+another process spoke in that name meanwhile. A peer that missed the check gives itself away by echoing a life that is not the node's own.
+
+A message from before a restart that arrives very late looks the same. So on this evidence the node catches up, but refuses no request.

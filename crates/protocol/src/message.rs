@@ -4,6 +4,7 @@
 //! last variant needs a new [`WIRE_VERSION`].
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cartwheel_causal::{Allocation, Dot, Need, Outlines, Row, Timestamp};
@@ -150,9 +151,9 @@ pub(crate) enum GossipMessage {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum WakeMessage {
     /// "What did you last hear from me?" A process asks its peers after a pause, and a challenger asks the holder of its name.
-    Check { sender: Arc<Member>, woke: Time },
-    /// `woke` is the check's.
-    Checked { woke: Time },
+    Check { sender: Arc<Member>, woke: Time, paused_for: Duration },
+    /// `woke` is the check's. `heard_another_life` says that some other process spoke in the asker's name during its pause.
+    Checked { woke: Time, heard_another_life: bool },
     /// "I have had a request with that number before."
     Refused,
 }

@@ -6,6 +6,7 @@
 //!
 //! A snapshot may be from before a restart, and the process in it really did send nothing more. So a node also
 //! remembers a few **lives** of each peer. Once a later life has shown itself, an earlier one that speaks has been reverted.
+//! A peer that knows only the later life cannot tell which came first. It says what it has heard, and the node assumes the worst.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -163,6 +164,16 @@ impl Contacts {
     pub fn is_silent_since_long_pause(&self, peer: NodeId) -> bool {
         let echoed = self.peers.get(&peer).and_then(|contact| contact.sent.echoed);
         echoed < self.woke
+    }
+
+    /// Whether a life of `peer` other than the one that spoke last has been heard after `since`.
+    pub fn has_heard_another_life(&self, peer: NodeId, since: Time) -> bool {
+        self.lives_of(peer).iter().skip(1).any(|heard| heard.last_heard > since)
+    }
+
+    /// Whether the envelope echoes a life of this node that is not the present one.
+    pub fn is_for_another_life(&self, envelope: &Envelope) -> bool {
+        envelope.echo.is_some_and(|echo| echo.life != self.life)
     }
 
     fn lives_of(&self, peer: NodeId) -> &[Heard] {

@@ -9,6 +9,7 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cartwheel_ring::{Key, NodeId};
@@ -66,7 +67,8 @@ pub(crate) enum Finding {
     LongPause,
     /// A peer has shown that the pause which has just ended was a revert.
     Reverted,
-    /// A peer that was silent after an earlier long pause has shown that that was a revert.
+    /// A peer that was silent after an earlier long pause has shown that that was a revert. Or a peer knows the node by
+    /// another life, which may be a later one.
     RevertedEarlier,
     /// A peer has shown a revert that no pause gave away, so the node may have issued some dots twice.
     RevertedUnawares,
@@ -75,6 +77,7 @@ pub(crate) enum Finding {
 /// The question "what did you last hear from me?", put to some peers. Its times are on the driver's clock.
 pub(crate) struct WakeCheck {
     woke: Time,
+    paused_for: Duration,
     is_long: bool,
     /// The check was begun again, because the process was paused in the middle of it.
     is_second: bool,
@@ -87,13 +90,14 @@ pub(crate) struct WakeCheck {
 }
 
 impl WakeCheck {
-    pub fn after_short_pause(local: &mut Local) -> Self {
+    pub fn after_short_pause(local: &mut Local, paused_for: Duration) -> Self {
         let mut peers: Vec<_> = other_members(local).filter(|node| !local.is_down(*node)).collect();
         peers.sort_by_key(|node| Reverse(local.contacts.last_heard(*node)));
         peers.truncate(ASKED_AFTER_SHORT_PAUSE);
         let woke = local.real_now;
         Self {
             woke,
+            paused_for,
             is_long: false,
             earliest_end: woke,
             is_second: false,
@@ -104,20 +108,30 @@ impl WakeCheck {
     }
 
     /// Members that were unreachable before the pause are asked once, and given one round trip to answer.
-    pub fn after_long_pause(local: &mut Local) -> Self {
+    pub fn after_long_pause(local: &mut Local, paused_for: Duration) -> Self {
         let (awaited, unreachable): (Vec<_>, _) =
             other_members(local).partition(|node| local.is_reachable(*node));
         let woke = local.real_now;
-        ask(local, &unreachable, woke);
+        ask(local, &unreachable, woke, paused_for);
         let round_trip = local.detector.longest_distance() + ROUND_TRIP_SLACK;
         let earliest_end = if unreachable.is_empty() { woke } else { woke + round_trip };
-        Self { woke, earliest_end, is_long: true, is_second: false, spared: 0, awaited, next_ask: woke }
+        Self {
+            woke,
+            paused_for,
+            earliest_end,
+            is_long: true,
+            is_second: false,
+            spared: 0,
+            awaited,
+            next_ask: woke,
+        }
     }
 
     /// The check to make after a long pause in the middle of this one. There is only one such: a starved node that began
     /// again at every pause would never get through.
     pub fn begin_again(&self, local: &mut Local) -> Option<Self> {
-        (!self.is_second).then(|| Self { is_second: true, ..Self::after_long_pause(local) })
+        let paused_for = self.paused_for + (local.real_now - self.woke);
+        (!self.is_second).then(|| Self { is_second: true, ..Self::after_long_pause(local, paused_for) })
     }
 
     /// Takes an answer, to the question asked on waking at `woke`, whose envelope showed nothing wrong.
@@ -135,7 +149,7 @@ impl WakeCheck {
         }
         if local.real_now >= self.next_ask {
             self.next_ask = local.real_now + ASK_AGAIN_AFTER;
-            ask(local, &self.awaited, self.woke);
+            ask(local, &self.awaited, self.woke, self.paused_for + (local.real_now - self.woke));
         }
         None
     }
@@ -149,9 +163,9 @@ fn other_members(local: &Local) -> impl Iterator<Item = NodeId> {
     local.view.present().iter().copied().filter(|node| *node != local.me)
 }
 
-fn ask(local: &mut Local, peers: &[NodeId], woke: Time) {
+fn ask(local: &mut Local, peers: &[NodeId], woke: Time, paused_for: Duration) {
     let sender = Arc::new(local.name.record().clone());
     for &node in peers {
-        local.send(node, Traffic::Gossip, WakeMessage::Check { sender: sender.clone(), woke });
+        local.send(node, Traffic::Gossip, WakeMessage::Check { sender: sender.clone(), woke, paused_for });
     }
 }

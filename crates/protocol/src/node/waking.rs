@@ -2,6 +2,7 @@
 //! when it finds that it is not who it was. [`crate::identity`] has the reasons.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use cartwheel_disk::Urgency;
 use cartwheel_ring::NodeId;
@@ -94,6 +95,9 @@ impl Node {
             }
             Judgement::Repeated | Judgement::New => {}
         }
+        if self.may_know_a_later_life(from.node, &envelope, &body) {
+            self.presume_reverted();
+        }
         // Records may say that the node has been replaced, and change no data.
         let is_harmless = matches!(body, Body::Wake(_) | Body::Gossip(GossipMessage::Records { .. }));
         if self.gate.is_open() || is_harmless {
@@ -111,13 +115,30 @@ impl Node {
         listed.is_some_and(|listed| envelope.is_superseded_by(listed.incarnation))
     }
 
+    /// Whether a peer's message suggests that the node's last pause was a revert to before a restart.
+    fn may_know_a_later_life(&self, from: NodeId, envelope: &Envelope, body: &Body) -> bool {
+        let contacts = &self.local.contacts;
+        let has_just_woken =
+            matches!(self.gate, Gate::Checking(_) | Gate::AwaitingEntropy(Finding::LongPause));
+        let is_first_word = from != self.local.me && contacts.is_silent_since_long_pause(from);
+        match body {
+            Body::Wake(WakeMessage::Checked { heard_another_life: true, .. }) => {
+                !contacts.is_for_another_life(envelope) && (has_just_woken || is_first_word)
+            }
+            // The peer missed the check.
+            _ => is_first_word && contacts.is_for_another_life(envelope),
+        }
+    }
+
     pub(super) fn receive_wake_message(&mut self, from: NodeId, message: &WakeMessage) {
         match (message, &mut self.gate) {
-            (&WakeMessage::Check { woke, .. }, _) => {
-                // The answer that matters is the echo in the envelope.
-                self.local.send(from, Traffic::Gossip, WakeMessage::Checked { woke });
+            (&WakeMessage::Check { woke, paused_for, .. }, _) => {
+                let slept = self.local.real_now.saturating_sub(paused_for);
+                let heard_another_life = self.local.contacts.has_heard_another_life(from, slept);
+                // The answer that matters most is the echo in the envelope.
+                self.local.send(from, Traffic::Gossip, WakeMessage::Checked { woke, heard_another_life });
             }
-            (&WakeMessage::Checked { woke }, Gate::Checking(check)) => check.answered(from, woke),
+            (&WakeMessage::Checked { woke, .. }, Gate::Checking(check)) => check.answered(from, woke),
             _ => {}
         }
     }
@@ -142,12 +163,15 @@ impl Node {
     /// The process stood still from its event at `slept` until now.
     pub(super) fn woke(&mut self, slept: Time) {
         self.local.counters.pauses += 1;
-        let is_long = self.local.real_now - slept >= LONG_PAUSE;
+        let paused_for = self.local.real_now - slept;
+        let is_long = paused_for >= LONG_PAUSE;
         match &self.gate {
             Gate::Open | Gate::Contesting(_) if is_long => {
-                self.gate = Gate::Checking(WakeCheck::after_long_pause(&mut self.local));
+                self.gate = Gate::Checking(WakeCheck::after_long_pause(&mut self.local, paused_for));
             }
-            Gate::Open => self.gate = Gate::Checking(WakeCheck::after_short_pause(&mut self.local)),
+            Gate::Open => {
+                self.gate = Gate::Checking(WakeCheck::after_short_pause(&mut self.local, paused_for))
+            }
             Gate::Checking(check) if is_long => match check.begin_again(&mut self.local) {
                 Some(check) => self.gate = Gate::Checking(check),
                 None => self.conclude(Finding::LongPause),
@@ -221,7 +245,8 @@ impl Node {
             None => {
                 if contest.take_question(local.real_now) {
                     let sender = Arc::new(local.name.record().clone());
-                    let check = WakeMessage::Check { sender, woke: local.real_now };
+                    let check =
+                        WakeMessage::Check { sender, woke: local.real_now, paused_for: Duration::ZERO };
                     // Any member refuses the challenger, and tells it if the name has passed to yet another process.
                     for member in random_members(local, 1) {
                         local.send(member, Traffic::Gossip, check.clone());
@@ -246,6 +271,16 @@ impl Node {
             }
             _ => self.conclude(Finding::RevertedUnawares),
         }
+    }
+
+    /// The evidence may only be a late message from before a restart. So the node catches up, but refuses nothing.
+    fn presume_reverted(&mut self) {
+        match &mut self.gate {
+            Gate::AwaitingEntropy(finding @ Finding::LongPause) => *finding = Finding::RevertedEarlier,
+            Gate::Open | Gate::Checking(_) => self.conclude(Finding::RevertedEarlier),
+            _ => return,
+        }
+        self.local.counters.reverts += 1;
     }
 
     fn conclude(&mut self, finding: Finding) {

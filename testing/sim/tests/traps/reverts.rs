@@ -169,6 +169,36 @@ fn a_node_that_is_reverted_to_before_a_restart_does_not_vote_from_its_old_copy()
     cluster.finish();
 }
 
+/// Restarts all three together, so that neither peer has heard the life of A that is in the snapshot.
+fn restart_everyone(cluster: &mut Cluster) {
+    [A, B, C].into_iter().for_each(|host| cluster.crash(host));
+    cluster.run_for(seconds(1));
+    [A, B, C].into_iter().for_each(|host| cluster.start(host));
+    cluster.mend_all();
+    cluster.settle();
+}
+
+/// Found by random search. The peers took the old life for a new one, and had nothing to object to.
+#[test]
+fn a_node_that_is_reverted_to_a_life_that_no_peer_remembers_does_not_vote_from_its_old_copy() {
+    let mut cluster = revert_with_one_witness(restart_everyone, |_| {});
+    assert_ne!(cluster.shows(A, &cart("k")), "1 pen");
+    cluster.finish();
+}
+
+#[test]
+fn a_peer_that_missed_the_check_and_knows_only_a_later_life_makes_the_node_catch_up() {
+    let mut cluster = revert_with_one_witness(restart_everyone, |cluster| _ = cluster.isolate(&[A]));
+    cluster.run_for(seconds(1));
+    assert_eq!(cluster.node(A).unwrap().counters().reverts, 0);
+    cluster.mend_all();
+    cluster.hold(|packet| packet.from == A);
+    cluster.run_for(seconds(3));
+    assert_eq!(cluster.node(A).unwrap().counters().reverts, 1);
+    cluster.mend_all();
+    cluster.finish();
+}
+
 /// Found by random search. The node asked every member that it knew of, which was nobody.
 #[test]
 fn a_node_that_is_reverted_to_before_it_found_its_cluster_keeps_the_writes_that_it_then_saves() {
