@@ -4,11 +4,11 @@ WORKDIR /src
 COPY scripts/setup scripts/
 RUN scripts/setup
 COPY . .
-RUN cargo build --release --locked --package cartwheel
+RUN scripts/release
 
 FROM debian:bookworm-slim
 RUN useradd --uid 10001 --user-group cartwheel && install -d -o cartwheel -m 700 /var/lib/cartwheel
-COPY --from=build /src/target/release/cartwheel /usr/local/bin/
+COPY --from=build /src/out/release/image/ /
 USER 10001:10001
 VOLUME /var/lib/cartwheel
 ENV CARTWHEEL_DATA_DIR=/var/lib/cartwheel/data

@@ -7,6 +7,7 @@
 #     cartwheel admit --cluster cluster.toml --name $pod --dc ${pod%-*} credentials/$pod
 #   done
 #   kubectl create secret generic cartwheel-credentials --from-file=credentials
+#   kubectl create secret tls cartwheel-tls --cert=cert.pem --key=key.pem   # for *.cartwheel-east.NAMESPACE.svc and so on
 #   for dc in east central west; do sed "s/DATACENTER/$dc/" kubernetes.yaml | kubectl apply -f -; done
 apiVersion: v1
 kind: Service
@@ -20,6 +21,27 @@ spec:
   ports:
     - { name: http, port: 8080 }
     - { name: redis, port: 6379 }
+---
+# Only nodes reach the peer port, and only pods that are labelled as clients reach the others. Label Prometheus so too.
+# For clients in another namespace, add a namespaceSelector. This needs a network plugin that enforces policies.
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata:
+  name: cartwheel
+spec:
+  podSelector:
+    matchLabels: { app: cartwheel }
+  policyTypes: [Ingress, Egress]
+  ingress:
+    - from: [{ podSelector: { matchLabels: { app: cartwheel } } }]
+      ports: [{ port: 9080, protocol: TCP }, { port: 9080, protocol: UDP }]
+    - from: [{ podSelector: { matchLabels: { cartwheel-client: "true" } } }]
+      ports: [{ port: 8080, protocol: TCP }, { port: 6379, protocol: TCP }]
+  egress:
+    - to: [{ podSelector: { matchLabels: { app: cartwheel } } }]
+      ports: [{ port: 9080, protocol: TCP }, { port: 9080, protocol: UDP }]
+    # To look up the seeds.
+    - ports: [{ port: 53, protocol: UDP }, { port: 53, protocol: TCP }]
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -70,10 +92,15 @@ spec:
             - --peer-addr=$(POD_IP):9080
             - --http-addr=0.0.0.0:8080
             - --redis-addr=0.0.0.0:6379
+            - --advertise-http=$(POD_NAME).cartwheel-DATACENTER.$(POD_NAMESPACE).svc:8080
+            - --advertise-redis=$(POD_NAME).cartwheel-DATACENTER.$(POD_NAMESPACE).svc:6379
+            - --tls-cert=/etc/cartwheel-tls/tls.crt
+            - --tls-key=/etc/cartwheel-tls/tls.key
             - --seed=east-0.cartwheel-east:9080,central-0.cartwheel-central:9080,west-0.cartwheel-west:9080
             - --log-format=json
           env:
             - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+            - { name: POD_NAMESPACE, valueFrom: { fieldRef: { fieldPath: metadata.namespace } } }
             - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
           ports:
             - { name: http, containerPort: 8080 }
@@ -81,7 +108,7 @@ spec:
             - { name: peer-tcp, containerPort: 9080 }
             - { name: peer-udp, containerPort: 9080, protocol: UDP }
           readinessProbe:
-            httpGet: { path: /health/ready, port: http }
+            httpGet: { path: /health/ready, port: http, scheme: HTTPS }
             periodSeconds: 2
           resources:
             requests: { cpu: "1", memory: 2Gi }
@@ -92,12 +119,15 @@ spec:
             capabilities: { drop: [ALL] }
           volumeMounts:
             - { name: data, mountPath: /var/lib/cartwheel }
+            - { name: tls, mountPath: /etc/cartwheel-tls, readOnly: true }
             - { name: secrets, mountPath: /etc/cartwheel, readOnly: true }
             # The container sees its own credential and no other.
             - { name: credentials, mountPath: /etc/cartwheel-credential, subPathExpr: $(POD_NAME), readOnly: true }
       volumes:
         - name: credentials
           secret: { secretName: cartwheel-credentials, defaultMode: 0440 }
+        - name: tls
+          secret: { secretName: cartwheel-tls, defaultMode: 0440 }
         - name: secrets
           secret: { secretName: cartwheel, defaultMode: 0440 }
   volumeClaimTemplates:

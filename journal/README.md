@@ -79,6 +79,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Sharing a node by credential](sharing.md): whoever has least goes first, so a thousand connections count as one.
 - [The tokens file](tokens-file.md): a mistake in the file never keeps a revoked token working.
 - [An honest view](honest-view.md): a rejected node is not ready, hints are not a warning, and the charts open with their past.
+- [Machines and releases](machines.md): one command runs a node on each core, and a test runs a cluster from the package.
 - [Rotating the context key](context-key-rotation.md): it changes with the secret, and old contexts work until it is retired.
 - [Operating the cluster](operating.md): any node gathers the whole cluster's state on demand, and nothing is sent while nobody looks.
 

@@ -1,4 +1,5 @@
 // The data centers, their nodes and the ring. A few nodes get a tile each, and hundreds a square each.
+// Nodes that share a machine are drawn together.
 
 import { $, bytes, count, duration, facts, html, key, millis, svg } from "./text.js";
 
@@ -25,7 +26,7 @@ export function drawNodes(overview) {
   latest = overview;
   const { datacenters } = overview;
   const nodes = datacenters.flatMap((dc) => dc.nodes);
-  const members = JSON.stringify(datacenters.map((dc) => [dc.name, dc.nodes.map((node) => node.name)]));
+  const members = JSON.stringify(datacenters.map((dc) => [dc.name, dc.nodes.map((node) => [node.name, node.machine])]));
   if (members !== membersDrawn) layOut(datacenters);
   membersDrawn = members;
 
@@ -54,8 +55,13 @@ function layOut(datacenters) {
     return element;
   };
   const kind = datacenters.some((dc) => dc.nodes.length > MOST_TILES) ? "squares" : "tiles";
-  const section = (dc) =>
-    html("section", {}, html("h2", {}, dc.name, html("small", {})), html("div", { class: kind }, ...dc.nodes.map(button)));
+  const grid = (nodes) => html("div", { class: kind }, ...nodes.map(button));
+  const machine = ([name, nodes]) => html("div", { class: "machine" }, html("small", { title: name }, name), grid(nodes));
+  const section = (dc) => {
+    const machines = [...Map.groupBy(dc.nodes, (node) => node.machine)];
+    const isShared = machines.length > 1 && machines.length <= dc.nodes.length / 2;
+    return html("section", {}, html("h2", {}, dc.name, html("small", {})), ...(isShared ? machines.map(machine) : [grid(dc.nodes)]));
+  };
   $("#datacenters").replaceChildren(...datacenters.map(section));
 }
 
@@ -72,7 +78,7 @@ function drawNode(node) {
 function drawChosen(node) {
   $("#chosen").hidden = !node;
   if (!node) return;
-  const known = [[STATES[node.state], node.name], ["address", node.http_addr], ["partitions", count(node.partitions)]];
+  const known = [[STATES[node.state], node.name], ["machine", node.machine], ["address", node.http_addr], ["partitions", count(node.partitions)]];
   const { vitals } = node;
   if (vitals) {
     known.push(

@@ -37,18 +37,28 @@ pub(crate) fn judge(overview: &Overview) -> Health {
         }
     }
 
-    let mut unreachable = Vec::new();
+    let (mut unreachable, mut machines_down) = (Vec::<&Node>::new(), Vec::new());
     for dc in &overview.datacenters {
-        let down: Vec<_> = dc.nodes.iter().filter(|node| node.state == State::Unreachable).collect();
-        match down.len() {
+        match dc.nodes.iter().filter(|node| node.state == State::Unreachable).count() {
             _ if dc.nodes.is_empty() => {
                 note(Level::Impaired, format!("Data center {} has no nodes.", dc.name))
             }
             all if all == dc.nodes.len() => {
                 note(Level::Impaired, format!("Data center {} is unreachable.", dc.name))
             }
-            _ => unreachable.extend(down),
+            _ => {
+                for nodes in dc.machines() {
+                    let down = nodes.iter().filter(|node| node.state == State::Unreachable);
+                    match nodes.len() > 1 && down.clone().count() == nodes.len() {
+                        true => machines_down.push(nodes[0].machine.as_str()),
+                        false => unreachable.extend(down),
+                    }
+                }
+            }
         }
+    }
+    if !machines_down.is_empty() {
+        note(Level::Impaired, format!("Unreachable machines: {}.", some_of(&machines_down)));
     }
     for (kind, limit) in [("Read", READ_LIMIT_MS), ("Write", WRITE_LIMIT_MS)] {
         let is_slow = |dc: &&Datacenter| {
@@ -70,7 +80,10 @@ pub(crate) fn judge(overview: &Overview) -> Health {
         (Level::Settling, in_state(State::CatchingUp).collect(), "Catching up"),
     ] {
         if !nodes.is_empty() {
-            note(level, format!("{what}: {}.", names(&nodes)));
+            note(
+                level,
+                format!("{what}: {}.", some_of(&Vec::from_iter(nodes.iter().map(|node| node.name.as_str())))),
+            );
         }
     }
     let below_quorum: usize = by_owners_up[1..shape.r].iter().sum();
@@ -102,9 +115,9 @@ fn share(partitions: usize, overview: &Overview) -> String {
     format!("{:.1}%", (100.0 * partitions as f64 / overview.shape.partitions as f64).max(0.1))
 }
 
-fn names(nodes: &[&Node]) -> String {
-    let shown: Vec<_> = nodes.iter().take(NAMES_SHOWN).map(|node| node.name.as_str()).collect();
-    match nodes.len() - shown.len() {
+fn some_of(names: &[&str]) -> String {
+    let shown = &names[..names.len().min(NAMES_SHOWN)];
+    match names.len() - shown.len() {
         0 => shown.join(", "),
         more => format!("{} and {more} more", shown.join(", ")),
     }

@@ -79,6 +79,7 @@ fn summarise(
 
     let node = |(id, member): &(NodeId, &Arc<Member>)| Node {
         name: member.name.clone(),
+        machine: member.machine.clone(),
         state: state(member, reports.get(id)),
         leaving: member.phase == Phase::Leaving,
         http_addr: member.http_addr.clone(),

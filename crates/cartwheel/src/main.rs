@@ -3,6 +3,7 @@
 mod admit;
 mod dev;
 mod init;
+mod machine;
 mod node;
 mod secret;
 mod token;
@@ -34,6 +35,8 @@ enum Command {
     Admit(admit::Args),
     /// Run a node
     Node(Box<node::Args>),
+    /// Run a node on each core of this machine
+    Machine(machine::Args),
     /// Change the secret in a cluster file, with no downtime
     Secret(secret::Args),
     /// Add a token for clients to a tokens file, and print it
@@ -72,6 +75,7 @@ fn run(command: Command) -> Result<()> {
         Command::Init(args) => init::run(args),
         Command::Admit(args) => admit::run(args),
         Command::Node(args) => node::run(*args),
+        Command::Machine(args) => machine::run(args),
         Command::Secret(args) => secret::run(args),
         Command::Token(args) => token::run(args),
         Command::Bench(options) => cartwheel_bench::run(&options),

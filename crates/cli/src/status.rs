@@ -12,7 +12,7 @@ use crate::client::{Connection, fetch_overview};
 use crate::progress::{self, Progress};
 use crate::text::{bytes, count, harmless, or_dash, table};
 
-/// A data center with more nodes than this is shown as one line, and those that need attention.
+/// A data center with more nodes than this is summed up, by machine if its nodes share any.
 const MOST_LISTED: usize = 12;
 /// In a large, busy cluster some node always holds a passing hint. After this long, `--wait` overlooks
 /// the hints of a node that it has seen settled: they are newer than whatever is being waited out.
@@ -23,6 +23,9 @@ pub struct Status {
     /// List every node, however many there are
     #[arg(long)]
     all: bool,
+    /// List machines rather than nodes, as is done anyway for a large data center
+    #[arg(long, conflicts_with = "all")]
+    machines: bool,
     /// First wait until every node is up and settled
     #[arg(long)]
     wait: bool,
@@ -59,16 +62,7 @@ impl Status {
         };
         say!("{} {}\n", headline.bold(), health.reasons.join(" "));
 
-        let rows = overview.datacenters.iter().flat_map(|dc| {
-            let is_brief = !self.all && dc.nodes.len() > MOST_LISTED;
-            let mut nodes: Vec<_> = dc.nodes.iter().collect();
-            if is_brief {
-                nodes.retain(|node| node.state < State::HoldingHints);
-                nodes.sort_by_key(|node| node.state);
-                nodes.truncate(MOST_LISTED);
-            }
-            is_brief.then(|| summary_row(dc)).into_iter().chain(nodes.into_iter().map(node_row))
-        });
+        let rows = overview.datacenters.iter().flat_map(|dc| self.rows(dc));
         let heading = ["NODE", "STATE", ">ROWS", ">DISK", ">HINTS", ">READS/S", ">P99", ">WRITES/S", ">P99"];
         say!("{}\n", table(heading, rows));
 
@@ -86,10 +80,34 @@ impl Status {
             shape.w
         );
     }
+
+    fn rows(&self, dc: &Datacenter) -> Vec<[String; 9]> {
+        if self.all || (dc.nodes.len() <= MOST_LISTED && !self.machines) {
+            return dc.nodes.iter().map(node_row).collect();
+        }
+        let all: Vec<_> = dc.nodes.iter().collect();
+        let mut rows = vec![row(
+            format!("all of {}", dc.name),
+            health_of(&all),
+            &all,
+            [&dc.load.reads, &dc.load.writes],
+        )];
+        let mut machines = dc.machines();
+        if !self.machines && machines.len() > MOST_LISTED {
+            machines.retain(|nodes| worst_of(nodes) < State::HoldingHints);
+            machines.sort_by_key(|nodes| worst_of(nodes));
+            machines.truncate(MOST_LISTED);
+        }
+        rows.extend(machines.iter().map(|nodes| match nodes[..] {
+            [node] if !self.machines => node_row(node),
+            _ => machine_row(nodes),
+        }));
+        rows
+    }
 }
 
-fn node_row(node: &Node) -> [String; 9] {
-    let state = match node.state {
+fn describe(state: State) -> String {
+    let word = match state {
         State::Unreachable => style("unreachable").red(),
         State::DiskFailed => style("disk failed").red(),
         State::Leaving => style("leaving").magenta(),
@@ -98,21 +116,38 @@ fn node_row(node: &Node) -> [String; 9] {
         State::HoldingHints => style("holding hints").green(),
         State::Settled => style("settled").green(),
     };
-    row(
-        node.name.clone(),
-        state.to_string(),
-        std::slice::from_ref(node),
-        [&node.load.reads, &node.load.writes],
-    )
+    word.to_string()
 }
 
-fn summary_row(dc: &Datacenter) -> [String; 9] {
-    let healthy = dc.nodes.iter().filter(|node| node.state >= State::HoldingHints).count();
-    let state = format!("{healthy} of {} healthy", dc.nodes.len());
-    row(format!("all of {}", dc.name), state, &dc.nodes, [&dc.load.reads, &dc.load.writes])
+fn node_row(node: &Node) -> [String; 9] {
+    row(node.name.clone(), describe(node.state), &[node], [&node.load.reads, &node.load.writes])
 }
 
-fn row(name: String, state: String, nodes: &[Node], flows: [&Flow; 2]) -> [String; 9] {
+fn worst_of(nodes: &[&Node]) -> State {
+    nodes.iter().map(|node| node.state).min().unwrap_or(State::Settled)
+}
+
+fn health_of(nodes: &[&Node]) -> String {
+    let count_of = |wanted: &dyn Fn(State) -> bool| nodes.iter().filter(|node| wanted(node.state)).count();
+    let healthy = format!("{} of {} healthy", count_of(&|state| state >= State::HoldingHints), nodes.len());
+    match worst_of(nodes) {
+        State::HoldingHints | State::Settled => healthy,
+        worst => format!("{healthy}, {} {}", count_of(&|state| state == worst), describe(worst)),
+    }
+}
+
+/// Percentiles do not add up, so a machine's p99 is that of its slowest node.
+fn machine_row(nodes: &[&Node]) -> [String; 9] {
+    let total = |flow: fn(&Node) -> &Flow| Flow {
+        per_second: nodes.iter().map(|node| flow(node).per_second).sum(),
+        p99_ms: nodes.iter().filter_map(|node| flow(node).p99_ms).reduce(f64::max),
+        ..Flow::default()
+    };
+    let (reads, writes) = (total(|node| &node.load.reads), total(|node| &node.load.writes));
+    row(nodes[0].machine.clone(), health_of(nodes), nodes, [&reads, &writes])
+}
+
+fn row(name: String, state: String, nodes: &[&Node], flows: [&Flow; 2]) -> [String; 9] {
     let vitals = || nodes.iter().flat_map(|node| &node.vitals);
     let known = |text| or_dash(vitals().next().map(|_| text));
     let rows = known(count(vitals().map(|vitals| vitals.rows).sum::<u64>()));

@@ -59,9 +59,24 @@ pub struct Datacenter {
     pub nodes: Vec<Node>,
 }
 
+impl Datacenter {
+    /// Its nodes by machine, in the order in which the machines first appear.
+    pub fn machines(&self) -> Vec<Vec<&Node>> {
+        let mut machines: Vec<Vec<&Node>> = Vec::new();
+        for node in &self.nodes {
+            match machines.iter_mut().find(|nodes| nodes[0].machine == node.machine) {
+                Some(nodes) => nodes.push(node),
+                None => machines.push(vec![node]),
+            }
+        }
+        machines
+    }
+}
+
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Node {
     pub name: String,
+    pub machine: String,
     pub state: State,
     pub leaving: bool,
     pub http_addr: String,

@@ -14,6 +14,7 @@ const MIB: u64 = 1 << 20;
 
 #[derive(clap::Args)]
 #[command(
+    args_override_self = true,
     after_help = "Each flag is also an environment variable (--data-dir is CARTWHEEL_DATA_DIR) and an \
     entry of the --config file (data-dir = \"...\"). A flag wins over a variable, and that over the file."
 )]
@@ -45,7 +46,7 @@ pub struct Args {
     pub peer_addr: SocketAddr,
     /// Where other nodes find it [default: --peer-addr; for a wildcard, the IP that reaches a seed]
     #[arg(long, value_name = "HOST:PORT")]
-    advertise_peer: Option<String>,
+    pub advertise_peer: Option<String>,
     /// Another node's peer address. It may be down, or this node's own
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     pub seed: Vec<Seed>,

@@ -9,8 +9,18 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use clap::parser::ValueSource;
-use clap::{ArgMatches, Command};
+use clap::{ArgMatches, Command, FromArgMatches};
 use toml::{Table, Value};
+
+use super::Args;
+
+/// Reads flags as `cartwheel node` would, with the variables and the file. It exits if they are wrong.
+pub fn parse(flags: &[OsString]) -> Result<Args> {
+    let node = with_variables(<Args as clap::Args>::augment_args(Command::new("node")));
+    let mut args = [&["node".into()], flags].concat();
+    args.extend(from_file(&node, &args)?);
+    Ok(Args::from_arg_matches(&node.get_matches_from(args))?)
+}
 
 pub fn with_variables(node: Command) -> Command {
     let variable_of = |flag: &str| format!("CARTWHEEL_{}", flag.to_uppercase().replace('-', "_"));

@@ -64,13 +64,13 @@ impl Browser {
     }
 }
 
-/// Makes the page believe in 200 nodes a data center, each a copy of a real one.
+/// Makes the page believe in 200 nodes a data center, 16 to a machine, each a copy of a real one.
 const SIX_HUNDRED: &str = "
     const real = window.fetch;
     window.fetch = async (...request) => {
         const overview = await (await real(...request)).json();
         for (const dc of overview.datacenters) {
-            dc.nodes = Array.from({ length: 200 }, (_, n) => ({ ...dc.nodes[0], name: `${dc.name}-${n + 1}` }));
+            dc.nodes = Array.from({ length: 200 }, (_, n) => ({ ...dc.nodes[0], name: `${dc.name}-${n + 1}`, machine: `host-${n >> 4}` }));
         }
         return Response.json(overview);
     };";
@@ -109,6 +109,7 @@ fn it_follows_a_cluster_through_an_outage_and_fits_600_nodes_on_a_screen() -> Re
     let in_view = "return [...document.querySelectorAll('.node')].map((node) => node.getBoundingClientRect())
         .filter((box) => box.width >= 12 && box.right < innerWidth && box.bottom < innerHeight).length";
     assert_eq!(browser.run(in_view)?, 600);
+    assert_eq!(browser.run("return document.querySelectorAll('.machine').length")?, 3 * 13);
     // An asset from elsewhere would be here too, refused by the page's content security policy.
     assert_eq!(browser.post("se/log", json!({"type": "browser"}))?, json!([]));
 

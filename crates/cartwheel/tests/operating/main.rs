@@ -6,7 +6,9 @@ mod commands;
 mod dashboard;
 mod documents;
 mod format;
+mod machine;
 mod metrics;
+mod release;
 mod restart;
 
 use std::net::TcpListener;

@@ -1,0 +1,67 @@
+//! Derives each node's name, folder and ports from the machine's settings.
+
+use std::ffi::OsString;
+use std::fs;
+
+use anyhow::{Context, Error, Result, ensure};
+use cartwheel_runtime::check_name;
+
+use crate::node;
+
+/// One node of the machine.
+pub struct Plan {
+    pub name: String,
+    /// These follow the machine's own flags, and so override them.
+    pub flags: Vec<OsString>,
+}
+
+/// Nodes 1 to `wanted`, and any further ones whose folders exist: they may hold the only copies of saved writes.
+pub fn nodes(machine: &node::Args, wanted: u16) -> Result<Vec<Plan>> {
+    let data_dir = &machine.data_dir;
+    ensure!(
+        !data_dir.join("identity").exists(),
+        "{} is a single node's data directory: run it with `cartwheel node`, or choose another --data-dir",
+        data_dir.display()
+    );
+    let number_of = |entry: fs::DirEntry| {
+        entry.file_name().to_str()?.strip_prefix(&machine.name)?.strip_prefix('-')?.parse::<u16>().ok()
+    };
+    let existing = fs::read_dir(data_dir).into_iter().flatten().flatten().filter_map(number_of);
+    let mut further: Vec<_> = existing.filter(|number| *number > wanted).collect();
+    further.sort_unstable();
+    further.dedup();
+    (1..=wanted).chain(further).map(|number| plan(machine, number)).collect()
+}
+
+fn plan(machine: &node::Args, number: u16) -> Result<Plan> {
+    let name = format!("{}-{number}", machine.name);
+    check_name("a node's name", &name).map_err(Error::msg)?;
+    let mut flags: Vec<OsString> = vec!["--stop-with-stdin".into()];
+    let mut set = |flag: &str, value: OsString| flags.extend([flag.into(), value]);
+    set("--name", name.clone().into());
+    set("--machine", machine.machine.as_ref().unwrap_or(&machine.name).into());
+    set("--data-dir", machine.data_dir.join(&name).into());
+    if let Some(folder) = &machine.credential {
+        set("--credential", folder.join(format!("{name}.toml")).into());
+    }
+    let clients = &machine.clients;
+    for (flag, address) in [
+        ("--peer-addr", Some(machine.peer_addr.to_string())),
+        ("--http-addr", Some(clients.http_addr.to_string())),
+        ("--redis-addr", clients.redis_addr.map(|addr| addr.to_string())),
+        ("--advertise-peer", machine.advertise_peer.clone()),
+        ("--advertise-http", clients.advertise_http.clone()),
+        ("--advertise-redis", clients.advertise_redis.clone()),
+    ] {
+        let Some(address) = address else { continue };
+        let moved = with_later_port(&address, number - 1);
+        set(flag, moved.with_context(|| format!("{flag} {address} leaves no port for {name}"))?.into());
+    }
+    Ok(Plan { name, flags })
+}
+
+fn with_later_port(address: &str, offset: u16) -> Option<String> {
+    let (host, port) = address.rsplit_once(':')?;
+    let first = port.parse::<u16>().ok().filter(|port| *port != 0)?;
+    Some(format!("{host}:{}", first.checked_add(offset)?))
+}

@@ -1,0 +1,113 @@
+//! Machines that each run several nodes, through `cartwheel machine`.
+
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::process::{Child, Command};
+
+use anyhow::{Result, ensure};
+use cartwheel_harness::{Client, Cluster, wait_for};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use serde_json::{Value, json};
+
+use crate::{BINARY, Run, expect_in, spec};
+
+/// A running `cartwheel machine`. Its nodes stop by themselves when it is killed.
+pub struct Machine(pub Child);
+
+impl Drop for Machine {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+pub fn pid(id: u32) -> Pid {
+    Pid::from_raw(id as i32)
+}
+
+impl Machine {
+    /// The ids of its nodes' processes.
+    pub fn nodes(&self) -> Result<Vec<u32>> {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.0.id()))?.flatten();
+        let lists: Vec<_> =
+            threads.flat_map(|thread| fs::read_to_string(thread.path().join("children"))).collect();
+        Ok(lists.join(" ").split_whitespace().flat_map(str::parse).collect())
+    }
+
+    fn lose_power(self) -> Result<()> {
+        kill(pid(self.0.id()), Signal::SIGSTOP)?;
+        self.nodes()?.into_iter().try_for_each(|node| Ok(kill(pid(node), Signal::SIGKILL)?))
+    }
+}
+
+/// Each of the plan's nodes stands for a machine, and lends it its name, IP address and folder.
+fn start(plan: &Cluster, name: &str, nodes: u16) -> Result<Machine> {
+    let (machine, mut command) = (plan.node(name), Command::new(BINARY));
+    let ip = machine.http_addr.ip();
+    command.args([
+        "machine",
+        "--nodes",
+        &nodes.to_string(),
+        "--name",
+        name,
+        "--dc",
+        &machine.dc,
+        "--allow-faults",
+    ]);
+    command.args([format!("--peer-addr={ip}:9080"), format!("--http-addr={ip}:8080")]);
+    command.args(
+        ["east-2", "central-1", "west-1"]
+            .map(|seed| format!("--seed={}:9080", plan.node(seed).http_addr.ip())),
+    );
+    command.arg("--cluster").arg(plan.cluster_file()).arg("--data-dir").arg(&machine.data_dir);
+    Ok(Machine(command.stderr(File::options().create(true).append(true).open(&machine.log)?).spawn()?))
+}
+
+#[test]
+fn a_machine_can_lose_its_disk_while_its_data_center_is_cut_off() -> Result<()> {
+    let (plan, patience) = (Cluster::plan(spec(2))?, spec(2).patience);
+    let address =
+        |machine: &str, index: u16| SocketAddr::new(plan.node(machine).http_addr.ip(), 8080 + index);
+    let doomed = start(&plan, "east-1", 3)?;
+    let _others = [start(&plan, "east-2", 3)?, start(&plan, "central-1", 1)?, start(&plan, "west-1", 1)?];
+    let status = || Command::new(BINARY).args(["status", "--addr", &address("east-2", 0).to_string()]).text();
+    let settle = || {
+        wait_for("eight settled nodes", patience, || {
+            let status = status()?;
+            ensure!(status.matches(" settled ").count() == 8, "{status}");
+            Ok(())
+        })
+    };
+    let shape = |machine: &str, links: Value| {
+        (0..3).try_for_each(|index| {
+            let mut client = Client::new(address(machine, index));
+            client.send_json("PUT", "/v1/admin/links", &[], &json!({"links": links}))?.json().map(drop)
+        })
+    };
+    settle()?;
+
+    for machine in ["east-1", "east-2"] {
+        shape(machine, json!([{"to": "central", "cut": true}, {"to": "west", "cut": true}]))?;
+    }
+    // Through the machine that will be lost, whose nodes would be each other's nearest fallbacks.
+    std::thread::scope(|scope| {
+        let shop = |index: u16| {
+            let mut client = Client::new(address("east-1", index));
+            (0..100).try_for_each(|cart| client.add(&format!("{index}-{cart}"), "mug", 1)?.json().map(drop))
+        };
+        let shoppers = [0, 1, 2].map(|index| scope.spawn(move || shop(index)));
+        shoppers.into_iter().try_for_each(|shopper| shopper.join().expect("a shopper panicked"))
+    })?;
+    doomed.lose_power()?;
+    fs::remove_dir_all(&plan.node("east-1").data_dir)?;
+    shape("east-2", json!([]))?;
+    expect_in(&status()?, "Unreachable machines: east-1.");
+
+    let _replacement = start(&plan, "east-1", 3)?;
+    settle()?;
+    let mut client = Client::new(address("west-1", 0));
+    for key in (0..3).flat_map(|index| (0..100).map(move |cart| format!("{index}-{cart}"))) {
+        assert_eq!(client.cart(&format!("{key}?strict=true"))?.json()?["items"], json!({"mug": 1}), "{key}");
+    }
+    Ok(())
+}
