@@ -17,7 +17,7 @@ protocol had to find out by itself what was lost.
 ## The two candidates
 
 We built each just far enough to measure, behind one interface and on the same batched socket. QUIC is `quinn-proto`, with mutual TLS and as few acknowledgements as
-it allows. Noise is `snow`. Both are in `testing/link-trial`, in the commit "Build the link between nodes on QUIC and on Noise, far enough to measure both".
+it allows. Noise is `snow`. Both are in `testing/link-trial`, at commit `f31fb98`.
 
 Two network namespaces were joined by a link with a round trip of 20 ms, on which nftables dropped packets at random. One node sent 23,000 requests of 115 bytes a
 second, so that it handled about half as many messages as at the target rate, and asked again after 30 ms without a reply. CPU time is that node's, with the kernel's. Each figure is the median of three

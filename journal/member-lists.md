@@ -29,7 +29,7 @@ the others, and they got through at about a dozen a second.
 
 We blamed the test of equality, and added a second hash to greetings, the *roster*, which covered only the listed processes and their phases. That worked. Only afterwards did we
 make the fourth change. A planted bug that switched the roster off then went uncaught, which showed that the real obstacle had been the wait for a still list: in a
-founding, it is never still. The roster still saved 3.5 s, of 30 allowed, which did not justify a second meaning of "the lists agree". It is in commit `4c0b330`,
+founding, it is never still. The roster still saved 3.5 s, of 30 allowed, which did not justify a second meaning of "the lists agree". It is in commit `50062fb`,
 and is the thing to try if founding proves slow on a network that is losing packets.
 
 The table is for 600 simulated nodes that start together, with no load. The time is until all are founded, have claimed their numbers and hold the same list. Peaks are over half a second.

@@ -34,7 +34,7 @@ fn two_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
         "background_requests_lost",
         "datagram dropped from a full inbox",
         "datagram dropped from a full link",
-        "small MTU",
+        "message too large for its path's datagrams",
         "disk hangs",
         "links delayed by degrees",
         "settled with slowness unhealed",

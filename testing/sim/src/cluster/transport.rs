@@ -100,7 +100,11 @@ impl Cluster {
         let bytes = wire_bytes(&packet);
         if may_be_datagram(traffic) && bytes <= self.datagram_limit(from, to) {
             self.send_datagram(from, to, bytes, [packet]);
-        } else if self.queue_on_stream(packet) {
+            return;
+        }
+        let is_diverted = may_be_datagram(traffic) && bytes <= LARGEST_DATAGRAM_BYTES;
+        self.faults.add("message too large for its path's datagrams", is_diverted.into());
+        if self.queue_on_stream(packet) {
             self.wake_stream(from, to, traffic);
         }
     }

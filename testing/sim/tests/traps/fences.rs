@@ -145,8 +145,8 @@ fn a_replaced_node_makes_no_quorum_for_a_coordinator_that_has_not_heard() {
         let is_news = packet.traffic == Traffic::Gossip && is_of_pair(packet.to) && !is_of_pair(packet.from);
         is_news || (packet.to == b && matches!(packet.kind, "store" | "mend" | "fetched" | "give"))
     });
-    let successor = cluster.replace(a);
-    run_until_settled(&mut cluster, successor);
+    cluster.replace(a);
+    cluster.run_for(seconds(5));
     let seen = cluster.read(c, &key);
     let removal = cluster.save(c, &key, remove(seen, "mug"));
     assert_eq!(cluster.says(removal), "saved");
