@@ -40,7 +40,7 @@ const PIECE_BYTES: usize = 32 << 10;
 const MAX_FRAME_BYTES: usize = MAX_MESSAGE_BYTES + 2 * FULL_FRAME_BYTES;
 /// Large frames being read, or waiting for the node, share this much memory. Further ones wait in TCP.
 pub(crate) const LARGE_FRAMES_BYTES: usize = 256 << 20;
-/// A large frame of which no record comes for this long gives its memory back. One that is only slow does not.
+/// A large frame whose connection yields no byte for this long gives its memory back. One that is only slow does not.
 const LONGEST_STALL: Duration = Duration::from_secs(60);
 /// The kernel takes no more than this ahead of what it can send, so that the classes' turns mean something.
 const UNSENT_BYTES: u32 = 64 << 10;
@@ -266,13 +266,19 @@ impl Records {
     }
 
     /// Returns the record's bytes and its `frame_length`.
-    async fn read(&mut self, socket: &mut (impl AsyncRead + Unpin)) -> io::Result<(Vec<u8>, usize)> {
-        let length = socket.read_u32_le().await? as usize;
+    async fn read(
+        &mut self,
+        socket: &mut (impl AsyncRead + Unpin),
+        longest_stall: Option<Duration>,
+    ) -> io::Result<(Vec<u8>, usize)> {
+        let mut length = [0; LENGTH_BYTES];
+        fill(socket, &mut length, longest_stall).await?;
+        let length = u32::from_le_bytes(length) as usize;
         if length > LARGEST_SMALL_FRAME_BYTES + RECORD_OVERHEAD_BYTES {
             return Err(ErrorKind::InvalidData.into());
         }
         let mut record = vec![0; length];
-        socket.read_exact(&mut record).await?;
+        fill(socket, &mut record, longest_stall).await?;
         self.number += 1;
         let plain = self.keys.open(self.channel, self.number, &mut record);
         let (bytes, frame_length) = plain.and_then(<[u8]>::split_last_chunk).ok_or(ErrorKind::InvalidData)?;
@@ -280,6 +286,25 @@ impl Records {
         record.truncate(length);
         Ok((record, frame_length))
     }
+}
+
+/// Fills `buffer` from the socket. That may take any time, but no single read may wait longer than `longest_stall`.
+async fn fill(
+    socket: &mut (impl AsyncRead + Unpin),
+    mut buffer: &mut [u8],
+    longest_stall: Option<Duration>,
+) -> io::Result<()> {
+    while !buffer.is_empty() {
+        let read = socket.read_buf(&mut buffer);
+        let bytes = match longest_stall {
+            Some(limit) => timeout(limit, read).await??,
+            None => read.await?,
+        };
+        if bytes == 0 {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(())
 }
 
 /// Puts frames together from a connection's records.
@@ -297,10 +322,8 @@ impl Reader {
 
     /// Reads one record. The frame is empty unless that record completes one.
     pub async fn next(&mut self, socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Frame> {
-        let (bytes, frame_length) = match self.large {
-            Some(_) => timeout(LONGEST_STALL, self.records.read(socket)).await??,
-            None => self.records.read(socket).await?,
-        };
+        let longest_stall = self.large.is_some().then_some(LONGEST_STALL);
+        let (bytes, frame_length) = self.records.read(socket, longest_stall).await?;
         if frame_length == 0 {
             return Ok(Frame { parcel: bytes, _memory: None });
         }
@@ -397,7 +420,7 @@ mod tests {
     use super::*;
     use crate::fuzz::{control, records};
 
-    /// Sends the frames at 1,000 bytes a second, and returns the length of each in the order of arrival.
+    /// Sends the frames at 1,000 bytes every 20 seconds, and returns the length of each in the order of arrival.
     async fn arrivals(frames: &[(Traffic, usize)]) -> Vec<usize> {
         let ([mut sealing, opening], mut queues, mut wire) = (records(), Queues::default(), Vec::new());
         frames.iter().for_each(|(traffic, length)| queues.push(*traffic, vec![0; *length], &control()));
@@ -406,7 +429,7 @@ mod tests {
         let (mut near, mut far) = duplex(1024);
         tokio::spawn(async move {
             for part in wire.chunks(1000) {
-                sleep(Duration::from_secs(1)).await;
+                sleep(Duration::from_secs(20)).await;
                 near.write_all(part).await.unwrap();
             }
         });
@@ -419,8 +442,24 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_frame_may_take_any_time_so_long_as_records_keep_coming() {
+    async fn a_frame_may_take_any_time_so_long_as_bytes_keep_coming() {
         assert_eq!(arrivals(&[(Traffic::Bulk, 3_000_000)]).await, [3_000_000]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_frame_times_out_wherever_its_bytes_stop() {
+        let first_record = RECORD_OVERHEAD_BYTES + PIECE_BYTES;
+        for sent in [first_record, first_record + 2, first_record + 1000] {
+            let ([mut sealing, opening], mut queues, mut wire) = (records(), Queues::default(), Vec::new());
+            queues.push(Traffic::Bulk, vec![0; 200_000], &control());
+            while queues.write_record(&mut sealing, &mut wire) {}
+            let (mut near, mut far) = duplex(sent);
+            near.write_all(&wire[..sent]).await.unwrap();
+            let mut reader = Reader::new(opening, Arc::new(Semaphore::new(LARGE_FRAMES_BYTES)));
+            assert!(reader.next(&mut far).await.unwrap().parcel.is_empty());
+            let ended = timeout(LONGEST_STALL + Duration::from_secs(1), reader.next(&mut far)).await;
+            assert_eq!(ended.unwrap().err().map(|error| error.kind()), Some(ErrorKind::TimedOut));
+        }
     }
 
     #[tokio::test(start_paused = true)]
