@@ -189,10 +189,15 @@ impl Link {
                 self.parcel.resize(bytes - OVERHEAD_BYTES, PADDING);
                 self.send_datagram(now, true, outlet);
             }
-            // A knock has its own datagram, in case it is their size that the others are lost for.
-            if verdict == Verdict::Knock || self.path.is_in_doubt() {
-                self.send_datagram(now, true, outlet);
-            }
+        }
+        let check = self.path.take_check();
+        if let Some(bytes) = check {
+            self.parcel.resize(bytes - OVERHEAD_BYTES, PADDING);
+            self.send_datagram(now, false, outlet);
+        }
+        // A knock has its own datagram, in case it is their size that the others are lost for.
+        if verdict == Verdict::Knock || check.is_some() || (has_messages && self.path.is_in_doubt()) {
+            self.send_datagram(now, true, outlet);
         }
         CLASSES.into_iter().try_for_each(|traffic| self.send_frame(now, traffic, outlet))
     }
@@ -281,7 +286,7 @@ impl Link {
     }
 
     pub fn owes_datagram(&self) -> bool {
-        self.owes_datagram
+        self.owes_datagram || self.path.is_check_due()
     }
 
     /// Returns the datagram's parcel, or why it is dropped. The outer error resets the link.

@@ -93,3 +93,38 @@ async fn a_link_is_made_over_a_path_that_takes_seconds() {
     insist(&mut a, &mut b, Traffic::Background, &[10]).await;
     insist(&mut a, &mut b, Traffic::Request, &[10]).await;
 }
+
+/// A write must be answered within 2 s, and its coordinator refuses it after 1.8 s. The request is repeated as a
+/// coordinator repeats one to another data center, and no other traffic helps to find the path. Tries are counted in
+/// place of time, because the machine may be busy.
+#[tokio::test]
+async fn a_request_over_a_narrow_path_is_answered_within_two_seconds() {
+    /// After each try, in milliseconds. They add up to less than 1.8 s.
+    const PAUSES: [u64; 8] = [40, 80, 160, 300, 300, 300, 300, 300];
+    for (largest_datagram, size) in [(1372, 1340), (1252, 1250), (1224, 1200), (548, 600)] {
+        for is_narrow in [[true, false], [false, true], [true, true]] {
+            let (mut a, mut b) = pair().await;
+            for (node, is_narrow) in [&b, &a].into_iter().zip(is_narrow) {
+                node.way().largest_datagram = is_narrow.then_some(largest_datagram);
+                node.way().delay = Duration::from_millis(10);
+            }
+            a.reaches(&mut b).await;
+            let (message, mut tries) = (vec![1; size], 0);
+            while a.received.is_empty() {
+                assert!(tries < PAUSES.len(), "no answer where {largest_datagram} bytes pass: {is_narrow:?}");
+                a.send(b.id, if tries == 0 { Traffic::Request } else { Traffic::Hedge }, &message);
+                let next_try = Instant::now() + Duration::from_millis(PAUSES[tries]);
+                while a.received.is_empty() && Instant::now() < next_try {
+                    a.turn().await;
+                    b.turn().await;
+                    for request in std::mem::take(&mut b.received) {
+                        b.send(a.id, Traffic::Request, &request.bytes);
+                    }
+                }
+                tries += 1;
+            }
+            assert_eq!(a.received[0].bytes, message);
+            assert_eq!([&a, &b].map(|node| node.control().narrowings() > 0), is_narrow);
+        }
+    }
+}

@@ -5,11 +5,15 @@
 //! going missing while later ones arrive, the limit falls, and whatever exceeds it goes by stream. A mistake costs
 //! little and is soon undone: a link with a lowered limit sends padding of the larger sizes now and then, and a
 //! report of any size raises the limit to it. A healthy path carries no probe.
+//!
+//! A request cannot wait for its own repeats to go missing, since they come ever more slowly. So a loss is followed
+//! at once by a **check**: padding of the lost size. The limit then falls two round trips after the first loss.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::allowance::Allowance;
 use crate::packet::{HANDSHAKE_PACKET_BYTES, MAX_PACKET_BYTES};
 
 /// The limits to fall back to. The second fits IPv6's least MTU, and the handshake has proved the third.
@@ -17,6 +21,9 @@ const SIZES: [usize; 3] = [MAX_PACKET_BYTES, 1232, HANDSHAKE_PACKET_BYTES];
 const LOSSES_TO_LOWER: u32 = 3;
 const FIRST_PROBE_AFTER: Duration = Duration::from_secs(1);
 const PROBE_INTERVAL: Duration = Duration::from_secs(10);
+/// Enough checks to lower the limit twice. A link gets so many in each [`PROBE_INTERVAL`], so that they add little to
+/// a path that loses datagrams because it is full.
+const MOST_CHECKS: u32 = 2 * (LOSSES_TO_LOWER - 1);
 
 pub(crate) struct PathMtu {
     limit: usize,
@@ -25,6 +32,8 @@ pub(crate) struct PathMtu {
     /// How many have gone missing in a row, and the size of the smallest of them.
     losses: u32,
     smallest_lost: usize,
+    is_check_due: bool,
+    checks: Allowance,
     next_probe: Option<Instant>,
     /// The largest datagram from the peer that has yet to be reported, and the largest reported only once.
     unreported: usize,
@@ -41,7 +50,17 @@ impl PathMtu {
     pub fn new() -> Self {
         let (unreported, reported_once) = (0, 0);
         let (limit, smallest_lost) = (MAX_PACKET_BYTES, usize::MAX);
-        Self { limit, watched: None, losses: 0, smallest_lost, next_probe: None, unreported, reported_once }
+        Self {
+            limit,
+            watched: None,
+            losses: 0,
+            smallest_lost,
+            is_check_due: false,
+            checks: Allowance::new(PROBE_INTERVAL / MOST_CHECKS, MOST_CHECKS),
+            next_probe: None,
+            unreported,
+            reported_once,
+        }
     }
 
     pub fn limit(&self) -> usize {
@@ -80,7 +99,20 @@ impl PathMtu {
             self.limit = smaller.unwrap_or(HANDSHAKE_PACKET_BYTES);
             (self.losses, self.smallest_lost) = (0, usize::MAX);
             self.next_probe = Some(now + FIRST_PROBE_AFTER);
+        } else {
+            self.is_check_due = self.checks.take(now);
         }
+    }
+
+    pub fn is_check_due(&self) -> bool {
+        self.is_check_due
+    }
+
+    /// The size of padding to send now, ahead of a knock. None is needed if a message as large has just been sent.
+    pub fn take_check(&mut self) -> Option<usize> {
+        let watched = self.watched.map_or(0, |watched| watched.bytes);
+        let is_needed = self.losses > 0 && watched < self.smallest_lost;
+        (std::mem::take(&mut self.is_check_due) && is_needed).then_some(self.smallest_lost)
     }
 
     /// The sizes of padding to send now.
@@ -92,6 +124,9 @@ impl PathMtu {
         &SIZES[..SIZES.partition_point(|size| *size > self.limit)]
     }
 }
+
+#[cfg(test)]
+mod conversations;
 
 #[cfg(test)]
 mod tests {
