@@ -94,6 +94,11 @@ tell a missing datagram from a late report, and needs no dialogue. When three la
 bytes, and larger messages go by stream. Padding is sent every 10 s to see whether the path has mended. Both handshake packets are 548 bytes, so a path that carries less
 has no link at all, and the log says so.
 
+At first only a request's own repeats could go missing, and we guessed that this was soon enough. It was not. We repeated a request between two real transports as a
+coordinator would, with no other traffic. A narrow way out took six tries, a narrow way back took seven, and with both narrow all eight tries of a write's 1.8 s failed.
+Now a loss is followed at once by padding of the lost size, and the three cases take four, five and seven tries. The seventh is sent after 1.2 s. A link earns four such
+paddings in 10 s, so that they add little to a path that is full.
+
 We could have fixed every datagram at 1,232 bytes and had no rule. That costs a seventh more packets under load, and a path that narrowed later would again lose some
 sizes for ever.
 
