@@ -56,6 +56,18 @@ Handoffs now start at a rate that is set for the whole cluster, and an unanswere
   much. A write that is late now asks after the disk once.
 - **The acknowledgement of a resend looked prompt**, because it was timed from the resend. Slow peers then kept being chosen as fallbacks.
 
+## Pings on a thin link
+
+Three separate changes each made a different seed with over 100 nodes fail, and always in the same way: the cluster never settled. In
+one, 78 nodes reached the other 39 over a link of 27 kB/s. Every peer behind it looked troubled and was pinged, the pings kept the link full,
+and so every pong was dropped. The budget did not help, since its trickle of 50 messages a second a node was already too much for that link.
+
+- **Checks of the path's MTU were outside the budget.** Each ping of 100 bytes set off 3.4 KB of padding. We began to make paths earn their
+  padding, and dropped that when [the new link](link.md) replaced those checks.
+- **The pause between idle pings now grows with the number of troubled peers.** Many troubled peers probably share one cause. A request that needs a
+  peer still pings it at once.
+- **A peer that has been given up on is also tried by stream**, ever more seldom, since a stream gets through a link that drops every datagram.
+
 ## Results
 
 | Simulated scenario | Before | After |
