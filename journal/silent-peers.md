@@ -97,3 +97,14 @@ zero, and every later pause would then look like a revert. Instead a check now s
 another process spoke in that name meanwhile. A peer that missed the check gives itself away by echoing a life that is not the node's own.
 
 A message from before a restart that arrives very late looks the same. So on this evidence the node catches up, but refuses no request.
+
+## A rival is not a revert
+
+A search of a million seeds found two runs (105879 and 911742, before the fix) in which a write that was confirmed at W = 1 vanished, with no revert at all.
+Two processes had contested one name. A peer heard one and then the other, concluded that the first one's life had ended, and told it so. That process
+took this for a revert that no pause had given away, and did what is right after one: it took the writes under way out of its own rows. Their dots had since
+been ended by confirmed writes, whose only copy went with them.
+
+"Your life has ended" and "I have had numbers that you have not sent" shared one signal, and only the second proves that a dot may have been issued twice.
+They are now separate. If a name has ever changed hands, the first only makes its process catch up. A process that takes a name also begins a new life.
+We first tried to tell a rival from a restart by its term, but two rivals can hold the same term.

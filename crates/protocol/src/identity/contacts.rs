@@ -69,6 +69,8 @@ struct Echo {
     had_heard: u64,
     /// The sender lists the receiver as a member, and has caught up since it started, so its list is not old.
     vouches: bool,
+    /// The sender has heard another life follow this one.
+    has_ended: bool,
 }
 
 /// What an envelope shows.
@@ -79,6 +81,8 @@ pub(crate) enum Judgement {
     Repeated,
     /// The sender has had a message that this process has yet to send.
     ReceiverWasReverted,
+    /// The sender has heard another life follow this one. Either this process has been reverted, or the other is a rival for its name.
+    ReceiverWasOutlived,
 }
 
 /// One [`Contact`] for each peer that a message has gone to or come from.
@@ -214,6 +218,9 @@ impl Contacts {
             if echo.number > contact.sent.highest || (should_remember && echo.had_heard > had_heard) {
                 return Judgement::ReceiverWasReverted;
             }
+            if echo.has_ended {
+                return Judgement::ReceiverWasOutlived;
+            }
             if let Some(sample) = contact.sent.sample.take_if(|sample| sample.number <= echo.number) {
                 contact.sent.echoed = Some(sample.at);
                 contact.sent.is_vouched_for = echo.vouches;
@@ -253,12 +260,12 @@ impl Contacts {
 impl Contact {
     fn echo(&self, own: Life, vouches: bool) -> Option<Echo> {
         let heard = self.heard.first()?;
-        let number = if heard.is_reverted || heard.has_ended { u64::MAX } else { heard.highest };
+        let number = if heard.is_reverted { u64::MAX } else { heard.highest };
         let had_heard = heard
             .last_echo
             .filter(|echo| echo.life == own && !heard.is_reverted)
             .map_or(0, |echo| echo.number);
-        Some(Echo { life: heard.life, number, had_heard, vouches })
+        Some(Echo { life: heard.life, number, had_heard, vouches, has_ended: heard.has_ended })
     }
 
     fn heard_from(&mut self, life: Life) -> &mut Heard {

@@ -87,7 +87,11 @@ impl Node {
             return self.gossip.correct(&mut self.local, &body);
         }
         match self.local.contacts.open(from.node, &envelope, self.local.real_now) {
-            Judgement::ReceiverWasReverted => self.found_reverted(from.node),
+            // A name that has changed hands may have had two processes at once, and then no dot has been issued twice.
+            Judgement::ReceiverWasOutlived if self.local.name.incarnation().term > 1 => {
+                self.presume_reverted()
+            }
+            Judgement::ReceiverWasReverted | Judgement::ReceiverWasOutlived => self.found_reverted(from.node),
             // Only a request can bring dots that its sender has issued twice. Any answer tells the sender.
             Judgement::Repeated if matches!(body, Body::Request(_)) => {
                 self.local.counters.messages_repeated += 1;
@@ -273,7 +277,7 @@ impl Node {
         }
     }
 
-    /// The evidence may only be a late message from before a restart. So the node catches up, but refuses nothing.
+    /// The evidence may only be a late message from before a restart, or a rival. So the node catches up, but refuses and drops nothing.
     fn presume_reverted(&mut self) {
         match &mut self.gate {
             Gate::AwaitingEntropy(finding @ Finding::LongPause) => *finding = Finding::RevertedEarlier,

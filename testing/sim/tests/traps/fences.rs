@@ -97,6 +97,23 @@ fn a_replaced_disk_that_a_supervisor_keeps_starting_takes_the_name_only_from_a_h
     cluster.finish();
 }
 
+/// Found by random search. The node took its peers' echoes for proof of a revert, and dropped a confirmed write with those under way.
+#[test]
+fn a_process_that_takes_its_name_back_is_not_told_that_it_was_reverted() {
+    let (mut cluster, [a, b, _]) = three();
+    cluster.isolate(&[a]);
+    let successor = cluster.replace(a);
+    cluster.isolate(&[a]);
+    cluster.run_for(seconds(10));
+    cluster.crash(successor);
+    cluster.mend_all();
+    cluster.run_for(seconds(60));
+    cluster.save(b, &cart("k"), Write { w: 3, ..add("mug", 1) });
+    let counters = cluster.node(a).unwrap().counters();
+    assert_eq!((counters.names_taken, counters.reverts), (1, 0));
+    cluster.finish();
+}
+
 #[test]
 fn a_challenger_that_asks_a_dead_holder_hears_of_a_later_one_that_is_running() {
     for seed in 0..4 {

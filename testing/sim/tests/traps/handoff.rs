@@ -91,11 +91,16 @@ fn two_groups_that_each_take_the_other_for_the_owners_do_not_both_let_go() {
     new.iter().for_each(|host| assert!(cluster.leave(*host, new[0])));
     cluster.run_for(millis(120));
     // In lockstep, so that each group has all its answers before it hears the other let go.
-    for _ in 0..6 {
+    for _ in 0..20 {
         let handoffs = cluster.take_held().into_iter().filter(|packet| packet.traffic != Traffic::Gossip);
         handoffs.for_each(|packet| cluster.deliver(packet));
         cluster.run_for(millis(10));
     }
+    assert_eq!(
+        cluster.holders(&key).len(),
+        6,
+        "a group let go to nodes that do not take themselves for owners"
+    );
     cluster.finish();
     assert_eq!(cluster.shows(old[0], &key), "1 mug");
 }

@@ -112,7 +112,12 @@ fn a_witness_that_was_unreachable_at_the_snapshot_is_waited_for() {
     cluster.save(witness, &key, add("mug", 1));
     cluster.run_for(seconds(3));
     cluster.mend_all();
+    // Only its answer to the check can tell the node.
+    cluster.hold(move |packet| packet.from == witness && packet.kind != "checked");
     cluster.revert(reverted, at_snapshot(), Revert::ClockRunsOn);
+    cluster.begin(reverted, &cart("other"), add("pen", 1));
+    assert!(cluster.run_until(seconds(1), |cluster| !cluster.holders(&cart("other")).is_empty()));
+    assert_eq!(cluster.node(reverted).unwrap().counters().reverts, 1, "it acted before the witness answered");
     let read = cluster.read_with(reverted, &key, Read { strict: true, ..read_of(2) });
     assert_ne!(cluster.says(read), "1 pen");
     cluster.finish();
@@ -166,6 +171,19 @@ fn a_node_that_is_reverted_to_before_a_restart_does_not_vote_from_its_old_copy()
     };
     let mut cluster = revert_with_one_witness(restart, |_| {});
     assert_ne!(cluster.shows(A, &cart("k")), "1 pen");
+    cluster.finish();
+}
+
+/// With no pause to ask about, the node can only be told by a peer that knows both of its lives.
+#[test]
+fn a_node_whose_clock_is_reverted_to_before_a_restart_is_told_so() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key);
+    cluster.restart(A);
+    cluster.settle();
+    cluster.revert(A, at_snapshot(&key), Revert::ClockGoesBack);
+    cluster.run_for(seconds(5));
+    assert_eq!(cluster.node(A).unwrap().counters().reverts, 1);
     cluster.finish();
 }
 
