@@ -7,7 +7,7 @@
 whether a resend, a hedge or a ping, is paid for from one account for each peer (`budget.rs`), and nothing waives the price. A data
 center that falls silent is one fact. A node's late writes share one search for nodes that can write.
 
-This stopped the storms that never ended. It did not bring the slowest reads under 100 ms on real machines: see [what is left](#what-is-left).
+This stopped the storms that never ended. The slowest reads still pass 100 ms when a data center rejoins: see [what is left](#what-is-left).
 
 ## The problem
 
@@ -81,6 +81,8 @@ and so every pong was dropped. The budget did not help, since its trickle of 50 
 
 ## What is left
 
-On real machines, the first seconds of a data center's outage still double the packets, and read p99 then passes a second. The machines
-were 84% busy before the fault, so any extra work makes a queue. The extra packets were hedged reads (45,000 a second), pings (29,000)
-and writes to fallbacks. The budget bounds their *rate*, but accounts hold savings, and at the start of an outage all of them are spent at once.
+With the old link, the first seconds of a data center's outage still doubled the packets on real machines, and read p99 passed a second. The extra
+packets were hedged reads (45,000 a second), pings (29,000) and writes to fallbacks. We blamed the savings in the accounts, which are all spent at once.
+That was a wrong guess, or a small part of it: with the new link and fewer idle pings, and the same accounts, read p99 stayed under 90 ms through the outage.
+
+The rejoin remains. Read p99 was 537 ms in its first ten seconds, when every node links again to the returning ones and begins to hand over its hints.
