@@ -85,4 +85,4 @@ With the old link, the first seconds of a data center's outage still doubled the
 packets were hedged reads (45,000 a second), pings (29,000) and writes to fallbacks. We blamed the savings in the accounts, which are all spent at once.
 That was a wrong guess, or a small part of it: with the new link and fewer idle pings, and the same accounts, read p99 stayed under 90 ms through the outage.
 
-The rejoin remains. Read p99 was 537 ms in its first ten seconds, when every node links again to the returning ones and begins to hand over its hints.
+The rejoin remains. Read p99 was 369 and 537 ms in its first ten seconds, in two runs. That is when every node links again to the returning ones and begins to hand over its hints.

@@ -45,5 +45,5 @@ The hard part was telling "the issuers are slow" from "I am cut off", since a wr
 
 ## What is left
 
-On real machines with 600 nodes, the cart's context went from 1.1 KB to 2.7 KB through a power cut and a data center's outage. With the old link it had
-reached 16 KB and ended at 6.9 KB. Its reads and writes still have a p99 of about a second while a data center is away, against a target of 100 ms.
+On real machines with 600 nodes, the cart's context went from about 1.2 KB to 1.7 and 2.7 KB, in two runs through a power cut and a data center's outage. With the old link it had
+reached 16 KB and ended at 6.9 KB. Its reads and writes still have a p99 of 0.6 to 1.3 s during faults, against a target of 100 ms.
