@@ -138,15 +138,20 @@ impl Readers {
             }
             return Progress::Done;
         }
-        let Some(outcome) = self.reading.advance(local, repairs) else { return Progress::UnderWay };
+        let Some(mut outcome) = self.reading.advance(local, repairs) else { return Progress::UnderWay };
         self.arrive(local, convoys);
         let is_shared = self.convoy.riders.len() > 1;
         if let Ok(found) = &outcome
             && found.values.is_empty()
             && found.next.is_some()
         {
-            self.ask_past_dead_versions(local, convoys, found.decoded.dead());
-            return Progress::Done;
+            let (known_dead, dead) = (&self.convoy.route.known_dead, found.decoded.dead());
+            if !known_dead.covers(&dead) {
+                self.ask_past_dead_versions(local, convoys, known_dead.merge(&dead));
+                return Progress::Done;
+            }
+            // The same question would get the same answer, and from this node's own copy it would come at once, for ever.
+            outcome = Err(Refusal::Unavailable);
         }
         let count = self.convoy.riders.len();
         local.counters.shared_reads += count as u64 - 1;
@@ -190,7 +195,7 @@ impl Readers {
 
     /// A replica that is behind has filled its page with versions that another knows to be dead, and the first
     /// live one lies beyond it. A client would take an empty page for a deleted object, so the replicas are asked
-    /// again, and told what to pass over. Each attempt knows of at least a page more than the one before.
+    /// again, and told what to pass over. Each attempt knows of more dead versions than the one before.
     fn ask_past_dead_versions(&mut self, local: &Local, convoys: &mut ReadConvoys, known_dead: Row) {
         let question = Question { known_dead, ..self.convoy.route.clone() };
         for reader in self.convoy.riders.drain(..) {
