@@ -12,7 +12,7 @@ use crate::Cluster;
 /// The links between data centers. The default has no delay and no loss.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Links {
-    /// From the first data center to the second, the second to the third, and the first to the third.
+    /// The round trips between data centers, in this order: first and second, second and third, first and third.
     pub round_trips_ms: [u64; 3],
     pub jitter_ms: u64,
     pub loss: f64,

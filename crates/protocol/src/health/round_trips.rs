@@ -37,7 +37,7 @@ impl Estimate {
         }
     }
 
-    /// Zero if nothing is known.
+    /// The smoothed round trip, or zero if none has been timed.
     pub fn mean(self) -> Duration {
         Duration::from_micros(self.mean.into())
     }
