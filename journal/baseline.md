@@ -59,6 +59,8 @@ it. At `974c8a8`, killing a node at 105,000 operations a second gave one data ce
 `bc31c2b` added `CLIENT UNORDERED`, and with one connection the same fault gave 36 ms. No stock client can use that
 mode, and clients that need replies in order were not timed again under that fault.
 
+The mode has since been removed, because figures taken with it described no real client. It was last at commit `e889645`.
+
 ## Wrong guess
 
 **That decoding rows was the main cost.** Commit `d2ba602` gained nothing above, because the system calls of each loop

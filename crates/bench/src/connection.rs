@@ -1,4 +1,4 @@
-//! One socket, and the requests that wait on it. A reply is to the oldest, unless it has a number.
+//! One socket, and the requests that wait on it. Each reply answers the oldest request.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
@@ -10,7 +10,7 @@ use rustls::ClientConnection;
 
 use crate::request::{Answer, Kind};
 use crate::tls;
-use crate::wire::{Undecoded, Wire, redis};
+use crate::wire::{Undecoded, Wire};
 use crate::workload::Operation;
 
 /// An operation on its way.
@@ -41,10 +41,8 @@ pub struct Connection {
     unsent: Vec<u8>,
     /// The start of a reply whose end has not arrived.
     undecoded: Vec<u8>,
-    greetings_unanswered: u8,
-    /// Each with its number.
-    pub flights: VecDeque<(u64, Flight)>,
-    queued: u64,
+    is_greeted: bool,
+    pub flights: VecDeque<Flight>,
 }
 
 impl Connection {
@@ -65,26 +63,18 @@ impl Connection {
             session: session.map(Box::new),
             unsent,
             undecoded: Vec::new(),
-            greetings_unanswered: 1,
+            is_greeted: false,
             flights: VecDeque::new(),
-            queued: 0,
         })
     }
 
-    /// Only before the first request, and only over the Redis protocol.
-    pub fn ask_for_any_order(&mut self) {
-        redis::command(&mut self.unsent, &[b"CLIENT", b"UNORDERED"]);
-        self.greetings_unanswered += 1;
-    }
-
     pub fn is_greeted(&self) -> bool {
-        self.greetings_unanswered == 0
+        self.is_greeted
     }
 
     pub fn queue(&mut self, flight: Flight, wire: &dyn Wire) {
         wire.encode(flight.operation.cart, &flight.operation.request, &mut self.unsent);
-        self.flights.push_back((self.queued, flight));
-        self.queued += 1;
+        self.flights.push_back(flight);
     }
 
     /// Writes as much as the socket takes. It signals when it will take more.
@@ -132,16 +122,10 @@ impl Connection {
                     Err(Undecoded::Incomplete) => break,
                     Err(Undecoded::Garbled) => return Err(garbled()),
                 };
-                match (self.greetings_unanswered, answer.kind) {
-                    (0, _) => {
-                        let find =
-                            |number| self.flights.binary_search_by_key(&number, |(number, _)| *number).ok();
-                        let flight =
-                            answer.number.map_or(Some(0), find).and_then(|at| self.flights.remove(at));
-                        answered(flight.ok_or_else(garbled)?.1, answer);
-                    }
-                    (_, Kind::Ready) => self.greetings_unanswered -= 1,
-                    _ => return Err(Broken::Closed),
+                match (self.is_greeted, answer.kind) {
+                    (true, _) => answered(self.flights.pop_front().ok_or_else(garbled)?, answer),
+                    (false, Kind::Ready) => self.is_greeted = true,
+                    (false, _) => return Err(Broken::Closed),
                 }
                 rest = &rest[length..];
             }

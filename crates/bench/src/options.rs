@@ -32,7 +32,7 @@ pub struct Load {
     pub workload: Workload,
 
     /// How they talk to the cluster.
-    #[arg(long, value_enum, default_value = "multiplexed")]
+    #[arg(long, value_enum, default_value = "pipelined")]
     pub driver: Driver,
 
     /// Operations a second over all shards, in an open loop: latency counts from when each was due.
@@ -81,7 +81,7 @@ pub struct Load {
     pub threads: u64,
 
     /// The most connections from a thread to a node, for reads and again for writes
-    /// [default: 1 multiplexed, 16 pipelined, otherwise 512].
+    /// [default: 1 pipelined, otherwise 512].
     #[arg(long, value_parser = at_least(1usize))]
     pub connections: Option<usize>,
 
@@ -147,8 +147,6 @@ impl Workload {
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Driver {
-    /// The Redis protocol, many requests to a connection, and replies in any order.
-    Multiplexed,
     /// The Redis protocol, many requests to a connection, and replies in order, as stock clients have it.
     Pipelined,
     /// The Redis protocol, one request at a time on each connection.

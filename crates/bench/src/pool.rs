@@ -3,7 +3,6 @@
 //! Two costs pull against each other. Each write to a socket costs both ends a system call, so requests for a
 //! node travel in batches. But replies keep their order, so one slow request holds up all behind it. A batch
 //! therefore takes a connection that is idle, where there is one, and reads never queue behind writes.
-//! Multiplexed, replies come in any order, and one connection does for everything.
 //!
 //! A node whose connection breaks, or that stays silent too long, is down: its requests are handed back to
 //! be sent elsewhere, and it gets no more until it answers a greeting.
@@ -87,14 +86,11 @@ impl Pool {
             driver: load.driver,
             wire: match load.driver {
                 Driver::Http => Box::new(Http::new(load.token.as_deref())),
-                Driver::Multiplexed | Driver::Pipelined | Driver::Unpipelined => {
-                    Box::new(Redis { token: load.token.clone() })
-                }
+                Driver::Pipelined | Driver::Unpipelined => Box::new(Redis { token: load.token.clone() }),
             },
             tls: load.tls.clone(),
             bundle_limit: load.connections.unwrap_or(match load.driver {
-                Driver::Multiplexed => 1,
-                Driver::Pipelined => 16,
+                Driver::Pipelined => 1,
                 Driver::Unpipelined | Driver::Http => 512,
             }),
             timeout: Duration::from_millis(load.timeout_ms),
@@ -125,7 +121,7 @@ impl Pool {
     /// Queues a request. The next `poll` sends it.
     pub fn send(&mut self, node: usize, flight: Flight) {
         let is_read = matches!(flight.operation.request, Request::Read { .. });
-        let kind = if is_read || self.driver == Driver::Multiplexed { READS } else { WRITES };
+        let kind = if is_read { READS } else { WRITES };
         let peer = &mut self.peers[node];
         if peer.in_flight == 0 {
             peer.silent_since = Instant::now();
@@ -144,7 +140,7 @@ impl Pool {
         let bundle = &mut self.peers[node].bundles[kind];
         let has_room = bundle.all.len() < self.bundle_limit;
         let mut key = bundle.idle.pop().or_else(|| has_room.then(|| self.open(node, kind))?);
-        if matches!(self.driver, Driver::Multiplexed | Driver::Pipelined) {
+        if self.driver == Driver::Pipelined {
             let bundle = &mut self.peers[node].bundles[kind];
             bundle.rotation += usize::from(key.is_none());
             key = key.or_else(|| Some(bundle.all[bundle.rotation.checked_rem(bundle.all.len())?]));
@@ -160,11 +156,8 @@ impl Pool {
         let key = self.members.vacant_key();
         let advertised = &self.ring.nodes[node].advertised[usize::from(self.driver != Driver::Http)];
         let session = self.tls.as_ref().map(|tls| tls.begin(advertised)).transpose().ok()?;
-        let mut connection =
+        let connection =
             Connection::open(address, session, &*self.wire, self.poll.registry(), Token(key)).ok()?;
-        if self.driver == Driver::Multiplexed {
-            connection.ask_for_any_order();
-        }
         self.peers[node].bundles[bundle].all.push(key);
         Some(self.members.insert(Member { connection, node, bundle }))
     }
@@ -242,9 +235,7 @@ impl Pool {
         for bundle in std::mem::take(&mut peer.bundles) {
             self.stranded.extend(bundle.waiting);
             for key in bundle.all {
-                self.stranded.extend(
-                    self.members.remove(key).connection.flights.into_iter().map(|(_, flight)| flight),
-                );
+                self.stranded.extend(self.members.remove(key).connection.flights);
             }
         }
     }

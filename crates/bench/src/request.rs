@@ -30,8 +30,6 @@ pub type ItemName = [u8; 16];
 /// One reply. Decoders refill the same one, so that answers cost no allocation.
 #[derive(Debug, Default)]
 pub struct Answer {
-    /// Which of its connection's requests it answers, when replies come in any order.
-    pub number: Option<u64>,
     pub kind: Kind,
     pub degraded: bool,
     /// A cart's context, a write's token or a refusal's message.

@@ -6,9 +6,6 @@
 //!
 //! When the node has no room for a command, the next are left unread until it has room for many. Commands
 //! that wait in the socket cost nothing, where as futures they would take the time of an overloaded node.
-//!
-//! In order, one reply that is late for a lost packet makes all those behind it late too. So a client may
-//! ask for its replies as they come, each with the number of its command.
 
 use std::collections::VecDeque;
 use std::task::{Context, Poll, ready};
@@ -57,8 +54,6 @@ pub struct Pipeline<'a> {
     key_order: KeyOrder,
     places: VecDeque<Queued>,
     next_sequence: Sequence,
-    /// The first command that is numbered, once the client has asked for its replies in any order.
-    numbered_from: Option<Sequence>,
     running: FuturesUnordered<BoxFuture<'a, Finished>>,
     /// A reply that is partly in the output. No other can be written until it is whole.
     begun: Option<Box<Begun>>,
@@ -122,7 +117,6 @@ impl<'a> Pipeline<'a> {
             key_order: KeyOrder::default(),
             places: VecDeque::new(),
             next_sequence: 0,
-            numbered_from: None,
             running: FuturesUnordered::new(),
             begun: None,
             is_held_back: false,
@@ -143,10 +137,6 @@ impl<'a> Pipeline<'a> {
     /// Whether more of a long reply can be made as soon as the output has room.
     pub fn is_mid_reply(&self) -> bool {
         self.begun.is_some()
-    }
-
-    pub fn number_from_now_on(&mut self) {
-        self.numbered_from.get_or_insert(self.next_sequence);
     }
 
     /// Ready if the next command may start.
@@ -240,19 +230,11 @@ impl<'a> Pipeline<'a> {
             self.take_finished(finished);
         }
         let (depth, length) = (self.depth(), output.len());
-        let (scheduler, mut at) = (&self.environment.client.limits.scheduler, 0);
-        while self.continue_piecewise(output).is_ready()
-            && let Some(queued) = self.places.get(at)
-        {
-            let may_be_overtaken = self.number_of(queued.sequence).is_some() && self.begun.is_none();
-            match self.poll_place(at, cx, output) {
-                Poll::Ready(()) if !self.places.is_empty() && scheduler.is_turn_over() => {
-                    cx.waker().wake_by_ref();
-                    break;
-                }
-                Poll::Ready(()) => {}
-                Poll::Pending if may_be_overtaken => at += 1,
-                Poll::Pending => break,
+        let scheduler = &self.environment.client.limits.scheduler;
+        while self.continue_piecewise(output).is_ready() && self.poll_head(cx, output).is_ready() {
+            if !self.places.is_empty() && scheduler.is_turn_over() {
+                cx.waker().wake_by_ref();
+                break;
             }
         }
         if self.places.is_empty() {
@@ -270,10 +252,6 @@ impl<'a> Pipeline<'a> {
         }
     }
 
-    fn number_of(&self, command: Sequence) -> Option<u64> {
-        command.checked_sub(self.numbered_from?)
-    }
-
     fn take_finished(&mut self, Finished { sequence, place, permit }: Finished) {
         let at = self.places.binary_search_by_key(&sequence, |queued| queued.sequence);
         let queued = &mut self.places[at.expect("a command keeps its place while it runs")];
@@ -283,44 +261,36 @@ impl<'a> Pipeline<'a> {
         }
     }
 
-    fn poll_place(&mut self, at: usize, cx: &mut Context, output: &mut Output) -> Poll<()> {
+    /// Ready if it has written the reply of the first command.
+    fn poll_head(&mut self, cx: &mut Context, output: &mut Output) -> Poll<()> {
         let store = self.environment.store;
-        let number = self.number_of(self.places[at].sequence);
-        let Queued { place, protocol, .. } = &mut self.places[at];
+        let Some(Queued { place, protocol, .. }) = self.places.front_mut() else { return Poll::Pending };
         let start = output.len();
         let reply = &mut output.buffer;
-        let begin = |reply: &mut Reply| {
-            reply.protocol = *protocol;
-            number.iter().for_each(|number| _ = reply.array(2).integer(*number));
-        };
+        reply.protocol = *protocol;
         let rest = match place {
             Place::Running => return Poll::Pending,
             Place::Asked { pending, shape, .. } => {
                 let outcome = ready!(pending.poll_unpin(cx));
                 if matches!(outcome, Ok(node::Reply::TooLarge { .. })) {
-                    self.take_outcome(at, outcome);
+                    self.take_outcome(0, outcome);
                     self.repeat_large_reads(cx);
                     return Poll::Pending;
                 }
                 if shape.overflow_in(&outcome).is_some() {
-                    self.take_outcome(at, outcome);
+                    self.take_outcome(0, outcome);
                     cx.waker().wake_by_ref();
                     return Poll::Pending;
                 }
-                begin(reply);
                 render(shape, outcome, store, reply)
             }
-            Place::Fetched(fetched) => {
-                begin(reply);
-                render(
-                    &mut fetched.shape,
-                    std::mem::replace(&mut fetched.outcome, Err(Stopped)),
-                    store,
-                    reply,
-                )
-            }
+            Place::Fetched(fetched) => render(
+                &mut fetched.shape,
+                std::mem::replace(&mut fetched.outcome, Err(Stopped)),
+                store,
+                reply,
+            ),
             Place::Answered(answer) => {
-                begin(reply);
                 // A transaction's reply may be so long that copying it would hold up the node.
                 if reply.bytes.is_empty() && answer.bytes.len() > reply.bytes.capacity() {
                     std::mem::swap(&mut reply.bytes, &mut answer.bytes);
@@ -329,7 +299,7 @@ impl<'a> Pipeline<'a> {
                 None
             }
         };
-        let mut queued = self.places.remove(at).expect("it was just polled");
+        let mut queued = self.places.pop_front().expect("it was just polled");
         match rest {
             Some(rest) => self.begun = Some(Box::new(Begun { rest: *rest, queued })),
             None => self.release(&mut queued, output.len() - start, output),

@@ -23,7 +23,6 @@ pub struct Session<'a> {
     name: Option<Vec<u8>>,
     protocol: Protocol,
     proof: Option<Proof>,
-    is_unordered: bool,
     /// From `MULTI` until `EXEC` or `DISCARD`.
     transaction: Option<Transaction>,
     /// No more commands are to be taken.
@@ -39,7 +38,6 @@ impl<'a> Session<'a> {
             name: None,
             protocol: Protocol::Resp2,
             proof: None,
-            is_unordered: false,
             transaction: None,
             is_over: false,
         }
@@ -82,9 +80,6 @@ impl<'a> Session<'a> {
         match work {
             Some(work) => pipeline.start(work, self.protocol, envelope),
             None => pipeline.answer(reply, envelope.permit),
-        }
-        if self.is_unordered {
-            pipeline.number_from_now_on();
         }
     }
 
@@ -303,12 +298,8 @@ impl<'a> Session<'a> {
             [what] if is(what, "id") => reply.integer(self.id),
             [what] if is(what, "getname") => reply.optional(self.name.as_ref()),
             [what, name] if is(what, "setname") => self.set_name(name).map(|()| reply.status("OK"))?,
-            [what] if is(what, "unordered") => {
-                self.is_unordered = true;
-                reply.status("OK")
-            }
             [what, _, _] if is(what, "setinfo") => reply.status("OK"),
-            _ => return unknown_subcommand(args[0], "CLIENT", "ID, GETNAME, SETNAME, SETINFO and UNORDERED"),
+            _ => return unknown_subcommand(args[0], "CLIENT", "ID, GETNAME, SETNAME and SETINFO"),
         };
         Ok(())
     }

@@ -102,7 +102,7 @@ impl Store {
         let lines = items.map(|entries| (cart.name(entries[0].item), self.quantity(entries))).collect();
         self.contexts.push(units);
         let text = (self.contexts.len() - 1).to_le_bytes().to_vec();
-        Answer { number: None, kind: Kind::Cart, degraded, text, lines }
+        Answer { kind: Kind::Cart, degraded, text, lines }
     }
 
     fn quantity(&self, entries: &[Entry]) -> u64 {

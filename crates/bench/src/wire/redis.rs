@@ -53,11 +53,6 @@ impl Wire for Redis {
 
     fn decode(&self, bytes: &[u8], answer: &mut Answer) -> Result<usize, Undecoded> {
         let mut reply = Reader(bytes);
-        answer.number = None;
-        if let Some(rest) = bytes.strip_prefix(b"*2\r\n") {
-            reply = Reader(rest);
-            answer.number = Some(reply.number(b':')?);
-        }
         match reply.peek()? {
             b'+' => answer.refill(Kind::Ready, false, reply.line(b'+')?),
             b'-' => answer.refill(Kind::Refused, false, reply.line(b'-')?),

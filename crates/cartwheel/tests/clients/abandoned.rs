@@ -175,8 +175,8 @@ fn a_command_needs_no_word_from_its_client() -> Result<()> {
 
 #[test]
 fn a_client_that_half_closes_is_served_unless_the_node_was_paused_meanwhile() -> Result<()> {
-    const TYPED: &str = "HMSET KEY mug 2\r\nHINCRBY KEY mug -1\r\nCLIENT UNORDERED\r\nDEL KEY";
-    const REPLIES: &str = "+OK\r\n:1\r\n+OK\r\n*2\r\n:0\r\n:1\r\n";
+    const TYPED: &str = "HMSET KEY mug 2\r\nHINCRBY KEY mug -1\r\nDEL KEY";
+    const REPLIES: &str = "+OK\r\n:1\r\n:1\r\n";
     let mut cluster = one_node(&[])?;
     assert_eq!(send_like_nc(redis(&cluster)?, TYPED, "before")?, REPLIES);
 

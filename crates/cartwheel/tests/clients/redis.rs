@@ -43,26 +43,6 @@ fn our_own_commands_offer_what_http_does_on_the_same_data() -> Result<()> {
 }
 
 #[test]
-fn unordered_replies_overtake_a_slow_one_and_say_whose_they_are() -> Result<()> {
-    let mut cluster = three_nodes()?;
-    let mut redis = redis(&cluster)?;
-    cluster.kill("west-1")?;
-    let replies = redis.pipeline(&[
-        "PING",
-        "CLIENT UNORDERED",
-        "CART.ADD bob hat 1 W 3",
-        "HINCRBY ann mug 2",
-        "NONSENSE",
-    ])?;
-    let replies: Vec<_> = replies.iter().map(ToString::to_string).collect();
-    assert_eq!(replies[..2], ["+PONG", "+OK"]);
-    assert_has(&replies[2], "[:2 -ERR unknown command");
-    assert_eq!(replies[3], "[:1 :2]");
-    assert_has(&replies[4], "[:0 -UNCONFIRMED");
-    Ok(())
-}
-
-#[test]
 fn a_pipeline_of_any_depth_is_answered_in_order() -> Result<()> {
     let cluster = three_nodes()?;
     let mut redis = redis(&cluster)?;
