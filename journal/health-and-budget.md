@@ -86,3 +86,16 @@ packets were hedged reads (45,000 a second), pings (29,000) and writes to fallba
 That was a wrong guess, or a small part of it: with the new link and fewer idle pings, and the same accounts, read p99 stayed under 90 ms through the outage.
 
 The rejoin remains. Read p99 was 369 and 537 ms in its first ten seconds, in two runs. That is when every node links again to the returning ones and begins to hand over its hints.
+
+## What a million seeds taught the budget
+
+*Added on 2027-01-05.*
+
+**Wrong guess: that one account serves all resends equally well.** After a cut healed, hundreds of stalled reads and writes shared a trickle of
+a few messages a second. A new write that lost one packet then waited behind them for over 3 s, with its peer perfectly healthy (seeds 25722 and 2429).
+Two changes cured that. Reads must leave a little in the account for writes, as pings already had to. And a resent write that is acknowledged
+within 100 ms gets its price back, because the cause was loss and not load. Under overload nothing is that prompt, so nothing is refunded.
+
+**Wrong guess: that a key should count as hot only after two busy seconds.** One burst made a key hot for 30 s, and a write to it then waited 2.2 s
+for slow issuers (seed 13324). With the stricter test, a cart whose owners were overloaded from the start gained 60 actors. The coordinator in
+that seed was itself an owner. Owners are few, so they no longer wait as other coordinators do, and the test for a hot key is as it was.

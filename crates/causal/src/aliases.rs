@@ -194,15 +194,6 @@ impl Row {
         Self { aliases: self.aliases.clone(), ..self.without(&Self::killing(self.duplicate_spans())) }
     }
 
-    /// This row as if it had never heard of the dots that `other` has seen. A span keeps its alias unless all of its
-    /// dots are among those.
-    #[must_use]
-    pub fn disowning(&self, other: &Self) -> Self {
-        let is_kept = |span: &Span| !Self::killing([*span]).without(other).is_empty();
-        let kept = self.aliases.iter().map(|alias| alias.iter().copied().filter(is_kept).collect::<Alias>());
-        Self { aliases: Aliases::joining(kept), ..self.without(other) }.bury_aliases()
-    }
-
     /// Every span that has an alias, seen or not.
     pub fn aliased_spans(&self) -> impl Iterator<Item = Span> {
         self.aliases.0.iter().flatten().copied()

@@ -184,16 +184,6 @@ fn three_twins_lose_the_same_unit_whichever_of_them_a_lowering_saw() {
     }
 }
 
-#[test]
-fn disowning_a_lowering_leaves_its_twins_counting_once() {
-    let spans = [1, 2].map(|lane| Span { lane: Lane(lane), start: 0, end: 3 });
-    let twins = spans
-        .iter()
-        .fold(Row::aliasing(&[&spans[..1], &spans[1..]]), |row, span| row.merge(&Row::live(b"mug", *span)));
-    let lowering = Cart::default().send(4, &twins, &[LowerMugs(1)]);
-    assert_eq!(twins.merge(&lowering).disowning(&lowering).quantity(b"mug"), 2);
-}
-
 /// No honest peer sends such an alias. Pairing its dots one by one would take 2^40 passes.
 #[test]
 fn an_alias_that_overlaps_itself_is_merged_at_once() {

@@ -21,15 +21,25 @@ const MOST_SAVED: f32 = 1000.0;
 const FLOOR_PER_SECOND: f32 = 50.0;
 /// What an account starts with, and what the trickle alone fills it to.
 const FLOOR: f32 = 8.0;
-/// A ping leaves this much in the account, so that asking after a peer never starves the requests that need it.
-const KEPT_FROM_PINGS: f32 = 5.0;
-
-/// What a message is paid for.
+/// What a message is paid for, most needed first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
-    /// A resend or a hedge that a request is waiting for.
+    /// A resend or a hedge for a write, or for the dots that it did not use.
+    Write,
+    /// Any other resend or hedge.
     Retry,
     Ping,
+}
+
+impl Purpose {
+    /// What the message must leave in the account, so that it never starves those that are needed more.
+    fn reserve(self) -> f32 {
+        match self {
+            Self::Write => 0.0,
+            Self::Retry => 2.0,
+            Self::Ping => 5.0,
+        }
+    }
 }
 
 struct Account {
@@ -50,14 +60,20 @@ impl Budget {
         account.balance = MOST_SAVED.min(account.balance + SHARE);
     }
 
+    /// A resend to `peer` was answered in time, so the cause was loss and not load. After a cut, this lets the writes that
+    /// stalled in it finish at the pace of the link.
+    pub fn refund(&mut self, peer: NodeId, now: Time) {
+        let account = self.account(peer, now);
+        account.balance = account.balance.max(FLOOR.min(account.balance + 1.0));
+    }
+
     /// Pays for one message to `peer` if its account allows, in a cluster of so many members.
     pub fn spend(&mut self, peer: NodeId, purpose: Purpose, members: usize, now: Time) -> bool {
         let account = self.account(peer, now);
         let seconds = (now - std::mem::replace(&mut account.trickled, now)).as_secs_f32();
         let trickled = account.balance + seconds * FLOOR_PER_SECOND / members.max(1) as f32;
         account.balance = account.balance.max(trickled.min(FLOOR));
-        let kept = if purpose == Purpose::Ping { KEPT_FROM_PINGS } else { 0.0 };
-        let can_pay = account.balance >= kept + 1.0;
+        let can_pay = account.balance >= purpose.reserve() + 1.0;
         if can_pay {
             account.balance -= 1.0;
         }
@@ -99,6 +115,6 @@ mod tests {
 
     #[test]
     fn retries_are_a_share_of_the_requests_however_late_those_are() {
-        assert!((7500..7520).contains(&spent_in_a_minute(Purpose::Retry, 600, 1)));
+        assert!((7500..7520).contains(&spent_in_a_minute(Purpose::Write, 600, 1)));
     }
 }

@@ -11,14 +11,14 @@ use crate::background::{Links, Markers, Pacer};
 use crate::budget::{Budget, Purpose};
 use crate::health::{DiskHealth, FailureDetector, Health};
 use crate::idempotency::{IdempotencyId, IdempotencyRecord, Twins};
-use crate::identity::{Contacts, Name, StoredName, Written};
+use crate::identity::{Contacts, Name, StoredName};
 use crate::membership::View;
 use crate::message::{Body, Id};
 use crate::readiness::PartitionStates;
 use crate::replica::Issuer;
 use crate::store::{Hold, Merged, Parcel, Recovered, Store, StoreUnavailable, read_all};
 use crate::timing::identity::FENCE_DELAY;
-use crate::{Counters, Destination, Map, Message, Output, Reply, Settings, Ticket, Time, Traffic};
+use crate::{Counters, Destination, Map, Message, Output, Refusal, Reply, Settings, Ticket, Time, Traffic};
 
 /// Where a reply goes.
 #[derive(Debug, Clone, Copy)]
@@ -78,8 +78,8 @@ pub(crate) struct Local {
     pub rng: fastrand::Rng,
 
     pub outputs: VecDeque<Output>,
-    /// The requests that the coordinator has yet to answer, and what those that are writes may have stored here.
-    pub unanswered: Map<Ticket, Option<Written>>,
+    /// The requests that the coordinator has yet to answer, each with what its client is told if the node gives them all up.
+    pub unanswered: Map<Ticket, Refusal>,
     /// Messages to handle before the present event ends: its own to itself, and those that have waited.
     pub loopback: VecDeque<(ReplyTo, Body)>,
     /// Replies that may leave once the batch with that number is synced.
@@ -414,13 +414,14 @@ impl Local {
 
     /// Says whether the budget allows one more resend or hedge to `node`, which then counts as sent.
     pub fn pay_for_retry(&mut self, node: NodeId) -> bool {
-        let is_paid = self.pay(node, Purpose::Retry);
-        self.counters.retries_postponed += u64::from(!is_paid);
-        is_paid
+        self.pay(node, Purpose::Retry)
     }
 
     pub fn pay(&mut self, node: NodeId, purpose: Purpose) -> bool {
-        node == self.me || self.budget.spend(node, purpose, self.view.present().len(), self.now)
+        let is_paid =
+            node == self.me || self.budget.spend(node, purpose, self.view.present().len(), self.now);
+        self.counters.retries_postponed += u64::from(!is_paid && purpose != Purpose::Ping);
+        is_paid
     }
 
     /// Whether a node may be only slow. No request is refused for want of one that may.

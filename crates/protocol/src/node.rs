@@ -186,7 +186,7 @@ impl Node {
 
     /// Whether the driver should hold new requests back for now. It must keep delivering messages.
     pub fn is_backlogged(&self) -> bool {
-        matches!(self.gate, Gate::Checking(_) | Gate::Discarding(_))
+        matches!(self.gate, Gate::Checking(_))
             || (matches!(self.gate, Gate::Contesting(_)) && !self.local.name.is_ousted())
             || self.coordinator.in_flight() >= STALLED_ALLOWANCE * self.local.settings.max_in_flight
     }

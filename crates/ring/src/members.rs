@@ -74,7 +74,8 @@ impl Incarnation {
         if disk == self.disk {
             Self { revision: self.revision.saturating_add(1), ..self }
         } else {
-            Self { term: self.term.saturating_add(1), disk, revision: 0, ..self }
+            // The first term is for a name that has never changed hands.
+            Self { term: self.term.max(1).saturating_add(1), disk, revision: 0, ..self }
         }
     }
 }

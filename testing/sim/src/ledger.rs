@@ -140,25 +140,6 @@ impl Ledger {
         }
     }
 
-    /// The same, for a node that has been reverted and cannot know yet. Its own disk, and no other, may take dots
-    /// that it has issued twice, and it drops such rows when it finds out.
-    pub fn stored_unaware(&mut self, host: Host, key: &Key, row: Row) {
-        let account = self.accounts.get_mut(key).expect("only known keys change");
-        let before = account.rows.get(&host).cloned().unwrap_or_default();
-        let is_sound = live_in_both(&row, &account.anywhere) == live_in_both(&account.anywhere, &row);
-        if is_sound && row.covers(&before) {
-            // The first use of a dot may still be on its way from the lost past. So the row is held against
-            // other disks only if it spreads, or is kept.
-            let elsewhere = (account.anywhere.clone(), account.ever_live.clone());
-            self.stored(host, key, row, None);
-            let account = self.accounts.get_mut(key).expect("only known keys change");
-            (account.anywhere, account.ever_live) = elsewhere;
-            return;
-        }
-        account.rows.insert(host, row.clone());
-        account.losses.push((before, row));
-    }
-
     /// Nothing that a disk holds can be relied on any more, though it still holds it.
     pub fn disk_given_up(&mut self, host: Host) {
         for account in self.accounts.values_mut() {

@@ -15,7 +15,6 @@ use self::writers::{WriteConvoys, Writer};
 use self::{inspect::Inspection, read::ReadRepairs, write::Replicas, write::Writing};
 use crate::local::{Local, ReplyTo};
 use crate::message::{Id, ReplicaResponse};
-use crate::store::Footprint;
 use crate::{Map, Read, Request, Ticket};
 
 /// Whether a request still needs its coordinator.
@@ -82,7 +81,7 @@ impl Coordinator {
 
     pub fn receive(&mut self, local: &mut Local, replier: ReplyTo, answer: ReplicaResponse) {
         let from = replier.node;
-        self.replicas.observe(local, from, &answer);
+        self.replicas.observe(local, replier, &answer);
         match answer {
             ReplicaResponse::Probed { .. } | ReplicaResponse::Knocked => {}
             ReplicaResponse::AlreadySent { id, copy } => {
@@ -202,11 +201,6 @@ impl Coordinator {
     /// No request for dots from before now will be used or cancelled: a past that was lost may have used them.
     pub fn forget_allocations(&mut self) {
         self.allocations.forget_open();
-    }
-
-    /// What the unanswered writes may have left on this node's own disk.
-    pub fn footprints(&self) -> impl Iterator<Item = Footprint> {
-        self.writes.values().flat_map(|writing| writing.footprints())
     }
 
     pub fn in_flight(&self) -> usize {

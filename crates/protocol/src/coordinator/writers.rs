@@ -13,7 +13,7 @@ use super::size_check::SizeCheck;
 use crate::idempotency::{IdempotencyId, IdempotencyRecord, KeyedRequest};
 use crate::local::Local;
 use crate::message::Wanted;
-use crate::store::{Digest, Footprint, Parcel};
+use crate::store::{Digest, Parcel};
 use crate::{Edit, Saved, Ticket, Write};
 
 pub(super) type WriteConvoys = Convoys<Destination, Writer>;
@@ -148,16 +148,6 @@ impl Writer {
         self.request = None;
         self.stored_on = Some(stored_on);
         self.was_degraded = was_degraded;
-    }
-
-    /// What storing it changes, beside repeating the deaths that its context knew of.
-    pub fn footprint(&self, key: &Key) -> Footprint {
-        let known_dead = self.context.as_ref().map(|context| context.dots().dead()).unwrap_or_default();
-        Footprint {
-            key: key.clone(),
-            issued: Row::killing(self.allocation.spans.iter().copied()),
-            ended: self.delta.ended().without(&known_dead),
-        }
     }
 
     pub fn saved(self, known: Option<&Arc<Row>>, degraded: bool) -> Saved {

@@ -15,6 +15,7 @@ use cartwheel_ring::{Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::timing::health::GIVE_UP_UNANSWERED;
 use crate::timing::identity::{GAP_LIFE, VOUCH_LIFE};
 use crate::{Map, Time};
 
@@ -168,6 +169,11 @@ impl Contacts {
     pub fn is_silent_since_long_pause(&self, peer: NodeId) -> bool {
         let echoed = self.peers.get(&peer).and_then(|contact| contact.sent.echoed);
         echoed < self.woke
+    }
+
+    /// Whether proof of a revert from `peer` may be about the last long pause. Its messages from before that can still be on their way.
+    pub fn may_speak_of_long_pause(&self, peer: NodeId, now: Time) -> bool {
+        self.is_silent_since_long_pause(peer) || self.woke.is_some_and(|woke| now - woke < GIVE_UP_UNANSWERED)
     }
 
     /// Whether a life of `peer` other than the one that spoke last has been heard after `since`.

@@ -11,13 +11,11 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use cartwheel_ring::{Key, NodeId};
+use cartwheel_ring::NodeId;
 
 use super::Contest;
 use crate::local::Local;
 use crate::message::WakeMessage;
-use crate::store::{Footprint, Hold};
 use crate::timing::identity::{ASK_AGAIN_AFTER, CHECK_PATIENCE, ROUND_TRIP_SLACK};
 use crate::{Time, Traffic};
 
@@ -30,8 +28,6 @@ pub(crate) enum Gate {
     Checking(WakeCheck),
     /// The node's random numbers may be ones that it has drawn before, so the driver must bring new ones.
     AwaitingEntropy(Finding),
-    /// These writes may have dots that were issued twice, and must go before anything reads their rows.
-    Discarding(Vec<Tainted>),
     /// Another process is listed under this node's name, and is being asked whether it runs.
     Contesting(Contest),
     /// The process has lost its name, or regained it. The disk must say so before the driver is told.
@@ -45,19 +41,6 @@ impl Gate {
     }
 }
 
-/// Where a write that is under way may have left its idempotency record on this node's own disk.
-pub(crate) struct Written {
-    pub key: Key,
-    pub idempotency_key: Option<Bytes>,
-}
-
-/// A write that a reverted node stored before it found out.
-pub(crate) struct Tainted {
-    pub footprint: Footprint,
-    /// For reading the row, if it is not in memory.
-    pub hold: Hold,
-}
-
 /// What a node has found out about its own past.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Finding {
@@ -65,13 +48,11 @@ pub(crate) enum Finding {
     Hiccup,
     /// The pause was long, and nobody objected. It may still have been a revert, so the node takes new actors.
     LongPause,
-    /// A peer has shown that the pause which has just ended was a revert.
+    /// The node may have been reverted, and must catch up. The requests under way are sound, since they began after a
+    /// pause that cost the node its actors, or since the evidence may only be a rival for its name.
+    MayBeBehind,
+    /// The node has been reverted. The requests under way may have been finished already, or may have dots that were issued twice.
     Reverted,
-    /// A peer that was silent after an earlier long pause has shown that that was a revert. Or a peer knows the node by
-    /// another life, which may be a later one.
-    RevertedEarlier,
-    /// A peer has shown a revert that no pause gave away, so the node may have issued some dots twice.
-    RevertedUnawares,
 }
 
 /// The question "what did you last hear from me?", put to some peers. Its times are on the driver's clock.

@@ -20,7 +20,7 @@ mod pause;
 
 pub(crate) use contacts::{Contacts, Envelope, Judgement};
 pub(crate) use contest::{Contest, Verdict};
-pub(crate) use gate::{Finding, Gate, Tainted, WakeCheck, Written};
+pub(crate) use gate::{Finding, Gate, WakeCheck};
 pub use name::Departure;
 pub(crate) use name::{Claim, Name, StoredName};
 pub use pause::{PauseDetector, PauseEpoch};

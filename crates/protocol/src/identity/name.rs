@@ -82,7 +82,7 @@ impl Name {
         }
     }
 
-    /// For a process that has yet to read its disk. It takes the name from nobody.
+    /// For a process that has yet to read its disk. It contests its name as a process on an empty disk would.
     pub fn unread(me: &Member) -> Self {
         Self { is_unread: true, is_newcomer: false, ..Self::new(me, 0) }
     }
@@ -161,9 +161,13 @@ impl Name {
             return None;
         }
         if self.is_unread {
-            // Meanwhile it passes for whoever is listed at its address, so that it can coordinate.
-            if is_at_my_address {
+            if self.record.is_later_than(listed) && self.takeovers > 0 {
+                return Some(self.announcement(listed.phase));
+            } else if is_at_my_address {
+                // Meanwhile it passes for whoever is listed at its address, so that it can coordinate.
                 self.record = listed.clone();
+            } else if !listed.phase.is_gone() && !listed.peer_addr.is_empty() {
+                self.begin_contest();
             }
             return None;
         }

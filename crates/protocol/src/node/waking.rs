@@ -4,18 +4,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cartwheel_disk::Urgency;
 use cartwheel_ring::NodeId;
 
 use super::Node;
 use crate::coordinator::Coordinator;
-use crate::idempotency::IdempotencyId;
-use crate::identity::{Claim, Envelope, Finding, Gate, Judgement, Tainted, Verdict, WakeCheck, Written};
+use crate::identity::{Claim, Envelope, Finding, Gate, Judgement, Verdict, WakeCheck};
 use crate::local::ReplyTo;
 use crate::membership::random_members;
 use crate::message::{Body, GossipMessage, WakeMessage};
 use crate::parked::Parked;
-use crate::store::Hold;
 use crate::timing::identity::LONG_PAUSE;
 use crate::{Destination, Message, Output, Refusal, Reply, Request, Ticket, Time, Traffic};
 
@@ -42,33 +39,28 @@ impl Node {
             self.local.contacts.begin_new_life(&mut self.local.rng);
             self.local.catch_up_again();
         }
-        let tainted =
-            if finding == Finding::RevertedUnawares { self.disown_unconfirmed_writes() } else { Vec::new() };
-        if matches!(finding, Finding::Reverted | Finding::RevertedUnawares) {
-            // The past that was lost may have finished these requests already.
+        if finding == Finding::Reverted {
             self.refuse_requests_under_way();
         }
-        self.gate = Gate::Discarding(tainted);
+        self.open_gate();
         self.finish();
     }
 
     pub(super) fn admit_request(&mut self, ticket: Ticket, request: Request) {
-        let written = match &request {
-            Request::Write(write) => {
-                Some(Written { key: write.key.clone(), idempotency_key: write.idempotency_key.clone() })
-            }
-            _ => None,
+        let refusal = match request {
+            Request::Write(_) => Refusal::Unconfirmed { confirmed: 0, w: self.local.settings.w },
+            _ => Refusal::Unavailable,
         };
         match self.gate {
             Gate::Open => {
-                self.local.unanswered.insert(ticket, written);
+                self.local.unanswered.insert(ticket, refusal);
                 self.coordinator.start(&mut self.local, ticket, request);
             }
-            Gate::Contesting(_) if self.local.name.is_ousted() => self.refuse(ticket, written.is_some()),
-            Gate::Checking(_) | Gate::AwaitingEntropy(_) | Gate::Discarding(_) | Gate::Contesting(_) => {
+            Gate::Contesting(_) if self.local.name.is_ousted() => self.refuse(ticket, refusal),
+            Gate::Checking(_) | Gate::AwaitingEntropy(_) | Gate::Contesting(_) => {
                 self.held.push(Held::Request(ticket, request))
             }
-            Gate::Closing | Gate::Closed => self.refuse(ticket, written.is_some()),
+            Gate::Closing | Gate::Closed => self.refuse(ticket, refusal),
         }
     }
 
@@ -198,15 +190,6 @@ impl Node {
                 Some(finding) => self.conclude(finding),
                 None => self.next_tick = check.next_tick(self.local.real_now),
             },
-            Gate::Discarding(tainted) => {
-                tainted.retain_mut(|Tainted { footprint, hold }| {
-                    self.local.attempt(hold, |local| local.store.disown(footprint)).is_err()
-                        && hold.is_waiting()
-                });
-                if tainted.is_empty() {
-                    self.open_gate();
-                }
-            }
             Gate::Closing if self.local.store.awaited_batch().is_none() => {
                 self.gate = Gate::Closed;
                 let is_replaced = self.local.name.claim() == Claim::Lost;
@@ -268,20 +251,20 @@ impl Node {
         self.local.counters.reverts += 1;
         match &mut self.gate {
             Gate::AwaitingEntropy(finding @ Finding::LongPause) => *finding = Finding::Reverted,
-            Gate::AwaitingEntropy(_) | Gate::Discarding(_) => {}
+            Gate::AwaitingEntropy(_) => {}
             Gate::Checking(_) => self.conclude(Finding::Reverted),
-            _ if self.local.contacts.is_silent_since_long_pause(witness) => {
-                self.conclude(Finding::RevertedEarlier);
+            _ if self.local.contacts.may_speak_of_long_pause(witness, self.local.real_now) => {
+                self.conclude(Finding::MayBeBehind);
             }
-            _ => self.conclude(Finding::RevertedUnawares),
+            _ => self.conclude(Finding::Reverted),
         }
     }
 
-    /// The evidence may only be a late message from before a restart, or a rival. So the node catches up, but refuses and drops nothing.
+    /// The evidence may only be a late message from before a restart, or a rival. So the node catches up, but refuses nothing.
     fn presume_reverted(&mut self) {
         match &mut self.gate {
-            Gate::AwaitingEntropy(finding @ Finding::LongPause) => *finding = Finding::RevertedEarlier,
-            Gate::Open | Gate::Checking(_) => self.conclude(Finding::RevertedEarlier),
+            Gate::AwaitingEntropy(finding @ Finding::LongPause) => *finding = Finding::MayBeBehind,
+            Gate::Open | Gate::Checking(_) => self.conclude(Finding::MayBeBehind),
             _ => return,
         }
         self.local.counters.reverts += 1;
@@ -317,41 +300,21 @@ impl Node {
         }
     }
 
-    /// Peers refused the writes that the node began on old state, but its own disk took them, with dots that may
-    /// have been issued before. Their idempotency records go now. Returns the writes, which must be taken out of
-    /// their rows too.
-    fn disown_unconfirmed_writes(&mut self) -> Vec<Tainted> {
-        let local = &mut self.local;
-        local.store.strike_off_all_of(local.me);
-        for Written { key, idempotency_key } in local.unanswered.values().flatten() {
-            let layout = &local.settings.layout;
-            if let Some(idempotency_key) = idempotency_key {
-                let id = IdempotencyId::new(&layout.hasher, key, idempotency_key);
-                local.store.discard_records(layout.partition_of(key), id);
-            }
-        }
-        let tainted = |footprint| Tainted { footprint, hold: Hold::new(Urgency::Client) };
-        self.coordinator.footprints().map(tainted).collect()
-    }
-
     fn refuse_requests_under_way(&mut self) {
         self.coordinator = Coordinator::default();
         self.local.drop_waiting_messages();
         self.parked = Parked::default();
-        for (ticket, written) in std::mem::take(&mut self.local.unanswered) {
-            self.refuse(ticket, written.is_some());
+        for (ticket, refusal) in std::mem::take(&mut self.local.unanswered) {
+            self.refuse(ticket, refusal);
         }
     }
 
-    fn refuse(&mut self, ticket: Ticket, is_write: bool) {
-        let local = &mut self.local;
-        let refusal = if is_write {
-            local.counters.refused_writes += 1;
-            Refusal::Unconfirmed { confirmed: 0, w: local.settings.w }
-        } else {
-            local.counters.refused_reads += 1;
-            Refusal::Unavailable
-        };
-        local.reply(ticket, Reply::Refused(refusal));
+    fn refuse(&mut self, ticket: Ticket, refusal: Refusal) {
+        let counters = &mut self.local.counters;
+        match refusal {
+            Refusal::Unconfirmed { .. } => counters.refused_writes += 1,
+            _ => counters.refused_reads += 1,
+        }
+        self.local.reply(ticket, Reply::Refused(refusal));
     }
 }

@@ -92,13 +92,6 @@ impl Store {
         self.mark_holding(partition, is_owner);
     }
 
-    /// Forgets every attempt under one idempotency key.
-    pub fn discard_records(&mut self, partition: Partition, id: IdempotencyId) {
-        for generation in self.age.kept() {
-            self.staging.set(layout::record(generation, partition, id), None);
-        }
-    }
-
     /// At least `count` of a partition's records from the entry `from` on, if there are so many.
     pub(super) fn record_page(
         &mut self,

@@ -142,14 +142,6 @@ impl Store {
         }
     }
 
-    /// Strikes off every entry of one coordinator's that is not overdue yet.
-    pub fn strike_off_all_of(&mut self, coordinator: NodeId) {
-        let origins = self.undelivered.origins.keys().copied();
-        for origin in Vec::from_iter(origins.filter(|origin| origin.coordinator == coordinator)) {
-            self.take_verdict(origin, true);
-        }
-    }
-
     pub fn drop_undelivered(&mut self, partition: Partition, sequence: Sequence) {
         self.staging.set(layout::undelivered(partition, sequence), None);
     }

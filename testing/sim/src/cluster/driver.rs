@@ -257,11 +257,7 @@ impl Cluster {
         }
         for (key, row) in disk.look(|disk| self.ledger.changes(host, disk, touched.as_deref())) {
             trace!(self, "{} has {key:?} on disk as {row:?}", self.name(host));
-            if self.now < self.machines[host].unaware_until {
-                self.ledger.stored_unaware(host, &key, row);
-            } else {
-                self.ledger.stored(host, &key, row, owners);
-            }
+            self.ledger.stored(host, &key, row, owners);
             if self.machines[host].is_being_fenced {
                 self.give_up_more_of_disk(host);
             }

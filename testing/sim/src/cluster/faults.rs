@@ -3,13 +3,15 @@
 
 use std::time::Duration;
 
-use cartwheel_checker::{self as history, Fault, FaultKind};
+use cartwheel_checker::{self as history, Fault, FaultKind, Write};
 use cartwheel_protocol::{Node, Settings};
+use cartwheel_ring::Key;
 
 use super::disk::{Entries, VirtualDisk};
 use super::machine::{Pause, Process};
 use super::network::Cut;
 use super::{Arrival, Cluster, DiskSpeed, Event, Host, Packet, Standing, Weather, add};
+use crate::seconds;
 
 const SEEDS: usize = 5;
 
@@ -124,6 +126,17 @@ impl Cluster {
     pub fn isolate(&mut self, side: &[Host]) -> [usize; 2] {
         let others: Vec<Host> = self.hosts().filter(|host| !side.contains(host)).collect();
         [self.cut(side, &others), self.cut(&others, side)]
+    }
+
+    /// Begins a write that reaches no disk but its coordinator's, and leaves the coordinator cut off.
+    pub fn store_only_on_coordinator(&mut self, host: Host, key: &Key, write: Write) {
+        let before = self.stored(host, key);
+        let [_, inward] = self.isolate(&[host]);
+        // The coordinator stores its own copy only after it has heard from a peer.
+        self.mend(inward);
+        self.begin(host, key, write);
+        assert!(self.run_until(seconds(1), |cluster| cluster.stored(host, key) != before));
+        self.isolate(&[host]);
     }
 
     pub fn mend(&mut self, cut: usize) {

@@ -57,7 +57,6 @@ impl Cluster {
         machine.process = Some(Process { tick_at: None, inbox: Inbox::default(), contest: None, ..process });
         if revert == Revert::ClockGoesBack {
             machine.clock.behind += machine.clock.read(self.now) - then;
-            machine.unaware_until = self.now + seconds(1);
             // It refuses the requests that it has begun when it finds out.
             let fault = self.begin_fault(FaultKind::Paused(self.name(host).into()));
             self.history.faults[fault].end = self.stamp() + seconds(1).as_nanos() as u64;

@@ -47,8 +47,6 @@ pub struct Machine {
     pub last_disk: Option<VirtualDisk>,
     /// It was removed or replaced while it could still run, and its successors have yet to catch up.
     pub is_being_fenced: bool,
-    /// Until then its disk may hold dots that it issued again, after a revert that it could not see.
-    pub unaware_until: Time,
     pub process: Option<Process>,
     pub standing: Standing,
     /// Once it has left: those who knew so when it did, or were down and might have.

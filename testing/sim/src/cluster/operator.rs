@@ -69,7 +69,6 @@ impl Cluster {
             handed_to: Default::default(),
             last_disk: None,
             is_being_fenced: false,
-            unaware_until: self.now,
             process: None,
             standing: Standing::Member,
             witnesses: Vec::new(),

@@ -71,8 +71,7 @@ fn a_write_to_another_line_does_not_spread_half_of_an_unsaved_set() {
     let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
     cluster.save(a, &key, Write { w: 3, ..add("mug", 3) });
     let three_mugs = cluster.read(a, &key);
-    cluster.isolate(&[a]);
-    cluster.begin(a, &key, set(three_mugs, "mug", 2));
+    cluster.store_only_on_coordinator(a, &key, set(three_mugs, "mug", 2));
     let two_mugs = cluster.read(a, &key);
     assert_eq!(cluster.says(two_mugs), "2 mug (degraded)");
     cluster.wipe(a);

@@ -180,8 +180,23 @@ fn peers_take_nothing_from_a_node_that_they_know_to_be_replaced() {
     run_until_settled(&mut cluster, successor);
     cluster.begin(a, &key, add("mug", 1));
     cluster.run_for(seconds(1));
-    assert_eq!(cluster.holders(&key), [a]);
+    assert_eq!(cluster.holders(&key), []);
     cluster.finish();
+}
+
+/// Found by random search. Its peers refused it for as long as its disk was unreadable, and it never asked for its name.
+#[test]
+fn a_node_that_starts_at_a_new_address_with_an_unreadable_disk_takes_its_name_and_coordinates() {
+    let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
+    cluster.crash(a);
+    cluster.fail_reads(a);
+    cluster.move_machine(a);
+    cluster.start(a);
+    cluster.run_for(seconds(4));
+    let write = cluster.save(a, &key, add("mug", 1));
+    assert_eq!(cluster.says(write), "saved");
+    cluster.finish();
+    assert_eq!(cluster.shows(b, &key), "1 mug");
 }
 
 #[test]

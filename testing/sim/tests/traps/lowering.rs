@@ -101,8 +101,7 @@ fn a_lowering_does_not_spread_half_of_an_unsaved_set() {
     cluster.save(a, &key, Write { w: 3, ..add("mug", 3) });
     let three_mugs = cluster.read(a, &key);
     cluster.save(a, &key, Write { w: 3, ..add("mug", 2) });
-    cluster.isolate(&[a]);
-    cluster.begin(a, &key, set(three_mugs, "mug", 7));
+    cluster.store_only_on_coordinator(a, &key, set(three_mugs, "mug", 7));
     let nine_mugs = cluster.read(a, &key);
     assert_eq!(cluster.says(nine_mugs), "9 mug (degraded)");
     cluster.wipe(a);

@@ -333,7 +333,7 @@ fn they_refuse_it_even_once_it_has_used_up_the_numbers_of_its_lost_past() {
 
 /// Only A's disk has the hat.
 #[test]
-fn a_reverted_node_keeps_the_saved_writes_beside_one_that_it_disowns() {
+fn a_reverted_node_keeps_the_saved_writes_beside_one_that_it_gives_up() {
     let key = cart("k");
     let at_snapshot = || {
         let mut cluster = Cluster::settled(Shape { nodes_per_dc: 1, ..Shape::default() }, 0);
@@ -355,7 +355,7 @@ fn a_reverted_node_keeps_the_saved_writes_beside_one_that_it_disowns() {
 }
 
 #[test]
-fn a_disowned_write_does_not_take_away_what_it_was_to_replace() {
+fn a_write_that_a_reverted_node_gives_up_does_not_take_away_what_it_was_to_replace() {
     let key = cart("k");
     let mut cluster = at_snapshot(&key);
     let seen = cluster.read(B, &key);
@@ -366,6 +366,45 @@ fn a_disowned_write_does_not_take_away_what_it_was_to_replace() {
     assert_eq!(cluster.says(write), "refused");
     cluster.finish();
     assert_eq!(cluster.shows(B, &key), "1 pen");
+}
+
+/// Only A's disk has the hat. When A took such a write back out of its own row, the hat went with it.
+#[test]
+fn a_write_that_a_reverted_node_gives_up_does_not_take_away_the_only_copy_of_a_value() {
+    let key = cart("k");
+    let at_snapshot = || {
+        let mut cluster = Cluster::settled(Shape { nodes_per_dc: 1, ..Shape::default() }, 0);
+        cluster.hold(|packet| packet.from == A && may_bring_rows(packet));
+        cluster.save(A, &key, Write { w: 1, ..add("hat", 1) });
+        let seen = cluster.read_with(A, &key, read_of(1));
+        assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
+        (cluster, seen)
+    };
+    let (mut cluster, seen) = at_snapshot();
+    cluster.run_for(seconds(3));
+    cluster.revert(A, at_snapshot().0, Revert::ClockGoesBack);
+    let write = cluster.begin(A, &key, set(seen, "hat", 5));
+    cluster.wait(write);
+    assert_eq!(cluster.says(write), "refused");
+    cluster.take_held();
+    cluster.finish();
+    assert_eq!(cluster.shows(B, &key), "1 hat");
+}
+
+/// The write is refused before the node finds out. It has the mug's dot, so if it were on A's disk it would end the mug.
+#[test]
+fn a_write_that_is_refused_after_an_unseen_revert_ends_no_saved_write() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key);
+    cluster.save(A, &key, Write { w: 3, ..add("mug", 1) });
+    cluster.isolate(&[A]);
+    cluster.revert(A, at_snapshot(&key), Revert::ClockGoesBack);
+    let write = cluster.begin(A, &key, add("tv", 1));
+    cluster.wait(write);
+    assert_eq!(cluster.says(write), "refused");
+    cluster.mend_all();
+    cluster.finish();
+    assert_eq!(cluster.shows(A, &key), "1 mug, 1 pen");
 }
 
 /// Found by random search. The first use of the dot reaches a disk after the second has been dropped.

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use cartwheel_ring::{Key, NodeId};
 
+use crate::budget::Purpose;
 use crate::local::Local;
 use crate::message::{Id, ReplicaRequest};
 use crate::timing::hot_keys::{CANCEL_FOR, CANCELS, HOT_MEMORY};
@@ -100,7 +101,7 @@ impl Allocations {
         for (&issuer, Cancellations { requests, tries, due, .. }) in &mut self.cancelled {
             if local.now >= *due && !local.is_down(issuer) {
                 *due = local.now + CANCELS.pause(*tries);
-                if local.pay_for_retry(issuer) {
+                if local.pay(issuer, Purpose::Write) {
                     *tries = tries.saturating_add(1);
                     let allocations = requests.iter().copied().take(CANCELS_PER_MESSAGE).collect();
                     local.ask(issuer, Traffic::Hedge, ReplicaRequest::Cancel { allocations });

@@ -12,6 +12,7 @@ use super::search::Proven;
 use super::send_window::Stream;
 use super::sloppy_quorum::{self, Awaited, BLIND_WAVES, Holding, Pace, SPARE_WAVES, Search, Tally, Verdict};
 use crate::backoff::Backoff;
+use crate::budget::Purpose;
 use crate::health::{Wait, WriteDelay};
 use crate::local::Local;
 use crate::membership::{probe, watch};
@@ -70,6 +71,10 @@ impl Target {
             State::Acknowledged { holding, .. } => Some(holding),
             State::Awaited | State::Declined(_) => None,
         }
+    }
+
+    fn is_unsent_to(&self, node: NodeId) -> bool {
+        self.node == node && self.tries == 0 && matches!(self.state, State::Awaited)
     }
 
     fn is_acknowledged_as_owner(&self) -> bool {
@@ -200,6 +205,9 @@ impl Fanout {
         replicas: &mut Replicas,
         store: impl Fn(Stamp) -> ReplicaRequest,
     ) -> Tally {
+        // The own copy is not late while it is held back.
+        let own = self.targets.iter_mut().find(|target| target.is_unsent_to(local.me));
+        own.into_iter().for_each(|own| own.asked = local.now);
         let mut tally = self.tally(local, replicas);
         if self.add_fallbacks(local, replicas, &tally) {
             tally = self.tally(local, replicas);
@@ -215,14 +223,14 @@ impl Fanout {
         let mut own_copy = None;
         for index in 0..self.targets.len() {
             let target = &self.targets[index];
-            if self.size != Size::Small && target.node == local.me && target.tries == 0 {
+            if target.is_unsent_to(local.me) {
                 own_copy = Some(index);
             } else if self.is_worth_a_try(local, target, &tally) {
                 self.try_if_due(local, replicas, index, &store);
             }
         }
         if let Some(index) = own_copy {
-            self.keep_in_step(local, replicas, index, &store);
+            self.store_own_copy(local, replicas, index, &store);
         }
         tally
     }
@@ -383,7 +391,7 @@ impl Fanout {
     /// How many of `count` fallbacks the budget will pay for, out of the account of a node that they are to stand in for.
     fn pay_for_hedges(&self, local: &mut Local, count: usize) -> usize {
         let late = self.targets.iter().find(|target| self.is_awaited(target) && target.node != local.me);
-        late.map_or(count, |late| (0..count).take_while(|_| local.pay_for_retry(late.node)).count())
+        late.map_or(count, |late| (0..count).take_while(|_| local.pay(late.node, Purpose::Write)).count())
     }
 
     /// Fallbacks come from this data center first, and in ring order, so that all its coordinators
@@ -444,23 +452,25 @@ impl Fanout {
         }
     }
 
-    /// The coordinator's own copy of a streamed delta waits until another is on its way. If it ran ahead of a slow link,
-    /// repair would fetch it over that link a second time.
-    fn keep_in_step(
+    /// The coordinator's own copy waits until the delta has been sent to another node, and that node has been heard from.
+    ///
+    /// A machine that is put back to a snapshot issues the same dots again, and any message from a peer tells it so. By
+    /// waiting for one, it never has to take a write back out of its own rows. The wait also keeps the own copy from
+    /// running ahead of a slow link, over which repair would then fetch it a second time.
+    fn store_own_copy(
         &mut self,
         local: &mut Local,
         replicas: &mut Replicas,
         own: usize,
         store: impl Fn(Stamp) -> ReplicaRequest,
     ) {
-        let is_waiting =
-            |target: &Target| replicas.windows.is_waiting(self.stream_to(target.node), self.order.write);
-        let waiting = self.targets.iter().filter(|target| is_waiting(target)).count();
-        let tried = self.targets.iter().filter(|target| target.tries > 0).count();
-        if self.order.w > 1 && waiting > 0 && waiting == tried {
-            self.targets[own].asked = local.now;
-            self.wake = self.wake.min(local.now + RECHECK);
-        } else {
+        let is_witness = |target: &Target| {
+            let is_queued = || replicas.windows.is_waiting(self.stream_to(target.node), self.order.write);
+            target.tries > 0
+                && local.contacts.last_heard(target.node) > self.really_began
+                && (self.size == Size::Small || !is_queued())
+        };
+        if self.order.w == 1 || self.targets.iter().any(is_witness) {
             self.try_if_due(local, replicas, own, store);
         }
     }
@@ -502,7 +512,7 @@ impl Fanout {
         }
         let traffic = if is_first { Traffic::Request } else { Traffic::Hedge };
         let is_datagram = target.holding().is_some() || self.size == Size::Small || is_stuck;
-        if is_datagram && !is_first && !local.pay_for_retry(target.node) {
+        if is_datagram && !is_first && !local.pay(target.node, Purpose::Write) {
             target.postponed = local.now + BUDGET_PAUSE;
             self.wake = self.wake.min(target.postponed);
             return;

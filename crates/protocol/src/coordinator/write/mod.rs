@@ -32,9 +32,9 @@ use super::Progress;
 use super::convoy::Convoy;
 use super::size_check::{self, Doubted, SizeChecks};
 use super::writers::{self, Destination, WriteConvoys, Writer};
-use crate::local::Local;
+use crate::local::{Local, ReplyTo};
 use crate::message::{Grant, Id, ReplicaRequest, ReplicaResponse, Size, Stamp};
-use crate::store::Footprint;
+use crate::timing::health::IN_TIME;
 use crate::timing::write::LINGER;
 use crate::{Refusal, Reply, Ticket, Time, Traffic};
 
@@ -47,11 +47,15 @@ pub(super) struct Replicas {
 
 impl Replicas {
     /// Learns what it can from any response, whether or not its write is still under way.
-    pub fn observe(&mut self, local: &mut Local, from: NodeId, response: &ReplicaResponse) {
+    pub fn observe(&mut self, local: &mut Local, replier: ReplyTo, response: &ReplicaResponse) {
+        let from = replier.node;
         match *response {
             ReplicaResponse::Stored { id, acknowledgement, .. } => {
                 let stamp = acknowledgement.stamp;
                 note_confirmation(local, from, stamp);
+                if replier.traffic == Traffic::Hedge && local.now - stamp.sent <= IN_TIME {
+                    local.budget.refund(from, local.now);
+                }
                 if stamp.size != Size::Small {
                     self.windows.acknowledged(local, Stream { to: from, size: stamp.size }, id);
                 }
@@ -112,13 +116,6 @@ impl Writing {
 
     pub fn id(&self) -> Id {
         self.id
-    }
-
-    /// Of the writers that are being stored, and have had no answer.
-    pub fn footprints(&self) -> impl Iterator<Item = Footprint> {
-        let is_storing = matches!(self.stage, Stage::Storing(_));
-        let stored = self.convoy.riders.iter().filter(move |_| is_storing);
-        stored.map(|writer| writer.footprint(&self.convoy.route.key))
     }
 
     pub fn key(&self) -> &Key {
