@@ -169,7 +169,8 @@ fn no_reader_sees_an_attempt_whose_only_record_a_crash_can_erase() {
     cluster.hold(|packet| packet.kind == "store");
     cluster.hang_disk(a);
     cluster.begin(a, &key, add_once("mug"));
-    cluster.run_for(millis(5));
+    // Long enough for the coordinator to hear from a peer, and so to begin storing its own copy.
+    cluster.run_for(millis(500));
     let seen = cluster.read_with(a, &key, Read { r: 1, ..Read::default() });
     assert_eq!(cluster.says(seen), "nothing");
     cluster.finish();
