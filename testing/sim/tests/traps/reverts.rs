@@ -117,7 +117,9 @@ fn a_witness_that_was_unreachable_at_the_snapshot_is_waited_for() {
     cluster.hold(move |packet| packet.from == reverted && packet.kind == "store");
     cluster.revert(reverted, at_snapshot(), Revert::ClockRunsOn);
     cluster.begin(reverted, &cart("other"), add("pen", 1));
-    let has_acted = |cluster: &Cluster| cluster.held().iter().any(|packet| packet.kind == "store");
+    let has_acted = |cluster: &Cluster| {
+        cluster.held().iter().any(|packet| packet.from == reverted && packet.kind == "store")
+    };
     assert!(cluster.run_until(seconds(1), has_acted));
     assert_eq!(cluster.node(reverted).unwrap().counters().reverts, 1, "it acted before the witness answered");
     let read = cluster.read_with(reverted, &key, Read { strict: true, ..read_of(2) });
