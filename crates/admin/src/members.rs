@@ -9,7 +9,7 @@ use axum::http::StatusCode;
 use cartwheel_api::http::Problem;
 use cartwheel_protocol::{MemberStatus, WrongMember};
 use cartwheel_ring::{Layout, Member, Members, NodeId, Phase, Ring};
-use cartwheel_runtime::check_name;
+use cartwheel_runtime::{check_name, clock};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -59,7 +59,8 @@ pub(crate) async fn leave(
     accepted(admin.handle.with_node(move |node, now| node.leave(now, &name)).await?)
 }
 
-/// Take a dead member off the ring, giving up whatever only it held
+/// Take a dead member off the ring, giving up whatever only it held, and revoke its credentials. For a name that has
+/// already left or been removed, only revoke them
 #[utoipa::path(post, path = "/v1/admin/members/{name}/remove", tag = "admin", params(("name" = String, Path)), responses(
     (status = 200, description = "The member is off the ring", body = Accepted),
     (status = 404, description = "There is no such member", body = Problem, content_type = "application/problem+json"),
@@ -71,7 +72,10 @@ pub(crate) async fn remove(
     Path(name): Path<String>,
 ) -> Result<Json<Accepted>, Problem> {
     tracing::info!(name, "an operator asked to remove a member");
-    accepted(admin.handle.with_node(move |node, now| node.remove(now, &name)).await?)
+    // The credential that the member was seen to use is revoked even if this machine's clock is behind the operator's.
+    let in_use = admin.handle.peers().latest_credential_of(&name).unwrap_or_default();
+    let revoked_until = clock::timestamp().0.max(in_use);
+    accepted(admin.handle.with_node(move |node, now| node.remove(now, &name, revoked_until)).await?)
 }
 
 fn accepted(result: Result<(), WrongMember>) -> Result<Json<Accepted>, Problem> {

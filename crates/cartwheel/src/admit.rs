@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use cartwheel_runtime::{ClusterFile, check_name, create_credential_file};
+use cartwheel_runtime::{ClusterFile, check_name, clock, create_credential_file};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -19,11 +19,14 @@ pub struct Args {
     /// Its data center: one of those in the cluster file
     #[arg(long)]
     dc: String,
+    /// The time of issue, in milliseconds since 1970 [default: now]. Needed only if a node's clock was ahead when it removed this name
+    #[arg(long, value_name = "TIME")]
+    issued: Option<u64>,
     /// Where to write the node's private key and credential
     file: PathBuf,
 }
 
-pub fn run(Args { cluster: cluster_path, admission_key, name, dc, file }: Args) -> Result<()> {
+pub fn run(Args { cluster: cluster_path, admission_key, name, dc, issued, file }: Args) -> Result<()> {
     let cluster = ClusterFile::load(&cluster_path)?;
     let known = cluster.datacenters.join(", ");
     ensure!(
@@ -31,7 +34,8 @@ pub fn run(Args { cluster: cluster_path, admission_key, name, dc, file }: Args) 
         "this cluster has no data center {dc}: give --dc one of {known}"
     );
     let admission_key = admission_key.unwrap_or_else(|| cluster.admission_key_path(&cluster_path));
-    create_credential_file(&file, &cluster.admit(&admission_key, &name, &dc)?)?;
+    let issued = issued.unwrap_or(clock::timestamp().0);
+    create_credential_file(&file, &cluster.admit(&admission_key, &name, &dc, issued)?)?;
     let path = file.display();
     println!("Wrote {path}. Give it to {name} alone, and start that node with `--credential {path}`.");
     Ok(())

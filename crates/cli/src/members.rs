@@ -87,14 +87,19 @@ impl Dismiss {
     }
 
     pub fn remove(self) -> Result<()> {
-        self.run("remove", "has been removed", |name, overview, preview| {
+        let client = self.connection.open()?;
+        let status: Status = client.get("/v1/admin/status")?;
+        if !status.members.iter().any(|member| member.name == self.name) {
+            return self.only_revoke(&client);
+        }
+        self.run("remove", "has been removed, and its credentials are revoked", |name, overview, preview| {
             warn(match is_up(overview, name) {
                 true => format!("{name} is running. `cartwheel leave {name}` would hand its data over first."),
                 false => format!("Make sure that {name} is stopped. Cut off, it would go on giving degraded answers."),
             });
             let (r, w) = (overview.shape.r, overview.shape.w);
             warn(format!(
-                "Whatever {name} holds is given up, hints included. A write that it confirmed may have only {} \
+                "Whatever {name} holds is given up, hints included, until you readmit it with a new credential. A write that it confirmed may have only {} \
                  of its {w} copies until the move is done, and one saved with W=1 may be lost.",
                 w - 1
             ));
@@ -107,6 +112,23 @@ impl Dismiss {
                 warn(format!("{} of its partitions have {others} of their other owners up. {risk}", count(*partitions)));
             }
         })
+    }
+
+    /// For a name that is not on the ring: one that has left, or has been removed before.
+    fn only_revoke(self, client: &Client) -> Result<()> {
+        let name = &self.name;
+        eprintln!(
+            "{name} is not on the ring, so nothing will move. If it ever was, its credentials will be revoked."
+        );
+        if self.dry_run {
+            return Ok(());
+        }
+        ensure!(self.yes || confirms()?, "nothing was changed");
+        let Accepted { .. } =
+            client.send("POST", &format!("/v1/admin/members/{}/remove", encode(name)), &[], &[])?;
+        self.connection
+            .show(&json!({"node": name, "done": true}), |_| say!("The credentials of {name} are revoked."));
+        Ok(())
     }
 
     fn run(self, verb: &str, outcome: &str, warn_of_risks: impl Fn(&str, &Overview, &Preview)) -> Result<()> {

@@ -138,6 +138,8 @@ counters! {
     reverts,
     /// Messages refused because their sender's name had passed to another process
     messages_fenced,
+    /// Messages dropped because they named another sender than the one that their link had authenticated
+    messages_forged,
     /// Requests refused because their number had come before
     messages_repeated,
     /// Times that the disk failed or was found damaged

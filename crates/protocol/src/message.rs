@@ -52,6 +52,17 @@ impl Message {
         }
     }
 
+    /// Who the message says that it is from, if it says.
+    pub(crate) fn claimed_sender(&self) -> Option<NodeId> {
+        match &self.body {
+            Body::Gossip(
+                GossipMessage::Ping(Greeting { sender, .. }) | GossipMessage::Pong(Greeting { sender, .. }),
+            )
+            | Body::Wake(WakeMessage::Check { sender, .. }) => Some(sender.id()),
+            _ => None,
+        }
+    }
+
     message_kinds! {
         match body {
             Body::Gossip(GossipMessage::Ping(_)) => "ping",

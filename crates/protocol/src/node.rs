@@ -12,7 +12,7 @@ use crate::background::Background;
 use crate::coordinator::Coordinator;
 use crate::identity::{Claim, Departure, Gate, PauseDetector};
 use crate::local::{Local, ReplyTo};
-use crate::membership::{Gossip, RollCall};
+use crate::membership::{Dismissal, Gossip, RollCall};
 use crate::message::{Body, RepairMessage};
 use crate::parked::{Parked, Waiting};
 use crate::replica::{self, Replica};
@@ -85,6 +85,10 @@ impl Node {
 
     /// `from` is the sender's id as the transport authenticated it.
     pub fn receive(&mut self, now: Time, from: NodeId, traffic: Traffic, message: Message) {
+        if message.claimed_sender().is_some_and(|claimed| claimed != from) {
+            self.local.counters.messages_forged += 1;
+            return;
+        }
         self.begin(now);
         self.admit_message(ReplyTo { node: from, traffic }, message);
         self.finish();
@@ -215,12 +219,12 @@ impl Node {
 
     /// Tells a member to hand everything over and exit.
     pub fn leave(&mut self, now: Time, name: &str) -> Result<(), WrongMember> {
-        self.move_member(now, name, Phase::Leaving)
+        self.move_member(now, name, Dismissal::Leave)
     }
 
-    /// Takes a member off the ring without waiting for it.
-    pub fn remove(&mut self, now: Time, name: &str) -> Result<(), WrongMember> {
-        self.move_member(now, name, Phase::Removed)
+    /// Takes a member off the ring without waiting for it, and sets its [`Member::revoked_until`]. The driver enforces that.
+    pub fn remove(&mut self, now: Time, name: &str, revoked_until: u64) -> Result<(), WrongMember> {
+        self.move_member(now, name, Dismissal::Remove { revoked_until })
     }
 
     /// Compares trees with every other replica now, not at the usual interval.
@@ -296,9 +300,9 @@ impl Node {
         Counters { cache_hits, cache_misses, cold_reads, rows_scanned, ..self.local.counters.clone() }
     }
 
-    fn move_member(&mut self, now: Time, name: &str, phase: Phase) -> Result<(), WrongMember> {
+    fn move_member(&mut self, now: Time, name: &str, order: Dismissal) -> Result<(), WrongMember> {
         self.begin(now);
-        let result = self.gossip.move_member(&mut self.local, name, phase);
+        let result = self.gossip.move_member(&mut self.local, name, order);
         self.finish();
         result
     }

@@ -1,5 +1,5 @@
-//! The member list: one record for each name, merged by keeping the later incarnation, the later phase
-//! and the later claim to a number.
+//! The member list: one record for each name, merged by keeping the later incarnation, the later phase,
+//! the later claim to a number and the later revocation.
 //!
 //! Whether a member can be reached is deliberately not in here. That differs from one observer to the
 //! next and never changes the ring; joining, leaving and removal do.
@@ -80,7 +80,7 @@ impl Incarnation {
     }
 }
 
-/// One name's record. Anyone may move its phase on; only the member itself changes the rest.
+/// One name's record. Anyone may move its phase on or revoke its credentials; only the member itself changes the rest.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub name: String,
@@ -89,6 +89,9 @@ pub struct Member {
     /// Like the phase, this belongs to the name and not to one process. It lasts through restarts, wipes, moves and
     /// replacements, until the name leaves. [`Ring::number_of`](crate::Ring::number_of) says which number is in force.
     pub number_claim: Option<NumberClaim>,
+    /// The name's credentials that were issued at this time or before are revoked, in milliseconds since 1970. A
+    /// removal sets it. No record lowers it, even one of a later generation, so a removed machine cannot undo it.
+    pub revoked_until: Option<u64>,
     pub dc: String,
     /// Members of a data center that name the same machine, or the same rack, are expected to fail together.
     pub machine: String,
@@ -107,6 +110,7 @@ impl Member {
             incarnation: Incarnation::default(),
             phase: Phase::Active,
             number_claim: None,
+            revoked_until: None,
             dc: dc.to_owned(),
             machine: name.to_owned(),
             rack: None,
@@ -136,7 +140,10 @@ impl Member {
 
     /// Whether merging `other` into this record would change nothing.
     pub fn covers(&self, other: &Self) -> bool {
-        !other.is_later_than(self) && self.stage() >= other.stage() && !other.has_later_claim_than(self)
+        !other.is_later_than(self)
+            && self.stage() >= other.stage()
+            && !other.has_later_claim_than(self)
+            && self.revoked_until >= other.revoked_until
     }
 
     /// A name that joins again starts with no claim, since its old number may be another member's by then.
@@ -167,6 +174,10 @@ impl Member {
         }
         if let Some(NumberClaim { earlier_claims, number }) = self.number_claim {
             hasher.update([earlier_claims, number].map(u32::to_le_bytes).as_flattened());
+        }
+        if let Some(until) = self.revoked_until {
+            hasher.update(&[0xfe]);
+            hasher.update(&until.to_le_bytes());
         }
         let redis_addr = self.redis_addr.as_deref().unwrap_or_default();
         let rack = self.rack.as_deref().unwrap_or_default();
@@ -201,12 +212,14 @@ impl Members {
         let record = match old {
             Some(old) if old.covers(&record) => return false,
             // An order to leave may have been given to a record that the member has since replaced. And a new process
-            // announces itself without the claim, which it inherits here.
+            // announces itself without the claim and the revocation, which it inherits here.
             Some(old) if !record.covers(old) => {
                 let later = if record.is_later_than(old) { &record } else { old };
+                let claimant = if record.has_later_claim_than(old) { &record } else { old };
                 Arc::new(Member {
-                    phase: record.phase.max(old.phase),
-                    number_claim: record.number_claim.max(old.number_claim),
+                    phase: if record.stage() > old.stage() { record.phase } else { old.phase },
+                    number_claim: claimant.number_claim,
+                    revoked_until: record.revoked_until.max(old.revoked_until),
                     ..(**later).clone()
                 })
             }

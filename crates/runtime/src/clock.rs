@@ -20,7 +20,7 @@ pub fn now() -> Time {
         + Duration::from(ClockId::CLOCK_BOOTTIME.now().expect("Linux has this clock"))
 }
 
-/// The wall clock, which only ever chooses among concurrent values.
+/// The wall clock, which chooses among concurrent values, and dates credentials and their revocation.
 pub fn timestamp() -> Timestamp {
     Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
 }

@@ -84,7 +84,7 @@ pub(crate) fn create_private(path: &Path, text: &str) -> io::Result<()> {
     file.sync_all()
 }
 
-pub(crate) fn unix_seconds() -> u64 {
+fn unix_seconds() -> u64 {
     UNIX_EPOCH.elapsed().map_or(0, |age| age.as_secs())
 }
 

@@ -87,7 +87,7 @@ impl Directory {
         }
     }
 
-    /// Tells the transport of the records that have changed.
+    /// Tells the transport of the records that have changed: where each member is, and which credentials are revoked.
     pub fn follow(&mut self, members: &Members, peers: &mut Peers) {
         if std::mem::replace(&mut self.digest, members.digest()) == members.digest() {
             return;
@@ -96,9 +96,12 @@ impl Directory {
             if self.introduced.get(&id).is_some_and(|old| Arc::ptr_eq(old, member)) {
                 continue;
             }
-            let Member { name, dc, phase, peer_addr, .. } = &**member;
+            let Member { name, dc, phase, peer_addr, revoked_until, .. } = &**member;
             tracing::info!(member = name, dc, ?phase, peer_addr, "heard of a member");
             self.introduced.insert(id, member.clone());
+            if let Some(until) = revoked_until {
+                peers.revoke(name, *until);
+            }
             if let Ok(addr) = peer_addr.parse() {
                 peers.introduce(id.0, Card { name: name.clone(), dc: dc.clone(), addr });
             }

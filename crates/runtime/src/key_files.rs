@@ -9,7 +9,7 @@ use base64::prelude::BASE64_STANDARD as BASE64;
 use cartwheel_transport::{AdmissionKey, AdmissionPublicKey, Credential, NodeKey};
 use serde::Deserialize;
 
-use crate::cluster_file::{ClusterFile, Secret, create_private, unix_seconds};
+use crate::cluster_file::{ClusterFile, Secret, create_private};
 
 #[derive(Debug, thiserror::Error)]
 pub enum KeyFileError {
@@ -62,17 +62,14 @@ impl ClusterFile {
         Ok(path)
     }
 
-    /// Issues a key pair and a credential, with the admission key that is at `key_path`.
-    pub fn admit(&self, key_path: &Path, name: &str, dc: &str) -> Result<NodeKey, KeyFileError> {
+    /// Issues a key pair and a credential, with the admission key that is at `key_path`. The time is in
+    /// milliseconds since 1970.
+    pub fn admit(&self, key_path: &Path, name: &str, dc: &str, issued: u64) -> Result<NodeKey, KeyFileError> {
         let admission = self.admission()?;
         let key =
             Secret::try_from(read(key_path)?.trim().to_owned()).ok().map(|secret| AdmissionKey(secret.0));
         let key = key.filter(|key| key.public() == admission);
-        Ok(key.ok_or_else(|| KeyFileError::OtherAdmissionKey(key_path.into()))?.admit(
-            name,
-            dc,
-            unix_seconds(),
-        ))
+        Ok(key.ok_or_else(|| KeyFileError::OtherAdmissionKey(key_path.into()))?.admit(name, dc, issued))
     }
 }
 

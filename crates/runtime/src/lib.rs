@@ -20,7 +20,7 @@ mod rhythm;
 
 pub use cartwheel_protocol::{Departure, PauseEpoch};
 pub use cartwheel_transport::{
-    AdmissionKey, Control, Dropped, Link, NodeKey, Sent, Sockets, Traffic, WrongLink,
+    AdmissionKey, Control, Dropped, Link, NodeKey, Revocation, Sent, Sockets, Traffic, WrongLink,
 };
 pub use cluster_file::{ClusterFile, ClusterFileError, Secret, check_name};
 pub use context_keys::ContextKeys;

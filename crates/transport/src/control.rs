@@ -2,11 +2,13 @@
 
 use std::fmt::Display;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
+use foldhash::HashMap;
 use tokio::sync::watch;
 
+use crate::credential::{Card, Credential};
 use crate::keys::ClusterKey;
 use crate::parcel::{CLASSES, Traffic};
 use crate::shaping::{Link, WrongLink};
@@ -32,6 +34,9 @@ struct Shared {
     silences: AtomicU64,
     failed_connections: AtomicU64,
     refusals: AtomicU64,
+    revoked_handshakes: AtomicU64,
+    /// When the latest credential that has made a link was issued, by its name.
+    latest_credentials: Mutex<HashMap<String, u64>>,
 }
 
 #[derive(Clone, Copy)]
@@ -91,10 +96,12 @@ pub enum Dropped {
     Shaped,
     /// It had waited through a pause of this node, or belongs to a link that has been reset.
     Stale,
+    /// It came from a node whose credential has been revoked.
+    Revoked,
 }
 
 impl Dropped {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Stranger,
         Self::Repeated,
         Self::Replayed,
@@ -103,11 +110,21 @@ impl Dropped {
         Self::Unreachable,
         Self::Shaped,
         Self::Stale,
+        Self::Revoked,
     ];
 
     pub fn name(self) -> &'static str {
-        ["stranger", "repeated", "replayed", "too_large", "queue_full", "unreachable", "shaped", "stale"]
-            [self as usize]
+        [
+            "stranger",
+            "repeated",
+            "replayed",
+            "too_large",
+            "queue_full",
+            "unreachable",
+            "shaped",
+            "stale",
+            "revoked",
+        ][self as usize]
     }
 }
 
@@ -127,6 +144,8 @@ impl Control {
             silences: Default::default(),
             failed_connections: Default::default(),
             refusals: Default::default(),
+            revoked_handshakes: Default::default(),
+            latest_credentials: Default::default(),
         }));
         control.set_secrets(secrets);
         control
@@ -196,6 +215,17 @@ impl Control {
         self.0.gauges[Gauge::QueuedBytes as usize].load(Relaxed)
     }
 
+    /// When the latest credential of `name` was issued, of those that have made a link with this process.
+    pub fn latest_credential_of(&self, name: &str) -> Option<u64> {
+        self.0.latest_credentials.lock().unwrap().get(name).copied()
+    }
+
+    pub(crate) fn note_credential(&self, Credential { name, issued, .. }: &Credential) {
+        let mut latest_credentials = self.0.latest_credentials.lock().unwrap();
+        let latest = latest_credentials.entry(name.clone()).or_default();
+        *latest = (*issued).max(*latest);
+    }
+
     pub(crate) fn watch_cluster_keys(&self) -> watch::Receiver<Vec<ClusterKey>> {
         self.0.cluster_keys.subscribe()
     }
@@ -256,6 +286,13 @@ impl Control {
     pub(crate) fn warn_of_no_connection(&self, peer: SocketAddr, error: &dyn Display) {
         if let Some(times) = count_for_log(&self.0.failed_connections) {
             tracing::warn!(%peer, times, %error, "a peer answered by UDP, but no TCP connection could be made");
+        }
+    }
+
+    pub(crate) fn refuse_revoked(&self, Card { name, addr, .. }: &Card) {
+        self.count_dropped(Dropped::Revoked);
+        if let Some(times) = count_for_log(&self.0.revoked_handshakes) {
+            tracing::warn!(name, %addr, times, "refused a node whose credential was revoked by its removal");
         }
     }
 

@@ -32,9 +32,17 @@ pub struct Credential {
     pub name: String,
     pub dc: String,
     pub public_key: [u8; 32],
-    /// In seconds since 1970, by the operator's clock.
+    /// In milliseconds since 1970, by the operator's clock. A [`Revocation`] covers all that were issued until some time.
     pub issued: u64,
     pub signature: Vec<u8>,
+}
+
+/// Why a credential no longer admits its holder. Both times are as in [`Credential::issued`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Revocation {
+    pub issued: u64,
+    /// Every credential of that name is revoked that was issued at this time or before.
+    pub until: u64,
 }
 
 /// A node's private key, with the credential for it.
@@ -106,6 +114,10 @@ impl Credential {
             return Err(Refusal::OtherName { name: self.name.clone(), dc: self.dc.clone() });
         }
         Ok(())
+    }
+
+    pub(crate) fn revoked_by(&self, until: u64) -> Option<Revocation> {
+        (self.issued <= until).then_some(Revocation { issued: self.issued, until })
     }
 
     /// The bytes that are signed.

@@ -100,13 +100,13 @@ fn handshakes(damage: &[u8], forged: &[u8]) {
     let initiation = near.initiate(cluster_key());
     let mut noise = forged.to_vec();
     noise.resize(NOISE_MESSAGE_BYTES, 0);
-    assert!(far.respond(&HandshakePacket { noise, ..initiation.hello }).is_err());
+    assert!(far.respond(&HandshakePacket { noise, ..initiation.hello }, |_| None).is_err());
 
     let mut hello = HandshakePacket { noise: initiation.hello.noise.clone(), ..initiation.hello };
     spoil(&mut hello.noise, damage);
-    assert_eq!(far.respond(&hello).is_ok(), hello.noise == initiation.hello.noise);
+    assert_eq!(far.respond(&hello, |_| None).is_ok(), hello.noise == initiation.hello.noise);
 
-    let (genuine, _) = far.respond(&initiation.hello).expect("members shake hands");
+    let (genuine, _) = far.respond(&initiation.hello, |_| None).expect("members shake hands");
     let mut welcome = HandshakePacket { kind: Kind::Welcome, noise: genuine.noise.clone(), ..genuine };
     spoil(&mut welcome.noise, damage);
     assert_eq!(near.finish(initiation, &welcome).is_ok(), welcome.noise == genuine.noise);

@@ -24,13 +24,15 @@ const PAYLOAD_BYTES: usize = NOISE_MESSAGE_BYTES - 32 - (32 + TAG_BYTES) - TAG_B
 struct Introduction {
     card: Card,
     credential: Credential,
+    /// In a welcome: the initiator's credential is revoked, with all of its name that were issued until this time.
+    refused_until: Option<u64>,
 }
 
 /// What this node shows in a handshake, and what it asks of the other end.
 pub(crate) struct Identity {
     pub card: Card,
+    pub credential: Credential,
     private_key: [u8; 32],
-    payload: Vec<u8>,
     admission: AdmissionPublicKey,
 }
 
@@ -45,6 +47,10 @@ pub(crate) struct Initiation {
 pub(crate) struct Agreement {
     pub id: SessionId,
     pub peer: Card,
+    /// The peer's. Its signature has been checked, but it may be revoked.
+    pub credential: Credential,
+    /// As in the peer's [`Introduction`].
+    pub refused_until: Option<u64>,
     pub keys: Arc<SessionKeys>,
     pub is_initiator: bool,
     /// The session ends when this key's secret is retired.
@@ -54,25 +60,35 @@ pub(crate) struct Agreement {
 impl Identity {
     /// `None` if the names are too long for a handshake.
     pub fn new(card: Card, key: NodeKey, admission: AdmissionPublicKey) -> Option<Self> {
-        let mut payload = vec![0; PAYLOAD_BYTES];
-        let introduction = Introduction { card: card.clone(), credential: key.credential };
-        postcard::to_slice(&introduction, &mut payload).ok()?;
-        Some(Self { card, private_key: key.private_key, payload, admission })
+        let identity = Self { card, credential: key.credential, private_key: key.private_key, admission };
+        identity.payload(Some(u64::MAX)).map(|_| identity)
+    }
+
+    fn payload(&self, refused_until: Option<u64>) -> Option<[u8; PAYLOAD_BYTES]> {
+        let mut payload = [0; PAYLOAD_BYTES];
+        let (card, credential) = (self.card.clone(), self.credential.clone());
+        postcard::to_slice(&Introduction { card, credential, refused_until }, &mut payload).ok()?;
+        Some(payload)
     }
 
     pub fn initiate(&self, cluster_key: ClusterKey) -> Initiation {
         let session = SessionId(random_bytes());
         let mut state = self.begin(session, &cluster_key, true);
-        let noise = self.write(&mut state).expect("the first message depends on no input");
+        let noise = self.write(&mut state, None).expect("the first message depends on no input");
         let hello = HandshakePacket { kind: Kind::Hello, session, stamp: Duration::ZERO, noise, cluster_key };
         Initiation { state: Box::new(state), hello }
     }
 
-    /// Returns the welcome to send.
-    pub fn respond(&self, hello: &HandshakePacket) -> Result<(HandshakePacket, Agreement), Refusal> {
+    /// Returns the welcome to send. `revocation_of` gives what the welcome is to say of the initiator's credential.
+    pub fn respond(
+        &self,
+        hello: &HandshakePacket,
+        revocation_of: impl FnOnce(&Credential) -> Option<u64>,
+    ) -> Result<(HandshakePacket, Agreement), Refusal> {
         let mut state = self.begin(hello.session, &hello.cluster_key, false);
         let peer = self.read(&mut state, hello)?;
-        let welcome = HandshakePacket { kind: Kind::Welcome, noise: self.write(&mut state)?, ..*hello };
+        let noise = self.write(&mut state, revocation_of(&peer.credential))?;
+        let welcome = HandshakePacket { kind: Kind::Welcome, noise, ..*hello };
         Ok((welcome, agree(&mut state, hello, peer)))
     }
 
@@ -94,32 +110,41 @@ impl Identity {
         build().expect("the protocol's name and the keys' lengths are fixed")
     }
 
-    fn write(&self, state: &mut HandshakeState) -> Result<Vec<u8>, Refusal> {
+    fn write(&self, state: &mut HandshakeState, refused_until: Option<u64>) -> Result<Vec<u8>, Refusal> {
+        let payload = self.payload(refused_until).expect("the longest payload was tried at the start");
         let mut noise = vec![0; NOISE_MESSAGE_BYTES];
-        state.write_message(&self.payload, &mut noise).map_err(|_| Refusal::NotOurs)?;
+        state.write_message(&payload, &mut noise).map_err(|_| Refusal::NotOurs)?;
         Ok(noise)
     }
 
-    fn read(&self, state: &mut HandshakeState, packet: &HandshakePacket) -> Result<Card, Refusal> {
+    fn read(&self, state: &mut HandshakeState, packet: &HandshakePacket) -> Result<Introduction, Refusal> {
         let mut payload = [0; PAYLOAD_BYTES];
         state.read_message(&packet.noise, &mut payload).map_err(|_| Refusal::NotOurs)?;
-        let Introduction { card, credential } =
-            postcard::from_bytes(&payload).map_err(|_| Refusal::NotOurs)?;
+        let peer: Introduction = postcard::from_bytes(&payload).map_err(|_| Refusal::NotOurs)?;
         let public_key = state.get_remote_static().unwrap_or_default();
-        credential.check(self.admission, public_key, &card.name, &card.dc)?;
-        Ok(card)
+        peer.credential.check(self.admission, public_key, &peer.card.name, &peer.card.dc)?;
+        Ok(peer)
     }
 }
 
 /// Takes the keys out of `snow`, whose transport mode has neither our cipher nor our channels: see [`SessionKeys`].
-fn agree(state: &mut HandshakeState, hello: &HandshakePacket, peer: Card) -> Agreement {
+fn agree(state: &mut HandshakeState, hello: &HandshakePacket, peer: Introduction) -> Agreement {
     let (initiators, responders) = state.dangerously_get_raw_split();
     let is_initiator = state.is_initiator();
     let keys = match is_initiator {
         true => SessionKeys::new(initiators, responders),
         false => SessionKeys::new(responders, initiators),
     };
-    Agreement { id: hello.session, peer, keys: Arc::new(keys), is_initiator, cluster_key: hello.cluster_key }
+    let Introduction { card: peer, credential, refused_until } = peer;
+    Agreement {
+        id: hello.session,
+        peer,
+        credential,
+        refused_until,
+        keys: Arc::new(keys),
+        is_initiator,
+        cluster_key: hello.cluster_key,
+    }
 }
 
 #[cfg(test)]
@@ -141,15 +166,15 @@ mod tests {
     fn no_stored_key_opens_a_recording() {
         let (a, b) = (identity("a"), identity("b"));
         let initiation = a.initiate(cluster_key());
-        let (welcome, at_b) = b.respond(&initiation.hello).unwrap();
-        let (_, thief_as_b) = b.respond(&initiation.hello).unwrap();
+        let (welcome, at_b) = b.respond(&initiation.hello, |_| None).unwrap();
+        let (_, thief_as_b) = b.respond(&initiation.hello, |_| None).unwrap();
         let at_a = a.finish(initiation, &welcome).unwrap();
         assert!(opens(&at_a, &at_b) && opens(&at_b, &at_a));
         assert!(!opens(&at_a, &at_a), "a packet that is sent back must not open");
         assert!(!opens(&at_a, &thief_as_b));
 
         let mut state = a.begin(welcome.session, &cluster_key(), true);
-        a.write(&mut state).unwrap();
+        a.write(&mut state, None).unwrap();
         assert!(a.read(&mut state, &welcome).is_err(), "the thief, as a, could read the welcome");
     }
 
@@ -157,9 +182,12 @@ mod tests {
     #[test]
     fn a_copied_credential_is_refused_at_either_end() {
         let (honest, thief) = (identity("a"), Identity { private_key: random_bytes(), ..identity("b") });
-        assert_eq!(honest.respond(&thief.initiate(cluster_key()).hello).err(), Some(Refusal::OtherKey));
+        assert_eq!(
+            honest.respond(&thief.initiate(cluster_key()).hello, |_| None).err(),
+            Some(Refusal::OtherKey)
+        );
         let initiation = honest.initiate(cluster_key());
-        let (welcome, _) = thief.respond(&initiation.hello).unwrap();
+        let (welcome, _) = thief.respond(&initiation.hello, |_| None).unwrap();
         assert_eq!(honest.finish(initiation, &welcome).err(), Some(Refusal::OtherKey));
     }
 

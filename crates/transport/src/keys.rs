@@ -51,6 +51,8 @@ pub(crate) enum Channel {
     BackgroundFromInitiator,
     BackgroundFromResponder,
     Datagrams,
+    /// The one packet that tells a peer that its credential is revoked.
+    Notice,
 }
 
 impl Channel {

@@ -46,6 +46,8 @@ pub(crate) enum Failure {
     /// This process may be, or was shown to be, a copy from a memory snapshot.
     Reverted,
     SecretRetired,
+    /// The peer's credential has been revoked.
+    Revoked,
     Expired,
 }
 

@@ -6,6 +6,7 @@
 //! Welcome  : stamp:u64 noise mac      grants it, and repeats the hello's stamp
 //! Datagram : number:u32 sealed tag    carries messages
 //! Unknown  : mac                      says that a datagram named a session which its receiver does not have
+//! Revoked  : sealed(until:u64) tag    answers a welcome that showed a revoked credential
 //! ```
 //!
 //! Packets state their length because the kernel may hand over several from one sender as a single train.
@@ -13,7 +14,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use crate::keys::{ClusterKey, TAG_BYTES};
+use crate::handshake::Agreement;
+use crate::keys::{Channel, ClusterKey, SessionKeys, TAG_BYTES};
 
 pub(crate) const HEADER_BYTES: usize = 11;
 /// Fits the usual 1,500-byte packet, with room for IPv6 and a tunnel.
@@ -32,6 +34,7 @@ pub(crate) enum Kind {
     Welcome,
     Datagram,
     Unknown,
+    Revoked,
 }
 
 pub(crate) struct Packet<'a> {
@@ -62,7 +65,7 @@ impl<'a> Packet<'a> {
     /// Takes the first packet off a train, unless it makes no sense.
     pub fn take(train: &mut &'a mut [u8]) -> Option<Self> {
         let [kind, low, high, session @ ..] = *train.first_chunk::<HEADER_BYTES>()?;
-        let kinds = [Kind::Datagram, Kind::Hello, Kind::Welcome, Kind::Unknown];
+        let kinds = [Kind::Datagram, Kind::Hello, Kind::Welcome, Kind::Unknown, Kind::Revoked];
         let kind = kinds.into_iter().find(|known| *known as u8 == kind)?;
         let length = usize::from(u16::from_le_bytes([low, high]));
         if !(HEADER_BYTES + TAG_BYTES..=MAX_PACKET_BYTES).contains(&length) {
@@ -91,6 +94,12 @@ impl<'a> Packet<'a> {
         let (header, mac) = self.bytes.split_at(HEADER_BYTES);
         cluster_keys.iter().any(|key| key.verifies(&with_sender(header, sender), mac))
     }
+
+    /// The time that this [`Kind::Revoked`] states, if it is genuine.
+    pub fn open_revoked(self, keys: &SessionKeys) -> Option<u64> {
+        let until = keys.open(Channel::Notice, 0, &mut self.bytes[HEADER_BYTES..])?;
+        Some(u64::from_le_bytes(until.try_into().ok()?))
+    }
 }
 
 impl HandshakePacket {
@@ -110,6 +119,14 @@ pub(crate) fn encode_unknown(session: SessionId, sender: SocketAddr, cluster_key
     let mut out = Vec::new();
     write_header(&mut out, Kind::Unknown, HEADER_BYTES + TAG_BYTES, session);
     out.extend(cluster_key.mac(&with_sender(&out, sender)));
+    out
+}
+
+pub(crate) fn encode_revoked(agreement: &Agreement, until: u64) -> Vec<u8> {
+    let mut out = Vec::new();
+    write_header(&mut out, Kind::Revoked, HEADER_BYTES + size_of::<u64>() + TAG_BYTES, agreement.id);
+    out.extend(until.to_le_bytes());
+    agreement.keys.seal(Channel::Notice, 0, &mut out, HEADER_BYTES);
     out
 }
 

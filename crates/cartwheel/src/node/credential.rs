@@ -4,15 +4,18 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use cartwheel_runtime::{AdmissionKey, ClusterFile, NodeKey, create_credential_file, load_credential_file};
+use cartwheel_runtime::{
+    AdmissionKey, ClusterFile, NodeKey, clock, create_credential_file, load_credential_file,
+};
 
 use super::Args;
 
 /// Where a node keeps the credential file that it has issued to itself, within its data directory.
-const KEPT_FILE: &str = "credential.toml";
+pub const KEPT_FILE: &str = "credential.toml";
 
 /// Takes the file that `--credential` names, or else the one in the data directory. If that is missing or damaged, the
-/// node admits itself with the admission key beside the cluster file. Call this with the data directory locked.
+/// node admits itself with the admission key beside the cluster file. It never does so because a credential is revoked:
+/// a removed node that its supervisor starts again must stay out. Call this with the data directory locked.
 pub fn find(args: &Args, cluster: &ClusterFile) -> Result<NodeKey> {
     let (admission, name, dc) = (cluster.admission()?, &args.name, &args.dc);
     let load = |path: &Path| -> Result<NodeKey> {
@@ -29,7 +32,7 @@ pub fn find(args: &Args, cluster: &ClusterFile) -> Result<NodeKey> {
         Ok(key) => return Ok(key),
         Err(error) => format!("{error:#}"),
     };
-    match cluster.admit(&cluster.admission_key_path(&args.cluster), name, dc) {
+    match cluster.admit(&cluster.admission_key_path(&args.cluster), name, dc, clock::timestamp().0) {
         Ok(key) => {
             tracing::info!("the node has admitted itself, with the admission key beside the cluster file");
             _ = fs::remove_file(&kept);

@@ -24,6 +24,7 @@ use tokio::time::sleep;
 pub use self::args::Args;
 use self::logging::Log;
 pub use self::no_member::NoMember;
+use self::no_member::Reason;
 use self::rejection::OwnAddresses;
 
 /// How long a stopping node stays, after its last client, to get its last writes to their other owners.
@@ -93,8 +94,8 @@ pub fn run(args: Args) -> Result<()> {
         parts.settings.is_executor = true;
         ending = run(parts, None)?;
     }
-    if let Ending::NoMember(departure) = ending {
-        return Err(NoMember { name: name.clone(), departure }.into());
+    if let Ending::NoMember(reason) = ending {
+        return Err(NoMember { name: name.clone(), reason }.into());
     }
     tracing::info!("stopped");
     Ok(())
@@ -138,7 +139,7 @@ enum Ending {
     /// Its disk said that it was no member, but it has joined again since the disk was copied.
     Readmitted,
     /// It was no member when it started, or has found that it was removed.
-    NoMember(Departure),
+    NoMember(Reason),
 }
 
 async fn serve(args: &Args, parts: Parts, listeners: Option<Listeners>, log: &Log) -> Result<Ending> {
@@ -170,10 +171,13 @@ async fn serve(args: &Args, parts: Parts, listeners: Option<Listeners>, log: &Lo
             "this node is no member: it serves no clients, and exits once it has handed everything over"
         );
         driver.run_until(handle.stopping()).await;
+        if let Some(revocation) = driver.revocation() {
+            return Ok(Ending::NoMember(Reason::Revoked(revocation)));
+        }
         return Ok(match driver.departure() {
             None => Ending::Readmitted,
             Some(Departure::Replaced) if !is_executor => Ending::Replaced,
-            Some(departure) => Ending::NoMember(departure),
+            Some(departure) => Ending::NoMember(Reason::Departed(departure)),
         });
     };
     let admin = cartwheel_admin::start(
@@ -186,9 +190,12 @@ async fn serve(args: &Args, parts: Parts, listeners: Option<Listeners>, log: &Lo
     );
     driver.run_until(tokio::spawn(listeners.serve(handle, admin))).await??;
     driver.run_until(sleep(LINGER)).await;
+    if let Some(revocation) = driver.revocation() {
+        return Ok(Ending::NoMember(Reason::Revoked(revocation)));
+    }
     Ok(match driver.departure() {
         Some(Departure::Replaced) => Ending::Replaced,
-        Some(Departure::Removed) => Ending::NoMember(Departure::Removed),
+        Some(Departure::Removed) => Ending::NoMember(Reason::Departed(Departure::Removed)),
         Some(Departure::Left) | None => Ending::Stopped,
     })
 }

@@ -2,13 +2,24 @@
 
 use std::fmt;
 
-use cartwheel_runtime::Departure;
+use cartwheel_runtime::{Departure, Revocation, clock};
+
+use super::credential::KEPT_FILE;
 
 /// The data directory is that of a node which has left, or been removed or replaced.
 #[derive(Debug)]
 pub struct NoMember {
     pub name: String,
-    pub departure: Departure,
+    pub reason: Reason,
+}
+
+/// How the node came to be shut out.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Reason {
+    /// The member list says so. The node has handed over what it held.
+    Departed(Departure),
+    /// A peer has refused its credential, so it could hand nothing over.
+    Revoked(Revocation),
 }
 
 impl NoMember {
@@ -19,7 +30,11 @@ impl NoMember {
 impl fmt::Display for NoMember {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         const JOIN_AGAIN: &str = "and stays out. To join again, start it on an empty --data-dir";
-        match self.departure {
+        let departure = match self.reason {
+            Reason::Departed(departure) => departure,
+            Reason::Revoked(revocation) => return explain_revocation(f, &self.name, revocation),
+        };
+        match departure {
             Departure::Left => write!(f, "{} has left the cluster, {JOIN_AGAIN}", self.name),
             Departure::Removed => write!(f, "{} has been removed from the cluster, {JOIN_AGAIN}", self.name),
             Departure::Replaced => write!(
@@ -30,6 +45,26 @@ impl fmt::Display for NoMember {
             ),
         }
     }
+}
+
+fn explain_revocation(f: &mut fmt::Formatter<'_>, name: &str, revocation: Revocation) -> fmt::Result {
+    let Revocation { issued, until } = revocation;
+    write!(
+        f,
+        "{name} has been removed from the cluster, which revoked its credential: that was issued at {issued}, and \
+         all until {until} are revoked. Its data directory is untouched. To readmit it, issue a new credential with \
+         `cartwheel admit`, and start the node with --credential. In a trial, with the admission key beside the \
+         cluster file, delete {KEPT_FILE} from the data directory instead. On the data directory that it had when \
+         it was removed, the node then hands over what it holds and exits. On an empty one, it joins again"
+    )?;
+    if until >= clock::timestamp().0 {
+        let after = until.saturating_add(1);
+        write!(
+            f,
+            ". By this machine's clock the removal is in the future, so give `admit` --issued {after}"
+        )?;
+    }
+    Ok(())
 }
 
 impl std::error::Error for NoMember {}

@@ -9,7 +9,7 @@ use serde_json::json;
 use crate::{each_cart, expect_on_all_owners, keys, spec};
 
 /// Runs a node that must refuse to serve, and say why.
-fn expect_to_stay_out(command: &[String], why: &str) -> Result<()> {
+pub fn expect_to_stay_out(command: &[String], why: &str) -> Result<()> {
     let output = Command::new("timeout").arg("120").args(command).output()?;
     let said = String::from_utf8(output.stderr)?;
     assert!(

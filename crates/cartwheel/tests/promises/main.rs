@@ -9,6 +9,7 @@ mod membership;
 mod objects;
 mod partitions;
 mod retries;
+mod revocation;
 mod sizes;
 mod under_load;
 

@@ -113,3 +113,21 @@ fn member_lists_merge_to_the_same_in_any_order() {
     assert_eq!(forwards.digest(), backwards.digest());
     assert_eq!(**forwards.get(removed.id()).unwrap(), Member { phase: Phase::Removed, ..moved });
 }
+
+#[test]
+fn no_record_undoes_a_revocation_and_the_name_can_still_join_again() {
+    let removed = Member { phase: Phase::Removed, revoked_until: Some(1000), ..member("east", 1) };
+    let joined_again = Member {
+        incarnation: cartwheel_ring::Incarnation { generation: 1, ..Default::default() },
+        ..member("east", 1)
+    };
+    let records = [removed.clone(), joined_again.clone(), Member { revoked_until: Some(5), ..removed }];
+    let (forwards, backwards): (Members, Members) =
+        (records.iter().cloned().collect(), records.into_iter().rev().collect());
+    assert_eq!(forwards.digest(), backwards.digest());
+    assert_ne!(forwards.digest(), Members::from_iter([joined_again.clone()]).digest());
+    assert_eq!(
+        **forwards.get(joined_again.id()).unwrap(),
+        Member { revoked_until: Some(1000), ..joined_again }
+    );
+}

@@ -15,7 +15,7 @@ use crate::allowance::Allowance;
 use crate::control::Dropped;
 use crate::dial::LONGEST_PAUSE;
 use crate::handshake::Agreement;
-use crate::keys::{ClusterKey, SessionKeys};
+use crate::keys::ClusterKey;
 use crate::link::{Failure, Link};
 use crate::packet::{HandshakePacket, Kind, SessionId};
 
@@ -54,6 +54,8 @@ struct Offer {
     welcome: HandshakePacket,
     made: Instant,
     last_sent: Instant,
+    /// A revoked node can put any address in its card, so its offer must not hold up a link to that address.
+    is_revoked: bool,
 }
 
 impl Handshakes {
@@ -70,8 +72,8 @@ impl Handshakes {
         self.offers.retain(|_, offer| now < offer.made + FORGET_AFTER);
     }
 
-    pub fn offered_keys(&self, session: SessionId) -> Option<&SessionKeys> {
-        self.offers.get(&session).map(|offer| &*offer.agreement.keys)
+    pub fn offered(&self, session: SessionId) -> Option<&Agreement> {
+        self.offers.get(&session).map(|offer| &offer.agreement)
     }
 }
 
@@ -90,8 +92,9 @@ impl Peers {
                 self.hellos_due.insert((dial.next_hello, addr));
             }
             // The peer has just called, and is about to confirm. A hello now would only race with that.
-            let is_fresh =
-                |offer: &Offer| offer.agreement.peer.addr == addr && now < offer.made + LONGEST_PAUSE;
+            let is_fresh = |offer: &Offer| {
+                offer.agreement.peer.addr == addr && now < offer.made + LONGEST_PAUSE && !offer.is_revoked
+            };
             if dial.initiation.is_none()
                 && dial.hellos <= HELLOS_TO_HOLD
                 && self.handshakes.offers.values().any(is_fresh)
@@ -167,15 +170,21 @@ impl Peers {
         if self.answer_again(now, hello) {
             return false;
         }
-        let (welcome, agreement) = match self.identity.respond(hello) {
-            Ok(answered) => answered,
-            Err(refusal) => {
-                self.control().refuse(from, &refusal);
-                return true;
-            }
-        };
+        let (welcome, agreement) =
+            match self.identity.respond(hello, |credential| self.revocation_of(credential)) {
+                Ok(answered) => answered,
+                Err(refusal) => {
+                    self.control().refuse(from, &refusal);
+                    return true;
+                }
+            };
+        let is_revoked = self.revocation_of(&agreement.credential).is_some();
+        if is_revoked {
+            self.control().refuse_revoked(&agreement.peer);
+        }
         // When two hellos cross, the node with the higher address gives its own up.
         if self.identity.card.addr > agreement.peer.addr
+            && !is_revoked
             && let Some(dial) = self.dials.get_mut(&agreement.peer.addr)
         {
             dial.initiation = None;
@@ -187,7 +196,7 @@ impl Peers {
         {
             offers.remove(&oldest);
         }
-        offers.insert(agreement.id, Offer { agreement, welcome, made: now, last_sent: now });
+        offers.insert(agreement.id, Offer { agreement, welcome, made: now, last_sent: now, is_revoked });
         true
     }
 
@@ -201,6 +210,11 @@ impl Peers {
         };
         match self.identity.finish(initiation, welcome) {
             Err(refusal) => self.control().refuse(dialled, &refusal),
+            Ok(agreement) if self.turn_away(now, &agreement) => self.give_up_dial(now, dialled),
+            Ok(Agreement { refused_until: Some(until), .. }) => {
+                self.note_own_revocation(until);
+                self.give_up_dial(now, dialled);
+            }
             Ok(agreement) if agreement.peer.addr == dialled => {
                 self.establish(now, agreement, (now - self.started).saturating_sub(welcome.stamp))
             }
@@ -213,15 +227,24 @@ impl Peers {
         true
     }
 
+    /// Drops the messages that wait for an address where one end refuses the other.
+    fn give_up_dial(&mut self, now: Instant, addr: SocketAddr) {
+        self.shed(now, addr, true);
+        self.delay_next_hello(now, addr);
+    }
+
     /// The initiator has proved that it has the keys of a session that was offered to it.
     pub(super) fn confirm_offer(&mut self, now: Instant, session: SessionId) {
-        if let Some(offer) = self.handshakes.offers.remove(&session) {
+        if let Some(offer) = self.handshakes.offers.remove(&session)
+            && !self.turn_away(now, &offer.agreement)
+        {
             self.establish(now, offer.agreement, now - offer.made);
         }
     }
 
     fn establish(&mut self, now: Instant, agreement: Agreement, round_trip: Duration) {
         let (addr, peer) = (agreement.peer.addr, (self.id_of)(&agreement.peer.name));
+        self.control().note_credential(&agreement.credential);
         self.reset(addr, Failure::Forgotten);
         self.handshakes.offers.retain(|_, offer| offer.agreement.peer.addr != addr);
         self.aliases.remove(&addr);

@@ -2,6 +2,7 @@
 
 mod handshakes;
 mod receive;
+mod revocation;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -17,7 +18,7 @@ use tokio::time::Instant;
 use self::handshakes::Handshakes;
 use crate::allowance::Allowance;
 use crate::control::{Control, Dropped};
-use crate::credential::{AdmissionPublicKey, Card, NodeKey};
+use crate::credential::{AdmissionPublicKey, Card, NodeKey, Revocation};
 use crate::dial::{Dial, is_small};
 use crate::handshake::Identity;
 use crate::keys::ClusterKey;
@@ -94,6 +95,9 @@ pub struct Peers {
     /// Addresses that were answered by a node which advertises another, as a seed's may be.
     aliases: HashMap<SocketAddr, Alias>,
     handshakes: Handshakes,
+    /// By name, as given to [`Self::revoke`].
+    revoked_until: HashMap<String, u64>,
+    own_revocation: Option<Revocation>,
     /// The links that have something to send at the next flush.
     loaded: Vec<SocketAddr>,
     /// What [`Self::poll_receive`] has yet to report: resets, and a parcel of this node's messages to itself.
@@ -139,6 +143,8 @@ impl Peers {
             hellos_due: BTreeSet::new(),
             aliases: HashMap::default(),
             handshakes: Handshakes::new(),
+            revoked_until: HashMap::default(),
+            own_revocation: None,
             loaded: Vec::new(),
             resets: VecDeque::new(),
             loopback: Vec::new(),

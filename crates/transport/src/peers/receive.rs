@@ -78,6 +78,7 @@ impl Peers {
                 let handshake = packet.as_handshake(&self.cluster_keys.borrow()).ok_or(Dropped::Stranger)?;
                 self.queue_handshake(now, from, handshake);
             }
+            Kind::Revoked => self.take_notice(packet)?,
             Kind::Unknown => {
                 let addr = *self.sessions.get(&packet.session).ok_or(Dropped::Stale)?;
                 if !packet.is_unknown_from(addr, &self.cluster_keys.borrow()) {
@@ -101,11 +102,11 @@ impl Peers {
         let addr = match self.sessions.get(&packet.session) {
             Some(addr) => *addr,
             None => {
-                let Some(keys) = self.handshakes.offered_keys(packet.session) else {
+                let Some(offered) = self.handshakes.offered(packet.session) else {
                     self.answer_unknown(now, from, packet.session);
                     return Err(Dropped::Stale);
                 };
-                if !is_sealed_with(keys, packet.bytes) {
+                if !is_sealed_with(&offered.keys, packet.bytes) {
                     return Err(Dropped::Stranger);
                 }
                 self.confirm_offer(now, packet.session);
@@ -171,7 +172,7 @@ impl Peers {
 
     fn take_connection(&mut self, now: Instant, socket: TcpStream, preamble: &Preamble) -> Option<()> {
         let session = preamble.session();
-        if self.handshakes.offered_keys(session).is_some_and(|keys| preamble.verify(keys).is_some()) {
+        if self.handshakes.offered(session).is_some_and(|offered| preamble.verify(&offered.keys).is_some()) {
             self.confirm_offer(now, session);
         }
         let link = self.links.get_mut(self.sessions.get(&session)?)?;

@@ -5,3 +5,4 @@ mod delivery;
 mod network;
 mod paths;
 mod recovery;
+mod revocation;

@@ -1,4 +1,7 @@
 //! Joins, leaves and removals, as an operator would make them.
+//!
+//! Credentials are not simulated, so a removed node that runs on is treated as if the operator had readmitted it at once.
+//! To the protocol, a revoked node is only one that is cut off and then stopped, and other faults cover that.
 
 use std::time::Duration;
 
@@ -125,7 +128,7 @@ impl Cluster {
         let name = self.machines[host].member.name.clone();
         let is_taken = self.is_awake(via)
             && self.drive(via, |node, now| match standing {
-                Standing::Removed | Standing::Returned => node.remove(now, &name).is_ok(),
+                Standing::Removed | Standing::Returned => node.remove(now, &name, 0).is_ok(),
                 _ => node.leave(now, &name).is_ok(),
             });
         if is_taken && self.standing(host) != Standing::Left {

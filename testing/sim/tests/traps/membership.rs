@@ -157,3 +157,20 @@ fn nor_on_a_word_that_is_not_on_disk() {
         cluster.finish();
     }
 }
+
+/// The link has authenticated a member, but the pings that come over it introduce a node that nobody has admitted.
+#[test]
+fn a_ping_in_another_nodes_name_is_dropped() {
+    let mut cluster = Cluster::settled(Shape { nodes_per_dc: 1, ..Shape::default() }, 0);
+    let forger = cluster.node(1).expect("it runs").id();
+    let outsider = cluster.join(0);
+    cluster.tamper(move |packet| {
+        if packet.from == outsider {
+            packet.sender = forger;
+        }
+    });
+    cluster.run_for(seconds(3));
+    let member = cluster.node(0).expect("it runs");
+    assert_eq!(member.members().all().count(), 3);
+    assert!(member.counters().messages_forged > 0);
+}
