@@ -53,6 +53,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 - [Transport](transport.md): datagrams beat TCP for requests, with read p99 of 38 ms against 70 under packet loss.
 - [The link](link.md): Noise over UDP and TCP costs about half of QUIC's CPU time for a message, and each node has its own key.
+- [Revocation](revocation.md): removing a node revokes the credentials that its name had until then, and the node is told why it is refused.
 - [Path MTU](path-mtu.md): datagrams start large, and shrink only when they seem to vanish. The link has a simpler rule now.
 - [Send windows](send-windows.md): large writes wait for room in each stream, where they used to be resent until they were refused.
 - [Markers](markers.md): a background request is resent only when it is proved lost, so a slow link no longer stops catching up.
