@@ -15,6 +15,7 @@ mod merge;
 mod options;
 mod redis;
 mod store;
+mod tls_thread;
 
 pub use auth::{Role, add_token};
 pub use limits::{Meters, PoolReading, Reading};

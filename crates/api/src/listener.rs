@@ -20,6 +20,7 @@ use utoipa_axum::router::OpenApiRouter;
 use crate::auth::Credentials;
 use crate::limits::{Capacity, Credential, Limits, Metered, Meters, Protocol, Rejection, Slot, WaitingOn};
 use crate::store::Store;
+use crate::tls_thread::TlsThread;
 use crate::{Options, http, redis};
 
 /// How many connections the kernel keeps for a listener that has yet to accept them.
@@ -71,6 +72,8 @@ pub struct Shared {
     pub limits: Arc<Limits>,
     pub options: Options,
     pub started: Instant,
+    /// Present if the listeners speak TLS.
+    tls_thread: Option<TlsThread>,
 }
 
 impl Shared {
@@ -123,7 +126,9 @@ impl Listeners {
     pub async fn serve(self, handle: Handle, admin: OpenApiRouter) -> std::io::Result<()> {
         let Self { options, credentials, limits, http, redis } = self;
         let store = Store::new(handle);
-        let shared = Arc::new(Shared { store, credentials, limits, options, started: Instant::now() });
+        let tls_thread = credentials.tls().map(|_| TlsThread::start()).transpose()?;
+        let shared =
+            Arc::new(Shared { store, credentials, limits, options, started: Instant::now(), tls_thread });
         let scheduler = &shared.limits.scheduler;
         let running = tokio::spawn(scheduler.clone().run());
         // Accepting is work for whoever connects, so it takes its turns among the newcomers.
@@ -194,6 +199,9 @@ impl Listener {
         for attempt in 1u64.. {
             if attempt.is_multiple_of(ACCEPTS_IN_A_TURN) {
                 yield_now().await;
+                if let Some(tls_thread) = &shared.tls_thread {
+                    tls_thread.caught_up().await;
+                }
             }
             let accepted = tokio::select! {
                 biased;
@@ -249,9 +257,9 @@ async fn serve_connection(
     }
     let descriptor = socket.as_raw_fd();
     let socket = Metered::new(socket, client.clone());
-    let mut stream: Box<dyn Stream> = match shared.credentials.tls() {
+    let mut stream: Box<dyn Stream> = match shared.credentials.tls().zip(shared.tls_thread.as_ref()) {
         None => Box::new(socket),
-        Some(tls) => match Box::pin(tls.accept(socket)).await {
+        Some((tls, thread)) => match Box::pin(thread.shake_hands(tls, socket)).await {
             Ok(mut stream) => {
                 stream.get_mut().1.set_buffer_limit(Some(MAX_TLS_BUFFER_BYTES));
                 Box::new(stream)

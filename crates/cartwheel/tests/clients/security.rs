@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Command, Output};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use cartwheel_harness::{Cluster, Spec, wait_for};
 
 use crate::stock::with_client;
@@ -25,6 +25,12 @@ pub fn new_token(file: &Path, role: &str) -> Result<String> {
 pub struct Guarded {
     process: std::process::Child,
     pub cluster: Cluster,
+}
+
+/// In nanoseconds.
+pub struct CpuTime {
+    pub node_thread: u64,
+    pub all_threads: u64,
 }
 
 impl Guarded {
@@ -57,6 +63,16 @@ impl Guarded {
         let prepared = prepare();
         stdout(Command::new("kill").args(["-CONT", &pid]).output()?)?;
         prepared
+    }
+
+    pub fn cpu_time(&self) -> Result<CpuTime> {
+        let process = Path::new("/proc").join(self.process.id().to_string());
+        let of_thread = |folder: &Path| -> Option<u64> {
+            fs::read_to_string(folder.join("schedstat")).ok()?.split(' ').next()?.parse().ok()
+        };
+        let threads = fs::read_dir(process.join("task"))?.flatten();
+        let all_threads = threads.filter_map(|thread| of_thread(&thread.path())).sum();
+        Ok(CpuTime { node_thread: of_thread(&process).context("no schedstat")?, all_threads })
     }
 
     pub fn peak_memory_mib(&self) -> Result<u64> {

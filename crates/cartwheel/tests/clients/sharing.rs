@@ -238,7 +238,7 @@ fn buffers_of_stalled_connections_count_against_the_budget() -> Result<()> {
 }
 
 #[test]
-fn a_client_is_served_ahead_of_a_flood_of_tls_handshakes() -> Result<()> {
+fn a_client_is_served_ahead_of_a_flood_of_tls_handshakes_which_another_thread_makes() -> Result<()> {
     rlimit::increase_nofile_limit(u64::MAX)?;
     let cluster = Guarded::plan()?;
     let (token, address) =
@@ -272,6 +272,7 @@ fn a_client_is_served_ahead_of_a_flood_of_tls_handshakes() -> Result<()> {
     assert_eq!(replies.next().context("no reply")??, "+OK");
 
     let mut flood = (0..1500).map(|_| connect(address)).collect::<Result<Vec<_>, _>>()?;
+    let before = node.cpu_time()?;
     node.while_stopped(|| {
         flood.iter_mut().try_for_each(|stranger| stranger.write_all(&hello[..length]))?;
         Ok(writeln!(commands, "PING")?)
@@ -287,6 +288,9 @@ fn a_client_is_served_ahead_of_a_flood_of_tls_handshakes() -> Result<()> {
         ensure!(record_type == [22], "the hellos were not real ones");
         Ok(())
     })?;
+    let after = node.cpu_time()?;
+    let (own, all) = (after.node_thread - before.node_thread, after.all_threads - before.all_threads);
+    assert!(own < all / 2, "the node's own thread took {own} of {all} ns");
     drop(commands);
     Ok(till.wait().map(drop)?)
 }
