@@ -11,7 +11,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use cartwheel_harness::{Cluster, Spec, wait_for};
+use cartwheel_harness::{Client, Cluster, Spec, wait_for};
 use cartwheel_runtime::ClusterFile;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -324,5 +324,52 @@ fn the_secret_rotates_with_no_write_refused_and_contexts_last_until_their_key_is
     let keys: Vec<_> = files.split('"').filter(|word| word.len() == 44).collect();
     let logs: String = cluster.names().iter().map(|name| log_of(&cluster, name)).collect();
     assert!(keys.len() == 8 && !keys.iter().any(|key| logs.contains(key)));
+    Ok(())
+}
+
+fn link_resets(cluster: &Cluster) -> Result<f64> {
+    cluster
+        .names()
+        .iter()
+        .map(|name| cluster.client(name).metric("cartwheel_peer_link_resets_total", &[]))
+        .sum()
+}
+
+#[test]
+fn a_short_pause_resets_no_link() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    everyone_confirms(&cluster)?;
+    let pauses = |cluster: &Cluster| cluster.client("east-1").metric("cartwheel_pauses_total", &[]);
+    let (resets_before, pauses_before) = (link_resets(&cluster)?, pauses(&cluster)?);
+    cluster.pause("east-1")?;
+    std::thread::sleep(Duration::from_millis(600));
+    cluster.resume("east-1")?;
+    everyone_confirms(&cluster)?;
+    assert!(pauses(&cluster)? > pauses_before);
+    assert_eq!(link_resets(&cluster)?, resets_before);
+    Ok(())
+}
+
+#[test]
+fn many_large_reads_at_once_reset_no_link() -> Result<()> {
+    let cluster = three_nodes()?;
+    everyone_confirms(&cluster)?;
+    for key in 0..200 {
+        cluster
+            .client("east-1")
+            .send("PUT", &format!("/v1/objects/{key}?w=3"), &[], &vec![7; 1 << 20])?
+            .json()?;
+    }
+    let before = link_resets(&cluster)?;
+    std::thread::scope(|scope| {
+        let clients = (0..200).map(|key| (key, cluster.client("east-1")));
+        let read = |(key, mut client): (usize, Client)| {
+            scope.spawn(move || client.object(&key.to_string())?.json().map(drop))
+        };
+        Vec::from_iter(clients.map(read))
+            .into_iter()
+            .try_for_each(|reader| reader.join().expect("a reader panicked"))
+    })?;
+    assert_eq!(link_resets(&cluster)?, before);
     Ok(())
 }

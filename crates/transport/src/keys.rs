@@ -1,11 +1,16 @@
 //! Symmetric keys: those that follow from the cluster's secret, and those that a handshake agrees on.
 
+use std::time::UNIX_EPOCH;
+
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use rand::rngs::OsRng;
 use rand::{RngCore, TryRngCore};
 
 pub(crate) const TAG_BYTES: usize = 16;
+const SALT_BYTES: usize = 4;
+/// What [`SessionKeys::seal`] appends.
+pub(crate) const SEAL_BYTES: usize = TAG_BYTES + SALT_BYTES;
 
 /// Asks the kernel, because the process's own generator would go back with a memory snapshot.
 pub(crate) fn random_bytes<const N: usize>() -> [u8; N] {
@@ -62,8 +67,10 @@ impl Channel {
 
 /// The two keys that a Noise handshake ends with, used with AES-256-GCM-SIV (RFC 8452).
 ///
-/// A machine that is put back to a memory snapshot uses its nonces again until it notices. Under plain GCM that
-/// gives away both plaintexts and the means to forge more. Under SIV it shows only whether they are equal.
+/// A machine that is put back to a memory snapshot uses its numbers again. So a nonce also has a *salt*, which is
+/// read from the clock and sent with the tag. The salt differs after a revert whether or not the node has noticed one.
+/// Should a nonce repeat all the same, SIV shows only whether the two plaintexts are equal, where plain GCM would
+/// give both away.
 pub(crate) struct SessionKeys {
     sending: LessSafeKey,
     receiving: LessSafeKey,
@@ -75,23 +82,44 @@ impl SessionKeys {
         Self { sending: LessSafeKey::new(key(sending)), receiving: LessSafeKey::new(key(receiving)) }
     }
 
-    /// Encrypts `bytes[from..]` in place, and appends the tag.
+    /// Encrypts `bytes[from..]` in place, and appends the tag and the salt.
     pub fn seal(&self, channel: Channel, number: u64, bytes: &mut Vec<u8>, from: usize) {
-        let tag =
-            self.sending.seal_in_place_separate_tag(nonce(channel, number), Aad::empty(), &mut bytes[from..]);
+        let nanoseconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
+        self.seal_with((nanoseconds as u32).to_le_bytes(), channel, number, bytes, from);
+    }
+
+    fn seal_with(
+        &self,
+        salt: [u8; SALT_BYTES],
+        channel: Channel,
+        number: u64,
+        bytes: &mut Vec<u8>,
+        from: usize,
+    ) {
+        let tag = self.sending.seal_in_place_separate_tag(
+            nonce(salt, channel, number),
+            Aad::empty(),
+            &mut bytes[from..],
+        );
         bytes.extend_from_slice(tag.expect("a record is far below the cipher's limit").as_ref());
+        bytes.extend(salt);
     }
 
     /// Decrypts in place. A failure garbles `sealed`.
     pub fn open<'a>(&self, channel: Channel, number: u64, sealed: &'a mut [u8]) -> Option<&'a [u8]> {
-        self.receiving.open_in_place(nonce(channel, number), Aad::empty(), sealed).ok().map(|plain| &*plain)
+        let (sealed, salt) = sealed.split_last_chunk_mut()?;
+        self.receiving
+            .open_in_place(nonce(*salt, channel, number), Aad::empty(), sealed)
+            .ok()
+            .map(|plain| &*plain)
     }
 }
 
-fn nonce(channel: Channel, number: u64) -> Nonce {
+/// Seven bytes of the number are enough: a link lasts a day at most.
+fn nonce(salt: [u8; SALT_BYTES], channel: Channel, number: u64) -> Nonce {
     let mut nonce = [0; 12];
-    nonce[0] = channel as u8;
-    nonce[4..].copy_from_slice(&number.to_le_bytes());
+    nonce[..SALT_BYTES].copy_from_slice(&salt);
+    nonce[SALT_BYTES..].copy_from_slice(&(number << 8 | channel as u64).to_le_bytes());
     Nonce::assume_unique_for_key(nonce)
 }
 
@@ -100,11 +128,26 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_number_that_is_used_twice_gives_nothing_away() {
+    fn a_number_that_is_used_again_after_a_revert_has_another_nonce() {
+        let (near, far) = (SessionKeys::new([1; 32], [2; 32]), SessionKeys::new([2; 32], [1; 32]));
+        let [first, second] = [(); 2].map(|()| {
+            std::thread::sleep(std::time::Duration::from_millis(20));
+            let mut sealed = b"two mugs".to_vec();
+            near.seal(Channel::Datagrams, 7, &mut sealed, 0);
+            sealed
+        });
+        assert_ne!(first[..8], second[..8], "one plaintext has one ciphertext under one nonce");
+        for mut sealed in [first, second] {
+            assert_eq!(far.open(Channel::Datagrams, 7, &mut sealed), Some(&b"two mugs"[..]));
+        }
+    }
+
+    #[test]
+    fn a_nonce_that_is_used_twice_gives_nothing_away() {
         let keys = SessionKeys::new([1; 32], [2; 32]);
         let [first, second] = [b"two mugs, one pen", b"two mugs, one pin"].map(|parcel| {
             let mut sealed = parcel.to_vec();
-            keys.seal(Channel::Datagrams, 7, &mut sealed, 0);
+            keys.seal_with([0; SALT_BYTES], Channel::Datagrams, 7, &mut sealed, 0);
             sealed
         });
         assert_ne!(first[..8], second[..8], "the same key stream was used twice");

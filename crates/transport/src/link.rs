@@ -242,7 +242,9 @@ impl Link {
             (frame, self.route, patience(self.round_trip()));
         let connection = self.connection(self.channel_for(traffic), outlet);
         if connection.queues().backlog(traffic) > MAX_BACKLOG_BYTES {
-            return Err(Failure::StreamFull);
+            outlet.control().count_dropped(Dropped::QueueFull);
+            // The other classes are on a stream only for their size. They may be lost, as their datagrams may.
+            return if traffic.needs_stream() { Err(Failure::StreamFull) } else { Ok(()) };
         }
         outlet.count_frame(route, traffic, &parcel);
         connection.push(traffic, parcel, patience, outlet.control());

@@ -2,11 +2,11 @@
 //!
 //! ```text
 //! packet   = kind:u8 length:u16 session:u64 body
-//! Hello    : stamp:u64 noise mac      asks for a session, whose id the initiator draws at random
-//! Welcome  : stamp:u64 noise mac      grants it, and repeats the hello's stamp
-//! Datagram : number:u32 sealed tag    carries messages
-//! Unknown  : mac                      says that a datagram named a session which its receiver does not have
-//! Revoked  : sealed(until:u64) tag    answers a welcome that showed a revoked credential
+//! Hello    : stamp:u64 noise mac           asks for a session, whose id the initiator draws at random
+//! Welcome  : stamp:u64 noise mac           grants it, and repeats the hello's stamp
+//! Datagram : number:u32 sealed tag salt    carries messages
+//! Unknown  : mac                           says that a datagram named a session which its receiver does not have
+//! Revoked  : sealed(until:u64) tag salt    answers a welcome that showed a revoked credential
 //! ```
 //!
 //! Packets state their length because the kernel may hand over several from one sender as a single train.
@@ -15,7 +15,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use crate::handshake::Agreement;
-use crate::keys::{Channel, ClusterKey, SessionKeys, TAG_BYTES};
+use crate::keys::{Channel, ClusterKey, SEAL_BYTES, SessionKeys, TAG_BYTES};
 
 pub(crate) const HEADER_BYTES: usize = 11;
 /// Fits the usual 1,500-byte packet, with room for IPv6 and a tunnel.
@@ -124,7 +124,7 @@ pub(crate) fn encode_unknown(session: SessionId, sender: SocketAddr, cluster_key
 
 pub(crate) fn encode_revoked(agreement: &Agreement, until: u64) -> Vec<u8> {
     let mut out = Vec::new();
-    write_header(&mut out, Kind::Revoked, HEADER_BYTES + size_of::<u64>() + TAG_BYTES, agreement.id);
+    write_header(&mut out, Kind::Revoked, HEADER_BYTES + size_of::<u64>() + SEAL_BYTES, agreement.id);
     out.extend(until.to_le_bytes());
     agreement.keys.seal(Channel::Notice, 0, &mut out, HEADER_BYTES);
     out

@@ -9,14 +9,14 @@
 use std::sync::Arc;
 
 use crate::control::Dropped;
-use crate::keys::{Channel, SessionKeys, TAG_BYTES};
+use crate::keys::{Channel, SEAL_BYTES, SessionKeys};
 use crate::loss::Count;
 use crate::packet::{self, HEADER_BYTES, Kind, SessionId};
 
 const NUMBER_BYTES: usize = 4;
 const REMARKS_BYTES: usize = 7;
 /// What a datagram adds to its parcel.
-pub(crate) const OVERHEAD_BYTES: usize = HEADER_BYTES + NUMBER_BYTES + REMARKS_BYTES + TAG_BYTES;
+pub(crate) const OVERHEAD_BYTES: usize = HEADER_BYTES + NUMBER_BYTES + REMARKS_BYTES + SEAL_BYTES;
 /// A session ends here, well before its numbers run out.
 const MAX_SERIAL: u32 = (1 << 31) - (1 << 24);
 /// More missing in a row than this is an outage or a full queue, which second copies would not survive.

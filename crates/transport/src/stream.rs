@@ -2,8 +2,8 @@
 //!
 //! ```text
 //! connection = preamble record*      the dialler sends the preamble, and then both ends send records
-//! preamble   = session:u64 channel:u8 tag
-//! record     = length:u32 sealed(bytes frame_length:u32) tag
+//! preamble   = session:u64 channel:u8 tag salt
+//! record     = length:u32 sealed(bytes frame_length:u32) tag salt
 //! ```
 //!
 //! A frame is a parcel of one class's messages. The classes take turns. A small frame is one record, and has a
@@ -26,13 +26,13 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
 
 use crate::control::{Control, Gauge, Share};
-use crate::keys::{Channel, SessionKeys, TAG_BYTES};
+use crate::keys::{Channel, SEAL_BYTES, SessionKeys};
 use crate::packet::SessionId;
 use crate::parcel::{CLASSES, MAX_MESSAGE_BYTES, Traffic};
 
 pub(crate) const LENGTH_BYTES: usize = 4;
 /// What a record adds to its bytes.
-pub(crate) const RECORD_OVERHEAD_BYTES: usize = 2 * LENGTH_BYTES + TAG_BYTES;
+pub(crate) const RECORD_OVERHEAD_BYTES: usize = 2 * LENGTH_BYTES + SEAL_BYTES;
 /// A frame takes no further message once it is this large.
 pub(crate) const FULL_FRAME_BYTES: usize = 32 << 10;
 const LARGEST_SMALL_FRAME_BYTES: usize = 128 << 10;
@@ -72,7 +72,7 @@ pub(crate) struct Frame {
 }
 
 /// Proves that a connection belongs to a session. Its tag is that of the channel's record 0, which is empty.
-pub(crate) struct Preamble(pub [u8; 9 + TAG_BYTES]);
+pub(crate) struct Preamble(pub [u8; 9 + SEAL_BYTES]);
 
 impl Preamble {
     fn encode(session: SessionId, channel: Channel, keys: &SessionKeys) -> Vec<u8> {
@@ -258,7 +258,7 @@ impl Records {
     fn seal(&mut self, bytes: &[u8], frame_length: usize, out: &mut Vec<u8>) {
         self.number += 1;
         out.reserve(RECORD_OVERHEAD_BYTES + bytes.len());
-        out.extend(((bytes.len() + LENGTH_BYTES + TAG_BYTES) as u32).to_le_bytes());
+        out.extend(((bytes.len() + LENGTH_BYTES + SEAL_BYTES) as u32).to_le_bytes());
         let from = out.len();
         out.extend_from_slice(bytes);
         out.extend((frame_length as u32).to_le_bytes());

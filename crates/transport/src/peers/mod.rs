@@ -71,8 +71,8 @@ pub enum Event<'a> {
         traffic: Traffic,
         bytes: &'a [u8],
     },
-    /// Anything that was sent to this peer or by it before now may be lost. No message on a stream is lost, or
-    /// arrives out of order, without this being reported at its sender.
+    /// Anything that was sent to this peer or by it before now may be lost. No message of a class that
+    /// [needs a stream](Traffic::needs_stream) is lost, or arrives out of order, without this being reported at its sender.
     Reset(u64),
 }
 
@@ -328,8 +328,9 @@ impl Peers {
         times.into_iter().flatten().fold(self.next_sweep, Instant::min)
     }
 
-    /// Forgets every key that a handshake has made, so that none is used again. For a process that may have been put
-    /// back to a memory snapshot. Each link is reset, and is made again by the next message for it.
+    /// Forgets every key that a handshake has made, so that none is used again. A process that has been put back to a
+    /// memory snapshot has forgotten which packets it has taken since, and would take a recording of them again.
+    /// Each link is reset, and is made again by the next message for it.
     pub fn rekey(&mut self) {
         self.reset_where(Failure::Reverted, |_| true);
         self.abandon_handshakes(|_| true);

@@ -162,6 +162,20 @@ async fn a_stalled_stream_holds_up_no_datagram_and_refuses_hedges_and_resets_whe
     assert!(a.control().queued_bytes() < 2 << 20);
 }
 
+#[tokio::test]
+async fn a_burst_of_large_replies_is_cut_short_and_resets_nothing() {
+    let (mut a, mut b) = pair().await;
+    a.reaches(&mut b).await;
+    a.send(b.id, Traffic::Ordered, b"before");
+    (0..100).for_each(|_| a.send(b.id, Traffic::Request, &[0; 1 << 20]));
+    a.send(b.id, Traffic::Ordered, b"after");
+    assert!(a.control().queued_bytes() < 35 << 20);
+    let dropped = a.control().dropped(Dropped::QueueFull) as usize;
+    a.run_with(&mut b, |b| b.received.len() == 102 - dropped).await;
+    assert!((60..70).contains(&dropped), "{dropped}");
+    assert!(a.resets.is_empty() && b.resets.is_empty());
+}
+
 /// Both ends send numbered messages on three streams while the link is rekeyed, cut, narrowed and delayed.
 #[tokio::test]
 async fn a_stream_delivers_in_order_and_skips_a_message_only_if_both_ends_are_told() {
