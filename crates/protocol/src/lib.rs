@@ -46,7 +46,7 @@ pub use cartwheel_causal::Timestamp;
 pub use counters::Counters;
 pub use identity::{Departure, PauseDetector, PauseEpoch};
 pub use membership::RollCall;
-pub use message::{Message, NotAMessage, WIRE_VERSION};
+pub use message::{Message, NotAMessage, OLDEST_PEER_VERSION, WIRE_VERSION};
 pub use message_kinds::{KindSent, MessagesSent};
 pub use node::Node;
 pub use output::{Destination, Output, Traffic};

@@ -1,7 +1,7 @@
 //! What nodes say to each other.
 //!
-//! Messages are postcard-encoded, so fields and variants are known by their order. Any change but a new
-//! last variant needs a new [`WIRE_VERSION`].
+//! Messages are postcard-encoded, so fields and variants are known by their order. Any change needs a new
+//! [`WIRE_VERSION`].
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +23,10 @@ use crate::store::{Cursor, Description, Digest, HashRange, Lens, Page, Parcel, P
 use crate::{Time, Traffic};
 
 pub const WIRE_VERSION: u8 = 4;
+/// The oldest [`WIRE_VERSION`] that may share a cluster with this build. It may be lower than this build's own only if
+/// every change since is a new last variant, and the protocols keep their promises while older peers drop those unread.
+/// `scripts/upgrade` tests that.
+pub const OLDEST_PEER_VERSION: u8 = WIRE_VERSION;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Message {

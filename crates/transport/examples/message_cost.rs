@@ -48,6 +48,7 @@ async fn node(
     let card = |index: usize| Card { name: (index + 1).to_string(), dc: String::new(), addr: addrs[index] };
     let settings = Settings {
         cluster_id: "shop".into(),
+        wire: cartwheel_transport::WireVersion::only(1),
         secrets: vec![[1; 32]],
         admission: operator.public(),
         datacenters: Vec::new(),

@@ -10,6 +10,7 @@ use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::random_bytes;
+use crate::version::WireVersion;
 
 /// Who a process says that it is, and where it listens.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,8 +56,10 @@ pub struct NodeKey {
 /// Why a credential or a handshake was not accepted.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
-    #[error("it has another cluster file, or runs another version")]
+    #[error("it has another cluster file")]
     NotOurs,
+    #[error("it has {theirs}, but this node has {ours}")]
+    OtherVersion { theirs: WireVersion, ours: WireVersion },
     #[error("its credential was not signed by this cluster's admission key")]
     NotAdmitted,
     #[error("its credential is for another private key")]

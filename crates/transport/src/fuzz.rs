@@ -18,6 +18,7 @@ use crate::packet::{HandshakePacket, Kind, MAX_PACKET_BYTES, NOISE_MESSAGE_BYTES
 use crate::parcel::{self, Traffic};
 use crate::session::{OVERHEAD_BYTES, Remarks, Session};
 use crate::stream::{LARGE_FRAMES_BYTES, Preamble, Queues, Reader, Records};
+use crate::version::WireVersion;
 
 const SESSION: SessionId = SessionId([7; 8]);
 
@@ -45,7 +46,8 @@ pub(crate) fn control() -> Control {
 pub(crate) fn identity(name: &str) -> Identity {
     let operator = AdmissionKey([2; 32]);
     let card = Card { name: name.into(), dc: "east".into(), addr: ([127, 0, 0, 1], 7000).into() };
-    Identity::new(card, operator.admit(name, "east", 0), operator.public()).expect("the name is short")
+    Identity::new(card, operator.admit(name, "east", 0), operator.public(), WireVersion::only(1))
+        .expect("the name is short")
 }
 
 /// The keys at the two ends of a session.

@@ -14,14 +14,16 @@ use snow::{Builder, HandshakeState};
 use crate::credential::{AdmissionPublicKey, Card, Credential, NodeKey, Refusal};
 use crate::keys::{ClusterKey, SessionKeys, TAG_BYTES, random_bytes};
 use crate::packet::{HandshakePacket, Kind, NOISE_MESSAGE_BYTES, SessionId};
+use crate::version::WireVersion;
 
 const PROTOCOL: &str = "Noise_IXpsk0_25519_AESGCM_SHA256";
 /// What a Noise message leaves after an ephemeral key, a sealed static key and the payload's tag.
 const PAYLOAD_BYTES: usize = NOISE_MESSAGE_BYTES - 32 - (32 + TAG_BYTES) - TAG_BYTES;
 
-/// The payload of both messages.
+/// The payload of both messages. It is padded with zeros, so a later build may add optional fields at the end.
 #[derive(Serialize, Deserialize)]
 struct Introduction {
+    wire: WireVersion,
     card: Card,
     credential: Credential,
     /// In a welcome: the initiator's credential is revoked, with all of its name that were issued until this time.
@@ -34,6 +36,7 @@ pub(crate) struct Identity {
     pub credential: Credential,
     private_key: [u8; 32],
     admission: AdmissionPublicKey,
+    wire: WireVersion,
 }
 
 /// A handshake that this node has begun. The same hello is sent until it is answered, so a dead peer costs no
@@ -59,15 +62,17 @@ pub(crate) struct Agreement {
 
 impl Identity {
     /// `None` if the names are too long for a handshake.
-    pub fn new(card: Card, key: NodeKey, admission: AdmissionPublicKey) -> Option<Self> {
-        let identity = Self { card, credential: key.credential, private_key: key.private_key, admission };
+    pub fn new(card: Card, key: NodeKey, admission: AdmissionPublicKey, wire: WireVersion) -> Option<Self> {
+        let identity =
+            Self { card, credential: key.credential, private_key: key.private_key, admission, wire };
         identity.payload(Some(u64::MAX)).map(|_| identity)
     }
 
     fn payload(&self, refused_until: Option<u64>) -> Option<[u8; PAYLOAD_BYTES]> {
         let mut payload = [0; PAYLOAD_BYTES];
         let (card, credential) = (self.card.clone(), self.credential.clone());
-        postcard::to_slice(&Introduction { card, credential, refused_until }, &mut payload).ok()?;
+        postcard::to_slice(&Introduction { wire: self.wire, card, credential, refused_until }, &mut payload)
+            .ok()?;
         Some(payload)
     }
 
@@ -123,6 +128,9 @@ impl Identity {
         let peer: Introduction = postcard::from_bytes(&payload).map_err(|_| Refusal::NotOurs)?;
         let public_key = state.get_remote_static().unwrap_or_default();
         peer.credential.check(self.admission, public_key, &peer.card.name, &peer.card.dc)?;
+        if !self.wire.works_with(peer.wire) {
+            return Err(Refusal::OtherVersion { theirs: peer.wire, ours: self.wire });
+        }
         Ok(peer)
     }
 }
@@ -135,7 +143,7 @@ fn agree(state: &mut HandshakeState, hello: &HandshakePacket, peer: Introduction
         true => SessionKeys::new(initiators, responders),
         false => SessionKeys::new(responders, initiators),
     };
-    let Introduction { card: peer, credential, refused_until } = peer;
+    let Introduction { card: peer, credential, refused_until, .. } = peer;
     Agreement {
         id: hello.session,
         peer,
@@ -192,10 +200,33 @@ mod tests {
     }
 
     #[test]
+    fn two_builds_shake_hands_only_if_the_newer_can_work_with_the_older() {
+        let build =
+            |name, own, oldest_peer| Identity { wire: WireVersion { own, oldest_peer }, ..identity(name) };
+        let old = build("old", 4, 4);
+        for (own, oldest_peer, is_accepted) in [(4, 3, true), (5, 4, true), (5, 5, false), (6, 5, false)] {
+            let new = build("new", own, oldest_peer);
+            for (caller, called) in [(&old, &new), (&new, &old)] {
+                let refusal = called.respond(&caller.initiate(cluster_key()).hello, |_| None).err();
+                let expected = Refusal::OtherVersion { theirs: caller.wire, ours: called.wire };
+                assert_eq!(refusal, (!is_accepted).then_some(expected));
+            }
+        }
+    }
+
+    #[test]
     fn the_longest_names_fit_a_handshake() {
         let (name, operator) = ("n".repeat(63), AdmissionKey::generate());
         let card =
             Card { name: format!("{name}~0badcafe"), dc: name.clone(), addr: "[::1]:65535".parse().unwrap() };
-        assert!(Identity::new(card, operator.admit(&name, &name, u64::MAX), operator.public()).is_some());
+        assert!(
+            Identity::new(
+                card,
+                operator.admit(&name, &name, u64::MAX),
+                operator.public(),
+                WireVersion::only(u8::MAX)
+            )
+            .is_some()
+        );
     }
 }

@@ -35,6 +35,7 @@ mod session;
 mod shaping;
 mod socket;
 mod stream;
+mod version;
 
 pub use control::{Control, Dropped, Sent};
 pub use credential::{AdmissionKey, AdmissionPublicKey, Card, Credential, NodeKey, Refusal, Revocation};
@@ -42,3 +43,4 @@ pub use parcel::{MAX_MESSAGE_BYTES, Traffic};
 pub use peers::{Event, Peers, Settings, To};
 pub use shaping::{Link, WrongLink};
 pub use socket::Sockets;
+pub use version::WireVersion;

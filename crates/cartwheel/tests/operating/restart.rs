@@ -1,14 +1,23 @@
-//! The runbook's rolling restart.
+//! The runbook's rolling restart, which is also its upgrade.
+
+use std::fs;
+use std::os::unix::fs::symlink;
 
 use anyhow::{Result, ensure};
 use cartwheel_checker::{FaultKind, Operation, Outcome, Request, check};
-use cartwheel_harness::{Cluster, Recorder, Workload};
+use cartwheel_harness::{Cluster, Recorder, Spec, Workload};
 
-use crate::{Run, cartwheel, spec};
+use crate::{BINARY, Run, cartwheel, spec};
 
+/// `scripts/upgrade` runs this with another build in `UPGRADE_FROM`, which the nodes then run until their restart.
 #[test]
 fn a_rolling_restart_under_load_refuses_no_write() -> Result<()> {
-    let mut cluster = Cluster::start(spec(2))?;
+    let folder = tempfile::tempdir()?;
+    let installed = folder.path().join("cartwheel");
+    symlink(std::env::var_os("UPGRADE_FROM").unwrap_or(BINARY.into()), &installed)?;
+    let mut cluster = Cluster::start(Spec { binary: installed.clone(), ..spec(2) })?;
+    fs::remove_file(&installed)?;
+    symlink(BINARY, &installed)?;
     // Shoppers go on sending to a node as it stops: nothing drains it first.
     let recorder = Recorder::start(cluster.targets(), Workload { patient: true, ..Workload::default() });
     for name in cluster.names() {

@@ -29,6 +29,7 @@ use crate::parcel::{self, MAX_MESSAGE_BYTES, Traffic};
 use crate::shaping::{self, Shape};
 use crate::socket::{DatagramSocket, Inbox, Sockets};
 use crate::stream::{Arrival, LARGE_FRAMES_BYTES, Surroundings};
+use crate::version::WireVersion;
 use crate::{accept, dial};
 
 /// When more than this waits for all peers together, the peer with the most loses it.
@@ -45,6 +46,7 @@ const UNKNOWN_BURST: u32 = 1024;
 pub struct Settings {
     /// Nodes that differ in this do not shake hands.
     pub cluster_id: String,
+    pub wire: WireVersion,
     /// As for [`Control::set_secrets`].
     pub secrets: Vec<[u8; 32]>,
     pub admission: AdmissionPublicKey,
@@ -122,9 +124,9 @@ struct Alias {
 impl Peers {
     /// Must be called within a tokio runtime, which then runs the TCP connections.
     pub fn start(sockets: Sockets, settings: Settings) -> io::Result<Self> {
-        let Settings { cluster_id, secrets, admission, datacenters, card, key, id_of } = settings;
-        let identity =
-            Identity::new(card, key, admission).ok_or(io::Error::other("the node's name is too long"))?;
+        let Settings { cluster_id, wire, secrets, admission, datacenters, card, key, id_of } = settings;
+        let identity = Identity::new(card, key, admission, wire)
+            .ok_or(io::Error::other("the node's name is too long"))?;
         let control = Control::new(&cluster_id, &secrets, &datacenters);
         let (cluster_keys, shaping) = (control.watch_cluster_keys(), control.watch_links());
         let (arriving, arrivals) = mpsc::channel(MAX_WAITING_ARRIVALS);
@@ -389,6 +391,7 @@ mod tests {
         let (sockets, operator) = (Sockets::bind(([127, 0, 0, 1], 0).into()).unwrap(), AdmissionKey([2; 32]));
         let settings = Settings {
             cluster_id: "shop".into(),
+            wire: WireVersion::only(1),
             secrets: vec![[1; 32]],
             admission: operator.public(),
             datacenters: Vec::new(),

@@ -8,7 +8,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use cartwheel_transport::{
-    AdmissionKey, Card, Control, Event, NodeKey, Peers, Settings, Sockets, To, Traffic,
+    AdmissionKey, Card, Control, Event, NodeKey, Peers, Settings, Sockets, To, Traffic, WireVersion,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
@@ -71,6 +71,7 @@ pub fn key(id: u64) -> NodeKey {
 pub fn start_peers(sockets: Sockets, card: Card, secret: [u8; 32], key: NodeKey) -> Peers {
     let settings = Settings {
         cluster_id: "shop".into(),
+        wire: WireVersion::only(1),
         secrets: vec![secret],
         admission: OPERATOR.public(),
         datacenters: vec!["east".into()],
