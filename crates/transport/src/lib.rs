@@ -5,10 +5,8 @@
 //!
 //! - Small requests, replies and gossip travel as **datagrams**. These may be lost or reordered, but never wait for
 //!   one another. All that one turn of the node's loop sends to a peer shares a packet.
-//! - Everything else travels on a **stream** for its class of [`Traffic`], over TCP. A stream delivers every message
-//!   in order, or the link reports [`Event::Reset`].
-//! - A request, reply or gossip message that is too large for a datagram goes by stream too, but is dropped if that
-//!   stream is full.
+//! - Everything else travels on a **stream** for its class of [`Traffic`], over TCP. A full stream takes no further
+//!   message. It delivers those that it has taken in order, or the link reports [`Event::Reset`].
 //!
 //! Whatever goes wrong with a link, the cure is the same: the link is reset, and the next message makes a new one.
 //!

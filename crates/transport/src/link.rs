@@ -38,7 +38,8 @@ pub(crate) enum Failure {
     /// One of its TCP connections ended, or could not be made.
     Closed,
     Silent,
-    StreamFull,
+    /// Too much waits for all peers together, and this one had the most.
+    OutOfMemory,
     /// Link shaping has cut it.
     Cut,
     /// The peer does not know the session, or has made a new one.
@@ -231,24 +232,26 @@ impl Link {
             (None, Some(due)) if outlet.next_due().is_some_and(|next| next <= due) => {
                 outlet.hold_frame(due, frame)
             }
-            (None, _) => return self.push_frame(frame, outlet),
+            (None, _) => {
+                self.push_frame(frame, outlet);
+                true
+            }
         };
         if is_held { Ok(()) } else { Err(Failure::Cut) }
     }
 
-    /// Puts a frame on its stream, once link shaping has let it go.
-    pub fn push_frame(&mut self, frame: HeldFrame, outlet: &Outlet) -> Result<(), Failure> {
+    /// Puts a frame on its stream, once link shaping has let it go. A full stream drops it, and the protocols find
+    /// that out as they would any loss. A reset would also lose all that is waiting, in every class.
+    pub fn push_frame(&mut self, frame: HeldFrame, outlet: &Outlet) {
         let (HeldFrame { traffic, parcel, .. }, route, patience) =
             (frame, self.route, patience(self.round_trip()));
         let connection = self.connection(self.channel_for(traffic), outlet);
         if connection.queues().backlog(traffic) > MAX_BACKLOG_BYTES {
             outlet.control().count_dropped(Dropped::QueueFull);
-            // The other classes are on a stream only for their size. They may be lost, as their datagrams may.
-            return if traffic.needs_stream() { Err(Failure::StreamFull) } else { Ok(()) };
+            return;
         }
         outlet.count_frame(route, traffic, &parcel);
         connection.push(traffic, parcel, patience, outlet.control());
-        Ok(())
     }
 
     /// If both ends dial for background traffic at once, each keeps to its own connection, and so to its order.

@@ -73,8 +73,8 @@ pub enum Event<'a> {
         traffic: Traffic,
         bytes: &'a [u8],
     },
-    /// Anything that was sent to this peer or by it before now may be lost. No message of a class that
-    /// [needs a stream](Traffic::needs_stream) is lost, or arrives out of order, without this being reported at its sender.
+    /// Anything that was sent to this peer or by it before now may be lost. No message that a stream has taken
+    /// is lost, or arrives out of order, without this being reported at its sender.
     Reset(u64),
 }
 
@@ -253,7 +253,7 @@ impl Peers {
         let dials = self.dials.iter().map(|(addr, dial)| (dial.queued_bytes(), *addr));
         let Some((1.., addr)) = links.chain(dials).max() else { return false };
         self.shed(Instant::now(), addr, true);
-        self.reset(addr, Failure::StreamFull);
+        self.reset(addr, Failure::OutOfMemory);
         true
     }
 
@@ -300,9 +300,8 @@ impl Peers {
         while let Some(frame) = self.outlet.release(now) {
             if let Some(&addr) = self.sessions.get(&frame.session)
                 && let Some(link) = self.links.get_mut(&addr)
-                && let Err(failure) = link.push_frame(frame, &self.outlet)
             {
-                self.reset(addr, failure);
+                link.push_frame(frame, &self.outlet);
             }
         }
         self.outlet.flush();

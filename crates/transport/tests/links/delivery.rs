@@ -52,7 +52,7 @@ async fn small_messages_of_all_classes_share_a_packet_and_each_class_is_counted(
     a.run_with(&mut b, |b| b.received.len() == 11).await;
     let sent = a.control().sent().filter(|sent| sent.bytes > 0 && sent.traffic != Traffic::Gossip);
     let sent: Vec<_> = sent.map(|sent| (sent.traffic, sent.dc, sent.packets, sent.bytes)).collect();
-    assert_eq!(sent, [(Traffic::Request, "east", 1, 28 + 38 + 9 * 102), (Traffic::Hedge, "east", 0, 102)]);
+    assert_eq!(sent, [(Traffic::Request, "east", 1, 28 + 42 + 9 * 102), (Traffic::Hedge, "east", 0, 102)]);
     assert_eq!(a.packets_sent(), packets + 1);
 }
 

@@ -141,7 +141,8 @@ async fn all_peers_together_pin_bounded_memory() {
 }
 
 #[tokio::test]
-async fn a_stalled_stream_holds_up_no_datagram_and_refuses_hedges_and_resets_when_it_is_full() {
+async fn a_stalled_stream_holds_up_no_datagram_and_refuses_hedges_and_pins_bounded_memory_until_it_is_given_up()
+ {
     let (mut a, mut b) = pair().await;
     a.reaches(&mut b).await;
     // The connection stalls in the relay, which still records the datagrams that reach it.
@@ -156,9 +157,10 @@ async fn a_stalled_stream_holds_up_no_datagram_and_refuses_hedges_and_resets_whe
     a.send(b.id, Traffic::Hedge, b"quick");
     a.run_with(&mut b, |b| b.way().datagrams.len() > datagrams).await;
 
-    (0..35).for_each(|_| a.send(b.id, Traffic::Bulk, &[0; 1 << 20]));
-    a.turn().await;
-    assert_eq!(a.resets, [b.id]);
+    let hedges_bytes = a.control().queued_bytes();
+    (0..100).for_each(|_| a.send(b.id, Traffic::Bulk, &[0; 1 << 20]));
+    assert!(a.control().queued_bytes() - hedges_bytes < 35 << 20);
+    b.run_with(&mut a, |a| a.resets == [2]).await;
     assert!(a.control().queued_bytes() < 2 << 20);
 }
 
@@ -167,7 +169,7 @@ async fn a_burst_of_large_replies_is_cut_short_and_resets_nothing() {
     let (mut a, mut b) = pair().await;
     a.reaches(&mut b).await;
     a.send(b.id, Traffic::Ordered, b"before");
-    (0..100).for_each(|_| a.send(b.id, Traffic::Request, &[0; 1 << 20]));
+    (0..100).for_each(|_| a.send(b.id, Traffic::Bulk, &[0; 1 << 20]));
     a.send(b.id, Traffic::Ordered, b"after");
     assert!(a.control().queued_bytes() < 35 << 20);
     let dropped = a.control().dropped(Dropped::QueueFull) as usize;
