@@ -6,7 +6,7 @@ use cartwheel_disk::{Batch, Edit};
 use cartwheel_protocol::{Destination, Message, Node, Output, Time, Traffic};
 use cartwheel_ring::Partition;
 
-use super::{Cluster, Event, Host, Packet, REOPEN_DELAY};
+use super::{Cluster, Event, Host, Packet, REOPEN_DELAY, Standing};
 
 impl Cluster {
     pub fn run_for(&mut self, duration: Duration) {
@@ -142,10 +142,16 @@ impl Cluster {
     fn send(&mut self, from: Host, to: Destination, traffic: Traffic, message: &Message) {
         let process = self.machines[from].process.as_ref().expect("it is running");
         let sender = process.node.id();
+        let has_outlived_its_seeds = || {
+            self.standing(from).is_staying()
+                && process.seeds.iter().all(|seed| self.standing(*seed) == Standing::Left)
+        };
         let (host, receiver) = match to {
-            Destination::Seed(seed) if process.node.status().founded => (process.seeds.get(seed), None),
-            // Nobody can call on a newcomer that nobody has heard of. So its seeds are host names, which follow a
-            // replacement, as its operator would have to see to.
+            Destination::Seed(seed) if process.node.status().founded && !has_outlived_its_seeds() => {
+                (process.seeds.get(seed), None)
+            }
+            // Nobody can call on a newcomer that nobody has heard of, or on a member that has moved and whose seeds have
+            // all gone for good. So their seeds are host names, which follow a replacement, as an operator would see to.
             Destination::Seed(seed) => {
                 (self.hosts.get(&self.machines[process.seeds[seed]].member.id()), None)
             }
