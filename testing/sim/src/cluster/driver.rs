@@ -78,12 +78,6 @@ impl Cluster {
         let now = clock.read(self.now);
         let released = self.node_mut(host).counters().rows_released;
         let result = event(self.node_mut(host), now);
-        if self.node_mut(host).counters().rows_released > released {
-            // Every partition has the same number.
-            let owners = self.node_mut(host).ring().owners(Partition(0)).len();
-            let fewest = &mut self.machines[host].handed_to.next_batch;
-            *fewest = Some(fewest.map_or(owners, |fewest| fewest.min(owners)));
-        }
         self.charge(host, 1, 0);
         self.follow_identity(host);
         let mut has_left = false;
@@ -104,6 +98,13 @@ impl Cluster {
                     self.node_mut(host).reseed(seed);
                 }
             }
+        }
+        // Only now, because reseeding opens the node's gate, and the messages that waited there may release rows.
+        if self.node_mut(host).counters().rows_released > released {
+            // Every partition has the same number.
+            let owners = self.node_mut(host).ring().owners(Partition(0)).len();
+            let fewest = &mut self.machines[host].handed_to.next_batch;
+            *fewest = Some(fewest.map_or(owners, |fewest| fewest.min(owners)));
         }
         if is_replaced {
             self.hand_over_as_replaced(host);
