@@ -126,14 +126,19 @@ impl Cluster {
 
     pub(super) fn order(&mut self, host: Host, standing: Standing, via: Host) -> bool {
         let name = self.machines[host].member.name.clone();
+        let had_its_name = self.has_its_name(host);
         let is_taken = self.is_awake(via)
             && self.drive(via, |node, now| match standing {
                 Standing::Removed | Standing::Returned => node.remove(now, &name, 0).is_ok(),
                 _ => node.leave(now, &name).is_ok(),
             });
+        // An order is for a name, and `via` may have won that very name in the event that brought it the order.
+        let host = if had_its_name { self.hosts[&self.machines[host].member.id()] } else { host };
         if is_taken && self.standing(host) != Standing::Left {
             trace!(self, "{} is told that {name} is {standing:?}", self.name(via));
-            self.machines[host].standing = standing;
+            let is_running = self.node(host).is_some();
+            self.machines[host].standing =
+                if standing == Standing::Removed && is_running { Standing::Returned } else { standing };
             self.begin_fault(FaultKind::Leaving(self.name(host).into()));
         }
         is_taken
