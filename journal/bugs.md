@@ -24,6 +24,7 @@ simulator test. Other terms are in [the glossary](../docs/glossary.md).
 | Every write to a cart decoded, merged, hashed and stored all of it on the node's one thread. A dozen clients adding to a 50 MB cart got other carts' writes refused. At 7 MB a cart's context was too large to send back. | Growing one cart while using others | [A second form for large carts](large-carts.md). |
 | Two sets of the same value in one millisecond form one run. A replica that had fetched that run's label, and was then sent the second set, overwrote the label with a shorter one. | Simulator, 2 seeds in 320,000 | Overlapping label entries are joined, for sets as well as adds. |
 | After a salvage, a large cart showed half of a write, and passed it to other replicas. | Simulator, 9 seeds in 320,000 | [The row is set aside](lost-labels.md) until its lost labels are found. |
+| A replica filled a later page of an object with the twins of versions that an earlier page had shown. The coordinator left those out, so the page was empty, and asking again gave the same page. That first hung the node, and then was refused. | Simulator, 1 seed in a million | Replicas are told to pass over the cursor's twins, as they are told to pass over dead versions. |
 
 ## Retried writes
 

@@ -16,6 +16,13 @@ pub struct PageCursor {
 impl PageCursor {
     pub const FIRST: Self = Self { from: Dot::FIRST, shown_twins: Vec::new() };
     pub const MAX_TWINS: usize = 128;
+
+    /// A row that has seen only the [`Self::shown_twins`]. It is for leaving them out of another, and never for merging.
+    pub fn shown(&self) -> Row {
+        let span =
+            |dot: &Dot| Span { lane: dot.lane, start: dot.counter, end: dot.counter.saturating_add(1) };
+        Row::killing(self.shown_twins.iter().map(span).filter(|span| span.is_valid()))
+    }
 }
 
 impl Row {
@@ -23,11 +30,8 @@ impl Row {
     /// a version that is shown on another page.
     #[must_use]
     pub fn versions_left(&self, cursor: &PageCursor) -> Self {
-        let span =
-            |dot: &Dot| Span { lane: dot.lane, start: dot.counter, end: dot.counter.saturating_add(1) };
-        let shown = Self::killing(cursor.shown_twins.iter().map(span).filter(|span| span.is_valid()));
         // One that has since ended stays, because a page keeps all that is dead.
-        let left = self.page(cursor.from, None).without(&shown.without(&self.dead()));
+        let left = self.page(cursor.from, None).without(&cursor.shown().without(&self.dead()));
         Self { aliases: self.aliases.clone(), ..left }.without_duplicates()
     }
 

@@ -190,12 +190,12 @@ pub(crate) struct Greeting {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum ReplicaRequest {
     /// `have` is the hash of a row that the coordinator already holds, and need not be sent.
-    /// An object's page passes over the versions in `known_dead`.
+    /// An object's page passes over the versions in `unwanted`.
     Read {
         id: Id,
         key: Key,
         page: Dot,
-        known_dead: Row,
+        unwanted: Row,
         have: Option<Digest>,
         even_unfit: bool,
     },

@@ -68,10 +68,3 @@ fn a_seed_always_gives_the_same_run() {
     assert_eq!(first, second);
     assert_ne!(first[0], first[1]);
 }
-
-/// In this run a page of an object stayed empty however often it was read, and the node never finished the event.
-#[test]
-fn a_page_that_stays_empty_does_not_hang_its_node() {
-    let report = search(912_213..912_214, 1, |_| false);
-    assert!(report.failures.is_empty(), "{report}");
-}

@@ -100,7 +100,7 @@ impl Inspection {
                     id: self.id,
                     key,
                     page,
-                    known_dead: Row::default(),
+                    unwanted: Row::default(),
                     have: None,
                     even_unfit: true,
                 },

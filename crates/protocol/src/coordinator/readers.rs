@@ -150,7 +150,7 @@ impl Readers {
                 self.ask_past_dead_versions(local, convoys, known_dead.merge(&dead));
                 return Progress::Done;
             }
-            // The same question would get the same answer, and from this node's own copy it would come at once, for ever.
+            // No sound replica sends such a page. The same question would get the same answer, for ever.
             outcome = Err(Refusal::Unavailable);
         }
         let count = self.convoy.riders.len();

@@ -52,8 +52,8 @@ impl Replica {
                 self.large_pages.answer_repeat(local, from, id);
                 Ok(())
             }
-            ReplicaRequest::Read { id, ref key, page, ref known_dead, have, even_unfit } => {
-                let found = read(local, id, key, PageStart { from: page, known_dead }, have, even_unfit)?;
+            ReplicaRequest::Read { id, ref key, page, ref unwanted, have, even_unfit } => {
+                let found = read(local, id, key, PageStart { from: page, unwanted }, have, even_unfit)?;
                 self.large_pages.reply(local, from, found);
                 Ok(())
             }

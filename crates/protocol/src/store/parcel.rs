@@ -71,8 +71,9 @@ impl Page {
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct PageStart<'a> {
     pub from: Dot,
-    /// Versions that another replica knows to be dead, whose values would only waste the page.
-    pub known_dead: &'a Row,
+    /// Versions whose values would only waste the page: another replica knows them to be dead, or an earlier page
+    /// showed their twins.
+    pub unwanted: &'a Row,
 }
 
 /// Where a transfer stopped: at this dot of this key.
@@ -99,7 +100,7 @@ impl Store {
             return Ok(page);
         }
         let partition = self.layout.partition_of(key);
-        let row = self.decode(key, &page.row)?.without(start.known_dead);
+        let row = self.decode(key, &page.row)?.without(start.unwanted);
         for dot in row.live_dots(start.from) {
             if room == 0 || page.values.len() == PAGE_VERSIONS {
                 page.until = Some(dot);
@@ -119,7 +120,7 @@ impl Store {
 
     /// A key's row from one dot on, as much as fits in a load, and where the rest begins.
     pub fn parcel(&mut self, key: &Key, from: Dot) -> Result<(Parcel, Option<Dot>), StoreUnavailable> {
-        let start = PageStart { from, known_dead: &Row::default() };
+        let start = PageStart { from, unwanted: &Row::default() };
         let Page { mut row, values, until } = self.page_of_size(key, start, LOAD_BYTES)?;
         if key.space() == Space::Object {
             let whole = self.decode(key, &row)?;

@@ -98,3 +98,37 @@ fn nor_is_it_shown_again_by_replicas_that_have_not_heard_of_its_twin() {
         cluster.finish();
     }
 }
+
+/// Found by random search. Two large versions fill a page, and so do their twins, which the next page must leave out.
+#[test]
+fn a_page_is_not_empty_because_a_replica_filled_its_own_with_twins_that_were_shown() {
+    for seed in 0..12 {
+        let shape = Shape { nodes_per_dc: 1, partitions: 1, ..Shape::default() };
+        let (key, mut cluster) = (object("k"), Cluster::settled(shape, seed));
+        let [a, b, c] = [0, 1, 2];
+        let cuts = cluster.isolate(&[c]);
+        for (host, others) in [(a, ["large3", "large4"]), (c, ["large5", "large6"])] {
+            for (number, name) in [(1, "large1"), (2, "large2")] {
+                cluster.save(host, &key, Write { w: 1, idempotency_key: Some(number), ..put(None, name) });
+            }
+            // The twins sort by their issuers, in either order. Each pair is followed by a page with no twins.
+            for name in others {
+                cluster.save(host, &key, Write { w: 1, ..put(None, name) });
+            }
+        }
+        cuts.into_iter().for_each(|cut| cluster.mend(cut));
+        cluster.settle();
+        let first = cluster.read(b, &key);
+        assert_eq!(cluster.says(first), "1 large1, 1 large2");
+
+        // Once the page at the cursor is deleted, the twins come first.
+        let after_first = Read { r: 2, page: Some(first), ..Read::default() };
+        let second = cluster.read_with(b, &key, after_first.clone());
+        let pages = ["1 large3, 1 large4", "1 large5, 1 large6"];
+        let left = pages[usize::from(cluster.says(second) == pages[0])];
+        cluster.save(b, &key, Write { w: 3, changes: vec![Change::Delete], ..put(Some(second), "") });
+        let second_again = cluster.read_with(b, &key, after_first);
+        assert_eq!(cluster.says(second_again), left, "seed {seed}");
+        cluster.finish();
+    }
+}

@@ -94,7 +94,7 @@ impl Reading {
             too_large: None,
             has_vouched_vote: false,
         };
-        let start = PageStart { from: reading.read.page.from, known_dead: &reading.known_dead };
+        let start = PageStart { from: reading.read.page.from, unwanted: &reading.unwanted() };
         // A copy that is cold is asked for later, like any other owner's.
         if state.is_owner
             && state.readiness > Readiness::WriteOnly
@@ -366,12 +366,18 @@ impl Reading {
         }
     }
 
+    /// The versions of an object that the answer would leave out. A replica that filled its page with them would leave
+    /// the answer empty.
+    fn unwanted(&self) -> Row {
+        self.known_dead.merge(&self.read.page.shown())
+    }
+
     fn question(&self) -> ReplicaRequest {
         ReplicaRequest::Read {
             id: self.id,
             key: self.read.key.clone(),
             page: self.read.page.from,
-            known_dead: self.known_dead.clone(),
+            unwanted: self.unwanted(),
             have: self.own,
             even_unfit: self.read.or_any_copy,
         }
