@@ -115,6 +115,7 @@ successor](twins.md).
 | A node was reverted to before it knew any member. It asked nobody, took that for everyone's agreement, and later discarded a saved write as unsafe. | Simulator, 1 seed | Only members with the same member list can confirm that a long pause was harmless. |
 | A late message from four restarts earlier referred to something that its receiver had deliberately forgotten. The receiver took that as proof of a revert, and dropped rows. | Simulator, 3 seeds in 384,000 | Echoes from before the node last forgot such a record prove nothing. |
 | When a reverted node cancelled a write, it dropped the whole row, along with any saved writes that only it had. | Reading the code, and the previous row's seeds | It forgets only the dots that the cancelled write added or removed. |
+| A process that contested its name took any message in that name for the holder's answer. A ping that the holder had sent before it stopped, or a third process's answer to an earlier contest, made the challenger give up. The name was then left with no process. | Simulator, 5 seeds in a million | The holder repeats the time of each question, and only an answer to a question of the present contest counts. |
 
 ## The network
 

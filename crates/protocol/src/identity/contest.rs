@@ -4,6 +4,9 @@
 //! mistake, come back with the very same bytes. It does not matter, because whichever holds the name catches up before
 //! it votes, and the other hands over its rows. So the name stays with its listed holder if that answers, and
 //! passes to the challenger if it stays silent.
+//!
+//! Only an answer to one of the contest's own questions counts. Any other message in the name may have been on its way
+//! since before the holder stopped, or come from a third process.
 
 use std::time::Duration;
 
@@ -31,6 +34,7 @@ pub(crate) struct Contest {
     grace: Duration,
     silence: Duration,
     has_given_up: bool,
+    began: Time,
     next_ask: Time,
 }
 
@@ -43,6 +47,7 @@ impl Contest {
             grace: HOLDER_SILENCE.first,
             silence: Duration::ZERO,
             has_given_up: false,
+            began: now,
             next_ask: now,
         }
     }
@@ -57,7 +62,11 @@ impl Contest {
         self.holder == holder.process_mark()
     }
 
-    pub fn holder_answered(&mut self) {
+    /// `asked` is the time of the question, which the answer repeats.
+    pub fn holder_answered(&mut self, asked: Time) {
+        if !(self.began..self.next_ask).contains(&asked) {
+            return;
+        }
         self.silence = Duration::ZERO;
         self.has_given_up |= self.grace.is_zero();
     }
@@ -97,7 +106,7 @@ mod tests {
             let now = contest.next_ask();
             let elapsed = now - Time::default();
             if contest.take_question(now) && elapsed < answers_for {
-                contest.holder_answered();
+                contest.holder_answered(now);
             }
             if let Some(verdict) = contest.verdict() {
                 return (verdict, elapsed.as_secs());

@@ -71,10 +71,11 @@ impl Node {
         if self.is_from_another_incarnation(from.node, &envelope) {
             self.local.counters.messages_fenced += 1;
             if let Gate::Contesting(contest) = &mut self.gate
+                && let Body::Wake(WakeMessage::Checked { woke: asked, .. }) = body
                 && from.node == self.local.me
                 && !envelope.is_superseded_by(self.local.own_record().incarnation)
             {
-                contest.holder_answered();
+                contest.holder_answered(asked);
             }
             return self.gossip.correct(&mut self.local, &body);
         }

@@ -3,7 +3,7 @@
 use cartwheel_checker::{Read, Write};
 use cartwheel_protocol::Traffic;
 use cartwheel_ring::NodeId;
-use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, remove, seconds};
+use cartwheel_sim::{Cluster, Host, Packet, Shape, add, cart, millis, remove, seconds};
 
 use crate::{may_bring_rows, neighbours, nine, three};
 
@@ -70,6 +70,31 @@ fn a_start_under_the_name_of_a_running_node_leaves_it_the_name_and_hands_over_it
     assert_eq!((address_of(&cluster, "a1", b), cluster.counters().get("names_taken")), (address, 0));
     cluster.finish();
     assert_eq!(cluster.shows(b, &key), "1 mug");
+}
+
+/// Found by random search. The node gave its name up to a process that had stopped, and left the cluster a member short.
+#[test]
+fn late_messages_from_a_holder_that_has_stopped_do_not_keep_its_name_from_a_challenger() {
+    let (mut cluster, [a, b, _]) = three();
+    // The holder pings its own address, which is a seed, and answers a first challenger.
+    let challenger = cluster.replace(a);
+    cluster.hold(move |packet| packet.from == a && [a, challenger].contains(&packet.to));
+    cluster.run_for(seconds(1));
+    cluster.crash(challenger);
+    cluster.run_for(seconds(40));
+    let late = cluster.take_held();
+    cluster.release();
+    assert!(late.iter().any(|packet| packet.to == a) && late.iter().any(|packet| packet.to == challenger));
+
+    cluster.crash(a);
+    cluster.start(challenger);
+    for _ in 0..50 {
+        cluster.run_for(millis(100));
+        late.iter().for_each(|packet| cluster.deliver(Packet { to: challenger, ..packet.clone() }));
+    }
+    assert_eq!(cluster.counters().get("names_taken"), 1);
+    assert_eq!(address_of(&cluster, "a1", b), address_of(&cluster, "a1", challenger));
+    cluster.finish();
 }
 
 #[test]
