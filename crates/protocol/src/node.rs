@@ -314,7 +314,7 @@ impl Node {
             return self.admit(Waiting { from, body, hold: Hold::new(urgency) });
         }
         match body {
-            Body::Gossip(message) => self.gossip.receive(local, from.node, message),
+            Body::Gossip(message) => self.gossip.receive(local, from, message),
             Body::Response(message) => self.coordinator.receive(local, from, message),
             Body::Background(message) => self.background.replied(local, from.node, message),
             Body::Request(_) => unreachable!("a request has an urgency"),

@@ -14,7 +14,8 @@ use super::pending_request::{PendingRequest, is_gone};
 use super::serve::MAX_NAMED;
 use super::steps::Steps;
 use crate::Map;
-use crate::local::Local;
+use crate::Traffic;
+use crate::local::{Local, ReplyTo};
 use crate::membership::reconcile;
 use crate::message::{Id, RepairMessage};
 use crate::readiness::{PartitionState, PreviousOwners, Readiness};
@@ -207,7 +208,7 @@ impl Syncs {
         let Comparison { peer, purpose, lens, .. } = *comparison;
         let epoch = comparison.epoch.filter(|_| members == comparison.members);
         if members != local.view.digest() {
-            reconcile(local, peer);
+            reconcile(local, ReplyTo { node: peer, traffic: Traffic::Background });
         }
         for (index, (&(partition, sent), testimony)) in
             comparison.partitions.iter().zip(testimonies).enumerate()

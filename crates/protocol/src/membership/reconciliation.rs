@@ -5,6 +5,9 @@
 //!
 //! Otherwise the two compare the hashes of their buckets, and trade the records in those that differ. That may cost a
 //! whole list, so a node starts it only now and then, however many of its peers differ from it.
+//!
+//! A comparison travels the same way as the message that showed the difference. That way is known to work, and on a
+//! link that streams keep full, datagrams do not.
 
 use std::sync::Arc;
 
@@ -12,7 +15,7 @@ use cartwheel_ring::{BUCKETS, Member, Members, NodeId};
 
 use super::gossip::redraw_interval;
 use crate::Traffic;
-use crate::local::Local;
+use crate::local::{Local, ReplyTo};
 use crate::message::GossipMessage;
 use crate::store::Digest;
 use crate::time::millis;
@@ -26,29 +29,29 @@ pub(super) fn send_missed_changes(local: &mut Local, to: NodeId, their_list: Dig
 }
 
 /// Starts to compare buckets with a peer whose list differs, unless this node has just done so with any peer.
-pub(crate) fn reconcile(local: &mut Local, with: NodeId) {
+pub(crate) fn reconcile(local: &mut Local, with: ReplyTo) {
     if local.now < local.view.next_comparison {
         return;
     }
     // The pause grows with the list, so comparisons cost a node at most about the same bytes a second at any size.
     local.view.next_comparison = local.now + (4 * redraw_interval(local)).max(millis(100));
     let buckets = local.view.members().buckets().map(Digest).to_vec();
-    local.send(with, Traffic::Gossip, GossipMessage::Buckets(buckets));
+    local.answer(with, GossipMessage::Buckets(buckets));
 }
 
 /// Sends the records in the buckets that differ, and asks for the peer's.
-pub(super) fn answer_buckets(local: &mut Local, from: NodeId, theirs: &[Digest]) {
+pub(super) fn answer_buckets(local: &mut Local, from: ReplyTo, theirs: &[Digest]) {
     const { assert!(BUCKETS == u64::BITS as usize) };
     let pairs = local.view.members().buckets().iter().zip(theirs).enumerate();
     let differing = pairs.fold(0, |bits, (n, (mine, theirs))| bits | u64::from(*mine != theirs.0) << n);
     if differing != 0 {
         let records = in_buckets(local.view.members(), differing).cloned().collect();
-        local.send(from, Traffic::Gossip, GossipMessage::Records { records, wanted: differing });
+        local.answer(from, GossipMessage::Records { records, wanted: differing });
     }
 }
 
 /// Sends those records in the `wanted` buckets that the peer lacks. `theirs` are all that it has in those buckets.
-pub(super) fn answer_records(local: &mut Local, from: NodeId, theirs: Vec<Arc<Member>>, wanted: u64) {
+pub(super) fn answer_records(local: &mut Local, from: ReplyTo, theirs: Vec<Arc<Member>>, wanted: u64) {
     if wanted == 0 {
         return;
     }
@@ -56,7 +59,7 @@ pub(super) fn answer_records(local: &mut Local, from: NodeId, theirs: Vec<Arc<Me
     let is_lacking = |mine: &&Arc<Member>| theirs.get(&mine.id()).is_none_or(|record| !record.covers(mine));
     let records: Vec<_> = in_buckets(local.view.members(), wanted).filter(is_lacking).cloned().collect();
     if !records.is_empty() {
-        local.send(from, Traffic::Gossip, GossipMessage::Records { records, wanted: 0 });
+        local.answer(from, GossipMessage::Records { records, wanted: 0 });
     }
 }
 

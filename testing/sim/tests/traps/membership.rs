@@ -2,7 +2,7 @@
 
 use cartwheel_checker::Write;
 use cartwheel_protocol::Traffic;
-use cartwheel_ring::NodeId;
+use cartwheel_ring::{NodeId, Phase};
 use cartwheel_sim::{Cluster, Shape, add, cart, millis, remove, seconds};
 
 use crate::{cart_bound_for, nine, three};
@@ -173,4 +173,24 @@ fn a_ping_in_another_nodes_name_is_dropped() {
     let member = cluster.node(0).expect("it runs");
     assert_eq!(member.members().all().count(), 3);
     assert!(member.counters().messages_forged > 0);
+}
+
+/// Found by random search. Handoffs that were turned down, because the lists differed, kept a thin link so full that no
+/// gossip passed.
+#[test]
+fn member_lists_come_to_agree_across_a_link_that_only_streams_get_through() {
+    let (key, mut cluster) = (cart("k"), Cluster::settled(Shape::default(), 0));
+    let [leaver, _, far_owner] = cluster.owners(&key).try_into().unwrap();
+    let far = Vec::from_iter(cluster.hosts().filter(|host| cluster.dc(*host) == cluster.dc(far_owner)));
+    cluster.save(leaver, &key, add("mug", 1));
+    cluster.hold(move |packet| {
+        packet.traffic == Traffic::Gossip && far.contains(&packet.from) != far.contains(&packet.to)
+    });
+    cluster.leave(leaver, leaver);
+    let id = cluster.node(leaver).unwrap().id();
+    assert!(cluster.run_until(seconds(30), |cluster| {
+        cluster.node(far_owner).unwrap().members().get(id).unwrap().phase != Phase::Active
+    }));
+    cluster.take_held();
+    cluster.finish();
 }

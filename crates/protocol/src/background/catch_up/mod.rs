@@ -15,14 +15,14 @@ use cartwheel_ring::{NodeId, Partition, Phase};
 
 use self::progress::Progress;
 use super::syncs::{Purpose, Synced, Syncs};
-use crate::local::Local;
+use crate::local::{Local, ReplyTo};
 use crate::membership::{random_members, reconcile};
 use crate::readiness::rule::{self, Coverage, Facts, Grounds, Guide, Sources};
 use crate::readiness::{Readiness, Seats};
 use crate::store::Digest;
 use crate::time::millis;
 use crate::timing::ACKNOWLEDGEMENT_LIFE;
-use crate::{Map, Time};
+use crate::{Map, Time, Traffic};
 
 /// Allows for clocks that run at different rates.
 const CLOCK_SLACK: Duration = millis(200);
@@ -95,7 +95,9 @@ impl CatchUp {
         // Pings leave a list alone while it is changing, and when hundreds of nodes start together it would go on
         // changing for minutes. This node is waiting for it, so it helps the list along.
         if !local.partitions.catching_up().is_empty() && !self.is_list_steady(local, STEADY_PER_MEMBER) {
-            random_members(local, 1).into_iter().for_each(|member| reconcile(local, member));
+            for node in random_members(local, 1) {
+                reconcile(local, ReplyTo { node, traffic: Traffic::Gossip });
+            }
         }
 
         let plan = self.plan(local, syncs);
