@@ -74,6 +74,7 @@ successor](twins.md).
 | A lagging peer was pinged every 90 ms. The pings alone kept a thin link full, and so kept the peer lagging. | Simulator, 2 seeds in 10,000 | The longer a peer lags, the less often it is pinged. |
 | Under a low cap, nodes saved up for whole chunks of data and all spent at once, which went 4% over the cap in five seconds. | The cap's story, once simulated streams kept their order | A chunk is at most half a second of the node's share. |
 | Two groups of nodes had different member lists, so each turned down the other's handoffs and records. The retries kept a thin link so full that it dropped every gossip datagram, and the lists never came to agree. | Simulator, 3 seeds in a million | A comparison of lists travels the same way as the message that showed the difference, which here is a stream. |
+| A write that needed a node with a 3 s fsync kept probing for fallbacks. Each fsync released eight answers to probes and then the acknowledgement, which a thin link dropped every time. The write was still waiting after an hour. | Simulator, 1 seed in a million | Of the replies that an fsync releases, the answers to probes go last. |
 
 ## Catching up and handoff
 

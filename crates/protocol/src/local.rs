@@ -506,9 +506,17 @@ impl Local {
     pub fn batch_synced(&mut self) {
         let Some(synced) = self.store.batch_synced() else { return };
         self.counters.batches += 1;
+        // A slow fsync releases many replies at once, and a thin link drops the last of them. So the answers to the
+        // probes that a late write causes go last, or they could crowd out its acknowledgement every time.
+        let mut less_urgent = Vec::new();
         while let Some((_, reply_to, body)) = self.unsynced.pop_front_if(|(batch, ..)| *batch <= synced) {
-            self.answer(reply_to, body);
+            if reply_to.traffic == Traffic::Gossip {
+                less_urgent.push((reply_to, body))
+            } else {
+                self.answer(reply_to, body)
+            }
         }
+        less_urgent.into_iter().for_each(|(reply_to, body)| self.answer(reply_to, body));
         while let Some(Resuming { from, rest, bytes, .. }) =
             self.resuming.pop_front_if(|next| next.batch <= synced)
         {

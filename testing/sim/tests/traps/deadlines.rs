@@ -2,7 +2,7 @@
 
 use cartwheel_checker::{Change, OperationId, Read, Request, Write};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Cpu, DiskSpeed, Host, Shape, SlowLink, add, cart, millis, seconds};
+use cartwheel_sim::{Bottleneck, Cluster, Cpu, DiskSpeed, Host, Shape, SlowLink, add, cart, millis, seconds};
 
 use crate::{may_bring_rows, neighbours, nine, three};
 
@@ -373,5 +373,18 @@ fn resends_to_owners_that_are_late_stay_a_share_of_the_requests() {
     }
     let resends = cluster.counters().get("hedges");
     assert!(resends < 2 * WRITES / 8 + 200, "an eighth for each owner, and a trickle: {resends}");
+    cluster.finish();
+}
+
+/// Found by random search. Each fsync released the answers to eight probes and then the acknowledgement, which the link dropped.
+#[test]
+fn answers_to_probes_do_not_crowd_a_slow_disks_acknowledgement_off_a_thin_link() {
+    let (key, (mut cluster, [a, _, c])) = (cart("k"), three());
+    cluster.limp_disk(a, steady(3200));
+    let bottleneck = Some(Bottleneck { bytes_per_second: 16_000, queue: millis(20) });
+    cluster.slow_link(&[a], &[c], SlowLink { bottleneck, ..SlowLink::default() });
+    let write = cluster.begin(c, &key, Write { w: 3, idempotency_key: Some(1), ..add("mug", 1) });
+    assert!(cluster.run_until(seconds(20), |cluster| cluster.outcome(write).is_some()));
+    assert_ne!(cluster.says(write), "refused");
     cluster.finish();
 }
