@@ -80,3 +80,10 @@ replace a version that it never saw.
 A request with several changes, such as "remove the mug, add a pen", can still have its removal spread by another client
 ahead of its add. That was so in version 0.1 too. Filing the removed dots under the *other* field would hide the problem
 for two changes, but not for three.
+
+One fix does work for any number of changes. A request that both removes and adds could leave the removed dots
+*superseded* instead of dead, so that only a write to the same field would repeat them. We did not build it, because each
+such removal would leave its field's name in the row until that field was removed again or the cart was cleared. A client
+that always swaps one item for another, or clears and refills in one request, would grow its cart's metadata without
+bound, which the contract forbids. The contract does not forbid the present behaviour: a read that must reflect a saved
+request reflects all of it, and nothing that was saved is lost.

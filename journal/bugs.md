@@ -174,3 +174,6 @@ successor](twins.md).
 | Two checks accused a node wrongly. One reported a stale page when the cursor had rightly left out the twin of a version already shown. The other reported that a node had given up its name, when it had been replaced and had then obeyed an order to leave. | Simulator, 2 seeds in 384,000 | The ledger records which twins the pages have shown. A name counts as taken whatever its old holder did next. |
 | When a paused node exited on waking, the simulator passed its clients' waiting requests to its next process, which answered requests that had already ended. | Simulator, seed 109269 | Requests end with the process, as their connections would. |
 | A starved node that spent over 6 s on one event, and so answered nothing, counted as reachable. | Simulator, seed 259017 | An event of 4.8 s or more, which is when peers give up on a silent node, is recorded as a pause. |
+| A reverted node's disk held a dot under a second label for 10 ms. The ledger merged that into its record of all that the disk had held, where the dot then stayed live, so a later write seemed to be a copy short. | Simulator, seeds 789007 and 988775 | The write was on both disks. A reverted node no longer stores such dots at all, so the ledger no longer allows for them. |
+| A leaver released its rows to five owners as it woke from a pause. The simulator looked for releases before it reseeded a waking node, so it went on demanding six copies. | Simulator, seed 73972 | It looks after the node's outputs have been carried out. |
+| A node won a contested name in the same event in which it was told that this name should leave. The simulator put the order down against the loser, and accused the winner of leaving unasked. | Simulator, seeds 157541 and 578615 | An order follows its name. |

@@ -89,6 +89,19 @@ and sorts into page 1. Page 2 now hides the saved version, as a duplicate of one
 highest dot fails the other way round, when page 2's replicas lack that twin. No rule that sees only the row can be
 right, so the cursor now carries the twins of the versions already shown (`causal/src/pages.rs`).
 
+## New owners vote before they have the records
+
+*Added 2027-01-05.* On 24 real nodes, a retried add showed for 0.4 s after its first attempt had been removed, in reads that were not
+degraded. Three mirrors had joined, which gives some partitions entirely new owners. We infer that these had fetched the rows and were voting, while
+the previous owners were still delivering the records, so that the retry found no record and took new dots. The story
+`a_retry_that_reaches_new_owners_before_the_records_do_is_removed_when_they_come` repeats this. It shows that the attempts
+have met nowhere while the second copy shows, which is the case that the contract allows, and that the copy is gone a second after the
+records may pass.
+
+A new owner could wait for the records before it votes. But a busy node has hours of them, which by arithmetic take half an hour to hand on, and a
+partition whose owners had all changed would serve only degraded reads for that long. Fetching only the last two minutes' records would not close the gap
+either, since an attempt may wait in a paused node for an hour. So we left it.
+
 ## Wrong guesses
 
 - **That an owner could count after three minutes of being ready**, since a client may retry for only two. But an

@@ -300,6 +300,31 @@ fn owners_that_give_up_a_partition_hand_on_its_records() {
     assert_eq!(cluster.shows(a, &key), "1 mug");
 }
 
+/// Seen on real nodes. New owners vote once they have the rows, and the previous owners' records may come later. Until
+/// then the two attempts have met nowhere, and the retry shows. Its end takes no further write.
+#[test]
+fn a_retry_that_reaches_new_owners_before_the_records_do_is_removed_when_they_come() {
+    let key = cart_bound_for(&three().0, &["a2", "b2", "c2"]);
+    let (mut cluster, [a, ..]) = three();
+    cluster.save(a, &key, add_once("mug"));
+    let seen = cluster.read(a, &key);
+    cluster.save(a, &key, remove(seen, "mug"));
+    cluster.run_for(seconds(1));
+    cluster.hold(|packet| packet.kind == "deliver");
+    let successors = [0, 1, 2].map(|dc| cluster.join(dc));
+    cluster.run_for(seconds(20));
+    cluster.save(successors[0], &key, add_once("mug"));
+    let strict = Read { r: 2, strict: true, ..Read::default() };
+    let early = cluster.read_with(successors[1], &key, strict.clone());
+    assert_eq!((&*cluster.says(early), cluster.counters().get("twins_aliased")), ("1 mug", 0));
+
+    cluster.release();
+    cluster.run_for(seconds(1));
+    let late = cluster.read_with(successors[1], &key, strict);
+    assert_eq!(cluster.says(late), "nothing");
+    cluster.finish();
+}
+
 #[test]
 fn a_key_is_remembered_for_three_hours_through_restarts_and_then_forgotten() {
     let shape = Shape { nodes_per_dc: 1, partitions: 1, ..Shape::default() };
