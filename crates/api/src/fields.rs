@@ -6,21 +6,14 @@
 
 use bytes::Bytes;
 use cartwheel_causal::{Assignment, Change, Field, Line, Row, Value};
+pub use cartwheel_causal::{STRING_FIELD as STRING, is_item};
 
-const FIRST_RESERVED: u8 = 0xF5;
 /// Followed by an identifier: what a merge that is under way is moving out of this cart.
 const MERGE_PLAN: u8 = 0xFD;
 /// Followed by an item's name: the details of that item's line, as a JSON object.
 const DETAILS: u8 = 0xFE;
-/// The value of a Redis string.
-pub const STRING: &[u8] = &[0xFF];
 /// Stored in front of a string, so that `SET k 2` can show instead of a concurrent, earlier `SET k 5`.
 const STRING_TAG: u8 = b's';
-
-#[inline]
-pub fn is_item(field: &[u8]) -> bool {
-    field.first().is_none_or(|first| *first < FIRST_RESERVED)
-}
 
 /// The lines that clients see.
 pub fn lines(row: &Row) -> impl Iterator<Item = Line<'_>> {

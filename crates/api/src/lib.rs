@@ -11,6 +11,7 @@ pub mod fuzz;
 pub mod http;
 mod limits;
 mod listener;
+mod listing;
 mod merge;
 mod options;
 mod redis;

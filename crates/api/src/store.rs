@@ -14,6 +14,10 @@ pub enum Failure {
     Wrong(#[from] Wrong),
     #[error(transparent)]
     Refused(#[from] Refusal),
+    #[error(
+        "too few owners of some keys are reachable and caught up; try again shortly with the same cursor"
+    )]
+    CannotList,
     #[error("this node is stopping; ask another")]
     ReadStopped,
     #[error(
@@ -57,7 +61,9 @@ pub fn found(outcome: Result<Reply, Stopped>) -> Result<Found, Failure> {
         Reply::Found(found) => Ok(found),
         Reply::Refused(refusal) => Err(refusal.into()),
         Reply::TooLarge { .. } => unreachable!("such a read is made again"),
-        Reply::Saved(_) | Reply::Inspected(_) => unreachable!("a read is found or refused"),
+        Reply::Saved(_) | Reply::Inspected(_) | Reply::Listed(_) => {
+            unreachable!("a read is found or refused")
+        }
     }
 }
 
@@ -65,7 +71,7 @@ pub fn saved(outcome: Result<Reply, Stopped>) -> Result<Saved, Failure> {
     match outcome.or(Err(Failure::WriteStopped))? {
         Reply::Saved(saved) => Ok(saved),
         Reply::Refused(refusal) => Err(refusal.into()),
-        Reply::Found(_) | Reply::TooLarge { .. } | Reply::Inspected(_) => {
+        Reply::Found(_) | Reply::TooLarge { .. } | Reply::Inspected(_) | Reply::Listed(_) => {
             unreachable!("a write is saved or refused")
         }
     }

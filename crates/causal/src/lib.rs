@@ -20,6 +20,7 @@
 //! - `line`: what a reader is shown. `pages`: the same, for objects. `context`: what a writer has seen.
 //! - `change`: from a client's changes to a delta. `lanes`: which dots a delta should get.
 //! - `lowering`: the change that takes an amount off a line.
+//! - `key_type`: whether a key is a hash, a string or nothing.
 //! - `size`: what a cart counts for against its limit.
 //! - `encoding`, `outlines`, `signing`: rows as bytes.
 
@@ -28,6 +29,7 @@ mod change;
 mod context;
 mod dot;
 mod encoding;
+mod key_type;
 mod labels;
 mod lanes;
 mod line;
@@ -42,6 +44,7 @@ pub use change::{Allocation, Change, Need, Plan};
 pub use context::Context;
 pub use dot::{Actor, Dot, Lane, Span};
 pub use encoding::Malformed;
+pub use key_type::{KeyType, STRING_FIELD, is_item};
 pub use labels::{Assignment, Field, Timestamp};
 pub use line::{Line, Value, whole_number};
 pub use lowering::{CannotLower, Lowering};

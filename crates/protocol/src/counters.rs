@@ -24,6 +24,8 @@ counters! {
     degraded_reads,
     /// Reads refused
     refused_reads,
+    /// Pages of keys listed
+    listings,
     /// Writes saved
     writes,
     /// Writes saved degraded

@@ -18,7 +18,7 @@ use crate::idempotency::{IdempotencyRecord, KeyedRequest, RecordReport, Twins};
 use crate::identity::Envelope;
 use crate::message_kinds::message_kinds;
 use crate::readiness::{PartitionState, PreviousOwners, Readiness};
-use crate::replica::ReportWanted;
+use crate::replica::{ListRequest, ListResponse, ReportWanted};
 use crate::store::{Cursor, Description, Digest, HashRange, Lens, Page, Parcel, Position, Print};
 use crate::{Time, Traffic};
 
@@ -87,6 +87,7 @@ impl Message {
             Body::Request(ReplicaRequest::Missed { .. }) => "missed",
             Body::Request(ReplicaRequest::Mend(_)) => "mend",
             Body::Request(ReplicaRequest::Backfill(_)) => "backfill",
+            Body::Request(ReplicaRequest::List(_)) => "list",
             Body::Response(ReplicaResponse::Found { .. }) => "found",
             Body::Response(ReplicaResponse::Allocated { .. }) => "allocated",
             Body::Response(ReplicaResponse::Cancelled { .. }) => "cancelled",
@@ -96,6 +97,7 @@ impl Message {
             Body::Response(ReplicaResponse::Probed { .. }) => "probed",
             Body::Response(ReplicaResponse::AlreadySent { .. }) => "already sent",
             Body::Response(ReplicaResponse::Declined { .. }) => "declined",
+            Body::Response(ReplicaResponse::Listed(_)) => "listed",
             Body::Background(RepairMessage::Glance { .. }) => "glance",
             Body::Background(RepairMessage::Compare { .. }) => "compare",
             Body::Background(RepairMessage::Compared { .. }) => "compared",
@@ -239,6 +241,7 @@ pub(crate) enum ReplicaRequest {
     Mend(Parcel),
     /// "Mend me: my copy of this key is full of gaps."
     Backfill(Key),
+    List(ListRequest),
 }
 
 impl ReplicaRequest {
@@ -338,6 +341,7 @@ pub(crate) enum ReplicaResponse {
         id: Id,
         reason: Decline,
     },
+    Listed(ListResponse),
 }
 
 /// When a request was made, on its sender's clock, and how it travels. The reply repeats it, so the sender can tell

@@ -10,6 +10,8 @@ use cartwheel_causal::{Change, Context, PageCursor, Row, Timestamp};
 use cartwheel_ring::{Key, NodeId};
 use serde::Serialize;
 
+use crate::{List, Listed};
+
 /// The driver's name for a request. Every request gets exactly one [`Reply`] with its ticket, unless it is abandoned.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Ticket(pub u64);
@@ -27,12 +29,17 @@ pub enum Request {
         /// As [`Read::max_bytes`], for each copy.
         max_bytes: usize,
     },
+    List(List),
 }
 
 impl Request {
-    pub fn key(&self) -> &Key {
+    /// `None` for a listing, which is about no one key.
+    pub fn key(&self) -> Option<&Key> {
         match self {
-            Self::Read(Read { key, .. }) | Self::Write(Write { key, .. }) | Self::Inspect { key, .. } => key,
+            Self::Read(Read { key, .. }) | Self::Write(Write { key, .. }) | Self::Inspect { key, .. } => {
+                Some(key)
+            }
+            Self::List(_) => None,
         }
     }
 }
@@ -130,6 +137,7 @@ pub enum Reply {
     Found(Found),
     Saved(Saved),
     Inspected(Vec<Inspected>),
+    Listed(Listed),
     /// No refusal: the read is to be made again, with a [`Read::max_bytes`] of at least `bytes`.
     TooLarge {
         read: Box<Read>,

@@ -2,7 +2,8 @@
 //!
 //! A client who can predict a hash can make two rows collide, and so hide a write from repair, or make
 //! many keys collide, and so turn a table into a list. All such hashes are therefore SipHash under a
-//! secret key, and none is ever shown to a client. There are two keys:
+//! secret key. A listing's cursor shows the position of a key that is stored, which helps to predict no other
+//! key's. No other hash is ever shown to a client. There are two keys:
 //!
 //! - The **cluster's**, in a [`ClusterHasher`], for hashes that are stored or that nodes compare.
 //! - The **process's**, behind [`TableHasher`] and [`Key::table_hash`](crate::Key::table_hash), for
@@ -24,7 +25,7 @@ pub enum Domain {
     Keys = 3,
     IdempotencyKey = 4,
     Request = 5,
-    /// Tells one key from another, and is the only hash that may be shown.
+    /// Tells one key from another, and may be shown.
     Fingerprint = 6,
 }
 

@@ -41,7 +41,7 @@ pub(crate) fn tells_of_load(reply: &Reply) -> bool {
     match reply {
         Reply::Found(found) => found.bytes() - found.row.len() <= BULKY_BYTES,
         Reply::Saved(_) => true,
-        Reply::Refused(_) | Reply::Inspected(_) | Reply::TooLarge { .. } => false,
+        Reply::Refused(_) | Reply::Inspected(_) | Reply::Listed(_) | Reply::TooLarge { .. } => false,
     }
 }
 

@@ -83,7 +83,7 @@ impl Meter {
             Reply::Found(found) => (found.degraded, false),
             Reply::Saved(saved) => (saved.degraded, false),
             Reply::Refused(refusal) => (false, !refusal.is_client_error()),
-            Reply::Inspected(_) | Reply::TooLarge { .. } => return,
+            Reply::Inspected(_) | Reply::Listed(_) | Reply::TooLarge { .. } => return,
         };
         let tallies = &mut self.second(now).tallies;
         let tally = if is_write { &mut tallies.writes } else { &mut tallies.reads };

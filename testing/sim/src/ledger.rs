@@ -75,7 +75,7 @@ pub struct Asked {
 
 impl Asked {
     pub fn key(&self) -> &Key {
-        self.request.key()
+        self.request.key().expect("the ledger hears of no listing")
     }
 
     /// The read need show nothing but the writes whose tokens it sent.
@@ -161,7 +161,8 @@ impl Ledger {
     }
 
     pub fn asked(&mut self, request: &Request) -> Asked {
-        let account = self.accounts.entry(request.key().clone()).or_default();
+        let key = request.key().expect("the ledger hears of no listing");
+        let account = self.accounts.entry(key.clone()).or_default();
         if let Request::Write(write) = request
             && self.audits
         {

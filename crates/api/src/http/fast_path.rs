@@ -112,7 +112,7 @@ async fn answer(
         return (ready.map_or_else(|problem| problem.status(), |_| StatusCode::OK), None);
     };
     let store = &shared.store;
-    let key = request.key().clone();
+    let key = request.key().expect("a plain request reads or writes one cart").clone();
     let mut permit = None;
     let written: Result<_, Failure> = match request {
         Request::Read(read) => {

@@ -6,6 +6,7 @@ mod connection;
 mod extract;
 mod fast_path;
 mod guard;
+mod listing;
 mod merge;
 mod objects;
 mod parameters;
@@ -53,6 +54,8 @@ pub(crate) fn router(shared: &Arc<Shared>, admin: OpenApiRouter) -> Router {
     let (router, mut api) = OpenApiRouter::with_openapi(Api::openapi())
         .routes(routes!(carts::read_cart, carts::write_cart))
         .routes(routes!(merge::merge_carts))
+        .routes(routes!(listing::list_carts))
+        .routes(routes!(listing::list_objects))
         .routes(routes!(objects::read_object, objects::put_object, objects::delete_object))
         .routes(routes!(ready))
         .with_state(shared.clone())

@@ -61,7 +61,7 @@ impl From<Failure> for Problem {
             }
             Failure::Wrong(_) => StatusCode::BAD_REQUEST,
             Failure::Refused(Refusal::IdempotencyKeyReused) => StatusCode::UNPROCESSABLE_ENTITY,
-            Failure::Refused(_) | Failure::ReadStopped | Failure::WriteStopped => {
+            Failure::Refused(_) | Failure::CannotList | Failure::ReadStopped | Failure::WriteStopped => {
                 StatusCode::SERVICE_UNAVAILABLE
             }
         };

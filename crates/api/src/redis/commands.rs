@@ -8,6 +8,7 @@ use super::cluster::Question;
 use super::draft::Step;
 use super::keys::{self, Counting};
 use super::reply::Reply;
+use super::scan::{self, Survey};
 use super::transaction::Batch;
 use super::view::View;
 use super::{hashes, own, quote, strings, syntax};
@@ -40,6 +41,7 @@ pub enum Work {
     /// `MGET`.
     Strings(Vec<Key>),
     Merge(Merge),
+    Survey(Survey),
     Cluster(Question),
 }
 
@@ -87,7 +89,7 @@ pub struct Spec {
 }
 
 /// The busiest come first: they are searched in order.
-static SPECS: [Spec; 47] = [
+static SPECS: &[Spec] = &[
     keyed("cart.get", -2, Role::Read, own::cart_get),
     keyed("cart.write", -3, Role::Write, own::cart_write),
     keyed("hgetall", 2, Role::Read, hashes::hgetall),
@@ -119,6 +121,8 @@ static SPECS: [Spec; 47] = [
     keyed("obj.get", -2, Role::Read, own::obj_get),
     keyed("obj.put", -3, Role::Write, own::obj_put),
     keyed("obj.del", -3, Role::Write, own::obj_del),
+    Spec { keys: Keys::None, ..keyed("scan", -2, Role::Read, scan::scan) },
+    Spec { keys: Keys::None, ..keyed("dbsize", 1, Role::Read, scan::dbsize) },
     Spec { keys: Keys::None, ..keyed("cluster", -2, Role::Read, Question::parse) },
     Spec { role: None, ..chore("auth", -2, Chore::Auth) },
     Spec { role: None, ..chore("hello", -1, Chore::Hello) },

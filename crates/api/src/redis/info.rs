@@ -1,4 +1,6 @@
-//! `INFO` and `CONFIG GET`: enough for stock clients and tools to start. A node's real figures are at `/metrics`.
+//! `INFO` and `CONFIG GET`: enough for stock clients and tools to start. A node's full figures are at `/metrics`.
+
+use cartwheel_runtime::meter::Tallies;
 
 use super::commands::{Args, is, unknown_subcommand};
 use super::pattern::Pattern;
@@ -17,14 +19,22 @@ pub fn info(shared: &Shared, wanted: Args) -> String {
     let port = shared.options.redis_addr.map_or(0, |address| address.port());
     let server = format!(
         "redis_version:{REDIS_VERSION}\r\nredis_mode:cluster\r\nserver_name:cartwheel\r\n\
-         cartwheel_version:{version}\r\ntcp_port:{port}\r\nuptime_in_seconds:{uptime}"
+         cartwheel_version:{version}\r\nprocess_id:{}\r\ntcp_port:{port}\r\nuptime_in_seconds:{uptime}",
+        std::process::id()
     );
-    let clients = format!("connected_clients:{}", shared.limits.connections_to(Listener::Redis));
+    let (connected, most) = (shared.limits.connections_to(Listener::Redis), shared.options.max_connections);
+    let clients = format!("connected_clients:{connected}\r\nmaxclients:{most}\r\nblocked_clients:0");
+    let resident = resident_bytes().unwrap_or_default();
+    let memory = format!(
+        "used_memory:{resident}\r\nused_memory_rss:{resident}\r\nmaxmemory:0\r\nmaxmemory_policy:noeviction"
+    );
+    let stats = stats(shared);
     let sections = [
         ("Server", server.as_str()),
         ("Clients", &clients),
-        ("Memory", "maxmemory:0\r\nmaxmemory_policy:noeviction"),
+        ("Memory", &memory),
         ("Persistence", "loading:0\r\naof_enabled:1"),
+        ("Stats", &stats),
         ("Replication", "role:master\r\nconnected_slaves:0\r\nmaster_repl_offset:0"),
         ("Cluster", "cluster_enabled:1"),
     ];
@@ -32,6 +42,20 @@ pub fn info(shared: &Shared, wanted: Args) -> String {
     let wants_all = wanted.is_empty() || ["all", "default", "everything"].into_iter().any(is_named);
     let sections = sections.into_iter().filter(|(title, _)| wants_all || is_named(title));
     sections.map(|(title, lines)| format!("# {title}\r\n{lines}\r\n")).collect::<Vec<_>>().join("\r\n")
+}
+
+/// A command here is a read or a write that this node coordinated, through either listener. `HSET` makes one of each.
+fn stats(shared: &Shared) -> String {
+    let Tallies { reads, writes } = shared.store.handle.with_meter(|meter, _| meter.since_start());
+    let commands: u64 = reads.latencies.iter().chain(&writes.latencies).sum();
+    let refused = reads.refused + writes.refused;
+    format!("total_commands_processed:{commands}\r\ntotal_error_replies:{refused}\r\nevicted_keys:0")
+}
+
+fn resident_bytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.split_whitespace().next())?;
+    Some(kib.parse::<u64>().ok()? << 10)
 }
 
 /// The settings are those with which Redis would behave most like Cartwheel.

@@ -175,9 +175,9 @@ impl<'a> Pipeline<'a> {
         let place = match work {
             Work::Own(ask) => self.ask(execution, ask, None, protocol),
             Work::Hash(ask) => {
-                let turn =
-                    self.key_order.take(ask.request.key(), if reads { Access::Read } else { Access::Add });
-                self.ask(execution, ask, Some(turn), protocol)
+                let access = if reads { Access::Read } else { Access::Add };
+                let turn = ask.request.key().map(|key| self.key_order.take(key, access));
+                self.ask(execution, ask, turn, protocol)
             }
             Work::Count { counting, keys } => {
                 let sum = self.count(execution, counting, keys);
@@ -213,6 +213,12 @@ impl<'a> Pipeline<'a> {
                     }
                 })
             }
+            Work::Survey(survey) => self.run(execution, async move {
+                match survey.run(execution, &mut reply).await {
+                    Ok(permit) => (Place::Answered(reply), permit),
+                    Err(failure) => (answered(Err(failure), reply), None),
+                }
+            }),
             Work::Cluster(question) => self.run(execution, async move {
                 let permit = execution.reserve(MAP_GUESS_BYTES).await;
                 let outcome = question.run(execution.environment.store, &mut reply).await;

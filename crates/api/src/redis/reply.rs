@@ -95,9 +95,9 @@ impl Reply {
             Failure::Wrong(_)
             | Failure::Refused(Refusal::IdempotencyKeyReused | Refusal::CartFull { .. }) => "ERR",
             Failure::Refused(Refusal::Unconfirmed { .. }) | Failure::WriteStopped => "UNCONFIRMED",
-            Failure::Refused(Refusal::Unavailable | Refusal::OnlyDegraded) | Failure::ReadStopped => {
-                "UNAVAILABLE"
-            }
+            Failure::Refused(Refusal::Unavailable | Refusal::OnlyDegraded)
+            | Failure::CannotList
+            | Failure::ReadStopped => "UNAVAILABLE",
         };
         self.error(code, failure)
     }

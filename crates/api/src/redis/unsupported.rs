@@ -6,7 +6,7 @@ use super::quote;
 pub const NO_EXPIRY: &str = "keys cannot expire yet, so store the key without a deadline and DEL it yourself";
 
 /// Commands, separated by spaces, and what to do instead of them.
-const ADVICE: [(&str, &str); 9] = [
+const ADVICE: &[(&str, &str)] = &[
     ("expire pexpire expireat pexpireat expiretime pexpiretime ttl pttl persist", NO_EXPIRY),
     ("setex psetex getex hexpire hpexpire", NO_EXPIRY),
     ("eval eval_ro evalsha evalsha_ro script fcall fcall_ro", "there are no scripts; use MULTI on one key"),
@@ -16,6 +16,7 @@ const ADVICE: [(&str, &str); 9] = [
     ("setnx", "use SET key value NX, which is no lock"),
     ("getset", "use SET key value GET"),
     ("mset", "send a SET for each key"),
+    ("keys randomkey", "use SCAN"),
 ];
 
 /// The commands that have advice are not called unknown. Redisson takes "unknown command" in reply to a script for

@@ -6,6 +6,7 @@ mod bounds;
 mod details;
 mod full_carts;
 mod http;
+mod listing;
 mod lowering;
 mod merging;
 mod redis;

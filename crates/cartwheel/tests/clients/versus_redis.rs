@@ -8,11 +8,12 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use crate::listing::scan;
 use crate::resp::{Redis, Value};
 use crate::stock::{Program, with_client};
 use crate::{NODE, PATIENCE, assert_has, redis, three_nodes};
 
-fn real_redis(cluster: &Cluster) -> Result<(Program, Redis)> {
+pub fn real_redis(cluster: &Cluster) -> Result<(Program, Redis)> {
     let address: SocketAddr = TcpListener::bind((cluster.node(NODE).redis_addr.ip(), 0))?.local_addr()?;
     let (ip, port) = (address.ip().to_string(), address.port().to_string());
     let flags =
@@ -150,6 +151,32 @@ fn random_pipelines_get_the_same_replies() -> Result<()> {
             );
         }
     }
+    Ok(())
+}
+
+/// Cursors and the sizes of pages differ, so whole scans are compared.
+#[test]
+fn random_scans_list_the_same_keys() -> Result<()> {
+    let cluster = three_nodes()?;
+    let ((_server, mut real), mut ours) = (real_redis(&cluster)?, redis(&cluster)?);
+    let seed = rand::random();
+    let mut random = StdRng::seed_from_u64(seed);
+    for _ in 0..60 {
+        let mut commands: Vec<_> = (0..10).flat_map(|_| random_commands(&mut random)).collect();
+        let name = ["mug", "mud", "m-g", "*", "^", "mugmug"].choose(&mut random).unwrap();
+        commands.push(["SET @ 1", "HSET @ pen 1", "DEL @"].choose(&mut random).unwrap().replace('@', name));
+        real.pipeline(&commands).and(ours.pipeline(&commands))?;
+        let pattern: String =
+            (0..random.random_range(1..4)).map(|_| *PATTERN_PARTS.choose(&mut random).unwrap()).collect();
+        let key_type = ["hash", "STRING", "list"].choose(&mut random).unwrap();
+        for options in ["COUNT 1".into(), format!("MATCH {pattern}"), format!("TYPE {key_type} count 1000")] {
+            assert_eq!(scan(&mut ours, &options)?, scan(&mut real, &options)?, "seed {seed}: {options}");
+        }
+        assert_eq!(ours.call("DBSIZE")?, real.call("DBSIZE")?, "seed {seed}");
+    }
+    let wrong =
+        ["SCAN", "SCAN x", "SCAN 0 COUNT 0", "SCAN 0 COUNT x", "SCAN 0 MATCH", "SCAN 0 NOW 1", "DBSIZE 1"];
+    assert_eq!(ours.pipeline(&wrong)?, real.pipeline(&wrong)?);
     Ok(())
 }
 

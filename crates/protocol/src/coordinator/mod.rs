@@ -2,12 +2,14 @@
 
 mod convoy;
 mod inspect;
+mod list;
 mod read;
 mod readers;
 mod size_check;
 mod write;
 mod writers;
 
+use self::list::Listing;
 use self::readers::{Asker, ReadConvoys, Readers};
 use self::size_check::SizeChecks;
 use self::write::Allocations;
@@ -30,6 +32,7 @@ pub(crate) struct Coordinator {
     reads: Map<Id, Box<Readers>>,
     writes: Map<Id, Box<Writing>>,
     inspections: Map<Id, Inspection>,
+    listings: Map<Id, Listing>,
     read_convoys: ReadConvoys,
     write_convoys: WriteConvoys,
     allocations: Allocations,
@@ -47,6 +50,13 @@ impl Coordinator {
                 let read = Read { page, max_bytes, ..Read::of(key) };
                 let id = local.new_id();
                 self.inspections.insert(id, Inspection::start(local, id, ticket, read, is_local));
+            }
+            Request::List(list) => {
+                let id = local.new_id();
+                let mut listing = Listing::new(local, id, ticket, list);
+                if listing.advance(local) == Progress::UnderWay {
+                    self.listings.insert(id, listing);
+                }
             }
         }
         self.start_convoys(local);
@@ -118,6 +128,13 @@ impl Coordinator {
                     self.reads.remove(&id);
                 }
             }
+            ReplicaResponse::Listed(response) => {
+                let id = response.id;
+                let listing = self.listings.get_mut(&id);
+                if listing.is_some_and(|listing| listing.answered(local, from, response) == Progress::Done) {
+                    self.listings.remove(&id);
+                }
+            }
             ReplicaResponse::Cancelled { allocations } => {
                 self.allocations.acknowledged(from, &allocations, local.now)
             }
@@ -163,6 +180,7 @@ impl Coordinator {
             reads,
             writes,
             inspections,
+            listings,
             read_convoys,
             write_convoys,
             allocations,
@@ -180,6 +198,8 @@ impl Coordinator {
                 || write.advance(local, write_convoys, allocations, replicas) == Progress::UnderWay
         });
         inspections.retain(|_, inspection| inspection.advance(local) == Progress::UnderWay);
+        listings
+            .retain(|_, listing| local.now < listing.wake || listing.advance(local) == Progress::UnderWay);
         size_checks.tick(local, write_convoys);
         allocations.tick(local);
         repairs.send_due(local);
@@ -195,6 +215,9 @@ impl Coordinator {
         self.writes.retain(|_, write| {
             write.abandon(local, &mut self.write_convoys, &mut self.replicas, has_gone) == Progress::UnderWay
         });
+        for (_, listing) in self.listings.extract_if(|_, listing| has_gone(listing.ticket)) {
+            local.abandon(listing.ticket);
+        }
         self.start_convoys(local);
     }
 
@@ -208,6 +231,7 @@ impl Coordinator {
         self.reads.len()
             + self.writes.len()
             + self.inspections.len()
+            + self.listings.len()
             + self.size_checks.waiting_writers()
             + passengers
     }

@@ -4,6 +4,7 @@ mod allocate;
 mod grant_window;
 mod issuer;
 mod large_pages;
+mod list;
 mod report;
 
 use std::time::Duration;
@@ -15,6 +16,7 @@ use self::grant_window::GrantWindows;
 pub(crate) use self::issuer::Issuer;
 use self::issuer::Requester;
 use self::large_pages::LargePages;
+pub(crate) use self::list::{ListRequest, ListResponse, LiveKey, Vote};
 pub(crate) use self::report::{ReportWanted, report};
 use crate::idempotency::RecordReport;
 use crate::local::{Local, ReplyTo};
@@ -106,6 +108,11 @@ impl Replica {
             ReplicaRequest::Backfill(ref key) => {
                 let (parcel, _) = local.store.parcel(key, Dot::FIRST)?;
                 local.answer(from, ReplicaRequest::Mend(parcel));
+                Ok(())
+            }
+            ReplicaRequest::List(ref request) => {
+                let response = list::list(local, request)?;
+                local.answer(from, ReplicaResponse::Listed(response));
                 Ok(())
             }
         }

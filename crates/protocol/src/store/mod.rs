@@ -33,7 +33,7 @@ pub use self::copy::StoredCopy;
 pub(crate) use self::parcel::{Cursor, LOAD_BYTES, Page, PageStart, Parcel};
 pub use self::recovery::{Recovered, Recovery};
 pub(crate) use self::staging::StoreUnavailable;
-pub(crate) use self::survey::{Description, Entry};
+pub(crate) use self::survey::{Description, Entry, Scanned};
 pub(crate) use self::tree::{Digest, HashRange, Lens, Position, Print};
 pub(crate) use self::undelivered::{Origin, Sequence};
 use self::{

@@ -126,6 +126,45 @@ impl WriteBuffer {
         })
     }
 
+    /// Also shows the entries that have yet to reach the disk. A listing needs them, because a node votes as soon as
+    /// it has merged the rows that it was missing.
+    pub fn scan_with_unsynced(
+        &mut self,
+        from: &[u8],
+        until: &[u8],
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), StoreUnavailable> {
+        let disk = self.disk.as_deref().filter(|_| self.failure.is_none()).ok_or(StoreUnavailable)?;
+        let range = (Bound::Included(from), Bound::Excluded(until));
+        let oldest_first = [self.in_flight.as_ref(), Some(&self.filling)].into_iter().flatten();
+        let mut staged: Vec<_> =
+            oldest_first.map(|changes| changes.entries.range::<[u8], _>(range).peekable()).collect();
+        // Visits the staged entries before `key`, and then `key` itself with its latest value.
+        let mut visit_through = |key: &[u8], stored: Option<&[u8]>| loop {
+            let first_staged = staged.iter_mut().filter_map(|changes| Some(&changes.peek()?.0[..])).min();
+            let next = first_staged.filter(|staged| *staged < key).unwrap_or(key);
+            let changes =
+                staged.iter_mut().filter_map(|changes| changes.next_if(|(key, _)| key[..] == *next));
+            let latest = changes.fold(stored, |_, (_, value)| value.as_deref());
+            latest.map_or(ControlFlow::Continue(()), |value| visit(next, value))?;
+            if next == key {
+                return ControlFlow::Continue(());
+            }
+        };
+        let mut flow = ControlFlow::Continue(());
+        let scanned = scan_stored(disk, &mut self.cold, self.may_wait, from, until, &mut |key, stored| {
+            flow = visit_through(key, Some(stored));
+            flow
+        });
+        if scanned.is_ok() && flow.is_continue() {
+            _ = visit_through(until, None);
+        }
+        scanned.map_err(|error| match error {
+            TryError::Disk(error) => self.failed(error),
+            TryError::WouldWait => StoreUnavailable,
+        })
+    }
+
     pub fn read_finished(&mut self, FinishedRead { id, outcome }: FinishedRead) {
         let Some(target) = self.cold.take_back(id) else { return };
         match outcome {

@@ -38,7 +38,17 @@ pub(crate) struct Scanned<'a> {
     layout: &'a Layout,
 }
 
-impl Scanned<'_> {
+impl<'a> Scanned<'a> {
+    /// `None` if the entry's key makes no sense.
+    fn new(layout: &'a Layout, entry: &[u8], encoded: &'a [u8]) -> Option<Self> {
+        Some(Self {
+            key: layout::key_of_row(entry)?,
+            position: layout::position_of_row(entry)?,
+            encoded,
+            layout,
+        })
+    }
+
     pub fn digest(&self) -> Digest {
         Digest::of_row(self.layout, &self.key, self.encoded)
     }
@@ -67,14 +77,28 @@ impl Store {
         if *from < *until {
             self.staging.scan(from, &until, &mut |entry, row| {
                 self.rows_scanned += 1;
-                let Some((key, position)) = layout::key_of_row(entry).zip(layout::position_of_row(entry))
-                else {
-                    is_sound = false;
-                    return ControlFlow::Break(());
-                };
-                visit(Scanned { key, position, encoded: row, layout: &self.layout })
+                let scanned = Scanned::new(&self.layout, entry, row);
+                is_sound = scanned.is_some();
+                scanned.map_or(ControlFlow::Break(()), &mut visit)
             })?;
         }
+        if is_sound { Ok(()) } else { Err(self.staging.damaged("a stored key cannot be decoded")) }
+    }
+
+    /// Visits a partition's rows from a position on, in order, as a read of each would find them.
+    pub fn scan_with_unsynced(
+        &mut self,
+        partition: Partition,
+        from: u32,
+        mut visit: impl FnMut(Scanned) -> ControlFlow<()>,
+    ) -> Result<(), StoreUnavailable> {
+        let (range, mut is_sound) = (HashRange::between(from, u32::MAX).on_disk(partition), true);
+        self.staging.scan_with_unsynced(&range.start, &range.end, &mut |entry, row| {
+            self.rows_scanned += 1;
+            let scanned = Scanned::new(&self.layout, entry, row);
+            is_sound = scanned.is_some();
+            scanned.map_or(ControlFlow::Break(()), &mut visit)
+        })?;
         if is_sound { Ok(()) } else { Err(self.staging.damaged("a stored key cannot be decoded")) }
     }
 

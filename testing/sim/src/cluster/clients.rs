@@ -11,7 +11,7 @@ use cartwheel_causal::{
 use cartwheel_checker::{
     self as history, Change, Concurrent, Contents, Listing, Operation, OperationId, Outcome,
 };
-use cartwheel_protocol::{Edit, Found, Read, Refusal, Reply, Request, Ticket, Write};
+use cartwheel_protocol::{Edit, Found, List, Listed, Read, Refusal, Reply, Request, Ticket, Write};
 use cartwheel_ring::{Key, Space};
 
 use super::availability::Obligation;
@@ -20,6 +20,8 @@ use crate::ledger::Asked;
 use crate::seconds;
 
 const SIGNING_SECRET: [u8; 32] = [7; 32];
+/// The ticket of a listing. The history has no such operation, so a story judges the answer itself.
+const LISTING: u64 = u64::MAX;
 
 #[derive(Default)]
 pub(super) struct Clients {
@@ -29,6 +31,7 @@ pub(super) struct Clients {
     ended: Vec<OperationId>,
     max_read_bytes: Option<usize>,
     take_any_copy: bool,
+    listing_reply: Option<Reply>,
     /// The operations that one of the exceptions in `exceptions.rs` excuses.
     pub excused: Vec<OperationId>,
 }
@@ -81,6 +84,17 @@ impl Cluster {
     pub fn wait(&mut self, id: OperationId) -> &Outcome {
         assert!(self.run_until(seconds(30), |cluster| cluster.outcome(id).is_some()), "#{id} got no answer");
         &self.operation(id).outcome
+    }
+
+    /// Asks a running node for a page of keys, and waits for the answer.
+    pub fn list(&mut self, host: Host, list: List) -> Result<Listed, Refusal> {
+        self.drive(host, |node, now| node.request(now, Ticket(LISTING), Request::List(list)));
+        self.run_until(seconds(60), |cluster| cluster.clients.listing_reply.is_some());
+        match self.clients.listing_reply.take() {
+            Some(Reply::Listed(listed)) => Ok(listed),
+            Some(Reply::Refused(refusal)) => Err(refusal),
+            other => panic!("{list:?} was answered with {other:?}"),
+        }
     }
 
     pub fn operation(&self, id: OperationId) -> &Operation {
@@ -202,6 +216,12 @@ impl Cluster {
 
     pub(super) fn answer(&mut self, host: Host, Ticket(id): Ticket, mut reply: Reply) {
         trace!(self, "{} answers #{id}: {:.600}", self.name(host), format!("{reply:?}"));
+        if id == LISTING {
+            return assert!(
+                self.clients.listing_reply.replace(reply).is_none(),
+                "a listing was answered twice"
+            );
+        }
         if std::mem::take(&mut self.clients.calls[id as usize].is_replayed) {
             return;
         }
@@ -234,7 +254,7 @@ impl Cluster {
             Reply::Refused(Refusal::CartFull { .. }) => Outcome::CartFull,
             Reply::Refused(_) => Outcome::Refused,
             Reply::TooLarge { .. } => Outcome::NotSent,
-            Reply::Inspected(_) => panic!("nobody asked for an inspection"),
+            Reply::Inspected(_) | Reply::Listed(_) => panic!("no operation asks for this"),
         };
         if self.is_excused(id, host, asked.key()) {
             asked.excuse_staleness();

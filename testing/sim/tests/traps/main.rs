@@ -19,6 +19,7 @@ mod large_carts;
 mod large_partitions;
 mod large_values;
 mod link_cap;
+mod listing;
 mod lowering;
 mod membership;
 mod newcomers;

@@ -5,7 +5,7 @@
 //! that is late is asked for again and from the next owner as well, and whichever comes first counts.
 
 mod page;
-mod quorum;
+pub(super) mod quorum;
 mod repair;
 
 use std::sync::Arc;

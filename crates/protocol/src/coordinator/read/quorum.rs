@@ -10,7 +10,7 @@ use crate::timing::read::{DEGRADE_AFTER, READINESS_PATIENCE, TOKEN_PATIENCE};
 
 /// Where a read stands.
 #[derive(Debug, Clone, Copy, Default)]
-pub(super) struct Tally {
+pub(crate) struct Tally {
     pub r: usize,
     pub owners: usize,
     /// The client would rather be refused than get a degraded answer.
@@ -35,7 +35,7 @@ pub(super) struct Tally {
 
 /// What to tell the client.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Verdict {
+pub(crate) enum Verdict {
     Wait,
     Answer,
     Degraded,
@@ -46,25 +46,25 @@ pub(super) enum Verdict {
 
 /// An owner that is cut off cannot know that it has been removed or replaced. In a quorum of two the other owner
 /// knows. Alone, it needs another's recent word, and a strict read relies on no clock to say "recent".
-pub(super) fn votes_needed(tally: &Tally) -> usize {
+pub(crate) fn votes_needed(tally: &Tally) -> usize {
     let may_stand_alone = !tally.is_strict && (tally.votes == 0 || tally.has_vouched_vote);
     if may_stand_alone { tally.r } else { tally.r.max(tally.owners.min(2)) }
 }
 
-pub(super) fn is_complete(tally: &Tally) -> bool {
+pub(crate) fn is_complete(tally: &Tally) -> bool {
     tally.votes >= votes_needed(tally) && tally.has_tokens
 }
 
 /// How many owners should have voted, or be about to. A token's write may be on any of them.
-pub(super) fn owners_wanted(tally: &Tally) -> usize {
+pub(crate) fn owners_wanted(tally: &Tally) -> usize {
     if tally.votes >= votes_needed(tally) { tally.owners } else { votes_needed(tally) }
 }
 
-pub(super) fn can_degrade(tally: &Tally) -> bool {
+pub(crate) fn can_degrade(tally: &Tally) -> bool {
     tally.has_copy && !tally.is_strict
 }
 
-pub(super) fn verdict(tally: &Tally) -> Verdict {
+pub(crate) fn verdict(tally: &Tally) -> Verdict {
     if is_complete(tally) {
         return Verdict::Answer;
     }

@@ -1,0 +1,101 @@
+//! `SCAN` and `DBSIZE`.
+//!
+//! Any node answers them for the whole cluster. In a Redis Cluster each node lists only its own slots, and a key is
+//! missed if its slot moves to a node that has been scanned already. A client that scans every node here gets each key
+//! once from each, which `SCAN` allows.
+
+use cartwheel_causal::KeyType;
+use cartwheel_protocol::Place;
+use cartwheel_ring::Space;
+
+use super::commands::{Args, Parsed, Work, is};
+use super::execution::Execution;
+use super::pattern::Pattern;
+use super::reply::Reply;
+use super::syntax;
+use crate::check::{self, Checker};
+use crate::limits::{MemoryPermit, ReplyMemory, SMALL_ROW_BYTES};
+use crate::listing::Lister;
+use crate::store::Failure;
+
+const DEFAULT_COUNT: usize = 10;
+
+/// A command that goes through the keys.
+pub enum Survey {
+    Scan(Scan),
+    Count,
+}
+
+/// The arguments of `SCAN`.
+pub struct Scan {
+    cursor: Place,
+    count: usize,
+    pattern: Option<Pattern>,
+    lists_hashes: bool,
+    lists_strings: bool,
+}
+
+pub fn scan(_: &Checker, args: Args) -> Parsed {
+    let Some(cursor) = str::from_utf8(args[0]).ok().and_then(|cursor| cursor.parse().ok()) else {
+        return syntax("invalid cursor");
+    };
+    let mut scan = Scan {
+        cursor: Place(cursor),
+        count: DEFAULT_COUNT,
+        pattern: None,
+        lists_hashes: true,
+        lists_strings: true,
+    };
+    for option in args[1..].chunks(2) {
+        match option {
+            [word, pattern] if is(word, "match") => scan.pattern = Some(Pattern::new(pattern)?),
+            [word, count] if is(word, "count") => match check::integer(count) {
+                Some(count @ 1..) => scan.count = count as usize,
+                Some(_) => return syntax("syntax error"),
+                None => return syntax("value is not an integer or out of range"),
+            },
+            [word, name] if is(word, "type") => {
+                (scan.lists_hashes, scan.lists_strings) = (is(name, "hash"), is(name, "string"));
+            }
+            _ => return syntax("syntax error"),
+        }
+    }
+    Ok(Work::Survey(Survey::Scan(scan)))
+}
+
+pub fn dbsize(_: &Checker, _: Args) -> Parsed {
+    Ok(Work::Survey(Survey::Count))
+}
+
+impl Survey {
+    /// Gives the memory that was reserved for a long reply.
+    pub async fn run(
+        self,
+        execution: Execution<'_>,
+        reply: &mut Reply,
+    ) -> Result<Option<MemoryPermit>, Failure> {
+        // So it sees what the connection's earlier commands wrote, and a connection holds only one page at a time.
+        execution.wait_until_first().await;
+        let lister = Lister { store: execution.environment.store, memory: &execution, space: Space::Cart };
+        let Self::Scan(scan) = self else {
+            reply.integer(lister.count().await?);
+            return Ok(None);
+        };
+        let mut page = lister.page(lister.all_partitions(), scan.cursor, scan.count).await?;
+        page.keys.retain(|(key, key_type)| scan.wants(key.name(), *key_type));
+        reply.array(2).bulk(page.next.unwrap_or_default().0.to_string()).array(page.keys.len());
+        page.keys.into_iter().for_each(|(key, _)| _ = reply.bulk(key.name()));
+        let bytes = reply.bytes.len();
+        Ok(if bytes > SMALL_ROW_BYTES { Some(execution.reserve(bytes).await) } else { None })
+    }
+}
+
+impl Scan {
+    fn wants(&self, name: &[u8], key_type: KeyType) -> bool {
+        let is_wanted_type = match key_type {
+            KeyType::Hash => self.lists_hashes,
+            KeyType::String => self.lists_strings,
+        };
+        is_wanted_type && self.pattern.as_ref().is_none_or(|pattern| pattern.matches(name))
+    }
+}

@@ -1,0 +1,245 @@
+//! Listing keys: one page, from a read quorum of every partition on it.
+//!
+//! The page's partitions are grouped by their owners, and all groups are asked at once. So a wide range with few keys
+//! takes one round trip. Each group follows the rules of a strict read. The page ends at the first place that some
+//! voter has not covered.
+//!
+//! A key is live in a merge only if it is live in one of the copies, so replicas send nothing about deleted keys.
+
+use std::collections::BTreeMap;
+
+use cartwheel_ring::{Key, NodeId, Owners, Partition};
+
+use super::Progress;
+use super::read::quorum::{self, Tally, Verdict};
+use crate::backoff::Backoff;
+use crate::health::Wait;
+use crate::local::Local;
+use crate::membership::{probe, watch};
+use crate::message::{Id, ReplicaRequest};
+use crate::replica::{ListRequest, ListResponse, LiveKey, Vote};
+use crate::timing::read::{ASK_AGAIN_AFTER, LONGEST_RESEND_PAUSE, RECHECK};
+use crate::{List, Listed, ListedKey, Map, Place, Refusal, Reply, Ticket, Time, Traffic};
+
+/// A group may look at twice its share of the page's limit, and this many rows more. So a group that happens to have
+/// many keys seldom ends the page early.
+const SPARE_ROWS: usize = 16;
+
+/// One page, from its first question to its answer.
+pub(super) struct Listing {
+    pub ticket: Ticket,
+    limit: usize,
+    /// Where the page ends if no voter stops sooner.
+    end: Place,
+    began: Time,
+    pub wake: Time,
+    groups: Vec<Group>,
+}
+
+/// The page's partitions that have the same owners.
+struct Group {
+    owners: Owners,
+    request: ListRequest,
+    asked: Vec<Asked>,
+    votes: Vec<Vote>,
+    is_complete: bool,
+}
+
+/// An owner that has been asked.
+struct Asked {
+    node: NodeId,
+    tries: u32,
+    /// When to ask it again.
+    due: Time,
+    is_awaited: bool,
+    has_replied: bool,
+    has_voted: bool,
+}
+
+impl Listing {
+    pub fn new(local: &mut Local, id: Id, ticket: Ticket, list: List) -> Self {
+        let List { space, from, until, limit } = list;
+        let (first, limit) = (from.partition().0, limit.clamp(1, List::MAX_LIMIT));
+        let until =
+            until.0.min(first.saturating_add(List::MAX_PARTITIONS)).min(local.settings.layout.partitions);
+        let (mut groups, mut by_digest) = (Vec::<Group>::new(), Map::<u32, usize>::default());
+        let mut end = Place::start_of(Partition(until)).max(from);
+        for partition in (first..until).map(Partition) {
+            let owners = local.view.ring().owners(partition);
+            let at = *by_digest.entry(owners.digest()).or_insert(groups.len());
+            if at == groups.len() {
+                watch(local, &owners);
+                let request = ListRequest {
+                    id,
+                    owners: owners.digest(),
+                    space,
+                    from,
+                    partitions: Vec::new(),
+                    limit: 0,
+                };
+                groups.push(Group {
+                    owners,
+                    request,
+                    asked: Vec::new(),
+                    votes: Vec::new(),
+                    is_complete: false,
+                });
+            } else if groups[at].owners != owners {
+                // Replies name their group by its digest, so a second group with the same one waits for the next page.
+                end = Place::start_of(partition);
+                break;
+            }
+            groups[at].request.partitions.push(partition);
+        }
+        for Group { request, .. } in &mut groups {
+            let share = limit * request.partitions.len() / usize::from(until - first);
+            request.limit = limit.min(2 * share + SPARE_ROWS) as u16;
+        }
+        Self { ticket, limit, end, began: local.now, wake: local.now, groups }
+    }
+
+    pub fn answered(&mut self, local: &mut Local, from: NodeId, response: ListResponse) -> Progress {
+        let is_its_group = |group: &&mut Group| group.request.owners == response.owners && !group.is_complete;
+        let Some(group) = self.groups.iter_mut().find(is_its_group) else { return Progress::UnderWay };
+        group.take_reply(local.now, from, response.vote);
+        let outcome = group.advance(local, self.began);
+        self.conclude(local, outcome)
+    }
+
+    pub fn advance(&mut self, local: &mut Local) -> Progress {
+        self.wake = local.now + RECHECK;
+        let mut under_way = self.groups.iter_mut().filter(|group| !group.is_complete);
+        let outcome = under_way.try_for_each(|group| group.advance(local, self.began));
+        self.conclude(local, outcome)
+    }
+
+    fn conclude(&mut self, local: &mut Local, outcome: Result<(), Refusal>) -> Progress {
+        let reply = match outcome {
+            Ok(()) if self.groups.iter().any(|group| !group.is_complete) => return Progress::UnderWay,
+            Ok(()) => Reply::Listed(self.page(local)),
+            Err(refusal) => Reply::Refused(refusal),
+        };
+        local.counters.listings += u64::from(outcome.is_ok());
+        local.reply(self.ticket, reply);
+        Progress::Done
+    }
+
+    fn page(&self, local: &Local) -> Listed {
+        let votes = self.groups.iter().flat_map(|group| &group.votes);
+        let mut next = votes.filter_map(|vote| vote.rest).fold(self.end, Place::min);
+        let mut by_place = BTreeMap::<Place, Vec<ListedKey>>::new();
+        for group in &self.groups {
+            let mut copies = BTreeMap::<&Key, Vec<&LiveKey>>::new();
+            for live in group.votes.iter().flat_map(|vote| &vote.keys) {
+                copies.entry(&live.key).or_default().push(live);
+            }
+            for (key, copies) in copies {
+                let all_agree = copies.len() == group.votes.len()
+                    && copies.iter().all(|copy| copy.digest == copies[0].digest);
+                let listed =
+                    ListedKey { key: key.clone(), key_type: all_agree.then_some(copies[0].key_type) };
+                by_place.entry(Place::of(&local.settings.layout, key)).or_default().push(listed);
+            }
+        }
+        let mut keys = Vec::new();
+        for (place, listed) in by_place {
+            if place >= next || keys.len() >= self.limit {
+                next = next.min(place);
+                break;
+            }
+            keys.extend(listed);
+        }
+        Listed { keys, next }
+    }
+}
+
+impl Group {
+    fn take_reply(&mut self, now: Time, from: NodeId, vote: Option<Vote>) {
+        let Some(asked) = self.asked.iter_mut().find(|asked| asked.node == from && !asked.has_voted) else {
+            return;
+        };
+        (asked.is_awaited, asked.has_replied, asked.due) = (false, true, now + ASK_AGAIN_AFTER);
+        // A vote that covers nothing would have the client ask for the same page for ever.
+        if let Some(vote) = vote.filter(|vote| vote.rest.is_none_or(|rest| rest > self.request.from)) {
+            asked.has_voted = true;
+            self.votes.push(vote);
+        }
+    }
+
+    fn advance(&mut self, local: &mut Local, began: Time) -> Result<(), Refusal> {
+        let mut tally = Tally {
+            r: local.settings.r,
+            owners: self.owners.len(),
+            is_strict: true,
+            age: local.now - began,
+            votes: self.votes.len(),
+            has_tokens: true,
+            ..Tally::default()
+        };
+        self.is_complete = quorum::is_complete(&tally);
+        if self.is_complete {
+            return Ok(());
+        }
+        // Owners that follow the new ring will never vote under the old one. The client asks again.
+        if local.view.ring().owners(self.request.partitions[0]) != self.owners {
+            return Err(Refusal::Unavailable);
+        }
+        self.ask_owners(local, &tally);
+        let may_answer = |asked: &&Asked| asked.is_awaited && local.may_yet_answer(asked.node);
+        tally.expects_reply = self.asked.iter().filter(may_answer).any(|asked| !local.is_down(asked.node));
+        tally.may_get_reply = self.asked.iter().filter(may_answer).any(|asked| !asked.has_replied);
+        if let Verdict::Refused(refusal) = quorum::verdict(&tally) {
+            return Err(refusal);
+        }
+        self.ask_again(local, !tally.expects_reply);
+        Ok(())
+    }
+
+    /// Asks more owners, nearest first, until enough have voted or can be expected to. To ask one in place of an owner
+    /// that is merely late is a hedge, which the budget must pay for.
+    fn ask_owners(&mut self, local: &mut Local, tally: &Tally) {
+        loop {
+            let awaited =
+                || self.asked.iter().filter(|it| it.is_awaited && !it.has_replied && !local.is_down(it.node));
+            let on_time = awaited().filter(|asked| asked.tries == 1 && local.now < asked.due).count();
+            let missing = quorum::owners_wanted(tally).saturating_sub(tally.votes);
+            let unasked = self.owners.iter().filter(|owner| self.asked.iter().all(|it| it.node != **owner));
+            let best = unasked.min_by_key(|owner| (local.health(**owner), local.distance(**owner)));
+            let Some(&node) = best.filter(|_| on_time < missing) else { return };
+            let is_hedge = awaited().count() >= missing;
+            if is_hedge && !local.pay_for_retry(node) {
+                return;
+            }
+            let traffic = if is_hedge { Traffic::Hedge } else { Traffic::Request };
+            local.ask(node, traffic, ReplicaRequest::List(self.request.clone()));
+            let due = local.now + local.detector.timeout(node, Wait::Network);
+            self.asked.push(Asked {
+                node,
+                tries: 1,
+                due,
+                is_awaited: true,
+                has_replied: false,
+                has_voted: false,
+            });
+        }
+    }
+
+    /// Repeats questions whose replies are late, and with `even_answered` those whose replies were no votes.
+    fn ask_again(&mut self, local: &mut Local, even_answered: bool) {
+        for asked in &mut self.asked {
+            if asked.has_voted || local.now < asked.due || !(asked.is_awaited || even_answered) {
+                continue;
+            }
+            if local.is_down(asked.node) {
+                probe(local, asked.node);
+            }
+            if local.pay_for_retry(asked.node) {
+                let backoff =
+                    Backoff { first: local.detector.timeout(asked.node, Wait::Network), doublings: 4 };
+                asked.due = local.now + backoff.pause(asked.tries).min(LONGEST_RESEND_PAUSE);
+                (asked.tries, asked.is_awaited) = (asked.tries + 1, true);
+                local.ask(asked.node, Traffic::Hedge, ReplicaRequest::List(self.request.clone()));
+            }
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! A replica's part in listing keys: the live keys of some partitions, for a bounded amount of work.
+
+use std::ops::ControlFlow;
+
+use cartwheel_causal::{KeyType, Row};
+use cartwheel_ring::{Key, Partition, Space};
+use serde::{Deserialize, Serialize};
+
+use crate::local::Local;
+use crate::message::Id;
+use crate::readiness::Readiness;
+use crate::store::{Digest, Scanned, StoreUnavailable};
+use crate::{List, Place};
+
+/// A row counts once toward the limit, and once more for each so many bytes of its name and of its contents.
+const NAME_BYTES_A_ROW: usize = 64;
+const CONTENT_BYTES_A_ROW: usize = 1024;
+
+/// Asks for the keys of partitions that all have the same owners.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct ListRequest {
+    pub id: Id,
+    /// The digest of those owners, as the coordinator believes in them.
+    pub owners: u32,
+    pub space: Space,
+    /// Earlier places are left out.
+    pub from: Place,
+    /// In order.
+    pub partitions: Vec<Partition>,
+    pub limit: u16,
+}
+
+/// The reply to a [`ListRequest`], whose `id` and `owners` it repeats.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct ListResponse {
+    pub id: Id,
+    pub owners: u32,
+    /// `None` if the replica has no vote in the first partition, or believes in other owners there.
+    pub vote: Option<Vote>,
+}
+
+/// What a replica holds in the partitions where it votes.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Vote {
+    pub keys: Vec<LiveKey>,
+    /// The first place that it says nothing about, unless it has covered all the partitions.
+    pub rest: Option<Place>,
+}
+
+/// A key that is live in one replica's copy.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct LiveKey {
+    pub key: Key,
+    pub key_type: KeyType,
+    pub digest: Digest,
+}
+
+/// It may be run again for the same request, as `store/cold.rs` explains.
+pub(super) fn list(local: &mut Local, request: &ListRequest) -> Result<ListResponse, StoreUnavailable> {
+    let partitions = &request.partitions[..request.partitions.len().min(List::MAX_PARTITIONS.into())];
+    let has_vote = partitions.first().is_some_and(|first| votes_in(local, *first, request));
+    let vote = has_vote.then(|| collect_keys(local, request, partitions)).transpose()?;
+    Ok(ListResponse { id: request.id, owners: request.owners, vote })
+}
+
+fn votes_in(local: &Local, partition: Partition, request: &ListRequest) -> bool {
+    partition.0 < local.settings.layout.partitions
+        && local.partitions.of(partition).readiness == Readiness::Quorum
+        && local.view.ring().owners(partition).digest() == request.owners
+}
+
+fn collect_keys(
+    local: &mut Local,
+    request: &ListRequest,
+    partitions: &[Partition],
+) -> Result<Vote, StoreUnavailable> {
+    let mut rows_left = usize::from(request.limit).clamp(1, List::MAX_LIMIT);
+    let (mut vote, mut all_scanned) = (Vote::default(), Ok(()));
+    for &partition in partitions {
+        let start = request.from.max(Place::start_of(partition));
+        if rows_left == 0 || !votes_in(local, partition, request) {
+            vote.rest = Some(start);
+            break;
+        }
+        let row_count = local.store.row_count(partition) as usize;
+        if row_count == 0 {
+            continue;
+        }
+        let mut last_position = None;
+        let scanned = local.store.scan_with_unsynced(partition, start.position(), |row| {
+            // A cursor cannot point between two keys that share a position.
+            if rows_left == 0 && last_position != Some(row.position) {
+                vote.rest = Some(Place::new(partition, row.position));
+                return ControlFlow::Break(());
+            }
+            last_position = Some(row.position);
+            let cost = 1 + row.key.name().len() / NAME_BYTES_A_ROW + row.encoded.len() / CONTENT_BYTES_A_ROW;
+            rows_left = rows_left.saturating_sub(cost);
+            vote.keys.extend(live_key(row, request.space));
+            ControlFlow::Continue(())
+        });
+        if scanned.is_err() {
+            // The next partitions are tried too, so that all the cold ones are waited for together.
+            (all_scanned, rows_left) = (scanned, rows_left.saturating_sub(row_count));
+        } else if vote.rest.is_some() {
+            break;
+        }
+    }
+    all_scanned.map(|()| vote)
+}
+
+fn live_key(row: Scanned, space: Space) -> Option<LiveKey> {
+    if row.key.space() != space {
+        return None;
+    }
+    // A damaged row is listed, since another owner's copy will differ from it, and the key is then read.
+    let key_type = Row::decode(row.encoded).map_or(Some(KeyType::Hash), |row| row.key_type())?;
+    Some(LiveKey { digest: row.digest(), key: row.key, key_type })
+}

@@ -1,0 +1,60 @@
+# Listing keys with a cursor that no node remembers
+
+*2027-01-05. Status: current.*
+
+**Decision.** A cursor is a partition and a position in it, and any node lists the whole cluster from there. Each page comes from a read quorum of every partition on it.
+Replicas send only the names and hashes of their live keys, and a key on which they differ is settled by an ordinary read.
+
+[Redis commands](../docs/redis-commands.md#listing-keys) has the promises. The code is in `coordinator/list.rs`, `replica/list.rs` and `api/src/listing.rs`.
+
+## The problem
+
+There was no way to find out which carts exist. `redis-cli --scan` failed, session stores could not list or clear sessions, and nothing could be exported. A scan must list every
+key that lived throughout it, and at 600 nodes some member is always down, joining or leaving while it runs.
+
+We weighed the options below on paper, and built only the chosen ones. None is on a busy path, so we counted round trips and took no timings.
+
+## Whose keys a node lists
+
+| Option | Verdict |
+|---|---|
+| Its own slots, as in Redis Cluster | A cluster client gets each key once. But a key is missed if its slot moves to a node that was scanned already, or that the client has not heard of. A plain client, which works for every other command, would silently get a small part of the keys. |
+| Its own slots, but only for cluster clients | A node cannot tell them apart. The connection that scans is seldom the one that asked for the slots. |
+| **The whole cluster** | Chosen. Nobody misses a key, and `SCAN` allows repeats. A cluster client that scans every node does the work once for each, which is a real cost in a large cluster. |
+
+## What a replica sends
+
+One owner is not enough, since it may have missed a write or a delete. And two copies cannot be judged by their names alone: if each has removed the other's last line, both are live and
+their merge is not.
+
+| Option | Verdict |
+|---|---|
+| Whole rows, merged by the coordinator | It is exact in one round trip. But a scan would move every byte of the store twice, and a page could hold a row of 1 MiB. |
+| Rows without their names and values | They cannot say whether a key is a hash or a string, and deleted keys would have to be sent too. |
+| **The name, type and hash of each live key** | Chosen. About 12 bytes beside the name. If the voters all send the same hash, that settles it. Otherwise the API reads the key, which also repairs it. |
+
+Nothing is sent about deleted keys, because a key that is live in a merge is live in one of the copies.
+
+## A page is never degraded
+
+`SCAN` has no way to say that its answer is incomplete, and people use it to export or delete everything. So a listing follows the rules of a strict read. That also spared it the
+read's search for previous owners. A quorum is missing for a moment whenever the ring changes, and stock clients give up at the first error, so the API keeps asking for ten seconds.
+
+## Empty clusters and full ones
+
+A full cluster has far more than a page in one partition, and to ask for more would waste the work of hundreds of nodes. An empty one may have 16,384 partitions with nothing in them.
+So a call first asks for one partition, and then for up to eight times as many as before, going by the keys that it has found. A request covers at most 1,024 partitions, and asks
+all their owners at once. Three keys in 16,384 partitions take about 20 requests. A replica skips a partition whose Merkle tree is empty without touching its disk.
+
+A replica stops after a number of rows, live or not, so a stretch of tombstones gives an empty page and not a long pause.
+
+## What we nearly missed
+
+The store's scan showed only rows that had reached the disk. That is enough for repair, since every confirmed write is on some disk. But a node that is catching up votes as soon as it has merged
+the rows it lacked, before they are synced. With such a node and one that never got the write, a quorum would have missed a confirmed key. Listings therefore scan the write buffer too.
+A simulator story holds the disk still to show it.
+
+## `DBSIZE`
+
+No node knows how many keys are live, since its trees count tombstones too. `DBSIZE` lists sixteen ranges of partitions at once, and stops each after about 8,000 keys. Positions are
+keyed hashes, so the share of a range that it covered gives a fair estimate of the rest. The test with 200,000 keys requires it to be within 2%.

@@ -1,0 +1,207 @@
+//! A listing shows every key that a strict read could find, whatever happens between its pages.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cartwheel_protocol::{List, Listed, Place, Refusal};
+use cartwheel_ring::{Key, Partition, Space};
+use cartwheel_sim::{Cluster, Host, Shape, Weather, add, cart, millis, object, put, remove, seconds};
+
+use crate::{beside, cart_bound_for, may_bring_rows, nine, three};
+
+fn page_of_carts(cluster: &mut Cluster, via: Host, from: Place, limit: usize) -> Result<Listed, Refusal> {
+    let until = Partition(cluster.layout().partitions);
+    cluster.list(via, List { space: Space::Cart, from, until, limit })
+}
+
+fn end(cluster: &Cluster) -> Place {
+    Place::start_of(Partition(cluster.layout().partitions))
+}
+
+/// The carts of a small cluster, such as "a, b?". A question mark is for one that must be read to know if it is live.
+fn listed(cluster: &mut Cluster, via: Host) -> Result<String, Refusal> {
+    let page = page_of_carts(cluster, via, Place::default(), 100)?;
+    assert_eq!(page.next, end(cluster));
+    let names = page.keys.iter().map(|listed| {
+        format!("{}{}", listed.key.name().escape_ascii(), if listed.key_type.is_some() { "" } else { "?" })
+    });
+    Ok(Vec::from_iter(BTreeSet::from_iter(names)).join(", "))
+}
+
+fn empty(cluster: &mut Cluster, via: Host, key: &Key) {
+    let read = cluster.read(via, key);
+    cluster.save(via, key, remove(read, "mug"));
+}
+
+#[test]
+fn a_listing_leaves_out_deleted_keys_and_doubts_those_on_which_the_owners_differ() {
+    let (mut cluster, [a, b, c]) = three();
+    for name in ["kept", "changed", "deleted", "deleted late"] {
+        cluster.save(a, &cart(name), add("mug", 1));
+    }
+    cluster.save(a, &object("an object"), put(None, "x"));
+    empty(&mut cluster, a, &cart("deleted"));
+    cluster.run_for(seconds(1));
+
+    cluster.hold(move |packet| packet.to == c && may_bring_rows(packet));
+    empty(&mut cluster, a, &cart("deleted late"));
+    cluster.save(a, &cart("new"), add("mug", 1));
+    cluster.save(a, &cart("changed"), add("pen", 1));
+    assert_eq!(listed(&mut cluster, b).unwrap(), "changed, kept, new");
+    assert_eq!(listed(&mut cluster, c).unwrap(), "changed?, deleted late?, kept, new?");
+    cluster.release();
+    cluster.finish();
+}
+
+#[test]
+fn an_owner_that_has_not_caught_up_has_no_vote_in_a_listing() {
+    let (mut cluster, [a, b, c]) = three();
+    cluster.hold(move |packet| packet.to == c && may_bring_rows(packet));
+    cluster.save(b, &cart("k"), add("mug", 1));
+    cluster.crash(a);
+    cluster.wipe(a);
+    cluster.hold(move |packet| packet.to != b && may_bring_rows(packet));
+    cluster.start(a);
+    cluster.run_for(seconds(5));
+    assert_eq!(listed(&mut cluster, c).unwrap(), "k?");
+
+    cluster.crash(b);
+    assert_eq!(listed(&mut cluster, c), Err(Refusal::Unavailable));
+    cluster.release();
+    cluster.finish();
+}
+
+#[test]
+fn an_owner_lists_the_rows_that_it_has_caught_up_on_before_they_reach_its_disk() {
+    let (mut cluster, [a, b, c]) = three();
+    cluster.hold(move |packet| packet.to == c && matches!(packet.kind, "store" | "mend" | "fetched"));
+    cluster.save(b, &cart("k"), add("mug", 1));
+    cluster.crash(a);
+    cluster.wipe(a);
+    cluster.start(a);
+    cluster.hang_disk(a);
+    let votes_everywhere = |cluster: &Cluster| {
+        let status = cluster.node(a).unwrap().status();
+        status.owned_partitions == 32 && status.catching_up == 0
+    };
+    assert!(cluster.run_until(seconds(30), votes_everywhere));
+    assert_eq!(cluster.holders(&cart("k")), [b]);
+
+    cluster.crash(b);
+    assert_eq!(listed(&mut cluster, c).unwrap(), "k?");
+    cluster.release();
+    cluster.finish();
+}
+
+#[test]
+fn a_former_owner_that_has_not_heard_of_its_successor_finds_no_quorum_for_a_listing() {
+    let (mut cluster, [a, b, c]) = three();
+    let key = cart_bound_for(&cluster, &["a-2"]);
+    let is_listing = |kind| matches!(kind, "list" | "listed");
+    cluster.hold(move |packet| {
+        let is_cut = [packet.from, packet.to].contains(&a)
+            && (!is_listing(packet.kind) || [packet.from, packet.to].contains(&b));
+        is_cut || (packet.to == c && matches!(packet.kind, "store" | "mend" | "fetched"))
+    });
+    let successor = cluster.join(0);
+    cluster.run_for(seconds(5));
+    assert!(cluster.remove(a, b));
+    cluster.run_for(seconds(20));
+    let write = cluster.save(successor, &key, add("mug", 1));
+    assert_eq!((cluster.says(write).as_str(), cluster.holders(&key)), ("saved", vec![b, successor]));
+
+    assert_eq!(listed(&mut cluster, a), Err(Refusal::Unavailable));
+    cluster.release();
+    cluster.finish();
+}
+
+#[test]
+fn a_listing_does_not_wait_for_an_owner_whose_reads_hang() {
+    let mut cluster = Cluster::settled(Shape { percent_cold: 100, ..Shape::default() }, 0);
+    let key = cart("k");
+    let owners = cluster.owners(&key);
+    cluster.save(owners[0], &key, add("mug", 1));
+    cluster.run_for(seconds(1));
+    cluster.hang_reads(owners[0]);
+    let began = cluster.now();
+    assert_eq!(listed(&mut cluster, owners[0]).unwrap(), "k");
+    assert!(cluster.now() - began < millis(500));
+    cluster.finish();
+}
+
+#[test]
+fn a_nearly_empty_cluster_with_the_most_partitions_is_listed_in_sixteen_round_trips() {
+    let mut cluster = Cluster::settled(Shape { partitions: 16_384, ..Shape::default() }, 0);
+    (0..20).for_each(|number| _ = cluster.save(0, &cart(&number.to_string()), add("mug", 1)));
+    let (began, mut from, mut pages, mut keys) = (cluster.now(), Place::default(), 0, 0);
+    while from < end(&cluster) {
+        let page = page_of_carts(&mut cluster, 0, from, 100).unwrap();
+        (from, pages, keys) = (page.next, pages + 1, keys + page.keys.len());
+    }
+    assert_eq!((pages, keys), (16, 20));
+    assert!(cluster.now() - began < 16 * cluster.shape().round_trips[2]);
+}
+
+#[test]
+fn a_replica_looks_at_no_more_rows_than_the_limit_even_if_all_are_deleted() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    for key in (0..100).map(|number| beside(&key, number)) {
+        cluster.save(a, &key, add("mug", 1));
+        empty(&mut cluster, a, &key);
+    }
+    cluster.run_for(seconds(1));
+    let rows_scanned = |cluster: &Cluster| cluster.node(a).unwrap().counters().rows_scanned;
+    let before = rows_scanned(&cluster);
+    let page = page_of_carts(&mut cluster, a, Place::default(), 10).unwrap();
+    assert!(page.keys.is_empty() && page.next < end(&cluster));
+    // The eleventh row tells where the next page begins.
+    assert_eq!(rows_scanned(&cluster) - before, 11);
+    cluster.finish();
+}
+
+/// Each page goes through another node. Between pages members join, leave and crash, and carts are written.
+#[test]
+fn a_scan_lists_every_key_once_while_members_join_leave_and_crash() {
+    for seed in 0..24 {
+        let mut cluster =
+            Cluster::settled(Shape { partitions: 32, percent_cold: 30, ..Shape::default() }, seed);
+        let mut random = fastrand::Rng::with_seed(seed);
+        let keys: Vec<_> = (0..150).map(|number| cart(&number.to_string())).collect();
+        let (deleted, kept) = keys.split_at(30);
+        keys.iter().for_each(|key| _ = cluster.save(0, key, add("mug", 1)));
+        deleted.iter().for_each(|key| empty(&mut cluster, 0, key));
+        cluster.run_for(seconds(2));
+        cluster.set_weather(Weather { loss: 0.02, ..Weather::default() });
+
+        let mut founders = Vec::from_iter(cluster.hosts());
+        random.shuffle(&mut founders);
+        let ([crashed, leaver], others) = founders.split_first_chunk().unwrap();
+        let [crash_at, leave_at] = [(); 2].map(|()| random.usize(..20));
+        let joins_at = [(); 3].map(|()| random.usize(..20));
+        let (mut from, mut times_listed) = (Place::default(), BTreeMap::<Key, usize>::new());
+        for step in 0.. {
+            assert!(step < 400, "seed {seed}: the scan does not end");
+            let via = others[random.usize(..others.len())];
+            (0..3).filter(|dc| joins_at[*dc] == step).for_each(|dc| _ = cluster.join(dc));
+            if step == leave_at {
+                assert!(cluster.leave(*leaver, via));
+            }
+            if step == crash_at {
+                cluster.crash(*crashed);
+            } else if step == crash_at + 30 {
+                cluster.start(*crashed);
+            }
+            cluster.begin(via, &kept[random.usize(..kept.len())], add("pen", 1));
+            cluster.run_for(millis(random.u64(..300)));
+            let Ok(page) = page_of_carts(&mut cluster, via, from, 4) else { continue };
+            page.keys.into_iter().for_each(|listed| *times_listed.entry(listed.key).or_default() += 1);
+            from = page.next;
+            if from == end(&cluster) {
+                assert!(step >= 20, "seed {seed}: the scan ended before the faults began");
+                break;
+            }
+        }
+        assert_eq!(times_listed, kept.iter().map(|key| (key.clone(), 1)).collect(), "seed {seed}");
+        cluster.finish();
+    }
+}
