@@ -72,6 +72,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Transactions](transactions.md): `MULTI` works on one key, after refusing it let discarded writes through.
 - [Strings and details](reserved-fields.md): they are fields that no client can name, and a key that got both a `SET` and an `HSET` shows both.
 - [Merging a guest's cart](merging-carts.md): the merge first stores what it will move, so that a retry repeats exactly the same add.
+- [Listing keys](listing.md): a cursor is a partition and a position, so a scan can go on through any node while the ring changes.
 - [Abandoned commands](abandoned-commands.md) (superseded): a Redis command had to prove that its client was still there before it removed anything.
 - [Late commands](late-commands.md): those proofs refused good commands, so a node now only looks for closed connections after a pause.
 - [A fast path for HTTP](http-shortcut.md): plain requests bypass hyper, for 16 to 32% more throughput.

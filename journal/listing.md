@@ -2,7 +2,7 @@
 
 *2027-01-05. Status: current.*
 
-**Decision.** A cursor is a partition and a position in it, and any node lists the whole cluster from there. Each page comes from a read quorum of every partition on it.
+**Decision.** A cursor is a partition and a position in it, and any node lists the whole cluster from there. Each page comes from R owners of every partition on it.
 Replicas send only the names and hashes of their live keys, and a key on which they differ is settled by an ordinary read.
 
 [Redis commands](../docs/redis-commands.md#listing-keys) has the promises. The code is in `coordinator/list.rs`, `replica/list.rs` and `api/src/listing.rs`.
@@ -35,10 +35,20 @@ their merge is not.
 
 Nothing is sent about deleted keys, because a key that is live in a merge is live in one of the copies.
 
-## A page is never degraded
+## How degraded a page may be
 
-`SCAN` has no way to say that its answer is incomplete, and people use it to export or delete everything. So a listing follows the rules of a strict read. That also spared it the
-read's search for previous owners. A quorum is missing for a moment whenever the ring changes, and stock clients give up at the first error, so the API keeps asking for ten seconds.
+`SCAN` has no way to say that its answer is incomplete, and people use it to export or delete everything. So our first version followed the rules of a strict read. Its test on real
+processes failed: a node joined, another was killed, and the scan stopped. A newcomer does not vote until it has synced with *every* other owner, so its partitions had one voter for as long
+as the dead node stayed away. We had guessed that a quorum is only ever missing for a moment.
+
+| Option | Verdict |
+|---|---|
+| R voters, or an error | Built first. With 600 nodes, a join and one dead member could stop every scan for hours. |
+| Any one copy, as a degraded read takes | A data center that is cut off would silently list too little. |
+| **R owners that are fit to answer, voters or not** | Chosen. A newcomer is fit once it has copied the partition from its predecessor, so it holds what that one confirmed. A restarted node has its own disk. A key is missed only if one copy is down and the other was lost. |
+
+HTTP marks such a page as `degraded`, and `cartwheel export` refuses it. Unlike a read, a listing does not look for previous owners, so it waits while one owner is down and another has not yet
+copied the partition. Owners also disagree for a moment whenever the ring changes. Stock clients give up at the first error, so the API keeps asking for ten seconds.
 
 ## Empty clusters and full ones
 

@@ -37,6 +37,8 @@ pub struct Page {
     pub keys: Vec<(Key, KeyType)>,
     /// `None` after the last page.
     pub next: Option<Place>,
+    /// Some of the owners that answered were still catching up.
+    pub degraded: bool,
 }
 
 /// Lists the keys of one key space for one client.
@@ -44,6 +46,8 @@ pub struct Lister<'a, M> {
     pub store: &'a Store,
     pub memory: &'a M,
     pub space: Space,
+    /// Fail rather than give a degraded page.
+    pub strict: bool,
 }
 
 impl<M: ReplyMemory + Sync> Lister<'_, M> {
@@ -56,7 +60,7 @@ impl<M: ReplyMemory + Sync> Lister<'_, M> {
         let (count, end) = (count.clamp(1, MAX_COUNT), Place::start_of(Partition(partitions.end)));
         let start = cursor.max(Place::start_of(Partition(partitions.start)));
         let (mut from, mut width, mut listed) = (start, 1, Vec::<ListedKey>::new());
-        let mut full_requests_left = count.div_ceil(List::MAX_LIMIT);
+        let (mut full_requests_left, mut is_degraded) = (count.div_ceil(List::MAX_LIMIT), false);
         let name_bytes = |listed: &[ListedKey]| listed.iter().map(|it| it.key.name().len()).sum::<usize>();
         while from < end
             && full_requests_left > 0
@@ -65,7 +69,9 @@ impl<M: ReplyMemory + Sync> Lister<'_, M> {
         {
             let (first, limit) = (from.partition().0, (count - listed.len()).min(List::MAX_LIMIT));
             let until = Partition((first + width as u16).min(partitions.end));
-            let Listed { keys, next } = self.list(List { space: self.space, from, until, limit }).await?;
+            let list = List { space: self.space, from, until, limit, strict: self.strict };
+            let Listed { keys, next, degraded } = self.list(list).await?;
+            is_degraded |= degraded;
             listed.extend(keys);
             from = next;
             if next < Place::start_of(until) {
@@ -78,9 +84,14 @@ impl<M: ReplyMemory + Sync> Lister<'_, M> {
                 width = likely_enough.clamp(1, (width * WIDENING).min(List::MAX_PARTITIONS.into()));
             }
         }
-        let keys = stream::iter(listed).map(|listed| self.confirm(listed)).buffered(READS_AT_ONCE);
+        let keys =
+            stream::iter(listed).map(|listed| self.confirm(listed, is_degraded)).buffered(READS_AT_ONCE);
         let keys: Vec<_> = keys.try_collect().await?;
-        Ok(Page { keys: keys.into_iter().flatten().collect(), next: (from < end).then_some(from) })
+        Ok(Page {
+            keys: keys.into_iter().flatten().collect(),
+            next: (from < end).then_some(from),
+            degraded: is_degraded,
+        })
     }
 
     /// The number of keys. It is exact up to about 100,000, and beyond that estimated from as many.
@@ -119,12 +130,13 @@ impl<M: ReplyMemory + Sync> Lister<'_, M> {
     async fn confirm(
         &self,
         ListedKey { key, key_type }: ListedKey,
+        is_degraded: bool,
     ) -> Result<Option<(Key, KeyType)>, Failure> {
         if let Some(key_type) = key_type {
             return Ok(Some((key, key_type)));
         }
         let read_type = || async {
-            let read = Read { strict: true, ..Read::of(key.clone()) };
+            let read = Read { strict: !is_degraded, ..Read::of(key.clone()) };
             let (outcome, _permit) = read_within_budget(&self.store.handle, self.memory, read, None).await;
             match store::found(outcome) {
                 Err(Failure::Refused(_)) => Err(Failure::CannotList),

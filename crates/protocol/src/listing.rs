@@ -35,7 +35,7 @@ impl Place {
     }
 }
 
-/// Asks for one page of keys. It is answered only by a quorum of every partition on the page, as a strict read is.
+/// Asks for one page of keys. R owners of every partition on the page must answer, or it is refused.
 #[derive(Debug, Clone, Copy)]
 pub struct List {
     pub space: Space,
@@ -44,6 +44,8 @@ pub struct List {
     pub until: Partition,
     /// About how many rows to look at, those of deleted keys included. A long name or a large row counts as several.
     pub limit: usize,
+    /// Refuse rather than give a degraded answer.
+    pub strict: bool,
 }
 
 impl List {
@@ -53,12 +55,14 @@ impl List {
     pub const MAX_LIMIT: usize = 256;
 }
 
-/// Every key from the request's place up to `next` that a strict read could have found.
+/// Every key from the request's place up to `next` that a read could have found.
 #[derive(Debug, Clone)]
 pub struct Listed {
     /// In the order of their places.
     pub keys: Vec<ListedKey>,
     pub next: Place,
+    /// Some of the owners that answered are still catching up.
+    pub degraded: bool,
 }
 
 /// A key that is live on at least one of the owners that answered.

@@ -29,6 +29,8 @@ struct ListQuery {
     /// About how many keys to list. 100 if absent.
     #[param(minimum = 1, maximum = 1000)]
     count: Option<u64>,
+    /// Answer 503 rather than give a degraded page.
+    strict: Option<bool>,
 }
 
 /// Some keys that exist. A page may be empty and yet not the last.
@@ -41,6 +43,8 @@ pub struct Keys {
     next: Option<u64>,
     /// How much of the key space this page and those before it cover, from 0 to 1.
     progress: f64,
+    /// Some of the owners that answered were still catching up, so a key may be missing if another has lost its disk.
+    degraded: bool,
 }
 
 /// List the keys of carts and strings
@@ -80,7 +84,12 @@ async fn list(
     reservation: &Reservation,
 ) -> Result<Json<Keys>, Problem> {
     let query = ListQuery::parse(uri.query().unwrap_or_default())?;
-    let lister = Lister { store: &shared.store, memory: reservation.client(), space };
+    let lister = Lister {
+        store: &shared.store,
+        memory: reservation.client(),
+        space,
+        strict: query.strict == Some(true),
+    };
     let (partitions, count) =
         (lister.all_partitions(), query.count.map_or(DEFAULT_COUNT, |count| count as usize));
     let places = (u64::from(partitions.end) << 32) as f64;
@@ -89,17 +98,28 @@ async fn list(
         keys: page.keys.iter().map(|(key, _)| percent_encode(key.name(), ESCAPED).to_string()).collect(),
         next: page.next.map(|next| next.0),
         progress: page.next.map_or(1.0, |next| next.0 as f64 / places),
+        degraded: page.degraded,
     }))
 }
 
 impl ListQuery {
     fn parse(text: &str) -> Result<Self, Wrong> {
-        let mut query = Self { cursor: None, count: None };
+        let mut query = Self { cursor: None, count: None, strict: None };
         for (name, value) in form_urlencoded::parse(text.as_bytes()) {
             let (parameter, allowed) = match &*name {
                 "cursor" => (&mut query.cursor, 0..1 << 53),
                 "count" => (&mut query.count, 1..MAX_COUNT as u64 + 1),
-                _ => return Err(Wrong::Syntax(format!("{name:.40} is no parameter; use cursor or count"))),
+                "strict" if query.strict.is_none() => {
+                    let strict = value.to_ascii_lowercase().parse();
+                    query.strict =
+                        Some(strict.map_err(|_| Wrong::Syntax("strict must be true or false".into()))?);
+                    continue;
+                }
+                _ => {
+                    return Err(Wrong::Syntax(format!(
+                        "{name:.40} is out of place; give cursor, count or strict, once each"
+                    )));
+                }
             };
             let number = value.parse().ok().filter(|number| allowed.contains(number));
             if number.is_none() || std::mem::replace(parameter, number).is_some() {

@@ -76,7 +76,12 @@ impl Survey {
     ) -> Result<Option<MemoryPermit>, Failure> {
         // So it sees what the connection's earlier commands wrote, and a connection holds only one page at a time.
         execution.wait_until_first().await;
-        let lister = Lister { store: execution.environment.store, memory: &execution, space: Space::Cart };
+        let lister = Lister {
+            store: execution.environment.store,
+            memory: &execution,
+            space: Space::Cart,
+            strict: false,
+        };
         let Self::Scan(scan) = self else {
             reply.integer(lister.count().await?);
             return Ok(None);

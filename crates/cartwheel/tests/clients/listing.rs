@@ -123,7 +123,7 @@ fn http_lists_carts_and_objects_apart() -> Result<()> {
     let cluster = three_nodes()?;
     let mut client = cluster.client(NODE);
     redis(&cluster)?.pipeline(&["HSET cart:é/1 mug 1", "OBJ.PUT photo x", "HSET gone mug 1", "DEL gone"])?;
-    let only = |key| json!({"keys": [key], "next": null, "progress": 1.0});
+    let only = |key| json!({"keys": [key], "next": null, "progress": 1.0, "degraded": false});
     assert_eq!(client.get("/v1/carts")?.json()?, only("cart:%C3%A9%2F1"));
     assert_eq!(client.get("/v1/objects?count=1000&cursor=0")?.json()?, only("photo"));
     assert_eq!(client.get("/v1/carts?cursor=9007199254740991")?.json()?["keys"], json!([]));

@@ -1,8 +1,8 @@
 //! Listing keys: one page, from a read quorum of every partition on it.
 //!
 //! The page's partitions are grouped by their owners, and all groups are asked at once. So a wide range with few keys
-//! takes one round trip. Each group follows the rules of a strict read. The page ends at the first place that some
-//! voter has not covered.
+//! takes one round trip. Each group follows the rules of a read, except that even a degraded answer needs R owners that
+//! are fit to answer. The page ends at the first place that one of them has not covered.
 //!
 //! A key is live in a merge only if it is live in one of the copies, so replicas send nothing about deleted keys.
 
@@ -17,7 +17,8 @@ use crate::health::Wait;
 use crate::local::Local;
 use crate::membership::{probe, watch};
 use crate::message::{Id, ReplicaRequest};
-use crate::replica::{ListRequest, ListResponse, LiveKey, Vote};
+use crate::readiness::Readiness;
+use crate::replica::{KeysHeld, ListRequest, ListResponse, LiveKey};
 use crate::timing::read::{ASK_AGAIN_AFTER, LONGEST_RESEND_PAUSE, RECHECK};
 use crate::{List, Listed, ListedKey, Map, Place, Refusal, Reply, Ticket, Time, Traffic};
 
@@ -29,7 +30,8 @@ const SPARE_ROWS: usize = 16;
 pub(super) struct Listing {
     pub ticket: Ticket,
     limit: usize,
-    /// Where the page ends if no voter stops sooner.
+    is_strict: bool,
+    /// Where the page ends if no owner stops sooner.
     end: Place,
     began: Time,
     pub wake: Time,
@@ -41,7 +43,6 @@ struct Group {
     owners: Owners,
     request: ListRequest,
     asked: Vec<Asked>,
-    votes: Vec<Vote>,
     is_complete: bool,
 }
 
@@ -53,12 +54,13 @@ struct Asked {
     due: Time,
     is_awaited: bool,
     has_replied: bool,
-    has_voted: bool,
+    /// Its best reply so far.
+    held: Option<KeysHeld>,
 }
 
 impl Listing {
     pub fn new(local: &mut Local, id: Id, ticket: Ticket, list: List) -> Self {
-        let List { space, from, until, limit } = list;
+        let List { space, from, until, limit, strict } = list;
         let (first, limit) = (from.partition().0, limit.clamp(1, List::MAX_LIMIT));
         let until =
             until.0.min(first.saturating_add(List::MAX_PARTITIONS)).min(local.settings.layout.partitions);
@@ -77,13 +79,7 @@ impl Listing {
                     partitions: Vec::new(),
                     limit: 0,
                 };
-                groups.push(Group {
-                    owners,
-                    request,
-                    asked: Vec::new(),
-                    votes: Vec::new(),
-                    is_complete: false,
-                });
+                groups.push(Group { owners, request, asked: Vec::new(), is_complete: false });
             } else if groups[at].owners != owners {
                 // Replies name their group by its digest, so a second group with the same one waits for the next page.
                 end = Place::start_of(partition);
@@ -95,21 +91,21 @@ impl Listing {
             let share = limit * request.partitions.len() / usize::from(until - first);
             request.limit = limit.min(2 * share + SPARE_ROWS) as u16;
         }
-        Self { ticket, limit, end, began: local.now, wake: local.now, groups }
+        Self { ticket, limit, is_strict: strict, end, began: local.now, wake: local.now, groups }
     }
 
     pub fn answered(&mut self, local: &mut Local, from: NodeId, response: ListResponse) -> Progress {
         let is_its_group = |group: &&mut Group| group.request.owners == response.owners && !group.is_complete;
         let Some(group) = self.groups.iter_mut().find(is_its_group) else { return Progress::UnderWay };
-        group.take_reply(local.now, from, response.vote);
-        let outcome = group.advance(local, self.began);
+        group.take_reply(local.now, from, response.held);
+        let outcome = group.advance(local, self.began, self.is_strict);
         self.conclude(local, outcome)
     }
 
     pub fn advance(&mut self, local: &mut Local) -> Progress {
         self.wake = local.now + RECHECK;
         let mut under_way = self.groups.iter_mut().filter(|group| !group.is_complete);
-        let outcome = under_way.try_for_each(|group| group.advance(local, self.began));
+        let outcome = under_way.try_for_each(|group| group.advance(local, self.began, self.is_strict));
         self.conclude(local, outcome)
     }
 
@@ -125,16 +121,16 @@ impl Listing {
     }
 
     fn page(&self, local: &Local) -> Listed {
-        let votes = self.groups.iter().flat_map(|group| &group.votes);
-        let mut next = votes.filter_map(|vote| vote.rest).fold(self.end, Place::min);
+        let answers = || self.groups.iter().flat_map(Group::answers);
+        let mut next = answers().filter_map(|held| held.rest).fold(self.end, Place::min);
         let mut by_place = BTreeMap::<Place, Vec<ListedKey>>::new();
         for group in &self.groups {
             let mut copies = BTreeMap::<&Key, Vec<&LiveKey>>::new();
-            for live in group.votes.iter().flat_map(|vote| &vote.keys) {
+            for live in group.answers().flat_map(|held| &held.keys) {
                 copies.entry(&live.key).or_default().push(live);
             }
             for (key, copies) in copies {
-                let all_agree = copies.len() == group.votes.len()
+                let all_agree = copies.len() == group.answers().count()
                     && copies.iter().all(|copy| copy.digest == copies[0].digest);
                 let listed =
                     ListedKey { key: key.clone(), key_type: all_agree.then_some(copies[0].key_type) };
@@ -149,35 +145,45 @@ impl Listing {
             }
             keys.extend(listed);
         }
-        Listed { keys, next }
+        Listed { keys, next, degraded: answers().any(|held| held.readiness < Readiness::Quorum) }
+    }
+}
+
+impl Asked {
+    fn has_voted(&self) -> bool {
+        self.held.as_ref().is_some_and(|held| held.readiness == Readiness::Quorum)
     }
 }
 
 impl Group {
-    fn take_reply(&mut self, now: Time, from: NodeId, vote: Option<Vote>) {
-        let Some(asked) = self.asked.iter_mut().find(|asked| asked.node == from && !asked.has_voted) else {
+    fn answers(&self) -> impl Iterator<Item = &KeysHeld> {
+        self.asked.iter().filter_map(|asked| asked.held.as_ref())
+    }
+
+    fn take_reply(&mut self, now: Time, from: NodeId, held: Option<KeysHeld>) {
+        let Some(asked) = self.asked.iter_mut().find(|asked| asked.node == from && !asked.has_voted()) else {
             return;
         };
         (asked.is_awaited, asked.has_replied, asked.due) = (false, true, now + ASK_AGAIN_AFTER);
-        // A vote that covers nothing would have the client ask for the same page for ever.
-        if let Some(vote) = vote.filter(|vote| vote.rest.is_none_or(|rest| rest > self.request.from)) {
-            asked.has_voted = true;
-            self.votes.push(vote);
-        }
+        // A reply that covers nothing would have the client ask for the same page for ever.
+        let held = held.filter(|held| held.rest.is_none_or(|rest| rest > self.request.from));
+        asked.held = held.or(asked.held.take());
     }
 
-    fn advance(&mut self, local: &mut Local, began: Time) -> Result<(), Refusal> {
+    fn advance(&mut self, local: &mut Local, began: Time, is_strict: bool) -> Result<(), Refusal> {
         let mut tally = Tally {
             r: local.settings.r,
             owners: self.owners.len(),
-            is_strict: true,
+            is_strict,
             age: local.now - began,
-            votes: self.votes.len(),
+            votes: self.asked.iter().filter(|asked| asked.has_voted()).count(),
             has_tokens: true,
             ..Tally::default()
         };
-        self.is_complete = quorum::is_complete(&tally);
-        if self.is_complete {
+        tally.has_copy = self.answers().count() >= quorum::votes_needed(&tally).min(tally.owners).max(1);
+        if quorum::is_complete(&tally) {
+            self.asked.retain(Asked::has_voted);
+            self.is_complete = true;
             return Ok(());
         }
         // Owners that follow the new ring will never vote under the old one. The client asks again.
@@ -188,10 +194,11 @@ impl Group {
         let may_answer = |asked: &&Asked| asked.is_awaited && local.may_yet_answer(asked.node);
         tally.expects_reply = self.asked.iter().filter(may_answer).any(|asked| !local.is_down(asked.node));
         tally.may_get_reply = self.asked.iter().filter(may_answer).any(|asked| !asked.has_replied);
-        if let Verdict::Refused(refusal) = quorum::verdict(&tally) {
-            return Err(refusal);
+        match quorum::verdict(&tally) {
+            Verdict::Wait => self.ask_again(local, !tally.expects_reply),
+            Verdict::Refused(refusal) => return Err(refusal),
+            Verdict::Answer | Verdict::Degraded | Verdict::AnyCopy => self.is_complete = true,
         }
-        self.ask_again(local, !tally.expects_reply);
         Ok(())
     }
 
@@ -213,21 +220,14 @@ impl Group {
             let traffic = if is_hedge { Traffic::Hedge } else { Traffic::Request };
             local.ask(node, traffic, ReplicaRequest::List(self.request.clone()));
             let due = local.now + local.detector.timeout(node, Wait::Network);
-            self.asked.push(Asked {
-                node,
-                tries: 1,
-                due,
-                is_awaited: true,
-                has_replied: false,
-                has_voted: false,
-            });
+            self.asked.push(Asked { node, tries: 1, due, is_awaited: true, has_replied: false, held: None });
         }
     }
 
     /// Repeats questions whose replies are late, and with `even_answered` those whose replies were no votes.
     fn ask_again(&mut self, local: &mut Local, even_answered: bool) {
         for asked in &mut self.asked {
-            if asked.has_voted || local.now < asked.due || !(asked.is_awaited || even_answered) {
+            if asked.has_voted() || local.now < asked.due || !(asked.is_awaited || even_answered) {
                 continue;
             }
             if local.is_down(asked.node) {

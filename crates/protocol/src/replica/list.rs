@@ -35,13 +35,15 @@ pub(crate) struct ListRequest {
 pub(crate) struct ListResponse {
     pub id: Id,
     pub owners: u32,
-    /// `None` if the replica has no vote in the first partition, or believes in other owners there.
-    pub vote: Option<Vote>,
+    /// `None` if the replica is not fit to answer for the first partition, or believes in other owners there.
+    pub held: Option<KeysHeld>,
 }
 
-/// What a replica holds in the partitions where it votes.
+/// What one replica holds.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Vote {
+pub(crate) struct KeysHeld {
+    /// The least that it has in any partition that it covers.
+    pub readiness: Readiness,
     pub keys: Vec<LiveKey>,
     /// The first place that it says nothing about, unless it has covered all the partitions.
     pub rest: Option<Place>,
@@ -58,28 +60,31 @@ pub(crate) struct LiveKey {
 /// It may be run again for the same request, as `store/cold.rs` explains.
 pub(super) fn list(local: &mut Local, request: &ListRequest) -> Result<ListResponse, StoreUnavailable> {
     let partitions = &request.partitions[..request.partitions.len().min(List::MAX_PARTITIONS.into())];
-    let has_vote = partitions.first().is_some_and(|first| votes_in(local, *first, request));
-    let vote = has_vote.then(|| collect_keys(local, request, partitions)).transpose()?;
-    Ok(ListResponse { id: request.id, owners: request.owners, vote })
+    let readiness =
+        partitions.first().map_or(Readiness::WriteOnly, |first| readiness_in(local, *first, request));
+    let held =
+        (readiness > Readiness::WriteOnly).then(|| collect_keys(local, request, partitions, readiness));
+    Ok(ListResponse { id: request.id, owners: request.owners, held: held.transpose()? })
 }
 
-fn votes_in(local: &Local, partition: Partition, request: &ListRequest) -> bool {
-    partition.0 < local.settings.layout.partitions
-        && local.partitions.of(partition).readiness == Readiness::Quorum
-        && local.view.ring().owners(partition).digest() == request.owners
+fn readiness_in(local: &Local, partition: Partition, request: &ListRequest) -> Readiness {
+    let agrees =
+        local.partitions.has(partition) && local.view.ring().owners(partition).digest() == request.owners;
+    if agrees { local.partitions.of(partition).readiness } else { Readiness::WriteOnly }
 }
 
 fn collect_keys(
     local: &mut Local,
     request: &ListRequest,
     partitions: &[Partition],
-) -> Result<Vote, StoreUnavailable> {
+    readiness: Readiness,
+) -> Result<KeysHeld, StoreUnavailable> {
     let mut rows_left = usize::from(request.limit).clamp(1, List::MAX_LIMIT);
-    let (mut vote, mut all_scanned) = (Vote::default(), Ok(()));
+    let (mut held, mut all_scanned) = (KeysHeld { readiness, ..KeysHeld::default() }, Ok(()));
     for &partition in partitions {
         let start = request.from.max(Place::start_of(partition));
-        if rows_left == 0 || !votes_in(local, partition, request) {
-            vote.rest = Some(start);
+        if rows_left == 0 || readiness_in(local, partition, request) < readiness {
+            held.rest = Some(start);
             break;
         }
         let row_count = local.store.row_count(partition) as usize;
@@ -90,23 +95,23 @@ fn collect_keys(
         let scanned = local.store.scan_with_unsynced(partition, start.position(), |row| {
             // A cursor cannot point between two keys that share a position.
             if rows_left == 0 && last_position != Some(row.position) {
-                vote.rest = Some(Place::new(partition, row.position));
+                held.rest = Some(Place::new(partition, row.position));
                 return ControlFlow::Break(());
             }
             last_position = Some(row.position);
             let cost = 1 + row.key.name().len() / NAME_BYTES_A_ROW + row.encoded.len() / CONTENT_BYTES_A_ROW;
             rows_left = rows_left.saturating_sub(cost);
-            vote.keys.extend(live_key(row, request.space));
+            held.keys.extend(live_key(row, request.space));
             ControlFlow::Continue(())
         });
         if scanned.is_err() {
             // The next partitions are tried too, so that all the cold ones are waited for together.
             (all_scanned, rows_left) = (scanned, rows_left.saturating_sub(row_count));
-        } else if vote.rest.is_some() {
+        } else if held.rest.is_some() {
             break;
         }
     }
-    all_scanned.map(|()| vote)
+    all_scanned.map(|()| held)
 }
 
 fn live_key(row: Scanned, space: Space) -> Option<LiveKey> {

@@ -16,7 +16,7 @@ use self::grant_window::GrantWindows;
 pub(crate) use self::issuer::Issuer;
 use self::issuer::Requester;
 use self::large_pages::LargePages;
-pub(crate) use self::list::{ListRequest, ListResponse, LiveKey, Vote};
+pub(crate) use self::list::{KeysHeld, ListRequest, ListResponse, LiveKey};
 pub(crate) use self::report::{ReportWanted, report};
 use crate::idempotency::RecordReport;
 use crate::local::{Local, ReplyTo};

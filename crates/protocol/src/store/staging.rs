@@ -145,8 +145,8 @@ impl WriteBuffer {
             let next = first_staged.filter(|staged| *staged < key).unwrap_or(key);
             let changes =
                 staged.iter_mut().filter_map(|changes| changes.next_if(|(key, _)| key[..] == *next));
-            let latest = changes.fold(stored, |_, (_, value)| value.as_deref());
-            latest.map_or(ControlFlow::Continue(()), |value| visit(next, value))?;
+            let newest = changes.fold(stored, |_, (_, value)| value.as_deref());
+            newest.map_or(ControlFlow::Continue(()), |value| visit(next, value))?;
             if next == key {
                 return ControlFlow::Continue(());
             }

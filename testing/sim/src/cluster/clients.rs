@@ -21,7 +21,7 @@ use crate::seconds;
 
 const SIGNING_SECRET: [u8; 32] = [7; 32];
 /// The ticket of a listing. The history has no such operation, so a story judges the answer itself.
-const LISTING: u64 = u64::MAX;
+const LISTING: u64 = 1 << 62;
 
 #[derive(Default)]
 pub(super) struct Clients {

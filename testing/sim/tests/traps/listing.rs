@@ -1,4 +1,4 @@
-//! A listing shows every key that a strict read could find, whatever happens between its pages.
+//! A listing shows every key that a read could find, whatever happens between its pages.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,7 +10,14 @@ use crate::{beside, cart_bound_for, may_bring_rows, nine, three};
 
 fn page_of_carts(cluster: &mut Cluster, via: Host, from: Place, limit: usize) -> Result<Listed, Refusal> {
     let until = Partition(cluster.layout().partitions);
-    cluster.list(via, List { space: Space::Cart, from, until, limit })
+    cluster.list(via, List { space: Space::Cart, from, until, limit, strict: false })
+}
+
+/// Asks for the partition that a key is in.
+fn partition_of(cluster: &Cluster, key: &Key) -> List {
+    let partition = cluster.layout().partition_of(key);
+    let (from, until) = (Place::start_of(partition), Partition(partition.0 + 1));
+    List { space: Space::Cart, from, until, limit: 10, strict: false }
 }
 
 fn end(cluster: &Cluster) -> Place {
@@ -95,7 +102,7 @@ fn an_owner_lists_the_rows_that_it_has_caught_up_on_before_they_reach_its_disk()
 #[test]
 fn a_former_owner_that_has_not_heard_of_its_successor_finds_no_quorum_for_a_listing() {
     let (mut cluster, [a, b, c]) = three();
-    let key = cart_bound_for(&cluster, &["a-2"]);
+    let key = cart_bound_for(&cluster, &["a2"]);
     let is_listing = |kind| matches!(kind, "list" | "listed");
     cluster.hold(move |packet| {
         let is_cut = [packet.from, packet.to].contains(&a)
@@ -103,13 +110,31 @@ fn a_former_owner_that_has_not_heard_of_its_successor_finds_no_quorum_for_a_list
         is_cut || (packet.to == c && matches!(packet.kind, "store" | "mend" | "fetched"))
     });
     let successor = cluster.join(0);
-    cluster.run_for(seconds(5));
-    assert!(cluster.remove(a, b));
     cluster.run_for(seconds(20));
-    let write = cluster.save(successor, &key, add("mug", 1));
-    assert_eq!((cluster.says(write).as_str(), cluster.holders(&key)), ("saved", vec![b, successor]));
+    cluster.save(successor, &key, add("mug", 1));
+    assert_eq!(cluster.holders(&key), [b, successor]);
 
-    assert_eq!(listed(&mut cluster, a), Err(Refusal::Unavailable));
+    let list = partition_of(&cluster, &key);
+    assert_eq!(cluster.list(a, list).unwrap_err(), Refusal::Unavailable);
+    cluster.release();
+    cluster.finish();
+}
+
+/// A newcomer cannot vote until it has synced with every other owner, so there is no quorum until the dead one returns.
+#[test]
+fn a_listing_is_degraded_but_whole_while_one_owner_is_new_and_another_is_down() {
+    let (mut cluster, [a, b, c]) = three();
+    let key = cart_bound_for(&cluster, &["a2"]);
+    cluster.hold(move |packet| packet.to == c && matches!(packet.kind, "store" | "mend" | "fetched"));
+    cluster.save(a, &key, add("mug", 1));
+    cluster.crash(b);
+    cluster.join(0);
+    cluster.run_for(seconds(20));
+
+    let list = partition_of(&cluster, &key);
+    let page = cluster.list(c, list).unwrap();
+    assert!(page.degraded && page.keys.iter().map(|listed| &listed.key).eq([&key]));
+    assert_eq!(cluster.list(c, List { strict: true, ..list }).unwrap_err(), Refusal::OnlyDegraded);
     cluster.release();
     cluster.finish();
 }
