@@ -3,8 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::{Error, Result, ensure};
-use cartwheel_protocol::DEFAULT_MAX_CART_BYTES;
+use cartwheel_protocol::{DEFAULT_MAX_CART_BYTES, Reads};
 use cartwheel_runtime::{ClusterFile, ClusterFileError};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,9 +32,17 @@ pub struct Shape {
     /// How many nodes a write waits for [default: 2]
     #[arg(short, long, value_name = "COUNT")]
     w: Option<usize>,
+    /// `local`: an owner answers reads alone, under leases. `quorum`: every read asks R owners
+    #[arg(long, value_name = "HOW", value_parser = reads(), default_value_t = Reads::Quorum)]
+    reads: Reads,
     /// The size beyond which no write may grow a cart: its names and values, and 24 bytes for each line
     #[arg(long, value_name = "BYTES", default_value_t = DEFAULT_MAX_CART_BYTES)]
     max_cart_bytes: usize,
+}
+
+fn reads() -> impl TypedValueParser<Value = Reads> {
+    PossibleValuesParser::new(["local", "quorum"])
+        .map(|how| if how == "local" { Reads::Local } else { Reads::Quorum })
 }
 
 impl Shape {
@@ -41,6 +50,7 @@ impl Shape {
         let mut cluster = ClusterFile::generate(datacenters);
         cluster.replicas_per_dc = self.replicas_per_dc;
         cluster.partitions = self.partitions;
+        cluster.reads = self.reads;
         cluster.max_cart_bytes = self.max_cart_bytes;
         let quorum = cluster.replicas().min(2);
         (cluster.r, cluster.w) = (self.r.unwrap_or(quorum), self.w.unwrap_or(quorum));

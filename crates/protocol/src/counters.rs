@@ -22,6 +22,14 @@ counters! {
     reads,
     /// Reads answered degraded
     degraded_reads,
+    /// Reads, or convoys of them, that one owner answered alone under a lease
+    leased_reads,
+    /// Leases that this node granted afresh, so that their holders had to sync with it
+    lease_epochs,
+    /// Leases that this node revoked, because a write was waiting for their holder
+    leases_revoked,
+    /// Writes, or convoys of them, answered degraded because neither a lease's holder nor its grantor answered in time
+    lease_waits_given_up,
     /// Reads refused
     refused_reads,
     /// Pages of keys listed

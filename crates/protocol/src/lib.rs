@@ -10,6 +10,7 @@
 //! - `coordinator`: takes a client's read or write to the replicas, and answers it.
 //! - `replica`: keeps rows and issues dots.
 //! - `readiness`: knows how far this node's copy of each partition can be trusted.
+//! - `leases`: let an owner answer a read alone.
 //! - `membership`: spreads the member list.
 //! - `health`: the failure detector. `budget`: pays for every resend, hedge and ping.
 //! - `identity`: finds out whether the process has been paused, reverted or replaced.
@@ -24,6 +25,7 @@ mod counters;
 mod health;
 mod idempotency;
 mod identity;
+mod leases;
 mod listing;
 mod local;
 mod membership;
@@ -53,7 +55,7 @@ pub use message_kinds::{KindSent, MessagesSent};
 pub use node::Node;
 pub use output::{Destination, Output, Traffic};
 pub use request::{Edit, Found, Inspected, Read, Refusal, Reply, Request, Saved, Ticket, Write};
-pub use settings::{DEFAULT_MAX_CART_BYTES, HIGHEST_MAX_CART_BYTES, Pacing, Settings};
+pub use settings::{DEFAULT_MAX_CART_BYTES, HIGHEST_MAX_CART_BYTES, Pacing, Reads, Settings};
 pub use status::{MemberStatus, Status, WrongMember};
 pub use store::{Recovered, Recovery, StoredCarts, StoredCopy};
 pub use time::Time;

@@ -12,6 +12,7 @@ use crate::budget::{Budget, Purpose};
 use crate::health::{DiskHealth, FailureDetector, Health};
 use crate::idempotency::{IdempotencyId, IdempotencyRecord, Twins};
 use crate::identity::{Contacts, Name, StoredName};
+use crate::leases::Leases;
 use crate::membership::View;
 use crate::message::{Body, Id};
 use crate::readiness::PartitionStates;
@@ -69,6 +70,7 @@ pub(crate) struct Local {
     pub detector: FailureDetector,
     pub store: Store,
     pub partitions: PartitionStates,
+    pub leases: Leases,
     pub issuer: Issuer,
     pub pacer: Pacer,
     pub links: Links,
@@ -119,6 +121,7 @@ impl Local {
             detector: FailureDetector::new(settings.me.id(), layout.datacenters.len()),
             store: Store::new(layout.clone(), settings.cache_bytes),
             partitions: PartitionStates::new(layout),
+            leases: Leases::default(),
             issuer: Issuer::default(),
             pacer: Pacer::new(settings.pacing, now),
             links: Links::new(dc, layout.datacenters.len()),

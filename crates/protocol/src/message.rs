@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use crate::background::Steps;
 use crate::idempotency::{IdempotencyRecord, KeyedRequest, RecordReport, Twins};
 use crate::identity::Envelope;
+use crate::leases::{Holders, LeaseMessage};
 use crate::message_kinds::message_kinds;
 use crate::readiness::{PartitionState, PreviousOwners, Readiness};
 use crate::replica::{ListRequest, ListResponse, ReportWanted};
@@ -76,6 +77,8 @@ impl Message {
             Body::Wake(WakeMessage::Check { .. }) => "check",
             Body::Wake(WakeMessage::Checked { .. }) => "checked",
             Body::Wake(WakeMessage::Refused) => "refused",
+            Body::Lease(LeaseMessage::Ask(_)) => "ask for lease",
+            Body::Lease(LeaseMessage::Grant { .. }) => "grant lease",
             Body::Request(ReplicaRequest::Read { .. }) => "read",
             Body::Request(ReplicaRequest::Allocate { .. }) => "allocate",
             Body::Request(ReplicaRequest::Cancel { .. }) => "cancel",
@@ -130,6 +133,7 @@ pub(crate) enum Body {
     Response(ReplicaResponse),
     Background(RepairMessage),
     Wake(WakeMessage),
+    Lease(LeaseMessage),
 }
 
 impl Body {
@@ -223,11 +227,12 @@ pub(crate) enum ReplicaRequest {
         are_safe: bool,
     },
     Store(StoreRequest),
-    /// "Which disk have you now?", to a node that acknowledged a delta some time ago.
+    /// "Which disk have you now?", to a node that acknowledged a delta some time ago. It is also to revoke the leases of these holders.
     Confirm {
         id: Id,
         stamp: Stamp,
         partition: Partition,
+        revoke: SmallVec<[NodeId; 1]>,
     },
     /// "Reply when you have written something to your disk, after all that came before this." A keyed delta needs
     /// two batches, so a probe that is not to overtake one goes through an `extra_batch` first.
@@ -292,16 +297,13 @@ pub(crate) enum Grant {
     MayBeFull { excess_bytes: u32 },
 }
 
-/// From a replica to a coordinator. `owners` is the digest of the owners that the replica believes in.
+/// From a replica to a coordinator.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum ReplicaResponse {
     /// No page if the coordinator has it already, or if the replica is unfit.
     Found {
         id: Id,
-        owners: u32,
-        readiness: Readiness,
-        /// Another owner has lately taken the replica for a member, so its vote may stand alone.
-        is_vouched_for: bool,
+        vote: Vote,
         page: Option<Page>,
     },
     /// A grant for each write, and the issuer's dead dots if they were asked for.
@@ -342,6 +344,18 @@ pub(crate) enum ReplicaResponse {
         reason: Decline,
     },
     Listed(ListResponse),
+}
+
+/// How far a replica's answer to a read counts.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Vote {
+    /// The digest of the owners that the replica believes in.
+    pub owners: u32,
+    pub readiness: Readiness,
+    /// Another owner has lately taken the replica for a member, so its vote may stand alone.
+    pub is_vouched_for: bool,
+    /// How many other owners it speaks for, under leases.
+    pub leased_votes: u8,
 }
 
 /// When a request was made, on its sender's clock, and how it travels. The reply repeats it, so the sender can tell
@@ -386,7 +400,7 @@ impl Size {
 }
 
 /// Who it is that acknowledges.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Acknowledgement {
     pub stamp: Stamp,
     /// Tells one life of the node's disk from the next.
@@ -395,6 +409,8 @@ pub(crate) struct Acknowledgement {
     pub owners: Option<u32>,
     /// Another owner has lately taken the node for a member, so it may be a quorum by itself.
     pub is_vouched_for: bool,
+    /// Those who answer reads of the partition on the node's word, and so must have the write too.
+    pub holders: Holders,
 }
 
 /// Why a node did not do as it was asked.
@@ -566,4 +582,4 @@ macro_rules! into_body {
     )*};
 }
 
-into_body!(GossipMessage => Gossip, WakeMessage => Wake, ReplicaRequest => Request, ReplicaResponse => Response, RepairMessage => Background);
+into_body!(GossipMessage => Gossip, WakeMessage => Wake, LeaseMessage => Lease, ReplicaRequest => Request, ReplicaResponse => Response, RepairMessage => Background);

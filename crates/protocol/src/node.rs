@@ -20,7 +20,7 @@ use crate::store::{Hold, StoreUnavailable};
 use crate::time::millis;
 use crate::{
     Counters, Message, Output, Pacing, Recovered, Recovery, Request, Settings, Status, Ticket, Time, Traffic,
-    WrongMember, status,
+    WrongMember, leases, status,
 };
 
 /// How often timers are looked at while requests are under way, while only background work is, and
@@ -111,6 +111,7 @@ impl Node {
             self.next_beat = local.now + BEAT;
             self.gossip.beat(local);
             self.replica.beat(local);
+            leases::beat(local);
             self.background.beat(local);
             // A read can end without being made, as when the disk fails.
             self.resume();
@@ -318,6 +319,7 @@ impl Node {
             Body::Response(message) => self.coordinator.receive(local, from, message),
             Body::Background(message) => self.background.replied(local, from.node, message),
             Body::Request(_) => unreachable!("a request has an urgency"),
+            Body::Lease(message) => leases::receive(local, from.node, message),
             Body::Wake(message) => self.receive_wake_message(from.node, &message),
         }
     }
@@ -410,6 +412,7 @@ impl Node {
         self.deliver_loopback();
         self.advance_gate();
         self.deliver_loopback();
+        self.local.update_leases();
         if self.coordinator.in_flight() > 0 {
             self.next_tick = self.next_tick.min(self.local.real_now + BUSY_TICK);
         } else if self.background.has_work_under_way() {

@@ -1,8 +1,10 @@
 //! What a node is told when it starts.
 
+use std::fmt;
 use std::time::Duration;
 
 use cartwheel_ring::{Layout, Member};
+use serde::{Deserialize, Serialize};
 
 use crate::timing::retries::LONG_MEMORY;
 
@@ -21,6 +23,7 @@ pub struct Settings {
     /// The default quorums, each in `1..=N`.
     pub r: usize,
     pub w: usize,
+    pub reads: Reads,
     /// How many seeds the driver has addresses for.
     pub seeds: usize,
     /// Whether the driver is sure that no earlier life of this node knew a founded cluster. Only then may
@@ -52,6 +55,7 @@ impl Settings {
             cluster_id: String::new(),
             r: quorum,
             w: quorum,
+            reads: Reads::Quorum,
             seeds: 0,
             expects_new_cluster: false,
             is_executor: false,
@@ -62,6 +66,22 @@ impl Settings {
             long_memory: LONG_MEMORY,
             pacing: Pacing::default(),
         }
+    }
+}
+
+/// How a node serves reads that are not strict. Nodes need not agree on it, since every node grants and honours leases.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Reads {
+    /// It asks R owners, so each read crosses a link between data centers.
+    Quorum,
+    /// It holds leases from other owners, and answers alone while they last. Writes wait for every holder.
+    Local,
+}
+
+impl fmt::Display for Reads {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(if *self == Self::Local { "local" } else { "quorum" })
     }
 }
 

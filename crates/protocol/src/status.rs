@@ -22,7 +22,9 @@ pub struct Status {
 
     /// Partitions that this node owns.
     pub owned_partitions: usize,
-    /// Those of them in which it does not vote yet.
+    /// Those of them for which it holds a lease just now.
+    pub leased_partitions: usize,
+    /// Those in which it does not vote yet.
     pub catching_up: usize,
     /// Those of them for which it is also new, or has lost its disk.
     pub moving_in: usize,
@@ -93,6 +95,7 @@ pub(crate) fn of(
         settled: false,
         disk_works: local.store.is_open(),
         owned_partitions: 0,
+        leased_partitions: 0,
         catching_up: local.partitions.catching_up().len(),
         moving_in: 0,
         moving_out: 0,
@@ -116,6 +119,8 @@ pub(crate) fn of(
         let (state, rows) = (local.partitions.of(partition), local.store.row_count(partition));
         if state.is_owner {
             status.owned_partitions += 1;
+            status.leased_partitions +=
+                usize::from(local.leases.held.count_covering(partition, local.real_now) > 0);
             status.moving_in += usize::from(state.ownership != Ownership::Owned);
             status.owned_rows += rows;
         } else if state.ownership == Ownership::Releasing {

@@ -166,6 +166,36 @@ pub(crate) mod read {
     const _: () = assert!(is_rising(&[LONGEST_RESEND_PAUSE.saturating_mul(2), SENT_PAGE_MEMORY]));
 }
 
+/// Those of read leases.
+pub(crate) mod leases {
+    use super::{ACKNOWLEDGEMENT_LIFE, Duration, health, identity, is_rising, millis, sum, write};
+    use crate::backoff::Backoff;
+
+    /// How long after it asked a holder uses a lease. It asks again at every beat.
+    pub const HELD_TERM: Duration = millis(400);
+    /// How long the grantor counts. The difference allows for clocks that run at different rates, and for one that steps
+    /// by less than a node can notice.
+    pub const GRANTED_TERM: Duration = millis(560);
+    /// How long a write waits for a holder before it has the lease revoked.
+    pub const REVOKE_AFTER: Duration = write::STORING.deadline;
+    /// A write that is on W disks is answered at this age, whatever has become of the leases. That leaves a retry time to store its alias.
+    pub const GIVE_UP_AT_AGE: Duration = millis(1700);
+    /// How long a holder whose lease was revoked gets no other, by how often that has happened, and how long that is remembered.
+    pub const HOLDDOWN: Backoff = Backoff { first: millis(2000), doublings: 7 };
+    pub const HOLDDOWN_MEMORY: Duration = millis(60_000);
+    /// A node renews its leases for this long after it last served a read.
+    pub const WANTED_FOR: Duration = millis(30_000);
+    /// Between the syncs of partitions that a lease does not cover yet.
+    pub const SYNC_AGAIN_AFTER: Duration = millis(1000);
+
+    // A lease has run out before its grantor can vote after a restart, and before a successor to either end can.
+    const _: () = assert!(is_rising(&[HELD_TERM, GRANTED_TERM, identity::FENCE_DELAY, ACKNOWLEDGEMENT_LIFE]));
+    const _: () = assert!(is_rising(&[
+        sum(&[write::STORING.hurry_at_age, health::IN_TIME, GRANTED_TERM]),
+        GIVE_UP_AT_AGE
+    ]));
+}
+
 /// Those that keep a hot key's row small.
 pub(crate) mod hot_keys {
     use super::{Duration, millis};

@@ -9,7 +9,7 @@ use std::time::UNIX_EPOCH;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use cartwheel_causal::Signer;
-use cartwheel_protocol::{DEFAULT_MAX_CART_BYTES, HIGHEST_MAX_CART_BYTES};
+use cartwheel_protocol::{DEFAULT_MAX_CART_BYTES, HIGHEST_MAX_CART_BYTES, Reads};
 use cartwheel_ring::{ClusterHasher, Domain, Layout, SLOTS};
 use cartwheel_storage::RESTORED_AS;
 use serde::Deserialize;
@@ -52,9 +52,16 @@ pub struct ClusterFile {
     pub partitions: usize,
     pub r: usize,
     pub w: usize,
+    /// Like `max_cart_bytes`, it can be changed one node at a time.
+    #[serde(default = "default_reads")]
+    pub reads: Reads,
     /// No part of the [identity](Self::identity), so that it can be changed one node at a time.
     #[serde(default = "default_max_cart_bytes")]
     pub max_cart_bytes: usize,
+}
+
+fn default_reads() -> Reads {
+    Reads::Quorum
 }
 
 fn default_max_cart_bytes() -> usize {
@@ -110,6 +117,7 @@ impl ClusterFile {
             partitions: MAX_PARTITIONS,
             r: quorum,
             w: quorum,
+            reads: default_reads(),
             max_cart_bytes: DEFAULT_MAX_CART_BYTES,
         }
     }
@@ -266,6 +274,7 @@ impl ClusterFile {
         let restored_as =
             self.restored_as.as_ref().map(|name| format!("restored_as = {name:?}\n")).unwrap_or_default();
         let admission = line("admission_public_key", self.admission_public_key.as_ref()).unwrap_or_default();
+        let reads = self.reads;
         let context_key = self.context_key.reveal();
         let hash_key = self.hash_key.reveal();
         let next_context_key = line("next_context_key", self.next_context_key.as_ref()).unwrap_or_default();
@@ -290,6 +299,9 @@ impl ClusterFile {
              # How many nodes a read and a write wait for, unless the request says otherwise.\n\
              r = {r}\n\
              w = {w}\n\n\
+             # \"local\": an owner answers reads alone, under leases, and writes wait for every owner that holds one.\n\
+             # \"quorum\": every read asks R owners. To change it, edit every node's copy and restart them one at a time.\n\
+             reads = \"{reads}\"\n\n\
              # No write may grow a cart beyond this: names, values and 24 bytes a line. At most {HIGHEST_MAX_CART_BYTES}.\n\
              # To change it, edit every node's copy and restart the nodes one at a time.\n\
              max_cart_bytes = {max_cart_bytes}\n"

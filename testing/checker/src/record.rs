@@ -243,7 +243,7 @@ pub enum FaultKind {
     /// the loss of its disk as well.
     Replaced(String),
     /// It was put back to a memory snapshot at `start`, while every peer that could have told it so was out of reach,
-    /// and it ran on unaware until `end`. Record the loss of its disk as well.
+    /// or with a clock by which its leases still ran, and it ran on unaware until `end`. Record the loss of its disk as well.
     RevertedUnwitnessed(String),
 }
 

@@ -1,5 +1,6 @@
 //! The cluster that a scenario runs on, and which cores its nodes and its load get.
 
+use std::iter::once;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -24,6 +25,10 @@ pub struct Stage {
     /// 2 makes N=6
     #[arg(long, default_value_t = 1)]
     replicas_per_dc: usize,
+
+    /// `local` or `quorum`, as for `cartwheel init` [default: its own]
+    #[arg(long)]
+    reads: Option<String>,
 
     /// A short run with fewer carts needs fewer, for the same carts in each
     #[arg(long, default_value_t = 16_384)]
@@ -113,7 +118,9 @@ impl Stage {
             nodes_per_dc,
             replicas_per_dc: self.replicas_per_dc,
             links,
-            init_args: vec![format!("--partitions={}", self.partitions)],
+            init_args: once(format!("--partitions={}", self.partitions))
+                .chain(self.reads.iter().map(|how| format!("--reads={how}")))
+                .collect(),
             node_args: [flags, &self.node_arg].concat(),
             cpus,
             patience: Duration::from_secs(300),

@@ -140,6 +140,7 @@ impl Args {
         Settings {
             r: cluster.r,
             w: cluster.w,
+            reads: cluster.reads,
             max_cart_bytes: cluster.max_cart_bytes,
             cache_bytes: (memory.row_cache_mib * MIB) as usize,
             max_in_flight: memory.max_in_flight as usize,

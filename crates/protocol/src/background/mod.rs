@@ -11,6 +11,7 @@ mod catch_up;
 mod descent;
 mod handoff;
 mod handoffs;
+mod lease_syncs;
 mod links;
 mod markers;
 mod pacer;
@@ -51,6 +52,7 @@ impl Background {
         if self.is_ready(local) {
             self.catch_up.beat(local, &mut self.syncs);
             self.repair.beat(local, &mut self.syncs);
+            lease_syncs::begin(local, &mut self.syncs);
             self.handoffs.beat(local);
             self.records.beat(local);
         }

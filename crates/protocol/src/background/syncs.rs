@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use cartwheel_ring::{NodeId, Partition};
 
 use super::descent::{Descent, Step};
+use super::lease_syncs;
 use super::pending_request::{PendingRequest, is_gone};
 use super::serve::MAX_NAMED;
 use super::steps::Steps;
@@ -39,6 +40,8 @@ pub(super) enum Purpose {
     Repair,
     /// Only to hear the peer's [`Testimony`]. No roots are compared and no rows are fetched.
     Inquiry,
+    /// So that a lease from the peer covers the partitions.
+    Lease,
 }
 
 /// What a peer says of itself and a partition, when it is asked to compare.
@@ -128,7 +131,7 @@ impl Syncs {
         let partitions: Vec<_> =
             partitions.iter().map(|&partition| (partition, local.store.root(partition))).collect();
         let lens = match purpose {
-            Purpose::CatchUp | Purpose::Inquiry => Lens::Whole,
+            Purpose::CatchUp | Purpose::Inquiry | Purpose::Lease => Lens::Whole,
             Purpose::Repair => Lens::Short { salt: local.rng.u8(..) },
         };
         let groups = partitions
@@ -229,10 +232,12 @@ impl Syncs {
                 Purpose::CatchUp
                     if own.readiness == Readiness::Quorum && theirs.readiness < Readiness::Quorum => {}
                 Purpose::CatchUp if root == sent || root == Print::EMPTY => self.finished.push(synced),
+                Purpose::Lease if theirs.readiness < Readiness::Quorum || epoch.is_none() => {}
+                Purpose::Lease if root == sent || root == Print::EMPTY => lease_syncs::credit(local, synced),
                 Purpose::Repair if root == sent || !is_fit(theirs) || !is_fit(own) => {}
                 _ => {
                     *self.open.entry((peer, purpose)).or_default() += 1;
-                    self.queues[purpose as usize]
+                    self.queues[usize::from(purpose != Purpose::CatchUp)]
                         .push_back((Job { purpose: Some(purpose), synced }, Start::Root { run, lens, root }));
                 }
             }
@@ -340,8 +345,10 @@ impl Syncs {
         if let Some(purpose) = job.purpose {
             self.close(local, job.synced.peer, purpose);
         }
-        if step == Step::Finished && job.purpose == Some(Purpose::CatchUp) {
-            self.finished.push(job.synced);
+        match job.purpose {
+            Some(Purpose::CatchUp) if step == Step::Finished => self.finished.push(job.synced),
+            Some(Purpose::Lease) if step == Step::Finished => lease_syncs::credit(local, job.synced),
+            _ => {}
         }
     }
 

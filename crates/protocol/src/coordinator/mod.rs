@@ -101,12 +101,9 @@ impl Coordinator {
                     inspection.already_sent(local, from, copy);
                 }
             }
-            ReplicaResponse::Found { id, owners, readiness, is_vouched_for, page } => {
+            ReplicaResponse::Found { id, vote, page } => {
                 if let Some(readers) = self.reads.get_mut(&id) {
-                    if is_vouched_for {
-                        readers.reading.note_vouched(owners, readiness);
-                    }
-                    readers.reading.found(local, replier, owners, readiness, page);
+                    readers.reading.found(local, replier, vote, page);
                     if readers.advance(
                         local,
                         &mut self.read_convoys,
@@ -117,7 +114,7 @@ impl Coordinator {
                         self.reads.remove(&id);
                     }
                 } else if let Some(inspection) = self.inspections.get_mut(&id) {
-                    inspection.found(from, readiness, page);
+                    inspection.found(from, vote.readiness, page);
                 }
             }
             ReplicaResponse::Declined { id, .. } if let Some(readers) = self.reads.get_mut(&id) => {

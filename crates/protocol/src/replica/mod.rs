@@ -21,7 +21,7 @@ pub(crate) use self::report::{ReportWanted, report};
 use crate::idempotency::RecordReport;
 use crate::local::{Local, ReplyTo};
 use crate::message::{
-    Acknowledgement, Decline, Id, ReplicaRequest, ReplicaResponse, Size, Stamp, StoreRequest,
+    Acknowledgement, Decline, Id, ReplicaRequest, ReplicaResponse, Size, Stamp, StoreRequest, Vote,
 };
 use crate::readiness::Readiness;
 use crate::store::{Digest, Origin, PageStart, StoreUnavailable};
@@ -73,7 +73,11 @@ impl Replica {
                 allocate::allocate(local, &mut self.windows, from, id, key, writes, with_dead)
             }
             ReplicaRequest::Store(ref request) => self.store(local, from.by_datagram(), request),
-            ReplicaRequest::Confirm { id, stamp, partition } => {
+            ReplicaRequest::Confirm { id, stamp, partition, ref revoke } => {
+                for &holder in revoke {
+                    local.counters.leases_revoked +=
+                        u64::from(local.leases.granted.revoke(holder, local.now));
+                }
                 confirm(local, from, id, stamp, partition);
                 Ok(())
             }
@@ -214,7 +218,8 @@ fn acknowledge(local: &Local, stamp: Stamp, partition: Partition) -> Acknowledge
     let votes = local.partitions.of(partition).readiness == Readiness::Quorum;
     let owners = local.view.ring().owners(partition);
     let is_vouched_for = local.is_vouched_for(&owners);
-    Acknowledgement { stamp, run: local.run, owners: votes.then(|| owners.digest()), is_vouched_for }
+    let holders = local.leases.granted.holders(partition, local.now);
+    Acknowledgement { stamp, run: local.run, owners: votes.then(|| owners.digest()), is_vouched_for, holders }
 }
 
 fn confirm(local: &mut Local, from: ReplyTo, id: Id, stamp: Stamp, partition: Partition) {
@@ -271,14 +276,17 @@ fn read(
     have: Option<Digest>,
     even_unfit: bool,
 ) -> Result<ReplicaResponse, StoreUnavailable> {
-    let mut readiness = local.partitions.of(local.partition_of(key)).readiness;
+    let partition = local.partition_of(key);
+    let mut readiness = local.partitions.of(partition).readiness;
     let is_wanted = local.store.is_open() && (readiness > Readiness::WriteOnly || even_unfit);
     let page = is_wanted.then(|| local.store.page(key, page)).transpose()?;
     if page.is_none() {
         readiness = Readiness::WriteOnly;
     }
     let page = page.filter(|page| have != Some(local.store.digest_of(key, &page.row)));
-    let owners = local.owners_of(key);
+    let owners = local.view.ring().owners(partition);
     let is_vouched_for = local.is_vouched_for(&owners);
-    Ok(ReplicaResponse::Found { id, owners: owners.digest(), readiness, is_vouched_for, page })
+    let leased_votes = local.leased_votes(partition) as u8;
+    let vote = Vote { owners: owners.digest(), readiness, is_vouched_for, leased_votes };
+    Ok(ReplicaResponse::Found { id, vote, page })
 }

@@ -1,4 +1,4 @@
-//! The two conditions under which the contract lets a read that is not degraded be stale.
+//! The three conditions under which the contract lets a read that is not degraded be stale.
 //!
 //! Only the simulator can see whether one of them held. It excuses an operation only then, and still holds it to the
 //! promises of a degraded one.
@@ -6,16 +6,21 @@
 //! - *Nodes wrongly declared dead.* A quorum of a key's owners were replaced or removed, and run on together unaware.
 //! - *Memory snapshots.* An owner was reverted while every peer that could have told it so was out of reach. The
 //!   excuse ends with the first message from such a peer, whether or not the node understands it.
+//! - *A clock that did not run.* An owner was reverted together with its clock, and the read could use a lease. The excuse
+//!   ends in the same way, or when any lease in the snapshot has run out.
 
 use cartwheel_checker::{self as history, Fault, FaultKind, OperationId};
-use cartwheel_protocol::Time;
+use cartwheel_protocol::{Reads, Time};
 use cartwheel_ring::Key;
 
 use super::availability::Condition;
-use super::{Cluster, Host, Standing};
+use super::{Cluster, Host, Revert, Standing};
 
 /// How long a node that wakes waits for its peers, on the slowest clock.
 const WAKE_CHECK: history::Time = 310 * (history::SECOND / 1000);
+
+/// How long a holder uses a lease, on the slowest clock.
+const LEASE_TERM: history::Time = 420 * (history::SECOND / 1000);
 
 /// The time from a machine's revert until its node found out, was told or stopped.
 pub(super) struct Unawareness {
@@ -25,6 +30,7 @@ pub(super) struct Unawareness {
     /// All the processes that had heard from the node since the snapshot, and that still run.
     informants: Vec<Host>,
     reverted_at: Time,
+    revert: Revert,
     /// The node's count of reverts in the snapshot.
     reverts_known: u64,
     start: history::Time,
@@ -48,7 +54,7 @@ impl Cluster {
     }
 
     /// `host` has just been put back to a snapshot that was taken at `snapshot`.
-    pub(super) fn begin_unawareness(&mut self, host: Host, snapshot: Time) {
+    pub(super) fn begin_unawareness(&mut self, host: Host, snapshot: Time, revert: Revert) {
         let node = self.node(host).expect("it is running");
         let has_heard = |peer: &Host| {
             let process = self.machines[*peer].process.as_ref();
@@ -68,6 +74,7 @@ impl Cluster {
             witnesses,
             informants,
             reverted_at: self.now,
+            revert,
             reverts_known,
             start,
             end: history::Time::MAX,
@@ -91,7 +98,10 @@ impl Cluster {
         match &operation.request {
             history::Request::Write(write) => self.is_in_ousted_quorum(coordinator, key, write.w.into()),
             history::Request::Read(read) => {
-                let mut unaware = self.unwitnessed().filter(|it| it.end >= operation.start);
+                let has_old_lease =
+                    |it: &&Unawareness| !read.strict && operation.start < it.start + LEASE_TERM;
+                let unaware = self.unwitnessed().chain(self.with_old_leases().filter(has_old_lease));
+                let mut unaware = unaware.filter(|it| it.end >= operation.start);
                 self.is_in_ousted_quorum(coordinator, key, read.r.into())
                     || unaware.any(|it| self.listed_owners(coordinator, key).contains(&it.host))
             }
@@ -100,15 +110,24 @@ impl Cluster {
 
     /// For the checker, which must know that a node may have caught up from one of these.
     pub(super) fn unwitnessed_reverts(&self) -> impl Iterator<Item = Fault> {
-        self.unwitnessed().map(|&Unawareness { host, start, end, .. }| Fault {
-            start,
+        let fault = |it: &Unawareness, end| Fault {
+            start: it.start,
             end,
-            kind: FaultKind::RevertedUnwitnessed(self.name(host).into()),
-        })
+            kind: FaultKind::RevertedUnwitnessed(self.name(it.host).into()),
+        };
+        let leased = self.with_old_leases().map(move |it| fault(it, it.end.min(it.start + LEASE_TERM)));
+        self.unwitnessed().map(move |it| fault(it, it.end)).chain(leased)
+    }
+
+    /// The reverts after which a node may take a lease from its snapshot for a running one.
+    fn with_old_leases(&self) -> impl Iterator<Item = &Unawareness> {
+        self.unawarenesses
+            .iter()
+            .filter(|it| self.shape.reads == Reads::Local && it.revert == Revert::ClockGoesBack)
     }
 
     fn unwitnessed(&self) -> impl Iterator<Item = &Unawareness> {
-        self.unawarenesses.iter().filter(|it| {
+        self.unawarenesses.iter().filter(|it| it.revert == Revert::ClockRunsOn).filter(|it| {
             self.in_reach(it.host, &it.witnesses, it.start, it.start + WAKE_CHECK, Condition::Healthy)
                 .is_empty()
         })

@@ -60,9 +60,8 @@ impl Cluster {
             // It refuses the requests that it has begun when it finds out.
             let fault = self.begin_fault(FaultKind::Paused(self.name(host).into()));
             self.history.faults[fault].end = self.stamp() + seconds(1).as_nanos() as u64;
-        } else {
-            self.begin_unawareness(host, past.now);
         }
+        self.begin_unawareness(host, past.now, revert);
         self.drive(host, |_, _| ());
     }
 

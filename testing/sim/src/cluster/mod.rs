@@ -34,7 +34,9 @@ mod verdict;
 use std::time::Duration;
 
 use cartwheel_checker as history;
-use cartwheel_protocol::{Counters, MessagesSent, Node, Pacing, Request, Settings, Ticket, Time, Traffic};
+use cartwheel_protocol::{
+    Counters, MessagesSent, Node, Pacing, Reads, Request, Settings, Ticket, Time, Traffic,
+};
 use cartwheel_ring::{ClusterHasher, Key, Layout, NodeId};
 use fastrand::Rng;
 use foldhash::HashMap;
@@ -77,6 +79,7 @@ pub struct Shape {
     pub partitions: u16,
     pub r: usize,
     pub w: usize,
+    pub reads: Reads,
     /// Between data centers a and b, a and c, b and c.
     pub round_trips: [Duration; 3],
     pub cache_bytes: usize,
@@ -115,6 +118,7 @@ impl Default for Shape {
             partitions: 8,
             r: 2,
             w: 2,
+            reads: Reads::Quorum,
             round_trips: [12, 20, 28].map(millis),
             cache_bytes: 1 << 20,
             max_cart_bytes: cartwheel_protocol::DEFAULT_MAX_CART_BYTES,
@@ -314,12 +318,13 @@ impl Cluster {
     }
 
     fn settings(&self, host: Host, seeds: usize) -> Settings {
-        let Shape { r, w, cache_bytes, max_cart_bytes, repair_interval, pacing, .. } = self.shape;
+        let Shape { r, w, reads, cache_bytes, max_cart_bytes, repair_interval, pacing, .. } = self.shape;
         let expects_new_cluster = !self.machines[host].has_founding_note;
         let usual = Settings::new(self.machines[host].member.clone(), self.layout.clone());
         Settings {
             r,
             w,
+            reads,
             seeds,
             cache_bytes,
             max_cart_bytes,

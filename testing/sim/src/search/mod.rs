@@ -12,6 +12,7 @@ mod slowness;
 use std::time::Duration;
 
 use cartwheel_checker::Coverage;
+use cartwheel_protocol::Reads;
 use cartwheel_protocol::Time;
 use fastrand::Rng;
 
@@ -123,6 +124,8 @@ impl World {
     fn new(seed: u64, trace: bool) -> Self {
         let mut rng = Rng::with_seed(seed);
         let shape = Shape { trace, long_memory: Some(LONG_MEMORY), ..any_shape(&mut rng) };
+        // Not drawn from `rng`, so that the other seeds name the runs that they did before there were leases.
+        let shape = Shape { reads: if seed % 2 == 1 { Reads::Local } else { Reads::Quorum }, ..shape };
         let shape = match seed {
             ..FIRST_LARGE_SEED => shape,
             FIRST_LARGE_SEED..FIRST_FULL_CART_SEED => enlarged(shape, &mut rng),

@@ -18,6 +18,7 @@ mod hot_carts;
 mod large_carts;
 mod large_partitions;
 mod large_values;
+mod leases;
 mod link_cap;
 mod listing;
 mod lowering;

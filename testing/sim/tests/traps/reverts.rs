@@ -114,12 +114,9 @@ fn a_witness_that_was_unreachable_at_the_snapshot_is_waited_for() {
     cluster.mend_all();
     // Only its answer to the check can tell the node.
     cluster.hold(move |packet| packet.from == witness && packet.kind != "checked");
-    cluster.hold(move |packet| packet.from == reverted && packet.kind == "store");
     cluster.revert(reverted, at_snapshot(), Revert::ClockRunsOn);
     cluster.begin(reverted, &cart("other"), add("pen", 1));
-    let has_acted = |cluster: &Cluster| {
-        cluster.held().iter().any(|packet| packet.from == reverted && packet.kind == "store")
-    };
+    let has_acted = |cluster: &Cluster| cluster.node(reverted).unwrap().status().requests_in_flight > 0;
     assert!(cluster.run_until(seconds(1), has_acted));
     assert_eq!(cluster.node(reverted).unwrap().counters().reverts, 1, "it acted before the witness answered");
     let read = cluster.read_with(reverted, &key, Read { strict: true, ..read_of(2) });

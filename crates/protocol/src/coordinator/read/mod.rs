@@ -21,12 +21,12 @@ use crate::backoff::Backoff;
 use crate::health::{Health, Wait};
 use crate::local::{Local, ReplyTo};
 use crate::membership::{probe, watch};
-use crate::message::{Id, ReplicaRequest};
+use crate::message::{Id, ReplicaRequest, Vote};
 use crate::readiness::Readiness;
 use crate::store::{Digest, Page, PageStart, Parcel};
 use crate::timing::BUDGET_PAUSE;
 use crate::timing::read::{ASK_AGAIN_AFTER, LONGEST_RESEND_PAUSE, RECHECK, TOKEN_PATIENCE};
-use crate::{Found, Read, Refusal, Time, Traffic};
+use crate::{Found, Read, Reads, Refusal, Time, Traffic};
 
 /// How far down each data center's preference list to look for a previous owner.
 const PREVIOUS_OWNERS_ASKED: usize = 4;
@@ -69,13 +69,15 @@ pub(super) struct Reading {
     pub too_large: Option<usize>,
     /// Whether an owner has voted that another owner has lately taken for a member.
     has_vouched_vote: bool,
+    /// The most other owners that one voter has spoken for.
+    leased_votes: usize,
 }
 
 impl Reading {
     pub fn new(local: &mut Local, id: Id, read: Read, known_dead: Row) -> Self {
         let now = local.now;
-        let (owners, state) =
-            (local.owners_of(&read.key), local.partitions.of(local.partition_of(&read.key)));
+        let partition = local.partition_of(&read.key);
+        let (owners, state) = (local.view.ring().owners(partition), local.partitions.of(partition));
         watch(local, &owners);
         let (asked, copies) = (SmallVec::new(), SmallVec::new());
         let mut reading = Self {
@@ -93,6 +95,7 @@ impl Reading {
             unfit: Vec::new(),
             too_large: None,
             has_vouched_vote: false,
+            leased_votes: 0,
         };
         let start = PageStart { from: reading.read.page.from, unwanted: &reading.unwanted() };
         // A copy that is cold is asked for later, like any other owner's.
@@ -105,6 +108,7 @@ impl Reading {
             reading.merged = Some(row);
             reading.has_vouched_vote =
                 state.readiness == Readiness::Quorum && local.is_vouched_for(&reading.owners);
+            reading.leased_votes = local.leased_votes(partition);
             let (node, readiness, due) = (local.me, state.readiness, now + ASK_AGAIN_AFTER);
             reading.asked.push(Asked {
                 node,
@@ -133,8 +137,7 @@ impl Reading {
         &mut self,
         local: &mut Local,
         ReplyTo { node: from, traffic }: ReplyTo,
-        owners: u32,
-        readiness: Readiness,
+        Vote { owners, readiness, is_vouched_for, leased_votes }: Vote,
         page: Option<Page>,
     ) {
         let fits = page.as_ref().is_none_or(|page| self.make_room_for(page));
@@ -174,6 +177,9 @@ impl Reading {
         let agrees = owners == self.owners.digest();
         asked.readiness = asked.readiness.max(if agrees { readiness } else { Readiness::DegradedOnly });
         asked.copy = Some(copy);
+        if agrees && readiness == Readiness::Quorum {
+            self.note_backing(is_vouched_for, leased_votes.into());
+        }
     }
 
     /// The replica may yet answer, so it is still awaited; but another is asked at once.
@@ -198,6 +204,7 @@ impl Reading {
     ) -> Option<Result<Found, Refusal>> {
         let mut tally = self.tally(local);
         if quorum::is_complete(&tally) {
+            local.counters.leased_reads += u64::from(quorum::is_leased(&tally));
             return Some(Ok(self.finish(local, repairs, false)));
         }
         self.asked.iter_mut().for_each(|asked| asked.is_late |= asked.is_awaited && local.now >= asked.due);
@@ -241,6 +248,7 @@ impl Reading {
             age: local.now - self.began,
             votes: self.asked.iter().filter(|asked| asked.readiness == Readiness::Quorum).count(),
             has_vouched_vote: self.has_vouched_vote,
+            leased_votes: self.leased_votes,
             has_copy: !self.copies.is_empty(),
             has_tokens: after.is_empty() || self.merged.as_ref().is_some_and(|row| row.covers(after)),
             ..Tally::default()
@@ -251,9 +259,10 @@ impl Reading {
         self.asked.iter().any(|it| it.is_awaited && !local.is_down(it.node) && local.may_yet_answer(it.node))
     }
 
-    /// A reply has come from a replica that another owner has lately taken for a member.
-    pub fn note_vouched(&mut self, owners: u32, readiness: Readiness) {
-        self.has_vouched_vote |= readiness == Readiness::Quorum && owners == self.owners.digest();
+    /// Takes note of the other owners that stand behind a reply, by having lately taken its sender for a member, or by a lease.
+    fn note_backing(&mut self, is_vouched_for: bool, leased_votes: usize) {
+        self.has_vouched_vote |= is_vouched_for;
+        self.leased_votes = self.leased_votes.max(leased_votes);
     }
 
     /// Asks more owners, nearest first, until enough have voted or can be expected to. To ask one in place of an owner
@@ -269,7 +278,7 @@ impl Reading {
         let late = awaited().filter(|asked| asked.is_late).count();
         let mut expected = tally.votes + awaited().count() - late;
         let wanted = quorum::owners_wanted(tally);
-        while expected < wanted {
+        while expected < wanted && !self.counts_on_lease(local, tally) {
             let unasked =
                 self.owners.iter().filter(|owner| self.asked.iter().all(|asked| asked.node != **owner));
             let Some(&owner) = unasked.min_by_key(|owner| (local.health(**owner), local.distance(**owner)))
@@ -285,6 +294,17 @@ impl Reading {
             expected += usize::from(is_promising(local, owner));
             self.ask(local, owner, if is_hedge { Traffic::Hedge } else { Traffic::Request });
         }
+    }
+
+    /// Whether the read has been put only to an owner in this data center, which is expected to answer it under a lease.
+    /// If it has none, little time is lost.
+    fn counts_on_lease(&self, local: &Local, tally: &Tally) -> bool {
+        let [only] = &*self.asked else { return false };
+        local.settings.reads == Reads::Local
+            && quorum::may_use_leases(tally)
+            && only.is_awaited
+            && !only.is_late
+            && local.view.dc_of(only.node) == local.dc
     }
 
     /// When every owner of a partition is new at once, only those they took over from can answer. The same

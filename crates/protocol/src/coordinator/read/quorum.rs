@@ -23,6 +23,8 @@ pub(crate) struct Tally {
     pub votes: usize,
     /// One of them has lately been taken for a member by another owner.
     pub has_vouched_vote: bool,
+    /// The most other owners that one of them speaks for, under its leases.
+    pub leased_votes: usize,
     /// Some replica that is fit to answer has answered.
     pub has_copy: bool,
     /// The copies include every write whose token the client sent.
@@ -51,13 +53,26 @@ pub(crate) fn votes_needed(tally: &Tally) -> usize {
     if may_stand_alone { tally.r } else { tally.r.max(tally.owners.min(2)) }
 }
 
+/// A strict read relies on no clock. And a read of every owner is promised writes to one node, which wait for no holder.
+pub(super) fn may_use_leases(tally: &Tally) -> bool {
+    !tally.is_strict && tally.r > 1 && tally.r < tally.owners
+}
+
+pub(super) fn is_leased(tally: &Tally) -> bool {
+    may_use_leases(tally) && 1 + tally.leased_votes >= tally.r
+}
+
+fn has_votes(tally: &Tally) -> bool {
+    is_leased(tally) || tally.votes >= votes_needed(tally)
+}
+
 pub(crate) fn is_complete(tally: &Tally) -> bool {
-    tally.votes >= votes_needed(tally) && tally.has_tokens
+    has_votes(tally) && tally.has_tokens
 }
 
 /// How many owners should have voted, or be about to. A token's write may be on any of them.
 pub(crate) fn owners_wanted(tally: &Tally) -> usize {
-    if tally.votes >= votes_needed(tally) { tally.owners } else { votes_needed(tally) }
+    if has_votes(tally) { tally.owners } else { votes_needed(tally) }
 }
 
 pub(crate) fn can_degrade(tally: &Tally) -> bool {

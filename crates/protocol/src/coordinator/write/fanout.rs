@@ -8,6 +8,7 @@ use cartwheel_ring::{NodeId, Owners, Partition, Phase};
 use smallvec::SmallVec;
 
 use super::Replicas;
+use super::holders::{self, Named, Obstacle};
 use super::search::Proven;
 use super::send_window::Stream;
 use super::sloppy_quorum::{self, Awaited, BLIND_WAVES, Holding, Pace, SPARE_WAVES, Search, Tally, Verdict};
@@ -50,6 +51,10 @@ struct Target {
     has_gone_by_stream: bool,
     /// No try before this.
     postponed: Time,
+    /// The holders of its leases, once it has acknowledged.
+    named: Named,
+    /// Whether it is being asked to revoke some of those.
+    is_revoking: bool,
 }
 
 impl Target {
@@ -63,6 +68,8 @@ impl Target {
             last_tried: now,
             has_gone_by_stream: false,
             postponed: now,
+            named: Named::default(),
+            is_revoking: false,
         }
     }
 
@@ -71,6 +78,12 @@ impl Target {
             State::Acknowledged { holding, .. } => Some(holding),
             State::Awaited | State::Declined(_) => None,
         }
+    }
+
+    /// The next message to it is the first try of a new question.
+    fn begin_asking_again(&mut self, now: Time) {
+        (self.asked, self.last_tried, self.postponed) = (now, now, now);
+        (self.tries, self.allowance) = (0, Duration::ZERO);
     }
 
     fn is_unsent_to(&self, node: NodeId) -> bool {
@@ -107,6 +120,8 @@ pub(super) struct Fanout {
     targets: SmallVec<[Target; 3]>,
     /// The moment at which the disks that have acknowledged must be shown to have held the delta, if they must.
     confirming: Option<Time>,
+    /// The age of the write when it was first on W disks.
+    saved_at_age: Option<Duration>,
     spare_waves: u32,
     needed_waves: u32,
     /// When to [`advance`](Self::advance) again.
@@ -124,6 +139,7 @@ impl Fanout {
             really_began: local.real_now,
             targets: SmallVec::new(),
             confirming: None,
+            saved_at_age: None,
             spare_waves: 0,
             needed_waves: 0,
             wake: local.now,
@@ -135,7 +151,7 @@ impl Fanout {
     }
 
     /// Whether `from` acknowledged as a ready owner, under the same ring as this write's.
-    pub fn is_from_owner(&self, from: NodeId, acknowledgement: Acknowledgement) -> bool {
+    pub fn is_from_owner(&self, from: NodeId, acknowledgement: &Acknowledgement) -> bool {
         acknowledgement.owners == Some(self.owners.digest()) && self.owners.contains(&from)
     }
 
@@ -151,7 +167,7 @@ impl Fanout {
     /// The delta is on a disk of `from`.
     pub fn stored(&mut self, local: &mut Local, from: NodeId, acknowledgement: Acknowledgement) {
         let Acknowledgement { stamp, run, .. } = acknowledgement;
-        let as_owner = self.is_from_owner(from, acknowledgement);
+        let as_owner = self.is_from_owner(from, &acknowledgement);
         self.has_vouched_owner |= as_owner && acknowledgement.is_vouched_for;
         let Some(target) = self.targets.iter_mut().find(|target| target.node == from) else { return };
         if target.holding().is_some() {
@@ -160,6 +176,9 @@ impl Fanout {
         let is_early = local.real_now - self.really_began < ACKNOWLEDGEMENT_LIFE;
         let holding = Holding { since: local.now, until: stamp.sent, is_early };
         target.state = State::Acknowledged { run, as_owner, holding };
+        if holders::concern(self.order.w) {
+            target.named = Named { holders: acknowledgement.holders, heard: local.now };
+        }
         if self.size == Size::Small {
             local.detector.timed(from, Wait::NetworkAndDisk, local.now - stamp.sent, local.now);
         }
@@ -173,7 +192,7 @@ impl Fanout {
         if self.targets.iter().filter_map(Target::holding).count() >= self.order.w {
             self.confirming = Some(now);
             for target in self.targets.iter_mut().filter(|target| target.holding().is_some()) {
-                *target = Target { state: target.state, ..Target::new(target.node, now, Duration::ZERO) };
+                target.begin_asking_again(now);
             }
         }
     }
@@ -186,6 +205,10 @@ impl Fanout {
         if acknowledgement.run == *run {
             holding.until = holding.until.max(acknowledgement.stamp.sent);
             *as_owner &= acknowledgement.owners == Some(digest);
+            // Only what the node said after it had the delta shows that a holder's next lease will sync it.
+            if !target.named.holders.is_empty() && acknowledgement.stamp.sent >= holding.since {
+                target.named = Named { holders: acknowledgement.holders, heard: local.now };
+            }
         } else if acknowledgement.stamp.sent >= holding.until {
             *target = Target::new(from, local.now, allowance);
         }
@@ -220,6 +243,10 @@ impl Fanout {
             false => RECHECK,
         };
         self.wake = local.now + recheck;
+        if tally.saved_on >= tally.w {
+            self.saved_at_age.get_or_insert(tally.age);
+            self.pursue_holders(local, &tally);
+        }
         let mut own_copy = None;
         for index in 0..self.targets.len() {
             let target = &self.targets[index];
@@ -235,7 +262,7 @@ impl Fanout {
         tally
     }
 
-    pub fn verdict(&self, local: &Local, tally: &Tally) -> Verdict {
+    pub fn verdict(&self, local: &mut Local, tally: &Tally) -> Verdict {
         let may_store = |node: &&NodeId| {
             let is_ruled_out = match self.target(**node).map(|target| target.state) {
                 Some(State::Declined(reason)) => reason != Decline::BufferFull,
@@ -243,7 +270,48 @@ impl Fanout {
             };
             !is_ruled_out && local.may_yet_answer(**node)
         };
-        sloppy_quorum::verdict(tally, || local.view.present().iter().filter(may_store).take(tally.w).count())
+        let count_in_reach = || local.view.present().iter().filter(may_store).take(tally.w).count();
+        let verdict = sloppy_quorum::verdict(tally, count_in_reach);
+        let mut grantors =
+            self.targets.iter().filter(|it| self.obstacles(it, local.now).next().is_some()).peekable();
+        if !matches!(verdict, Verdict::Saved | Verdict::Degraded) || grantors.peek().is_none() {
+            return verdict;
+        }
+        let may_grantor_answer = grantors.all(|grantor| local.may_yet_answer(grantor.node));
+        if !holders::should_give_up(tally.age, self.saved_at_age.unwrap_or(tally.age), may_grantor_answer) {
+            return Verdict::Wait;
+        }
+        local.counters.lease_waits_given_up += 1;
+        Verdict::Degraded
+    }
+
+    /// The holders of `grantor`'s leases that keep the write from being answered.
+    fn obstacles(&self, grantor: &Target, now: Time) -> impl Iterator<Item = Obstacle> {
+        grantor.named.obstacles(now, |holder, leased_run| {
+            let state = self.target(holder).map(|target| target.state);
+            matches!(state, Some(State::Acknowledged { run, .. }) if run == leased_run)
+        })
+    }
+
+    /// Sends the delta to any holder that is no owner in this node's ring, and has the leases of late holders revoked.
+    fn pursue_holders(&mut self, local: &Local, tally: &Tally) {
+        for index in 0..self.targets.len() {
+            let obstacles: SmallVec<[_; 2]> = self.obstacles(&self.targets[index], local.now).collect();
+            let mut must_revoke = false;
+            for Obstacle { holder, ends } in obstacles {
+                if local.view.is_present(holder) {
+                    self.add_known_fallbacks(local.now, &[holder]);
+                }
+                self.wake = self.wake.min(ends.unwrap_or(self.wake));
+                must_revoke |= ends.is_none()
+                    && holders::should_revoke(tally.age, tally.storing_for, local.is_reachable(holder));
+            }
+            let grantor = &mut self.targets[index];
+            if must_revoke && !grantor.is_revoking {
+                grantor.begin_asking_again(local.now);
+            }
+            grantor.is_revoking = must_revoke;
+        }
     }
 
     /// To be called when the write ends.
@@ -480,7 +548,7 @@ impl Fanout {
     fn is_worth_a_try(&self, local: &Local, target: &Target, tally: &Tally) -> bool {
         let is_needed = tally.saved_on < tally.w;
         match target.state {
-            State::Acknowledged { .. } => is_needed && self.is_awaited(target),
+            State::Acknowledged { .. } => target.is_revoking || (is_needed && self.is_awaited(target)),
             State::Declined(reason) => is_needed && reason != Decline::Malformed,
             State::Awaited if !local.is_down(target.node) => true,
             State::Awaited => {
@@ -501,11 +569,14 @@ impl Fanout {
             (self.order, self.stream_to(self.targets[index].node));
         let due = self.next_try(local, &self.targets[index]);
         let is_stuck = self.is_stuck_in_stream(local, replicas, &self.targets[index]);
-        let target = &mut self.targets[index];
         if local.now < due {
             self.wake = self.wake.min(due);
             return;
         }
+        let obstacles =
+            self.obstacles(&self.targets[index], local.now).filter(|_| self.targets[index].is_revoking);
+        let revoke = obstacles.map(|obstacle| obstacle.holder).collect();
+        let target = &mut self.targets[index];
         let is_first = target.tries == 0;
         if !is_first {
             probe(local, target.node);
@@ -520,7 +591,7 @@ impl Fanout {
         if target.holding().is_some() {
             local.counters.confirmations += u64::from(is_first);
             let stamp = Stamp { sent: local.now, size: Size::Small };
-            local.ask(target.node, traffic, ReplicaRequest::Confirm { id: write, stamp, partition });
+            local.ask(target.node, traffic, ReplicaRequest::Confirm { id: write, stamp, partition, revoke });
         } else if self.size == Size::Small {
             // A node that answers later, smaller requests promptly may be behind a path that drops this one.
             let is_swallowed = local.now - target.asked >= STORING.deadline

@@ -9,6 +9,7 @@
 mod allocate;
 mod allocations;
 mod fanout;
+mod holders;
 mod records;
 mod replicate;
 mod search;
@@ -50,7 +51,7 @@ impl Replicas {
     pub fn observe(&mut self, local: &mut Local, replier: ReplyTo, response: &ReplicaResponse) {
         let from = replier.node;
         match *response {
-            ReplicaResponse::Stored { id, acknowledgement, .. } => {
+            ReplicaResponse::Stored { id, ref acknowledgement, .. } => {
                 let stamp = acknowledgement.stamp;
                 note_confirmation(local, from, stamp);
                 if replier.traffic == Traffic::Hedge && local.now - stamp.sent <= IN_TIME {
@@ -187,7 +188,7 @@ impl Writing {
             (Stage::Allocating(allocating), ReplicaResponse::Declined { .. }) => allocating.declined(from),
             (Stage::Storing(storing), ReplicaResponse::Stored { acknowledgement, row, records, .. }) => {
                 if let Some(report) = records {
-                    let is_owner = storing.fanout.is_from_owner(from, acknowledgement);
+                    let is_owner = storing.fanout.is_from_owner(from, &acknowledgement);
                     self.records.add(from, is_owner, local.real_now - self.began, report);
                 }
                 storing.fanout.stored(local, from, acknowledgement);

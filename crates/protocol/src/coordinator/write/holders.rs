@@ -1,0 +1,63 @@
+//! When a write that is on W disks may be answered, if some of those nodes have granted [leases](crate::leases).
+//!
+//! Each holder that an acknowledgement names must have the write too. If one is late, the coordinator has the
+//! grantor revoke its lease, and waits until that has run out. These are the only rules for that, and `fanout` does what they say.
+
+use std::time::Duration;
+
+use cartwheel_ring::NodeId;
+
+use crate::Time;
+use crate::leases::Holders;
+use crate::message::Id;
+use crate::timing::leases::{GIVE_UP_AT_AGE, REVOKE_AFTER};
+use crate::timing::write::{ANSWER_WITHIN, STORING};
+
+/// The holders that one grantor has named, and when its word came.
+#[derive(Debug, Default)]
+pub(super) struct Named {
+    pub holders: Holders,
+    pub heard: Time,
+}
+
+/// A holder that may yet answer a read without the write.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Obstacle {
+    pub holder: NodeId,
+    /// When its lease runs out, if that is no longer being renewed.
+    pub ends: Option<Time>,
+}
+
+impl Named {
+    /// `has_write` says whether a node has acknowledged the write, in the run that holds the lease.
+    pub fn obstacles(
+        &self,
+        now: Time,
+        has_write: impl Fn(NodeId, Id) -> bool,
+    ) -> impl Iterator<Item = Obstacle> {
+        let lacking = self.holders.iter().filter(move |holder| !has_write(holder.node, holder.run));
+        lacking
+            .map(|holder| Obstacle {
+                holder: holder.node,
+                ends: holder.ends_in.map(|left| self.heard + left),
+            })
+            .filter(move |obstacle| obstacle.ends.is_none_or(|ends| now < ends))
+    }
+}
+
+/// Whether a write must wait for holders at all. A lease serves no read of all N owners, and a write to one node is
+/// promised to no other read.
+pub(super) fn concern(w: usize) -> bool {
+    w > 1
+}
+
+/// Whether to have a holder's lease revoked. That costs the holder its local reads for a while, so a lost packet is not enough.
+pub(super) fn should_revoke(age: Duration, storing_for: Duration, is_reachable: bool) -> bool {
+    !is_reachable || storing_for >= REVOKE_AFTER || age >= STORING.hurry_at_age
+}
+
+/// Whether to answer the write as degraded, because neither the holder nor its grantor answers. A write that reached W
+/// disks in time is promised its answer in time. Any other waits for as long as the grantor may be only slow.
+pub(super) fn should_give_up(age: Duration, saved_at_age: Duration, may_grantor_answer: bool) -> bool {
+    if saved_at_age < ANSWER_WITHIN { age >= GIVE_UP_AT_AGE } else { !may_grantor_answer }
+}

@@ -1,0 +1,106 @@
+//! The holder's end of a lease. Its terms are on the driver's clock, which runs on through a pause.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cartwheel_ring::{NodeId, Partition};
+
+use super::shared::Share;
+use crate::Time;
+use crate::message::Id;
+use crate::store::Digest;
+use crate::timing::leases::{HELD_TERM, SYNC_AGAIN_AFTER, WANTED_FOR};
+
+struct Lease {
+    share: Arc<Share>,
+    epoch: Id,
+    /// When the latest renewal that has been granted was asked for.
+    asked: Time,
+    /// For each partition of the share, whether it has been synced from the grantor in this epoch.
+    is_synced: Vec<bool>,
+    next_sync: Time,
+}
+
+impl Lease {
+    fn place_of(&self, partition: Partition) -> Option<usize> {
+        self.share.partitions.binary_search(&partition).ok()
+    }
+
+    fn is_running(&self, real_now: Time) -> bool {
+        real_now - self.asked < HELD_TERM
+    }
+}
+
+/// Partitions to sync from a grantor, before its lease covers them.
+pub(crate) struct SyncWanted {
+    pub grantor: NodeId,
+    pub epoch: Id,
+    pub partitions: Vec<Partition>,
+}
+
+/// The leases that this node holds.
+#[derive(Default)]
+pub(crate) struct Held {
+    leases: BTreeMap<NodeId, Lease>,
+    /// A node that serves no reads holds no leases, so that writes need not wait for it.
+    wanted_until: Time,
+}
+
+impl Held {
+    pub(super) fn note_read(&mut self, now: Time) {
+        self.wanted_until = now + WANTED_FOR;
+    }
+
+    pub(super) fn is_wanted(&self, now: Time) -> bool {
+        now < self.wanted_until
+    }
+
+    /// Takes a grant, unless it was overtaken by a later one.
+    pub(super) fn renew(&mut self, grantor: NodeId, share: Arc<Share>, epoch: Id, asked: Time) {
+        match self.leases.get_mut(&grantor) {
+            Some(lease) if asked <= lease.asked => {}
+            Some(lease) if lease.epoch == epoch => lease.asked = asked,
+            _ => {
+                let is_synced = vec![false; share.partitions.len()];
+                self.leases
+                    .insert(grantor, Lease { share, epoch, asked, is_synced, next_sync: Time::default() });
+            }
+        }
+    }
+
+    pub fn count_covering(&self, partition: Partition, real_now: Time) -> usize {
+        let covers = |lease: &&Lease| {
+            lease.is_running(real_now)
+                && lease.place_of(partition).is_some_and(|place| lease.is_synced[place])
+        };
+        self.leases.values().filter(covers).count()
+    }
+
+    /// The syncs that are due from the grantors that are `free` for one. They then count as begun.
+    pub fn take_syncs(&mut self, real_now: Time, is_free: impl Fn(NodeId) -> bool) -> Vec<SyncWanted> {
+        let mut wanted = Vec::new();
+        for (&grantor, lease) in &mut self.leases {
+            if lease.is_running(real_now) && real_now >= lease.next_sync && is_free(grantor) {
+                lease.next_sync = real_now + SYNC_AGAIN_AFTER;
+                let all = lease.share.partitions.iter().zip(&lease.is_synced);
+                let partitions = all.filter(|(_, is_synced)| !**is_synced).map(|(it, _)| *it).collect();
+                wanted.push(SyncWanted { grantor, epoch: lease.epoch, partitions });
+            }
+        }
+        wanted
+    }
+
+    /// A sync has finished that began in `epoch`, and found the grantor voting.
+    pub fn synced(&mut self, grantor: NodeId, epoch: Id, partition: Partition) {
+        if let Some(lease) = self.leases.get_mut(&grantor).filter(|lease| lease.epoch == epoch)
+            && let Some(place) = lease.place_of(partition)
+        {
+            lease.is_synced[place] = true;
+        }
+    }
+
+    /// Drops each lease for which `is_over` holds, given its grantor and the digest of its partitions.
+    pub(super) fn drop_leases(&mut self, is_over: impl Fn(NodeId, Digest) -> bool) {
+        self.leases.retain(|grantor, lease| !is_over(*grantor, lease.share.digest));
+    }
+}

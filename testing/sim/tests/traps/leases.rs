@@ -1,0 +1,201 @@
+//! An owner answers reads alone under a lease, and must never miss a write that a quorum would have shown.
+
+use cartwheel_checker::{Read, Request, Write};
+use cartwheel_protocol::Reads;
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
+
+use crate::may_bring_rows;
+
+const A: Host = 0;
+const B: Host = 1;
+const C: Host = 2;
+
+/// A cluster in which every node has served a read, and so holds its leases. The cart has a pen.
+fn leased(key: &Key, shape: Shape) -> Cluster {
+    let mut cluster = Cluster::settled(Shape { reads: Reads::Local, ..shape }, 0);
+    cluster.save(A, key, add("pen", 1));
+    cluster.hosts().for_each(|host| _ = cluster.read(host, key));
+    cluster.run_for(seconds(1));
+    cluster
+}
+
+fn three_leased(key: &Key) -> Cluster {
+    leased(key, Shape { nodes_per_dc: 1, ..Shape::default() })
+}
+
+/// Whether a read was answered sooner than any other data center could have been asked.
+fn is_local(cluster: &mut Cluster, host: Host, key: &Key, read: Read) -> bool {
+    let began = cluster.now();
+    cluster.read_with(host, key, read);
+    cluster.now() - began < millis(5)
+}
+
+fn reads_locally(cluster: &mut Cluster, host: Host, key: &Key) -> bool {
+    is_local(cluster, host, key, Read { r: 2, ..Read::default() })
+}
+
+#[test]
+fn every_coordinator_reads_within_its_data_center_and_sees_a_write_that_has_just_been_answered() {
+    let key = cart("k");
+    let mut cluster = leased(&key, Shape::default());
+    for (count, host) in (1..).zip(cluster.hosts()) {
+        cluster.save((host + 4) % 9, &key, add("mug", 1));
+        let began = cluster.now();
+        assert_eq!(cluster.shows(host, &key), format!("{count} mug, 1 pen"));
+        assert!(cluster.now() - began < millis(5));
+    }
+    cluster.finish();
+}
+
+#[test]
+fn a_strict_read_and_a_read_of_every_owner_use_no_lease() {
+    let key = cart("k");
+    let mut cluster = three_leased(&key);
+    assert!(reads_locally(&mut cluster, C, &key));
+    assert!(!is_local(&mut cluster, C, &key, Read { r: 2, strict: true, ..Read::default() }));
+    cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+    cluster.save(A, &key, Write { w: 1, ..add("mug", 1) });
+    let read = cluster.read_with(C, &key, Read { r: 3, ..Read::default() });
+    assert_eq!(cluster.says(read), "1 mug, 1 pen");
+    cluster.finish();
+}
+
+#[test]
+fn a_read_of_three_needs_two_leases() {
+    let key = cart("k");
+    let mut cluster =
+        leased(&key, Shape { nodes_per_dc: 2, replicas_per_dc: 2, r: 3, w: 4, ..Shape::default() });
+    let of_three = || Read { r: 3, ..Read::default() };
+    assert!(is_local(&mut cluster, A, &key, of_three()));
+    cluster.hold(|packet| {
+        packet.to == A && (packet.kind == "found" || (packet.kind == "grant lease" && packet.from != B))
+    });
+    cluster.run_for(seconds(1));
+    let before = cluster.counters().get("leased_reads");
+    cluster.submit(A, &key, Request::Read(of_three()));
+    cluster.run_for(millis(100));
+    assert_eq!(cluster.counters().get("leased_reads"), before);
+    cluster.finish();
+}
+
+/// The holder goes on renewing its leases, and never gets the write.
+#[test]
+fn a_write_that_cannot_reach_a_holder_has_its_leases_revoked_and_waits_them_out() {
+    let key = cart("k");
+    let mut cluster = three_leased(&key);
+    cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+    let write = cluster.save(A, &key, add("mug", 1));
+    assert_eq!(cluster.says(write), "saved");
+    assert_eq!(cluster.shows(C, &key), "1 mug, 1 pen");
+    cluster.finish();
+}
+
+/// Its reads of other carts keep it asking, but nothing brings it this one.
+#[test]
+fn a_holder_that_gets_a_new_lease_uses_it_only_after_it_has_synced() {
+    let key = cart("k");
+    let mut cluster = three_leased(&key);
+    cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+    cluster.save(A, &key, add("mug", 1));
+    let epochs = cluster.counters().get("lease_epochs");
+    cluster.run_for(seconds(5));
+    assert!(cluster.counters().get("lease_epochs") > epochs);
+    assert_eq!(cluster.shows(C, &key), "1 mug, 1 pen");
+    cluster.release();
+    cluster.run_for(seconds(2));
+    assert!(reads_locally(&mut cluster, C, &key));
+    cluster.finish();
+}
+
+#[test]
+fn a_holder_that_was_paused_does_not_use_the_lease_that_it_had() {
+    let key = cart("k");
+    let mut cluster = three_leased(&key);
+    cluster.pause(C);
+    cluster.hold(|packet| packet.to == C && (may_bring_rows(packet) || packet.kind == "grant lease"));
+    cluster.save(A, &key, add("mug", 1));
+    cluster.resume(C);
+    assert_eq!(cluster.shows(C, &key), "1 mug, 1 pen");
+    cluster.finish();
+}
+
+#[test]
+fn a_grant_that_arrives_late_is_good_only_for_a_term_from_when_it_was_asked_for() {
+    let key = cart("k");
+    let mut cluster = three_leased(&key);
+    cluster.hold(|packet| packet.to == C && (may_bring_rows(packet) || packet.kind == "grant lease"));
+    cluster.run_for(millis(150));
+    cluster.save(A, &key, add("mug", 1));
+    let grants = cluster.take_held().into_iter().filter(|packet| packet.kind == "grant lease");
+    grants.for_each(|grant| cluster.deliver(grant));
+    cluster.run_for(millis(1));
+    assert_eq!(cluster.shows(C, &key), "1 mug, 1 pen");
+    cluster.finish();
+}
+
+#[test]
+fn a_dead_holder_delays_writes_once_and_the_others_go_on_reading_locally() {
+    let key = cart("k");
+    let mut cluster = three_leased(&key);
+    cluster.crash(C);
+    for limit in [millis(700), millis(50)] {
+        let began = cluster.now();
+        let write = cluster.save(A, &key, add("mug", 1));
+        assert_eq!(cluster.says(write), "saved");
+        assert!(cluster.now() - began < limit);
+        assert!(reads_locally(&mut cluster, A, &key) && reads_locally(&mut cluster, B, &key));
+        cluster.run_for(millis(200));
+    }
+    cluster.finish();
+}
+
+#[test]
+fn a_holder_whose_disk_stays_slow_delays_writes_ever_more_seldom() {
+    let key = cart("k");
+    let mut cluster = three_leased(&key);
+    cluster.hold(|packet| packet.from == C && packet.kind == "stored");
+    let mut delayed = 0;
+    for _ in 0..240 {
+        let began = cluster.now();
+        cluster.save(A, &key, add("mug", 1));
+        delayed += usize::from(cluster.now() - began > millis(100));
+        cluster.read(C, &key);
+        cluster.run_for(millis(500));
+    }
+    // Each of the two grantors waits twice as long after each revocation, so it makes seven in this time.
+    assert!(delayed <= 14, "{delayed} writes were delayed");
+    cluster.finish();
+}
+
+/// The old process lives on, and B has not heard of the new one. The new one's acknowledgement says nothing of the old one's lease.
+#[test]
+fn a_write_waits_for_the_very_process_that_holds_the_lease() {
+    let key = cart("k");
+    let mut cluster = three_leased(&key);
+    let successor = C + 1;
+    cluster.hold(move |packet| {
+        let concerns_b = packet.to == B || packet.from == B;
+        let is_old = packet.to == C || packet.from == C;
+        let is_new = packet.to == successor || packet.from == successor;
+        (is_old && !concerns_b) || (concerns_b && (is_new || packet.kind == "records"))
+    });
+    assert_eq!(cluster.replace(C), successor);
+    cluster.run_for(seconds(5));
+    assert!(reads_locally(&mut cluster, C, &key));
+    cluster.save(A, &key, add("mug", 1));
+    assert_ne!(cluster.shows(C, &key), "1 pen");
+    cluster.finish();
+}
+
+#[test]
+fn a_node_that_serves_no_reads_gives_up_its_leases_and_writes_stop_waiting_for_it() {
+    let key = cart("k");
+    let mut cluster = three_leased(&key);
+    cluster.run_for(seconds(35));
+    cluster.crash(C);
+    let began = cluster.now();
+    cluster.save(A, &key, add("mug", 1));
+    assert!(cluster.now() - began < millis(50));
+    cluster.finish();
+}
