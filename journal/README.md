@@ -44,6 +44,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Incarnations](incarnations.md) (partly superseded): peers detect a process that was paused, put back to a snapshot or replaced.
 - [A silent peer shows nothing](silent-peers.md): a pause costs a round trip whoever is down, and any disk can take its name from a silent holder.
 - [The coordinator stores its own copy last](own-copy-last.md): a reverted node has nothing to undo, which closed three ways to lose a write.
+- [Reads that stay in their data center](leases.md): owners lease their votes to each other, and a write waits for every holder or has its lease revoked.
 - [What a backup covers](backup-coverage.md): a backup counts the nodes that may have let it down, where it used to fail if there were any.
 - [Restoring a backup](restoring.md): a restore makes a new cluster, after a drill took over production's node names.
 - [Background bytes](background-bytes.md): repair and hint replay send under three times the data that differs, down from four to six times.

@@ -37,7 +37,7 @@ A write at `w=1` is stored at once, since it must succeed on a node that is alon
 ## What it costs
 
 At R=2 and W=2 the first message is usually the nearest owner's acknowledgement, so a write takes one fsync longer than it did. With
-leases a write waits for the farthest owner anyway, and the own fsync is hidden behind that. We chose not to wake a write earlier
+[leases](leases.md) a write waits for the farthest owner anyway, and the own fsync is hidden behind that. We chose not to wake a write earlier
 just to look for other messages, because that would cost processor time on every write.
 
 A write that a lone node refuses no longer appears later from that node's disk. Its refusal now says that no node confirmed it, where it used to say one.
