@@ -17,7 +17,7 @@ mod watch;
 
 use std::time::Duration;
 
-use cartwheel_protocol::{KindSent, Settings};
+use cartwheel_protocol::{Reads, KindSent, Settings};
 use cartwheel_ring::{Member, SLOTS};
 
 use load::Load;
@@ -62,6 +62,9 @@ pub struct Storm {
     /// Add the hot cart to a scenario that has none
     #[arg(long)]
     pub hot_cart: bool,
+    /// Have the nodes hold no leases, so that every read asks R owners
+    #[arg(long)]
+    pub quorum_reads: bool,
     /// Each node's load, in percent of the real 150 operations a second
     #[arg(long, default_value_t = 10.0)]
     pub scale: f64,
@@ -201,6 +204,7 @@ impl Storm {
                 .unwrap_or(self.nodes.saturating_mul(6))
                 .min(SLOTS)
                 .next_power_of_two(),
+            reads: if self.quorum_reads { Reads::Quorum } else { Reads::Local },
             cache_bytes: usual.cache_bytes,
             repair_interval: usual.repair_interval,
             cpu: CPU,
