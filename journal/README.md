@@ -72,7 +72,9 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Stock Redis clients](stock-clients.md): pinging before giving out the cluster's map cut failover to about a second.
 - [Transactions](transactions.md): `MULTI` works on one key, after refusing it let discarded writes through.
 - [Strings and details](reserved-fields.md): they are fields that no client can name, and a key that got both a `SET` and an `HSET` shows both.
-- [Merging a guest's cart](merging-carts.md): the merge first stores what it will move, so that a retry repeats exactly the same add.
+- [Merging a guest's cart](merging-carts.md) (superseded): the merge first stored what it would move, so that a retry repeated exactly the same add.
+- [Grafts](grafts.md): a merged unit's dot is worked out from the guest's, so merges count once with no plan and no idempotency key.
+- [Details that pile up](old-details.md): the replicas report a line's details, and a second write removes the oldest.
 - [Listing keys](listing.md): a cursor is a partition and a position, so a scan can go on through any node while the ring changes.
 - [Abandoned commands](abandoned-commands.md) (superseded): a Redis command had to prove that its client was still there before it removed anything.
 - [Late commands](late-commands.md): those proofs refused good commands, so a node now only looks for closed connections after a pause.

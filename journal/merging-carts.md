@@ -1,6 +1,6 @@
 # Merging a guest's cart with a stored plan
 
-*2027-01-04. Status: current.*
+*2027-01-04. Status: superseded by [grafts](grafts.md). The code was last at commit `e889645`.*
 
 **Decision.** A merge is three ordinary writes. It stores a copy of what it read in a reserved field of the guest's cart (the *plan*), adds the plan's lines to the
 shopper's cart with an idempotency key, and then clears the plan and what it saw from the guest's cart. A retry that finds the plan repeats the same add, which counts once.

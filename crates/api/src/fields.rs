@@ -8,8 +8,6 @@ use bytes::Bytes;
 use cartwheel_causal::{Assignment, Change, Field, Line, Row, Value};
 pub use cartwheel_causal::{STRING_FIELD as STRING, is_item};
 
-/// Followed by an identifier: what a merge that is under way is moving out of this cart.
-const MERGE_PLAN: u8 = 0xFD;
 /// Followed by an item's name: the details of that item's line, as a JSON object.
 const DETAILS: u8 = 0xFE;
 /// Stored in front of a string, so that `SET k 2` can show instead of a concurrent, earlier `SET k 5`.
@@ -42,7 +40,9 @@ pub fn versions<'a>(line: &Line<'a>) -> Vec<&'a [u8]> {
 }
 
 pub fn details_of(item: &[u8]) -> Field {
-    prefixed(DETAILS, item)
+    let mut field = Field::from_slice(&[DETAILS]);
+    field.extend_from_slice(item);
+    field
 }
 
 /// The item whose details a field holds.
@@ -53,14 +53,4 @@ pub fn item_detailed_by(field: &[u8]) -> Option<&[u8]> {
 /// The changes that remove a line together with its details.
 pub fn removing(item: Field) -> [Change; 2] {
     [Change::Remove { field: details_of(&item) }, Change::Remove { field: item }]
-}
-
-pub fn merge_plan(id: &[u8]) -> Field {
-    prefixed(MERGE_PLAN, id)
-}
-
-fn prefixed(prefix: u8, rest: &[u8]) -> Field {
-    let mut field = Field::from_slice(&[prefix]);
-    field.extend_from_slice(rest);
-    field
 }

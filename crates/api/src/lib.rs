@@ -6,6 +6,7 @@
 
 mod auth;
 mod check;
+mod details;
 mod fields;
 pub mod fuzz;
 pub mod http;

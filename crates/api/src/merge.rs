@@ -1,30 +1,26 @@
 //! Moving a guest's cart into a shopper's own, as a shop does at login.
 //!
-//! No write spans two keys, so a merge is three ordinary writes:
+//! No write spans two keys, so a merge is a read of the guest's cart and two ordinary writes:
 //!
-//! 1. **Plan.** Store a copy of the guest's row, as it was read, in a reserved field of the guest's cart.
-//! 2. **Add.** Add the plan's lines to the shopper's cart, in one write with an idempotency key.
-//! 3. **Clear.** Remove from the guest's cart the plan, and exactly what the plan saw.
+//! 1. [Graft](cartwheel_causal::Row::graft) what was read into the shopper's cart.
+//! 2. Remove from the guest's cart exactly what was read.
 //!
-//! Until step 2 is saved the guest keeps everything, so nothing is lost wherever an attempt stops. A retry finds the
-//! plan and repeats step 2 exactly, which counts once. Without the plan it could not, once the guest's cart had changed.
+//! Until step 1 is saved the guest keeps everything, so nothing is lost wherever an attempt stops. Grafts of the same unit
+//! count once, so attempts may be repeated, overlap, and read different things.
 
-use bytes::Bytes;
-use cartwheel_causal::{Change, Context, Line, Row, Value};
-use cartwheel_protocol::{Edit, Read, Refusal, Saved, Write};
+use cartwheel_causal::{Change, Context, Row};
+use cartwheel_protocol::{Edit, Found, Read, Refusal, Reply, Request, Write};
 use cartwheel_ring::Key;
 
-use crate::check::{self, MAX_CHANGES, MAX_QUANTITY, Wrong};
+use crate::check::{MAX_CHANGES, MAX_QUANTITY, Wrong};
 use crate::fields;
-use crate::limits::{ReplyMemory, read_within_budget};
+use crate::limits::{MemoryPermit, ReplyMemory, SMALL_ROW_BYTES, read_within_budget};
 use crate::store::{self, Failure, Store};
 
 /// A checked request to move the guest's lines into the cart.
 pub struct Merge {
     cart: Key,
     guest: Key,
-    /// The same in every attempt, and in no other merge.
-    id: [u8; 16],
     w: Option<usize>,
     strict: bool,
 }
@@ -34,127 +30,102 @@ pub struct Merge {
 pub struct Merged {
     /// The token of the write to the shopper's cart, unless this attempt found nothing left to add.
     pub token: Option<String>,
-    /// Whether any of its reads or writes was degraded.
+    /// Whether the read of the guest's cart, or one of the writes, was degraded.
     pub degraded: bool,
 }
 
+/// The two carts of a merge, as they were read.
+struct Carts {
+    guest: Found,
+    /// `None` unless a read that was not degraded showed it.
+    shopper: Option<Found>,
+    _permit: Option<MemoryPermit>,
+}
+
 impl Merge {
-    pub fn new(
-        cart: Key,
-        guest: Key,
-        id: Option<&[u8]>,
-        w: Option<usize>,
-        strict: bool,
-    ) -> Result<Self, Wrong> {
+    pub fn new(cart: Key, guest: Key, w: Option<usize>, strict: bool) -> Result<Self, Wrong> {
         if cart == guest {
             return Err(Wrong::Syntax("a cart cannot be merged into itself".into()));
         }
-        let id = check::idempotency_key(id.unwrap_or_default())?;
-        Ok(Self { id: digest(&[cart.as_bytes(), guest.as_bytes(), id]), cart, guest, w, strict })
+        Ok(Self { cart, guest, w, strict })
     }
 
     pub async fn run(&self, store: &Store, memory: &(impl ReplyMemory + Sync)) -> Result<Merged, Failure> {
-        let (plan_field, mut merged, mut has_planned) =
-            (fields::merge_plan(&self.id), Merged::default(), false);
-        let write = async |write: Write| store.write(memory.client(), Write { w: self.w, ..write }).await;
-        loop {
-            let read = Read { strict: self.strict, ..Read::of(self.guest.clone()) };
-            let (outcome, _permit) = read_within_budget(&store.handle, memory, read, None).await;
-            let found = store::found(outcome)?;
-            let guest = &*found.decoded;
-            merged.degraded |= found.degraded;
-            if guest.is_empty() {
-                return Ok(merged);
-            }
-            let stored = guest.line(&plan_field).map(|line| fields::versions(&line)).unwrap_or_default();
-            let mut plans: Vec<Row> = stored.into_iter().filter_map(|plan| Row::decode(plan).ok()).collect();
-            let mut to_clear = Context::of(&guest.only_fields([&plan_field[..]].into_iter()));
-
-            let plans_now = plans.is_empty() && !has_planned && has_something_to_move(guest)?;
-            if plans_now {
-                let plan = guest.only_fields(movable(guest).map(|line| line.field));
-                changes_for(&plan)?;
-                let change = Change::Set { field: plan_field.clone(), value: plan.encode().into() };
-                let saved = write(self.write_to_guest(to_clear, change)).await?;
-                merged.degraded |= saved.degraded;
-                to_clear = saved.context.expect("the write had a context");
-                plans.push(plan);
-            }
-
-            // Attempts that overlap can each store a plan. They share an idempotency key, so only one is accepted.
-            for plan in &plans {
-                let add = Write {
-                    idempotency_key: Some(Bytes::copy_from_slice(&self.id)),
-                    ..Write::of(self.cart.clone(), Edit::Cart(changes_for(plan)?))
-                };
-                let saved: Saved = match write(add).await {
-                    Err(Failure::Refused(Refusal::IdempotencyKeyReused)) => continue,
-                    outcome => outcome?,
-                };
-                merged.degraded |= saved.degraded;
-                merged.token = Some(store.receipt(&self.cart, &saved).0);
-                to_clear = to_clear.updated(plan);
-                break;
-            }
-            if plans_now && merged.token.is_none() {
-                // Another attempt's plan was accepted. If that attempt has not finished, the next read shows its plan.
-                has_planned = true;
-                continue;
-            }
-            // Even with nothing to clear: the read may have seen an earlier attempt's step 3, which was never saved.
-            merged.degraded |= write(self.write_to_guest(to_clear, Change::Clear)).await?.degraded;
+        let write = async |key: &Key, context, change| {
+            let write = Write { context, w: self.w, ..Write::of(key.clone(), Edit::Cart(vec![change])) };
+            store.write(memory.client(), write).await
+        };
+        let carts = self.read_both(store, memory).await?;
+        let (guest, mut merged) =
+            (&*carts.guest.decoded, Merged { token: None, degraded: carts.guest.degraded });
+        if guest.is_empty() {
             return Ok(merged);
         }
+        if has_something_to_move(guest)? {
+            let graft = movable(guest).graft(self.guest.as_bytes());
+            if let Some(shopper) = &carts.shopper {
+                check_room(&shopper.decoded, &graft, store.handle.cluster().max_cart_bytes)?;
+            }
+            let saved = write(&self.cart, None, Change::Graft(graft.into())).await?;
+            merged.token = Some(store.receipt(&self.cart, &saved).0);
+            merged.degraded |= saved.degraded;
+        } else if guest.line(fields::STRING).is_some() {
+            return Err(Wrong::Syntax("the guest's key holds a string, which cannot be merged".into()).into());
+        }
+        // Even with nothing to clear: the read may have seen an earlier attempt's step 2, which was never saved.
+        let staying = guest.lines().map(|line| line.field).filter(|field| *field == fields::STRING);
+        let seen = guest.without(&Row::killing(guest.only_fields(staying).live_spans()));
+        merged.degraded |= write(&self.guest, Some(Context::of(&seen)), Change::Clear).await?.degraded;
+        Ok(merged)
     }
 
-    fn write_to_guest(&self, context: Context, change: Change) -> Write {
-        Write { context: Some(context), ..Write::of(self.guest.clone(), Edit::Cart(vec![change])) }
+    /// A graft asks no issuer for dots, and it is issuers who notice that a cart may be full. So the merge reads the
+    /// shopper's cart itself. One reservation covers both rows, since a request must not wait while it holds another.
+    async fn read_both(&self, store: &Store, memory: &(impl ReplyMemory + Sync)) -> Result<Carts, Failure> {
+        let (mut both_bytes, mut max_bytes) = (None, SMALL_ROW_BYTES);
+        loop {
+            let read = Read { strict: self.strict, ..Read::of(self.guest.clone()) };
+            let (outcome, _permit) = read_within_budget(&store.handle, memory, read, both_bytes).await;
+            let guest = store::found(outcome)?;
+            if fields::lines(&guest.decoded).next().is_none() {
+                return Ok(Carts { guest, shopper: None, _permit });
+            }
+            let read = Read { or_any_copy: true, max_bytes, ..Read::of(self.cart.clone()) };
+            match memory.client().call(&store.handle, Request::Read(read)).await {
+                Ok(Reply::TooLarge { bytes, .. }) => {
+                    max_bytes = bytes + bytes / 8;
+                    both_bytes = Some(guest.bytes() + max_bytes);
+                }
+                outcome => {
+                    let shopper = store::found(outcome).ok().filter(|found| !found.degraded);
+                    return Ok(Carts { guest, shopper, _permit });
+                }
+            }
+        }
     }
 }
 
 /// The lines and their details.
-fn movable(guest: &Row) -> impl Iterator<Item = Line<'_>> {
-    guest.lines().filter(|line| fields::is_item(line.field) || fields::item_detailed_by(line.field).is_some())
+fn movable(guest: &Row) -> Row {
+    let is_movable = |field: &&[u8]| fields::is_item(field) || fields::item_detailed_by(field).is_some();
+    guest.only_fields(guest.lines().map(|line| line.field).filter(is_movable))
 }
 
 fn has_something_to_move(guest: &Row) -> Result<bool, Wrong> {
-    match fields::lines(guest).next() {
-        None if guest.line(fields::STRING).is_some() => {
-            Err(Wrong::Syntax("the guest's key holds a string, which cannot be merged".into()))
-        }
-        line => Ok(line.is_some()),
-    }
-}
-
-/// Step 2. Quantities are added, and any other value is set beside what the cart has.
-fn changes_for(plan: &Row) -> Result<Vec<Change>, Wrong> {
-    let too_large = || {
-        Wrong::Syntax(format!(
+    let lines = fields::lines(guest).count();
+    if lines > MAX_CHANGES || guest.items().any(|(_, quantity)| quantity > MAX_QUANTITY.into()) {
+        return Err(Wrong::Syntax(format!(
             "a merge can move at most {MAX_CHANGES} lines, with quantities of at most {MAX_QUANTITY}"
-        ))
-    };
-    if fields::lines(plan).count() > MAX_CHANGES {
-        return Err(too_large());
+        )));
     }
-    let change = |line: Line| {
-        let field = line.field.into();
-        Ok(match line.value() {
-            Value::Number(quantity @ 1..) => {
-                check::add(line.field, Some(quantity)).map_err(|_| too_large())?
-            }
-            Value::Number(number) => Change::assigning_number(field, number),
-            Value::Bytes(bytes) => Change::Set { field, value: Bytes::copy_from_slice(bytes) },
-        })
-    };
-    // With no context this removes nothing. It tells the write apart from one that moves equal quantities which the
-    // guest added later. That write would otherwise pass for a retry, and its lines would be cleared but never added.
-    let dots = Row::killing(plan.live_spans()).encode();
-    let signature = Change::Remove { field: fields::merge_plan(&digest(&[&dots])) };
-    plan.lines().map(change).chain([Ok(signature)]).collect()
+    Ok(lines > 0)
 }
 
-fn digest(parts: &[&[u8]]) -> [u8; 16] {
-    let mut hasher = blake3::Hasher::new();
-    parts.iter().for_each(|part| _ = hasher.update(&(part.len() as u64).to_le_bytes()).update(part));
-    *hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes")
+/// A graft that the cart already has does not grow it, so a retry is never refused.
+fn check_room(cart: &Row, graft: &Row, limit: usize) -> Result<(), Refusal> {
+    let may_pass_limit = cart.cart_bytes_at_most() + graft.cart_bytes_at_most() > limit;
+    if may_pass_limit && cart.merge(graft).cart_bytes() > limit.max(cart.cart_bytes()) {
+        return Err(Refusal::CartFull { limit });
+    }
+    Ok(())
 }

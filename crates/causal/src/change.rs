@@ -28,6 +28,8 @@ pub enum Change {
     Remove { field: Field },
     /// Takes out all that the context saw.
     Clear,
+    /// Adds another cart's lines, with no need of dots. Only [`Row::graft`] makes one, and it is its write's only change.
+    Graft(Box<Row>),
 }
 
 impl Change {
@@ -69,6 +71,7 @@ pub struct Plan {
     clears: bool,
     /// In the order of their fields.
     effects: SmallVec<[Effect; 1]>,
+    graft: Option<Box<Row>>,
 }
 
 /// What they come to in one field.
@@ -108,6 +111,7 @@ impl Plan {
             Change::Set { field, value } => self.effect_on(field).replace_with(Some(value)),
             Change::Remove { field } => self.effect_on(field).replace_with(None),
             Change::Clear => *self = Self { clears: true, ..Self::default() },
+            Change::Graft(graft) => self.graft = Some(graft),
         }
     }
 
@@ -146,10 +150,9 @@ impl Plan {
 
     /// About how many bytes of fields and values its delta will have.
     pub fn bytes(&self) -> usize {
-        self.effects
-            .iter()
-            .map(|effect| effect.field.len() + effect.assigned.as_ref().map_or(0, Bytes::len))
-            .sum()
+        let bytes_of = |effect: &Effect| effect.field.len() + effect.assigned.as_ref().map_or(0, Bytes::len);
+        self.effects.iter().map(bytes_of).sum::<usize>()
+            + self.graft.as_deref().map_or(0, Row::cart_bytes_at_most)
     }
 
     /// `allocation` must [meet](Allocation::meets) the plan's needs.
@@ -170,6 +173,7 @@ impl Plan {
                 parts.push(Row::live(field, next_span()));
             }
         }
+        parts.extend(self.graft.as_deref().cloned());
         let fates = self.effects.iter().filter_map(|effect| Some((&effect.field[..], effect.fate()?)));
         parts.extend(context.map(|seen| seen.ending(fates, self.clears)));
         Row::merge_all(&mut parts)

@@ -20,6 +20,7 @@
 //! - `line`: what a reader is shown. `pages`: the same, for objects. `context`: what a writer has seen.
 //! - `change`: from a client's changes to a delta. `lanes`: which dots a delta should get.
 //! - `lowering`: the change that takes an amount off a line.
+//! - `graft`: the change that adds another cart's lines.
 //! - `key_type`: whether a key is a hash, a string or nothing.
 //! - `size`: what a cart counts for against its limit.
 //! - `encoding`, `outlines`, `signing`: rows as bytes.
@@ -29,6 +30,7 @@ mod change;
 mod context;
 mod dot;
 mod encoding;
+mod graft;
 mod key_type;
 mod labels;
 mod lanes;

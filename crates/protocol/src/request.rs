@@ -110,7 +110,8 @@ impl Write {
 
 #[derive(Debug, Clone, Serialize)]
 pub enum Edit {
-    /// At most 1,000 changes of at most 1,000,000 units each.
+    /// Each of a client's 1,000 changes may bring a second for the line's details, so there can be about twice as many.
+    /// None adds more than 1,000,000 units to a line.
     Cart(Vec<Change>),
     Put(Bytes),
     Delete,
@@ -122,6 +123,7 @@ impl Edit {
         let bytes_of = |change: &Change| match change {
             Change::Add { field, .. } | Change::Lower { field, .. } => field.len(),
             Change::Set { field, value } => field.len() + value.len(),
+            Change::Graft(graft) => graft.cart_bytes_at_most(),
             Change::Remove { .. } | Change::Clear => 0,
         };
         match self {

@@ -120,10 +120,10 @@ async fn answer(
             (outcome, permit) = read_within_budget(&store.handle, client, read, None).await;
             store::found(outcome).map(|found| put_json(&Cart::new(store, &key, &found), output))
         }
-        write => {
-            let outcome = client.call(&store.handle, write).await;
-            store::saved(outcome).map(|saved| put_json(&Receipt::new(store, &key, &saved), output))
+        Request::Write(write) => {
+            store.write(client, write).await.map(|saved| put_json(&Receipt::new(store, &key, &saved), output))
         }
+        _ => unreachable!("a plain request reads or writes one cart"),
     };
     let Err(failure) = written else { return (StatusCode::OK, permit) };
     let problem = Problem::from(failure);

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::{HeaderMap, Uri};
+use axum::http::Uri;
 use cartwheel_ring::Space;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::extract::{self, CartKey, IDEMPOTENCY_KEY, Query, key_in};
+use super::extract::{CartKey, Query, key_in};
 use super::parameters::{KeyPath, WriteQuery};
 use super::{Problem, Reservation};
 use crate::listener::Shared;
@@ -28,8 +28,8 @@ pub struct MergeReceipt {
 
 /// Move a guest's cart into this one
 ///
-/// Quantities add up, and details come along. After a 503 or no answer, send it again with the same
-/// idempotency key within two minutes: it finishes what was begun, and counts once.
+/// Quantities add up, and details come along. After a 503 or no answer, send it again. No unit is added twice,
+/// however merges are repeated or overlap, so it needs no idempotency key.
 #[utoipa::path(
     post, path = "/v1/carts/{key}/merge-from/{guest}", tag = "carts",
     params(
@@ -37,7 +37,6 @@ pub struct MergeReceipt {
         ("guest" = String, Path, min_length = 1, max_length = 1024, description = "The key of the cart to empty"),
         WriteQuery,
         ("strict" = Option<bool>, Query, description = "Answer 503 rather than use a degraded read of the guest"),
-        ("Idempotency-Key" = String, Header, min_length = 1, max_length = 255, description = "One for each merge"),
     ),
     responses((status = 200, body = MergeReceipt, description = "Merged"), Problem),
 )]
@@ -45,13 +44,11 @@ pub async fn merge_carts(
     State(shared): State<Arc<Shared>>,
     CartKey(guest): CartKey,
     uri: Uri,
-    headers: HeaderMap,
     query: Query,
     reservation: Reservation,
 ) -> Result<Json<MergeReceipt>, Problem> {
     let cart = key_in(Space::Cart, uri.path().rsplit('/').nth(2).unwrap_or_default())?;
-    let id = extract::header(&headers, IDEMPOTENCY_KEY)?;
-    let merge = Merge::new(cart, guest, id, query.w, query.strict == Some(true))?;
+    let merge = Merge::new(cart, guest, query.w, query.strict == Some(true))?;
     let Merged { token, degraded } = merge.run(&shared.store, reservation.client()).await?;
     Ok(Json(MergeReceipt { token, degraded }))
 }

@@ -117,7 +117,7 @@ static SPECS: &[Spec] = &[
     keyed("getdel", 2, Role::Write, strings::getdel),
     keyed("type", 2, Role::Read, keys::type_of),
     // The guest's key is not declared, or cluster clients would refuse two keys in different slots.
-    keyed("cart.merge", -5, Role::Write, own::cart_merge),
+    keyed("cart.merge", -3, Role::Write, own::cart_merge),
     keyed("obj.get", -2, Role::Read, own::obj_get),
     keyed("obj.put", -3, Role::Write, own::obj_put),
     keyed("obj.del", -3, Role::Write, own::obj_del),

@@ -15,7 +15,7 @@ const CART_GET: &str = "CART.GET key [R n] [STRICT] [AFTER token]...";
 const CART_WRITE: &str =
     "CART.WRITE key [CONTEXT c] [W n] [ID k] (ADD item n | SET item n | REMOVE item | CLEAR)...";
 const CART_ADD: &str = "CART.ADD key item n [ID k] [W n]";
-const CART_MERGE: &str = "CART.MERGE key guest ID k [W n] [STRICT]";
+const CART_MERGE: &str = "CART.MERGE key guest [W n] [STRICT]";
 const OBJ_GET: &str = "OBJ.GET key [R n] [STRICT] [AFTER token]... [PAGE p]";
 const OBJ_PUT: &str = "OBJ.PUT key value [CONTEXT c] [W n] [ID k]";
 const OBJ_DEL: &str = "OBJ.DEL key context [W n] [ID k]";
@@ -91,7 +91,8 @@ pub fn cart_merge(checker: &Checker, args: Args) -> Parsed {
     if options.context.is_some() {
         return out_of_place(b"CONTEXT", CART_MERGE);
     }
-    Merge::new(cart, guest, options.id, options.w, strict).map(Work::Merge)
+    // An ID is accepted as on every other write, though a merge counts once without one.
+    Merge::new(cart, guest, options.w, strict).map(Work::Merge)
 }
 
 pub fn obj_put(checker: &Checker, args: Args) -> Parsed {

@@ -73,3 +73,26 @@ fn details_are_replaced_only_by_a_write_that_saw_them() -> Result<()> {
     assert_eq!(http.cart("k")?.json()?["items"], json!({"mug": 5}));
     Ok(())
 }
+
+#[test]
+fn details_that_come_with_adds_do_not_pile_up() -> Result<()> {
+    let cluster = crate::three_nodes()?;
+    let mut clients = ["east-1", "central-1", "west-1"].map(|node| cluster.client(node));
+    // Together they would be five times what a cart may hold.
+    let details = |number: usize| json!({"number": number, "text": "x".repeat(10_000)});
+    for number in 0..500 {
+        let (body, id) = (json!({"changes": [add("mug", details(number))]}), number.to_string());
+        let headers = [("idempotency-key", id.as_str())];
+        // Every other add is retried, after the details of its first attempt may have been removed.
+        clients[number % 3].send_json("POST", "/v1/carts/k", &headers[..number % 2], &body)?.json()?;
+        if let Some(earlier) = number.checked_sub(20).filter(|earlier| earlier % 2 == 1) {
+            let (body, id) = (json!({"changes": [add("mug", details(earlier))]}), earlier.to_string());
+            clients[0].send_json("POST", "/v1/carts/k", &[("idempotency-key", &id)], &body)?.json()?;
+        }
+    }
+    let cart = clients[0].cart("k?r=3")?.json()?;
+    let versions = cart["concurrent_details"]["mug"].as_array().unwrap();
+    assert_eq!(cart["items"]["mug"], 500);
+    assert!((4..=12).contains(&versions.len()) && versions.contains(&details(499)), "{}", versions.len());
+    Ok(())
+}

@@ -20,8 +20,7 @@ fn a_merge_moves_lines_and_details_and_a_retry_moves_nothing_more() -> Result<()
     http.change("guest", &Value::Null, add)?.json()?;
 
     let path = "/v1/carts/a%2Fb/merge-from/guest";
-    assert_eq!(http.send("POST", path, &[], &[])?.status, 400, "a merge needs an idempotency key");
-    let receipt = http.send("POST", path, &[("idempotency-key", "login")], &[])?.json()?;
+    let receipt = http.send("POST", path, &[], &[])?.json()?;
     let cart = http.cart(&format!("a%2Fb?after={}", receipt["token"].as_str().unwrap()))?.json()?;
     assert_eq!(cart["items"], json!({"mug": 3, "pen": 1, "tea": 4}));
     assert_eq!(
@@ -49,8 +48,6 @@ fn equal_lines_that_the_guest_added_later_are_not_taken_for_a_retry() -> Result<
         redis.call("HINCRBY guest mug 2")?;
         assert_has(redis.say("CART.MERGE ada guest ID login")?, "[:0 ");
     }
-    assert_eq!([redis.say("HGET ada mug")?, redis.say("HGET guest mug")?], ["2", "2"]);
-    redis.call("CART.MERGE ada guest ID second-login")?;
     assert_eq!([redis.say("HGET ada mug")?, redis.say("EXISTS guest")?], ["4", ":0"]);
     Ok(())
 }
@@ -74,12 +71,13 @@ fn attempts_that_race_through_every_node_merge_once() -> Result<()> {
     let for_each_guest =
         |command: &str| Vec::from_iter((0..GUESTS).map(|n| command.replace('#', &n.to_string())));
     redis(&cluster)?.pipeline(&for_each_guest("HSET guest# mug 2 note gift"))?;
-    let merges = for_each_guest("CART.MERGE user# guest# ID login");
     thread::scope(|scope| {
         for node in cluster.nodes() {
-            let (mut redis, merges) = (Redis::connect(node.redis_addr).unwrap(), &merges);
+            // Each is another login, and not a retry.
+            let merges = for_each_guest(&format!("CART.MERGE user# guest# ID {}", node.redis_addr));
+            let mut redis = Redis::connect(node.redis_addr).unwrap();
             scope.spawn(move || {
-                redis.pipeline(merges).unwrap().iter().for_each(|reply| assert_has(reply, "[:0 "))
+                redis.pipeline(&merges).unwrap().iter().for_each(|reply| assert_has(reply, "[:0 "))
             });
         }
     });
@@ -94,6 +92,49 @@ fn attempts_that_race_through_every_node_merge_once() -> Result<()> {
     Ok(())
 }
 
+/// Neither side hears of the other's merge, and they read different quantities.
+#[test]
+fn merges_on_both_sides_of_a_split_count_each_unit_once() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let (mut east, mut west) = (redis(&cluster)?, Redis::connect(cluster.node("west-1").redis_addr)?);
+    east.pipeline(&["HINCRBY ada mug 100", "HINCRBY guest mug 2", "HSET guest pen 3 note gift"])?;
+    cluster.wait_for("west to have the guest's cart", |cluster| {
+        let copies = cluster.client(NODE).replicas("carts/guest")?;
+        anyhow::ensure!(copies.iter().all(|(_, items)| *items == json!({"mug": 2, "pen": 3})));
+        Ok(())
+    })?;
+    cluster.cut_off(&cluster.names_in("west"))?;
+    east.call("HINCRBY guest mug 10")?;
+    assert_has(east.say("CART.MERGE ada guest ID one-login")?, "[:0 ");
+    assert_has(west.say("CART.MERGE ada guest ID another-login W 1")?, "[:1 ");
+    cluster.heal()?;
+    cluster.settle()?;
+    for redis in [&mut east, &mut west] {
+        for (cart, expected) in [("ada", "[mug :112 note gift pen :3]]"), ("guest", " []]")] {
+            let from_all_owners = wait_for("a read that is not degraded", PATIENCE, || {
+                let reply = redis.say(&format!("CART.GET {cart} R 3"))?;
+                anyhow::ensure!(reply.starts_with("[:0 "));
+                Ok(reply)
+            })?;
+            assert_has(from_all_owners, expected);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_merge_into_a_full_cart_is_refused_and_moves_nothing() -> Result<()> {
+    let cluster = three_nodes()?;
+    let (mut redis, half) = (redis(&cluster)?, "x".repeat(600 << 10));
+    redis.pipeline(&[format!("HSET ada photo {half}"), format!("HSET guest scan {half} mug 1")])?;
+    assert_has(redis.say("CART.MERGE ada guest")?, "beyond its limit");
+    assert_eq!([redis.say("HKEYS ada")?, redis.say("HKEYS guest")?], ["[photo]", "[mug scan]"]);
+    redis.call("HDEL guest scan")?;
+    assert_has(redis.say("CART.MERGE ada guest")?, "[:0 ");
+    assert_eq!([redis.say("HKEYS ada")?, redis.say("HKEYS guest")?], ["[mug photo]", "[]"]);
+    Ok(())
+}
+
 /// A merge at W = 3 with one owner down stores its write and then fails, as if its node had crashed there.
 #[test]
 fn a_retry_finishes_an_attempt_that_stopped_though_the_guest_has_changed() -> Result<()> {
@@ -101,8 +142,7 @@ fn a_retry_finishes_an_attempt_that_stopped_though_the_guest_has_changed() -> Re
     let mut redis = redis(&cluster)?;
     redis.call("HINCRBY guest mug 2")?;
     cluster.kill("west-1")?;
-    // The first attempt stops at its plan, and the second, which finds the plan, at its add.
-    for in_cart in ["$-1", "2"] {
+    for in_cart in ["2", "12"] {
         assert_has(redis.say("CART.MERGE ada guest ID login W 3")?, "-UNCONFIRMED");
         redis.call("HINCRBY guest mug 10")?;
         assert_eq!(redis.say("HGET ada mug")?, in_cart);
@@ -110,7 +150,7 @@ fn a_retry_finishes_an_attempt_that_stopped_though_the_guest_has_changed() -> Re
     assert_eq!(redis.say("HGETALL guest")?, "[mug 22]");
     let mut other = Redis::connect(cluster.node("central-1").redis_addr)?;
     assert_has(other.say("CART.MERGE ada guest ID login")?, "[:0 ");
-    assert_eq!([redis.say("HGETALL ada")?, redis.say("HGETALL guest")?], ["[mug 2]", "[mug 20]"]);
+    assert_eq!([redis.say("HGETALL ada")?, redis.say("HGETALL guest")?], ["[mug 22]", "[]"]);
     Ok(())
 }
 

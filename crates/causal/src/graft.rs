@@ -1,0 +1,104 @@
+//! Moving the lines of one cart into another, so that no unit counts twice however often it is moved.
+//!
+//! An ordinary add takes new dots from an issuer, so two attempts at it are two adds. A **graft** takes none. Each of its
+//! dots is worked out from a dot of the source and from the source's key. Two grafts that saw the same unit therefore
+//! bring the same dot, and merging them counts it once. Once that dot has been removed, no later graft brings it back.
+//!
+//! Quantities add up in the receiving cart, so an assignment of the number `n` becomes `n` units. Every other dot stays
+//! what it was.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use crate::labels::{Label, Labels};
+use crate::row::{Run, Stage};
+use crate::{Actor, Dot, Row, Span, whole_number};
+
+impl Row {
+    /// The delta that adds all that is live in this row to another cart. `source` is this row's key.
+    #[must_use]
+    pub fn graft(&self, source: &[u8]) -> Self {
+        let counted = self.without_duplicates();
+        // An earlier graft may have seen only the duplicate of a retried write, and this one brings its twin.
+        let duplicates = self.without(&counted);
+        let mut parts = Vec::new();
+        for (label, span) in duplicates.live_runs() {
+            parts.push(Self::killing(images(source, label, span)));
+        }
+        let mut by_field = BTreeMap::<&[u8], Vec<_>>::new();
+        counted
+            .live_runs()
+            .for_each(|(label, span)| by_field.entry(label.field).or_default().push((label, span)));
+        by_field.values().for_each(|runs| graft_line(source, runs, &mut parts));
+        Self::merge_all(&mut parts)
+    }
+
+    fn live_runs(&self) -> impl Iterator<Item = (Label<'_>, Span)> {
+        let live = self.runs.iter().filter(|run| self.stage(run.state) == Stage::Live);
+        live.filter_map(|run| Some((self.labels.get(run.state)?, run.span)))
+    }
+}
+
+/// Adds to `parts` the rows that bring one line, of which `runs` is all that counts.
+fn graft_line(source: &[u8], runs: &[(Label, Span)], parts: &mut Vec<Row>) {
+    // Concurrent sets never add up, so only the largest is brought.
+    let numbers = runs.iter().filter_map(|(label, span)| Some((number_in(*label)?, Reverse(span.first()))));
+    let largest = numbers.max();
+    let added: u64 =
+        runs.iter().filter(|(label, _)| label.assignment().is_none()).map(|(_, span)| span.units()).sum();
+    let is_quantity = largest.is_none_or(|(number, _)| number.saturating_add_unsigned(added) > 0);
+    // A line that was set to -3 and then given 5 brings 2 units.
+    let mut owed = largest.filter(|_| is_quantity).map_or(0, |(number, _)| number.min(0).unsigned_abs());
+
+    for &(label, mut span) in runs {
+        match number_in(label) {
+            Some(1..) => {
+                for (dot, image) in span.dots().zip(images(source, label, span)) {
+                    let is_largest = largest.is_some_and(|(_, Reverse(largest))| largest == dot);
+                    parts.push(if is_largest {
+                        Row::live(label.field, image)
+                    } else {
+                        Row::killing([image])
+                    });
+                }
+                continue;
+            }
+            Some(_) if is_quantity => continue,
+            None if label.assignment().is_none() => {
+                let paid = owed.min(span.units());
+                (owed, span.start) = (owed - paid, span.start + paid);
+            }
+            _ => {}
+        }
+        let images = images(source, label, span).into_iter().filter(|image| image.is_valid());
+        parts.extend(images.map(|span| Row::of_run(Labels::one(label), Run { span, state: 0 })));
+    }
+}
+
+fn number_in(label: Label) -> Option<i64> {
+    whole_number(label.assignment()?.value)
+}
+
+/// The dots that stand for some of the source's in another cart. They depend on nothing else in the source.
+fn images(source: &[u8], label: Label, span: Span) -> Vec<Span> {
+    let Some(quantity @ 1..) = number_in(label) else {
+        let actor = derived_actor(source, span.lane.actor().lane(0).0, None);
+        return vec![Span { lane: actor.lane(span.lane.number()), ..span }];
+    };
+    // Each assigned quantity gets a lane for its units. Neighbouring dots share an actor, which encodes in fewer bytes.
+    let units_of = |Dot { lane, counter }| {
+        let (block, number) = (counter / u64::from(Actor::LANES), counter % u64::from(Actor::LANES));
+        let lane = derived_actor(source, lane.0, Some(block)).lane(number as u16);
+        Span { lane, start: 0, end: quantity.unsigned_abs().min(Span::LIMIT) }
+    };
+    span.dots().map(units_of).collect()
+}
+
+/// An actor that no node issues under, but for the same chance with which any two actors collide.
+fn derived_actor(source: &[u8], lane: u64, block: Option<u64>) -> Actor {
+    let mut hasher = blake3::Hasher::new_derive_key("cartwheel graft");
+    hasher.update(&lane.to_le_bytes()).update(&block.unwrap_or(u64::MAX).to_le_bytes()).update(source);
+    Actor::from_random(u64::from_le_bytes(
+        *hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"),
+    ))
+}
