@@ -10,6 +10,7 @@ mod details;
 mod fields;
 pub mod fuzz;
 pub mod http;
+mod lifetime;
 mod limits;
 mod listener;
 mod listing;

@@ -22,7 +22,7 @@ pub enum Change {
     /// Replaces what the context saw in the field with one value.
     Set { field: Field, value: Bytes },
     /// Takes out `quantity` added units: first those that the same request adds, and then the dots in `seen`.
-    /// Only [`Row::lowering`] makes one.
+    /// They become superseded in `field`. [`Row::lowering`] makes one for a client.
     Lower { field: Field, quantity: u32, seen: Vec<Span> },
     /// Takes out what the context saw in the field.
     Remove { field: Field },
@@ -115,6 +115,11 @@ impl Plan {
         }
     }
 
+    /// The value that the plan assigns to a field.
+    pub fn assigned(&self, field: &[u8]) -> Option<&Bytes> {
+        self.effect(field)?.assigned.as_ref()
+    }
+
     /// What the plan does to a field, if it names it.
     pub(crate) fn effect(&self, field: &[u8]) -> Option<&Effect> {
         let place = self.effects.binary_search_by(|effect| effect.field[..].cmp(field));
@@ -146,6 +151,12 @@ impl Plan {
     /// The fields that it names, in order.
     pub fn fields(&self) -> impl Iterator<Item = &Field> {
         self.effects.iter().map(|effect| &effect.field)
+    }
+
+    /// The fields in which it removes what was seen, and puts nothing.
+    pub fn removed_fields(&self) -> impl Iterator<Item = &Field> {
+        let removes = |effect: &&Effect| effect.replaces && effect.assigned.is_none() && effect.added == 0;
+        self.effects.iter().filter(removes).map(|effect| &effect.field)
     }
 
     /// About how many bytes of fields and values its delta will have.

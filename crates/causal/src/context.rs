@@ -53,6 +53,16 @@ impl Context {
         self.0.nameless()
     }
 
+    /// Whether anything that was seen in a field is live or superseded.
+    pub fn has_field(&self, field: &[u8]) -> bool {
+        self.0.labels.state_of(Label::units(&short_name(field))).is_some()
+    }
+
+    /// How many such fields there are.
+    pub fn field_count(&self) -> usize {
+        self.0.labels.len()
+    }
+
     pub fn run_count(&self) -> usize {
         self.0.run_count()
     }

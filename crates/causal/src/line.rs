@@ -82,6 +82,12 @@ impl Row {
         self.lines().filter_map(|line| Some((line.field, line.quantity()?)))
     }
 
+    /// The last field in which anything is live or superseded. It is found in constant time.
+    #[inline]
+    pub fn last_field(&self) -> Option<&[u8]> {
+        Some(self.labels.get(self.labels.len().checked_sub(1)? as State)?.field)
+    }
+
     pub fn line(&self, field: &[u8]) -> Option<Line<'_>> {
         self.lines_of(self.labels.states_of(field)).next()
     }

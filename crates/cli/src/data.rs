@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{Read, Write, stdin, stdout};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use base64::Engine;
@@ -46,7 +47,7 @@ pub struct Cart {
     connection: Connection,
 }
 
-/// All but `get` are written as the API's changes.
+/// Those that change lines are written as the API's changes.
 #[derive(clap::Subcommand, Serialize)]
 #[serde(tag = "op", rename_all = "snake_case")]
 enum CartAction {
@@ -78,6 +79,14 @@ enum CartAction {
         #[serde(skip)]
         key: String,
     },
+    /// Have the cart expire
+    Expire {
+        key: String,
+        /// How long from now
+        seconds: u32,
+    },
+    /// Take the cart's deadline away
+    Persist { key: String },
 }
 
 /// A cart, as the API shows it.
@@ -90,6 +99,7 @@ struct Contents {
     details: BTreeMap<String, Value>,
     concurrent_details: BTreeMap<String, Vec<Value>>,
     strings: Vec<FieldValue>,
+    expires_at: Option<u64>,
     context: String,
     degraded: bool,
 }
@@ -142,6 +152,7 @@ impl Contents {
         section(["FIELD", "CONCURRENT WRITES"], concurrent.collect());
         let strings = (1..).zip(&self.strings).map(|(n, string): (u64, _)| [count(n), string.summary()]);
         section(["VERSION", "STRING"], strings.collect());
+        sections.extend(self.expires_at.filter(|_| !sections.is_empty()).map(describe_deadline));
         match sections.is_empty() {
             true => say!("The cart is empty."),
             false => say!("{}", sections.join("\n\n")),
@@ -151,10 +162,29 @@ impl Contents {
 
 impl Cart {
     pub fn run(self) -> Result<()> {
-        use CartAction::{Add, Clear, Get, Remove, Set};
-        let (Get { key } | Add { key, .. } | Set { key, .. } | Remove { key, .. } | Clear { key }) =
-            &self.action;
+        use CartAction::{Add, Clear, Expire, Get, Persist, Remove, Set};
+        let (Get { key }
+        | Add { key, .. }
+        | Set { key, .. }
+        | Remove { key, .. }
+        | Clear { key }
+        | Expire { key, .. }
+        | Persist { key }) = &self.action;
         let (client, path) = (self.connection.open()?, self.quorums.path("carts", key));
+        if let Expire { .. } | Persist { .. } = self.action {
+            let path = path.replacen('?', "/deadline?", 1);
+            let receipt = match self.action {
+                Expire { seconds, .. } => {
+                    client.send("PUT", &path, &[JSON], json!({"seconds": seconds}).to_string().as_bytes())?
+                }
+                _ => client.send("DELETE", &path, &[], &[])?,
+            };
+            self.connection.show(&receipt, |receipt: &Value| match receipt["empty"] == true {
+                true => say!("The cart is empty, so it has no deadline."),
+                false => print_receipt(receipt),
+            });
+            return Ok(());
+        }
         let mut body = json!({"changes": [self.action]});
         if !matches!(self.action, Add { .. }) {
             let answer: Value = client.get(&path)?;
@@ -276,6 +306,12 @@ pub fn summarise_value(base64: &str) -> String {
         true => format!("\"{}\"", harmless(&beginning)),
         false => format!("\"{}\"… ({} bytes)", harmless(&beginning), count(bytes.len())),
     }
+}
+
+/// By this machine's clock.
+fn describe_deadline(expires_at: u64) -> String {
+    let left = Duration::from_millis(expires_at).saturating_sub(UNIX_EPOCH.elapsed().unwrap_or_default());
+    format!("It expires in {} s.", count(left.as_millis().div_ceil(1000) as u64))
 }
 
 fn note_degraded(degraded: bool) {

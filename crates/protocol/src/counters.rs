@@ -46,6 +46,14 @@ counters! {
     size_checks,
     /// Those of them that were accepted because the read failed, or the read or an owner was late
     size_checks_undecided,
+    /// Expiries that this node saved. Two nodes may each save that of one cart
+    expiries,
+    /// Those of them that left some line, because it was written after the deadline or not known to be older
+    partial_expiries,
+    /// Reads made again with the owners' clocks and notes, because a deadline seemed to have passed
+    expiry_checks,
+    /// Carts that this node read only because they had fallen due
+    carts_swept,
     /// Reads that sent nothing of their own, because they went with another of the same key
     shared_reads,
     /// Reads that found more than their client had set memory aside for, and were made again

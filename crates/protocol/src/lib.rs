@@ -15,6 +15,7 @@
 //! - `health`: the failure detector. `budget`: pays for every resend, hedge and ping.
 //! - `identity`: finds out whether the process has been paused, reverted or replaced.
 //! - `background`: catching up, Merkle repair and handoff, all under one pacer.
+//! - `expiry`: the rules by which a cart's deadline is set, judged and carried out.
 //! - `store`: rows and their Merkle trees, laid out on a disk.
 
 mod background;
@@ -22,6 +23,7 @@ mod backoff;
 mod budget;
 mod coordinator;
 mod counters;
+mod expiry;
 mod health;
 mod idempotency;
 mod identity;
@@ -47,6 +49,7 @@ use cartwheel_ring::Map;
 
 pub use cartwheel_causal::Timestamp;
 pub use counters::Counters;
+pub use expiry::{Clocks, DEADLINE, Deadline, Evidence};
 pub use identity::{Departure, PauseDetector, PauseEpoch};
 pub use listing::{List, Listed, ListedKey, Place};
 pub use membership::RollCall;

@@ -4,11 +4,12 @@ use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use cartwheel_causal::Row;
+use cartwheel_causal::{Row, Timestamp};
 use cartwheel_ring::{Key, Member, NodeId, Owners, Partition, Phase};
 
 use crate::background::{Links, Markers, Pacer};
 use crate::budget::{Budget, Purpose};
+use crate::expiry::{Agreement, Evidence, WallClock, Witness};
 use crate::health::{DiskHealth, FailureDetector, Health};
 use crate::idempotency::{IdempotencyId, IdempotencyRecord, Twins};
 use crate::identity::{Contacts, Name, StoredName};
@@ -55,6 +56,8 @@ pub(crate) struct Local {
     pub now: Time,
     /// The driver's clock, for the one thing that a pause must not hide: the age of an acknowledgement.
     pub real_now: Time,
+    pub wall_clock: WallClock,
+    pub agreement: Agreement,
     /// Changes whenever the disk is opened or dropped. Nothing learnt about it outlives that.
     pub run: Id,
     pub run_began: Time,
@@ -82,6 +85,8 @@ pub(crate) struct Local {
     pub outputs: VecDeque<Output>,
     /// The requests that the coordinator has yet to answer, each with what its client is told if the node gives them all up.
     pub unanswered: Map<Ticket, Refusal>,
+    /// How the node's own requests have ended during the present event. One that was abandoned has no reply.
+    pub own_replies: Vec<(Ticket, Option<Reply>)>,
     /// Messages to handle before the present event ends: its own to itself, and those that have waited.
     pub loopback: VecDeque<(ReplyTo, Body)>,
     /// Replies that may leave once the batch with that number is synced.
@@ -111,6 +116,8 @@ impl Local {
             dc,
             now,
             real_now: now,
+            wall_clock: WallClock::default(),
+            agreement: Agreement::default(),
             run: Id(0),
             run_began: now,
             memory_begins: None,
@@ -130,6 +137,7 @@ impl Local {
             counters: Counters::default(),
             outputs: VecDeque::new(),
             unanswered: Map::default(),
+            own_replies: Vec::new(),
             loopback: VecDeque::new(),
             unsynced: VecDeque::new(),
             resuming: VecDeque::new(),
@@ -309,6 +317,26 @@ impl Local {
         outcome
     }
 
+    /// What this node's own wall clock says, which may be wrong.
+    pub fn own_clock(&self) -> Timestamp {
+        self.wall_clock.at(self.real_now)
+    }
+
+    /// This node's evidence for a read.
+    #[inline]
+    pub fn witness(
+        &mut self,
+        key: &Key,
+        evidence: Evidence,
+    ) -> Result<Option<Box<Witness>>, StoreUnavailable> {
+        let note = match evidence {
+            Evidence::None => return Ok(None),
+            Evidence::ClocksAndNotes if self.store.is_open() => self.store.note(key)?,
+            _ => None,
+        };
+        Ok(Some(Box::new(Witness { clock: self.own_clock(), note })))
+    }
+
     /// Whether this node should treat itself as it would a slow peer.
     pub fn has_slow_disk(&self) -> bool {
         self.store.is_slow(self.now)
@@ -317,7 +345,7 @@ impl Local {
     /// Merges a parcel into this node's copy. A node keeps whatever it is sent, owner or not, and
     /// hands on later what is not its own.
     pub fn keep(&mut self, parcel: &Parcel, row: &Row) -> Result<Merged, StoreUnavailable> {
-        let merged = self.store.merge(parcel, row)?;
+        let merged = self.store.merge(parcel, row, || self.wall_clock.at(self.real_now))?;
         let partition = self.partition_of(&parcel.key);
         self.partitions.note_rows(partition);
         if self.partitions.of(partition).is_owner {
@@ -529,12 +557,18 @@ impl Local {
     }
 
     pub fn abandon(&mut self, ticket: Ticket) {
+        if ticket.is_own() {
+            return self.own_replies.push((ticket, None));
+        }
         self.counters.requests_abandoned += 1;
         self.unanswered.remove(&ticket);
         self.outputs.push_back(Output::Abandoned(ticket));
     }
 
     pub fn reply(&mut self, ticket: Ticket, reply: Reply) {
+        if ticket.is_own() {
+            return self.own_replies.push((ticket, Some(reply)));
+        }
         self.unanswered.remove(&ticket);
         self.outputs.push_back(Output::Reply { ticket, reply });
     }

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::background::Steps;
+use crate::expiry::{Evidence, Witness};
 use crate::idempotency::{IdempotencyRecord, KeyedRequest, RecordReport, Twins};
 use crate::identity::Envelope;
 use crate::leases::{Holders, LeaseMessage};
@@ -23,7 +24,7 @@ use crate::replica::{ListRequest, ListResponse, ReportWanted};
 use crate::store::{Cursor, Description, Digest, HashRange, Lens, Page, Parcel, Position, Print};
 use crate::{Time, Traffic};
 
-pub const WIRE_VERSION: u8 = 4;
+pub const WIRE_VERSION: u8 = 5;
 /// The oldest [`WIRE_VERSION`] that may share a cluster with this build. It may be lower than this build's own only if
 /// every change since is a new last variant, and the protocols keep their promises while older peers drop those unread.
 /// `scripts/upgrade` tests that.
@@ -204,6 +205,7 @@ pub(crate) enum ReplicaRequest {
         unwanted: Row,
         have: Option<Digest>,
         even_unfit: bool,
+        evidence: Evidence,
     },
     /// "Your [`ReplicaResponse::AlreadySent`] has come, and the page has not."
     Missed {
@@ -305,6 +307,8 @@ pub(crate) enum ReplicaResponse {
         id: Id,
         vote: Vote,
         page: Option<Page>,
+        /// The evidence that was asked for, if any was.
+        witness: Option<Box<Witness>>,
     },
     /// A grant for each write, and the issuer's dead dots if they were asked for.
     Allocated {

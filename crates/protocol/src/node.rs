@@ -10,6 +10,7 @@ use cartwheel_ring::{Layout, Member, Members, NodeId, Phase, Ring};
 use self::waking::Held;
 use crate::background::Background;
 use crate::coordinator::Coordinator;
+use crate::expiry::WallClock;
 use crate::identity::{Claim, Departure, Gate, PauseDetector};
 use crate::local::{Local, ReplyTo};
 use crate::membership::{Dismissal, Gossip, RollCall};
@@ -118,8 +119,16 @@ impl Node {
         }
         let local = &mut self.local;
         self.background.tick(local);
+        let due = self.background.sweep(local, self.coordinator.room_for_sweeps());
+        self.coordinator.sweep(local, due);
         self.next_tick = now + (self.next_beat - local.now);
         self.finish();
+    }
+
+    /// Tells the node how long after 1970 `now` is by the wall clock. Call it before the first event, and again before any
+    /// event at which the wall clock may have been set since.
+    pub fn set_wall_clock(&mut self, now: Time, reading: Duration) {
+        self.local.wall_clock = WallClock { read_at: now, reading };
     }
 
     /// Any event may bring this forward.

@@ -10,11 +10,20 @@ use cartwheel_causal::{Change, Context, PageCursor, Row, Timestamp};
 use cartwheel_ring::{Key, NodeId};
 use serde::Serialize;
 
-use crate::{List, Listed};
+use crate::{Clocks, Evidence, List, Listed};
 
-/// The driver's name for a request. Every request gets exactly one [`Reply`] with its ticket, unless it is abandoned.
+/// The driver's name for a request. Its top bit must not be set. Every request gets exactly one [`Reply`] with its ticket, unless it is abandoned.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Ticket(pub u64);
+
+impl Ticket {
+    /// Set in the tickets of the requests that a node makes of itself, and in none of the driver's.
+    pub(crate) const OWN: u64 = 1 << 63;
+
+    pub(crate) fn is_own(self) -> bool {
+        self.0 & Self::OWN != 0
+    }
+}
 
 #[derive(Debug, Clone)]
 pub enum Request {
@@ -60,6 +69,8 @@ pub struct Read {
     pub page: PageCursor,
     /// The largest copy that the client has memory for. A larger one ends the read with [`Reply::TooLarge`].
     pub max_bytes: usize,
+    /// Whether to fill in [`Found::clocks`].
+    pub evidence: Evidence,
 }
 
 impl Read {
@@ -72,6 +83,7 @@ impl Read {
             after: Row::default(),
             page: PageCursor::FIRST,
             max_bytes: usize::MAX,
+            evidence: Evidence::None,
         }
     }
 }
@@ -158,6 +170,8 @@ pub struct Found {
     pub values: Vec<Bytes>,
     pub next: Option<PageCursor>,
     pub degraded: bool,
+    /// The time, if the read asked for it and reached two clocks.
+    pub clocks: Option<Clocks>,
 }
 
 impl Found {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 /// An instant on a clock that never runs backwards and keeps counting while the process is paused.
-/// Its origin is arbitrary. No protocol reads the wall clock or compares two nodes' times.
+/// Its origin is arbitrary. No protocol compares two nodes' times, and only expiry reads the wall clock.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Time(u64);
 

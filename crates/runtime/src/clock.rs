@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
-use cartwheel_protocol::{Time, Timestamp};
+use cartwheel_protocol::{Node, Time, Timestamp};
 use nix::time::ClockId;
 
 /// A smaller step of the wall clock is an ordinary correction.
@@ -55,6 +55,11 @@ impl Reading {
 impl WallWatch {
     pub fn new() -> Self {
         Self { last: Reading::now() }
+    }
+
+    /// Gives the node the latest reading of the wall clock.
+    pub fn tell(&self, node: &mut Node) {
+        node.set_wall_clock(self.last.machine, self.last.wall);
     }
 
     /// Adds any jump since the last call to [`now`], and returns it.

@@ -28,6 +28,9 @@ const BACKGROUND_NICENESS: i32 = 6;
 /// Each of these tables costs every read a look at its filter.
 const MAX_UNCOMPACTED_TABLES: u64 = 24;
 
+/// A scan that has to step over more deleted entries in a row than this is made on another thread.
+const MAX_SKIPPED_DELETES: u64 = 4096;
+
 /// How far into the log the tables reach. It is written atomically with each buffer.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Mark {
@@ -278,6 +281,7 @@ fn background_threads() -> Result<Env, DiskError> {
 fn never_waiting() -> ReadOptions {
     let mut options = ReadOptions::default();
     options.set_read_tier(ReadTier::BlockCache);
+    options.set_max_skippable_internal_keys(MAX_SKIPPED_DELETES);
     options
 }
 

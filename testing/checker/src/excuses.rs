@@ -153,6 +153,7 @@ impl<'h> Excuses<'h> {
                 FaultKind::Joining(_)
                 | FaultKind::Leaving(_)
                 | FaultKind::Replaced(_)
+                | FaultKind::WrongClock(_)
                 | FaultKind::RevertedUnwitnessed(_) => continue,
             };
             if absent == coordinator {

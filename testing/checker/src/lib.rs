@@ -19,10 +19,12 @@
 //! - `replay`: walks a story in order of time. `context`: what a client saw.
 //! - `line`: the writes to one line. `units`: the arithmetic of its adds and removals. `reading`: what it may show.
 //! - `lowering`: whether a lowering took units, or was a set.
+//! - `expiry`: the carts that have deadlines, which are checked apart.
 //! - `listing`: what a field must show, given the values that it holds.
 
 mod context;
 mod excuses;
+mod expiry;
 mod line;
 mod listing;
 mod lowering;
@@ -59,6 +61,10 @@ pub fn check(history: &History) -> Verdict {
     verdict.coverage.keys = keys.len() as u64;
     verdict.coverage.final_copies = history.copies.len() as u64;
     for (key, (operations, copies)) in keys {
+        if expiry::has_deadlines(&operations) {
+            expiry::check_cart(key, &operations, &copies, history, &excuses, &mut verdict);
+            continue;
+        }
         listing::check_listings(&operations, history.setup.clock_error, &mut verdict);
         let story = Story::new(key, operations, &copies, history, &excuses, &mut verdict);
         check_story(&story, &mut verdict);

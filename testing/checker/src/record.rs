@@ -103,7 +103,7 @@ pub struct Operation {
     pub request: Request,
     pub outcome: Outcome,
     /// The quantity that a saved write of one `Add` or `Lower` answered with, as `HINCRBY` does. None if it was
-    /// below zero.
+    /// below zero. For a write with an `Expire`, saved or not, the deadline that the store gave it, if that is known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reported: Option<u64>,
 }
@@ -154,6 +154,9 @@ pub enum Change {
     Lower(String, u64),
     Remove(String),
     Clear,
+    /// Has the cart expire so long after the read that gave the write its context, or never. A cart that has any of
+    /// these is checked only in the items that one write adds.
+    Expire(Option<Time>),
     /// The value, or any name that stands for it.
     Put(String),
     Delete,
@@ -245,6 +248,8 @@ pub enum FaultKind {
     /// It was put back to a memory snapshot at `start`, while every peer that could have told it so was out of reach,
     /// or with a clock by which its leases still ran, and it ran on unaware until `end`. Record the loss of its disk as well.
     RevertedUnwitnessed(String),
+    /// Its wall clock was wrong. That excuses a late expiry, and nothing else.
+    WrongClock(String),
 }
 
 impl FaultKind {

@@ -371,6 +371,7 @@ impl<'h> Story<'h> {
                 Change::Set(item, units) => steps.push(Step::Set(self.number(item), Value::Number(*units))),
                 Change::Assign(field, value) => steps.push(Step::Set(self.number(field), self.value(value))),
                 Change::Clear | Change::Delete => steps.push(Step::Clear),
+                Change::Expire(_) => unreachable!("a cart with deadlines has no story"),
                 Change::Put(value) => steps.extend([Step::Clear, Step::Add(self.number(value), 1)]),
             }
         }

@@ -40,6 +40,12 @@ pub enum AnomalyKind {
     StaleRead,
     /// P4: something removed, or an ancestor of it, was shown again.
     Revived,
+    /// An item went, or a deadline was set, before its time.
+    ExpiredEarly,
+    /// An item went with a deadline that had passed before it was added.
+    ExpiredLateWrite,
+    /// A read that was not degraded showed an item past its deadline, though every clock was right.
+    OutlivedDeadline,
     /// More was shown than was ever added.
     CountedTwice,
     /// A quantity between two that were possible, as when half of a set has applied.
@@ -79,6 +85,9 @@ pub struct Coverage {
     pub quantities: u64,
     pub exact_quantities: u64,
     pub final_copies: u64,
+    /// Items that a read lacked, and that only an expiry can have taken.
+    #[serde(default)]
+    pub expired_items: u64,
 }
 
 impl fmt::Display for Anomaly {

@@ -62,7 +62,9 @@ pub(crate) fn write(
         Change::Remove(item) => format!(" REMOVE {item}"),
         Change::Clear => " CLEAR".into(),
         Change::Put(_) | Change::Delete => String::new(),
-        Change::Assign(..) | Change::Lower(..) => unreachable!("only Redis's own commands do this"),
+        Change::Assign(..) | Change::Lower(..) | Change::Expire(_) => {
+            unreachable!("only Redis's own commands do this")
+        }
     }));
     ask(client, &words, |reply| {
         Some(json!({"degraded": reply[0].as_u64()? == 1, "token": reply[1], "context": reply[2]}))
@@ -78,6 +80,8 @@ pub(crate) fn stock(client: &mut Client, key: &Key, change: &Change) -> Result<A
         Change::Assign(field, value) => format!("HSET {name} {field} {value}"),
         Change::Remove(field) => format!("HDEL {name} {field}"),
         Change::Clear => format!("DEL {name}"),
+        Change::Expire(Some(lifetime)) => format!("PEXPIRE {name} {}", lifetime.div_ceil(1_000_000)),
+        Change::Expire(None) => format!("PERSIST {name}"),
         Change::Set(..) | Change::Put(_) | Change::Delete => unreachable!("Redis has no such command"),
     };
     ask(client, &words, |reply| {

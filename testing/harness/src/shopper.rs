@@ -417,7 +417,9 @@ fn send_write(
             Change::Set(item, units) => json!({"op": "set", "item": item, "quantity": units}),
             Change::Remove(item) => json!({"op": "remove", "item": item}),
             Change::Clear => json!({"op": "clear"}),
-            Change::Assign(..) | Change::Lower(..) => unreachable!("only Redis's own commands do this"),
+            Change::Assign(..) | Change::Lower(..) | Change::Expire(_) => {
+                unreachable!("only Redis's own commands do this")
+            }
             Change::Put(name) => {
                 headers.extend(context_header);
                 return client.send("PUT", &path, &headers, value(name).as_bytes());

@@ -1,5 +1,7 @@
 //! The short words that scenarios are written in.
 
+use std::time::Duration;
+
 use cartwheel_checker::{Change, OperationId, Outcome, Read, Request, Write};
 use cartwheel_ring::{Key, Space};
 
@@ -35,6 +37,11 @@ pub fn remove(seen: OperationId, item: &str) -> Write {
     write(Some(seen), Change::Remove(item.into()))
 }
 
+/// `read` is a [timed read](Cluster::read_time), whose context this one carries. With no lifetime it is a `PERSIST`.
+pub fn expire(read: OperationId, lifetime: Option<Duration>) -> Write {
+    write(Some(read), Change::Expire(lifetime.map(|lifetime| lifetime.as_nanos() as u64)))
+}
+
 pub fn put(seen: Option<OperationId>, value: &str) -> Write {
     write(seen, Change::Put(value.into()))
 }
@@ -56,6 +63,13 @@ impl Cluster {
 
     pub fn read(&mut self, host: Host, key: &Key) -> OperationId {
         self.read_with(host, key, Read { r: self.shape().r as u8, ..Read::default() })
+    }
+
+    /// A read that asks for the time too.
+    pub fn read_time(&mut self, host: Host, key: &Key) -> OperationId {
+        let id = self.submit_timed_read(host, key, Read { r: self.shape().r as u8, ..Read::default() });
+        self.wait(id);
+        id
     }
 
     pub fn read_with(&mut self, host: Host, key: &Key, read: Read) -> OperationId {

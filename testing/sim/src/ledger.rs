@@ -5,7 +5,7 @@
 //! - a write is confirmed only once W distinct disks have synced it;
 //! - it stays on W disks, less those that were destroyed, whatever is handed off;
 //! - no dot is issued twice, and none that was ever live ends unless some write's context held it, or
-//!   it may be a twin;
+//!   it may be a twin, or its cart has been given a deadline;
 //! - a read that is not degraded covers every write that it must, and its tokens.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +14,7 @@ use bytes::Bytes;
 use cartwheel_causal::{Dot, Field, Plan, Row, Span};
 use cartwheel_checker::OperationId;
 use cartwheel_disk::Disk;
-use cartwheel_protocol::{Edit, Found, Read, Reply, Request, Saved, StoredCopy, Write};
+use cartwheel_protocol::{DEADLINE, Edit, Found, Read, Reply, Request, Saved, StoredCopy, Write};
 use cartwheel_ring::{Key, Layout, Space};
 
 use crate::Host;
@@ -45,6 +45,8 @@ struct Account {
     retried_keys: BTreeSet<Bytes>,
     /// The fields in which a write that was sent more than once made something.
     retried_fields: BTreeSet<Field>,
+    /// A write has set a deadline, so dots may end with no client's context. The history checker judges which.
+    may_expire: bool,
     confirmed: Vec<Confirmed>,
     /// The dots whose twin some page has shown, and which a later page may therefore be told to leave out.
     twins_of_shown: BTreeSet<Dot>,
@@ -277,6 +279,7 @@ impl Account {
     }
 
     fn note_write(&mut self, write: &Write) {
+        self.may_expire |= matches!(&write.edit, Edit::Cart(changes) if Plan::of(changes.clone()).assigned(DEADLINE).is_some());
         if let Some(context) = &write.context {
             self.contexts = self.contexts.merge(&context.dots());
         }
@@ -297,7 +300,8 @@ impl Account {
     /// A dot that no write ever used may be declared dead, and a twin ends when its alias does.
     fn check_endings(&mut self, key: &Key, row: &Row) {
         // A dot may have been ended on one disk before it was live on any.
-        if self.anywhere.covers(row) && self.ever_live.covers(&row.without(&row.ended())) {
+        if self.may_expire || (self.anywhere.covers(row) && self.ever_live.covers(&row.without(&row.ended())))
+        {
             return;
         }
         self.ever_live = self.ever_live.merge(&row.without(&row.ended()));
@@ -317,7 +321,7 @@ impl Account {
     fn check_spared(&self, key: &Key, write: &Confirmed, unexplained: &Row) {
         let may_have_twin = write.idempotency_key.as_ref().is_some_and(|key| self.retried_keys.contains(key));
         assert!(
-            may_have_twin || write.fresh.without(unexplained) == write.fresh,
+            self.may_expire || may_have_twin || write.fresh.without(unexplained) == write.fresh,
             "dots of {key:?} have ended that no context held, and write #{} has no twin",
             write.id
         );

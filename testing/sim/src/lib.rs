@@ -25,7 +25,7 @@ mod tally;
 
 use std::time::Duration;
 
-pub use by_hand::{add, cart, lower, object, put, remove, set};
+pub use by_hand::{add, cart, expire, lower, object, put, remove, set};
 pub use cluster::{
     Bottleneck, Cluster, Cpu, DiskSpeed, Host, Packet, Revert, Shape, SlowLink, Snapshot, Uplink, Weather,
     WireCounts,

@@ -1,6 +1,6 @@
 //! Random search, as CI runs it.
 
-use cartwheel_sim::search::{FIRST_FULL_CART_SEED, FIRST_LARGE_SEED, run, search};
+use cartwheel_sim::search::{FIRST_EXPIRY_SEED, FIRST_FULL_CART_SEED, FIRST_LARGE_SEED, run, search};
 
 #[test]
 fn two_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
@@ -57,6 +57,16 @@ fn clusters_whose_carts_are_often_full_keep_the_promises() {
     let failures: Vec<String> = report.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     for path in ["full_cart_refusals", "size_checks_undecided"] {
+        assert!(report.runs_reaching(path) >= 50, "the search no longer reaches {path}\n{report}");
+    }
+}
+
+#[test]
+fn carts_with_deadlines_keep_the_promises_while_one_clock_is_wrong() {
+    let report = search(FIRST_EXPIRY_SEED..FIRST_EXPIRY_SEED + 400, cartwheel_sim::cores(), |_| false);
+    let failures: Vec<String> = report.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    for path in ["expiries", "partial_expiries", "carts_swept", "wall clock ahead", "wall clock behind"] {
         assert!(report.runs_reaching(path) >= 50, "the search no longer reaches {path}\n{report}");
     }
 }

@@ -11,7 +11,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use bytes::Bytes;
 use cartwheel_causal::{Change, Line, Value};
-use cartwheel_protocol::{Edit, Found, Write};
+use cartwheel_protocol::{Deadline, Edit, Found, Write};
 use cartwheel_ring::Key;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::Number;
@@ -24,6 +24,7 @@ use super::parameters::{KeyPath, ReadQuery, WriteHeaders, WriteQuery};
 use super::{Problem, Receipt, Reservation, save};
 use crate::check::{self, Checker, Wrong};
 use crate::fields;
+use crate::lifetime::Now;
 use crate::listener::Shared;
 use crate::store::Store;
 
@@ -57,6 +58,10 @@ pub struct Cart<'a> {
     #[schema(required = false)]
     #[serde(skip_serializing_if = "Vec::is_empty")]
     strings: Vec<FieldValue>,
+    /// When the cart expires, in milliseconds since 1970. Absent if it does not.
+    #[schema(nullable = false)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expires_at: Option<i64>,
     /// What this read saw. Send it with a write that sets, removes or clears.
     context: String,
     /// Fewer than R caught-up owners answered, so recent writes may be missing.
@@ -89,6 +94,7 @@ impl<'a> Cart<'a> {
             details: BTreeMap::new(),
             concurrent_details: BTreeMap::new(),
             strings: Vec::new(),
+            expires_at: Now(found.clocks).expiry_of(Deadline::of(&found.decoded)),
             context: store.context(key, found),
             degraded: found.degraded,
         };

@@ -3,6 +3,7 @@
 mod body;
 mod carts;
 mod connection;
+mod deadline;
 mod extract;
 mod fast_path;
 mod guard;
@@ -53,6 +54,7 @@ struct Api;
 pub(crate) fn router(shared: &Arc<Shared>, admin: OpenApiRouter) -> Router {
     let (router, mut api) = OpenApiRouter::with_openapi(Api::openapi())
         .routes(routes!(carts::read_cart, carts::write_cart))
+        .routes(routes!(deadline::put_deadline, deadline::delete_deadline))
         .routes(routes!(merge::merge_carts))
         .routes(routes!(listing::list_carts))
         .routes(routes!(listing::list_objects))

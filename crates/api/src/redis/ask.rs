@@ -1,9 +1,9 @@
 //! Commands that are one request to the node, as nearly all are, and the shapes of their replies.
 
 use cartwheel_causal::{Field, Line, Value, whole_number};
-use cartwheel_protocol::{self as node, Found, Request, Saved};
+use cartwheel_protocol::{self as node, Deadline, Found, Request, Saved};
 use cartwheel_ring::{Key, Space};
-use cartwheel_runtime::Stopped;
+use cartwheel_runtime::{Stopped, clock};
 
 use super::reply::Reply;
 use super::view::{Contents, View};
@@ -24,7 +24,7 @@ pub enum Shape {
     /// A write's token and updated context.
     Receipt(Key),
     /// A line's quantity, as those who confirmed a write know it.
-    Quantity(Field),
+    Quantity { key: Key, field: Field },
     /// The same for `HINCRBY`, which takes its add back if the sum turns out not to fit in 64 bits.
     Increment { key: Key, field: Field },
 }
@@ -43,6 +43,21 @@ impl Shape {
         }
     }
 
+    /// The key, if this is the outcome of an add to a cart whose deadline seems to have passed.
+    pub fn expiry_in(&self, outcome: &Result<node::Reply, Stopped>) -> Option<&Key> {
+        match (self, outcome) {
+            (Self::Increment { key, .. } | Self::Quantity { key, .. }, Ok(node::Reply::Saved(saved))) => {
+                may_have_expired(saved).then_some(key)
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether the node must be asked something more, before the reply can be written.
+    pub fn is_unfinished(&self, outcome: &Result<node::Reply, Stopped>) -> bool {
+        self.overflow_in(outcome).is_some() || self.expiry_in(outcome).is_some()
+    }
+
     pub fn fill(
         &self,
         outcome: Result<node::Reply, Stopped>,
@@ -57,7 +72,7 @@ impl Shape {
                 let (token, context) = store.receipt(key, &saved);
                 reply.array(3).flag(saved.degraded).bulk(token).optional(context);
             }
-            Self::Quantity(field) | Self::Increment { field, .. } => {
+            Self::Quantity { field, .. } | Self::Increment { field, .. } => {
                 _ = reply.integer(quantity_after_add(&store::saved(outcome)?, field))
             }
         }
@@ -72,6 +87,11 @@ pub fn quantity_after_add(saved: &Saved, field: &[u8]) -> i64 {
         Value::Bytes(_) => line.added.try_into().unwrap_or(i64::MAX),
     };
     saved.known.as_ref().and_then(|known| known.line(field)).map_or(0, number)
+}
+
+/// Whether the quantities that an add was told of belong to a cart that is past its deadline, by this node's clock.
+pub fn may_have_expired(saved: &Saved) -> bool {
+    matches!(saved.known.as_deref().and_then(Deadline::of), Some(Deadline::At(time)) if time < clock::timestamp())
 }
 
 /// Whether the field's value and the units added to it come to more than a number can show.

@@ -11,7 +11,7 @@ use super::reply::Reply;
 use super::scan::{self, Survey};
 use super::transaction::Batch;
 use super::view::View;
-use super::{hashes, own, quote, strings, syntax};
+use super::{deadlines, hashes, own, quote, strings, syntax};
 use crate::auth::Role;
 use crate::check::{Checker, MAX_CHANGES, Wrong};
 use crate::merge::Merge;
@@ -101,6 +101,8 @@ static SPECS: &[Spec] = &[
     keyed("hget", 3, Role::Read, hashes::hget),
     keyed("get", 2, Role::Read, strings::get),
     keyed("set", -3, Role::Write, strings::set),
+    keyed("expire", -3, Role::Write, deadlines::expire),
+    keyed("setex", 4, Role::Write, strings::setex),
     keyed("hmget", -3, Role::Read, hashes::hmget),
     keyed("hkeys", 2, Role::Read, hashes::hkeys),
     keyed("hvals", 2, Role::Read, hashes::hvals),
@@ -116,6 +118,16 @@ static SPECS: &[Spec] = &[
     Spec { keys: Keys::All, ..keyed("mget", -2, Role::Read, strings::mget) },
     keyed("getdel", 2, Role::Write, strings::getdel),
     keyed("type", 2, Role::Read, keys::type_of),
+    keyed("psetex", 4, Role::Write, strings::psetex),
+    keyed("getex", -2, Role::Write, strings::getex),
+    keyed("pexpire", -3, Role::Write, deadlines::pexpire),
+    keyed("expireat", -3, Role::Write, deadlines::expireat),
+    keyed("pexpireat", -3, Role::Write, deadlines::pexpireat),
+    keyed("persist", 2, Role::Write, deadlines::persist),
+    keyed("ttl", 2, Role::Read, deadlines::ttl),
+    keyed("pttl", 2, Role::Read, deadlines::pttl),
+    keyed("expiretime", 2, Role::Read, deadlines::expiretime),
+    keyed("pexpiretime", 2, Role::Read, deadlines::pexpiretime),
     // The guest's key is not declared, or cluster clients would refuse two keys in different slots.
     keyed("cart.merge", -3, Role::Write, own::cart_merge),
     keyed("obj.get", -2, Role::Read, own::obj_get),

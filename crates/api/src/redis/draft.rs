@@ -6,10 +6,14 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use cartwheel_causal::{CannotLower, Change, Field, Lowering, Plan, Row, Value, whole_number};
+use cartwheel_protocol::{DEADLINE, Deadline, Found};
 
+use super::deadlines::{Conditions, Scale};
 use super::reply::Reply;
 use super::view::{Contents, ReplyTooLarge, View};
+use crate::check::Wrong;
 use crate::fields;
+use crate::lifetime::{Now, When};
 
 pub const NOT_AN_INTEGER: &str = "hash value is not an integer";
 pub const OVERFLOW: &str = "increment or decrement would overflow";
@@ -43,6 +47,22 @@ pub enum Step {
     SetString(SetString),
     /// `GETDEL`.
     TakeString,
+    /// `GETEX`. Redis reports a wrong time only if the key holds a string.
+    TouchString(Result<NewDeadline, Wrong>),
+    Expire {
+        when: When,
+        conditions: Conditions,
+    },
+    Persist,
+    ShowDeadline(Scale),
+}
+
+/// The deadline that a string command leaves its key with.
+#[derive(Clone, Copy)]
+pub enum NewDeadline {
+    None,
+    Unchanged,
+    Is(When),
 }
 
 /// `SET`, with its options.
@@ -52,13 +72,14 @@ pub struct SetString {
     /// False for `NX`, and true for `XX`.
     pub only_if_exists: Option<bool>,
     pub shows_old_value: bool,
+    pub deadline: NewDeadline,
 }
 
 impl Step {
     /// The most fields that it changes.
     pub fn changes(&self) -> usize {
         match self {
-            Self::Show(_) | Self::Fail(_) => 0,
+            Self::Show(_) | Self::Fail(_) | Self::ShowDeadline(_) => 0,
             Self::Set { pairs, .. } => pairs.len(),
             Self::Remove(items) => items.len(),
             _ => 1,
@@ -76,6 +97,21 @@ impl Step {
         )
     }
 
+    /// Whether it does the same to any key that exists. After a blind write, it is then blind too.
+    pub fn is_plain_expire(&self) -> bool {
+        matches!(self, Self::Expire { conditions, .. } if *conditions == Conditions::default())
+    }
+
+    pub fn needs_the_time(&self) -> bool {
+        matches!(
+            self,
+            Self::Expire { .. }
+                | Self::ShowDeadline(_)
+                | Self::TouchString(Ok(NewDeadline::Is(_)))
+                | Self::SetString(SetString { deadline: NewDeadline::Is(_), .. })
+        )
+    }
+
     pub fn as_add(&self) -> Option<(&Field, u32)> {
         match self {
             Self::Add { field, quantity } => Some((field, *quantity)),
@@ -90,6 +126,8 @@ pub struct Draft<'a> {
     /// None for a field that has been removed.
     overlay: BTreeMap<Field, Option<Bytes>>,
     line_count: usize,
+    deadline: Option<Deadline>,
+    now: Now,
     pub changes: Vec<Change>,
     /// What those changes come to, which a lowering must know.
     plan: Plan,
@@ -99,14 +137,33 @@ pub struct Draft<'a> {
 }
 
 impl<'a> Draft<'a> {
-    pub fn new(read: &'a Row, max_reply_bytes: usize) -> Self {
+    pub fn new(found: &'a Found, max_reply_bytes: usize) -> Self {
+        let read = &*found.decoded;
+        let (deadline, now) = (Deadline::of(read), Now(found.clocks));
         let (overlay, changes, plan) = Default::default();
         let line_count = read.line_count();
-        Self { read, overlay, line_count, changes, plan, replaced_versions: 0, max_reply_bytes }
+        Self {
+            read,
+            overlay,
+            line_count,
+            deadline,
+            now,
+            changes,
+            plan,
+            replaced_versions: 0,
+            max_reply_bytes,
+        }
     }
 
     /// Writes one command's reply. As in Redis, a command that fails changes nothing, and later ones go on.
     pub fn take(&mut self, step: &Step, reply: &mut Reply) -> Result<(), ReplyTooLarge> {
+        self.drop_deadline_if_empty(step);
+        self.apply(step, reply)?;
+        self.drop_deadline_if_empty(step);
+        Ok(())
+    }
+
+    fn apply(&mut self, step: &Step, reply: &mut Reply) -> Result<(), ReplyTooLarge> {
         let lines_before = self.line_count;
         match step {
             Step::Show(view) => view.show(self, reply, self.max_reply_bytes)?,
@@ -123,6 +180,29 @@ impl<'a> Draft<'a> {
                     self.record(Change::Remove { field: fields::STRING.into() });
                 }
             }
+            Step::TouchString(Err(wrong)) if self.string().is_some() => {
+                _ = reply.error("ERR", wrong.to_string())
+            }
+            Step::TouchString(deadline) => {
+                View::String.show(self, reply, self.max_reply_bytes)?;
+                match deadline.as_ref().ok().filter(|_| self.string().is_some()) {
+                    Some(NewDeadline::Is(when)) => self.expire(*when),
+                    Some(NewDeadline::None) => self.persist(),
+                    Some(NewDeadline::Unchanged) | None => {}
+                }
+            }
+            Step::Expire { when, conditions } => {
+                let goes_ahead = self.exists() && conditions.allow(self.expiry(), self.now.time_of(*when));
+                reply.flag(goes_ahead);
+                if goes_ahead {
+                    self.expire(*when);
+                }
+            }
+            Step::Persist => {
+                reply.flag(self.expiry().is_some());
+                self.persist();
+            }
+            Step::ShowDeadline(scale) => _ = reply.integer(self.time_to_show(*scale)),
             _ if self.is_only_a_string() => _ = reply.wrong_type(),
             Step::Add { field, quantity } => self.add(field, *quantity, reply),
             Step::Lower { field, by } => self.lower(field, *by, reply),
@@ -161,10 +241,68 @@ impl<'a> Draft<'a> {
                 let others = fields::versions(&string).len().saturating_sub(1);
                 self.replaced_versions += others + usize::from(self.read.has_lines());
             }
-            self.clear();
+            match set.deadline {
+                NewDeadline::Unchanged if self.deadline.is_some() => self.clear_all_but_deadline(),
+                _ => self.clear(),
+            }
             self.assign(&fields::STRING.into(), &set.stored);
+            if let NewDeadline::Is(when) = set.deadline {
+                self.expire(when);
+            }
         }
         Ok(())
+    }
+
+    /// When the key expires, in milliseconds since 1970.
+    fn expiry(&self) -> Option<i64> {
+        self.now.expiry_of(self.deadline)
+    }
+
+    /// What `TTL` and its kin answer.
+    fn time_to_show(&self, Scale { unit, is_absolute }: Scale) -> i64 {
+        match self.expiry() {
+            _ if !self.exists() => -2,
+            None => -1,
+            Some(expiry) => {
+                let millis = if is_absolute { expiry } else { (expiry - self.now.millis()).max(0) };
+                millis.saturating_add(unit / 2) / unit
+            }
+        }
+    }
+
+    fn expire(&mut self, when: When) {
+        match self.now.deadline(when) {
+            Some(deadline) => self.assign_deadline(deadline),
+            None => self.clear(),
+        }
+    }
+
+    /// It writes even if the key seems never to expire: the read may have seen a `PERSIST` that was never saved.
+    fn persist(&mut self) {
+        if self.deadline.is_some() {
+            self.assign_deadline(Deadline::Never);
+        }
+    }
+
+    fn assign_deadline(&mut self, deadline: Deadline) {
+        self.deadline = Some(deadline);
+        self.record(deadline.assigning());
+    }
+
+    fn drop_deadline_if_empty(&mut self, step: &Step) {
+        if self.deadline.is_some() && step.changes() > 0 && !self.exists() {
+            self.deadline = None;
+            self.record(Change::Remove { field: DEADLINE.into() });
+        }
+    }
+
+    fn clear_all_but_deadline(&mut self) {
+        let read = self.row().into_iter().flat_map(|row| row.lines()).map(|line| Field::from(line.field));
+        let fields: Vec<Field> = read.chain(self.plan.fields().cloned()).collect();
+        for field in fields.into_iter().filter(|field| **field != *DEADLINE) {
+            self.put(&field, None);
+            self.record(Change::Remove { field });
+        }
     }
 
     fn add(&mut self, field: &Field, quantity: u32, reply: &mut Reply) {
@@ -200,6 +338,7 @@ impl<'a> Draft<'a> {
     fn clear(&mut self) {
         self.overlay.clear();
         self.line_count = 0;
+        self.deadline = None;
         self.record(Change::Clear);
     }
 

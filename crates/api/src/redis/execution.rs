@@ -90,6 +90,17 @@ impl Execution<'_> {
         Ok(())
     }
 
+    /// Reads a cart whose deadline seems to have passed, so that an add is not answered with units that have expired.
+    /// An add that has expired with them is answered as it would have been just before.
+    pub async fn learn_what_is_left(&self, key: Key, add: &mut Saved) {
+        if let Ok(Snapshot { found, .. }) = Box::pin(self.read(Read::of(key))).await
+            && add.token.live_beyond(&found.decoded).is_empty()
+            && let Some(known) = &add.known
+        {
+            add.known = Some(Arc::new(known.merge(&found.decoded.dead())));
+        }
+    }
+
     /// Removes the units that an add has just saved, and nothing else.
     pub async fn take_back(&self, key: Key, add: &Saved) -> Result<(), Failure> {
         self.write_over(key, &add.token, vec![Change::Clear]).await

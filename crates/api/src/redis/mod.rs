@@ -4,7 +4,7 @@
 //! bytes ─frame─▶ words ─session, commands─▶ work ─pipeline─▶ replies
 //! ```
 //!
-//! The commands are parsed in `hashes`, `strings`, `keys`, `scan`, `own`, `cluster` and `info`. Those that only read are answered
+//! The commands are parsed in `hashes`, `strings`, `keys`, `deadlines`, `scan`, `own`, `cluster` and `info`. Those that only read are answered
 //! by `view`, and those that read and then write by `draft`. A command is dropped only if its client
 //! closed the connection while the node was paused: see `pauses`.
 
@@ -12,6 +12,7 @@ mod ask;
 mod cluster;
 mod commands;
 mod connection;
+mod deadlines;
 mod draft;
 mod execution;
 mod frame;

@@ -76,7 +76,8 @@ pub fn cart_add(checker: &Checker, args: Args) -> Parsed {
     let (key, change) = (Key::new(Space::Cart, args[0])?, check::add(args[1], check::integer(args[2]))?);
     let options = Options::default().and(checker, &args[3..], CART_ADD)?;
     let write = Write { report: true, ..options.write(checker, key, Edit::Cart(vec![change]))? };
-    Ok(Work::Own(Ask { request: Request::Write(write), shape: Shape::Quantity(args[1].into()) }))
+    let shape = Shape::Quantity { key: write.key.clone(), field: args[1].into() };
+    Ok(Work::Own(Ask { request: Request::Write(write), shape }))
 }
 
 pub fn cart_merge(checker: &Checker, args: Args) -> Parsed {

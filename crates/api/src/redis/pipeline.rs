@@ -283,7 +283,7 @@ impl<'a> Pipeline<'a> {
                     self.repeat_large_reads(cx);
                     return Poll::Pending;
                 }
-                if shape.overflow_in(&outcome).is_some() {
+                if shape.is_unfinished(&outcome) {
                     self.take_outcome(0, outcome);
                     cx.waker().wake_by_ref();
                     return Poll::Pending;
@@ -359,7 +359,7 @@ impl<'a> Pipeline<'a> {
                 drop(turn);
                 (Place::Fetched(Box::new(Fetched { outcome, shape })), permit)
             }),
-            outcome if shape.overflow_in(&outcome).is_some() => self.run(execution, async move {
+            outcome if shape.is_unfinished(&outcome) => self.run(execution, async move {
                 let place = conclude(execution, Fetched { outcome, shape }, protocol).await;
                 drop(turn);
                 (place, None)
@@ -456,7 +456,12 @@ fn render(
 }
 
 /// Passes on the node's answer. An `HINCRBY` that overflowed is first taken back, and is answered with Redis's error.
-async fn conclude(execution: Execution<'_>, fetched: Fetched, protocol: Protocol) -> Place {
+async fn conclude(execution: Execution<'_>, mut fetched: Fetched, protocol: Protocol) -> Place {
+    if let Some(key) = fetched.shape.expiry_in(&fetched.outcome).cloned()
+        && let Ok(node::Reply::Saved(add)) = &mut fetched.outcome
+    {
+        execution.learn_what_is_left(key, add).await;
+    }
     let Some((key, add)) = fetched.shape.overflow_in(&fetched.outcome) else {
         return Place::Fetched(Box::new(fetched));
     };

@@ -5,16 +5,16 @@ use cartwheel_ring::{Key, Space};
 use futures_util::{StreamExt, stream};
 
 use super::commands::{Args, Parsed, Work, bad_argument, each, is, show, step};
-use super::draft::{SetString, Step};
+use super::deadlines::{MILLIS, SECONDS, Scale};
+use super::draft::{NewDeadline, SetString, Step};
 use super::execution::Execution;
 use super::keys::KEYS_AT_ONCE;
 use super::reply::Reply;
 use super::transaction::MAX_REPLY_BYTES;
-use super::unsupported::NO_EXPIRY;
 use super::view::{Contents, View};
-use super::{quote, syntax};
 use crate::check::{self, Checker, Wrong};
 use crate::fields;
+use crate::lifetime::When;
 use crate::limits::{MemoryPermit, ReplyMemory, memory_to_read};
 use crate::store::{self, Failure};
 
@@ -35,21 +35,80 @@ pub fn mget(_: &Checker, keys: Args) -> Parsed {
 
 pub fn set(_: &Checker, args: Args) -> Parsed {
     let stored = fields::stored_string(check::value(args[1])?);
-    let mut set = SetString { stored, only_if_exists: None, shows_old_value: false };
-    for word in &args[2..] {
+    let mut set =
+        SetString { stored, only_if_exists: None, shows_old_value: false, deadline: NewDeadline::None };
+    let (mut options, mut deadline) = (&args[2..], DeadlineOptions::default());
+    while let [word, rest @ ..] = deadline.take(options, "keepttl") {
         match set.only_if_exists {
             None | Some(false) if is(word, "nx") => set.only_if_exists = Some(false),
             None | Some(true) if is(word, "xx") => set.only_if_exists = Some(true),
             _ if is(word, "get") => set.shows_old_value = true,
-            // No key has a deadline to keep.
-            _ if is(word, "keepttl") => {}
-            _ if ["ex", "px", "exat", "pxat"].iter().any(|option| is(word, option)) => {
-                return syntax(format!("the option {} is not supported; {NO_EXPIRY}", quote(word)));
-            }
             _ => return bad_argument("syntax error"),
         }
+        options = rest;
     }
+    set.deadline = match deadline.time {
+        Some((scale, word)) => NewDeadline::Is(scale.positive("set", word)?),
+        None if deadline.has_flag => NewDeadline::Unchanged,
+        None => NewDeadline::None,
+    };
     step(args[0], Step::SetString(set))
+}
+
+pub fn setex(_: &Checker, args: Args) -> Parsed {
+    set_for(SECONDS.positive("setex", args[1])?, args[0], args[2])
+}
+
+pub fn psetex(_: &Checker, args: Args) -> Parsed {
+    set_for(MILLIS.positive("psetex", args[1])?, args[0], args[2])
+}
+
+fn set_for(when: When, key: &[u8], value: &[u8]) -> Parsed {
+    let (stored, deadline) = (fields::stored_string(check::value(value)?), NewDeadline::Is(when));
+    step(key, Step::SetString(SetString { stored, only_if_exists: None, shows_old_value: false, deadline }))
+}
+
+pub fn getex(_: &Checker, args: Args) -> Parsed {
+    let mut deadline = DeadlineOptions::default();
+    if !deadline.take(&args[1..], "persist").is_empty() {
+        return bad_argument("syntax error");
+    }
+    let deadline = match deadline.time {
+        Some((scale, word)) => scale.positive("getex", word).map(NewDeadline::Is),
+        None if deadline.has_flag => Ok(NewDeadline::None),
+        None => return show(args[0], View::String),
+    };
+    step(args[0], Step::TouchString(deadline))
+}
+
+/// `EX`, `PX`, `EXAT` or `PXAT` with its time, or else one flag. As in Redis, an option may be repeated.
+#[derive(Default)]
+struct DeadlineOptions<'a> {
+    time: Option<(Scale, &'a [u8])>,
+    has_flag: bool,
+}
+
+impl<'a> DeadlineOptions<'a> {
+    /// Takes options off the front of `args`, and returns what is left.
+    fn take(&mut self, mut args: Args<'a>, flag: &str) -> Args<'a> {
+        loop {
+            args = match args {
+                [word, rest @ ..] if is(word, flag) && self.time.is_none() => {
+                    self.has_flag = true;
+                    rest
+                }
+                [word, time, rest @ ..]
+                    if let Some(scale) = Scale::of_option(word)
+                        && !self.has_flag
+                        && self.time.is_none_or(|(earlier, _)| earlier == scale) =>
+                {
+                    self.time = Some((scale, time));
+                    rest
+                }
+                _ => return args,
+            };
+        }
+    }
 }
 
 /// Answers `MGET`, and gives the permit for its reply.

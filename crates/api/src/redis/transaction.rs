@@ -5,10 +5,10 @@
 //! transaction that only adds needs no read, as `HINCRBY` needs none.
 
 use cartwheel_causal::{Change, Field};
-use cartwheel_protocol::{Edit, Read, Request, Write};
+use cartwheel_protocol::{Edit, Evidence, Read, Request, Write};
 use cartwheel_ring::Key;
 
-use super::ask::{Ask, Shape, overflows, quantity_after_add};
+use super::ask::{Ask, Shape, may_have_expired, overflows, quantity_after_add};
 use super::commands::{Command, Work};
 use super::draft::{Draft, Step};
 use super::execution::Execution;
@@ -58,7 +58,7 @@ impl Transaction {
     pub fn queue(&mut self, command: Command, bytes: usize) -> Result<(), Wrong> {
         let Some((key, step)) = step_of(command) else {
             return syntax(
-                "a transaction may have only hash commands, GET, SET, GETDEL, DEL, EXISTS and TYPE, all on one key",
+                "a transaction may have only hash, string and expiry commands, DEL, EXISTS and TYPE, all on one key",
             );
         };
         if !self.is_doomed && *self.key.get_or_insert_with(|| key.clone()) != key {
@@ -137,6 +137,12 @@ impl Batch {
         }
     }
 
+    /// Whether it means something without a read, and so must not be refused for want of one.
+    fn is_blind(&self) -> bool {
+        self.steps.first().is_none_or(Step::is_blind)
+            && self.steps.iter().all(|step| step.is_blind() || step.is_plain_expire())
+    }
+
     /// Writes the reply, and gives the permit for it if it is large.
     pub async fn run(
         self,
@@ -149,14 +155,17 @@ impl Batch {
             return Ok(None);
         }
         let limits = &execution.environment.client.limits;
-        let read = Read { or_any_copy: self.steps.iter().all(Step::is_blind), ..Read::of(self.key.clone()) };
+        let evidence =
+            if self.steps.iter().any(Step::needs_the_time) { Evidence::Clocks } else { Evidence::None };
+        let read = Read { or_any_copy: self.is_blind(), evidence, ..Read::of(self.key.clone()) };
         // The read's memory is for the reply too, so a reply that is larger asks for a larger read.
         let mut room = None;
         loop {
             let snapshot = execution.read_expecting(read.clone(), room).await?;
             let row = &*snapshot.found.decoded;
             let max_bytes = 2 * room.unwrap_or(SMALL_ROW_BYTES).max(snapshot.found.bytes());
-            let (mut draft, mut replies) = (Draft::new(row, max_bytes), Reply::new(reply.protocol));
+            let (mut draft, mut replies) =
+                (Draft::new(&snapshot.found, max_bytes), Reply::new(reply.protocol));
             match self.work_out(&mut draft, &mut replies, execution).await {
                 Ok(()) => {
                     let Draft { changes, replaced_versions, .. } = draft;
@@ -211,7 +220,10 @@ impl Batch {
         let adds: Vec<(&Field, u32)> = self.steps.iter().filter_map(Step::as_add).collect();
         let changes = adds.iter().map(|&(field, quantity)| Change::Add { field: field.clone(), quantity });
         let write = Write { report: true, ..Write::of(self.key.clone(), Edit::Cart(changes.collect())) };
-        let saved = execution.write(write).await?;
+        let mut saved = execution.write(write).await?;
+        if may_have_expired(&saved) {
+            execution.learn_what_is_left(self.key.clone(), &mut saved).await;
+        }
         if adds.iter().any(|(field, _)| overflows(&saved, field)) {
             execution.take_back(self.key.clone(), &saved).await?;
             return Ok(false);

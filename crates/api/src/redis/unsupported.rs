@@ -3,12 +3,9 @@
 use super::commands::is;
 use super::quote;
 
-pub const NO_EXPIRY: &str = "keys cannot expire yet, so store the key without a deadline and DEL it yourself";
-
 /// Commands, separated by spaces, and what to do instead of them.
 const ADVICE: &[(&str, &str)] = &[
-    ("expire pexpire expireat pexpireat expiretime pexpiretime ttl pttl persist", NO_EXPIRY),
-    ("setex psetex getex hexpire hpexpire", NO_EXPIRY),
+    ("hexpire hpexpire hexpireat hpexpireat httl hpttl hpersist", "only whole keys expire; use EXPIRE"),
     ("eval eval_ro evalsha evalsha_ro script fcall fcall_ro", "there are no scripts; use MULTI on one key"),
     ("watch", "there is no compare-and-set, but a CART.WRITE replaces only what its context saw"),
     ("hincrbyfloat incrbyfloat", "only whole numbers add up across replicas, so count cents with HINCRBY"),

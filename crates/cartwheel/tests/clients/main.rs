@@ -4,6 +4,7 @@ mod abandoned;
 mod bad_input;
 mod bounds;
 mod details;
+mod expiry;
 mod full_carts;
 mod http;
 mod listing;

@@ -93,12 +93,12 @@ fn what_is_not_supported_is_an_error_and_does_nothing() -> Result<()> {
     let cluster = one_node(&["--advertise-redis=carts.example.com:7000"])?;
     let mut redis = redis(&cluster)?;
     for command in [
-        "SET k v EX 10",
-        "SET k v NX PXAT 1",
-        "SETEX k 10 v",
+        "SET k v EX 10 KEEPTTL",
+        "SET k v NX PXAT 0",
+        "SETEX k -10 v",
         "HINCRBYFLOAT k mug 0.5",
         "CONFIG SET save 1",
-        "EXPIRE k 1",
+        "HEXPIRE k 1 FIELDS 1 mug",
         "FLUSHALL",
         "WATCH k",
         "WAIT 1 0",

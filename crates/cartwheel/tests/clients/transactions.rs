@@ -27,8 +27,8 @@ fn a_transaction_that_is_discarded_refused_or_left_open_applies_nothing() -> Res
         "HSET k",
         "WATCH k",
         "OBJ.PUT k v",
-        "SET k v EX 1",
-        "EXPIRE k 1",
+        "SET other v EX 1",
+        "HEXPIRE k 1 FIELDS 1 mug",
         "HINCRBY k mug 1000001",
     ] {
         assert_has(last_reply(&mut client, &["MULTI", add, unsupported, add, "EXEC"])?, "-EXECABORT ");

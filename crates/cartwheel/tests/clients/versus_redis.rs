@@ -1,6 +1,8 @@
 //! The same hash and string commands, sent to a real Redis and to Cartwheel.
 
 use std::net::{SocketAddr, TcpListener};
+use std::sync::LazyLock;
+use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
 use cartwheel_harness::{Cluster, wait_for};
@@ -25,6 +27,57 @@ pub fn real_redis(cluster: &Cluster) -> Result<(Program, Redis)> {
 const PATTERN_PARTS: [&str; 14] =
     ["*", "*", "?", "m", "u", "g", "ug", "[a-n]", "[^m]", "[u-a]", r"\*", r"[\]u]", "[", "^"];
 
+/// Deadlines are whole multiples of this many seconds away, which is far longer than a test takes.
+const AGE: u64 = 10_000;
+/// In seconds since 1970.
+static START: LazyLock<u64> = LazyLock::new(|| UNIX_EPOCH.elapsed().unwrap().as_secs());
+
+/// A command that sets or shows a deadline, which is far ahead, or past, or wrong.
+fn deadline_command(random: &mut StdRng, key: &str) -> String {
+    let scales = [
+        ("EXPIRE", "EX", 1, 0),
+        ("PEXPIRE", "PX", 1000, 0),
+        ("EXPIREAT", "EXAT", 1, *START),
+        ("PEXPIREAT", "PXAT", 1000, *START),
+    ];
+    let (command, option, units, origin) = *scales.choose(random).unwrap();
+    let time = match random.random_range(0..16) {
+        0 => ["0", "-5", "soon", "1.5"].choose(random).unwrap().to_string(),
+        1 if origin > 0 => "1".into(),
+        2 if units == 1 => i64::MAX.to_string(),
+        _ => ((origin + AGE * random.random_range(1..10_000_000)) * units).to_string(),
+    };
+    let mut pick = |choices: &[&'static str]| *choices.choose(random).unwrap();
+    let conditions = [(); 2].map(|()| pick(&["", "", "", "", " NX", " XX", " gt", " LT", " NOW"])).concat();
+    let more = pick(&["", "", "", "", " NX", " XX", " GET", " KEEPTTL", " PERSIST", " EX"]);
+    let shown = pick(&["TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME"]);
+    // A positive `HINCRBY` cannot tell that a key is a string, so only these two keys become strings.
+    let may_be_string = matches!(key, "mixed" | "k");
+    match random.random_range(0..12) {
+        0 | 1 if may_be_string => format!("SET {key} v {option} {time}{more}"),
+        2 if may_be_string && origin == 0 => {
+            format!("{} {key} {time} v", if units == 1 { "SETEX" } else { "PSETEX" })
+        }
+        3 => format!("GETEX {key} {option} {time}{more}"),
+        4 => format!("GETEX {key}{more}"),
+        5 => format!("PERSIST {key}"),
+        6..9 => format!("{command} {key} {time}{conditions}"),
+        _ => format!("{shown} {key}"),
+    }
+}
+
+/// A time that a command has shown, in whole [`AGE`]s from the start.
+fn rounded(command: &str, time: u64) -> Option<u64> {
+    let seconds = match command.split(' ').next()? {
+        "TTL" => time,
+        "PTTL" => time / 1000,
+        "EXPIRETIME" => time - *START,
+        "PEXPIRETIME" => time / 1000 - *START,
+        _ => return None,
+    };
+    Some((seconds + AGE / 2) / AGE)
+}
+
 /// Commands that stay clear of the known differences. Nothing is added to `note`, which holds any bytes.
 fn random_commands(random: &mut StdRng) -> Vec<String> {
     let mut pick = |choices: &[&'static str]| *choices.choose(random).unwrap();
@@ -40,7 +93,8 @@ fn random_commands(random: &mut StdRng) -> Vec<String> {
     let count = random.random_range(-3..3);
     let numbers = ["a", "b", "c"].choose(random).unwrap();
     let key = if random.random_ratio(1, 4) { "mixed" } else { key };
-    match random.random_range(0..38) {
+    match random.random_range(0..50) {
+        38.. => vec![deadline_command(random, key), format!("TTL {key}"), format!("TTL {other}")],
         // The read between keeps two adds from overlapping. With no read, an add cannot tell that a key is a string.
         0..4 if key != "mixed" => vec![format!("HINCRBY {key} {x} {m}"), format!("HLEN {key}")],
         0..4 | 23 | 24 => vec![format!("SET mixed {text}{options}")],
@@ -127,6 +181,12 @@ fn essence(command: &str, reply: Value) -> Value {
             Value::Array(sorted(parts))
         }
         Value::Map(parts) => Value::Map(sorted(parts)),
+        Value::Line(line)
+            if let Some(ages) =
+                line.strip_prefix(':').and_then(|time| rounded(command, time.parse().ok()?)) =>
+        {
+            Value::Line(format!("{ages} ages"))
+        }
         Value::Line(line) => Value::Line(line.split(';').next().unwrap().into()),
         reply => reply,
     }
@@ -214,7 +274,10 @@ fn command_for_a_transaction(random: &mut StdRng) -> String {
     let [x, y] = [(); 2].map(|()| *["mug", "pen", "note"].choose(random).unwrap());
     let counter = *["mug", "pen"].choose(random).unwrap();
     let n = random.random_range(1..5);
-    match random.random_range(0..26) {
+    match random.random_range(0..38) {
+        26..35 => deadline_command(random, "k"),
+        35 => "SET k kept KEEPTTL".into(),
+        36.. => "TTL k".into(),
         16 => format!("SET k {n}{}", ["", " NX", " XX", " GET", " NX GET", " NX XX"].choose(random).unwrap()),
         17 => format!("{} k", ["GET", "TYPE"].choose(random).unwrap()),
         18 => "GETDEL k".into(),
@@ -278,13 +341,11 @@ fn the_known_differences_are_as_documented() -> Result<()> {
         (&["HSET a mug blue", "HINCRBY a mug 1"][..], "-ERR hash value is not an integer", ":1"),
         (&["HINCRBY b mug 1000001"], ":1000001", "-ERR"),
         (&["HSET e pen 1 mug 1", "HKEYS e"], "[pen mug]", "[mug pen]"),
-        (&["HSET f mug 1", "EXPIRE f 60"], ":1", "-ERR"),
         (
             &["SET s text", "HINCRBY s mug 1"],
             "-WRONGTYPE Operation against a key holding the wrong kind of value",
             ":1",
         ),
-        (&["SET t text EX 60"], "+OK", "-ERR"),
         (&["HINCRBYFLOAT u mug 0.5"], "0.5", "-ERR"),
         (&["HSCAN none 0 COUNT 0"], "[0 []]", "-ERR"),
         (&["HRANDFIELD none -10001"], "[]", "-ERR"),

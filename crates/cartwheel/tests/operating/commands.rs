@@ -21,6 +21,10 @@ fn carts_and_objects_are_read_written_and_shown_on_every_owner() -> Result<()> {
     assert!(!run("cart get a/b").text()?.contains('\x1b'), "a shopper's bytes reached the terminal");
     expect_in(&run("replicas cart a/b").text()?, "The 3 reachable owners agree.");
     expect_in(&run("cart add a/b mug 0").complaint()?, "quantity");
+    run("cart expire a/b 60000").text()?;
+    expect_in(&run("cart get a/b").text()?, "It expires in ");
+    run("cart persist a/b").text()?;
+    assert_eq!(run("cart get a/b").json()?.get("expires_at"), None);
     run("cart clear a/b").text()?;
     expect_in(&run("cart get a/b").text()?, "empty");
 

@@ -5,6 +5,7 @@
 //! away a partition that this node does not own, whether it holds a few hints or the whole of it. In both,
 //! rows move only when their receiver asks for them, and it asks only when its **pacer** has credit.
 //! Idempotency records are no part of any row, so they have a **delivery** of their own, under the same pacer.
+//! So has the **sweep** for carts that have fallen due.
 //! Between data centers all of it also stays under the cap of their **link**.
 
 mod catch_up;
@@ -20,13 +21,15 @@ mod record_delivery;
 mod repair;
 mod serve;
 mod steps;
+mod sweep;
 mod syncs;
 
 use self::{
-    catch_up::CatchUp, handoffs::Handoffs, record_delivery::RecordDelivery, repair::Repair, syncs::Syncs,
+    catch_up::CatchUp, handoffs::Handoffs, record_delivery::RecordDelivery, repair::Repair, sweep::Sweeper,
+    syncs::Syncs,
 };
 pub(crate) use self::{links::Links, markers::Markers, pacer::Pacer, steps::Steps};
-use cartwheel_ring::NodeId;
+use cartwheel_ring::{Key, NodeId};
 
 use crate::local::{Local, ReplyTo};
 use crate::message::{Id, RepairMessage};
@@ -41,6 +44,7 @@ pub(crate) struct Background {
     repair: Repair,
     handoffs: Handoffs,
     records: RecordDelivery,
+    sweeper: Sweeper,
 }
 
 impl Background {
@@ -74,6 +78,11 @@ impl Background {
             }
             self.catch_up.credit(local, self.syncs.take_finished());
         }
+    }
+
+    /// The carts that have fallen due and that the coordinator should read now, which are at most `room`.
+    pub fn sweep(&mut self, local: &mut Local, room: usize) -> Vec<Key> {
+        if self.is_ready(local) { self.sweeper.tick(local, room) } else { Vec::new() }
     }
 
     /// Answers a peer's request. It may be run again for the same one, as `store/cold.rs` explains.
@@ -157,7 +166,7 @@ impl Background {
     }
 
     pub fn has_work_under_way(&self) -> bool {
-        self.syncs.len() > 0 || !self.handoffs.is_idle() || !self.records.is_idle()
+        self.syncs.len() > 0 || !self.handoffs.is_idle() || !self.records.is_idle() || !self.sweeper.is_idle()
     }
 
     /// Whether some owner that is in reach still lacks idempotency records that this node holds.
@@ -165,8 +174,9 @@ impl Background {
         self.records.is_behind(local)
     }
 
-    fn is_ready(&mut self, local: &Local) -> bool {
+    fn is_ready(&mut self, local: &mut Local) -> bool {
         if self.run != Some(local.run) {
+            self.sweeper.stop(local);
             *self = Self { run: Some(local.run), handoffs: Handoffs::new(local), ..Self::default() };
         }
         local.store.is_open()

@@ -16,6 +16,8 @@ pub(super) mod cost {
     pub const RELEASED: i64 = 96;
     pub const OFFERED: i64 = 96;
     pub const KEPT: i64 = 96;
+    /// A read and a write, with this node's share of serving those of the other owners.
+    pub const SWEPT: i64 = 1024;
 
     pub fn of_keeping(parcels: &[Parcel]) -> i64 {
         parcels.iter().map(|parcel| KEPT.max(parcel.bytes() as i64)).sum()

@@ -12,7 +12,7 @@ use crate::message::{Id, ReplicaRequest};
 use crate::readiness::Readiness;
 use crate::store::Page;
 use crate::time::millis;
-use crate::{Inspected, Read, Reply, Ticket, Time, Traffic};
+use crate::{Evidence, Inspected, Read, Reply, Ticket, Time, Traffic};
 
 const ASK_EVERY: Duration = millis(150);
 /// A suspect gets this long to reply all the same, as it may only just have come back.
@@ -103,6 +103,7 @@ impl Inspection {
                     unwanted: Row::default(),
                     have: None,
                     even_unfit: true,
+                    evidence: Evidence::None,
                 },
             );
         }

@@ -1,6 +1,7 @@
 //! The node that a client reached takes its request to the replicas and answers it.
 
 mod convoy;
+mod expiring;
 mod inspect;
 mod list;
 mod read;
@@ -9,6 +10,9 @@ mod size_check;
 mod write;
 mod writers;
 
+use cartwheel_ring::Key;
+
+use self::expiring::Expiries;
 use self::list::Listing;
 use self::readers::{Asker, ReadConvoys, Readers};
 use self::size_check::SizeChecks;
@@ -39,6 +43,7 @@ pub(crate) struct Coordinator {
     replicas: Replicas,
     repairs: ReadRepairs,
     size_checks: SizeChecks,
+    expiries: Expiries,
 }
 
 impl Coordinator {
@@ -62,22 +67,44 @@ impl Coordinator {
         self.start_convoys(local);
     }
 
+    /// Reads carts that have fallen due, which expires them.
+    pub fn sweep(&mut self, local: &mut Local, due: Vec<Key>) {
+        for key in due {
+            self.expiries.sweep(local, &mut self.read_convoys, key);
+            self.start_convoys(local);
+        }
+    }
+
+    pub fn room_for_sweeps(&self) -> usize {
+        self.expiries.room_for_sweeps()
+    }
+
     /// Whatever happens may send some on their way.
     fn start_convoys(&mut self, local: &mut Local) {
+        self.expiries.take_replies(local, &mut self.read_convoys, &mut self.size_checks);
         self.size_checks.start(local, &mut self.read_convoys, &mut self.write_convoys);
         while let Some(convoy) = self.read_convoys.next_to_leave() {
             let id = local.new_id();
             let mut readers = Box::new(Readers::new(local, id, convoy));
-            if readers.advance(local, &mut self.read_convoys, &mut self.repairs, &mut self.size_checks)
-                == Progress::UnderWay
+            if readers.advance(
+                local,
+                &mut self.read_convoys,
+                &mut self.repairs,
+                &mut self.size_checks,
+                &mut self.expiries,
+            ) == Progress::UnderWay
             {
                 self.reads.insert(id, readers);
             }
         }
         self.size_checks.decide(local, &mut self.write_convoys);
+        self.expiries.start_writes(local, &mut self.write_convoys);
         while let Some(convoy) = self.write_convoys.next_to_leave() {
             let writing = Box::new(Writing::new(local, convoy));
             self.start_write(local, writing);
+        }
+        if !local.own_replies.is_empty() {
+            self.start_convoys(local);
         }
     }
 
@@ -101,14 +128,16 @@ impl Coordinator {
                     inspection.already_sent(local, from, copy);
                 }
             }
-            ReplicaResponse::Found { id, vote, page } => {
+            ReplicaResponse::Found { id, vote, page, witness } => {
                 if let Some(readers) = self.reads.get_mut(&id) {
+                    readers.reading.witnessed(from, witness);
                     readers.reading.found(local, replier, vote, page);
                     if readers.advance(
                         local,
                         &mut self.read_convoys,
                         &mut self.repairs,
                         &mut self.size_checks,
+                        &mut self.expiries,
                     ) == Progress::Done
                     {
                         self.reads.remove(&id);
@@ -119,8 +148,13 @@ impl Coordinator {
             }
             ReplicaResponse::Declined { id, .. } if let Some(readers) = self.reads.get_mut(&id) => {
                 readers.reading.declined(from);
-                if readers.advance(local, &mut self.read_convoys, &mut self.repairs, &mut self.size_checks)
-                    == Progress::Done
+                if readers.advance(
+                    local,
+                    &mut self.read_convoys,
+                    &mut self.repairs,
+                    &mut self.size_checks,
+                    &mut self.expiries,
+                ) == Progress::Done
                 {
                     self.reads.remove(&id);
                 }
@@ -184,11 +218,12 @@ impl Coordinator {
             replicas,
             repairs,
             size_checks,
+            expiries,
         } = self;
         replicas.tick(local);
         reads.retain(|_, read| {
             local.now < read.reading.wake
-                || read.advance(local, read_convoys, repairs, size_checks) == Progress::UnderWay
+                || read.advance(local, read_convoys, repairs, size_checks, expiries) == Progress::UnderWay
         });
         writes.retain(|_, write| {
             local.now < write.wake
@@ -207,6 +242,7 @@ impl Coordinator {
 
     /// Ends the stalled requests that nobody waits for any more.
     pub fn abandon(&mut self, local: &mut Local, has_gone: &dyn Fn(Ticket) -> bool) {
+        let has_gone = &|ticket: Ticket| ticket.is_own() || has_gone(ticket);
         self.reads
             .retain(|_, read| read.abandon(local, &mut self.read_convoys, has_gone) == Progress::UnderWay);
         self.writes.retain(|_, write| {
@@ -230,6 +266,7 @@ impl Coordinator {
             + self.inspections.len()
             + self.listings.len()
             + self.size_checks.waiting_writers()
+            + self.expiries.waiting_readers()
             + passengers
     }
 }

@@ -4,25 +4,29 @@ use std::mem::take;
 
 use cartwheel_causal::{PageCursor, Row};
 use cartwheel_ring::Key;
+use smallvec::SmallVec;
 
 use super::Progress;
 use super::convoy::{Convoy, Convoys};
+use super::expiring::Expiries;
 use super::read::{ReadRepairs, Reading};
 use super::size_check::SizeChecks;
+use crate::expiry::{self, Verdict};
 use crate::local::Local;
 use crate::message::Id;
-use crate::{Found, Read, Refusal, Reply, Ticket};
+use crate::{Evidence, Found, Read, Refusal, Reply, Ticket};
 
 pub(super) type ReadConvoys = Convoys<Question, Reader>;
 
 /// All of a [`Read`] but its tokens.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) struct Question {
-    key: Key,
+    pub key: Key,
     r: Option<usize>,
-    strict: bool,
+    pub strict: bool,
     or_any_copy: bool,
     page: PageCursor,
+    evidence: Evidence,
     /// Empty but in a second attempt: see [`Readers::ask_past_dead_versions`].
     known_dead: Row,
 }
@@ -37,7 +41,13 @@ impl Question {
             after,
             page: self.page.clone(),
             max_bytes,
+            evidence: self.evidence,
         }
+    }
+
+    /// The same question, put to at least `r` owners, who are to give their clocks and notes.
+    pub fn for_expiry(&self, r: usize) -> Self {
+        Self { r: self.r.max(Some(r)), evidence: Evidence::ClocksAndNotes, ..self.clone() }
     }
 }
 
@@ -106,8 +116,8 @@ pub(super) struct Readers {
 
 impl Readers {
     pub fn join(local: &Local, convoys: &mut ReadConvoys, asker: Asker, read: Read) {
-        let Read { key, r, strict, or_any_copy, after, page, max_bytes } = read;
-        let question = Question { key, r, strict, or_any_copy, page, known_dead: Row::default() };
+        let Read { key, r, strict, or_any_copy, after, page, max_bytes, evidence } = read;
+        let question = Question { key, r, strict, or_any_copy, page, evidence, known_dead: Row::default() };
         convoys.join(local.now, question, Reader { asker, after, max_bytes }, 0);
     }
 
@@ -130,6 +140,7 @@ impl Readers {
         convoys: &mut ReadConvoys,
         repairs: &mut ReadRepairs,
         checks: &mut SizeChecks,
+        expiries: &mut Expiries,
     ) -> Progress {
         if let Some(bytes) = self.reading.too_large {
             self.arrive(local, convoys);
@@ -140,7 +151,6 @@ impl Readers {
         }
         let Some(mut outcome) = self.reading.advance(local, repairs) else { return Progress::UnderWay };
         self.arrive(local, convoys);
-        let is_shared = self.convoy.riders.len() > 1;
         if let Ok(found) = &outcome
             && found.values.is_empty()
             && found.next.is_some()
@@ -153,18 +163,21 @@ impl Readers {
             // No sound replica sends such a page. The same question would get the same answer, for ever.
             outcome = Err(Refusal::Unavailable);
         }
-        let count = self.convoy.riders.len();
-        local.counters.shared_reads += count as u64 - 1;
-        for (reader, outcome) in self.convoy.riders.drain(..).zip(std::iter::repeat_n(outcome, count)) {
-            match outcome {
-                Ok(found)
-                    if is_shared && !reader.after.is_empty() && !found.decoded.covers(&reader.after) =>
-                {
-                    convoys.send_alone(local.now, self.convoy.route.clone(), reader)
+        if let Ok(found) = &outcome
+            && expiry::is_involved(&found.decoded)
+        {
+            let is_sweep =
+                self.convoy.riders.iter().all(|reader| reader.ticket().is_some_and(Ticket::is_own));
+            let (question, readers) = (&self.convoy.route, &mut self.convoy.riders);
+            match self.reading.judge_expiry(local, found, is_sweep) {
+                Verdict::Show => {}
+                Verdict::ReadAgain => return Expiries::read_again(local, convoys, question, take(readers)),
+                Verdict::SaveFirst(ending) => {
+                    return expiries.save_first(question, take(readers), found, ending);
                 }
-                outcome => reader.answer(local, checks, &self.convoy.route, outcome),
             }
         }
+        answer_all(local, convoys, checks, &self.convoy.route, take(&mut self.convoy.riders), outcome);
         Progress::Done
     }
 
@@ -200,6 +213,27 @@ impl Readers {
         let question = Question { known_dead, ..self.convoy.route.clone() };
         for reader in self.convoy.riders.drain(..) {
             convoys.join(local.now, question.clone(), reader, 0);
+        }
+    }
+}
+
+/// Answers the readers of one convoy. One whose token the answer lacks reads again, by itself.
+pub(super) fn answer_all(
+    local: &mut Local,
+    convoys: &mut ReadConvoys,
+    checks: &mut SizeChecks,
+    question: &Question,
+    readers: SmallVec<[Reader; 1]>,
+    outcome: Result<Found, Refusal>,
+) {
+    let count = readers.len();
+    local.counters.shared_reads += count as u64 - 1;
+    for (reader, outcome) in readers.into_iter().zip(std::iter::repeat_n(outcome, count)) {
+        match outcome {
+            Ok(found) if count > 1 && !reader.after.is_empty() && !found.decoded.covers(&reader.after) => {
+                convoys.send_alone(local.now, question.clone(), reader)
+            }
+            outcome => reader.answer(local, checks, question, outcome),
         }
     }
 }

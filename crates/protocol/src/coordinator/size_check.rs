@@ -23,7 +23,7 @@ use super::writers::{Destination, WriteConvoys, Writer};
 use crate::local::Local;
 use crate::message::Id;
 use crate::timing::write::{CHECK_SIZE_UNTIL_AGE, MICROS_PER_BYTE};
-use crate::{Read, Refusal, Reply, Time};
+use crate::{DEADLINE, Read, Refusal, Reply, Time};
 
 /// How far one write has got with the check.
 #[derive(Clone)]
@@ -182,7 +182,7 @@ impl<'a> MeasuredCart<'a> {
 /// Whether a write would leave the cart over the limit, and larger than it was.
 ///
 /// One that only changes the quantities of existing lines never does, though 10 is a byte longer than 9: a shopper must
-/// be able to edit a full cart.
+/// be able to edit a full cart. Nor does one that only sets its deadline.
 fn overflows(cart: MeasuredCart, plan: &Plan, context: Option<&Context>, limit: usize) -> bool {
     let is_overflow = |bytes_after: usize| bytes_after > limit && bytes_after > cart.bytes;
     let needs: Vec<Need> = plan.needs().collect();
@@ -192,7 +192,8 @@ fn overflows(cart: MeasuredCart, plan: &Plan, context: Option<&Context>, limit: 
     }
     let delta = plan.delta(context, &unissued_dots(&needs));
     let is_quantity_edit = |line: Line| {
-        cart.row.has_line(line.field) && line.assignments.iter().all(|it| whole_number(it.value).is_some())
+        let is_number = line.assignments.iter().all(|it| whole_number(it.value).is_some());
+        line.field == DEADLINE || (cart.row.has_line(line.field) && is_number)
     };
     !delta.lines().all(is_quantity_edit) && is_overflow(cart.row.merge(&delta).cart_bytes())
 }
@@ -247,6 +248,7 @@ mod tests {
             // From here on the cart is over its limit already.
             ("an add to a line", vec![add("mug")], None, 10, false),
             ("an add to a line, beside a new line", vec![add("mug"), add("pen")], None, 10, true),
+            ("a deadline", vec![crate::Deadline::Never.assigning()], fresh, 10, false),
             ("a longer quantity", vec![set("mug", "1000")], fresh, 10, false),
             ("a quantity from a stale context", vec![set("mug", "2")], stale, 10, false),
             ("a quantity for a new line", vec![set("pen", "1")], fresh, 10, true),

@@ -14,7 +14,7 @@ use crate::idempotency::{IdempotencyId, IdempotencyRecord, KeyedRequest};
 use crate::local::Local;
 use crate::message::Wanted;
 use crate::store::{Digest, Parcel};
-use crate::{Edit, Saved, Ticket, Write};
+use crate::{Edit, Saved, Ticket, Write, expiry};
 
 pub(super) type WriteConvoys = Convoys<Destination, Writer>;
 
@@ -64,7 +64,7 @@ impl Writer {
     pub fn start(local: &Local, convoys: &mut WriteConvoys, ticket: Ticket, write: Write) {
         let request = keyed_request(local, &write);
         let Write { key, edit, context, w, report, timestamp, .. } = write;
-        let (plan, value) = match edit {
+        let (mut plan, value) = match edit {
             Edit::Cart(changes) => (Plan::of(changes), None),
             Edit::Put(value) => {
                 (Plan::of([Change::Clear, Change::Add { field: Field::new(), quantity: 1 }]), Some(value))
@@ -72,6 +72,9 @@ impl Writer {
             Edit::Delete => (Plan::of([Change::Clear]), None),
         };
         let needs: SmallVec<_> = plan.needs().collect();
+        if let Some(context) = context.as_ref().filter(|_| needs.is_empty()) {
+            expiry::drop_if_emptied(&mut plan, context);
+        }
         let mut writer = Self {
             ticket,
             report,
@@ -135,6 +138,7 @@ impl Writer {
 
     /// Takes dots that it [can use](Self::can_use), and makes its delta.
     pub fn take_dots(&mut self, allocation: Allocation, issuers_dead: Option<Arc<Row>>) {
+        expiry::cover(&mut self.plan, self.context.as_ref(), &allocation);
         self.delta = self.plan.delta(self.context.as_ref(), &allocation);
         self.needs.clear();
         self.allocation = allocation;

@@ -26,7 +26,7 @@ use crate::message::{
 use crate::readiness::Readiness;
 use crate::store::{Digest, Origin, PageStart, StoreUnavailable};
 use crate::time::millis;
-use crate::{Map, Time, Traffic};
+use crate::{Evidence, Map, Time, Traffic};
 
 /// A copy with more gaps than writes in flight explain is missing a share of a hot key's writes, as a
 /// fallback does. Each gap costs it a run, so it asks an owner for the whole row, at most this often.
@@ -54,9 +54,14 @@ impl Replica {
                 self.large_pages.answer_repeat(local, from, id);
                 Ok(())
             }
-            ReplicaRequest::Read { id, ref key, page, ref unwanted, have, even_unfit } => {
-                let found = read(local, id, key, PageStart { from: page, unwanted }, have, even_unfit)?;
-                self.large_pages.reply(local, from, found);
+            ReplicaRequest::Read { id, ref key, page, ref unwanted, have, even_unfit, evidence } => {
+                let found =
+                    read(local, id, key, PageStart { from: page, unwanted }, have, even_unfit, evidence)?;
+                if !local.store.has_unsynced_expiry(key) {
+                    self.large_pages.reply(local, from, found);
+                } else if local.can_defer_replies() {
+                    local.reply_when_durable(from, found);
+                }
                 Ok(())
             }
             ReplicaRequest::Missed { id, copy } => {
@@ -275,6 +280,7 @@ fn read(
     page: PageStart,
     have: Option<Digest>,
     even_unfit: bool,
+    evidence: Evidence,
 ) -> Result<ReplicaResponse, StoreUnavailable> {
     let partition = local.partition_of(key);
     let mut readiness = local.partitions.of(partition).readiness;
@@ -283,10 +289,11 @@ fn read(
     if page.is_none() {
         readiness = Readiness::WriteOnly;
     }
+    let witness = local.witness(key, evidence)?;
     let page = page.filter(|page| have != Some(local.store.digest_of(key, &page.row)));
     let owners = local.view.ring().owners(partition);
     let is_vouched_for = local.is_vouched_for(&owners);
     let leased_votes = local.leased_votes(partition) as u8;
     let vote = Vote { owners: owners.digest(), readiness, is_vouched_for, leased_votes };
-    Ok(ReplicaResponse::Found { id, vote, page })
+    Ok(ReplicaResponse::Found { id, vote, page, witness })
 }

@@ -9,6 +9,7 @@ use cartwheel_ring::Key;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::expiry::{DEADLINE, is_involved};
 use crate::local::Local;
 use crate::readiness::Readiness;
 use crate::store::{Digest, StoreUnavailable};
@@ -31,7 +32,10 @@ pub(crate) fn report(
     if local.partitions.of(local.partition_of(key)).readiness == Readiness::WriteOnly {
         return Ok(None);
     }
-    let only_fields = |row: &Row| row.only_fields(fields.iter().map(|field| &field[..]));
+    // The deadline tells the writer whether these quantities may have expired.
+    let deadline_in = |row: &Row| is_involved(row).then_some(DEADLINE);
+    let only_fields =
+        |row: &Row| row.only_fields(fields.iter().map(|field| &field[..]).chain(deadline_in(row)));
     Ok(Some(only_fields(&*local.store.row(key)?).merge(&only_fields(delta))))
 }
 

@@ -2,6 +2,8 @@
 //!
 //! ```text
 //! 'a'                                          1, until the leaves that an audit grew are all stored
+//! 'd' due:8 space:1 name                       a cart that falls due then, and the owner's note of it
+//! 'e'                                          when the disk was last salvaged, if it had deadlines then
 //! 'f'                                          1, once the cluster is known to be founded
 //! 'g'                                          the disk's age, which tells the generation of idempotency records
 //! 'h' partition:2                              in what role this node has held idempotency records there
@@ -21,13 +23,15 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use cartwheel_causal::Dot;
+use cartwheel_causal::{Dot, Timestamp};
 use cartwheel_ring::{Key, Layout, NodeId, Partition};
 
 use super::Sequence;
 use crate::idempotency::IdempotencyId;
 
 pub const AUDITING: &[u8] = b"a";
+pub const DEADLINES: u8 = b'd';
+pub const SALVAGED: &[u8] = b"e";
 pub const FOUNDED: &[u8] = b"f";
 pub const AGE: &[u8] = b"g";
 /// No entry has this key. Deleting it exercises the disk.
@@ -76,6 +80,20 @@ pub fn key_of_row(entry: &[u8]) -> Option<Key> {
 pub fn value(partition: Partition, key: &Key, dot: Dot) -> Bytes {
     let length = key.as_bytes().len() as u16;
     join(VALUES, &[&partition.0.to_be_bytes(), &length.to_be_bytes(), key.as_bytes(), &dot.to_bytes()])
+}
+
+pub fn deadline(due: Timestamp, key: &Key) -> Bytes {
+    join(DEADLINES, &[&due.0.to_be_bytes(), key.as_bytes()])
+}
+
+/// Sorts before every cart that falls due at that time.
+pub fn deadlines_from(due: Timestamp) -> Bytes {
+    join(DEADLINES, &[&due.0.to_be_bytes()])
+}
+
+pub fn parts_of_deadline(entry: &[u8]) -> Option<(Timestamp, Key)> {
+    let (due, key) = entry.get(1..)?.split_first_chunk()?;
+    Some((Timestamp(u64::from_be_bytes(*due)), Key::from_bytes(key)?))
 }
 
 pub fn leaf(partition: Partition, leaf: u8) -> Bytes {

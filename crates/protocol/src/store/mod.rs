@@ -10,6 +10,7 @@ mod bulk;
 mod cache;
 mod cold;
 mod copy;
+mod deadlines;
 mod decoded;
 mod idempotency;
 mod layout;
@@ -23,13 +24,14 @@ mod undelivered;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cartwheel_causal::Row;
+use cartwheel_causal::{Row, Timestamp};
 use cartwheel_disk::{Batch, DiskError, FinishedRead, Read, Urgency};
 use cartwheel_ring::{Key, Layout, Member, Partition, Space};
 
 pub use self::bulk::StoredCarts;
 pub(crate) use self::cold::{Hold, read_all};
 pub use self::copy::StoredCopy;
+pub(crate) use self::deadlines::{Due, DueCursor};
 pub(crate) use self::parcel::{Cursor, LOAD_BYTES, Page, PageStart, Parcel};
 pub use self::recovery::{Recovered, Recovery};
 pub(crate) use self::staging::StoreUnavailable;
@@ -38,6 +40,7 @@ pub(crate) use self::tree::{Digest, HashRange, Lens, Position, Print};
 pub(crate) use self::undelivered::{Origin, Sequence};
 use self::{
     cache::{Cache, Cached},
+    deadlines::DeadlineIndex,
     decoded::Decoded,
     idempotency::DiskAge,
     staging::WriteBuffer,
@@ -45,6 +48,7 @@ use self::{
     undelivered::Undelivered,
 };
 use crate::Time;
+use crate::expiry::is_involved;
 use crate::identity::StoredName;
 use crate::readiness::Ownership;
 
@@ -59,6 +63,7 @@ pub(crate) struct Store {
     trees: MerkleTrees,
     age: DiskAge,
     undelivered: Undelivered,
+    deadlines: DeadlineIndex,
     /// Damage was met, and may be of a kind that the disk's own checksums do not see.
     needs_audit: bool,
     rows_scanned: u64,
@@ -84,6 +89,7 @@ impl Store {
             trees: MerkleTrees::new(layout.partitions),
             age: DiskAge::default(),
             undelivered: Undelivered::default(),
+            deadlines: DeadlineIndex::default(),
             needs_audit: false,
             rows_scanned: 0,
             cold_reads: 0,
@@ -96,6 +102,7 @@ impl Store {
     pub fn close(&mut self) -> bool {
         self.cache.clear();
         self.unstored_trees = 0;
+        self.deadlines = DeadlineIndex::default();
         self.undelivered = Undelivered::default();
         self.trees = MerkleTrees::new(self.layout.partitions);
         self.staging.close()
@@ -151,14 +158,22 @@ impl Store {
         self.decoded.get(key, stored).map_err(|_| self.staging.damaged("a stored row cannot be decoded"))
     }
 
-    /// `incoming` is the parcel's row, as [`Parcel::open`] gave it.
-    pub fn merge(&mut self, parcel: &Parcel, incoming: &Row) -> Result<Merged, StoreUnavailable> {
+    /// `incoming` is the parcel's row, as [`Parcel::open`] gave it. `clock` reads the wall clock.
+    pub fn merge(
+        &mut self,
+        parcel: &Parcel,
+        incoming: &Row,
+        clock: impl FnOnce() -> Timestamp,
+    ) -> Result<Merged, StoreUnavailable> {
         let key = &parcel.key;
         let before = self.encoded_row(key)?;
         let old = self.decode(key, &before)?;
         let row = Arc::new(old.merge(incoming));
         if row == old {
             return Ok(Merged { row, changed: false });
+        }
+        if is_involved(&old) || is_involved(&row) {
+            self.index_merge(key, &old, &row, clock)?;
         }
         if key.space() == Space::Object {
             self.replace_values(parcel, &old, &row);
@@ -183,6 +198,7 @@ impl Store {
         if key.space() == Space::Object {
             self.replace_values(&Parcel::bare(key.clone(), Bytes::new()), &row, &Row::default());
         }
+        self.index_release(key, &row);
         self.replace(key, &before, Bytes::new());
         Ok(Some(row))
     }
@@ -249,12 +265,16 @@ impl Store {
         for (partition, leaf, value) in self.trees.take_changed_leaves() {
             self.staging.set(layout::leaf(partition, leaf), value);
         }
+        self.deadlines.batch_taken();
         Some(self.staging.flush())
     }
 
     /// The number of the batch that was in flight, if one was.
     pub fn batch_synced(&mut self) -> Option<u64> {
-        self.staging.synced().inspect(|_| self.store_more_trees())
+        let batch = self.staging.synced()?;
+        self.deadlines.batch_synced(batch);
+        self.store_more_trees();
+        Some(batch)
     }
 
     /// The number of the batch that will hold the latest change, unless that is on disk already.

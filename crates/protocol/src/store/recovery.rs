@@ -89,6 +89,7 @@ impl Store {
         let is_salvaged = is_salvaged || self.staging.get(layout::AUDITING)?.is_some();
         self.restore_age()?;
         self.restore_undelivered()?;
+        self.restore_deadlines(is_salvaged)?;
 
         let mut members = Members::default();
         self.staging.scan_all(layout::MEMBERS, |_, record| {

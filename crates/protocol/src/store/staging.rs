@@ -230,6 +230,10 @@ impl WriteBuffer {
         Some(self.number - 1)
     }
 
+    pub fn filling_batch(&self) -> u64 {
+        self.number
+    }
+
     pub fn awaited_batch(&self) -> Option<u64> {
         if self.filling.is_empty() {
             self.in_flight.as_ref().map(|_| self.number - 1)

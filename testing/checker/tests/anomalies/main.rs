@@ -3,6 +3,7 @@
 mod availability;
 mod contexts;
 mod durability;
+mod expiry;
 mod lowering;
 mod reads;
 mod retries;

@@ -360,6 +360,7 @@ impl Toy {
         for change in changes {
             let mut step = Row::default();
             let (name, added, assigned) = match change {
+                Change::Expire(_) => unreachable!("the toy has no clocks"),
                 Change::Add(item, units) => (&item[..], *units, None),
                 Change::Lower(item, by) => match self.lower(&view, item, *by, attempt) {
                     None => ("", 0, None),

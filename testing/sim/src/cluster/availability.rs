@@ -156,7 +156,10 @@ impl Cluster {
                         });
                     }
                 }
-                FaultKind::Joining(_) | FaultKind::Replaced(_) | FaultKind::RevertedUnwitnessed(_) => {}
+                FaultKind::Joining(_)
+                | FaultKind::Replaced(_)
+                | FaultKind::WrongClock(_)
+                | FaultKind::RevertedUnwitnessed(_) => {}
             }
         }
         hosts

@@ -11,7 +11,9 @@ use cartwheel_causal::{
 use cartwheel_checker::{
     self as history, Change, Concurrent, Contents, Listing, Operation, OperationId, Outcome,
 };
-use cartwheel_protocol::{Edit, Found, List, Listed, Read, Refusal, Reply, Request, Ticket, Write};
+use cartwheel_protocol::{
+    Clocks, Deadline, Edit, Evidence, Found, List, Listed, Read, Refusal, Reply, Request, Ticket, Write,
+};
 use cartwheel_ring::{Key, Space};
 
 use super::availability::Obligation;
@@ -32,6 +34,7 @@ pub(super) struct Clients {
     max_read_bytes: Option<usize>,
     take_any_copy: bool,
     listing_reply: Option<Reply>,
+    pub asks_for_clocks: bool,
     /// The operations that one of the exceptions in `exceptions.rs` excuses.
     pub excused: Vec<OperationId>,
 }
@@ -46,6 +49,7 @@ struct Call {
     context: Option<String>,
     /// What a read found, for a lowering to work from.
     row: Option<Arc<Row>>,
+    clocks: Option<Clocks>,
     token: Option<String>,
     next_page: Option<PageCursor>,
 }
@@ -58,6 +62,10 @@ impl Cluster {
         let opened = self.open(key, &request);
         let (start, coordinator) = (self.stamp(), self.name(host).into());
         let (end, outcome) = (history::Time::MAX, Outcome::Unanswered);
+        let reported = match self.deadline_of(&request) {
+            Some(Deadline::At(time)) => Some(super::expiry::passes_at(time)),
+            _ => None,
+        };
         self.history.operations.push(Operation {
             id,
             coordinator,
@@ -66,7 +74,7 @@ impl Cluster {
             end,
             request,
             outcome,
-            reported: None,
+            reported,
         });
         self.clients.calls.push(Call::default());
         match opened.filter(|_| self.node(host).is_some()) {
@@ -120,6 +128,10 @@ impl Cluster {
     pub(crate) fn forget_context(&mut self, id: OperationId) {
         let call = &mut self.clients.calls[id as usize];
         (call.context, call.token) = (None, None);
+    }
+
+    pub(super) fn clocks_of(&self, read: OperationId) -> Option<Clocks> {
+        self.clients.calls[read as usize].clocks
     }
 
     /// The client stops waiting. The node does not know.
@@ -187,13 +199,14 @@ impl Cluster {
                 }
                 let page = read.page.and_then(|id| call(id).next_page.clone()).unwrap_or(PageCursor::FIRST);
                 Request::Read(Read {
-                    key: key.clone(),
                     r: Some(read.r.into()),
                     strict: read.strict,
                     or_any_copy: self.clients.take_any_copy,
                     after,
                     page,
                     max_bytes: self.clients.max_read_bytes.unwrap_or(usize::MAX),
+                    evidence: if self.clients.asks_for_clocks { Evidence::Clocks } else { Evidence::None },
+                    key: key.clone(),
                 })
             }
             history::Request::Write(write) => Request::Write(Write {
@@ -208,7 +221,11 @@ impl Cluster {
                 timestamp: Timestamp(self.now.as_micros() / 1000),
                 ..Write::of(
                     key.clone(),
-                    edit(&write.changes, write.context.and_then(|id| call(id).row.as_deref())),
+                    edit(
+                        &write.changes,
+                        write.context.and_then(|id| call(id).row.as_deref()),
+                        self.deadline_of(request),
+                    ),
                 )
             }),
         })
@@ -233,7 +250,7 @@ impl Cluster {
             Reply::Found(found) => {
                 (call.context, call.next_page) =
                     (Some(signer.sign_context(key, &Context::of(&found.decoded))), found.next.clone());
-                call.row = Some(found.decoded.clone());
+                (call.row, call.clocks) = (Some(found.decoded.clone()), found.clocks);
                 let contents = contents(asked.key(), found);
                 let listing = listing(asked.key(), &found.decoded);
                 Outcome::Shown { contents, listing, degraded: found.degraded, more: found.next.is_some() }
@@ -286,7 +303,7 @@ impl Cluster {
 }
 
 /// `read` is the row behind the write's context, if that is a read's.
-fn edit(changes: &[Change], read: Option<&Row>) -> Edit {
+fn edit(changes: &[Change], read: Option<&Row>, deadline: Option<Deadline>) -> Edit {
     let item = |name: &String| Field::from_slice(name.as_bytes());
     let mut cart = Vec::new();
     for change in changes {
@@ -302,6 +319,7 @@ fn edit(changes: &[Change], read: Option<&Row>) -> Edit {
                 lowering.expect("shoppers lower only numbers").change
             }
             Change::Set(name, 0) | Change::Remove(name) => causal::Change::Remove { field: item(name) },
+            Change::Expire(_) => deadline.expect("a deadline is the last change").assigning(),
             Change::Clear => causal::Change::Clear,
         });
     }

@@ -76,6 +76,8 @@ impl Cluster {
     pub(super) fn drive<T>(&mut self, host: Host, event: impl FnOnce(&mut Node, Time) -> T) -> T {
         let clock = self.machines[host].clock;
         let now = clock.read(self.now);
+        let wall_clock = self.wall_clock(host);
+        self.node_mut(host).set_wall_clock(now, wall_clock);
         let released = self.node_mut(host).counters().rows_released;
         let result = event(self.node_mut(host), now);
         self.charge(host, 1, 0);

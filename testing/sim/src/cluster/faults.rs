@@ -105,7 +105,7 @@ impl Cluster {
         }
     }
 
-    /// Only forwards: nodes are given a monotonic clock, and never read the wall's.
+    /// Only forwards, since this is the monotonic clock. [`Cluster::set_wall_clock`] sets the other.
     pub fn jump_clock(&mut self, host: Host, by: Duration) {
         trace!(self, "{}'s CLOCK JUMPS {by:?}", self.name(host));
         self.faults.count("clock jump");

@@ -16,6 +16,7 @@ mod cold_reads;
 mod disk;
 mod driver;
 mod exceptions;
+mod expiry;
 mod faults;
 mod fingerprint;
 mod full_carts;
@@ -174,6 +175,7 @@ pub struct Cluster {
     uplinks: Uplinks,
     /// The entries in the history for what was only slow.
     slow_faults: Vec<usize>,
+    wrong_clock: Option<expiry::WrongClock>,
     clients: Clients,
     cart_writes: full_carts::CartWrites,
     ledger: Ledger,
@@ -237,6 +239,7 @@ impl Cluster {
             links: Links::default(),
             uplinks: Uplinks::default(),
             slow_faults: Vec::new(),
+            wrong_clock: None,
             clients: Clients::default(),
             cart_writes: Default::default(),
             history: history::History { setup, ..Default::default() },

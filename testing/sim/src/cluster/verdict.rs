@@ -34,6 +34,7 @@ impl Cluster {
             self.faults.count("settled with slowness unhealed");
         }
         self.settle();
+        self.await_sweeps(if self.is_anything_slow() { SLOW_PATIENCE } else { PATIENCE });
         for host in self.hosts().filter(|host| self.node(*host).is_some()) {
             let unseen = self.machines[host].disk.look(|disk| self.ledger.changes(host, disk, None));
             assert!(unseen.is_empty(), "the ledger missed changes to {}'s disk: {unseen:?}", self.name(host));

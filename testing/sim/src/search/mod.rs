@@ -3,6 +3,7 @@
 //! Each seed allows only some kinds of fault, so that the rare kinds are not always drowned by the
 //! common ones, and some runs are mild enough for the checker to excuse nothing.
 
+mod expiry;
 mod identity;
 mod nemesis;
 mod report;
@@ -16,6 +17,7 @@ use cartwheel_protocol::Reads;
 use cartwheel_protocol::Time;
 use fastrand::Rng;
 
+use expiry::Expiring;
 use identity::Snapshots;
 use nemesis::Nemesis;
 pub(crate) use report::reason;
@@ -33,6 +35,9 @@ pub const FIRST_LARGE_SEED: u64 = 1_000_000_000_000;
 
 /// Seeds from here on have clusters of the usual size again, with a limit on carts that a few lines reach.
 pub const FIRST_FULL_CART_SEED: u64 = 2_000_000_000_000;
+
+/// Seeds from here on have the usual limit again, and also carts with deadlines and one wrong wall clock.
+pub const FIRST_EXPIRY_SEED: u64 = 3_000_000_000_000;
 
 /// What one seed reached.
 pub struct Run {
@@ -54,6 +59,7 @@ struct World {
     rng: Rng,
     plans: Agenda<Action>,
     shoppers: Shoppers,
+    expiring: Expiring,
     nemesis: Nemesis,
 }
 
@@ -127,9 +133,11 @@ impl World {
         // Not drawn from `rng`, so that the other seeds name the runs that they did before there were leases.
         let shape = Shape { reads: if seed % 2 == 1 { Reads::Local } else { Reads::Quorum }, ..shape };
         let shape = match seed {
-            ..FIRST_LARGE_SEED => shape,
+            ..FIRST_LARGE_SEED | FIRST_EXPIRY_SEED.. => shape,
             FIRST_LARGE_SEED..FIRST_FULL_CART_SEED => enlarged(shape, &mut rng),
-            FIRST_FULL_CART_SEED.. => Shape { max_cart_bytes: pick(&mut rng, &[60, 120, 300]), ..shape },
+            FIRST_FULL_CART_SEED..FIRST_EXPIRY_SEED => {
+                Shape { max_cart_bytes: pick(&mut rng, &[60, 120, 300]), ..shape }
+            }
         };
         if trace {
             println!("seed {seed}: {shape:?}");
@@ -166,10 +174,22 @@ impl World {
         let length = seconds(rng.u64(4..=16));
         let end = cluster.now() + length;
         let snapshots = Snapshots::default();
-        let mut world =
-            World { seed, end, snapshots, cluster, rng, plans: Agenda::default(), shoppers, nemesis };
+        let mut world = World {
+            seed,
+            end,
+            snapshots,
+            cluster,
+            rng,
+            plans: Agenda::default(),
+            shoppers,
+            expiring: Expiring::default(),
+            nemesis,
+        };
         world.plan_faults(length);
         world.plan_shopping(length);
+        if seed >= FIRST_EXPIRY_SEED {
+            world.plan_expiry(length);
+        }
         world
     }
 
@@ -199,7 +219,9 @@ impl World {
                 }
             }
             for id in self.cluster.take_ended() {
-                self.react(id);
+                if !self.react_with_deadlines(id) {
+                    self.react(id);
+                }
             }
         }
     }

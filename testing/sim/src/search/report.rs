@@ -82,7 +82,7 @@ impl Report {
     }
 }
 
-fn checked(coverage: &Coverage) -> [(&'static str, u64); 10] {
+fn checked(coverage: &Coverage) -> [(&'static str, u64); 11] {
     [
         ("writes saved", coverage.saved_writes),
         ("writes saved, then excused by lost disks", coverage.excused_writes),
@@ -94,6 +94,7 @@ fn checked(coverage: &Coverage) -> [(&'static str, u64); 10] {
         ("reads failed", coverage.failed_reads),
         ("quantities checked", coverage.quantities),
         ("quantities checked exactly", coverage.exact_quantities),
+        ("items seen to have expired", coverage.expired_items),
     ]
 }
 

@@ -18,7 +18,7 @@ const MOST_KEYS: usize = 400;
 pub struct Shoppers {
     shelves: Vec<Shelf>,
     /// For each operation, its shelf and how many attempts at it came before.
-    operations: Vec<(usize, usize)>,
+    operations: BTreeMap<OperationId, (usize, usize)>,
     /// Reads whose context will remove what a keyed write made, and those removals. The write is then sent again.
     undoing: BTreeMap<OperationId, Write>,
     names: u64,
@@ -239,14 +239,14 @@ impl World {
         })
     }
 
-    fn any_quorum(&mut self, usual: usize) -> u8 {
+    pub(super) fn any_quorum(&mut self, usual: usize) -> u8 {
         let n = self.cluster.layout().replicas();
         let is_unusual = self.rng.u8(..5) == 0 && !self.shoppers.keeps_to_usual_quorums;
         (if is_unusual { self.rng.usize(1..=n) } else { usual }) as u8
     }
 
     /// Through an owner, as a ring-aware client would, or through any node.
-    fn any_coordinator(&mut self, key: &Key) -> Option<Host> {
+    pub(super) fn any_coordinator(&mut self, key: &Key) -> Option<Host> {
         let host = self.any_host(|cluster, host| cluster.node(host).is_some())?;
         let owners = self.cluster.owners_at(host, key);
         Some(if owners.is_empty() || self.rng.bool() { host } else { pick(&mut self.rng, &owners) })
@@ -270,8 +270,8 @@ impl World {
         {
             self.retry_within(millis(60), shelf, ATTEMPTS - 1, write.clone());
         }
-        self.shoppers.operations.push((shelf, attempts));
         let id = self.cluster.submit(host, &key, request);
+        self.shoppers.operations.insert(id, (shelf, attempts));
         if self.rng.u8(..6) == 0 {
             self.within(seconds(1), move |world| world.cluster.give_up(id));
         }
@@ -309,9 +309,9 @@ impl World {
     /// Sends some keyed writes again, once all that they left has been handed on and tidied away.
     pub(super) fn retry_after_settling(&mut self) {
         for _ in 0..20 {
-            let Some(id) = self.rng.choice(0..self.shoppers.operations.len()) else { return };
-            let request = self.cluster.operation(id as OperationId).request.clone();
-            let key = self.shoppers.shelves[self.shoppers.operations[id].0].key.clone();
+            let Some((&id, &(shelf, _))) = self.rng.choice(&self.shoppers.operations) else { return };
+            let request = self.cluster.operation(id).request.clone();
+            let key = self.shoppers.shelves[shelf].key.clone();
             if matches!(request, Request::Write(Write { idempotency_key: Some(_), .. }))
                 && let Some(host) = self.any_coordinator(&key)
             {
@@ -321,7 +321,7 @@ impl World {
     }
 
     pub(super) fn react(&mut self, id: OperationId) {
-        let (shelf, attempts) = self.shoppers.operations[id as usize];
+        let (shelf, attempts) = self.shoppers.operations[&id];
         if let Some(write) = self.shoppers.undoing.remove(&id) {
             self.undo(id, shelf, write);
         }

@@ -10,7 +10,7 @@ mod repair;
 
 use std::sync::Arc;
 
-use cartwheel_causal::Row;
+use cartwheel_causal::{Row, Timestamp};
 use cartwheel_ring::{NodeId, Owners};
 use smallvec::SmallVec;
 
@@ -18,6 +18,7 @@ pub(super) use self::page::answer;
 use self::quorum::{Tally, Verdict};
 pub(super) use self::repair::ReadRepairs;
 use crate::backoff::Backoff;
+use crate::expiry::{self, Evidence, Findings, Witness, Witnesses};
 use crate::health::{Health, Wait};
 use crate::local::{Local, ReplyTo};
 use crate::membership::{probe, watch};
@@ -71,6 +72,9 @@ pub(super) struct Reading {
     has_vouched_vote: bool,
     /// The most other owners that one voter has spoken for.
     leased_votes: usize,
+    witnesses: Witnesses,
+    /// The time that two clocks were known to have reached before the read began.
+    agreed_before: Timestamp,
 }
 
 impl Reading {
@@ -96,15 +100,24 @@ impl Reading {
             too_large: None,
             has_vouched_vote: false,
             leased_votes: 0,
+            witnesses: Witnesses::default(),
+            agreed_before: local.agreement.0,
         };
+        // Any node has a clock, though it may have no copy.
+        if reading.read.evidence != Evidence::None {
+            reading.witnesses.add(local.me, Box::new(Witness { clock: local.own_clock(), note: None }));
+        }
         let start = PageStart { from: reading.read.page.from, unwanted: &reading.unwanted() };
         // A copy that is cold is asked for later, like any other owner's.
         if state.is_owner
             && state.readiness > Readiness::WriteOnly
+            && !local.store.has_unsynced_expiry(&reading.read.key)
             && let Ok(page) = local.store.page(&reading.read.key, start)
             && reading.make_room_for(&page)
             && let Ok(row) = local.store.decode(&reading.read.key, &page.row)
+            && let Ok(witness) = local.witness(&reading.read.key, reading.read.evidence)
         {
+            reading.witnessed(local.me, witness);
             reading.merged = Some(row);
             reading.has_vouched_vote =
                 state.readiness == Readiness::Quorum && local.is_vouched_for(&reading.owners);
@@ -182,6 +195,30 @@ impl Reading {
         }
     }
 
+    pub fn witnessed(&mut self, from: NodeId, witness: Option<Box<Witness>>) {
+        witness.into_iter().for_each(|witness| self.witnesses.add(from, witness));
+    }
+
+    /// What is to be done about the deadline, if any, in what the read has found.
+    pub fn judge_expiry(&self, local: &Local, found: &Found, is_sweep: bool) -> expiry::Verdict {
+        let differing = self.copies.iter().filter(|_| self.copies.len() > 1);
+        let copies: Vec<Row> = differing.filter_map(|copy| Row::decode(&copy.row).ok()).collect();
+        let votes = self.asked.iter().filter(|asked| asked.readiness == Readiness::Quorum).count();
+        expiry::judge(&Findings {
+            row: &found.decoded,
+            copies: &copies,
+            owners: self.owners.len(),
+            is_degraded: found.degraded,
+            is_majority: votes > self.owners.len() / 2,
+            missed_a_holder: local.settings.reads == Reads::Local && votes < self.owners.len(),
+            evidence: self.read.evidence,
+            witnesses: &self.witnesses,
+            own_clock: local.own_clock(),
+            agreed_before: self.agreed_before,
+            is_sweep,
+        })
+    }
+
     /// The replica may yet answer, so it is still awaited; but another is asked at once.
     pub fn declined(&mut self, from: NodeId) {
         self.asked.iter_mut().filter(|asked| asked.node == from).for_each(|asked| asked.is_late = true);
@@ -210,7 +247,8 @@ impl Reading {
         self.asked.iter_mut().for_each(|asked| asked.is_late |= asked.is_awaited && local.now >= asked.due);
         self.wake = local.now + BUDGET_PAUSE;
         self.ask_owners(local, &tally);
-        if !tally.has_copy && !self.expects_reply(local) {
+        let lacks_clock = tally.wants_witness && self.witnesses.clocks(self.owners.len()).is_none();
+        if (!tally.has_copy || lacks_clock) && !self.expects_reply(local) {
             self.ask_previous_owners(local);
         }
         tally.expects_reply = self.expects_reply(local);
@@ -249,8 +287,13 @@ impl Reading {
             votes: self.asked.iter().filter(|asked| asked.readiness == Readiness::Quorum).count(),
             has_vouched_vote: self.has_vouched_vote,
             leased_votes: self.leased_votes,
+            needs_evidence: self.read.evidence != Evidence::None,
             has_copy: !self.copies.is_empty(),
             has_tokens: after.is_empty() || self.merged.as_ref().is_some_and(|row| row.covers(after)),
+            wants_witness: self.read.evidence != Evidence::None
+                && self.merged.as_ref().is_none_or(|row| {
+                    expiry::wants_another_witness(row, self.read.evidence, &self.witnesses, self.owners.len())
+                }),
             ..Tally::default()
         }
     }
@@ -400,6 +443,7 @@ impl Reading {
             unwanted: self.unwanted(),
             have: self.own,
             even_unfit: self.read.or_any_copy,
+            evidence: self.read.evidence,
         }
     }
 
@@ -412,7 +456,11 @@ impl Reading {
             [only] if self.known_dead.is_empty() => only.row.clone(),
             _ => merged.encode().into(),
         };
-        let (found, values) = answer(&self.read, merged, whole.clone(), &self.copies, degraded);
+        let (mut found, values) = answer(&self.read, merged, whole.clone(), &self.copies, degraded);
+        if self.read.evidence != Evidence::None {
+            found.clocks = self.witnesses.clocks(self.owners.len());
+            found.clocks.into_iter().for_each(|clocks| local.agreement.update(clocks));
+        }
         if self.copies.len() > 1 {
             let is_behind = |asked: &&Asked| asked.copy.is_some_and(|copy| self.copies[copy].row != whole);
             let behind = self.asked.iter().filter(is_behind).map(|asked| asked.node);

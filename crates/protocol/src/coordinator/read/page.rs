@@ -23,7 +23,7 @@ pub(in crate::coordinator) fn answer(
 ) -> (Found, Vec<(Dot, Bytes)>) {
     if read.key.space() == Space::Cart {
         return (
-            Found { row: encoded, decoded: whole, values: Vec::new(), next: None, degraded },
+            Found { row: encoded, decoded: whole, values: Vec::new(), next: None, degraded, clocks: None },
             Vec::new(),
         );
     }
@@ -53,6 +53,7 @@ pub(in crate::coordinator) fn answer(
             values: bare,
             next: next.map(|until| whole.cursor_after(&read.page, until)),
             degraded,
+            clocks: None,
         },
         values,
     )

@@ -17,6 +17,8 @@ pub(crate) struct Tally {
     pub is_strict: bool,
     /// The client would rather have any copy, however old, or none, than be refused.
     pub takes_any_copy: bool,
+    /// It asks for the owners' clocks or notes, for which no lease can stand in.
+    pub needs_evidence: bool,
     pub age: Duration,
 
     /// The owners that have answered, have caught up, and agree with the coordinator about the ring.
@@ -29,6 +31,8 @@ pub(crate) struct Tally {
     pub has_copy: bool,
     /// The copies include every write whose token the client sent.
     pub has_tokens: bool,
+    /// The read has a use for one more node's clock or note, if that can be had soon.
+    pub wants_witness: bool,
     /// A replica that is not down has yet to reply to the latest question.
     pub expects_reply: bool,
     /// A replica has never replied, and has not been given up on.
@@ -55,7 +59,7 @@ pub(crate) fn votes_needed(tally: &Tally) -> usize {
 
 /// A strict read relies on no clock. And a read of every owner is promised writes to one node, which wait for no holder.
 pub(super) fn may_use_leases(tally: &Tally) -> bool {
-    !tally.is_strict && tally.r > 1 && tally.r < tally.owners
+    !tally.is_strict && !tally.needs_evidence && tally.r > 1 && tally.r < tally.owners
 }
 
 pub(super) fn is_leased(tally: &Tally) -> bool {
@@ -67,6 +71,10 @@ fn has_votes(tally: &Tally) -> bool {
 }
 
 pub(crate) fn is_complete(tally: &Tally) -> bool {
+    has_quorum(tally) && !tally.wants_witness
+}
+
+fn has_quorum(tally: &Tally) -> bool {
     has_votes(tally) && tally.has_tokens
 }
 
@@ -80,8 +88,9 @@ pub(crate) fn can_degrade(tally: &Tally) -> bool {
 }
 
 pub(crate) fn verdict(tally: &Tally) -> Verdict {
-    if is_complete(tally) {
-        return Verdict::Answer;
+    if has_quorum(tally) {
+        let awaits_witness = tally.wants_witness && tally.expects_reply && tally.age < DEGRADE_AFTER;
+        return if awaits_witness { Verdict::Wait } else { Verdict::Answer };
     }
     let is_as_good_as_it_gets = !tally.expects_reply && (tally.has_tokens || tally.age >= TOKEN_PATIENCE);
     if can_degrade(tally) && (is_as_good_as_it_gets || tally.age >= DEGRADE_AFTER) {
@@ -116,6 +125,7 @@ mod tests {
         let any_copy = |tally| Tally { takes_any_copy: true, ..tally };
         let lone_vouched_vote = Tally { r: 1, has_vouched_vote: true, ..one_vote };
         let without_token = Tally { has_tokens: false, ..two_votes };
+        let wanting_a_witness = Tally { wants_witness: true, ..two_votes };
         let cases = [
             ("R votes", two_votes, Answer),
             ("a second vote is on its way", expecting(one_vote), Wait),
@@ -144,6 +154,9 @@ mod tests {
             ("r=1 from an owner that may have been replaced", Tally { r: 1, ..one_vote }, Degraded),
             ("r=1, strict", strict(expecting(lone_vouched_vote)), Wait),
             ("r=1 with one owner in all", Tally { r: 1, owners: 1, ..one_vote }, Answer),
+            ("a third clock or note is on its way", expecting(wanting_a_witness), Wait),
+            ("a third clock or note is a second late", after(1000, expecting(wanting_a_witness)), Answer),
+            ("no third clock or note can be had", wanting_a_witness, Answer),
             ("a token's write may be on its way", after(119, without_token), Wait),
             ("a token's write has not come", after(120, without_token), Degraded),
         ];

@@ -1,0 +1,120 @@
+//! `/v1/carts/KEY/deadline`.
+//!
+//! Like Redis's `EXPIRE`, each request is a read followed by a write with that read's context. Both can be repeated.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Request, State};
+use axum::http::Uri;
+use cartwheel_causal::{Change, Context};
+use cartwheel_protocol::{Deadline, Edit, Evidence, Read, Write};
+use cartwheel_ring::Space;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::extract::{self, Query, key_in};
+use super::parameters::{KeyPath, WriteQuery};
+use super::{Problem, Reservation};
+use crate::check::Wrong;
+use crate::lifetime::{Now, When};
+use crate::listener::Shared;
+
+/// When a cart is to expire. A time that has passed deletes it.
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum NewDeadline {
+    /// Seconds from now.
+    Seconds(u32),
+    /// Milliseconds from now.
+    Milliseconds(u64),
+    /// Milliseconds since 1970.
+    ExpiresAt(u64),
+}
+
+/// The cart's deadline is saved.
+#[derive(Serialize, ToSchema)]
+pub struct DeadlineReceipt {
+    /// The cart was empty, so nothing was written: an empty cart has no deadline.
+    empty: bool,
+    /// Milliseconds since 1970. Absent if the cart does not expire, or has just been deleted.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    expires_at: Option<i64>,
+    /// For `after`, on a read of the cart. Absent if nothing was written.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    token: Option<String>,
+    /// The read or the write was degraded. A later deadline that the read missed would still count.
+    degraded: bool,
+}
+
+/// Have a cart expire
+///
+/// It replaces the cart's deadline. Writes made after the deadline start a new cart, which has none.
+#[utoipa::path(
+    put, path = "/v1/carts/{key}/deadline", tag = "carts", params(KeyPath, WriteQuery),
+    request_body(content = NewDeadline, example = json!({"seconds": 86400})),
+    responses((status = 200, body = DeadlineReceipt, description = "Saved"), Problem),
+)]
+pub async fn put_deadline(
+    State(shared): State<Arc<Shared>>,
+    query: Query,
+    reservation: Reservation,
+    request: Request,
+) -> Result<Json<DeadlineReceipt>, Problem> {
+    let (head, body) = request.into_parts();
+    let millis = |millis: u64| millis.try_into().unwrap_or(i64::MAX);
+    let when = match serde_json::from_slice(&extract::body(body).await) {
+        Ok(NewDeadline::Seconds(seconds)) => When::In(i64::from(seconds) * 1000),
+        Ok(NewDeadline::Milliseconds(lifetime)) => When::In(millis(lifetime)),
+        Ok(NewDeadline::ExpiresAt(time)) => When::At(millis(time)),
+        Err(_) => {
+            let advice = r#"a body looks like {"seconds": 86400}, or has milliseconds or expires_at instead"#;
+            return Err(Wrong::Syntax(advice.into()).into());
+        }
+    };
+    replace_deadline(&shared, &reservation, &head.uri, query, Some(when)).await
+}
+
+/// Keep a cart for good
+#[utoipa::path(
+    delete, path = "/v1/carts/{key}/deadline", tag = "carts", params(KeyPath, WriteQuery),
+    responses((status = 200, body = DeadlineReceipt, description = "Saved"), Problem),
+)]
+pub async fn delete_deadline(
+    State(shared): State<Arc<Shared>>,
+    uri: Uri,
+    query: Query,
+    reservation: Reservation,
+) -> Result<Json<DeadlineReceipt>, Problem> {
+    replace_deadline(&shared, &reservation, &uri, query, None).await
+}
+
+/// `when` is `None` for never.
+async fn replace_deadline(
+    shared: &Shared,
+    reservation: &Reservation,
+    uri: &Uri,
+    query: Query,
+    when: Option<When>,
+) -> Result<Json<DeadlineReceipt>, Problem> {
+    let (store, key) =
+        (&shared.store, key_in(Space::Cart, uri.path().rsplit('/').nth(1).unwrap_or_default())?);
+    let read =
+        Read { evidence: Evidence::Clocks, strict: query.strict == Some(true), ..Read::of(key.clone()) };
+    let found = reservation.read(store, read).await?;
+    let (row, now) = (&*found.decoded, Now(found.clocks));
+    let empty = row.key_type().is_none();
+    let mut receipt = DeadlineReceipt { empty, expires_at: None, token: None, degraded: found.degraded };
+    if !empty {
+        let deadline = when.map_or(Some(Deadline::Never), |when| now.deadline(when));
+        let edit = Edit::Cart(vec![deadline.map_or(Change::Clear, Deadline::assigning)]);
+        let write = Write { context: Some(Context::of(row)), w: query.w, ..Write::of(key.clone(), edit) };
+        let saved = store.write(reservation.client(), write).await?;
+        receipt.expires_at = now.expiry_of(deadline);
+        receipt.token = Some(store.receipt(&key, &saved).0);
+        receipt.degraded |= saved.degraded;
+    }
+    Ok(Json(receipt))
+}

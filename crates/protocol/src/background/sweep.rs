@@ -1,0 +1,152 @@
+//! Finding the carts that have fallen due and that no client reads.
+//!
+//! A sweep walks the index of deadlines, and has the coordinator read each cart that is due. The read does the rest. So
+//! that a cart is read once and not N times, it is left to one of its owners. The others take it on when that owner is
+//! down, or when a sweep of theirs passed it a while ago and it is still there.
+
+use std::time::Duration;
+
+use cartwheel_causal::Timestamp;
+use cartwheel_disk::Urgency;
+use cartwheel_ring::Key;
+
+use super::pacer::cost;
+use crate::Time;
+use crate::local::Local;
+use crate::readiness::Readiness;
+use crate::store::{Due, DueCursor, Hold, StoreUnavailable, read_all};
+
+/// The most entries that one tick looks at.
+const ENTRIES_PER_STEP: usize = 96;
+/// How long a cart is left to another owner.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// Carts that cannot expire yet are met by every sweep. So a sweep is followed by a rest of this many times its length,
+/// up to [`PATIENCE`].
+const REST_FACTOR: u32 = 3;
+
+/// The background work of sweeping.
+pub(super) struct Sweeper {
+    sweep: Option<Sweep>,
+    hold: Hold,
+    rests_until: Time,
+    /// Carts that fell due before this are no longer left to another owner.
+    overdue: Timestamp,
+    /// What `overdue` becomes next.
+    passed: Option<Passed>,
+}
+
+/// One walk through the entries that are due.
+struct Sweep {
+    began: Time,
+    next: DueCursor,
+    /// The time of the last entry that it has been through, or of its first.
+    reached: Timestamp,
+}
+
+/// A sweep that has ended.
+struct Passed {
+    ended: Time,
+    reached: Timestamp,
+}
+
+impl Default for Sweeper {
+    fn default() -> Self {
+        let (hold, rests_until) = (Hold::new(Urgency::Background), Time::default());
+        Self { sweep: None, hold, rests_until, overdue: Timestamp(0), passed: None }
+    }
+}
+
+impl Sweeper {
+    pub fn is_idle(&self) -> bool {
+        self.sweep.is_none()
+    }
+
+    /// Gives the store back the entries that an unfinished sweep had taken on.
+    pub fn stop(&mut self, local: &mut Local) {
+        if let Some(sweep) = self.sweep.take() {
+            local.store.keep_due(sweep.reached);
+        }
+    }
+
+    /// The carts to read now, if the coordinator has `room` for a step's worth.
+    pub fn tick(&mut self, local: &mut Local, room: usize) -> Vec<Key> {
+        if self.sweep.is_none() {
+            let Some(earliest) = local.store.earliest_due() else { return Vec::new() };
+            local.store.date_salvage(local.own_clock());
+            if earliest >= local.own_clock() || local.now < self.rests_until {
+                return Vec::new();
+            }
+            if let Some(passed) = self.passed.take_if(|passed| local.now - passed.ended >= PATIENCE) {
+                self.overdue = passed.reached;
+            }
+            let begin = |from| Sweep { began: local.now, next: DueCursor::at(from), reached: from };
+            self.sweep = local.store.take_earliest_due().map(begin);
+        }
+        let Some(sweep) =
+            self.sweep.as_mut().filter(|_| room >= ENTRIES_PER_STEP && local.pacer.has_credit())
+        else {
+            return Vec::new();
+        };
+        // A step that was cold is run again at a later tick.
+        let Ok(Step { keys, is_last }) =
+            local.attempt(&mut self.hold, |local| sweep.step(local, self.overdue))
+        else {
+            return Vec::new();
+        };
+        if is_last {
+            self.rests_until = local.now + (REST_FACTOR * (local.now - sweep.began)).min(PATIENCE);
+            self.passed.get_or_insert(Passed { ended: local.now, reached: Timestamp(sweep.reached.0 + 1) });
+            self.sweep = None;
+        }
+        keys
+    }
+}
+
+/// What one step of a sweep has found.
+struct Step {
+    keys: Vec<Key>,
+    is_last: bool,
+}
+
+impl Sweep {
+    fn step(&mut self, local: &mut Local, overdue: Timestamp) -> Result<Step, StoreUnavailable> {
+        let entries = local.store.due_from(&self.next, ENTRIES_PER_STEP)?;
+        let (mut chosen, mut last, mut is_last) = (Vec::new(), None, entries.len() < ENTRIES_PER_STEP);
+        for due in &entries {
+            if due.time >= local.own_clock() {
+                is_last = true;
+                break;
+            }
+            last = Some(due);
+            if is_to_sweep(local, due, overdue) {
+                chosen.push(due);
+                // Only this node's clock says that the rest are due. Reading one cart tells it what the others say.
+                if due.time >= local.agreement.0 {
+                    is_last = true;
+                    break;
+                }
+            }
+        }
+        let are_current = read_all(chosen.iter().map(|due| local.store.check_due(due)))?;
+        let current = chosen.iter().zip(are_current).filter(|(_, is_current)| *is_current);
+        let keys: Vec<Key> = current.map(|(due, _)| due.key.clone()).collect();
+
+        local.pacer.spend(entries.len() as i64 * cost::SCANNED + keys.len() as i64 * cost::SWEPT);
+        entries.first().into_iter().for_each(|first| local.store.keep_due(first.time));
+        if let Some(last) = last {
+            (self.next, self.reached) = (DueCursor::after(last), last.time);
+        }
+        Ok(Step { keys, is_last })
+    }
+}
+
+fn is_to_sweep(local: &Local, due: &Due, overdue: Timestamp) -> bool {
+    let (partition, owners) = (local.partition_of(&due.key), local.owners_of(&due.key));
+    let state = local.partitions.of(partition);
+    let in_turn = owners.iter().cycle().skip(partition.index() % owners.len().max(1)).take(owners.len());
+    let up = || in_turn.clone().filter(|owner| !local.is_down(**owner));
+    state.is_owner
+        && state.readiness == Readiness::Quorum
+        && up().count() > owners.len() / 2
+        && (due.time < overdue || up().next() == Some(&local.me))
+}

@@ -1,0 +1,131 @@
+//! Carrying out what the rules of [expiry](crate::expiry) ask for: a second read, or a write before the answer.
+//!
+//! The node makes these writes, and the sweep's reads, as a client of itself.
+
+use cartwheel_ring::Key;
+use smallvec::SmallVec;
+
+use super::Progress;
+use super::readers::{Asker, Question, ReadConvoys, Reader, Readers, answer_all};
+use super::size_check::SizeChecks;
+use super::writers::{WriteConvoys, Writer};
+use crate::expiry::{Ending, Evidence};
+use crate::local::Local;
+use crate::{Edit, Found, Map, Read, Refusal, Reply, Ticket, Write};
+
+/// The most carts that the sweep may have under way. The rest wait in the index.
+const MAX_SWEEPS: usize = 512;
+
+/// The reads whose answers wait for a write, and those that the sweep has asked for.
+#[derive(Default)]
+pub(super) struct Expiries {
+    /// The writes that are to begin during the present event.
+    arriving: Vec<(Held, Ending)>,
+    saving: Map<Ticket, Held>,
+    /// How many readers `saving` has.
+    readers: usize,
+    sweeps: Map<Ticket, Key>,
+    swept_keys: Map<Key, ()>,
+}
+
+/// The readers of one convoy, and what they will be shown.
+struct Held {
+    question: Question,
+    readers: SmallVec<[Reader; 1]>,
+    found: Found,
+    survivors: Option<bool>,
+}
+
+impl Expiries {
+    pub fn read_again(
+        local: &mut Local,
+        convoys: &mut ReadConvoys,
+        question: &Question,
+        readers: SmallVec<[Reader; 1]>,
+    ) -> Progress {
+        local.counters.expiry_checks += 1;
+        convoys.send_again(
+            local.now,
+            &question.for_expiry(majority(local, local.settings.r)),
+            local.now,
+            readers,
+        );
+        Progress::Done
+    }
+
+    pub fn save_first(
+        &mut self,
+        question: &Question,
+        readers: SmallVec<[Reader; 1]>,
+        found: &Found,
+        ending: Ending,
+    ) -> Progress {
+        let found = Found { row: ending.row.encode().into(), decoded: ending.row.clone(), ..found.clone() };
+        self.arriving
+            .push((Held { question: question.clone(), readers, found, survivors: ending.survivors }, ending));
+        Progress::Done
+    }
+
+    pub fn room_for_sweeps(&self) -> usize {
+        MAX_SWEEPS.saturating_sub(self.sweeps.len())
+    }
+
+    pub fn sweep(&mut self, local: &mut Local, convoys: &mut ReadConvoys, key: Key) {
+        if self.swept_keys.insert(key.clone(), ()).is_none() {
+            local.counters.carts_swept += 1;
+            let (ticket, r) = (own_ticket(local), Some(majority(local, local.settings.r)));
+            self.sweeps.insert(ticket, key.clone());
+            // A degraded answer would expire nothing, so it waits for owners that are slow.
+            let read = Read { r, strict: true, evidence: Evidence::ClocksAndNotes, ..Read::of(key) };
+            Readers::join(local, convoys, Asker::Client(ticket), read);
+        }
+    }
+
+    pub fn start_writes(&mut self, local: &mut Local, convoys: &mut WriteConvoys) {
+        for (held, Ending { context, changes, .. }) in self.arriving.drain(..) {
+            let (ticket, w) = (own_ticket(local), Some(majority(local, local.settings.w)));
+            let write = Write::of(held.question.key.clone(), Edit::Cart(changes));
+            Writer::start(local, convoys, ticket, Write { context: Some(context), w, ..write });
+            self.readers += held.readers.len();
+            self.saving.insert(ticket, held);
+        }
+    }
+
+    /// Goes on with the node's own requests that have ended.
+    pub fn take_replies(&mut self, local: &mut Local, convoys: &mut ReadConvoys, checks: &mut SizeChecks) {
+        while let Some((ticket, reply)) = local.own_replies.pop() {
+            if let Some(key) = self.sweeps.remove(&ticket) {
+                self.swept_keys.remove(&key);
+            }
+            let Some(Held { question, readers, found, survivors }) = self.saving.remove(&ticket) else {
+                continue;
+            };
+            self.readers -= readers.len();
+            if let (Some(Reply::Saved(_)), Some(survivors)) = (&reply, survivors) {
+                local.counters.expiries += 1;
+                local.counters.partial_expiries += u64::from(survivors);
+            }
+            // Unless a majority of the owners has the write, a later read may miss it.
+            let degraded = !matches!(reply, Some(Reply::Saved(saved)) if !saved.degraded);
+            let outcome = if degraded && question.strict {
+                Err(Refusal::OnlyDegraded)
+            } else {
+                Ok(Found { degraded, ..found })
+            };
+            answer_all(local, convoys, checks, &question, readers, outcome);
+        }
+    }
+
+    pub fn waiting_readers(&self) -> usize {
+        self.readers
+    }
+}
+
+/// The cluster's own quorum, if that is a majority of the owners.
+fn majority(local: &Local, quorum: usize) -> usize {
+    quorum.max(local.settings.layout.replicas() / 2 + 1)
+}
+
+fn own_ticket(local: &mut Local) -> Ticket {
+    Ticket(local.new_id().0 | Ticket::OWN)
+}

@@ -1,0 +1,185 @@
+//! The index of deadlines: one entry for each row that has one, in the order in which they fall due.
+//!
+//! An entry changes in the same batch as its row. Its value is the owner's [note](crate::expiry), so a note that is lost
+//! vouches for nothing.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use cartwheel_causal::{Row, Timestamp};
+use cartwheel_ring::Key;
+
+use super::{Store, StoreUnavailable, layout};
+use crate::Map;
+use crate::expiry::{Note, StoredNote, falls_due, has_expired, note_after_merge};
+
+/// Stored in front of a note's dots, which may be none. A note of the whole copy is stored as no bytes.
+const DOTS: u8 = 1;
+/// The time of a salvage that has yet to be given one.
+const UNDATED: Timestamp = Timestamp(u64::MAX);
+
+/// One entry of the index.
+#[derive(Debug, Clone)]
+pub(crate) struct Due {
+    pub time: Timestamp,
+    pub key: Key,
+}
+
+/// What the store keeps in memory about the index.
+#[derive(Default)]
+pub(super) struct DeadlineIndex {
+    /// The earliest time that has been put in it, at each stage on the way to the disk. A scan sees only the last.
+    filling: Option<Timestamp>,
+    in_flight: Option<Timestamp>,
+    stored: Option<Timestamp>,
+    /// The carts whose expiry is not yet on the disk, each with the batch that has it.
+    unsynced_expiries: Map<Key, u64>,
+    /// When the disk was last salvaged. An entry may then have gone back to before its note was taken.
+    salvaged: Option<Timestamp>,
+}
+
+impl DeadlineIndex {
+    pub fn batch_taken(&mut self) {
+        self.in_flight = self.filling.take();
+    }
+
+    pub fn batch_synced(&mut self, batch: u64) {
+        self.stored = self.stored.into_iter().chain(self.in_flight.take()).min();
+        if !self.unsynced_expiries.is_empty() {
+            self.unsynced_expiries.retain(|_, awaited| *awaited > batch);
+        }
+    }
+}
+
+impl Store {
+    /// Moves a row's entry as a merge changes the row. If it fails it has changed nothing.
+    pub(super) fn index_merge(
+        &mut self,
+        key: &Key,
+        old: &Row,
+        new: &Row,
+        clock: impl FnOnce() -> Timestamp,
+    ) -> Result<(), StoreUnavailable> {
+        let (old_due, due) = (falls_due(old), falls_due(new));
+        let old_note = |old_due| Ok(self.stored_note(key, old_due)?.dots(old));
+        let note = due.map(|due| note_after_merge(clock(), old_due, due, old_note)).transpose()?;
+        if old_due != due || matches!(note, Some(StoredNote::Dots(_))) {
+            self.move_entry(key, old_due, due.zip(note));
+        }
+        if has_expired(new) && !old.covers(&new.dead()) {
+            self.deadlines.unsynced_expiries.insert(key.clone(), self.staging.filling_batch());
+        }
+        Ok(())
+    }
+
+    /// Whether a read of this cart must wait for the disk. If it showed an expiry that a crash then took from this
+    /// owner, a later read could show the cart again.
+    #[inline]
+    pub fn has_unsynced_expiry(&self, key: &Key) -> bool {
+        !self.deadlines.unsynced_expiries.is_empty() && self.deadlines.unsynced_expiries.contains_key(key)
+    }
+
+    /// Drops the entry of a row that is being released.
+    pub(super) fn index_release(&mut self, key: &Key, row: &Row) {
+        self.move_entry(key, falls_due(row), None);
+    }
+
+    fn move_entry(&mut self, key: &Key, old_due: Option<Timestamp>, new: Option<(Timestamp, StoredNote)>) {
+        if let Some(old_due) = old_due {
+            self.staging.set(layout::deadline(old_due, key), None);
+        }
+        if let Some((due, note)) = new {
+            let value = match note {
+                StoredNote::WholeCopy => Bytes::new(),
+                StoredNote::Dots(dots) => [&[DOTS][..], &dots.encode()].concat().into(),
+            };
+            self.staging.set(layout::deadline(due, key), Some(value));
+            self.deadlines.filling = self.deadlines.filling.into_iter().chain([due]).min();
+        }
+    }
+
+    fn stored_note(&mut self, key: &Key, due: Timestamp) -> Result<StoredNote, StoreUnavailable> {
+        Ok(match self.staging.get(&layout::deadline(due, key))?.as_deref() {
+            Some([]) if self.deadlines.salvaged < Some(due) => StoredNote::WholeCopy,
+            Some([DOTS, dots @ ..]) => StoredNote::Dots(Row::decode(dots).unwrap_or_default()),
+            _ => StoredNote::empty(),
+        })
+    }
+
+    /// `None` if this node's copy has no deadline.
+    pub fn note(&mut self, key: &Key) -> Result<Option<Note>, StoreUnavailable> {
+        let row = self.row(key)?;
+        let Some(due) = falls_due(&row) else { return Ok(None) };
+        Ok(Some(Note { by: due, dots: self.stored_note(key, due)?.dots(&row) }))
+    }
+
+    /// The first `most` entries from `from` on. One that makes no sense is passed over.
+    pub fn due_from(&mut self, from: &DueCursor, most: usize) -> Result<Vec<Due>, StoreUnavailable> {
+        let mut found = Vec::new();
+        self.staging.scan(&from.0, &[layout::DEADLINES + 1], &mut |entry, _| {
+            found.extend(layout::parts_of_deadline(entry).map(|(time, key)| Due { time, key }));
+            if found.len() < most { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        Ok(found)
+    }
+
+    /// Whether an entry is its row's. One that is not, as a salvage can leave, is dropped.
+    pub fn check_due(&mut self, Due { time, key }: &Due) -> Result<bool, StoreUnavailable> {
+        let is_current = falls_due(&*self.row(key)?) == Some(*time);
+        if !is_current {
+            self.staging.set(layout::deadline(*time, key), None);
+        }
+        Ok(is_current)
+    }
+
+    /// No entry on the disk is earlier than this, apart from those that a sweep has taken on.
+    pub fn earliest_due(&self) -> Option<Timestamp> {
+        self.deadlines.stored
+    }
+
+    /// Begins a sweep, which takes on every entry that is on the disk now.
+    pub fn take_earliest_due(&mut self) -> Option<Timestamp> {
+        self.deadlines.stored.take()
+    }
+
+    /// A sweep has met an entry at this time, which may stay.
+    pub fn keep_due(&mut self, time: Timestamp) {
+        self.deadlines.stored = self.deadlines.stored.into_iter().chain([time]).min();
+    }
+
+    /// Gives a salvage its time. A disk is opened with no clock at hand, and until this is called no note is trusted.
+    pub fn date_salvage(&mut self, clock: Timestamp) {
+        if self.deadlines.salvaged == Some(UNDATED) {
+            self.put_salvaged(clock);
+        }
+    }
+
+    fn put_salvaged(&mut self, time: Timestamp) {
+        self.deadlines.salvaged = Some(time);
+        self.staging.set(Bytes::from_static(layout::SALVAGED), Some(time.0.to_be_bytes().to_vec().into()));
+    }
+
+    pub(super) fn restore_deadlines(&mut self, is_salvaged: bool) -> Result<(), StoreUnavailable> {
+        let salvaged = self.staging.get(layout::SALVAGED)?;
+        self.deadlines.salvaged = salvaged
+            .map(|time| time.first_chunk().map_or(UNDATED, |time| Timestamp(u64::from_be_bytes(*time))));
+        self.deadlines.stored = self.due_from(&DueCursor::at(Timestamp(0)), 1)?.pop().map(|due| due.time);
+        if is_salvaged && self.deadlines.stored.is_some() {
+            self.put_salvaged(UNDATED);
+        }
+        Ok(())
+    }
+}
+
+/// A place in the index.
+pub(crate) struct DueCursor(Bytes);
+
+impl DueCursor {
+    pub fn at(time: Timestamp) -> Self {
+        Self(layout::deadlines_from(time))
+    }
+
+    pub fn after(Due { time, key }: &Due) -> Self {
+        Self([&layout::deadline(*time, key)[..], &[0]].concat().into())
+    }
+}

@@ -1,0 +1,321 @@
+//! Carts that have deadlines.
+//!
+//! An expiry is a removal that no client sent, so these carts have no story. Instead, each item that one write adds is
+//! followed through the reads. If a read lacks one that it must reflect, some removal or some deadline has to explain
+//! that. Time is cubic in the operations on one cart, so a workload should spread them over many.
+
+use foldhash::HashMap;
+
+use crate::excuses::Excuses;
+use crate::*;
+
+pub(crate) fn has_deadlines(operations: &[&Operation]) -> bool {
+    operations.iter().any(|operation| lifetime_of(operation).is_some())
+}
+
+/// One cart's history.
+struct Cart<'h> {
+    history: &'h History,
+    excuses: &'h Excuses<'h>,
+    by_id: HashMap<OperationId, &'h Operation>,
+    /// The writes that may have been stored.
+    writes: Vec<&'h Operation>,
+    deadlines: Vec<Deadline<'h>>,
+}
+
+/// A write that sets a deadline, and when that may pass. Both are `Time::MAX` for never.
+struct Deadline<'h> {
+    write: &'h Operation,
+    earliest: Time,
+    latest: Time,
+}
+
+/// What a read, or an owner's final copy, shows.
+struct View<'h> {
+    read: Option<OperationId>,
+    start: Time,
+    end: Time,
+    /// How many owners it heard. It is 0 if it was degraded, and all of them for a final copy.
+    r: u8,
+    contents: &'h Contents,
+}
+
+impl View<'_> {
+    fn shows(&self, item: &str) -> bool {
+        self.contents.iter().any(|(name, _)| name == item)
+    }
+}
+
+pub(crate) fn check_cart(
+    key: &Key,
+    operations: &[&Operation],
+    copies: &[&FinalCopy],
+    history: &History,
+    excuses: &Excuses,
+    verdict: &mut Verdict,
+) {
+    let cart = Cart::new(operations, history, excuses);
+    let mut report = |kind, operation, detail: String| {
+        verdict.anomalies.push(Anomaly { kind, key: key.clone(), operation, detail });
+    };
+    for Deadline { write, latest, .. } in &cart.deadlines {
+        if lifetime_of(write).flatten().is_some() && *latest < cart.asked_for(write) {
+            report(
+                AnomalyKind::ExpiredEarly,
+                Some(write.id),
+                "its deadline is sooner than it asked for".into(),
+            );
+        }
+    }
+    if copies.iter().any(|copy| copy.contents != copies[0].contents) {
+        report(AnomalyKind::Diverged, None, "the owners' copies differ".into());
+    }
+
+    let final_view = |contents| View {
+        read: None,
+        start: Time::MAX - 1,
+        end: Time::MAX - 1,
+        r: history.setup.n,
+        contents,
+    };
+    let mut views: Vec<View> = operations.iter().filter_map(|operation| view_of(operation)).collect();
+    views.extend(copies.first().map(|copy| final_view(&copy.contents)));
+    views.sort_by_key(|view| view.end);
+
+    for (item, add) in cart.items_added_once() {
+        let mut shown_expired: Option<&View> = None;
+        for view in &views {
+            let is_majority = view.r > history.setup.n / 2;
+            if view.shows(item) {
+                let may_be_lost = excuses.first_loss_from(add.start).is_some_and(|loss| loss <= view.end);
+                if let Some(earlier) = shown_expired.filter(|earlier| earlier.end <= view.start)
+                    && is_majority
+                    && !may_be_lost
+                {
+                    let detail = format!("{item} is back, though read {:?} showed it expired", earlier.read);
+                    report(AnomalyKind::Revived, view.read, detail);
+                } else if let Some(deadline) = cart.deadline_outlived(item, add, view).filter(|_| is_majority)
+                {
+                    report(
+                        AnomalyKind::OutlivedDeadline,
+                        view.read,
+                        format!("{item} outlived write {deadline}"),
+                    );
+                }
+            } else if cart.must_reflect(view, add) && !cart.may_be_removed(item, add, view) {
+                match cart.explain_expiry(item, add, view) {
+                    Ok(()) if view.r > 0 && shown_expired.is_none() => {
+                        verdict.coverage.expired_items += 1;
+                        shown_expired = Some(view);
+                    }
+                    Ok(()) => {}
+                    Err(kind) => report(kind, view.read, format!("{item}, from write {}, is gone", add.id)),
+                }
+            }
+        }
+    }
+}
+
+impl<'h> Cart<'h> {
+    fn new(operations: &[&'h Operation], history: &'h History, excuses: &'h Excuses<'h>) -> Self {
+        let may_be_stored = |operation: &&Operation| {
+            matches!(operation.request, Request::Write(_))
+                && matches!(operation.outcome, Outcome::Saved { .. } | Outcome::Refused | Outcome::Unanswered)
+        };
+        let by_id = operations.iter().map(|operation| (operation.id, *operation)).collect();
+        let writes = operations.iter().copied().filter(may_be_stored).collect();
+        let mut cart = Self { history, excuses, by_id, writes, deadlines: Vec::new() };
+        let deadline = |write: &&'h Operation| {
+            let (earliest, latest) = match (lifetime_of(write)?, write.reported) {
+                (None, _) => (Time::MAX, Time::MAX),
+                (Some(_), Some(given)) => (given, given),
+                (Some(_), None) => (cart.asked_for(write), Time::MAX),
+            };
+            Some(Deadline { write, earliest, latest })
+        };
+        cart.deadlines = cart.writes.iter().filter_map(deadline).collect();
+        cart
+    }
+
+    /// The earliest deadline that the write's client can have meant.
+    fn asked_for(&self, write: &Operation) -> Time {
+        let lifetime = lifetime_of(write).flatten().unwrap_or(Time::MAX);
+        self.context_of(write).unwrap_or(write).start.saturating_add(lifetime)
+    }
+
+    fn items_added_once(&self) -> Vec<(&'h str, &'h Operation)> {
+        let mut writers = std::collections::BTreeMap::<&str, Vec<&Operation>>::new();
+        for write in &self.writes {
+            for change in changes_of(write) {
+                if let Change::Add(item, _)
+                | Change::Set(item, _)
+                | Change::Assign(item, _)
+                | Change::Lower(item, _) = change
+                {
+                    writers.entry(item).or_default().push(write);
+                }
+            }
+        }
+        let is_only_added = |item: &str, write: &Operation| {
+            let mut from_the_add =
+                changes_of(write).iter().skip_while(|it| !matches!(it, Change::Add(name, _) if name == item));
+            from_the_add.next().is_some() && !from_the_add.any(|change| removes(change, item))
+        };
+        let once =
+            writers.into_iter().filter(|(item, writes)| writes.len() == 1 && is_only_added(item, writes[0]));
+        once.map(|(item, writes)| (item, writes[0])).collect()
+    }
+
+    fn context_of(&self, write: &Operation) -> Option<&'h Operation> {
+        let Request::Write(Write { context, .. }) = &write.request else { return None };
+        self.by_id.get(context.as_ref()?).copied()
+    }
+
+    /// Whether a write was saved so that a read of `r` owners, which ends by `end`, cannot miss it.
+    fn binds(&self, write: &Operation, r: u8, end: Time) -> bool {
+        let (Request::Write(Write { w, .. }), Outcome::Saved { degraded: false }) =
+            (&write.request, &write.outcome)
+        else {
+            return false;
+        };
+        w + r > self.history.setup.n
+            && self.excuses.may_be_lost_at(write.start, write.end, *w).is_none_or(|lost| lost > end)
+    }
+
+    fn must_reflect(&self, view: &View, write: &Operation) -> bool {
+        write.end <= view.start && self.binds(write, view.r, view.end)
+    }
+
+    /// Whether `later`'s context may hold what `earlier` wrote.
+    fn may_have_seen(&self, later: &Operation, earlier: &Operation) -> bool {
+        let reads_first = matches!(later.request, Request::Write(Write { reads_first: true, .. }));
+        later.id != earlier.id
+            && (reads_first || self.context_of(later).is_some_and(|context| context.end >= earlier.start))
+    }
+
+    fn has_seen(&self, later: &Operation, earlier: &Operation) -> bool {
+        self.context_of(later).and_then(view_of).is_some_and(|context| self.must_reflect(&context, earlier))
+    }
+
+    /// A removal passes on what its context knew to be gone, unless a majority knew that already.
+    fn may_be_removed(&self, item: &str, add: &Operation, view: &View) -> bool {
+        self.writes.iter().any(|write| {
+            let context = self.context_of(write).and_then(view_of);
+            write.start <= view.end
+                && changes_of(write).iter().any(|change| removes(change, item))
+                && self.may_have_seen(write, add)
+                && context.is_none_or(|context| context.shows(item) || context.r <= self.history.setup.n / 2)
+        })
+    }
+
+    /// Fails unless some deadline can have taken the item by the end of the view.
+    fn explain_expiry(&self, item: &str, add: &Operation, view: &View) -> Result<(), AnomalyKind> {
+        let error = self.history.setup.clock_error.unwrap_or(0);
+        let may_have_passed = |deadline: &&Deadline| {
+            deadline.write.start <= view.end
+                && deadline.earliest.saturating_sub(error) <= view.end
+                && !self.is_moved_in_time(deadline, add, view)
+        };
+        let may_take = |Deadline { write, latest, .. }: &Deadline| {
+            let was_shown =
+                self.context_of(write).and_then(view_of).is_none_or(|context| context.shows(item));
+            add.start <= latest.saturating_add(error)
+                || write.id == add.id
+                || (was_shown && self.may_have_seen(write, add))
+        };
+        let mut passed = self.deadlines.iter().filter(may_have_passed).peekable();
+        match passed.peek() {
+            None => Err(AnomalyKind::ExpiredEarly),
+            Some(_) => passed.any(may_take).then_some(()).ok_or(AnomalyKind::ExpiredLateWrite),
+        }
+    }
+
+    /// Whether a write that was saved before the deadline replaced it, or set a later one that nothing can have replaced.
+    fn is_moved_in_time(&self, deadline: &Deadline, add: &Operation, view: &View) -> bool {
+        let error = self.history.setup.clock_error.unwrap_or(0);
+        let majority = self.history.setup.n / 2 + 1;
+        let is_in_time = |write: &Operation| {
+            write.end.saturating_add(error) < deadline.earliest && self.binds(write, majority, view.end)
+        };
+        let replaces = |write: &&Operation| {
+            changes_of(write).iter().any(|change| matches!(change, Change::Expire(_) | Change::Clear))
+                && is_in_time(write)
+                && self.has_seen(write, deadline.write)
+        };
+        // While the item is there, the cart is not empty, and so no read drops the later deadline.
+        let outlasts = |later: &Deadline| {
+            later.earliest.saturating_sub(error) > view.end
+                && is_in_time(later.write)
+                && add.end <= later.write.start
+                && !self.may_be_replaced(later.write, view)
+        };
+        self.writes.iter().any(replaces) || self.deadlines.iter().any(outlasts)
+    }
+
+    fn may_be_replaced(&self, deadline: &Operation, view: &View) -> bool {
+        let replaces = |change: &Change| {
+            matches!(change, Change::Expire(_) | Change::Clear | Change::Remove(_) | Change::Set(_, 0))
+        };
+        self.writes.iter().any(|write| {
+            write.start <= view.end
+                && changes_of(write).iter().any(replaces)
+                && self.may_have_seen(write, deadline)
+        })
+    }
+
+    /// A write whose client knew of the item, and whose deadline must have taken it before the read began.
+    fn deadline_outlived(&self, item: &str, add: &Operation, view: &View) -> Option<OperationId> {
+        let error = self.history.setup.clock_error?;
+        let is_wrong_clock = |fault: &Fault| {
+            matches!(fault.kind, FaultKind::WrongClock(_))
+                && fault.start <= view.end
+                && fault.end >= view.start
+        };
+        let is_past = |deadline: &Deadline| deadline.latest.saturating_add(error) < view.start;
+        if view.read.is_none()
+            || self.history.faults.iter().any(is_wrong_clock)
+            || !self.deadlines.iter().filter(|deadline| deadline.write.start <= view.end).all(is_past)
+        {
+            return None;
+        }
+        let mut writes = self.deadlines.iter().map(|deadline| deadline.write);
+        let knew_item = |write: &Operation| {
+            write.id == add.id
+                || self.context_of(write).and_then(view_of).is_some_and(|context| context.shows(item))
+        };
+        let found = writes.find(|write| {
+            knew_item(write) && self.must_reflect(view, write) && !self.may_be_replaced(write, view)
+        });
+        found.map(|write| write.id)
+    }
+}
+
+fn changes_of(operation: &Operation) -> &[Change] {
+    match &operation.request {
+        Request::Write(write) => &write.changes,
+        Request::Read(_) => &[],
+    }
+}
+
+/// `None` unless the operation sets a deadline, and `Some(None)` if that is never. It must be the last of the changes.
+fn lifetime_of(operation: &Operation) -> Option<Option<Time>> {
+    changes_of(operation).iter().fold(None, |lifetime, change| match change {
+        Change::Expire(lifetime) => Some(*lifetime),
+        _ => lifetime,
+    })
+}
+
+fn removes(change: &Change, item: &str) -> bool {
+    matches!(change, Change::Clear)
+        || matches!(change, Change::Remove(name) | Change::Set(name, 0) if name == item)
+}
+
+fn view_of(operation: &Operation) -> Option<View<'_>> {
+    let (Request::Read(read), Outcome::Shown { contents, degraded, .. }) =
+        (&operation.request, &operation.outcome)
+    else {
+        return None;
+    };
+    let r = if *degraded { 0 } else { read.r };
+    Some(View { read: Some(operation.id), start: operation.start, end: operation.end, r, contents })
+}

@@ -1,0 +1,77 @@
+//! Carts that have deadlines.
+
+use crate::script::*;
+
+/// Reads a cart that shows these items, and has it expire so many seconds later, or never.
+fn expire(script: &mut Script, shown: &str, seconds: Option<u64>) {
+    let deadline = seconds.map(|seconds| script.now() + seconds * SECOND);
+    let read = script.read(shown);
+    let write = script.edit(read, Change::Expire(seconds.map(|seconds| seconds * SECOND)));
+    script.history.operations[write as usize].reported = deadline;
+}
+
+fn mug_for_ten_seconds() -> Script {
+    let mut script = cart();
+    script.history.setup.clock_error = Some(0);
+    script.blind(add("mug", 1));
+    expire(&mut script, "mug", Some(10));
+    script
+}
+
+#[test]
+fn an_item_goes_at_its_deadline_and_no_sooner() {
+    let mut script = mug_for_ten_seconds();
+    assert_eq!((script.if_read("mug"), script.if_read("")), (vec![], vec![ExpiredEarly]));
+    script.wait(10);
+    assert_eq!((script.if_read("mug"), script.if_read("")), (vec![OutlivedDeadline], vec![]));
+    script.fault(FaultKind::WrongClock("a".into()));
+    assert_eq!(script.if_read("mug"), []);
+}
+
+#[test]
+fn a_deadline_is_no_sooner_than_was_asked_for() {
+    let mut script = mug_for_ten_seconds();
+    *script.history.operations.last_mut().unwrap().reported.as_mut().unwrap() -= 1;
+    assert_eq!(script.found(), [ExpiredEarly]);
+}
+
+#[test]
+fn a_deadline_that_was_moved_in_time_takes_nothing() {
+    for seconds in [Some(100), None] {
+        let mut script = mug_for_ten_seconds();
+        expire(&mut script, "mug", seconds);
+        script.wait(10);
+        assert_eq!((script.if_read("mug"), script.if_read("")), (vec![], vec![ExpiredEarly]));
+        script.history.operations.last_mut().unwrap().outcome = DEGRADED;
+        assert_eq!(script.if_read(""), []);
+    }
+}
+
+#[test]
+fn of_concurrent_deadlines_the_later_counts() {
+    let mut script = mug_for_ten_seconds();
+    script.edit(1, Change::Expire(None));
+    script.wait(10);
+    assert_eq!((script.if_read("mug"), script.if_read("")), (vec![], vec![ExpiredEarly]));
+}
+
+#[test]
+fn a_write_made_after_the_deadline_stays() {
+    let mut script = mug_for_ten_seconds();
+    script.blind(add("pen", 1));
+    script.wait(10);
+    script.blind(add("pot", 1));
+    assert_eq!((script.if_read("pot"), script.if_read("")), (vec![], vec![ExpiredLateWrite]));
+    assert_eq!((script.if_left(&["pot"; 3]), script.if_left(&[""; 3])), (vec![], vec![ExpiredLateWrite]));
+}
+
+#[test]
+fn what_was_shown_as_expired_stays_so() {
+    let mut script = mug_for_ten_seconds();
+    script.fault(FaultKind::WrongClock("a".into()));
+    script.wait(10);
+    script.ask(quorum(), "", true, false);
+    assert_eq!(script.if_read("mug"), []);
+    script.read("");
+    assert_eq!(script.if_read("mug"), [Revived]);
+}
