@@ -1,4 +1,4 @@
-//! The disk work that blocks: syncing batches, opening the disk again after a failure, and the scrub.
+//! The disk work that blocks: syncing batches, opening the disk again after a failure, the scrub, and erasing.
 
 use std::io;
 use std::sync::mpsc as blocking;
@@ -21,6 +21,8 @@ const SLOW_COMMIT: Duration = Duration::from_millis(25);
 const SCRUB_STEP_BYTES: u64 = 256 << 10;
 /// A node that has just started has better things to do.
 const FIRST_SCRUB_AFTER: Duration = Duration::from_secs(5);
+/// A node that is restarted again and again must still erase.
+const FIRST_ERASING_AFTER: Duration = Duration::from_secs(600);
 
 /// How fast the disk is read through in search of damage.
 #[derive(Debug, Clone, Copy)]
@@ -45,7 +47,7 @@ enum Job {
 enum Report {
     Committed(Result<(), DiskError>),
     Reopened(Recovered),
-    ScrubFailed,
+    UpkeepFailed,
 }
 
 /// Dropping it waits for the batch in flight.
@@ -56,8 +58,9 @@ pub(crate) struct DiskThreads {
     reports: mpsc::UnboundedReceiver<Report>,
     is_reopening: bool,
     _scrubbing: blocking::Sender<()>,
+    _erasing: blocking::Sender<()>,
     /// Last, so that the channels which end the threads are closed first.
-    _threads: [Joined; 2],
+    _threads: [Joined; 3],
 }
 
 impl DiskThreads {
@@ -65,13 +68,23 @@ impl DiskThreads {
         let (reporter, reports) = mpsc::unbounded_channel();
         let (jobs, job_queue) = blocking::channel();
         let (_scrubbing, stop) = blocking::channel();
+        let (_erasing, stop_erasing) = blocking::channel();
         let worker = || Worker { storage: storage.clone(), reports: reporter.clone() };
-        let (writer, scrubber) = (worker(), worker());
+        let (writer, scrubber, eraser) = (worker(), worker(), worker());
         let _threads = [
             Joined::spawn("disk-writer", move || writer.write(&job_queue))?,
             Joined::spawn("disk-scrub", move || scrubber.scrub(pace, &stop))?,
+            Joined::spawn("disk-eraser", move || eraser.erase(&stop_erasing))?,
         ];
-        Ok(Self { storage: storage.clone(), jobs, reports, is_reopening: false, _scrubbing, _threads })
+        Ok(Self {
+            storage: storage.clone(),
+            jobs,
+            reports,
+            is_reopening: false,
+            _scrubbing,
+            _erasing,
+            _threads,
+        })
     }
 
     pub fn commit(&self, batch: Batch) {
@@ -101,7 +114,7 @@ impl DiskThreads {
                 Report::Committed(Ok(())) => DiskEvent::Synced,
                 Report::Committed(Err(error)) => DiskEvent::Failed(error),
                 // It may have met a disk that has been opened again since. Errors stick, so ask.
-                Report::ScrubFailed => match self.storage.try_get(&[]) {
+                Report::UpkeepFailed => match self.storage.try_get(&[]) {
                     Ok(_) | Err(TryError::WouldWait) => continue,
                     Err(TryError::Disk(error)) => DiskEvent::Failed(error),
                 },
@@ -152,6 +165,18 @@ impl Worker {
         }
     }
 
+    fn erase(&self, stop: &blocking::Receiver<()>) {
+        let interval = self.storage.options().erasing_interval();
+        let mut pause = interval.min(FIRST_ERASING_AFTER);
+        while rest(stop, pause) {
+            pause = interval;
+            if self.storage.erase().is_err() {
+                _ = self.reports.send(Report::UpkeepFailed);
+                pause = interval.min(FIRST_ERASING_AFTER);
+            }
+        }
+    }
+
     fn scrub(&self, pace: Scrub, stop: &blocking::Receiver<()>) {
         let mut pause = FIRST_SCRUB_AFTER;
         while pace.bytes_per_second > 0 && rest(stop, pause) {
@@ -159,7 +184,7 @@ impl Worker {
                 Ok(step) if step.finished_pass => pace.rest_between_passes,
                 Ok(step) => Duration::from_secs_f64(step.bytes as f64 / pace.bytes_per_second as f64),
                 Err(_) => {
-                    _ = self.reports.send(Report::ScrubFailed);
+                    _ = self.reports.send(Report::UpkeepFailed);
                     LAST_BACKOFF
                 }
             };

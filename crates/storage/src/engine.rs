@@ -3,8 +3,9 @@
 //! A read sees three layers: the buffer that is filling, the one being flushed, and the tables.
 //! Each buffer has its own file of the log. If one fills before the last is flushed, commits wait.
 
+use std::collections::HashSet;
 use std::mem;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
@@ -31,11 +32,26 @@ pub struct Options {
     /// Recent writes, before they become a table. While one buffer is flushed, writes take up to
     /// three and a half times this. The log takes up to four times this on disk.
     pub write_buffer_bytes: usize,
+    /// A value that has been replaced or deleted is in no file after this long, if [`Storage::erase`](crate::Storage::erase)
+    /// is called at every [`Self::erasing_interval`].
+    pub erase_within: Duration,
+}
+
+impl Options {
+    /// One interval takes a change into a table. After half of `erase_within` that table is due to be compacted down to
+    /// the oldest level, and one more interval has RocksDB notice. That leaves a quarter for the compaction itself.
+    pub fn erasing_interval(&self) -> Duration {
+        self.erase_within / 8
+    }
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { cache_bytes: 16 << 20, write_buffer_bytes: 32 << 20 }
+        Self {
+            cache_bytes: 16 << 20,
+            write_buffer_bytes: 32 << 20,
+            erase_within: Duration::from_secs(24 * 3600),
+        }
     }
 }
 
@@ -86,6 +102,14 @@ struct Writer {
     flushed: u64,
     latest_flush: Flush,
     flusher: Option<JoinHandle<()>>,
+}
+
+/// What becomes of the file of the log whose commits a flush has put in the tables.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum OldLog {
+    /// Until it is written over, it can make up for damage to the tables.
+    Keep,
+    Blank,
 }
 
 /// Set when a flush ends, to the last commit that it put in the tables.
@@ -160,7 +184,7 @@ impl Engine {
         let full = self.is_full(&writer);
         let stalled = full && writer.latest_flush.get().is_none();
         if full {
-            self.start_flush(&mut writer)?;
+            self.start_flush(&mut writer, OldLog::Keep)?;
         }
         if let Some(flushed) = writer.latest_flush.get() {
             writer.flushed = flushed.clone()?;
@@ -184,10 +208,10 @@ impl Engine {
     }
 
     /// Waits for the last flush, and starts one for every commit since.
-    fn start_flush(&self, writer: &mut Writer) -> Result<(), DiskError> {
+    fn start_flush(&self, writer: &mut Writer, old_log: OldLog) -> Result<(), DiskError> {
         writer.flushed = writer.latest_flush.wait().clone()?;
         let mark = Mark { last_commit: writer.log.last_commit(), salvaged: false };
-        if mark.last_commit == writer.flushed {
+        if mark.last_commit == writer.flushed && old_log == OldLog::Keep {
             return Ok(());
         }
         writer.join_flusher();
@@ -199,12 +223,15 @@ impl Engine {
         writer.latest_flush = Flush::default();
         let (layers, buffer, flush) =
             (self.layers.clone(), buffers.flushing.clone(), writer.latest_flush.clone());
+        let to_blank = (old_log == OldLog::Blank).then(|| writer.log.other_file());
         let flusher = thread::Builder::new().name("flush".into()).spawn(move || {
             give_way();
             let outcome = layers.tables.flush(&buffer, Some(mark));
             if outcome.is_ok() {
                 layers.buffers.write().flushing = Arc::default();
             }
+            let blank = |path: PathBuf| Log::blank(&path, mark.last_commit).map_err(failed);
+            let outcome = outcome.and_then(|()| to_blank.map_or(Ok(()), blank));
             flush.get_or_init(|| {
                 outcome.and_then(|()| layers.tables.wait_for_compaction()).map(|()| mark.last_commit)
             });
@@ -214,10 +241,28 @@ impl Engine {
         Ok(())
     }
 
+    /// Takes every commit so far into the tables, and out of both files of the log. Commits go on meanwhile.
+    pub fn erase(&self) -> Result<(), DiskError> {
+        let mut blanked = HashSet::new();
+        // A full buffer may switch the files between two turns, so two turns may not be enough.
+        while blanked.len() < 2 {
+            // Waiting with the lock would hold commits up.
+            let earlier = self.writer.lock().latest_flush.clone();
+            earlier.wait().clone()?;
+            let mut writer = self.writer.lock();
+            self.start_flush(&mut writer, OldLog::Blank)?;
+            blanked.insert(writer.log.other_file());
+            let flush = writer.latest_flush.clone();
+            drop(writer);
+            flush.wait().clone()?;
+        }
+        Ok(())
+    }
+
     /// Makes `folder` an engine that holds every commit so far, while others go on.
     pub fn copy_to(&self, folder: &Path) -> Result<(), DiskError> {
         let mut writer = self.writer.lock();
-        self.start_flush(&mut writer)?;
+        self.start_flush(&mut writer, OldLog::Keep)?;
         let flush = writer.latest_flush.clone();
         drop(writer);
         let last_commit = flush.wait().clone()?;

@@ -5,6 +5,8 @@
 //! `tables` and compacts them. A read looks in the buffer, then in the tables. `engine` ties the
 //! three together, and `journal/storage-engine.md` says why RocksDB's own log is not used.
 //!
+//! What has been replaced or deleted leaves every file within a set time: see [`Options::erase_within`].
+//!
 //! Everything on disk is checksummed. Damage is found at a start, by a read or by the `scrub`, and
 //! is never served. Opening the disk again then runs a `salvage`, which keeps whatever is readable.
 

@@ -36,6 +36,9 @@ const HEADER_BYTES: usize = 40;
 /// A file doubles as it grows, in steps of at most this, which is what one commit may wait for.
 const MAX_GROWTH_BYTES: usize = 1 << 20;
 
+/// Each such write is synced, so that no commit waits behind more than one.
+const BLANKED_AT_ONCE: usize = 256 << 10;
+
 const PUT: u8 = 1;
 const DELETE: u8 = 2;
 const DELETE_RANGE: u8 = 3;
@@ -89,6 +92,24 @@ impl Log {
     pub fn switch_files(&mut self) {
         mem::swap(&mut self.current, &mut self.other);
         self.position = 0;
+    }
+
+    /// The file that is not being written to.
+    pub fn other_file(&self) -> PathBuf {
+        self.other.path.clone()
+    }
+
+    /// Writes zeros over a file that is not in use, whose commits up to `flushed` are all in the tables. It leaves one
+    /// empty record, as a new log has.
+    pub fn blank(path: &Path, flushed: u64) -> io::Result<()> {
+        let (mut file, mut scratch) = (LogFile::open(path)?, Vec::new());
+        file.write(0, Header { number: flushed, flushed }, iter::empty(), &mut scratch)?;
+        for start in (PAGE..file.bytes).step_by(BLANKED_AT_ONCE) {
+            let zeros = zeroed_pages(&mut scratch, BLANKED_AT_ONCE.min(file.bytes - start));
+            file.file.write_all_at(zeros, start as u64)?;
+            file.file.sync_data()?;
+        }
+        Ok(())
     }
 
     pub fn last_commit(&self) -> u64 {

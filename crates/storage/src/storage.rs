@@ -112,6 +112,15 @@ impl Storage {
         Ok(())
     }
 
+    /// Blanks the log, and has RocksDB compact the tables that have grown old. See [`Options::erase_within`].
+    pub fn erase(&self) -> Result<(), DiskError> {
+        self.guarded(|open| open.engine.erase())
+    }
+
+    pub fn options(&self) -> &Options {
+        &self.0.options
+    }
+
     /// Verifies about `budget_bytes` more of the disk. The caller sets the pace.
     pub fn scrub(&self, budget_bytes: u64) -> Result<Scrubbed, DiskError> {
         self.guarded(|open| {

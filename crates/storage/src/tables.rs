@@ -234,6 +234,8 @@ fn tuning(options: &Options) -> Result<rocksdb::Options, DiskError> {
     ]);
     // Handed-off hints leave runs of tombstones that every later scan would have to step over.
     tuning.add_compact_on_deletion_collector_factory(16_384, 8_192, 0.0);
+    // A table this old is compacted level by level, until it has met every older value of its keys.
+    tuning.set_ttl((options.erase_within.as_secs() / 2).max(1));
     // Written out as they go, tables do not hold up the log's syncs with one big one at their end.
     tuning.set_bytes_per_sync(1 << 20);
 

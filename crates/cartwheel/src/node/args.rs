@@ -124,6 +124,9 @@ struct Background {
     /// The rest between two such passes
     #[arg(long, value_name = "SECONDS", default_value_t = 3600, value_parser = value_parser!(u32).range(1..))]
     scrub_interval: u32,
+    /// What has been deleted or has expired is in none of this node's files after this long
+    #[arg(long, value_name = "SECONDS", default_value_t = 86_400, value_parser = value_parser!(u32).range(8..))]
+    erase_within: u32,
 }
 
 fn mebibytes() -> clap::builder::RangedU64ValueParser {
@@ -160,6 +163,7 @@ impl Args {
         cartwheel_storage::Options {
             cache_bytes: (self.memory.block_cache_mib * MIB) as usize,
             write_buffer_bytes: (self.memory.write_buffer_mib * MIB) as usize,
+            erase_within: Duration::from_secs(self.background.erase_within.into()),
         }
     }
 

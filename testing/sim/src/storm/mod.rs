@@ -17,7 +17,7 @@ mod watch;
 
 use std::time::Duration;
 
-use cartwheel_protocol::{Reads, KindSent, Settings};
+use cartwheel_protocol::{KindSent, Reads, Settings};
 use cartwheel_ring::{Member, SLOTS};
 
 use load::Load;
