@@ -50,6 +50,7 @@ pub(crate) struct KeyedRequest {
 /// That one attempt at a write took these dots.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct IdempotencyRecord {
+    /// Nameless, since a record may outlast its cart.
     pub key: Key,
     pub request: KeyedRequest,
     pub allocation: Allocation,

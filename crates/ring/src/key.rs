@@ -33,12 +33,21 @@ pub enum Space {
 #[error("a key must have 1 to {MAX_KEY_BYTES} bytes, and this one has {0}")]
 pub struct WrongKeyLength(pub usize);
 
+/// The first byte of a key that has no name.
+const NAMELESS: u8 = 2;
+
+/// A keyed hash of a key's space and name. Together with its partition, it tells any two keys apart.
+pub type KeyHash = [u8; 12];
+
 /// The name of a cart or an object. Keys sort in no useful order.
+///
+/// A key also has a [nameless](crate::Layout::nameless) form, which is all that disks keep of one that was deleted.
+/// The two forms stand for the same row, but are not equal.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key {
     hash: u64,
     slot: u16,
-    /// The space, then the name.
+    /// The space, then the name. For a nameless key: [`NAMELESS`], the first slot of its partition, and its hash.
     bytes: SmallVec<[u8; 32]>,
 }
 
@@ -53,11 +62,32 @@ impl Key {
         Ok(Self { hash: table_hash(&bytes), slot: slot_of(name), bytes })
     }
 
+    pub(crate) fn nameless(slot: u16, hash: KeyHash) -> Self {
+        let [high, low] = slot.to_be_bytes();
+        let mut bytes = SmallVec::from_slice(&[NAMELESS, high, low]);
+        bytes.extend_from_slice(&hash);
+        // No client can predict this hash, and no cursor shows this part of it.
+        Self { hash: u64::from_le_bytes(*hash.last_chunk().expect("it has 12 bytes")), slot, bytes }
+    }
+
+    /// `None` unless the key is nameless.
+    pub fn key_hash(&self) -> Option<&KeyHash> {
+        self.bytes.last_chunk().filter(|_| self.bytes[0] == NAMELESS)
+    }
+
+    pub fn has_name(&self) -> bool {
+        self.bytes[0] != NAMELESS
+    }
+
     /// The reverse of [`Key::as_bytes`].
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         match bytes {
             [0, name @ ..] => Self::new(Space::Cart, name).ok(),
             [1, name @ ..] => Self::new(Space::Object, name).ok(),
+            [NAMELESS, high, low, hash @ ..] => {
+                let slot = Some(u16::from_be_bytes([*high, *low])).filter(|slot| *slot < SLOTS)?;
+                Some(Self::nameless(slot, hash.try_into().ok()?))
+            }
             _ => None,
         }
     }
@@ -67,12 +97,14 @@ impl Key {
         &self.bytes
     }
 
+    /// A nameless key counts as a cart: nothing is live in its row, so it has no values beside that.
     pub fn space(&self) -> Space {
-        if self.bytes[0] == Space::Cart as u8 { Space::Cart } else { Space::Object }
+        if self.bytes[0] == Space::Object as u8 { Space::Object } else { Space::Cart }
     }
 
+    /// Empty for a nameless key.
     pub fn name(&self) -> &[u8] {
-        &self.bytes[1..]
+        if self.has_name() { &self.bytes[1..] } else { &[] }
     }
 
     pub fn slot(&self) -> u16 {
@@ -100,7 +132,10 @@ impl Hash for Key {
 
 impl fmt::Debug for Key {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:?}({})", self.space(), self.name().escape_ascii())
+        match self.key_hash() {
+            Some(hash) => write!(f, "Nameless({hash:02x?})"),
+            None => write!(f, "{:?}({})", self.space(), self.name().escape_ascii()),
+        }
     }
 }
 

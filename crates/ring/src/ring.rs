@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use crate::location::{Location, Locations};
 use crate::numbering::numbers_of;
 use crate::placement::{Circle, Claimant, Plan};
-use crate::{ClusterHasher, Domain, Key, Member, Members, NodeId, NumberClaim, Partition, SLOTS};
+use crate::{ClusterHasher, Domain, Key, KeyHash, Member, Members, NodeId, NumberClaim, Partition, SLOTS};
 
 /// The shape of a cluster, fixed when it is founded.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -32,7 +32,24 @@ impl Layout {
 
     /// Where a key lies within its partition: its place on disk and in the Merkle tree.
     pub fn position_of(&self, key: &Key) -> u32 {
-        (self.hasher.hash64(Domain::Position, [key.as_bytes()]) >> 32) as u32
+        u32::from_be_bytes(*self.hash_of(key).first_chunk().expect("it has 12 bytes"))
+    }
+
+    /// It begins with the key's position.
+    pub fn hash_of(&self, key: &Key) -> KeyHash {
+        key.key_hash().copied().unwrap_or_else(|| {
+            *self.hasher.hash128(Domain::Position, [key.as_bytes()]).first_chunk().expect("it has 16 bytes")
+        })
+    }
+
+    /// The form of a key by which its row is known on disks and in Merkle trees.
+    pub fn nameless(&self, key: &Key) -> Key {
+        self.key_at(self.partition_of(key), self.hash_of(key))
+    }
+
+    /// The nameless key with this hash, in one of this layout's partitions.
+    pub fn key_at(&self, partition: Partition, hash: KeyHash) -> Key {
+        Key::nameless(partition.0 << (SLOTS.trailing_zeros() - self.partitions.trailing_zeros()), hash)
     }
 
     pub fn partition_of_slot(&self, slot: u16) -> Partition {

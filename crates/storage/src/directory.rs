@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::files::{create_private, failed, list, sync};
 
 /// The version of everything in a data directory, the protocol's keys and rows included.
-const FORMAT: &str = "3";
+const FORMAT: &str = "4";
 const IDENTITY: &str = "identity";
 const ENGINE_PREFIX: &str = "db-";
 

@@ -111,11 +111,12 @@ impl Ledger {
             let row = self.read(disk, key).row;
             account.rows.get(&host).map_or(!row.is_empty(), |old| *old != row).then(|| (key.clone(), row))
         };
-        // Every entry that holds a part of a row has the row's key in its own.
+        // Every entry that holds a part of a row has the hash of the row's key in its own.
         let names =
             |entry: &Bytes, key: &[u8]| entry.windows(key.len()).any(|part| part[0] == key[0] && part == key);
         let is_touched = |key: &Key| {
-            touched.is_none_or(|entries| entries.iter().any(|entry| names(entry, key.as_bytes())))
+            let hash = self.layout.hash_of(key);
+            touched.is_none_or(|entries| entries.iter().any(|entry| names(entry, &hash)))
         };
         self.accounts.iter().filter(|(key, _)| is_touched(key)).filter_map(change).collect()
     }

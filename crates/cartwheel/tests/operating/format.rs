@@ -61,10 +61,17 @@ fn format_2_is_refused_with_advice() -> Result<()> {
     assert_directory_is_refused(&cluster, 2)
 }
 
+/// Its rows lie under their keys' names, where this build would not look for them.
+#[test]
+fn format_3_is_refused_with_advice() -> Result<()> {
+    let cluster = Cluster::plan(Spec { datacenters: vec!["east".into()], ..spec(1) })?;
+    assert_directory_is_refused(&cluster, 3)
+}
+
 #[test]
 fn every_later_format_is_still_understood() -> Result<()> {
     let mut folders: Vec<_> = fs::read_dir(formats())?.flatten().map(|entry| entry.path()).collect();
-    folders.retain(|path| path.is_dir() && !path.ends_with("1") && !path.ends_with("2"));
+    folders.retain(|path| path.is_dir() && !["1", "2", "3"].iter().any(|old| path.ends_with(old)));
     assert!(!folders.is_empty());
     folders.iter().try_for_each(|folder| start_on(folder))
 }

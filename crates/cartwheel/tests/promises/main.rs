@@ -4,6 +4,7 @@ mod carts;
 mod catching_up;
 mod disks;
 mod durability;
+mod erasure;
 mod identity;
 mod membership;
 mod objects;

@@ -127,14 +127,13 @@ impl Sweep {
                 }
             }
         }
-        let are_current = read_all(chosen.iter().map(|due| local.store.check_due(due)))?;
-        let current = chosen.iter().zip(are_current).filter(|(_, is_current)| *is_current);
-        let keys: Vec<Key> = current.map(|(due, _)| due.key.clone()).collect();
+        let keys = read_all(chosen.iter().map(|due| local.store.key_of_due(due)))?;
+        let keys: Vec<Key> = keys.into_iter().flatten().collect();
 
         local.pacer.spend(entries.len() as i64 * cost::SCANNED + keys.len() as i64 * cost::SWEPT);
         entries.first().into_iter().for_each(|first| local.store.keep_due(first.time));
         if let Some(last) = last {
-            (self.next, self.reached) = (DueCursor::after(last), last.time);
+            (self.next, self.reached) = (DueCursor::after(&local.settings.layout, last), last.time);
         }
         Ok(Step { keys, is_last })
     }

@@ -190,7 +190,7 @@ pub(super) fn fields_to_report(writers: &[Writer]) -> SmallVec<[Field; 1]> {
 }
 
 /// Merges the deltas of writers who all have their dots.
-pub(super) fn pack(key: &Key, writers: &[Writer]) -> Packed {
+pub(super) fn pack(local: &Local, key: &Key, writers: &[Writer]) -> Packed {
     let delta =
         Row::merge_all(&mut writers.iter().map(|writer| writer.delta.clone()).collect::<SmallVec<[_; 1]>>());
 
@@ -203,7 +203,7 @@ pub(super) fn pack(key: &Key, writers: &[Writer]) -> Packed {
     let record = |writer: &Writer| {
         Some(IdempotencyRecord {
             request: writer.request?,
-            key: key.clone(),
+            key: local.store.nameless(key),
             allocation: writer.allocation.clone(),
         })
     };

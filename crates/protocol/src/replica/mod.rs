@@ -141,7 +141,7 @@ impl Replica {
         request: &StoreRequest,
     ) -> Result<(), StoreUnavailable> {
         let StoreRequest { id, stamp, ref delta, ref report, ref records, ref twins } = *request;
-        let are_records_sound = records.iter().all(|record| record.key == delta.key);
+        let are_records_sound = records.iter().all(|record| record.key == local.store.nameless(&delta.key));
         let Some(row) = delta.open().filter(|_| are_records_sound) else {
             send_decline(local, from, id, Decline::Malformed);
             return Ok(());

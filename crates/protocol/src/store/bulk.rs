@@ -15,13 +15,13 @@ pub struct StoredCarts {
 }
 
 impl StoredCarts {
-    /// The carts must be distinct, not empty, and of this partition.
+    /// The carts must be distinct, live, with no deadline, and of this partition.
     pub fn new(cluster: &Layout, partition: Partition, carts: impl Iterator<Item = (Key, Row)>) -> Self {
         let (mut trees, mut rows) = (MerkleTrees::new(partition.0 + 1), Vec::new());
         for (key, row) in carts {
             let row = row.encode();
             trees.update(partition, cluster.position_of(&key), Digest::of_row(cluster, &key, &row), 1);
-            rows.push((layout::row(cluster, &key), Bytes::from(row)));
+            rows.push((layout::row(cluster, &key), layout::stored_row(Some(&key), &row)));
         }
         rows.sort_unstable();
         let leaves = trees.take_changed_leaves();

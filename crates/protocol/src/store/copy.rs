@@ -3,9 +3,9 @@
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use cartwheel_causal::{Dot, Row, Span};
+use cartwheel_causal::{Dot, Malformed, Row, Span};
 use cartwheel_disk::{Disk, DiskError, Visitor};
-use cartwheel_ring::{Key, Layout, Partition, Space};
+use cartwheel_ring::{Key, Layout, Space};
 
 use super::layout;
 
@@ -19,14 +19,16 @@ pub struct StoredCopy {
 
 impl StoredCopy {
     pub fn read(disk: &dyn Disk, cluster: &Layout, key: &Key) -> Result<Self, DiskError> {
-        let partition = cluster.partition_of(key);
-        let encoded = disk.get(&layout::row(cluster, key))?.unwrap_or_default();
-        let row = Row::decode(&encoded).map_err(|error| DiskError::Damaged(error.to_string()))?;
+        let value = disk.get(&layout::row(cluster, key))?.unwrap_or_else(|| layout::stored_row(None, &[]));
+        let stored = layout::StoredRow::of(&value).ok_or(Malformed);
+        let row = stored
+            .and_then(|stored| Row::decode(stored.encoded))
+            .map_err(|error| DiskError::Damaged(error.to_string()))?;
         if key.space() == Space::Cart {
             return Ok(Self { row, values: Vec::new() });
         }
-        let row = with_values(&row, partition, key, |from, until, visit| disk.scan(from, until, visit))?;
-        let value = |dot| disk.get(&layout::value(partition, key, dot)).transpose();
+        let row = with_values(&row, cluster, key, |from, until, visit| disk.scan(from, until, visit))?;
+        let value = |dot| disk.get(&layout::value(cluster, key, dot)).transpose();
         Ok(Self {
             values: row
                 .without_duplicates()
@@ -42,11 +44,11 @@ impl StoredCopy {
 /// there and not by the row's dots, of which a damaged row may claim trillions.
 pub(super) fn with_values<E>(
     row: &Row,
-    partition: Partition,
+    cluster: &Layout,
     key: &Key,
     scan: impl FnOnce(&[u8], &[u8], &mut Visitor<'_>) -> Result<(), E>,
 ) -> Result<Row, E> {
-    let [from, until] = [0, u8::MAX].map(|byte| layout::value(partition, key, Dot::from_bytes([byte; 16])));
+    let [from, until] = [0, u8::MAX].map(|byte| layout::value(cluster, key, Dot::from_bytes([byte; 16])));
     let mut present = Row::default();
     scan(&from, &until, &mut |entry, _| {
         if let Some(Dot { lane, counter }) = entry.last_chunk().map(|dot| Dot::from_bytes(*dot))

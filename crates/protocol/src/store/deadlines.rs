@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use cartwheel_causal::{Row, Timestamp};
-use cartwheel_ring::Key;
+use cartwheel_ring::{Key, Layout};
 
 use super::{Store, StoreUnavailable, layout};
 use crate::Map;
@@ -22,6 +22,7 @@ const UNDATED: Timestamp = Timestamp(u64::MAX);
 #[derive(Debug, Clone)]
 pub(crate) struct Due {
     pub time: Timestamp,
+    /// Nameless.
     pub key: Key,
 }
 
@@ -67,7 +68,7 @@ impl Store {
             self.move_entry(key, old_due, due.zip(note));
         }
         if has_expired(new) && !old.covers(&new.dead()) {
-            self.deadlines.unsynced_expiries.insert(key.clone(), self.staging.filling_batch());
+            self.deadlines.unsynced_expiries.insert(self.layout.nameless(key), self.staging.filling_batch());
         }
         Ok(())
     }
@@ -76,7 +77,8 @@ impl Store {
     /// owner, a later read could show the cart again.
     #[inline]
     pub fn has_unsynced_expiry(&self, key: &Key) -> bool {
-        !self.deadlines.unsynced_expiries.is_empty() && self.deadlines.unsynced_expiries.contains_key(key)
+        !self.deadlines.unsynced_expiries.is_empty()
+            && self.deadlines.unsynced_expiries.contains_key(&self.nameless(key))
     }
 
     /// Drops the entry of a row that is being released.
@@ -86,20 +88,20 @@ impl Store {
 
     fn move_entry(&mut self, key: &Key, old_due: Option<Timestamp>, new: Option<(Timestamp, StoredNote)>) {
         if let Some(old_due) = old_due {
-            self.staging.set(layout::deadline(old_due, key), None);
+            self.staging.set(layout::deadline(&self.layout, old_due, key), None);
         }
         if let Some((due, note)) = new {
             let value = match note {
                 StoredNote::WholeCopy => Bytes::new(),
                 StoredNote::Dots(dots) => [&[DOTS][..], &dots.encode()].concat().into(),
             };
-            self.staging.set(layout::deadline(due, key), Some(value));
+            self.staging.set(layout::deadline(&self.layout, due, key), Some(value));
             self.deadlines.filling = self.deadlines.filling.into_iter().chain([due]).min();
         }
     }
 
     fn stored_note(&mut self, key: &Key, due: Timestamp) -> Result<StoredNote, StoreUnavailable> {
-        Ok(match self.staging.get(&layout::deadline(due, key))?.as_deref() {
+        Ok(match self.staging.get(&layout::deadline(&self.layout, due, key))?.as_deref() {
             Some([]) if self.deadlines.salvaged < Some(due) => StoredNote::WholeCopy,
             Some([DOTS, dots @ ..]) => StoredNote::Dots(Row::decode(dots).unwrap_or_default()),
             _ => StoredNote::empty(),
@@ -117,19 +119,20 @@ impl Store {
     pub fn due_from(&mut self, from: &DueCursor, most: usize) -> Result<Vec<Due>, StoreUnavailable> {
         let mut found = Vec::new();
         self.staging.scan(&from.0, &[layout::DEADLINES + 1], &mut |entry, _| {
-            found.extend(layout::parts_of_deadline(entry).map(|(time, key)| Due { time, key }));
+            found.extend(layout::parts_of_deadline(&self.layout, entry).map(|(time, key)| Due { time, key }));
             if found.len() < most { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         Ok(found)
     }
 
-    /// Whether an entry is its row's. One that is not, as a salvage can leave, is dropped.
-    pub fn check_due(&mut self, Due { time, key }: &Due) -> Result<bool, StoreUnavailable> {
+    /// The key of an entry's cart, with its name. An entry that is not its row's, as a salvage can leave, is dropped.
+    pub fn key_of_due(&mut self, Due { time, key }: &Due) -> Result<Option<Key>, StoreUnavailable> {
+        let named = self.with_name(key)?;
         let is_current = falls_due(&*self.row(key)?) == Some(*time);
         if !is_current {
-            self.staging.set(layout::deadline(*time, key), None);
+            self.staging.set(layout::deadline(&self.layout, *time, key), None);
         }
-        Ok(is_current)
+        Ok(is_current.then_some(named))
     }
 
     /// No entry on the disk is earlier than this, apart from those that a sweep has taken on.
@@ -179,7 +182,7 @@ impl DueCursor {
         Self(layout::deadlines_from(time))
     }
 
-    pub fn after(Due { time, key }: &Due) -> Self {
-        Self([&layout::deadline(*time, key)[..], &[0]].concat().into())
+    pub fn after(cluster: &Layout, Due { time, key }: &Due) -> Self {
+        Self([&layout::deadline(cluster, *time, key)[..], &[0]].concat().into())
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! 'a'                                          1, until the leaves that an audit grew are all stored
-//! 'd' due:8 space:1 name                       a cart that falls due then, and the owner's note of it
+//! 'd' due:8 partition:2 hash:12                a cart that falls due then, and the owner's note of it
 //! 'e'                                          when the disk was last salvaged, if it had deadlines then
 //! 'f'                                          1, once the cluster is known to be founded
 //! 'g'                                          the disk's age, which tells the generation of idempotency records
@@ -12,13 +12,14 @@
 //! 'm' node:8                                   a member record
 //! 'n'                                          the sequence number of the next 'u' (u64)
 //! 'o'                                          the incarnation that last used this disk
-//! 'r' partition:2 position:4 space:1 name      a row
+//! 'r' partition:2 hash:12                      a row, behind its key if anything in it is live
 //! 't' partition:2                              this node's ownership of the partition
 //! 'u' partition:2 sequence:8                   idempotency records that are yet to be delivered
-//! 'v' partition:2 length:2 space:1 name dot:16 the value of one object version
+//! 'v' partition:2 hash:12 dot:16               the value of one object version
 //! ```
 //!
-//! Rows sort by position, so the rows under any branch of a tree are one scan.
+//! A key's hash begins with its position, so the rows under any branch of a tree are one scan. A key's name is stored only
+//! with a live row, so a delete erases it.
 
 use std::ops::Range;
 
@@ -55,12 +56,43 @@ fn join(tag: u8, parts: &[&[u8]]) -> Bytes {
 }
 
 pub fn row(cluster: &Layout, key: &Key) -> Bytes {
-    row_at(cluster.partition_of(key), cluster.position_of(key), key)
+    join(ROWS, &[&cluster.partition_of(key).0.to_be_bytes(), &cluster.hash_of(key)])
 }
 
-/// For callers that have the key's position already.
-pub fn row_at(partition: Partition, position: u32, key: &Key) -> Bytes {
-    join(ROWS, &[&partition.0.to_be_bytes(), &position.to_be_bytes(), key.as_bytes()])
+/// The value of a row's entry: the length of the key, the key, and the encoded row. A nameless key takes no bytes.
+pub fn stored_row(key: Option<&Key>, encoded: &[u8]) -> Bytes {
+    let key = key.map_or(&[][..], Key::as_bytes);
+    let value = Vec::with_capacity(1 + usize::from(key.len() >= 128) + key.len() + encoded.len());
+    let mut value = postcard::to_extend(&key.len(), value).expect("a number can be written to memory");
+    value.extend_from_slice(key);
+    value.extend_from_slice(encoded);
+    value.into()
+}
+
+/// The parts of such a value.
+pub struct StoredRow<'a> {
+    /// Empty if nothing is live.
+    pub key: &'a [u8],
+    pub encoded: &'a [u8],
+}
+
+impl<'a> StoredRow<'a> {
+    pub fn of(value: &'a [u8]) -> Option<Self> {
+        let (key, encoded) = postcard::take_from_bytes(value).ok()?;
+        Some(Self { key, encoded })
+    }
+
+    /// With its name, if that is stored.
+    pub fn key_in(&self, cluster: &Layout, entry: &[u8]) -> Option<Key> {
+        if self.key.is_empty() { nameless_key(cluster, entry.get(1..)?) } else { Key::from_bytes(self.key) }
+    }
+}
+
+fn nameless_key(cluster: &Layout, partition_and_hash: &[u8]) -> Option<Key> {
+    let (partition, hash) = partition_and_hash.split_first_chunk()?;
+    let partition =
+        Some(u16::from_be_bytes(*partition)).filter(|partition| *partition < cluster.partitions)?;
+    Some(cluster.key_at(Partition(partition), hash.try_into().ok()?))
 }
 
 /// Sorts before every row at `position`, which may be one past the last.
@@ -73,17 +105,15 @@ pub fn position_of_row(entry: &[u8]) -> Option<u32> {
     Some(u32::from_be_bytes(*entry.get(3..)?.first_chunk()?))
 }
 
-pub fn key_of_row(entry: &[u8]) -> Option<Key> {
-    Key::from_bytes(entry.get(7..)?)
+pub fn value(cluster: &Layout, key: &Key, dot: Dot) -> Bytes {
+    join(VALUES, &[&cluster.partition_of(key).0.to_be_bytes(), &cluster.hash_of(key), &dot.to_bytes()])
 }
 
-pub fn value(partition: Partition, key: &Key, dot: Dot) -> Bytes {
-    let length = key.as_bytes().len() as u16;
-    join(VALUES, &[&partition.0.to_be_bytes(), &length.to_be_bytes(), key.as_bytes(), &dot.to_bytes()])
-}
-
-pub fn deadline(due: Timestamp, key: &Key) -> Bytes {
-    join(DEADLINES, &[&due.0.to_be_bytes(), key.as_bytes()])
+pub fn deadline(cluster: &Layout, due: Timestamp, key: &Key) -> Bytes {
+    join(
+        DEADLINES,
+        &[&due.0.to_be_bytes(), &cluster.partition_of(key).0.to_be_bytes(), &cluster.hash_of(key)],
+    )
 }
 
 /// Sorts before every cart that falls due at that time.
@@ -91,9 +121,9 @@ pub fn deadlines_from(due: Timestamp) -> Bytes {
     join(DEADLINES, &[&due.0.to_be_bytes()])
 }
 
-pub fn parts_of_deadline(entry: &[u8]) -> Option<(Timestamp, Key)> {
+pub fn parts_of_deadline(cluster: &Layout, entry: &[u8]) -> Option<(Timestamp, Key)> {
     let (due, key) = entry.get(1..)?.split_first_chunk()?;
-    Some((Timestamp(u64::from_be_bytes(*due)), Key::from_bytes(key)?))
+    Some((Timestamp(u64::from_be_bytes(*due)), nameless_key(cluster, key)?))
 }
 
 pub fn leaf(partition: Partition, leaf: u8) -> Bytes {

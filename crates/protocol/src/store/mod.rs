@@ -21,10 +21,11 @@ mod survey;
 mod tree;
 mod undelivered;
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cartwheel_causal::{Row, Timestamp};
+use cartwheel_causal::{Dot, Row, Timestamp};
 use cartwheel_disk::{Batch, DiskError, FinishedRead, Read, Urgency};
 use cartwheel_ring::{Key, Layout, Member, Partition, Space};
 
@@ -43,6 +44,7 @@ use self::{
     deadlines::DeadlineIndex,
     decoded::Decoded,
     idempotency::DiskAge,
+    layout::StoredRow,
     staging::WriteBuffer,
     tree::MerkleTrees,
     undelivered::Undelivered,
@@ -58,7 +60,10 @@ const MAX_UNSYNCED_BYTES: usize = 64 << 20;
 pub(crate) struct Store {
     layout: Layout,
     staging: WriteBuffer,
+    /// By nameless key, so that both forms of a key find the same row.
     cache: Cache,
+    /// One request looks its key up several times, and hashes it once.
+    last_hashed: RefCell<Option<Hashed>>,
     decoded: Decoded,
     trees: MerkleTrees,
     age: DiskAge,
@@ -73,6 +78,12 @@ pub(crate) struct Store {
     unstored_trees: u16,
 }
 
+/// A key in both its forms.
+struct Hashed {
+    key: Key,
+    nameless: Key,
+}
+
 /// A copy, after a merge.
 pub(crate) struct Merged {
     pub row: Arc<Row>,
@@ -85,6 +96,7 @@ impl Store {
         Self {
             staging: WriteBuffer::default(),
             cache: Cache::new(cache_bytes),
+            last_hashed: RefCell::default(),
             decoded: Decoded::default(),
             trees: MerkleTrees::new(layout.partitions),
             age: DiskAge::default(),
@@ -126,15 +138,46 @@ impl Store {
         self.staging.set(Bytes::from_static(layout::NOTHING), None);
     }
 
+    /// As [`Layout::nameless`].
+    #[inline]
+    pub fn nameless(&self, key: &Key) -> Key {
+        let mut last = self.last_hashed.borrow_mut();
+        match &*last {
+            _ if !key.has_name() => self.layout.nameless(key),
+            Some(last) if last.key == *key => last.nameless.clone(),
+            _ => {
+                last.insert(Hashed { key: key.clone(), nameless: self.layout.nameless(key) }).nameless.clone()
+            }
+        }
+    }
+
+    /// The key with its name, if it has one or its row does.
+    fn with_name(&mut self, key: &Key) -> Result<Key, StoreUnavailable> {
+        if key.has_name() {
+            return Ok(key.clone());
+        }
+        let value = self.staging.get(&layout::row(&self.layout, key))?.unwrap_or_default();
+        Ok(StoredRow::of(&value)
+            .and_then(|stored| Key::from_bytes(stored.key))
+            .unwrap_or_else(|| key.clone()))
+    }
+
     /// The encoded row; empty if the key is unknown.
     pub fn encoded_row(&mut self, key: &Key) -> Result<Bytes, StoreUnavailable> {
         if !self.is_open() {
             return Err(StoreUnavailable);
         }
+        let key = &self.nameless(key);
         if let Some(row) = self.cache.get(key) {
             return Ok(row.encoded);
         }
-        let encoded = self.staging.get(&layout::row(&self.layout, key))?.unwrap_or_default();
+        let encoded = match self.staging.get(&layout::row(&self.layout, key))? {
+            None => Bytes::new(),
+            Some(value) => match StoredRow::of(&value) {
+                Some(stored) => value.slice_ref(stored.encoded),
+                None => return Err(self.staging.damaged("a stored key cannot be decoded")),
+            },
+        };
         let digest = Digest::of_row(&self.layout, key, &encoded);
         self.cache.misses += 1;
         self.cache.put(key, Cached { encoded: encoded.clone(), digest });
@@ -143,6 +186,7 @@ impl Store {
 
     /// [`Digest::of_row`], with no hashing if these are the very bytes that the store has just given out.
     pub fn digest_of(&self, key: &Key, encoded: &[u8]) -> Digest {
+        let key = &self.nameless(key);
         match self.cache.peek(key) {
             Some(cached) if std::ptr::eq(&*cached.encoded, encoded) => cached.digest,
             _ => Digest::of_row(&self.layout, key, encoded),
@@ -172,15 +216,18 @@ impl Store {
         if row == old {
             return Ok(Merged { row, changed: false });
         }
+        // Repair may bring news of deaths without the name, which this copy must keep for what is still live.
+        let named = (!key.has_name()).then(|| self.with_name(key)).transpose()?;
+        let key = named.as_ref().unwrap_or(key);
         if is_involved(&old) || is_involved(&row) {
             self.index_merge(key, &old, &row, clock)?;
         }
         if key.space() == Space::Object {
-            self.replace_values(parcel, &old, &row);
+            self.replace_values(key, &parcel.values, &old, &row);
         }
         let encoded = Bytes::from(row.encode());
         self.decoded.put(key, &encoded, &row);
-        self.replace(key, &before, encoded);
+        self.replace(key, &before, &row, encoded);
         Ok(Merged { row, changed: true })
     }
 
@@ -196,37 +243,41 @@ impl Store {
         }
         let row = self.decode(key, &before)?;
         if key.space() == Space::Object {
-            self.replace_values(&Parcel::bare(key.clone(), Bytes::new()), &row, &Row::default());
+            self.replace_values(key, &[], &row, &Row::default());
         }
         self.index_release(key, &row);
-        self.replace(key, &before, Bytes::new());
+        self.replace(key, &before, &Row::default(), Bytes::new());
         Ok(Some(row))
     }
 
-    fn replace(&mut self, key: &Key, before: &[u8], after: Bytes) {
+    /// `after` is `row`, encoded. The key's name is stored only if something in that is live.
+    fn replace(&mut self, key: &Key, before: &[u8], row: &Row, after: Bytes) {
+        let (name, key) = (row.live_spans().next().map(|_| key), &self.nameless(key));
         let partition = self.layout.partition_of(key);
         let position = self.layout.position_of(key);
         let digest = Digest::of_row(&self.layout, key, &after);
         let change = self.digest_of(key, before) ^ digest;
         let rows = i64::from(!after.is_empty()) - i64::from(!before.is_empty());
         self.trees.update(partition, position, change, rows);
-        self.staging
-            .set(layout::row_at(partition, position, key), Some(after.clone()).filter(|row| !row.is_empty()));
+        self.staging.set(
+            layout::row(&self.layout, key),
+            (!after.is_empty()).then(|| layout::stored_row(name, &after)),
+        );
         self.cache.put(key, Cached { encoded: after, digest });
     }
 
     /// An object's values lie beside its row, one entry each, so a put costs the same however many
     /// siblings there are.
-    fn replace_values(&mut self, parcel: &Parcel, old: &Row, new: &Row) {
-        let (key, partition) = (&parcel.key, self.layout.partition_of(&parcel.key));
+    fn replace_values(&mut self, key: &Key, values: &[(Dot, Bytes)], old: &Row, new: &Row) {
+        let key = &self.nameless(key);
         for dot in old.live_beyond(new).into_iter().flat_map(|span| span.dots()) {
-            self.staging.set(layout::value(partition, key, dot), None);
+            self.staging.set(layout::value(&self.layout, key, dot), None);
         }
         let born = new.live_beyond(old);
-        for (dot, value) in &parcel.values {
+        for (dot, value) in values {
             let at = born.partition_point(|span| span.bound() <= *dot);
             if born.get(at).is_some_and(|span| span.first() <= *dot) {
-                self.staging.set(layout::value(partition, key, *dot), Some(value.clone()));
+                self.staging.set(layout::value(&self.layout, key, *dot), Some(value.clone()));
             }
         }
     }

@@ -38,12 +38,13 @@ impl Parcel {
         Self { key, row, values: Vec::new() }
     }
 
-    /// The row, if the parcel is sound: no version may become live without its value.
+    /// The row, if the parcel is sound: no version may become live without its value, nor any dot without its key's name.
     pub fn open(&self) -> Option<Row> {
         let row = Row::decode(&self.row).ok()?;
         let is_complete = self.key.space() == Space::Cart
             || row.live_dots(Dot::FIRST).eq(self.values.iter().map(|(dot, _)| *dot));
-        is_complete.then_some(row)
+        let has_what_it_needs = is_complete && (self.key.has_name() || row.live_spans().next().is_none());
+        has_what_it_needs.then_some(row)
     }
 
     pub fn bytes(&self) -> usize {
@@ -99,16 +100,16 @@ impl Store {
         if key.space() == Space::Cart {
             return Ok(page);
         }
-        let partition = self.layout.partition_of(key);
+        let nameless = self.nameless(key);
         let row = self.decode(key, &page.row)?.without(start.unwanted);
         for dot in row.live_dots(start.from) {
             if room == 0 || page.values.len() == PAGE_VERSIONS {
                 page.until = Some(dot);
                 break;
             }
-            let value = self.staging.get(&layout::value(partition, key, dot)).inspect_err(|_| {
+            let value = self.staging.get(&layout::value(&self.layout, &nameless, dot)).inspect_err(|_| {
                 for later in row.live_dots(dot).skip(1).take(VALUES_READ_AHEAD) {
-                    _ = self.staging.get(&layout::value(partition, key, later));
+                    _ = self.staging.get(&layout::value(&self.layout, &nameless, later));
                 }
             })?;
             let value = value.ok_or_else(|| self.staging.damaged("a live version has no value"))?;

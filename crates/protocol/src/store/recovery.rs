@@ -8,6 +8,7 @@ use cartwheel_disk::Disk;
 use cartwheel_ring::{Key, Layout, Member, Members, Partition, Space};
 
 use super::copy::with_values;
+use super::layout::StoredRow;
 use super::{Digest, Store, StoreUnavailable, layout};
 use crate::identity::StoredName;
 use crate::readiness::Ownership;
@@ -130,9 +131,12 @@ impl Store {
             self.staging.drop_range(vec![tag].into(), vec![tag + 1].into());
         }
         let (mut unreadable, mut objects) = (Vec::new(), Vec::new());
-        self.staging.scan_all(layout::ROWS, |entry, row| {
-            let is_readable = Row::decode(row).is_ok_and(|decoded| !decoded.is_empty());
-            let Some(key) = layout::key_of_row(entry).filter(|_| is_readable) else {
+        self.staging.scan_all(layout::ROWS, |entry, value| {
+            let is_readable =
+                |stored: &StoredRow| Row::decode(stored.encoded).is_ok_and(|decoded| !decoded.is_empty());
+            let stored = StoredRow::of(value).filter(is_readable);
+            let Some((key, row)) = stored.and_then(|it| Some((it.key_in(&self.layout, entry)?, it.encoded)))
+            else {
                 unreadable.push(Bytes::copy_from_slice(entry));
                 return Some(());
             };
@@ -170,12 +174,12 @@ impl Store {
 
     fn forget_missing_versions(&mut self, key: &Key) -> Result<bool, StoreUnavailable> {
         let before = self.encoded_row(key)?;
-        let (row, partition) = (self.decode(key, &before)?, self.layout.partition_of(key));
+        let row = self.decode(key, &before)?;
         let kept =
-            with_values(&row, partition, key, |from, until, visit| self.staging.scan(from, until, visit))?;
+            with_values(&row, &self.layout, key, |from, until, visit| self.staging.scan(from, until, visit))?;
         let is_changed = !kept.covers(&row);
         if is_changed {
-            self.replace(key, &before, kept.encode().into());
+            self.replace(key, &before, &kept, kept.encode().into());
         }
         Ok(is_changed)
     }

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use cartwheel_causal::Row;
-use cartwheel_ring::{Key, Layout, Partition};
+use cartwheel_ring::{Key, KeyHash, Layout, Partition};
 use serde::{Deserialize, Serialize};
 
 use super::tree::FANOUT;
@@ -32,25 +32,29 @@ pub(crate) struct Entry {
 
 /// A row that a scan has come to.
 pub(crate) struct Scanned<'a> {
+    /// Nameless if nothing is live.
     pub key: Key,
     pub position: u32,
     pub encoded: &'a [u8],
+    hash: &'a KeyHash,
     layout: &'a Layout,
 }
 
 impl<'a> Scanned<'a> {
     /// `None` if the entry's key makes no sense.
-    fn new(layout: &'a Layout, entry: &[u8], encoded: &'a [u8]) -> Option<Self> {
+    fn new(layout: &'a Layout, entry: &'a [u8], value: &'a [u8]) -> Option<Self> {
+        let stored = layout::StoredRow::of(value)?;
         Some(Self {
-            key: layout::key_of_row(entry)?,
+            key: stored.key_in(layout, entry)?,
             position: layout::position_of_row(entry)?,
-            encoded,
+            encoded: stored.encoded,
+            hash: entry.last_chunk()?,
             layout,
         })
     }
 
     pub fn digest(&self) -> Digest {
-        Digest::of_row(self.layout, &self.key, self.encoded)
+        Digest::of_row_at(self.layout, self.hash, self.encoded)
     }
 }
 

@@ -7,7 +7,7 @@
 use std::ops::{BitXor, BitXorAssign, Range};
 
 use bytes::Bytes;
-use cartwheel_ring::{Domain, Key, Layout, Partition};
+use cartwheel_ring::{Domain, Key, KeyHash, Layout, Partition};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -30,15 +30,21 @@ impl Digest {
     pub const EMPTY: Self = Self(0);
 
     pub fn of_row(layout: &Layout, key: &Key, encoded: &[u8]) -> Self {
+        Self::of_row_at(layout, &layout.hash_of(key), encoded)
+    }
+
+    /// For callers that have the key's hash already.
+    pub fn of_row_at(layout: &Layout, hash: &KeyHash, encoded: &[u8]) -> Self {
         if encoded.is_empty() {
             return Self::EMPTY;
         }
-        Self(layout.hasher.hash64(Domain::Row, [key.as_bytes(), encoded]))
+        Self(layout.hasher.hash64(Domain::Row, [&hash[..], encoded]))
     }
 
     /// Unlike the others, it depends on their order.
     pub fn of_keys<'a>(layout: &Layout, keys: impl IntoIterator<Item = &'a Key>) -> Self {
-        Self(layout.hasher.hash64(Domain::Keys, keys.into_iter().map(Key::as_bytes)))
+        let hashes: Vec<_> = keys.into_iter().map(|key| layout.hash_of(key)).collect();
+        Self(layout.hasher.hash64(Domain::Keys, [hashes.as_flattened()]))
     }
 
     pub fn of_all(digests: impl IntoIterator<Item = Self>) -> Self {

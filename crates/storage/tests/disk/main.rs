@@ -4,6 +4,7 @@ mod backup;
 mod crash;
 mod damage;
 mod directory;
+mod erasure;
 mod fixture;
 mod full;
 mod model;

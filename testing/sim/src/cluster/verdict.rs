@@ -144,6 +144,17 @@ impl Cluster {
         self.machines[host].disk.synced().iter().map(|(key, value)| key.len() + value.len()).collect()
     }
 
+    /// The size of the entries that a machine has synced and that have these bytes, in their key or their value.
+    pub fn bytes_in_entries_with(&self, host: Host, sought: &[u8]) -> usize {
+        let has = |bytes: &[u8]| bytes.windows(sought.len()).any(|window| window == sought);
+        let entries = self.machines[host].disk.synced();
+        entries
+            .iter()
+            .filter(|(key, value)| has(key) || has(value))
+            .map(|(key, value)| key.len() + value.len())
+            .sum()
+    }
+
     /// What a machine has synced of a key.
     pub fn stored(&self, host: Host, key: &Key) -> Row {
         self.ledger.row(host, key)

@@ -11,6 +11,7 @@ mod contexts;
 mod convoys;
 mod deadlines;
 mod dots;
+mod erasure;
 mod expiry;
 mod fences;
 mod full_carts;

@@ -310,7 +310,8 @@ fn store(
     issuer: Option<NodeId>,
 ) -> Stage {
     let report = writers::fields_to_report(riders);
-    let mut storing = Storing::new(local, id, *since, writers::pack(&route.key, riders), route.w, report);
+    let mut storing =
+        Storing::new(local, id, *since, writers::pack(local, &route.key, riders), route.w, report);
     if let Some(stored_on) = riders.first().and_then(|writer| writer.stored_on.as_deref()) {
         storing.fanout.add_known_fallbacks(local.now, stored_on);
     }
