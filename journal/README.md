@@ -17,6 +17,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Retries, by agreeing first](idempotency.md) (superseded): claiming dots on a majority cost a round trip, and doubled writes when no majority was in reach.
 - [Retries, by merging afterwards](twins.md): replicas that meet two attempts at one write make them count once.
 - [Taking one off](lowering.md): a lowering ends units that it saw, where it used to be a `set` that hid adds and outlived a checkout.
+- [Expiry](expiry.md): no clock is believed alone, and an expiry is an ordinary write that ends what two owners held in time.
 - [Old actors](shedding.md): forgetting old tombstones can lose or revive a write, so rows keep them.
 - [Keyed hashes](keyed-hashes.md): a chosen item name could hide a write from repair, so clients' bytes are hashed with SipHash under a secret key.
 - [Large carts](large-carts.md) (superseded): carts of any size were served by storing their fields beside the row.
@@ -64,6 +65,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [The storage engine](storage-engine.md): RocksDB behind our own log takes under half the CPU of plain RocksDB, and a third of fjall's, to rewrite a row.
 - [Disk damage](disk-damage.md): a node rebuilds its database from every block that is still readable.
 - [Data larger than memory](larger-than-memory.md): 20 GB on a node with 2 GiB showed two faults, both caused by the number of rows.
+- [Erasure](erasure.md): rows are stored under a keyed hash, so a delete erases the name too, and old versions leave the files within a day.
 - [Cold reads](cold-reads.md): a step that needs the disk is abandoned and run again, so a slow disk cannot freeze its node.
 
 ## Clients and operators

@@ -80,7 +80,7 @@ fn only_its_owner_can_enter() {
 /// Its table holds rows 0 to 19. Its log rewrites 10 to 29, and deletes row 0 and the range 1..5.
 #[test]
 fn one_written_by_an_earlier_build_still_opens() {
-    let node = Node::copy_of(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-3"));
+    let node = Node::copy_of(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-4"));
     let (storage, found) = node.recover();
     assert!(!storage.is_salvaged());
     assert_eq!(found, (5..30).map(|n| (key(n), value(n, u32::from(n >= 10)))).collect());

@@ -1,0 +1,71 @@
+# Expiry
+
+*2027-01-05. Status: current.*
+
+**Decision.** A deadline is an assignment to a reserved field of its cart. A read that finds it passed checks that with two clocks, and saves an ordinary write before it answers. That write ends
+what the deadline's writer knew of, and what two owners held when the deadline passed. A background sweep reads the carts that no client does.
+
+## The problem
+
+Ten of fourteen real cart and session programs send `EXPIRE` or `SET … EX`. But until now no wall clock decided anything, and that was why a wrong clock could lose no data.
+[The contract](../docs/design.md) asks that, while at most one node's clock is wrong:
+
+1. an expiry is never early;
+2. it never takes a write made after the deadline;
+3. what a read that was not degraded has shown as expired stays so.
+
+The usual design, in which each replica hides and drops a row by its own clock, breaks all three. And the second is hard here for a reason of our own: an add is only a range of
+[dots](rows-and-lanes.md), with no time on it, and it needs no read. So nothing in a row says whether an add came before the deadline or after it.
+
+## The model
+
+[`expiry/model.rs`](../crates/protocol/src/expiry/model.rs) has three owners, one of whose clocks may say anything each time that it is read. A first write sets a deadline, a second adds a line, and a third moves the deadline. Each
+reaches each owner at any time or never, and reads follow one another without end. It has 6.1 million states. The rules below were drafted by hand before it ran. It found no flaw in them, and it shows that none can be dropped:
+
+| Rule | What breaks without it |
+|---|---|
+| Two clocks say that the deadline has passed | A fast clock expires the cart early. |
+| They have said so *before the read begins* | The fast owner replies before the deadline. The deadline is then moved on that owner and the third. The second owner replies after the deadline. Two clocks agree, and neither copy has the move. |
+| Each owner notes what it held when the deadline passed, and a line expires only if two notes have it | A slow clock's note has a line that was added after the deadline. |
+| An owner that hears of a deadline after it has passed notes nothing | That owner and the slow one both vouch for a late line. |
+| A deadline *covers* the dots that its writer saw or made | By the rule above, a deadline that reaches two owners late would expire nothing, and be gone. That is any `SET … PX 1`, and any short session written during an outage. |
+| If the notes leave a line, the third owner is asked | A line that one of the two had missed outlives its cart. |
+| The expiry is saved before it is shown | A later read through a slow clock shows the cart again. |
+| A read that finds an expiry on only some of its copies saves it too | The same, after the first coordinator has crashed. To tell an expiry from any other delete, it leaves its deadline's dot superseded in a second reserved field. |
+
+Our first sketch had only the first, third and seventh of these. The model has no disks and no leases, and three more rules came from reading the code against it:
+
+- An owner does not show an expiry that is not yet on its disk.
+- After a salvage, an owner trusts no note of a deadline that had passed, since the row may be newer than its note.
+- A read under a [lease](leases.md) never shows an expiry by itself, and a read of a majority saves the expiry again, so that it waits for every holder.
+
+Each rule has a story in the simulator and a planted bug that the story catches.
+
+## Where the second clock comes from
+
+The plan was to put a wall-clock sample in every pong and every read reply, and to carry samples forward on the monotonic clock. We did not build that. A sample goes stale in just the cases that matter: a machine
+that is paused or put back to a snapshot has both of its clocks wrong. And a node that has just started has no sample.
+
+Every command that sets a deadline reads its key first in any case. So that read asks the nodes that answer it for their clocks, and the deadline is counted from the second lowest. Nothing is carried forward, and other
+reads carry one empty byte each way. If two clocks are over a second apart the read hears a third, so one fast clock does not make every deadline late. Over HTTP a deadline is therefore a request of its own, and not one of a write's
+changes. That also keeps it out of idempotency records, where a retry with a later time would have passed for a different request.
+
+A `SET … EX` must not be refused while any W nodes are in reach, so its read may find no second clock, even among the fallbacks. It then stores the lifetime alone, and the first sweep that reaches two clocks starts to count it.
+
+A node remembers one thing: the latest time that two clocks have been seen to reach. With that, a read of a cart that is due takes two round trips: one to read, and one to write. Without it, as for the first such cart in a while, it takes four.
+
+## Notes and the sweep
+
+A note is taken lazily. While a copy has not changed since its deadline, the note is the whole copy, and takes no bytes. It is the value of the cart's entry in an index of deadlines, so there is one new kind of entry on the disk, and a lost entry vouches for nothing.
+
+The sweep walks that index under the pacer, and has the coordinator read each cart. One owner is responsible for each partition. The others take over at once if it is down, or ten seconds after their own sweep has passed the cart. The simulator found that a sweep's
+read must be strict: over a link slower than a second every read was degraded, and 11 of the first 830 seeds never swept some cart.
+
+## What it costs
+
+`bench/mass-expiry` measures a sweep under load.
+
+## What is given up
+
+When in doubt, the data stays. A degraded read shows a cart that is past its deadline. And a line that was added after the last `EXPIRE`, and that two owners cannot vouch for, stays for good with no deadline. It cannot be told from a line
+that was added after the deadline. The alternative is a time on every add, which every cart would pay for: adds would no longer join into ranges. Most programs set the deadline with or after each write, and then the deadline covers everything and no note is needed.
