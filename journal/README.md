@@ -78,6 +78,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Grafts](grafts.md): a merged unit's dot is worked out from the guest's, so merges count once with no plan and no idempotency key.
 - [Details that pile up](old-details.md): the replicas report a line's details, and a second write removes the oldest.
 - [Listing keys](listing.md): a cursor is a partition and a position, so a scan can go on through any node while the ring changes.
+- [Importing from Redis](import.md): Redis names the keys that change and each is copied again, so no command is ever replayed.
 - [Abandoned commands](abandoned-commands.md) (superseded): a Redis command had to prove that its client was still there before it removed anything.
 - [Late commands](late-commands.md): those proofs refused good commands, so a node now only looks for closed connections after a pause.
 - [A fast path for HTTP](http-shortcut.md): plain requests bypass hyper, for 16 to 32% more throughput.

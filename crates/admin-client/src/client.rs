@@ -1,10 +1,13 @@
-//! Sends requests to one node, each on a new connection.
+//! Sends requests to one node, each on a new connection unless it is told to keep them.
 
+use std::fmt;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
+use ureq::config::ConfigBuilder;
 use ureq::tls::TlsConfig;
+use ureq::typestate::AgentScope;
 
 use crate::{Metrics, Status, Trust};
 
@@ -28,6 +31,21 @@ pub struct Advice {
     pub when_unauthorized: &'static str,
 }
 
+/// The error for an answer other than 200.
+#[derive(Debug)]
+pub struct Refused {
+    pub status: u16,
+    explanation: String,
+}
+
+impl fmt::Display for Refused {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&self.explanation)
+    }
+}
+
+impl std::error::Error for Refused {}
+
 impl Client {
     /// A client over plain HTTP. `host` is `HOST:PORT`, and `timeout` covers each whole request.
     pub fn new(host: impl ToString, timeout: Duration) -> Self {
@@ -40,14 +58,24 @@ impl Client {
     }
 
     fn with_scheme(scheme: &str, host: &str, tls: TlsConfig, timeout: Duration) -> Self {
-        let config = ureq::Agent::config_builder()
-            .timeout_global(Some(timeout))
-            .http_status_as_error(false)
-            .tls_config(tls)
-            .proxy(None)
-            .max_idle_connections(0);
-        let agent = config.build().into();
+        let agent = config_with(tls).timeout_global(Some(timeout)).max_idle_connections(0).build().into();
         Self { agent, scheme: scheme.into(), host: host.into(), token: None, advice: Advice::default() }
+    }
+
+    /// For many requests: keeps up to so many connections open for the next ones. The timeout then covers each step of a
+    /// request, because one that covers the whole makes the library start a thread for every look-up of the host.
+    pub fn keeping_connections(self, count: usize) -> Self {
+        let (tls, timeout) =
+            (self.agent.config().tls_config().clone(), self.agent.config().timeouts().global);
+        let config = config_with(tls)
+            .timeout_connect(timeout)
+            .timeout_send_request(timeout)
+            .timeout_send_body(timeout)
+            .timeout_recv_response(timeout)
+            .timeout_recv_body(timeout)
+            .max_idle_connections(count)
+            .max_idle_connections_per_host(count);
+        Self { agent: config.build().into(), ..self }
     }
 
     pub fn with_token(self, token: Option<String>) -> Self {
@@ -106,13 +134,19 @@ impl Client {
         let unanswered = || format!("no answer from {scheme}://{host}{}", advice.when_unanswered);
         let mut answer = agent.run(request).with_context(unanswered)?;
         let bytes = answer.body_mut().with_config().read_to_vec().with_context(unanswered)?;
-        match answer.status().as_u16() {
-            200 => Ok(bytes),
-            401 => bail!("{host} wants one of its tokens{}", advice.when_unauthorized),
-            status => {
+        let status = answer.status().as_u16();
+        let explanation = match status {
+            200 => return Ok(bytes),
+            401 => format!("{host} wants one of its tokens{}", advice.when_unauthorized),
+            _ => {
                 let problem: serde_json::Value = serde_json::from_slice(&bytes).unwrap_or_default();
-                bail!("{} ({status})", problem["detail"].as_str().unwrap_or("the request failed"))
+                format!("{} ({status})", problem["detail"].as_str().unwrap_or("the request failed"))
             }
-        }
+        };
+        Err(Refused { status, explanation }.into())
     }
+}
+
+fn config_with(tls: TlsConfig) -> ConfigBuilder<AgentScope> {
+    ureq::Agent::config_builder().http_status_as_error(false).tls_config(tls).proxy(None)
 }

@@ -8,7 +8,7 @@ mod metrics;
 mod status;
 mod trust;
 
-pub use client::{Advice, Client, JSON};
+pub use client::{Advice, Client, JSON, Refused};
 pub use metrics::{Metrics, Sample};
 pub use status::{Member, Status};
 pub use trust::Trust;

@@ -92,8 +92,7 @@ impl Checker {
     ) -> Result<Write, Wrong> {
         let needs_context = match &mut edit {
             Edit::Cart(changes) => {
-                let is_details =
-                    |change: &&Change| matches!(change, Change::Set { field, .. } if !fields::is_item(field));
+                let is_details = |change: &&Change| matches!(change, Change::Set { field, .. } if fields::item_detailed_by(field).is_some());
                 let asked_for = changes.iter().filter(|change| !is_details(change));
                 change_count(asked_for.clone().count())?;
                 let only_adds = { asked_for }.all(|change| matches!(change, Change::Add { .. }));

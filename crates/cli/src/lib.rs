@@ -21,6 +21,7 @@ mod repair;
 mod replicas;
 mod status;
 mod text;
+mod transfer;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -48,6 +49,10 @@ pub enum Command {
     Backup(backup::Backup),
     /// Make a data directory from one node's backup, as part of a new cluster
     Restore(backup::Restore),
+    /// Write every cart, string and object to a file of JSON lines
+    Export(transfer::Export),
+    /// Copy keys in from such a file, or from a live Redis
+    Import(transfer::Import),
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
@@ -64,5 +69,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Pacing(args) => args.run(),
         Command::Backup(args) => args.run(),
         Command::Restore(args) => args.run(),
+        Command::Export(args) => args.run(),
+        Command::Import(args) => args.run(),
     }
 }

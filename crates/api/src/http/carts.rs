@@ -69,7 +69,7 @@ pub struct Cart<'a> {
 }
 
 /// A field's bytes: as text if they are UTF-8, and otherwise in base64.
-#[derive(Serialize, ToSchema)]
+#[derive(Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 enum FieldValue {
     Text(String),
@@ -139,6 +139,17 @@ impl FieldValue {
     fn of(bytes: &[u8]) -> Self {
         str::from_utf8(bytes)
             .map_or_else(|_| Self::Base64(BASE64.encode(bytes)), |text| Self::Text(text.into()))
+    }
+
+    fn check(self) -> Result<Vec<u8>, Wrong> {
+        let bytes = match self {
+            Self::Text(text) => text.into_bytes(),
+            Self::Base64(base64) => {
+                BASE64.decode(base64).or(Err(Wrong::Syntax("a value is not in base64".into())))?
+            }
+        };
+        check::value(&bytes)?;
+        Ok(bytes)
     }
 }
 
@@ -232,7 +243,7 @@ fn assigning_details(change: &Change, details: &RawValue) -> Result<Change, Wron
     let json = details.get();
     match change {
         Change::Add { field, .. } | Change::Set { field, .. }
-            if json.starts_with('{') && json.len() <= MAX_DETAILS_BYTES =>
+            if fields::is_item(field) && json.starts_with('{') && json.len() <= MAX_DETAILS_BYTES =>
         {
             Ok(Change::Set {
                 field: fields::details_of(field),
@@ -261,6 +272,7 @@ struct Fields {
     op: String,
     item: Option<String>,
     quantity: Option<Number>,
+    value: Option<FieldValue>,
     details: Option<Box<RawValue>>,
 }
 
@@ -271,14 +283,21 @@ impl Fields {
         };
         // A client with one type for all changes sends every field. But a clear that names an item may
         // have meant only that one.
-        match (self.op.as_str(), self.item.as_deref(), self.quantity) {
-            ("add", Some(item), Some(quantity)) => check::add(item.as_bytes(), whole(quantity)),
-            ("set", Some(item), Some(quantity)) => check::set(item.as_bytes(), whole(quantity)),
-            ("remove", Some(item), _) => Ok(Change::Remove { field: check::item(item.as_bytes())? }),
-            ("clear", None | Some(""), _) => Ok(Change::Clear),
+        match (self.op.as_str(), self.item.as_deref(), self.quantity, self.value) {
+            ("add", Some(item), Some(quantity), _) => check::add(item.as_bytes(), whole(quantity)),
+            ("set", Some(item), Some(quantity), _) => check::set(item.as_bytes(), whole(quantity)),
+            ("remove", Some(item), ..) => Ok(Change::Remove { field: check::item(item.as_bytes())? }),
+            ("clear", None | Some(""), ..) => Ok(Change::Clear),
+            ("set_value", Some(item), _, Some(value)) => {
+                Ok(Change::Set { field: check::item(item.as_bytes())?, value: value.check()?.into() })
+            }
+            ("set_string", None | Some(""), _, Some(value)) => Ok(Change::Set {
+                field: fields::STRING.into(),
+                value: fields::stored_string(&value.check()?),
+            }),
             _ => Err(Wrong::Syntax(
-                "a change's op must be add or set (with an item and a quantity), remove (with an item) \
-                 or clear (with no item)"
+                "a change's op must be add or set (with an item and a quantity), remove (with an item), \
+                 clear (with no item), set_value (with an item and a value) or set_string (with a value)"
                     .into(),
             )),
         }
@@ -288,7 +307,7 @@ impl Fields {
 /// An item is any text of at most 1,024 bytes.
 #[derive(Serialize, ToSchema)]
 #[schema(as = Change)]
-#[serde(tag = "op", rename_all = "lowercase")]
+#[serde(tag = "op", rename_all = "snake_case")]
 #[expect(dead_code, reason = "it describes what `Fields` reads")]
 enum Shape {
     /// Concurrent adds sum.
@@ -318,4 +337,14 @@ enum Shape {
     },
     /// Takes out every unit that the context saw.
     Clear,
+    /// Like `set`, but with any bytes, as Redis's `HSET`. A 0 is stored, and removes nothing.
+    SetValue {
+        #[schema(max_length = 1024)]
+        item: String,
+        value: FieldValue,
+        #[schema(value_type = Option<Object>)]
+        details: Option<()>,
+    },
+    /// Replaces what the context saw of the string that Redis's `GET` shows.
+    SetString { value: FieldValue },
 }

@@ -7,6 +7,7 @@ mod details;
 mod expiry;
 mod full_carts;
 mod http;
+mod libraries;
 mod listing;
 mod lowering;
 mod merging;
@@ -18,6 +19,7 @@ mod stock;
 mod strangers;
 mod strings;
 mod transactions;
+mod transfer;
 mod versus_redis;
 
 use std::io::{Read, Write};

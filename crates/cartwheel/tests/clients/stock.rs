@@ -35,11 +35,11 @@ impl Program {
         Ok(Self(child, output))
     }
 
-    fn tell(&mut self, line: &str) -> Result<()> {
+    pub fn tell(&mut self, line: &str) -> Result<()> {
         Ok(writeln!(self.0.stdin.as_ref().unwrap(), "{line}")?)
     }
 
-    fn hear(&mut self) -> Result<String> {
+    pub fn hear(&mut self) -> Result<String> {
         let mut line = String::new();
         ensure!(self.1.read_line(&mut line)? > 0, "it has exited");
         Ok(line.trim().into())

@@ -1,0 +1,303 @@
+//! Cartwheel's side of a transfer: listing, reading and replacing keys over HTTP, through whichever nodes answer.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD as BASE64;
+use cartwheel_admin_client::Refused;
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use serde_json::value::RawValue;
+
+use super::in_parallel;
+use super::record::{Blob, Contents, Name, Record};
+use crate::client::{Client, Connection, JSON, fetch_overview};
+
+/// For how long a request is repeated while the cluster cannot serve it.
+const PATIENCE: Duration = Duration::from_secs(120);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// The API's limits on one write, with room to spare.
+const CHANGES_IN_A_WRITE: usize = 1000;
+const BYTES_IN_A_WRITE: usize = 4 << 20;
+/// How many keys are listed, read or written in one batch.
+pub const BATCH_KEYS: usize = 1000;
+
+/// How a transfer reaches the cluster.
+#[derive(clap::Args)]
+pub struct ClusterOptions {
+    /// How many requests to have under way at once. Lower it to spare a busy cluster
+    #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    parallel: u16,
+    #[command(flatten)]
+    pub connection: Connection,
+}
+
+/// A cluster, as a transfer uses it. Every read is strict, so that a stale copy never passes for the truth.
+pub struct Cluster {
+    /// The node that was named, and then all the members.
+    nodes: Vec<Client>,
+    /// Requests go to this one of them, until it fails.
+    current: AtomicUsize,
+    parallel: usize,
+}
+
+/// Which keys to list.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Space {
+    Carts,
+    Objects,
+}
+
+/// One page of a listing.
+pub struct Keys {
+    pub names: Vec<Name>,
+    pub next: Option<u64>,
+    /// From 0 to 1.
+    pub progress: f64,
+}
+
+/// What became of a record.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Outcome {
+    Same,
+    Written,
+    /// Cartwheel cannot hold it, for this reason.
+    Rejected(String),
+}
+
+/// A key as it was read, and the contexts that cover it.
+#[derive(Default)]
+struct Found {
+    contents: Contents,
+    contexts: Vec<String>,
+}
+
+/// A change in a cart write.
+#[derive(Default, Serialize)]
+struct Change<'a> {
+    op: &'static str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    item: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    value: Option<serde_json::Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    details: Option<&'a RawValue>,
+}
+
+impl ClusterOptions {
+    pub fn open(&self) -> Result<Cluster> {
+        let first = self.connection.open()?.keeping_connections(self.parallel.into());
+        let overview = fetch_overview(&first)?;
+        let members = overview.nodes().map(|node| first.at(&node.http_addr));
+        let nodes = [first.clone()].into_iter().chain(members).collect();
+        Ok(Cluster { nodes, current: 0.into(), parallel: self.parallel.into() })
+    }
+}
+
+impl Cluster {
+    pub fn list(&self, space: Space, cursor: u64) -> Result<Keys> {
+        #[derive(Deserialize)]
+        struct Page {
+            keys: Vec<String>,
+            next: Option<u64>,
+            progress: f64,
+        }
+        let (path, name): (_, fn(Blob) -> Name) = match space {
+            Space::Carts => ("carts", Name::Cart),
+            Space::Objects => ("objects", Name::Object),
+        };
+        let page: Page = self.get(&format!("/v1/{path}?strict=true&count={BATCH_KEYS}&cursor={cursor}"))?;
+        let names = page.keys.iter().map(|key| name(Blob(percent_decode_str(key).collect()))).collect();
+        Ok(Keys { names, next: page.next, progress: page.progress })
+    }
+
+    /// Leaves out the keys that do not exist.
+    pub fn read_all(&self, names: &[Name]) -> Result<Vec<Record>> {
+        let read = |name: &Name| Ok(Record { name: name.clone(), contents: self.read(name)?.contents });
+        let mut records = in_parallel(self.parallel, names, read)?;
+        records.retain(|record| !record.contents.is_empty());
+        Ok(records)
+    }
+
+    /// Counts the records that the cluster does not hold as they are.
+    pub fn count_differences(&self, records: &[Record]) -> Result<usize> {
+        let matches = |record: &Record| Ok(self.read(&record.name)?.contents.matches(&record.contents));
+        Ok(in_parallel(self.parallel, records, matches)?.into_iter().filter(|matches| !matches).count())
+    }
+
+    /// Makes each key hold what its record does. No key may be named twice.
+    pub fn reconcile_all(&self, records: &[Record]) -> Result<Vec<Outcome>> {
+        in_parallel(self.parallel, records, |record| match self.reconcile(record) {
+            Err(error) if matches!(status_of(&error), Some(400 | 413 | 414)) => {
+                Ok(Outcome::Rejected(error.to_string()))
+            }
+            outcome => outcome.with_context(|| format!("cannot import {}", record.name)),
+        })
+    }
+
+    fn reconcile(&self, Record { name, contents }: &Record) -> Result<Outcome> {
+        if matches!(name, Name::Cart(key) | Name::Object(key) if key.0.is_empty()) {
+            return Ok(Outcome::Rejected("a key cannot be empty".into()));
+        }
+        let wanted = if contents.has_certainly_expired() { &Contents::default() } else { contents };
+        let found = self.read(name)?;
+        if found.contents.matches(wanted) {
+            return Ok(Outcome::Same);
+        }
+        match name {
+            Name::Cart(_) => self.replace_cart(&path_of(name), found.contexts.concat(), wanted)?,
+            Name::Object(_) => self.replace_object(&path_of(name), &found.contexts, wanted)?,
+        }
+        // It may only have differed because it expired here first, and it will differ again at once.
+        Ok(if wanted.is_about_to_expire() { Outcome::Same } else { Outcome::Written })
+    }
+
+    fn read(&self, name: &Name) -> Result<Found> {
+        match name {
+            Name::Cart(_) => self.read_cart(&path_of(name)),
+            Name::Object(_) => self.read_object(&path_of(name)),
+        }
+    }
+
+    fn read_cart(&self, path: &str) -> Result<Found> {
+        #[derive(Default, Deserialize)]
+        #[serde(default)]
+        struct Cart {
+            items: BTreeMap<String, u64>,
+            values: BTreeMap<String, Blob>,
+            details: BTreeMap<String, Box<RawValue>>,
+            strings: Vec<Blob>,
+            expires_at: Option<u64>,
+            context: String,
+        }
+        let Cart { items, values: mut fields, mut details, mut strings, expires_at, context } =
+            self.get(&format!("{path}?strict=true"))?;
+        fields.extend(items.into_iter().map(|(item, quantity)| (item, Blob(quantity.to_string().into()))));
+        // Details keep their client's white space, and a record must be one line. No JSON string has a raw line break.
+        for details in details.values_mut().filter(|details| details.get().contains(['\r', '\n'])) {
+            *details = RawValue::from_string(details.get().replace(['\r', '\n'], " "))?;
+        }
+        let contents = Contents { fields, details, string: strings.pop(), expires_at, versions: Vec::new() };
+        Ok(Found { contents, contexts: vec![context] })
+    }
+
+    fn read_object(&self, path: &str) -> Result<Found> {
+        #[derive(Deserialize)]
+        struct Page {
+            versions: Vec<Version>,
+            context: String,
+            next: Option<String>,
+        }
+        #[derive(Deserialize)]
+        struct Version {
+            value: String,
+        }
+        let (mut found, mut next) = (Found::default(), Some(String::new()));
+        while let Some(from) = next {
+            let page: Page = self.get(&format!("{path}?strict=true&page={from}"))?;
+            found.contexts.extend((!page.versions.is_empty()).then_some(page.context));
+            for version in page.versions {
+                found.contents.versions.push(Blob(BASE64.decode(version.value)?));
+            }
+            next = page.next;
+        }
+        found.contents.versions.sort_unstable();
+        Ok(found)
+    }
+
+    /// Quantities are set and not added, so a write that is repeated after a lost answer does not double them.
+    fn replace_cart(&self, path: &str, context: String, wanted: &Contents) -> Result<()> {
+        #[derive(Serialize)]
+        struct Body<'a> {
+            context: &'a str,
+            changes: &'a [Box<RawValue>],
+        }
+        let value = |blob: &Blob| Some(json!({"base64": BASE64.encode(&blob.0)}));
+        let fields = wanted.fields.iter().map(|(item, blob)| {
+            let details = wanted.details.get(item).map(|details| &**details);
+            Change { op: "set_value", item: Some(item), value: value(blob), details }
+        });
+        let string = wanted.string.iter().map(|blob| Change {
+            op: "set_string",
+            value: value(blob),
+            ..Change::default()
+        });
+        let changes = [Change { op: "clear", ..Change::default() }].into_iter().chain(fields).chain(string);
+        let changes =
+            changes.map(|change| serde_json::value::to_raw_value(&change)).collect::<Result<Vec<_>, _>>()?;
+
+        let mut rest = &changes[..];
+        while !rest.is_empty() {
+            let mut bytes = 0;
+            let fits = rest.iter().take(CHANGES_IN_A_WRITE).take_while(|change| {
+                bytes += change.get().len();
+                bytes <= BYTES_IN_A_WRITE
+            });
+            let changes;
+            (changes, rest) = rest.split_at(fits.count().max(1));
+            self.write("POST", path, &[JSON], &serde_json::to_vec(&Body { context: &context, changes })?)?;
+        }
+        wanted.expires_at.map_or(Ok(()), |expires_at| {
+            let body = json!({"expires_at": expires_at}).to_string();
+            self.write("PUT", &format!("{path}/deadline?strict=true"), &[JSON], body.as_bytes())
+        })
+    }
+
+    /// The new versions come first, so that an import that is cut short leaves the object with too many and not none.
+    fn replace_object(&self, path: &str, contexts: &[String], wanted: &Contents) -> Result<()> {
+        wanted.versions.iter().try_for_each(|version| self.write("PUT", path, &[], &version.0))?;
+        contexts
+            .iter()
+            .try_for_each(|context| self.write("DELETE", path, &[("cartwheel-context", context)], &[]))
+    }
+
+    fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        self.insist(|node| node.get(path))
+    }
+
+    fn write(&self, method: &str, path: &str, headers: &[(&str, &str)], body: &[u8]) -> Result<()> {
+        let id = format!("{:032x}", rand::random::<u128>());
+        let headers = [headers, &[("idempotency-key", &id)]].concat();
+        self.insist(|node| node.send::<IgnoredAny>(method, path, &headers, body).map(drop))
+    }
+
+    /// Repeats a request, through one node after another, until it is answered with anything but a server's error.
+    fn insist<T>(&self, request: impl Fn(&Client) -> Result<T>) -> Result<T> {
+        let began = Instant::now();
+        loop {
+            let current = self.current.load(Relaxed);
+            match request(&self.nodes[current]) {
+                Err(error)
+                    if status_of(&error).is_none_or(|status| status >= 500) && began.elapsed() < PATIENCE =>
+                {
+                    _ = self.current.compare_exchange(
+                        current,
+                        (current + 1) % self.nodes.len(),
+                        Relaxed,
+                        Relaxed,
+                    );
+                    std::thread::sleep(RETRY_PAUSE);
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+}
+
+fn status_of(error: &anyhow::Error) -> Option<u16> {
+    error.downcast_ref::<Refused>().map(|refused| refused.status)
+}
+
+fn path_of(name: &Name) -> String {
+    match name {
+        Name::Cart(key) => format!("/v1/carts/{}", percent_encode(&key.0, NON_ALPHANUMERIC)),
+        Name::Object(key) => format!("/v1/objects/{}", percent_encode(&key.0, NON_ALPHANUMERIC)),
+    }
+}

@@ -1,0 +1,141 @@
+//! `cartwheel export`.
+//!
+//! The records go to `FILE.partial`, which is renamed when it is whole and has been read back. After each page,
+//! `FILE.progress` says how much of it is good, and where the listing goes on.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::Gauge;
+use super::cluster::{Cluster, ClusterOptions, Space};
+use super::from_file::RecordFile;
+use crate::text::count;
+
+/// The arguments of `cartwheel export`.
+#[derive(clap::Args)]
+pub struct Export {
+    /// The file to write. It must not exist. If an export to it was interrupted, that one is resumed
+    file: PathBuf,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+/// How far an export has got.
+#[derive(Serialize, Deserialize)]
+struct Checkpoint {
+    /// The key space that is being listed, or `None` after the last.
+    space: Option<Space>,
+    cursor: u64,
+    bytes: u64,
+    records: usize,
+}
+
+/// What an export reports.
+#[derive(Serialize)]
+struct Exported {
+    records: usize,
+    /// The records whose keys were written to, deleted or expired between their export and its verification.
+    changed_since: usize,
+}
+
+impl Export {
+    pub fn run(self) -> Result<()> {
+        ensure!(
+            !self.file.exists(),
+            "{} exists already; name another file, or delete it",
+            self.file.display()
+        );
+        let cluster = self.cluster.open()?;
+        let [partial, progress] =
+            ["partial", "progress"].map(|suffix| self.file.with_added_extension(suffix));
+        let records =
+            copy(&cluster, &partial, &progress).context("the export stopped; run it again to resume")?;
+        let exported = Exported { records, changed_since: verify(&cluster, &partial, records)? };
+        fs::rename(&partial, &self.file)?;
+        fs::remove_file(&progress)?;
+        self.cluster.connection.show(&exported, |Exported { records, changed_since }| {
+            say!("Exported {} keys to {}, and read them back.", count(*records), self.file.display());
+            match changed_since {
+                0 => say!("All of them match the cluster."),
+                _ => say!(
+                    "{} have changed since. Stop the writers first for an exact copy.",
+                    count(*changed_since)
+                ),
+            }
+        });
+        Ok(())
+    }
+}
+
+/// Returns the number of records in the file.
+fn copy(cluster: &Cluster, partial: &Path, progress: &Path) -> Result<usize> {
+    let mut at = match fs::read(progress) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            Checkpoint { space: Some(Space::Carts), cursor: 0, bytes: 0, records: 0 }
+        }
+        read => {
+            serde_json::from_slice(&read?).with_context(|| format!("{} is damaged", progress.display()))?
+        }
+    };
+    let mut file = create_private(partial)?;
+    ensure!(
+        file.metadata()?.len() >= at.bytes,
+        "{} has been cut short; delete {} to start again",
+        partial.display(),
+        progress.display()
+    );
+    file.set_len(at.bytes)?;
+    file.seek(SeekFrom::End(0))?;
+    if at.records > 0 {
+        eprintln!("Resuming after {} keys.", count(at.records));
+    }
+
+    let mut gauge = Gauge::new("Exporting")?;
+    while let Some(space) = at.space {
+        let keys = cluster.list(space, at.cursor)?;
+        let mut lines = Vec::new();
+        for record in cluster.read_all(&keys.names)? {
+            serde_json::to_writer(&mut lines, &record)?;
+            lines.push(b'\n');
+            at.records += 1;
+        }
+        file.write_all(&lines).and_then(|()| file.sync_data())?;
+        (at.bytes, at.cursor) = (at.bytes + lines.len() as u64, keys.next.unwrap_or_default());
+        if keys.next.is_none() {
+            at.space = (space == Space::Carts).then_some(Space::Objects);
+        }
+        save(&at, progress)?;
+        gauge.show(keys.progress, format!("{} keys", count(at.records)));
+    }
+    Ok(at.records)
+}
+
+/// Reads the file back, and counts the records that differ from the cluster.
+fn verify(cluster: &Cluster, path: &Path, expected: usize) -> Result<usize> {
+    let (mut file, mut gauge) = (RecordFile::open(path)?, Gauge::new("Verifying")?);
+    let (mut records, mut changed) = (0, 0);
+    while let Some(batch) = file.next_batch()? {
+        (records, changed) = (records + batch.len(), changed + cluster.count_differences(&batch)?);
+        gauge.show(file.progress(), format!("{} keys", count(records)));
+    }
+    ensure!(records == expected, "{} has {records} records, though {expected} were written", path.display());
+    Ok(changed)
+}
+
+/// An export holds every shopper's cart, so only its owner may read it.
+fn create_private(path: &Path) -> Result<File> {
+    use std::os::unix::fs::OpenOptionsExt;
+    let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(path);
+    file.with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn save(checkpoint: &Checkpoint, path: &Path) -> Result<()> {
+    let fresh = path.with_added_extension("new");
+    let mut file = File::create(&fresh)?;
+    file.write_all(&serde_json::to_vec(checkpoint)?).and_then(|()| file.sync_data())?;
+    Ok(fs::rename(fresh, path)?)
+}

@@ -1,0 +1,233 @@
+//! Importing from a live Redis, and following its changes until the switch.
+//!
+//! A change is never replayed. Redis only says which key has changed, and that key is then copied again as it now is. So
+//! the order of changes does not matter, and neither does which commands made them. One batch is copied at a time, so
+//! two copies of one key never race.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+use super::Gauge;
+use super::cluster::{BATCH_KEYS, Cluster, Outcome, Space};
+use super::import::{Examples, Pass, Report, copy_and_verify};
+use super::record::{Blob, Name, Record};
+use super::redis_source::{Held, Redis};
+use crate::text::{count, warn};
+
+/// With more changed keys than this waiting, the import cannot keep up, and stops.
+const MAX_WAITING_KEYS: usize = 5_000_000;
+const IDLE_PAUSE: Duration = Duration::from_millis(20);
+/// The import ends once it has had nothing to write for this long after it was told to.
+const QUIET: Duration = Duration::from_millis(500);
+/// It fails if Redis is still being written to this long after that.
+const LONGEST_FINISH: Duration = Duration::from_secs(30);
+
+/// The arguments of `cartwheel import` that are only for Redis.
+#[derive(Default, PartialEq, Eq, clap::Args)]
+#[command(next_help_heading = "From Redis")]
+pub struct RedisOptions {
+    /// Keep copying Redis's changes, until Ctrl-C or SIGTERM says that its writers have stopped
+    #[arg(long)]
+    follow: bool,
+    /// Import only the keys that begin with this. It may be repeated
+    #[arg(long)]
+    prefix: Vec<String>,
+    /// Delete the keys that Cartwheel has and Redis lacks. Only keys with one of the prefixes, if any are given
+    #[arg(long)]
+    delete_extra: bool,
+}
+
+/// One import from Redis.
+struct Mirror<'a> {
+    cluster: &'a Cluster,
+    redis: Redis,
+    options: &'a RedisOptions,
+    /// The keys that have changed in Redis since they were last copied.
+    waiting: HashSet<Blob>,
+    changes_followed: usize,
+    /// Changed keys that Cartwheel cannot hold.
+    rejected: Examples,
+}
+
+pub fn import(cluster: &Cluster, url: &str, options: &RedisOptions) -> Result<Report> {
+    let mut redis = Redis::connect(url)?;
+    if options.follow {
+        redis.watch(&options.prefix)?;
+    }
+    let mut mirror = Mirror {
+        cluster,
+        redis,
+        options,
+        waiting: HashSet::new(),
+        changes_followed: 0,
+        rejected: Examples::default(),
+    };
+    mirror.run().context("the import stopped; run it again to resume")
+}
+
+impl Mirror<'_> {
+    fn run(&mut self) -> Result<Report> {
+        let mut report = copy_and_verify(|gauge| self.make_pass(gauge))?;
+        report.extra = self.find_extra_keys()?;
+        if self.options.follow && report.ensure_complete().is_ok() {
+            self.follow_until_switch(report.keys)?;
+            report.rejected = std::mem::take(&mut self.rejected);
+        }
+        Ok(Report { changes_followed: self.changes_followed, ..report })
+    }
+
+    fn wants(&self, key: &Blob) -> bool {
+        let prefixes = &self.options.prefix;
+        prefixes.is_empty() || prefixes.iter().any(|prefix| key.0.starts_with(prefix.as_bytes()))
+    }
+
+    /// Goes through all of Redis's keys. One that differs because it has just changed there does not count as written.
+    fn make_pass(&mut self, gauge: &mut Gauge) -> Result<Pass> {
+        let total = self.redis.key_count()?.max(1);
+        let (mut pass, mut scanned, mut cursor) = (Pass::default(), 0, 0);
+        loop {
+            let mut keys;
+            (cursor, keys) = self.redis.scan(cursor)?;
+            scanned += keys.len();
+            keys.retain(|key| self.wants(key));
+            keys.sort_unstable();
+            keys.dedup();
+            let outcomes = self.copy(keys)?;
+            self.collect_changes()?;
+            for (key, outcome) in outcomes {
+                let is_explained = outcome == Outcome::Written && self.waiting.contains(&key);
+                pass.count(&Name::Cart(key), if is_explained { Outcome::Same } else { outcome });
+            }
+            self.copy_changes()?;
+            gauge.show(scanned as f64 / total as f64, pass.to_string());
+            if cursor == 0 {
+                return Ok(pass);
+            }
+        }
+    }
+
+    /// Goes through all of Cartwheel's keys, for those that were deleted in Redis while no import was following it.
+    fn find_extra_keys(&mut self) -> Result<Examples> {
+        let (mut gauge, mut extra) = (Gauge::new("Looking for keys that Redis lacks")?, Examples::default());
+        let mut cursor = Some(0);
+        while let Some(from) = cursor {
+            let page = self.cluster.list(Space::Carts, from)?;
+            let keys = page.names.into_iter().map(|(Name::Cart(key) | Name::Object(key))| key);
+            let keys: Vec<_> = keys.filter(|key| self.wants(key)).collect();
+            let held = self.redis.read(&keys)?;
+            self.collect_changes()?;
+            let is_absent = |held: &Held| matches!(held, Held::Contents(contents) if contents.is_empty());
+            let absent = keys
+                .into_iter()
+                .zip(held)
+                .filter(|(key, held)| is_absent(held) && !self.waiting.contains(key));
+            let absent: Vec<_> = absent.map(|(key, _)| key).collect();
+            if self.options.delete_extra {
+                self.copy(absent)?;
+            } else {
+                // A key may have expired on both sides since it was listed.
+                let records = self.cluster.read_all(&Vec::from_iter(absent.into_iter().map(Name::Cart)))?;
+                records
+                    .iter()
+                    .filter(|record| !record.contents.is_about_to_expire())
+                    .for_each(|it| extra.add(&it.name));
+            }
+            self.copy_changes()?;
+            gauge.show(page.progress, format!("{} found", count(extra.count)));
+            cursor = page.next;
+        }
+        Ok(extra)
+    }
+
+    fn follow_until_switch(&mut self, verified: usize) -> Result<()> {
+        let must_finish = Arc::new(AtomicBool::new(false));
+        for signal in [SIGINT, SIGTERM] {
+            signal_hook::flag::register_conditional_shutdown(signal, 1, must_finish.clone())?;
+            signal_hook::flag::register(signal, must_finish.clone())?;
+        }
+        self.rejected = Examples::default();
+        eprintln!(
+            "Ready to switch: {} keys match. Stop Redis's writers, then press Ctrl-C once.",
+            count(verified)
+        );
+        let mut gauge = Gauge::new("Following")?;
+        let (mut last_write, mut told_to_finish) = (Instant::now(), None);
+        loop {
+            if told_to_finish.is_none() && must_finish.load(Relaxed) {
+                told_to_finish = Some(Instant::now());
+            }
+            self.collect_changes()?;
+            let (waiting, followed_before) = (self.waiting.len(), self.changes_followed);
+            let message =
+                format!("{} changes copied, {} keys waiting", count(followed_before), count(waiting));
+            gauge.show(followed_before.max(1) as f64 / (followed_before + waiting).max(1) as f64, message);
+            self.copy_changes()?;
+            if self.changes_followed > followed_before {
+                last_write = Instant::now();
+            } else if waiting == 0 {
+                std::thread::sleep(IDLE_PAUSE);
+            }
+            let Some(told) = told_to_finish else { continue };
+            if self.waiting.is_empty() && last_write.max(told).elapsed() >= QUIET {
+                return Ok(());
+            }
+            ensure!(told.elapsed() < LONGEST_FINISH, "Redis is still being written to, so do not switch");
+        }
+    }
+
+    fn collect_changes(&mut self) -> Result<()> {
+        if self.options.follow {
+            self.waiting.extend(self.redis.changed_keys()?);
+        }
+        ensure!(self.waiting.len() <= MAX_WAITING_KEYS, "Redis changes too fast to follow; raise --parallel");
+        Ok(())
+    }
+
+    /// Copies every key that is waiting. Those that had to be written wait once more, so that they are read back.
+    fn copy_changes(&mut self) -> Result<()> {
+        let waiting = Vec::from_iter(std::mem::take(&mut self.waiting));
+        for keys in waiting.chunks(BATCH_KEYS) {
+            for (key, outcome) in self.copy(keys.to_vec())? {
+                match outcome {
+                    Outcome::Same => {}
+                    Outcome::Written => {
+                        self.changes_followed += 1;
+                        self.waiting.insert(key);
+                    }
+                    Outcome::Rejected(reason) => {
+                        let example = format!("{}: {reason}", Name::Cart(key));
+                        if self.rejected.count == 0 {
+                            warn(format_args!("Cartwheel cannot hold {example}"));
+                        }
+                        self.rejected.add(example);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes these keys in Cartwheel what they now are in Redis.
+    fn copy(&mut self, keys: Vec<Blob>) -> Result<Vec<(Blob, Outcome)>> {
+        let held = self.redis.read(&keys)?;
+        let (mut outcomes, mut copied, mut records) = (Vec::new(), Vec::new(), Vec::new());
+        for (key, held) in keys.into_iter().zip(held) {
+            match held {
+                Held::Contents(contents) => {
+                    records.push(Record { name: Name::Cart(key.clone()), contents });
+                    copied.push(key);
+                }
+                Held::Unsupported(reason) => outcomes.push((key, Outcome::Rejected(reason.into()))),
+                Held::Elsewhere => {}
+            }
+        }
+        outcomes.extend(copied.into_iter().zip(self.cluster.reconcile_all(&records)?));
+        Ok(outcomes)
+    }
+}
