@@ -33,6 +33,8 @@ their merge is not.
 | Rows without their names and values | They cannot say whether a key is a hash or a string, and deleted keys would have to be sent too. |
 | **The name, type and hash of each live key** | Chosen. About 12 bytes beside the name. If the voters all send the same hash, that settles it. Otherwise the API reads the key, which also repairs it. |
 
+A key whose deadline has passed by any answering owner's clock is read too. So a scan leaves out an expired key whenever a read through the same node would.
+
 Nothing is sent about deleted keys, because a key that is live in a merge is live in one of the copies.
 
 ## How degraded a page may be

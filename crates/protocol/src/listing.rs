@@ -69,6 +69,6 @@ pub struct Listed {
 #[derive(Debug, Clone)]
 pub struct ListedKey {
     pub key: Key,
-    /// `None` if the owners' copies differ. Then only a read can tell whether the key is live.
+    /// `None` if the owners' copies differ, or its deadline may have passed. Then only a read can tell whether the key is live.
     pub key_type: Option<KeyType>,
 }

@@ -13,6 +13,7 @@ const ADVICE: &[(&str, &str)] = &[
     ("setnx", "use SET key value NX, which is no lock"),
     ("getset", "use SET key value GET"),
     ("mset", "send a SET for each key"),
+    ("rename renamenx", "no write spans two keys; write the new key and DEL the old, or use CART.MERGE"),
     ("keys randomkey", "use SCAN"),
 ];
 

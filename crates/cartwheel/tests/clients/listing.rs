@@ -92,6 +92,17 @@ fn a_node_that_missed_some_writes_lists_what_a_read_would_show() -> Result<()> {
 }
 
 #[test]
+fn a_key_is_not_listed_once_its_deadline_has_passed() -> Result<()> {
+    let cluster = three_nodes()?;
+    let (mut redis, lasting) = (redis(&cluster)?, names("lasting:", 50));
+    for_each_key(&mut redis, "SET @ text EX 3600", &lasting)?;
+    for_each_key(&mut redis, "SET @ text PX 200", &names("brief:", 500))?;
+    std::thread::sleep(std::time::Duration::from_millis(201));
+    assert_eq!(scan(&mut redis, "COUNT 1000")?, lasting);
+    Ok(())
+}
+
+#[test]
 fn a_nearly_empty_cluster_with_the_most_partitions_is_scanned_with_few_requests() -> Result<()> {
     let init_args = vec!["--partitions=16384".into()];
     let cluster = Cluster::start(Spec { nodes_per_dc: 1, init_args, ..Spec::new(BINARY) })?;

@@ -16,11 +16,20 @@ use crate::stock::{Program, with_client};
 use crate::{NODE, PATIENCE, assert_has, redis, three_nodes};
 
 pub fn real_redis(cluster: &Cluster) -> Result<(Program, Redis)> {
+    real_redis_in_mode(cluster, "no")
+}
+
+fn real_redis_in_mode(cluster: &Cluster, cluster_enabled: &str) -> Result<(Program, Redis)> {
     let address: SocketAddr = TcpListener::bind((cluster.node(NODE).redis_addr.ip(), 0))?.local_addr()?;
     let (ip, port) = (address.ip().to_string(), address.port().to_string());
     let flags =
         ["--bind", &ip, "--port", &port, "--save", "", "--loglevel", "warning", "--protected-mode", "no"];
-    let server = Program::start(with_client("redis-server").args(flags))?;
+    // A cluster's bus would otherwise take the port that is 10,000 higher, and there may be none.
+    let bus_port = TcpListener::bind((address.ip(), 0))?.local_addr()?.port().to_string();
+    let mode =
+        ["--cluster-enabled", cluster_enabled, "--cluster-port", &bus_port, "--cluster-config-file", &port];
+    let server =
+        Program::start(with_client("redis-server").current_dir(cluster.dir()).args(flags).args(mode))?;
     Ok((server, wait_for("Redis", 5 * PATIENCE, || Redis::connect(address))?))
 }
 
@@ -312,21 +321,73 @@ fn adds_that_overflow_in_a_transaction_fail_alone() -> Result<()> {
     Ok(())
 }
 
-/// A command that is added must be compared with Redis here, unless it has no keys or is Cartwheel's own.
+/// Commands on no key, whose replies must be Redis's.
+const SAME_REPLIES: [&str; 23] = [
+    "PING",
+    "PING é",
+    "PING a b",
+    "ECHO é",
+    "SELECT 0",
+    "CLIENT GETNAME",
+    "CLIENT SETNAME shop",
+    "CLIENT GETNAME",
+    "CONFIG GET maxmemory-policy",
+    "CONFIG GET maxmemor[y]",
+    "CONFIG GET none",
+    "COMMAND INFO none",
+    "EXEC",
+    "DISCARD",
+    "MULTI",
+    "MULTI",
+    "SET k 1",
+    "DISCARD",
+    "DBSIZE",
+    "SCAN 0",
+    "HELLO 4",
+    "AUTH default any",
+    "QUIT",
+];
+/// Commands that describe the server, so that only the kinds of their replies can be the same.
+const SAME_KINDS: [&str; 4] = ["HELLO", "INFO server", "CLIENT ID", "COMMAND COUNT"];
+/// Commands that Redis has only in cluster mode.
+const CLUSTER_REPLIES: [&str; 5] = ["CLUSTER KEYSLOT {ada}é", "READONLY", "READWRITE", "ASKING", "SELECT 1"];
+
 #[test]
-fn every_command_is_documented_and_those_on_keys_are_compared() -> Result<()> {
+fn commands_on_no_key_get_the_same_replies() -> Result<()> {
+    let cluster = crate::one_node(&[])?;
+    for (commands, mode) in [(&SAME_REPLIES[..], "no"), (&CLUSTER_REPLIES, "yes")] {
+        for hello in ["HELLO 2", "HELLO 3"] {
+            let ((_server, mut real), mut ours) = (real_redis_in_mode(&cluster, mode)?, redis(&cluster)?);
+            real.call(hello).and(ours.call(hello))?;
+            for command in SAME_KINDS {
+                let kind =
+                    |redis: &mut Redis| redis.call(command).map(|reply| std::mem::discriminant(&reply));
+                assert_eq!(kind(&mut ours)?, kind(&mut real)?, "{command} after {hello}");
+            }
+            for command in commands {
+                let [got, expected] = [&mut ours, &mut real].map(|redis| redis.call(command).unwrap());
+                assert_eq!(essence("MGET", got), essence("MGET", expected), "{command} after {hello}");
+            }
+        }
+    }
+    Ok(())
+}
+
+/// A command that is added must be compared with Redis here, unless it is Cartwheel's own.
+#[test]
+fn every_command_is_documented_and_compared() -> Result<()> {
     let mut random = StdRng::seed_from_u64(0);
     let compared: Vec<_> = (0..2000).flat_map(|_| random_commands(&mut random)).collect();
     for command in redis(&crate::one_node(&[])?)?.call("COMMAND")?.parts() {
         let name = command.parts()[0].to_string().to_uppercase();
         let page = include_str!("../../../../docs/redis-commands.md");
         assert!(page.contains(&format!("`{name}`")), "docs/redis-commands.md lacks {name}");
-        if command.parts()[3].to_string() != ":0" && !name.contains('.') {
-            assert!(
-                compared.iter().any(|words| words.starts_with(&format!("{name} "))),
-                "{name} is never sent"
-            );
-        }
+        let on_no_key = [&SAME_REPLIES[..], &SAME_KINDS, &CLUSTER_REPLIES].concat();
+        let mut sent = compared.iter().map(String::as_str).chain(on_no_key);
+        assert!(
+            name.contains('.') || sent.any(|words| words.split(' ').next() == Some(&name)),
+            "{name} is never sent"
+        );
     }
     Ok(())
 }

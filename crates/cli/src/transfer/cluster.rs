@@ -155,8 +155,10 @@ impl Cluster {
             Name::Cart(_) => self.replace_cart(&path_of(name), found.contexts.concat(), wanted)?,
             Name::Object(_) => self.replace_object(&path_of(name), &found.contexts, wanted)?,
         }
-        // It may only have differed because it expired here first, and it will differ again at once.
-        Ok(if wanted.is_about_to_expire() { Outcome::Same } else { Outcome::Written })
+        // Clocks differ, so a key that has expired on one side only is no sign of a mistake or of a writer.
+        let is_expiring =
+            wanted.is_about_to_expire() || (wanted.is_empty() && found.contents.is_about_to_expire());
+        Ok(if is_expiring { Outcome::Same } else { Outcome::Written })
     }
 
     fn read(&self, name: &Name) -> Result<Found> {

@@ -131,9 +131,9 @@ impl Listing {
             }
             for (key, copies) in copies {
                 let all_agree = copies.len() == group.answers().count()
-                    && copies.iter().all(|copy| copy.digest == copies[0].digest);
+                    && copies.iter().all(|copy| copy.digest == copies[0].digest && copy.key_type.is_some());
                 let listed =
-                    ListedKey { key: key.clone(), key_type: all_agree.then_some(copies[0].key_type) };
+                    ListedKey { key: key.clone(), key_type: copies[0].key_type.filter(|_| all_agree) };
                 by_place.entry(Place::of(&local.settings.layout, key)).or_default().push(listed);
             }
         }

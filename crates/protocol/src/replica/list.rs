@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use cartwheel_causal::{KeyType, Row};
+use cartwheel_causal::{KeyType, Row, Timestamp};
 use cartwheel_ring::{Key, Partition, Space};
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +10,7 @@ use crate::local::Local;
 use crate::message::Id;
 use crate::readiness::Readiness;
 use crate::store::{Digest, Scanned, StoreUnavailable};
-use crate::{List, Place};
+use crate::{Deadline, List, Place};
 
 /// A row counts once toward the limit, and once more for each so many bytes of its name and of its contents.
 const NAME_BYTES_A_ROW: usize = 64;
@@ -53,7 +53,8 @@ pub(crate) struct KeysHeld {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct LiveKey {
     pub key: Key,
-    pub key_type: KeyType,
+    /// `None` if only a read can tell, because the key's deadline has passed by this replica's clock.
+    pub key_type: Option<KeyType>,
     pub digest: Digest,
 }
 
@@ -79,6 +80,7 @@ fn collect_keys(
     partitions: &[Partition],
     readiness: Readiness,
 ) -> Result<KeysHeld, StoreUnavailable> {
+    let now = local.own_clock();
     let mut rows_left = usize::from(request.limit).clamp(1, List::MAX_LIMIT);
     let (mut held, mut all_scanned) = (KeysHeld { readiness, ..KeysHeld::default() }, Ok(()));
     for &partition in partitions {
@@ -101,7 +103,7 @@ fn collect_keys(
             last_position = Some(row.position);
             let cost = 1 + row.key.name().len() / NAME_BYTES_A_ROW + row.encoded.len() / CONTENT_BYTES_A_ROW;
             rows_left = rows_left.saturating_sub(cost);
-            held.keys.extend(live_key(row, request.space));
+            held.keys.extend(live_key(row, request.space, now));
             ControlFlow::Continue(())
         });
         if scanned.is_err() {
@@ -114,11 +116,17 @@ fn collect_keys(
     all_scanned.map(|()| held)
 }
 
-fn live_key(row: Scanned, space: Space) -> Option<LiveKey> {
-    if row.key.space() != space {
+fn live_key(scanned: Scanned, space: Space, now: Timestamp) -> Option<LiveKey> {
+    if scanned.key.space() != space {
         return None;
     }
-    // A damaged row is listed, since another owner's copy will differ from it, and the key is then read.
-    let key_type = Row::decode(row.encoded).map_or(Some(KeyType::Hash), |row| row.key_type())?;
-    Some(LiveKey { digest: row.digest(), key: row.key, key_type })
+    let key_type = match Row::decode(scanned.encoded) {
+        Ok(row) => {
+            let may_have_expired = matches!(Deadline::of(&row), Some(Deadline::At(time)) if time < now);
+            Some(row.key_type()?).filter(|_| !may_have_expired)
+        }
+        // The read will find the damage.
+        Err(_) => None,
+    };
+    Some(LiveKey { digest: scanned.digest(), key: scanned.key, key_type })
 }

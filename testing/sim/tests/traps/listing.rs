@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cartwheel_protocol::{List, Listed, Place, Refusal};
 use cartwheel_ring::{Key, Partition, Space};
-use cartwheel_sim::{Cluster, Host, Shape, Weather, add, cart, millis, object, put, remove, seconds};
+use cartwheel_sim::{Cluster, Host, Shape, Weather, add, cart, expire, millis, object, put, remove, seconds};
 
 use crate::{beside, cart_bound_for, may_bring_rows, nine, three};
 
@@ -56,6 +56,28 @@ fn a_listing_leaves_out_deleted_keys_and_doubts_those_on_which_the_owners_differ
     assert_eq!(listed(&mut cluster, b).unwrap(), "changed, kept, new");
     assert_eq!(listed(&mut cluster, c).unwrap(), "changed?, deleted late?, kept, new?");
     cluster.release();
+    cluster.finish();
+}
+
+#[test]
+fn a_listing_doubts_a_key_whose_deadline_has_passed_though_one_clock_is_slow() {
+    let (mut cluster, [a, b, _]) = three();
+    for (name, lifetime) in [("brief", seconds(2)), ("lasting", seconds(3600))] {
+        cluster.save(a, &cart(name), add("mug", 1));
+        let read = cluster.read_time(a, &cart(name));
+        cluster.save(a, &cart(name), expire(read, Some(lifetime)));
+    }
+    cluster.run_for(seconds(1));
+    cluster.set_wall_clock(a, -86_400_000);
+    assert_eq!(listed(&mut cluster, a).unwrap(), "brief, lasting");
+    // The sweep would otherwise expire it first.
+    cluster.hold(|packet| packet.kind == "read");
+    cluster.run_for(seconds(2));
+    assert_eq!(listed(&mut cluster, a).unwrap(), "brief?, lasting");
+    cluster.release();
+    assert_eq!(cluster.shows(b, &cart("brief")), "nothing");
+    cluster.run_for(seconds(1));
+    assert_eq!(listed(&mut cluster, a).unwrap(), "lasting");
     cluster.finish();
 }
 
