@@ -64,12 +64,16 @@ pub async fn put_deadline(
     request: Request,
 ) -> Result<Json<DeadlineReceipt>, Problem> {
     let (head, body) = request.into_parts();
-    let millis = |millis: u64| millis.try_into().unwrap_or(i64::MAX);
+    // The OpenAPI document has only signed integers, and the node accepts no more than it describes.
     let when = match serde_json::from_slice(&extract::body(body).await) {
-        Ok(NewDeadline::Seconds(seconds)) => When::In(i64::from(seconds) * 1000),
-        Ok(NewDeadline::Milliseconds(lifetime)) => When::In(millis(lifetime)),
-        Ok(NewDeadline::ExpiresAt(time)) => When::At(millis(time)),
-        Err(_) => {
+        Ok(NewDeadline::Seconds(seconds)) if let Ok(seconds) = i32::try_from(seconds) => {
+            When::In(i64::from(seconds) * 1000)
+        }
+        Ok(NewDeadline::Milliseconds(lifetime)) if let Ok(lifetime) = lifetime.try_into() => {
+            When::In(lifetime)
+        }
+        Ok(NewDeadline::ExpiresAt(time)) if let Ok(time) = time.try_into() => When::At(time),
+        _ => {
             let advice = r#"a body looks like {"seconds": 86400}, or has milliseconds or expires_at instead"#;
             return Err(Wrong::Syntax(advice.into()).into());
         }
