@@ -2,7 +2,7 @@
 
 *2027-01-04. Status: current.*
 
-**Decision.** A node is not ready while it reaches no member although a peer's port is open. Hints are normal, and no longer colour a node
+**Decision.** A node is not ready while it reaches no member on another machine although a peer's port is open. Hints are normal, and no longer colour a node
 or the cluster. Each node keeps half an hour of its own load, which the dashboard gathers once when it opens.
 
 ## Readiness
@@ -19,6 +19,9 @@ it writes that it had to refuse. Peers refuse in silence, on purpose, so that th
 
 The node cannot tell a refusal from a firewall that passes TCP and drops UDP, or from every peer being paused. In all three it can save
 no write at W=2, so the answer names all three.
+
+**What we missed at first.** The rule said "no member", and its test had one node on each machine. Following the runbook with the package showed a machine of two nodes
+with a wrong secret, and both were ready, because they reached each other. Members on the node's own machine no longer count, and `cartwheel status` now gives the reason too.
 
 ## Hints
 

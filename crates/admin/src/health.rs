@@ -18,6 +18,11 @@ pub(crate) fn judge(overview: &Overview) -> Health {
         let needs = "every data center needs its nodes, and they must reach their seeds";
         note(Level::Failing, format!("The cluster is not founded yet: {needs}."));
     }
+    let is_rejected = |node: &&Node| node.vitals.iter().any(|vitals| vitals.rejected);
+    let rejected = Vec::from_iter(overview.nodes().filter(is_rejected).map(|node| node.name.as_str()));
+    if !rejected.is_empty() {
+        note(Level::Failing, format!("Not ready ({}): {}.", some_of(&rejected), cartwheel_runtime::REJECTED));
+    }
     let writable = overview.nodes().filter(|node| node.state > State::DiskFailed).count();
     if writable < shape.w {
         note(Level::Failing, format!("Writes need {} nodes, and {writable} can take them.", shape.w));

@@ -52,6 +52,7 @@ impl Admin {
             settled: status.settled,
             disk_works: status.disk_works,
             tokens_file_fault: self.clients.read().tokens_file_fault,
+            rejected: self.handle.is_rejected(),
             rows: status.owned_rows,
             disk_bytes: self.disk_bytes(),
             backlog: Backlog {

@@ -13,7 +13,7 @@ use serde::Serialize;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const ADVICE: Advice = Advice {
-    when_unanswered: "; name a running node with --addr",
+    when_unanswered: "; name a running node with --addr, and give --tls-ca if it speaks TLS",
     when_unauthorized: ": give it with --token-file, or in CARTWHEEL_TOKEN",
 };
 

@@ -44,7 +44,7 @@ impl Join {
             eprintln!(
                 "{}\n\nA node joins by starting. On its machine, run:\n\n  \
                  cartwheel node --cluster FILE --name {name} --dc {dc} --data-dir DIR \\\n      \
-                 --peer-addr IP:PORT --http-addr IP:PORT --seed {}\n",
+                 --peer-addr IP:PORT --http-addr IP:PORT --seed {} --credential FILE\n",
                 describe(&preview),
                 seed.map_or("HOST:PORT", |seed| &seed.peer_addr),
             );

@@ -281,6 +281,11 @@ impl Node {
         self.local.view.ring()
     }
 
+    /// As [`Status::founded`], and cheap.
+    pub fn is_founded(&self) -> bool {
+        self.local.view.founded
+    }
+
     pub fn is_reachable(&self, member: NodeId) -> bool {
         self.local.is_reachable(member)
     }

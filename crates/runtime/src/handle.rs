@@ -22,7 +22,7 @@ const MAX_WAITING_ERRANDS: usize = 1024;
 const MAX_WAITING_ASIDES: usize = 1024;
 
 /// What an operator is told about a node that [is rejected](Handle::is_rejected).
-pub const REJECTED: &str = "a peer is listening, but none talks to this node. Most likely they reject it: compare its \
+pub const REJECTED: &str = "a peer is listening, but none on another machine talks to this node. Most likely they reject it: compare its \
     cluster file, keys and version with theirs, and read their logs. Otherwise UDP is blocked, or they are all paused";
 
 /// Cheap to clone, and usable from any thread.
@@ -201,7 +201,7 @@ impl Handle {
         self.0.is_name_contested.store(is_contested, Relaxed);
     }
 
-    /// Whether the node reaches no member although one is listening. [`REJECTED`] explains it.
+    /// Whether the node reaches no other machine's member although one is listening. [`REJECTED`] explains it.
     pub fn is_rejected(&self) -> bool {
         self.0.is_rejected.load(Relaxed)
     }

@@ -299,7 +299,7 @@ impl Control {
     pub(crate) fn refuse(&self, from: SocketAddr, reason: &dyn Display) {
         self.count_dropped(Dropped::Stranger);
         if let Some(times) = count_for_log(&self.0.refusals) {
-            tracing::warn!(%from, times, "refused a stranger on the peer port: {reason}");
+            tracing::warn!(source = %from, times, "refused a stranger on the peer port: {reason}");
         }
     }
 }

@@ -61,6 +61,9 @@ pub struct Vitals {
     pub disk_works: bool,
     /// What is wrong with its tokens file. Tokens that have no good line there do not work.
     pub tokens_file_fault: Option<String>,
+    /// It is not ready, because its peers are listening and yet do not talk to it.
+    #[serde(default)]
+    pub rejected: bool,
     /// Rows in owned partitions, deleted keys included.
     pub rows: u64,
     pub disk_bytes: u64,

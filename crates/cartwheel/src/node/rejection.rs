@@ -3,6 +3,8 @@
 //! A node answers a wrong cluster file with silence, as a dead node would. The difference is that its peer port still
 //! takes TCP connections. So a node that reaches no member tries a few of their ports, and if one is open it stops
 //! calling itself ready. A node whose peers are merely down or cut off stays ready: it may be the first of its cluster.
+//!
+//! The nodes of one machine share a cluster file, and so reach each other however wrong it is. They do not count.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -30,12 +32,12 @@ pub async fn watch(handle: Handle, seeds: Vec<Seed>, own: OwnAddresses) {
     let (mut listener, mut silent_checks) = (None, 0u32);
     loop {
         sleep(CHECK_INTERVAL).await;
-        let Ok(members) = handle.with_node(|node, _| addresses_if_alone(node)).await else { return };
+        let Ok(suspects) = handle.with_node(|node, _| suspects_if_alone(node)).await else { return };
         // Link shaping drops messages and leaves the ports open.
         let is_cut_on_purpose = handle.peers().links().iter().any(|link| link.cut);
-        listener = match members.filter(|_| !is_cut_on_purpose) {
+        listener = match suspects.filter(|_| !is_cut_on_purpose) {
             Some(_) if listener.is_some() => first_open(listener, own).await,
-            Some(members) => first_open(choose(members, seeds.clone(), own).await, own).await,
+            Some(suspects) => first_open(choose(suspects, seeds.clone(), own).await, own).await,
             None => None,
         };
         silent_checks = if listener.is_some() { silent_checks.saturating_add(1) } else { 0 };
@@ -46,16 +48,50 @@ pub async fn watch(handle: Handle, seeds: Vec<Seed>, own: OwnAddresses) {
     }
 }
 
-/// The other members' peer addresses, unless one of them is reachable.
-fn addresses_if_alone(node: &cartwheel_protocol::Node) -> Option<Vec<SocketAddr>> {
-    let others = || node.members().present().filter(|(id, _)| *id != node.id());
-    let is_alone = !others().any(|(id, _)| node.is_reachable(id));
-    is_alone.then(|| others().filter_map(|(_, member)| member.peer_addr.parse().ok()).collect())
+/// Where to look for a node that is running and yet does not answer.
+struct Suspects {
+    members: Vec<SocketAddr>,
+    seeds: SuspectSeeds,
 }
 
-async fn choose(members: Vec<SocketAddr>, seeds: Vec<Seed>, own: OwnAddresses) -> Vec<SocketAddr> {
+/// Which of the seeds are suspects. A seed may be this node's own machine, under any of its addresses.
+#[derive(Clone, Copy)]
+enum SuspectSeeds {
+    All,
+    /// The node has no cluster's member list, so its seeds are all that it knows of other machines.
+    AtOtherIps,
+    None,
+}
+
+/// `None` if a member on another machine is reachable.
+fn suspects_if_alone(node: &cartwheel_protocol::Node) -> Option<Suspects> {
+    let machine = &node.members().get(node.id())?.machine;
+    let others = || node.members().present().filter(|(id, _)| *id != node.id());
+    let reached = || others().filter(|(id, _)| node.is_reachable(*id));
+    if reached().any(|(_, member)| member.machine != *machine) {
+        return None;
+    }
+    let reaches_own_machine = reached().next().is_some();
+    let suspects = others().filter(|(_, member)| !reaches_own_machine || member.machine != *machine);
+    let seeds = match reaches_own_machine {
+        false => SuspectSeeds::All,
+        true if node.is_founded() => SuspectSeeds::None,
+        true => SuspectSeeds::AtOtherIps,
+    };
+    Some(Suspects {
+        members: suspects.filter_map(|(_, member)| member.peer_addr.parse().ok()).collect(),
+        seeds,
+    })
+}
+
+async fn choose(suspects: Suspects, seeds: Vec<Seed>, own: OwnAddresses) -> Vec<SocketAddr> {
+    let is_suspect = move |seed: &SocketAddr| match suspects.seeds {
+        SuspectSeeds::All => true,
+        SuspectSeeds::AtOtherIps => own.advertised.is_some_and(|own| own.ip() != seed.ip()),
+        SuspectSeeds::None => false,
+    };
     let resolve_and_choose = move || {
-        let all = seeds.iter().flat_map(Seed::addresses).chain(members);
+        let all = seeds.iter().flat_map(Seed::addresses).filter(is_suspect).chain(suspects.members);
         all.filter(|addr| Some(*addr) != own.advertised).choose_multiple(&mut rand::rng(), PORTS_TRIED)
     };
     spawn_blocking(resolve_and_choose).await.unwrap_or_default()

@@ -111,3 +111,40 @@ fn a_machine_can_lose_its_disk_while_its_data_center_is_cut_off() -> Result<()> 
     }
     Ok(())
 }
+
+/// They share the wrong cluster file, so they do reach each other.
+#[test]
+fn the_nodes_of_a_machine_that_its_peers_reject_are_not_ready_on_old_disks_or_empty_ones() -> Result<()> {
+    let (plan, patience) = (Cluster::plan(spec(2))?, spec(2).patience);
+    let address = |machine: &str, port: u16| SocketAddr::new(plan.node(machine).http_addr.ip(), port);
+    let readiness = |machine: &str, port| {
+        Ok::<_, anyhow::Error>(Client::new(address(machine, port)).get("/health/ready")?.status)
+    };
+    let status =
+        || Command::new(BINARY).args(["status", "--addr", &address("west-1", 8080).to_string()]).output();
+    let _others = [start(&plan, "east-2", 1)?, start(&plan, "central-1", 1)?];
+    let mut west = start(&plan, "west-1", 2)?;
+    wait_for("four settled nodes", patience, || {
+        ensure!(String::from_utf8(status()?.stdout)?.matches(" settled ").count() == 4);
+        Ok(())
+    })?;
+    let mut file = cartwheel_runtime::ClusterFile::load(&plan.cluster_file())?;
+    file.secret = cartwheel_runtime::Secret::generate();
+    file.replace(&plan.cluster_file())?;
+
+    for is_wiped in [false, true] {
+        kill(pid(west.0.id()), Signal::SIGTERM)?;
+        west.0.wait()?;
+        if is_wiped {
+            fs::remove_dir_all(&plan.node("west-1").data_dir)?;
+        }
+        west = start(&plan, "west-1", 2)?;
+        wait_for("both nodes to notice", patience, || {
+            ensure!([readiness("west-1", 8080)?, readiness("west-1", 8081)?] == [503, 503]);
+            ensure!(String::from_utf8(status()?.stdout)?.contains("Not ready (west-1-1, west-1-2)"));
+            Ok(())
+        })?;
+        assert_eq!(readiness("east-2", 8080)?, 200);
+    }
+    Ok(())
+}

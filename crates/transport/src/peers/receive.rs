@@ -143,7 +143,7 @@ impl Peers {
         match arrival {
             Arrival::Connection { socket, from, preamble } => {
                 if self.take_connection(now, socket, &preamble).is_none() {
-                    tracing::debug!(%from, "a TCP connection belongs to no session");
+                    tracing::debug!(source = %from, "a TCP connection belongs to no session");
                     self.control().count_dropped(Dropped::Stranger);
                 }
                 self.report_resets(each);

@@ -104,12 +104,13 @@ async fn a_train_of_tiny_forgeries_costs_no_more_than_one() {
     let session = b.way().datagrams[0][3..11].to_vec();
     let (udp, handshakes) = (UdpSocket::bind("127.0.0.1:0").await.unwrap(), b.control().handshakes());
     let dropped = |node: &Node| Dropped::ALL.map(|reason| node.control().dropped(reason)).iter().sum::<u64>();
-    for (kind, session) in (HELLO..HELLO + 4).flat_map(|kind| [(kind, &session[..]), (kind, &[7; 8])]) {
-        let (forgery, before) = ([&[kind, 39, 0], session, &[9; 28]].concat(), dropped(&b));
-        udp.send_to(&forgery.repeat(1679), b.bound).await.unwrap();
+    for (kind, session) in (HELLO..HELLO + 5).flat_map(|kind| [(kind, &session[..]), (kind, &[7; 8])]) {
+        let (forgery, before) = ([&[kind, 42, 0], session, &[9; 31]].concat(), dropped(&b));
+        udp.send_to(&forgery.repeat(1559), b.bound).await.unwrap();
         a.run_with(&mut b, |b| dropped(b) > before).await;
         assert_eq!(dropped(&b), before + 1);
     }
+    assert!(b.control().dropped(Dropped::Stale) > 0, "no forgery was even taken for a packet");
     assert_eq!(b.control().handshakes(), handshakes);
 }
 
