@@ -55,7 +55,9 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 - [Transport](transport.md): datagrams beat TCP for requests, with read p99 of 38 ms against 70 under packet loss.
 - [The link](link.md): Noise over UDP and TCP costs about half of QUIC's CPU time for a message, and each node has its own key.
+- [Fewer resets](fewer-resets.md): the clock in each nonce lets links outlive a short pause, and a full stream drops one message where it dropped the link.
 - [Revocation](revocation.md): removing a node revokes the credentials that its name had until then, and the node is told why it is refused.
+- [Mixed versions](mixed-versions.md): the handshake states the wire version, and the newer build decides whether the two can work together.
 - [Path MTU](path-mtu.md): datagrams start large, and shrink only when they seem to vanish. The link has a simpler rule now.
 - [Send windows](send-windows.md): large writes wait for room in each stream, where they used to be resent until they were refused.
 - [Markers](markers.md): a background request is resent only when it is proved lost, so a slow link no longer stops catching up.

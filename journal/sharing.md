@@ -43,6 +43,10 @@ each credential has 64 places in the line.
 **TLS handshakes stay on the thread.** We considered a thread of their own. Accepting would then no longer wait for handshakes, so a flood would push honest
 newcomers out of the strangers' places before their hellos were answered. With turns, a flood costs others one slice at each step.
 
+*2027-01-05: they have a thread of their own after all.* The objection is met by having the listener wait for that thread after every 64 connections. The thread runs at a lower
+priority, since a node may be confined to one core. With the node on one core and about 1,200 hellos a second, the median read took 3.9 ms (3.8–4.0) before and 0.8 ms (0.8–0.9) after, in three
+alternating runs on a busy machine. It takes 1.0 ms with no flood.
+
 ## Connections and memory
 
 Fixed shares would waste most of a node on tokens that are not in use, so both are first come, first served until they run short. A full listener closes a

@@ -100,8 +100,9 @@ fn expect_promises_kept(cluster: &mut Cluster, recorder: Recorder) -> Result<Cov
 }
 
 #[test]
-fn every_test_that_the_document_names_exists() -> Result<()> {
-    let document = include_str!("../../../../docs/promises.md");
+fn every_test_that_the_documents_name_exists() -> Result<()> {
+    let document =
+        concat!(include_str!("../../../../docs/promises.md"), include_str!("../../../../SECURITY.md"));
     let is_test_name = |word: &&str| word.matches('_').count() > 2 && !word.contains(char::is_whitespace);
     for name in document.split('`').filter(is_test_name) {
         let mut grep = std::process::Command::new("grep");
@@ -112,7 +113,10 @@ fn every_test_that_the_document_names_exists() -> Result<()> {
             concat!(env!("CARGO_MANIFEST_DIR"), "/.."),
             concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing"),
         ]);
-        ensure!(grep.status()?.success(), "docs/promises.md names {name}, and there is no such test");
+        ensure!(
+            grep.status()?.success(),
+            "docs/promises.md or SECURITY.md names {name}, and there is no such test"
+        );
     }
     Ok(())
 }
