@@ -34,3 +34,9 @@ drain still raise `CartwheelNotSettling`, and `status --wait` still waits for th
 The charts began empty, so an operator who was paged saw nothing of what had caused it. Having one node poll the others all the time would
 have broken the rule that nothing is sent while nobody looks. Instead each node keeps 60 samples of 30 s, about 30 KB. The histograms
 are kept whole, since percentiles of single nodes cannot be added up. The price is that a dead node's past is missing from the charts.
+
+## At 600 nodes
+
+The dashboard's test copies one real node 600 times. On 2027-01-05 we also opened it in Chromium on 600 real nodes, in 15 machines of 40, with one machine stopped. All of it fitted in a window of 1,440 by 1,100 pixels, the
+stopped machine stood out as one block, and the charts showed load that had ended before the page was opened. The nodes shared four cores, so they had 1,024 partitions and were started a machine at a time. Started all at once with
+16,384 partitions, they had not settled after five minutes.
