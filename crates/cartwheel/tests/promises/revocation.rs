@@ -5,11 +5,11 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Result, ensure};
-use cartwheel_harness::Cluster;
+use cartwheel_harness::{Cluster, Recorder, Workload};
 use serde_json::json;
 
 use crate::identity::expect_to_stay_out;
-use crate::{each_cart, expect_on_all_owners, spec};
+use crate::{each_cart, expect_on_all_owners, expect_promises_kept, spec};
 
 const REVOKED: &str = "which revoked its credential";
 
@@ -90,4 +90,27 @@ fn removing_a_node_that_has_left_revokes_its_credential() -> Result<()> {
     cluster.wipe("west-2")?;
     expect_to_stay_out(&with_credential(cluster.command("west-2"), &kept), REVOKED)?;
     cluster.settle()
+}
+
+/// The harness gives the order to the node itself, which must pass it on before its peers shut it out.
+#[test]
+fn a_running_node_is_removed_under_load_and_joins_again() -> Result<()> {
+    let mut cluster = Cluster::start(spec(2))?;
+    let recorder = Recorder::start(cluster.targets(), Workload::default());
+    let shop = |cluster: &mut Cluster| {
+        let wanted = recorder.progress().saved_writes + 200;
+        cluster.wait_for("more writes", |_| {
+            ensure!(recorder.progress().saved_writes > wanted);
+            Ok(())
+        })
+    };
+    shop(&mut cluster)?;
+    cluster.remove("west-2")?;
+    assert_eq!(cluster.expect_departure("west-2")?.code(), Some(3));
+    cluster.settle()?;
+    shop(&mut cluster)?;
+    cluster.rejoin("west-2")?;
+    cluster.settle()?;
+    shop(&mut cluster)?;
+    expect_promises_kept(&mut cluster, recorder).map(drop)
 }
