@@ -1,17 +1,23 @@
-//! Recent changes, in memory and in key order, laid over whatever is older.
+//! Recent changes, in memory, laid over whatever is older.
 //!
 //! Unlike RocksDB's memtable it keeps one value for each key, so a hot cart takes one entry however
 //! often it is written, and only its last value ever reaches a table.
+//!
+//! Writes and lookups go through a hash table, because a walk down a tree of this size misses the processor's
+//! caches at every level. Scans and flushes need the keys in order, which [`KeyOrder`] gives them.
 
-use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
 use std::ops::{ControlFlow, Range};
 
+use bytes::{Buf, BufMut};
 use cartwheel_disk::{DiskError, Edit, Visitor};
+use hashbrown::HashTable;
 use rangemap::RangeSet;
-use smallvec::SmallVec;
 
-/// What the map spends on an entry, its spare room included.
-const ENTRY_BYTES: usize = 100;
+use crate::key_order::{KeyOrder, Span};
+
+/// What the table and the order spend on an entry, their spare room included.
+const ENTRY_BYTES: usize = 60;
 
 /// An [`Edit`] that borrows its bytes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -31,94 +37,163 @@ impl<'a> From<&'a Edit> for Change<'a> {
     }
 }
 
-/// Sorts as its bytes do. The first eight settle nearly every comparison without a cache miss.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Key {
-    head: u64,
-    bytes: SmallVec<[u8; 32]>,
-}
-
-impl From<&[u8]> for Key {
-    fn from(bytes: &[u8]) -> Self {
-        let head = bytes.first_chunk().copied().unwrap_or_else(|| {
-            let mut padded = [0; 8];
-            padded[..bytes.len()].copy_from_slice(bytes);
-            padded
-        });
-        Self { head: u64::from_be_bytes(head), bytes: SmallVec::from_slice(bytes) }
-    }
-}
-
 /// Whether a scan's visitor broke off, or why the scan did.
 pub type Scanned<E = DiskError> = Result<ControlFlow<()>, E>;
 
+/// A set of changes that can be looked up by key, and scanned in order.
 #[derive(Default)]
 pub struct Buffer {
-    /// An entry is newer than any deleted range around it.
-    entries: BTreeMap<Key, Slot>,
-    deleted_ranges: RangeSet<Key>,
-    /// Every value, in one allocation: making and freeing one for each cost as much as the map.
-    values: Vec<u8>,
-    key_bytes: usize,
+    entries: HashTable<Entry>,
+    /// Clients choose the keys, so the hash is keyed.
+    hasher: RandomState,
+    order: KeyOrder,
+    deleted_ranges: RangeSet<Vec<u8>>,
+    /// Each key, followed by its [`Slot`] and its first value. One fetch from memory then brings all three.
+    bytes: Vec<u8>,
+    range_bytes: usize,
 }
 
-/// A key's place among the values. A new value takes it over if it fits.
-#[derive(Default)]
+struct Entry {
+    /// Kept so that the table can grow without reading every key.
+    hash: u32,
+    key: Span,
+}
+
+/// The latest change to one key.
+#[derive(Clone, Copy)]
 struct Slot {
+    /// Where the value is. A new value takes over this place if it fits.
     start: usize,
     room: u32,
-    /// `None` for a deleted key.
-    length: Option<u32>,
+    state: State,
+}
+
+#[derive(Clone, Copy)]
+enum State {
+    Put {
+        length: u32,
+    },
+    Deleted,
+    /// A deleted range has covered the key since its last change, so the slot says nothing of its own.
+    Covered,
+}
+
+impl Slot {
+    const BYTES: usize = 16;
+    const DELETED: u32 = u32::MAX;
+    const COVERED: u32 = u32::MAX - 1;
+
+    fn read(key: Span, bytes: &[u8]) -> Self {
+        let mut slot = &bytes[key.end()..][..Self::BYTES];
+        let (start, room) = (slot.get_u64_ne() as usize, slot.get_u32_ne());
+        let state = match slot.get_u32_ne() {
+            Self::DELETED => State::Deleted,
+            Self::COVERED => State::Covered,
+            length => State::Put { length },
+        };
+        Self { start, room, state }
+    }
+
+    fn write(self, key: Span, bytes: &mut [u8]) {
+        let mut slot = &mut bytes[key.end()..][..Self::BYTES];
+        slot.put_u64_ne(self.start as u64);
+        slot.put_u32_ne(self.room);
+        slot.put_u32_ne(match self.state {
+            State::Deleted => Self::DELETED,
+            State::Covered => Self::COVERED,
+            State::Put { length } => length,
+        });
+    }
+}
+
+/// The table takes some bits from each end of a hash.
+fn widen(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
 }
 
 impl Buffer {
+    /// An empty buffer with room for as much as this one holds, so that filling it seldom moves anything.
+    pub fn successor(&self) -> Self {
+        Self {
+            entries: HashTable::with_capacity(self.entries.len()),
+            bytes: Vec::with_capacity(self.bytes.len() / 4 * 5),
+            ..Self::default()
+        }
+    }
+
     /// Roughly the memory it takes.
     pub fn bytes(&self) -> usize {
-        self.entries.len() * ENTRY_BYTES + self.key_bytes + self.values.len()
+        self.entries.len() * ENTRY_BYTES + self.bytes.len() + self.range_bytes
     }
 
     pub fn apply(&mut self, change: Change<'_>) {
         match change {
             Change::Put { key, value } => self.set(key, Some(value)),
             Change::Delete { key } => self.set(key, None),
-            Change::DeleteRange { from, until } if from < until => {
-                self.delete_range(from.into()..until.into())
-            }
+            Change::DeleteRange { from, until } if from < until => self.delete_range(from..until),
             Change::DeleteRange { .. } => {}
         }
     }
 
-    fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
-        let slot = self.entries.entry(key.into()).or_insert_with_key(|key| {
-            self.key_bytes += if key.bytes.spilled() { key.bytes.len() } else { 0 };
-            Slot::default()
-        });
-        slot.length = value.map(|value| value.len().try_into().expect("the log takes no value of 4 GiB"));
-        let Some((value, length)) = value.zip(slot.length) else { return };
-        if length <= slot.room {
-            self.values[slot.start..][..value.len()].copy_from_slice(value);
-        } else {
-            (slot.start, slot.room) = (self.values.len(), length);
-            self.values.extend_from_slice(value);
-        }
+    fn hash(&self, key: &[u8]) -> u32 {
+        self.hasher.hash_one(key) as u32
     }
 
-    fn delete_range(&mut self, range: Range<Key>) {
-        self.entries.extract_if(range.clone(), |_, _| true).for_each(drop);
-        self.key_bytes += ENTRY_BYTES + range.start.bytes.len() + range.end.bytes.len();
-        self.deleted_ranges.insert(range);
+    fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let hash = self.hash(key);
+        let Self { entries, order, bytes, .. } = self;
+        let entry = entries.entry(widen(hash), |entry| entry.key.of(bytes) == key, |entry| widen(entry.hash));
+        let entry = entry.or_insert_with(|| {
+            let key = Span::append(bytes, key);
+            order.insert(key, bytes);
+            bytes.extend_from_slice(&[0; Slot::BYTES]);
+            Entry { hash, key }
+        });
+        let key = entry.get().key;
+        let mut slot = Slot { state: State::Deleted, ..Slot::read(key, bytes) };
+        if let Some(value) = value {
+            let length = u32::try_from(value.len()).ok().filter(|length| *length < Slot::COVERED);
+            let length = length.expect("the log takes no value of 4 GiB");
+            if length <= slot.room {
+                bytes[slot.start..][..value.len()].copy_from_slice(value);
+            } else {
+                (slot.start, slot.room) = (bytes.len(), length);
+                bytes.extend_from_slice(value);
+            }
+            slot.state = State::Put { length };
+        }
+        slot.write(key, bytes);
+    }
+
+    fn delete_range(&mut self, range: Range<&[u8]>) {
+        for key in Vec::from_iter(self.order.range(range.clone(), &self.bytes)) {
+            Slot { state: State::Covered, ..Slot::read(key, &self.bytes) }.write(key, &mut self.bytes);
+        }
+        self.range_bytes += ENTRY_BYTES + range.start.len() + range.end.len();
+        self.deleted_ranges.insert(range.start.to_vec()..range.end.to_vec());
     }
 
     /// `None` if it knows nothing of the key, and `Some(None)` if it knows that it was deleted.
-    pub fn get(&self, key: &Key) -> Option<Option<&[u8]>> {
-        self.entries
-            .get(key)
-            .map(|slot| self.value(slot))
-            .or_else(|| self.deleted_ranges.contains(key).then_some(None))
+    pub fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
+        let entry = self.entries.find(widen(self.hash(key)), |entry| entry.key.of(&self.bytes) == key);
+        let is_in_deleted_range =
+            || !self.deleted_ranges.is_empty() && self.deleted_ranges.contains(&key.to_vec());
+        entry.and_then(|entry| self.own_change(entry.key)).or_else(|| is_in_deleted_range().then_some(None))
     }
 
-    fn value(&self, slot: &Slot) -> Option<&[u8]> {
-        Some(&self.values[slot.start..][..slot.length? as usize])
+    /// As [`Self::get`], without looking at the deleted ranges.
+    fn own_change(&self, key: Span) -> Option<Option<&[u8]>> {
+        let slot = Slot::read(key, &self.bytes);
+        match slot.state {
+            State::Put { length } => Some(Some(&self.bytes[slot.start..][..length as usize])),
+            State::Deleted => Some(None),
+            State::Covered => None,
+        }
+    }
+
+    /// Each of these keys that has a change of its own, with its value unless it was deleted.
+    fn with_values(&self, keys: impl Iterator<Item = Span>) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+        keys.filter_map(|key| Some((key.of(&self.bytes), self.own_change(key)?)))
     }
 
     /// Scans `from..until`, which is not empty, with these changes laid over what `older` scans.
@@ -129,15 +204,13 @@ impl Buffer {
         until: &[u8],
         visit: &mut Visitor<'_>,
     ) -> Scanned<E> {
-        let range = Key::from(from)..Key::from(until);
-        let mut ours =
-            self.entries.range(range.clone()).map(|(key, slot)| (&*key.bytes, self.value(slot))).peekable();
+        let mut ours = self.with_values(self.order.range(from..until, &self.bytes)).peekable();
         let mut show = |key: &[u8], value: Option<&[u8]>| {
             value.map_or(ControlFlow::Continue(()), |value| visit(key, value))
         };
 
-        for gap in self.deleted_ranges.gaps(&range) {
-            let flow = older(&gap.start.bytes, &gap.end.bytes, &mut |older_key, older_value| {
+        for gap in self.deleted_ranges.gaps(&(from.to_vec()..until.to_vec())) {
+            let flow = older(&gap.start, &gap.end, &mut |older_key, older_value| {
                 while let Some((key, value)) = ours.next_if(|(key, _)| *key < older_key) {
                     show(key, value)?;
                 }
@@ -154,11 +227,10 @@ impl Buffer {
     /// The fewest changes with the same effect: the deleted ranges, then each key in order.
     pub fn changes(&self) -> impl Iterator<Item = Change<'_>> {
         let ranges = self.deleted_ranges.iter();
-        let ranges =
-            ranges.map(|range| Change::DeleteRange { from: &range.start.bytes, until: &range.end.bytes });
-        ranges.chain(self.entries.iter().map(|(key, slot)| match self.value(slot) {
-            Some(value) => Change::Put { key: &key.bytes, value },
-            None => Change::Delete { key: &key.bytes },
+        let ranges = ranges.map(|range| Change::DeleteRange { from: &range.start, until: &range.end });
+        ranges.chain(self.with_values(self.order.all(&self.bytes)).map(|(key, value)| match value {
+            Some(value) => Change::Put { key, value },
+            None => Change::Delete { key },
         }))
     }
 }

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use cartwheel_disk::{Batch, Disk, DiskError, TryError, Visitor};
 use parking_lot::{Mutex, RwLock};
 
-use crate::buffer::{Buffer, Change, Key, Scanned};
+use crate::buffer::{Buffer, Change, Scanned};
 use crate::files::{build_folder, failed};
 use crate::log::{Contents, Log};
 use crate::tables::{MARK_KEY, Mark, Tables, give_way};
@@ -217,8 +217,9 @@ impl Engine {
         writer.join_flusher();
         writer.log.switch_files();
         writer.filling_since = Instant::now();
+        let successor = self.layers.buffers.read().filling.successor();
         let mut buffers = self.layers.buffers.write();
-        buffers.flushing = Arc::new(mem::take(&mut buffers.filling));
+        buffers.flushing = Arc::new(mem::replace(&mut buffers.filling, successor));
 
         writer.latest_flush = Flush::default();
         let (layers, buffer, flush) =
@@ -312,8 +313,8 @@ impl Engine {
 impl Layers {
     /// `None` if the buffers know nothing of the key.
     fn buffered(&self, key: &[u8]) -> Option<Option<Bytes>> {
-        let (sought, buffers) = (Key::from(key), self.buffers.read_recursive());
-        let value = buffers.filling.get(&sought).or_else(|| buffers.flushing.get(&sought))?;
+        let buffers = self.buffers.read_recursive();
+        let value = buffers.filling.get(key).or_else(|| buffers.flushing.get(key))?;
         Some(value.map(Bytes::copy_from_slice))
     }
 

@@ -14,6 +14,7 @@ mod buffer;
 mod directory;
 mod engine;
 mod files;
+mod key_order;
 mod log;
 mod salvage;
 mod scrub;

@@ -139,6 +139,9 @@ impl Tables {
         for change in buffer.changes() {
             match change {
                 Change::Put { key, value } => batch.put(key, value),
+                // A key that came and went within one buffer needs no tombstone, and many tombstones force a
+                // compaction. The filters can nearly always tell that a key is absent.
+                Change::Delete { key } if matches!(self.try_get(key), Ok(None)) => {}
                 Change::Delete { key } => batch.delete(key),
                 Change::DeleteRange { from, until } => batch.delete_range(from, until),
             }
