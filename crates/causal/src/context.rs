@@ -28,18 +28,22 @@ pub struct Context(Row);
 impl Context {
     /// The context of a client who has read `row`.
     pub fn of(row: &Row) -> Self {
-        let mut fields: SmallVec<[_; 16]> =
-            row.labels.iter().map(|label| short_name(label.field)).zip(0..).collect();
-        fields.sort_unstable();
-        let same_fields = fields.chunk_by(|(a, _), (b, _)| a == b);
-        let mut renumbered = SmallVec::<[State; 32]>::from_elem(0, fields.len());
-        for (new_state, same_field) in (0..).zip(same_fields.clone()) {
-            same_field.iter().for_each(|(_, state): &(_, usize)| renumbered[*state] = new_state);
+        let mut fields = SmallVec::<[_; 16]>::with_capacity(row.labels.len());
+        row.labels
+            .fields(0..row.labels.len())
+            .for_each(|(field, states)| fields.push((short_name(field), states)));
+        // The row's fields are in order, but their hashes are not.
+        if fields.iter().any(|(name, _)| name.len() == HASHED_FIELD_BYTES) {
+            fields.sort_unstable_by(|(a, _), (b, _)| a.cmp(b));
+        }
+        let mut renumbered = SmallVec::<[State; 32]>::from_elem(0, row.labels.len());
+        for (new_state, (_, states)) in (0..).zip(&fields) {
+            renumbered[states.clone()].fill(new_state);
         }
         let renumber =
             |run: &Run| Run { state: renumbered.get(run.state as usize).copied().unwrap_or(DEAD), ..*run };
-        let labels = Labels::of_sorted(same_fields.map(|same_field| Label::units(&same_field[0].0)));
-        Self(Row::tidy(labels, row.runs.iter().map(renumber).collect()))
+        let labels = Labels::of_fields(fields.iter().map(|(name, _)| &name[..]));
+        Self(Row::joining(labels, row.runs.iter().map(renumber).collect()))
     }
 
     /// The context of the same client, once it knows of `news` too.

@@ -14,6 +14,8 @@
 //! Decoding and encoding them is then one copy.
 
 use std::cmp::Ordering;
+use std::hash::{Hash, Hasher};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -37,12 +39,33 @@ pub struct Assignment<'a> {
 }
 
 /// What some dots stand for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Label<'a> {
     pub field: &'a [u8],
     pub kind: Kind,
     /// Encoded, and empty for the other kinds.
     assignment: &'a [u8],
+}
+
+/// By field, kind and assignment.
+impl Ord for Label<'_> {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let by_kind = compare(self.field, other.field).then(self.kind.cmp(&other.kind));
+        by_kind.then_with(|| compare(self.assignment, other.assignment))
+    }
+}
+
+impl PartialOrd for Label<'_> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+/// The usual order. An empty slice may point at no memory, and a vectorised `memcmp` is very slow on such an address.
+#[inline]
+fn compare(a: &[u8], b: &[u8]) -> Ordering {
+    if a.is_empty() || b.is_empty() { a.len().cmp(&b.len()) } else { a.cmp(b) }
 }
 
 /// What a label says of its dots.
@@ -77,7 +100,7 @@ impl<'a> Label<'a> {
 pub(crate) type Renumbering = SmallVec<[State; 32]>;
 
 /// Where a label's parts lie in the encoded list.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy)]
 struct Bounds {
     field_start: u32,
     field_end: u32,
@@ -87,10 +110,25 @@ struct Bounds {
 }
 
 /// A sorted list of distinct labels.
-#[derive(Clone, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Default)]
 pub(crate) struct Labels {
     encoded: Vec<u8>,
     bounds: SmallVec<[Bounds; 1]>,
+}
+
+/// The bounds follow from the bytes.
+impl PartialEq for Labels {
+    fn eq(&self, other: &Self) -> bool {
+        self.encoded.len() == other.encoded.len() && compare(&self.encoded, &other.encoded).is_eq()
+    }
+}
+
+impl Eq for Labels {}
+
+impl Hash for Labels {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.encoded.hash(hasher);
+    }
 }
 
 impl Labels {
@@ -111,12 +149,25 @@ impl Labels {
         labels
     }
 
+    /// A label of units for each of these fields, which are sorted and distinct.
+    pub fn of_fields<'a>(fields: impl ExactSizeIterator<Item = &'a [u8]> + Clone) -> Self {
+        let mut labels = Self::with_room(fields.len(), fields.clone().map(|field| field.len() + 2).sum());
+        fields.for_each(|field| labels.push_after(None, Label::units(field)));
+        labels
+    }
+
     fn with_room(count: usize, bytes: usize) -> Self {
         Self { encoded: Vec::with_capacity(bytes), bounds: SmallVec::with_capacity(count) }
     }
 
     fn push(&mut self, label: Label) {
         let same_field = self.bounds.last().copied().filter(|last| self.within(last).field == label.field);
+        self.push_after(same_field, label);
+    }
+
+    /// `same_field` is the last label, if that has the same field as the new one.
+    #[inline]
+    fn push_after(&mut self, same_field: Option<Bounds>, label: Label) {
         let field_head = if same_field.is_some() { 0 } else { 1 + label.field.len() as u64 };
         put(&mut self.encoded, field_head << 2 | label.kind as u64);
         let (field_start, field_end) = match same_field {
@@ -182,13 +233,22 @@ impl Labels {
         fields.map(|same_field| same_field.iter().map(|bounds| self.within(bounds)))
     }
 
+    /// Each field that has labels among `places`, with the places of those.
+    pub fn fields(&self, places: Range<usize>) -> impl Iterator<Item = (&[u8], Range<usize>)> {
+        let mut end = places.start;
+        self.bounds[places].chunk_by(|a, b| a.field_start == b.field_start).map(move |same_field| {
+            end += same_field.len();
+            (self.within(&same_field[0]).field, end - same_field.len()..end)
+        })
+    }
+
     pub fn state_of(&self, label: Label) -> Option<State> {
         let found = self.bounds.binary_search_by(|bounds| self.within(bounds).cmp(&label));
         found.ok().map(|index| index as State)
     }
 
     /// The states of one field's labels.
-    pub fn states_of(&self, field: &[u8]) -> std::ops::Range<State> {
+    pub fn states_of(&self, field: &[u8]) -> Range<State> {
         let start = self.bounds.partition_point(|bounds| self.within(bounds).field < field);
         let count =
             self.bounds[start..].iter().take_while(|bounds| self.within(bounds).field == field).count();
@@ -204,7 +264,7 @@ impl Labels {
     pub fn unite(&self, other: &Self) -> (Self, Renumbering, Renumbering) {
         // The usual cases: two copies with the same lines, and an add to lines that are there.
         let unchanged = || (0..self.len() as State).collect();
-        if self.encoded == other.encoded {
+        if self == other {
             return (self.clone(), unchanged(), unchanged());
         }
         if other.len() <= 2

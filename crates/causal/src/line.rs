@@ -110,25 +110,23 @@ impl Row {
 
     fn lines_of(&self, states: Range<State>) -> impl Iterator<Item = Line<'_>> {
         let dots = self.counted_dots(states.clone());
-        let labels = states.filter_map(|state| self.labels.get(state)).zip(dots);
-        let mut labels =
-            labels.filter(|(label, dots)| *dots > 0 && label.kind != Kind::Superseded).peekable();
-        std::iter::from_fn(move || {
-            let field = labels.peek()?.0.field;
+        let first = states.start as usize;
+        self.labels.fields(first..states.end as usize).filter_map(move |(field, places)| {
             let mut line = Line { field, assignments: SmallVec::new(), added: 0 };
-            while let Some((label, dots)) = labels.next_if(|(label, _)| label.field == field) {
-                match label.assignment() {
-                    Some(assignment) => line.assignments.push(assignment),
-                    None => line.added = dots,
+            for place in places.filter(|place| dots[place - first] > 0) {
+                match self.labels.kind(place as State)? {
+                    Kind::Units => line.added = dots[place - first],
+                    Kind::Assignment => line.assignments.push(self.labels.get(place as State)?.assignment()?),
+                    Kind::Superseded => {}
                 }
             }
-            Some(line)
+            (line.added > 0 || !line.assignments.is_empty()).then_some(line)
         })
     }
 
     /// For each of these states, how many dots are in it and are not duplicates.
-    fn counted_dots(&self, states: Range<State>) -> SmallVec<[u64; 16]> {
-        let mut counts = SmallVec::<[u64; 16]>::from_elem(0, states.len());
+    fn counted_dots(&self, states: Range<State>) -> SmallVec<[u64; 32]> {
+        let mut counts = SmallVec::<[u64; 32]>::from_elem(0, states.len());
         let place = |state: State| state.wrapping_sub(states.start) as usize;
         for run in &self.runs {
             if let Some(count) = counts.get_mut(place(run.state)) {

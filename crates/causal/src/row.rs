@@ -251,15 +251,8 @@ impl Row {
     }
 
     /// Brings sorted, disjoint runs into the one form that their state has.
-    pub(crate) fn tidy(mut labels: Labels, mut runs: Vec<Run>) -> Self {
-        runs.dedup_by(|next, last| {
-            let joins = last.state == next.state && last.span.bound() == next.span.first();
-            if joins {
-                last.span.end = next.span.end;
-            }
-            joins
-        });
-
+    pub(crate) fn tidy(labels: Labels, runs: Vec<Run>) -> Self {
+        let Self { mut labels, mut runs, .. } = Self::joining(labels, runs);
         let mut renumbered = Renumbering::from_elem(DEAD, labels.len());
         for run in runs.iter().filter(|run| run.state != DEAD) {
             renumbered[run.state as usize] = 0;
@@ -273,6 +266,18 @@ impl Row {
                 run.state = renumbered[run.state as usize];
             }
         }
+        Self { labels, runs, aliases: Aliases::default() }
+    }
+
+    /// As [`Row::tidy`], for runs that use every label.
+    pub(crate) fn joining(labels: Labels, mut runs: Vec<Run>) -> Self {
+        runs.dedup_by(|next, last| {
+            let joins = last.state == next.state && last.span.bound() == next.span.first();
+            if joins {
+                last.span.end = next.span.end;
+            }
+            joins
+        });
         Self { labels, runs, aliases: Aliases::default() }
     }
 }
