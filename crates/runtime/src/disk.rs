@@ -136,7 +136,10 @@ impl Worker {
             match job {
                 Job::Commit(batch) => {
                     let began = Instant::now();
-                    _ = self.reports.send(Report::Committed(self.storage.commit(&batch)));
+                    let outcome = self.storage.commit(&batch);
+                    // The node's thread then frees the batch's bytes, and so can use that memory again at once.
+                    drop(batch);
+                    _ = self.reports.send(Report::Committed(outcome));
                     if began.elapsed() > SLOW_COMMIT {
                         tracing::debug!(millis = began.elapsed().as_millis(), "a commit was slow");
                     }

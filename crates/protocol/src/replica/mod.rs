@@ -285,12 +285,12 @@ fn read(
     let partition = local.partition_of(key);
     let mut readiness = local.partitions.of(partition).readiness;
     let is_wanted = local.store.is_open() && (readiness > Readiness::WriteOnly || even_unfit);
-    let page = is_wanted.then(|| local.store.page(key, page)).transpose()?;
-    if page.is_none() {
+    if !is_wanted {
         readiness = Readiness::WriteOnly;
     }
+    let is_news = is_wanted && have != Some(local.store.digest(key)?);
+    let page = is_news.then(|| local.store.page(key, page)).transpose()?;
     let witness = local.witness(key, evidence)?;
-    let page = page.filter(|page| have != Some(local.store.digest_of(key, &page.row)));
     let owners = local.view.ring().owners(partition);
     let is_vouched_for = local.is_vouched_for(&owners);
     let leased_votes = local.leased_votes(partition) as u8;

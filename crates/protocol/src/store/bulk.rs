@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use cartwheel_causal::Row;
+use cartwheel_disk::Edit;
 use cartwheel_ring::{Key, Layout, Partition};
 
 use super::tree::MerkleTrees;
@@ -25,7 +26,10 @@ impl StoredCarts {
         }
         rows.sort_unstable();
         let leaves = trees.take_changed_leaves();
-        let leaves = leaves.filter_map(|(_, leaf, value)| Some((layout::leaf(partition, leaf), value?)));
+        let leaves = leaves.filter_map(|edit| match edit {
+            Edit::Put { key, value } => Some((key, value)),
+            Edit::Delete { .. } | Edit::DeleteRange { .. } => None,
+        });
         Self { rows, leaves: leaves.collect() }
     }
 }

@@ -151,5 +151,6 @@ impl Store {
 }
 
 pub(super) fn encode(records: &[IdempotencyRecord]) -> Bytes {
-    postcard::to_stdvec(records).expect("records can be written to memory").into()
+    let room = Vec::with_capacity(records.iter().map(|record| record.bytes() + 16).sum());
+    postcard::to_extend(records, room).expect("records can be written to memory").into()
 }

@@ -126,8 +126,9 @@ pub fn parts_of_deadline(cluster: &Layout, entry: &[u8]) -> Option<(Timestamp, K
     Some((Timestamp(u64::from_be_bytes(*due)), nameless_key(cluster, key)?))
 }
 
-pub fn leaf(partition: Partition, leaf: u8) -> Bytes {
-    join(LEAVES, &[&partition.0.to_be_bytes(), &[leaf]])
+pub fn leaf(partition: Partition, leaf: u8) -> [u8; 4] {
+    let [high, low] = partition.0.to_be_bytes();
+    [LEAVES, high, low, leaf]
 }
 
 pub fn ownership(partition: Partition) -> Bytes {

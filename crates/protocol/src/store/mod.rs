@@ -168,8 +168,8 @@ impl Store {
             return Err(StoreUnavailable);
         }
         let key = &self.nameless(key);
-        if let Some(row) = self.cache.get(key) {
-            return Ok(row.encoded);
+        if let Some(encoded) = self.cache.get(key, Cached::encoded) {
+            return Ok(encoded);
         }
         let encoded = match self.staging.get(&layout::row(&self.layout, key))? {
             None => Bytes::new(),
@@ -178,17 +178,27 @@ impl Store {
                 None => return Err(self.staging.damaged("a stored key cannot be decoded")),
             },
         };
-        let digest = Digest::of_row(&self.layout, key, &encoded);
         self.cache.misses += 1;
-        self.cache.put(key, Cached { encoded: encoded.clone(), digest });
+        self.cache.put(key, &encoded, Digest::of_row(&self.layout, key, &encoded));
         Ok(encoded)
     }
 
-    /// [`Digest::of_row`], with no hashing if these are the very bytes that the store has just given out.
+    /// The digest of a key's row. For a cached row, this does not touch the row's bytes.
+    pub fn digest(&mut self, key: &Key) -> Result<Digest, StoreUnavailable> {
+        let key = &self.nameless(key);
+        if self.is_open()
+            && let Some(digest) = self.cache.get(key, |cached| cached.digest)
+        {
+            return Ok(digest);
+        }
+        self.encoded_row(key).map(|encoded| self.digest_of(key, &encoded))
+    }
+
+    /// [`Digest::of_row`], with no hashing if this is the row that the store has just given out.
     pub fn digest_of(&self, key: &Key, encoded: &[u8]) -> Digest {
         let key = &self.nameless(key);
         match self.cache.peek(key) {
-            Some(cached) if std::ptr::eq(&*cached.encoded, encoded) => cached.digest,
+            Some(cached) if cached.is(encoded) => cached.digest,
             _ => Digest::of_row(&self.layout, key, encoded),
         }
     }
@@ -263,7 +273,7 @@ impl Store {
             layout::row(&self.layout, key),
             (!after.is_empty()).then(|| layout::stored_row(name, &after)),
         );
-        self.cache.put(key, Cached { encoded: after, digest });
+        self.cache.put(key, &after, digest);
     }
 
     /// An object's values lie beside its row, one entry each, so a put costs the same however many
@@ -313,11 +323,11 @@ impl Store {
         if !self.staging.can_flush() {
             return None;
         }
-        for (partition, leaf, value) in self.trees.take_changed_leaves() {
-            self.staging.set(layout::leaf(partition, leaf), value);
-        }
         self.deadlines.batch_taken();
-        Some(self.staging.flush())
+        // Leaves are read only when a disk is opened, so they need not pass through the write buffer.
+        let mut batch = self.staging.flush();
+        batch.edits.extend(self.trees.take_changed_leaves());
+        Some(batch)
     }
 
     /// The number of the batch that was in flight, if one was.

@@ -6,7 +6,8 @@
 
 use std::ops::{BitXor, BitXorAssign, Range};
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes, BytesMut};
+use cartwheel_disk::Edit;
 use cartwheel_ring::{Domain, Key, KeyHash, Layout, Partition};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -15,6 +16,8 @@ use super::layout;
 
 const LEAVES: usize = 256;
 const LEAF_SHIFT: u32 = 24;
+/// A leaf's key and value together.
+const STORED_LEAF_BYTES: usize = 16;
 /// The headers of a round trip cost as much as this many short prints.
 pub(super) const FANOUT: usize = 16;
 /// The most that fits in three bytes on the wire.
@@ -250,16 +253,23 @@ impl MerkleTrees {
         (partition.index() < self.trees.len()).then(|| self.add(partition, leaf, digest, rows.into()))
     }
 
-    /// Each leaf changed since the last call, with what to store for it.
-    pub fn take_changed_leaves(&mut self) -> impl Iterator<Item = (Partition, u8, Option<Bytes>)> {
+    /// The edits that store each leaf that has changed since the last call. They share one allocation.
+    pub fn take_changed_leaves(&mut self) -> impl Iterator<Item = Edit> {
         self.changed.sort_unstable();
         self.changed.dedup();
+        let mut bytes = BytesMut::with_capacity(self.changed.len() * STORED_LEAF_BYTES);
         let trees = &self.trees;
         self.changed.drain(..).map(move |(partition, index)| {
-            let leaf = trees[partition.index()].leaves.as_ref().map(|leaves| leaves[usize::from(index)]);
-            let encode =
-                |Leaf { digest, rows }| [&digest.to_le_bytes()[..], &rows.to_le_bytes()].concat().into();
-            (partition, index, leaf.filter(|leaf| leaf.rows > 0).map(encode))
+            bytes.put_slice(&layout::leaf(partition, index));
+            let key = bytes.split().freeze();
+            match trees[partition.index()].leaves.as_ref().map(|leaves| leaves[usize::from(index)]) {
+                Some(Leaf { digest, rows: rows @ 1.. }) => {
+                    bytes.put_u64_le(digest);
+                    bytes.put_u32_le(rows);
+                    Edit::Put { key, value: bytes.split().freeze() }
+                }
+                _ => Edit::Delete { key },
+            }
         })
     }
 }

@@ -55,7 +55,8 @@ struct Awaiting {
 #[derive(Default)]
 pub(super) struct Undelivered {
     pub next: Sequence,
-    holdings: BTreeMap<Partition, Holding>,
+    /// By partition. It ends with the last one that has had records.
+    holdings: Vec<Option<Holding>>,
     /// Oldest first, with those that have been struck off still among them.
     queue: VecDeque<Awaiting>,
     awaiting: Map<Sequence, Partition>,
@@ -66,7 +67,16 @@ pub(super) struct Undelivered {
 
 impl Undelivered {
     pub fn has_held_records(&self, partition: Partition) -> bool {
-        self.holdings.contains_key(&partition)
+        self.holding(partition).is_some()
+    }
+
+    fn holding(&self, partition: Partition) -> Option<Holding> {
+        *self.holdings.get(partition.index())?
+    }
+
+    fn hold(&mut self, partition: Partition, holding: Holding) {
+        self.holdings.resize(self.holdings.len().max(partition.index() + 1), None);
+        self.holdings[partition.index()] = Some(holding);
     }
 }
 
@@ -83,28 +93,30 @@ impl Store {
         let stored = self.staging.get(layout::NEXT_SEQUENCE)?;
         let next =
             Sequence(stored.and_then(|bytes| bytes.first_chunk().copied()).map_or(0, u64::from_be_bytes));
-        let mut holdings = BTreeMap::new();
+        let mut log = Undelivered { next, ..Undelivered::default() };
         let partitions = self.layout.partitions;
         self.staging.scan_all(layout::HOLDINGS, |entry, value| {
             let partition = u16::from_be_bytes(*entry.last_chunk()?);
             let holding =
                 [Holding::AsFallback, Holding::AsOwner].into_iter().find(|role| value == [*role as u8])?;
-            (partition < partitions).then(|| _ = holdings.insert(Partition(partition), holding))
+            (partition < partitions).then(|| {
+                log.hold(Partition(partition), holding);
+                log.overdue.insert(Partition(partition), next);
+            })
         })?;
-        let overdue = holdings.keys().map(|partition| (*partition, next)).collect();
-        self.undelivered = Undelivered { next, holdings, overdue, ..Undelivered::default() };
+        self.undelivered = log;
         Ok(())
     }
 
     pub(super) fn mark_holding(&mut self, partition: Partition, is_owner: bool) {
         let holding = if is_owner { Holding::AsOwner } else { Holding::AsFallback };
-        if self.undelivered.holdings.get(&partition) < Some(&holding) {
+        if self.undelivered.holding(partition) < Some(holding) {
             self.set_holding(partition, holding);
         }
     }
 
     fn set_holding(&mut self, partition: Partition, holding: Holding) {
-        self.undelivered.holdings.insert(partition, holding);
+        self.undelivered.hold(partition, holding);
         self.staging.set(layout::holding(partition), Some(vec![holding as u8].into()));
     }
 
@@ -219,8 +231,8 @@ impl Store {
 
     /// The partitions whose records this node has kept as an owner, and has not handed on since.
     pub fn held_as_owner(&self) -> impl Iterator<Item = Partition> {
-        let holdings = self.undelivered.holdings.iter();
-        holdings.filter(|(_, holding)| **holding == Holding::AsOwner).map(|(partition, _)| *partition)
+        let holdings = self.undelivered.holdings.iter().zip(self.layout.all_partitions());
+        holdings.filter(|(holding, _)| **holding == Some(Holding::AsOwner)).map(|(_, partition)| partition)
     }
 
     /// Whether this node could leave, and take no record with it that an owner needs.
