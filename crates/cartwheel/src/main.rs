@@ -17,6 +17,12 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
+/// Has jemalloc ask for [huge pages](cartwheel_runtime::huge_pages). `MALLOC_CONF=thp:default` in the environment overrides it.
+// SAFETY: jemalloc defines this symbol weakly, as a pointer to a C string, for programs to override.
+#[allow(unsafe_code)]
+#[unsafe(export_name = "malloc_conf")]
+static ALLOCATOR_OPTIONS: &[u8; 11] = b"thp:always\0";
+
 /// A leaderless, always-writable store for shopping carts.
 #[derive(Parser)]
 #[command(name = "cartwheel", version, max_term_width = 100)]
@@ -50,6 +56,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    cartwheel_runtime::huge_pages::withhold();
     match parse().and_then(run) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

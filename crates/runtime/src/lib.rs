@@ -13,6 +13,7 @@ mod disk;
 mod driver;
 mod founding;
 mod handle;
+pub mod huge_pages;
 mod key_files;
 pub mod meter;
 mod readers;

@@ -1,13 +1,11 @@
 //! How long a busy node lets work gather before it does it.
 //!
-//! Waking a thread, sending a packet and syncing the disk each cost about as much as a request does,
-//! and a node that answers every event at once pays for them nearly every time. So while requests are
-//! many, and slow anyway because of the links, it sleeps out a short period from one turn to the next,
-//! and leaves a longer one between syncs. Both are small shares of the latency that its clients see.
-//! Where that is low, or requests are few, it does not wait at all.
+//! Waking a thread, sending a packet and syncing the disk each cost about as much as a request does, and a node
+//! that answers every event at once pays for them nearly every time. So a busy node sleeps out a short period from one
+//! turn to the next, and leaves a longer one between syncs. Both are small shares of the round trip between data
+//! centers. Where that is short, or requests are few, the node does not wait at all.
 
 use std::io;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -18,34 +16,33 @@ use tokio::runtime::{Builder, Runtime};
 use crate::clock;
 
 const WINDOW: Duration = Duration::from_millis(100);
-/// With requests further apart than this, a period would gather too little to be worth it.
-const BUSY_GAP: Duration = Duration::from_millis(1);
-/// A request that took longer counts as this long, so that a few timeouts do not slow the rest.
-const LONGEST_SAMPLE: Duration = Duration::from_millis(30);
 /// A shorter sleep costs as much as it saves.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(100);
 /// For files other than the store's, names to resolve and large answers to render. They end when idle.
 const BLOCKING_THREADS: usize = 16;
 
-/// A request meets about three turns, and waits half a period for each.
-const TURN: Period =
-    Period { latency_over: 10, range: Duration::from_micros(200)..=Duration::from_millis(1) };
-/// Only writes meet a sync. The timer that ends this period is good to a millisecond.
-const SYNC: Period = Period { latency_over: 3, range: Duration::from_millis(2)..=Duration::from_millis(4) };
+/// The longest turn at each rate of requests, the highest rate first. A node with less to do has CPU to spare, and
+/// would gather too little to be worth the wait.
+const PACES: [Pace; 2] = [
+    Pace { from_requests_a_second: 8000, turn: Duration::from_millis(2) },
+    Pace { from_requests_a_second: 1000, turn: Duration::from_millis(1) },
+];
+/// A write waits for two syncs in a row, and one with an idempotency key for up to four.
+const LONGEST_BETWEEN_SYNCS: Duration = Duration::from_millis(4);
+/// A request to another data center meets about three turns, and waits half a period for each.
+const TURNS_IN_A_ROUND_TRIP: u32 = 10;
+/// Only writes meet a sync.
+const SYNCS_IN_A_ROUND_TRIP: u32 = 3;
+/// With a shorter round trip, the periods would be below what the timers can keep.
+const SHORTEST_ROUND_TRIP: Duration = Duration::from_millis(4);
 
-/// A share of the mean latency: nothing if that is below the range, and never above it.
-struct Period {
-    latency_over: u32,
-    range: RangeInclusive<Duration>,
+/// How long a node may wait when it answers at least so many requests.
+struct Pace {
+    from_requests_a_second: u32,
+    turn: Duration,
 }
 
-impl Period {
-    fn at(&self, latency: Duration) -> Duration {
-        let period = (latency / self.latency_over).min(*self.range.end());
-        if self.range.contains(&period) { period } else { Duration::ZERO }
-    }
-}
-
+/// The periods that are in force, and the count from which the next are chosen.
 #[derive(Default)]
 pub struct Rhythm {
     /// Shared with the runtime, which does the sleeping.
@@ -53,7 +50,7 @@ pub struct Rhythm {
     between_syncs: Duration,
     window_began: Time,
     requests: u32,
-    waited: Duration,
+    is_busy: bool,
 }
 
 impl Rhythm {
@@ -76,22 +73,30 @@ impl Rhythm {
             .build()
     }
 
-    pub(crate) fn finished(&mut self, latency: Duration) {
+    pub(crate) fn finished(&mut self) {
         self.requests += 1;
-        self.waited += latency.min(LONGEST_SAMPLE);
     }
 
-    /// Latency beyond the longest `round_trip` comes from queues, and those gather work by themselves.
+    /// `round_trip` is the longest, when nothing is queued. Queues gather work by themselves.
     pub(crate) fn review(&mut self, now: Time, round_trip: impl FnOnce() -> Duration) {
         let window = now - self.window_began;
         if window < WINDOW {
             return;
         }
-        let is_busy = BUSY_GAP * self.requests >= window;
-        let latency = if is_busy { round_trip().min(self.waited / self.requests) } else { Duration::ZERO };
-        self.turn_micros.store(TURN.at(latency).as_micros() as u64, Relaxed);
-        self.between_syncs = SYNC.at(latency);
-        (self.window_began, self.requests, self.waited) = (now, 0, Duration::ZERO);
+        let (rate, round_trip) = (f64::from(self.requests) / window.as_secs_f64(), round_trip());
+        let pace = PACES.iter().find(|pace| rate >= pace.from_requests_a_second.into());
+        self.is_busy = pace.is_some();
+        let pace = pace.filter(|_| round_trip >= SHORTEST_ROUND_TRIP);
+        let turn = pace.map_or(Duration::ZERO, |pace| pace.turn.min(round_trip / TURNS_IN_A_ROUND_TRIP));
+        self.turn_micros.store(turn.as_micros() as u64, Relaxed);
+        self.between_syncs =
+            pace.map_or(Duration::ZERO, |_| LONGEST_BETWEEN_SYNCS.min(round_trip / SYNCS_IN_A_ROUND_TRIP));
+        (self.window_began, self.requests) = (now, 0);
+    }
+
+    /// Whether the last window had many requests, however short the links are.
+    pub(crate) fn is_busy(&self) -> bool {
+        self.is_busy
     }
 
     pub(crate) fn between_syncs(&self) -> Duration {
@@ -103,23 +108,21 @@ impl Rhythm {
 mod tests {
     use super::*;
 
-    /// The two periods in microseconds, after a window with these requests.
-    fn periods_after(round_trip_micros: u64, requests: &[(u32, u64)]) -> (u64, u128) {
+    /// The two periods in microseconds, after a window with requests at this rate.
+    fn periods_after(round_trip_micros: u64, requests_a_second: u32) -> (u64, u128) {
         let mut rhythm = Rhythm::default();
-        for &(count, micros) in requests {
-            (0..count).for_each(|_| rhythm.finished(Duration::from_micros(micros)));
-        }
+        (0..requests_a_second / 10).for_each(|_| rhythm.finished());
         rhythm.review(Time::default() + WINDOW, || Duration::from_micros(round_trip_micros));
         (rhythm.turn_micros.load(Relaxed), rhythm.between_syncs().as_micros())
     }
 
     #[test]
-    fn only_many_slow_requests_make_a_node_wait() {
-        assert_eq!(periods_after(28_000, &[]), (0, 0));
-        assert_eq!(periods_after(28_000, &[(50, 20_000)]), (0, 0));
-        assert_eq!(periods_after(28_000, &[(5000, 500), (50, 2_000_000)]), (0, 0));
-        assert_eq!(periods_after(28_000, &[(5000, 3_000)]), (300, 0));
-        assert_eq!(periods_after(28_000, &[(1000, 20_000)]), (1000, 4000));
-        assert_eq!(periods_after(100, &[(1000, 20_000)]), (0, 0));
+    fn only_many_requests_and_slow_links_make_a_node_wait() {
+        assert_eq!(periods_after(28_000, 0), (0, 0));
+        assert_eq!(periods_after(28_000, 500), (0, 0));
+        assert_eq!(periods_after(28_000, 2000), (1000, 4000));
+        assert_eq!(periods_after(28_000, 50_000), (2000, 4000));
+        assert_eq!(periods_after(6_000, 50_000), (600, 2000));
+        assert_eq!(periods_after(100, 50_000), (0, 0));
     }
 }
