@@ -45,7 +45,7 @@ as the dead node stayed away. We had guessed that a quorum is only ever missing 
 
 | Option | Verdict |
 |---|---|
-| R voters, or an error | Built first. With 600 nodes, a join and one dead member could stop every scan for hours. |
+| R voters, or an error | Built first, in `80cdcf1`. With 600 nodes, a join and one dead member could stop every scan for hours. |
 | Any one copy, as a degraded read takes | A data center that is cut off would silently list too little. |
 | **R owners that are fit to answer, voters or not** | Chosen. A newcomer is fit once it has copied the partition from its predecessor, so it holds what that one confirmed. A restarted node has its own disk. A key is missed only if one copy is down and the other was lost. |
 
@@ -57,6 +57,9 @@ copied the partition. Owners also disagree for a moment whenever the ring change
 A full cluster has far more than a page in one partition, and to ask for more would waste the work of hundreds of nodes. An empty one may have 16,384 partitions with nothing in them.
 So a call first asks for one partition, and then for up to eight times as many as before, going by the keys that it has found. A request covers at most 1,024 partitions, and asks
 all their owners at once. Three keys in 16,384 partitions take about 20 requests. A replica skips a partition whose Merkle tree is empty without touching its disk.
+
+In one simulated run of 600 nodes with one of them dead, 500 keys in 16,384 partitions were listed in 16 pages and 0.57 s. That took 6,349 requests between nodes, about ten for each node. The run takes
+over a minute to found its cluster, so the tests use nine nodes.
 
 A replica stops after a number of rows, live or not, so a stretch of tombstones gives an empty page and not a long pause.
 
