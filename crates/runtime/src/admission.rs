@@ -16,7 +16,7 @@ use std::time::Duration;
 use cartwheel_protocol::{Reply, Request, Time};
 
 const WINDOW: Duration = Duration::from_millis(250);
-/// The mean queueing that is put up with, beyond two round trips: one for a lease, one for the write.
+/// The mean queueing that is put up with, beyond two round trips: one to allocate dots, and one to store the write.
 const QUEUEING: Duration = Duration::from_millis(200);
 const SLOW_WINDOWS_TOLERATED: u32 = 2;
 const LOWEST_LIMIT: usize = 64;

@@ -48,7 +48,7 @@ enum Command {
         #[arg(long, default_value_t = cores())]
         threads: usize,
     },
-    /// Try every way that the smallest leases and handoffs can go, with up to this many mishaps
+    /// Try every way that the smallest allocations of dots and handoffs can go, with up to this many mishaps
     Explore {
         #[arg(default_value_t = 2)]
         departures: usize,

@@ -2,7 +2,7 @@
 //!
 //! Each message about a key costs its owners a walk over the whole row, and a row grows with the writes
 //! in flight. If every request sent its own, a hot cart that fell behind would only fall further. So a
-//! request may wait a moment for others like it, and they go as one convoy: one read, or one lease and one
+//! request may wait a moment for others like it, and they go as one convoy: one read, or one allocation and one
 //! delta. The more convoys a key has under way, and the slower its last one was, the longer the next
 //! gathers. Owners that slow down are thus sent fewer messages, however many requests there are.
 //!

@@ -1,4 +1,4 @@
-//! The smallest leases and handoffs, and what may disturb them.
+//! The smallest allocations of dots and handoffs, and what may disturb them.
 
 use cartwheel_ring::Key;
 
@@ -42,7 +42,7 @@ impl Cast {
 
 pub const STORIES: [Story; 3] = [
     Story {
-        name: "a lease comes too late, is returned, and is leased again",
+        name: "dots come too late, are returned, and are allocated again",
         watches: &["allocate", "allocated", "cancel", "store"],
         scene: |cluster, cast| {
             cluster.pause(cast.owner);

@@ -100,7 +100,7 @@ fn a_token_that_cannot_be_met_degrades_only_its_own_reader() {
 }
 
 #[test]
-fn a_convoy_takes_no_more_than_a_message_and_a_lease_can_hold() {
+fn a_convoy_takes_no_more_than_a_message_and_an_allocation_can_hold() {
     let (mut cluster, [a, ..]) = three();
     let largest = Rc::new(Cell::new(0));
     let seen = largest.clone();
