@@ -5,8 +5,8 @@
 //! **aliases**. A lowering ends part of an add, so an alias pairs dot with dot: the first dot of one twin is the
 //! first of the other, and so on. Each such pair counts once, and when either of its dots ends both do.
 //!
-//! An alias may name dots that the row has not seen. It stays whole while any of its dots has yet to end, so it has
-//! one form however it was lowered. When all have ended it has done its work, and is dropped.
+//! An alias may name dots that the row has not seen. The whole alias is kept until all of its dots have ended, so
+//! replicas store the same bytes whatever order they saw the lowerings in. After that it is dropped.
 //!
 //! ```text
 //! aliases = count alias*                                  in order
@@ -14,8 +14,8 @@
 //!         | (units << 1 | 1) step*                        in the lanes of the alias before
 //! ```
 //!
-//! A step is how far a span starts from where that one's ended, zigzag coded. A line's twins are mostly in the
-//! same two lanes, so each takes three or four bytes.
+//! A step is the distance from the end of the previous alias's span to the start of this one's, zigzag coded.
+//! A line's twins are mostly in the same two lanes, so each takes three or four bytes.
 
 use std::borrow::Borrow;
 
@@ -142,7 +142,7 @@ fn unzigzag(from: u64, step: u64) -> u64 {
 /// Numbered things, in groups that can only grow together: a union-find.
 #[derive(Default)]
 struct Groups {
-    /// For each, another of its group that is nearer the leader, or itself if it leads.
+    /// For each element, its parent: another element of its group, or itself if it is the group's leader.
     leaders: Vec<usize>,
 }
 
@@ -204,7 +204,7 @@ impl Row {
         self.aliases.iter()
     }
 
-    /// Ends the twins of every dot that has ended, in the same way, and drops the aliases that have done their work.
+    /// Ends the twins of every dot that has ended, in the same way, and drops the aliases whose dots have all ended.
     pub(crate) fn bury_aliases(mut self) -> Self {
         let mut aliases = std::mem::take(&mut self.aliases);
         let touched = aliases.iter().filter(|alias| self.end_of(alias).is_some());

@@ -1,8 +1,8 @@
 //! From a shopper's changes to a delta.
 //!
 //! Changes are worked out against the shopper's context, never against a replica's row: a write touches
-//! exactly what its author saw, wherever and however late it arrives. That takes two steps, because what
-//! is new needs dots from an issuer: a [`Plan`] says what it [needs](Plan::needs), and makes its
+//! exactly what its author saw, wherever and however late it arrives. That takes two steps, because whatever
+//! a write adds needs dots from an issuer: a [`Plan`] says what it [needs](Plan::needs), and makes its
 //! [delta](Plan::delta) from the [`Allocation`] that it gets.
 //!
 //! An object put is the cart write "clear, then add one unit of the empty field".
@@ -43,13 +43,13 @@ impl Change {
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Need {
     pub field: Field,
-    /// One for an assignment, or else the units added.
+    /// How many dots: one for an assignment, or one for each unit added.
     pub dots: u32,
     /// The size of an assignment's value, by which the issuer tells whether the cart may be full.
     pub value_bytes: u32,
 }
 
-/// All that can differ between two attempts at one write. Given the same, they make the same delta.
+/// What an issuer gives to one write. Two attempts at a write that get the same allocation make the same delta.
 #[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Allocation {
     /// One for each of the write's needs, in their order.
@@ -74,11 +74,11 @@ pub struct Plan {
     graft: Option<Box<Row>>,
 }
 
-/// What they come to in one field.
+/// What a request's changes come to in one field.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(crate) struct Effect {
     field: Field,
-    /// Whether what the context saw there goes.
+    /// Whether the write removes what its context saw in this field.
     pub replaces: bool,
     pub assigned: Option<Bytes>,
     pub added: u32,
@@ -88,7 +88,7 @@ pub(crate) struct Effect {
 }
 
 impl Plan {
-    /// Callers bound quantities so that a field's sum fits.
+    /// The plan for these changes, taken in order. Callers bound quantities so that a field's sum fits.
     pub fn of(changes: impl IntoIterator<Item = Change>) -> Self {
         let mut plan = Self::default();
         changes.into_iter().for_each(|change| plan.push(change));
@@ -143,30 +143,30 @@ impl Plan {
         })
     }
 
-    /// Whether it removes what was seen of every field that it does not name.
+    /// Whether the plan removes what was seen of every field that it does not name.
     pub fn clears(&self) -> bool {
         self.clears
     }
 
-    /// The fields that it names, in order.
+    /// The fields that the plan names, in order.
     pub fn fields(&self) -> impl Iterator<Item = &Field> {
         self.effects.iter().map(|effect| &effect.field)
     }
 
-    /// The fields in which it removes what was seen, and puts nothing.
+    /// The fields in which the plan removes what was seen, and adds nothing.
     pub fn removed_fields(&self) -> impl Iterator<Item = &Field> {
         let removes = |effect: &&Effect| effect.replaces && effect.assigned.is_none() && effect.added == 0;
         self.effects.iter().filter(removes).map(|effect| &effect.field)
     }
 
-    /// About how many bytes of fields and values its delta will have.
+    /// About how many bytes of fields and values the plan's delta will have.
     pub fn bytes(&self) -> usize {
         let bytes_of = |effect: &Effect| effect.field.len() + effect.assigned.as_ref().map_or(0, Bytes::len);
         self.effects.iter().map(bytes_of).sum::<usize>()
             + self.graft.as_deref().map_or(0, Row::cart_bytes_at_most)
     }
 
-    /// `allocation` must [meet](Allocation::meets) the plan's needs.
+    /// The write as a row, for replicas to merge. `allocation` must [meet](Allocation::meets) the plan's needs.
     pub fn delta(&self, context: Option<&Context>, allocation: &Allocation) -> Row {
         let mut spans = allocation.spans.iter().copied();
         let mut next_span = || spans.next().expect("there is a span for each need");
@@ -196,7 +196,7 @@ impl Effect {
         self.replaces.then_some(if self.assigned.is_some() { Fate::Assigned } else { Fate::Removed })
     }
 
-    /// What this same request did before goes too, and needs no dots: nobody can have seen it.
+    /// Replaces the field. That also cancels this request's earlier changes to it, which nobody can have seen.
     fn replace_with(&mut self, value: Option<Bytes>) {
         let field = std::mem::take(&mut self.field);
         *self = Self { field, replaces: true, assigned: value, ..Self::default() };

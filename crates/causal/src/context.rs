@@ -3,11 +3,13 @@
 //! A context is a row without its values: it knows which dots are dead, and in which field each other one
 //! is. Its dots can never get back into a row as live, where they would have no value.
 //!
-//! A write repeats all that its context knows to be dead. That buries the ancestors of what it replaces, on
-//! a replica that never heard of their end. It repeats what is superseded only in the fields that it
-//! replaces. Otherwise a write to one line could bring a replica the end of another line's old value without
-//! the new one, and that line would vanish: for good, if its `set` was never saved. A lowering replaces no field, so
-//! for the same reason it repeats nothing that is superseded, even in its own.
+//! A write repeats every dot that its context knows to be dead. So a replica that missed an earlier removal learns of
+//! it, and the older versions of what the write replaces cannot come back.
+//!
+//! A write repeats superseded dots only in the fields that it replaces. Suppose that one client's `set` of the mugs has
+//! reached a single replica, where a second client reads it and then edits the pens. If that edit repeated the old mugs
+//! as superseded, other replicas would lose the old value without getting the new one. The mugs would vanish, and for
+//! good if the `set` was never saved. A lowering replaces no field, so it repeats no superseded dots at all.
 
 use std::borrow::Cow;
 
@@ -62,7 +64,7 @@ impl Context {
         self.0.labels.state_of(Label::units(&short_name(field))).is_some()
     }
 
-    /// How many such fields there are.
+    /// How many fields have something live or superseded.
     pub fn field_count(&self) -> usize {
         self.0.labels.len()
     }
@@ -79,7 +81,7 @@ impl Context {
         Row::decode(bytes).map(Self)
     }
 
-    /// What a write does to the dots that were seen. `fates` are in the order of their fields, and `clears`
+    /// The row that ends the dots which a write replaces. `fates` are in the order of their fields, and `clears`
     /// says whether all other fields are removed.
     pub(crate) fn ending<'a>(&self, fates: impl Iterator<Item = (&'a [u8], Fate)>, clears: bool) -> Row {
         let mut new_states = SmallVec::<[_; 16]>::from_elem(clears.then_some(DEAD), self.0.labels.len());

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 const LANE_BITS: u32 = 12;
 
-/// Who issues dots: one run of one node, for one partition. It is drawn at random and never stored,
+/// The identity under which one process issues dots for one partition. It is drawn at random and never stored,
 /// so no disk, however old, can lead a node to issue a dot twice.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Actor(u64);

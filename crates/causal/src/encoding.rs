@@ -99,7 +99,7 @@ fn take_run(bytes: &mut &[u8], last: Span) -> Result<Run, Malformed> {
     if span.is_valid() { Ok(Run { span, state }) } else { Err(Malformed) }
 }
 
-/// Reads a step, which is never zero, and takes it.
+/// Reads a difference, which must not be zero, and adds it to the previous number.
 #[inline(always)]
 fn advance(bytes: &mut &[u8], from: u64) -> Result<u64, Malformed> {
     from.checked_add(take(bytes)?).filter(|to| *to > from).ok_or(Malformed)

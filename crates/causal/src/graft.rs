@@ -39,7 +39,7 @@ impl Row {
     }
 }
 
-/// Adds to `parts` the rows that bring one line, of which `runs` is all that counts.
+/// Adds to `parts` the rows that bring one line, given its live runs without duplicates.
 fn graft_line(source: &[u8], runs: &[(Label, Span)], parts: &mut Vec<Row>) {
     // Concurrent sets never add up, so only the largest is brought.
     let numbers = runs.iter().filter_map(|(label, span)| Some((number_in(*label)?, Reverse(span.first()))));
@@ -94,7 +94,7 @@ fn images(source: &[u8], label: Label, span: Span) -> Vec<Span> {
     span.dots().map(units_of).collect()
 }
 
-/// An actor that no node issues under, but for the same chance with which any two actors collide.
+/// The actor for a graft's dots, hashed from the source. It is as unlikely to equal a node's actor as two random actors are.
 fn derived_actor(source: &[u8], lane: u64, block: Option<u64>) -> Actor {
     let mut hasher = blake3::Hasher::new_derive_key("cartwheel graft");
     hasher.update(&lane.to_le_bytes()).update(&block.unwrap_or(u64::MAX).to_le_bytes()).update(source);

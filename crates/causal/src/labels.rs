@@ -31,7 +31,7 @@ pub type Field = SmallVec<[u8; 24]>;
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Timestamp(pub u64);
 
-/// A value that a `set` gave to a field. The greater of two is the later.
+/// A value that a `set` gave to a field. Assignments are ordered by timestamp, and then by value.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Assignment<'a> {
     pub timestamp: Timestamp,
@@ -43,7 +43,7 @@ pub struct Assignment<'a> {
 pub(crate) struct Label<'a> {
     pub field: &'a [u8],
     pub kind: Kind,
-    /// Encoded, and empty for the other kinds.
+    /// The encoded timestamp and value, if this is an assignment's label. Otherwise it is empty.
     assignment: &'a [u8],
 }
 
@@ -90,7 +90,7 @@ impl<'a> Label<'a> {
         take(&mut value).ok().map(|millis| Assignment { timestamp: Timestamp(millis), value })
     }
 
-    /// About what it takes when encoded.
+    /// About how many bytes the label takes when encoded.
     fn room(self) -> usize {
         self.field.len() + self.assignment.len() + 6
     }
@@ -209,12 +209,12 @@ impl Labels {
         self.bounds.get(state as usize).map(|bounds| self.within(bounds))
     }
 
-    /// `None` for the state of dead dots.
+    /// The kind of the label for a state. `None` for the state of dead dots, which have no label.
     pub fn kind(&self, state: State) -> Option<Kind> {
         self.bounds.get(state as usize).map(|bounds| bounds.kind)
     }
 
-    /// For each label, the first of its field.
+    /// For each label, the state of the first label that has the same field.
     pub fn first_states(&self) -> Renumbering {
         let mut firsts = Renumbering::with_capacity(self.len());
         for same_field in self.bounds.chunk_by(|a, b| a.field_start == b.field_start) {

@@ -14,10 +14,11 @@ use crate::labels::Labels;
 use crate::row::{DEAD, Run, State};
 use crate::{Actor, Need, Row, Span};
 
-/// A line with this many runs from one actor is busy. Those in lane 0 last until it is removed, however it is set.
+/// A line with this many runs from one actor is busy. The number is low because a line's runs in lane 0 stay until the
+/// line is removed: a `set` does not join them.
 const BUSY_RUNS: u8 = 1;
-/// A lane once opened costs the row a run for good. So beyond this many, a line must have shown that it is
-/// staying: a burst of short-lived ones would otherwise leave hundreds behind.
+/// A lane once opened costs the row a run for good. So once an actor has this many lanes, a line needs
+/// [`STAYING_RUNS`] runs to open another. A burst of short-lived lines would otherwise leave hundreds of lanes behind.
 const EASY_LANES: usize = 56;
 const STAYING_RUNS: u8 = 10;
 /// The state of a line that the row does not have yet.
@@ -86,8 +87,8 @@ impl Row {
         Some(spans)
     }
 
-    /// The part of this row of issued dots that lies past the last dot `shown` has in each lane: what
-    /// an issuer has to remember, because its own copy would not tell it.
+    /// The runs of this row that end after the last dot that `shown` has in their lane. An issuer calls this on the dots
+    /// that it has issued, with its stored row as `shown`. The result is what it must remember so as not to issue a dot twice.
     #[must_use]
     pub fn past_tips_of(&self, shown: &Self) -> Self {
         self.rewrite(|run| {

@@ -2,8 +2,8 @@
 //!
 //! A `set` supersedes all that it saw in its field, so whatever is live there is concurrent with it. Concurrent
 //! sets never add up: a field shows the largest whole number assigned, plus the units that no set saw. If
-//! any value is no whole number, it shows the latest. Showing changes nothing, so the others are still
-//! there when the one that was shown is removed by a client who saw it alone.
+//! any value is no whole number, it shows the latest. The other values are still kept. So if a client
+//! that saw only the shown value removes it, another one shows.
 
 use std::ops::Range;
 
@@ -17,7 +17,7 @@ use crate::{Assignment, Dot, Row, Span};
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Line<'a> {
     pub field: &'a [u8],
-    /// Concurrent with each other, if there are several.
+    /// The values that were set. If there are several, they were set concurrently.
     pub assignments: SmallVec<[Assignment<'a>; 1]>,
     /// The units that none of the assignments saw.
     pub added: u64,
@@ -52,7 +52,7 @@ impl<'a> Line<'a> {
         }
     }
 
-    /// Whether something is kept that the value does not show.
+    /// Whether the line holds a write that its value does not reflect, such as the smaller of two concurrent sets.
     pub fn has_hidden_writes(&self) -> bool {
         match self.assignments[..] {
             [] => false,

@@ -8,8 +8,9 @@
 //! and set would leave dead and superseded runs in turn, which never join. A lowering does not repeat the dots that
 //! were superseded before it, since they may be half of a `set` that was never saved (`context.rs`).
 //!
-//! An assigned value is a single dot, and no part of it can be ended. So a lowering that the added units cannot
-//! pay for is a `set` of the result. So is one that leaves zero or less, which Redis goes on showing.
+//! An assigned value is a single dot, and no part of it can be ended. So if a line has too few added
+//! units, the lowering becomes a `set` of the result. It also becomes a `set` if the result is zero or less, because
+//! Redis goes on showing such a field.
 
 use smallvec::SmallVec;
 
@@ -29,7 +30,7 @@ pub enum CannotLower {
 /// A lowering that has been worked out against a read.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Lowering {
-    /// To be written with the context of that read.
+    /// The change to write, with the context of the read that it was worked out against.
     pub change: Change,
     /// The number that the line shows afterwards, if nobody else has changed it.
     pub result: i64,

@@ -1,7 +1,7 @@
 //! Reading an object's versions a page at a time, when some are twins.
 //!
-//! Twins are one version, and may lie on different pages. The pages are not one snapshot, so a later page cannot
-//! tell from the row whether an earlier one showed a twin: that one may have arrived in between. The cursor says.
+//! Twins are one version, and may lie on different pages. The pages are not one snapshot, and a twin may
+//! arrive between two of them. So the row cannot tell whether an earlier page showed a twin, and the cursor records that.
 
 use crate::{Dot, Row, Span};
 
@@ -9,7 +9,7 @@ use crate::{Dot, Row, Span};
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PageCursor {
     pub from: Dot,
-    /// The dots from there on whose twins have been shown. Any beyond [`Self::MAX_TWINS`] are shown again.
+    /// The dots on this or later pages whose twins have already been shown. Any beyond [`Self::MAX_TWINS`] are shown again.
     pub shown_twins: Vec<Dot>,
 }
 
@@ -26,11 +26,11 @@ impl PageCursor {
 }
 
 impl Row {
-    /// The versions that are left to show. It has not seen the others, since a context that held one would kill
-    /// a version that is shown on another page.
+    /// A row of the versions that are left to show. It omits the versions of earlier pages, because a write with this
+    /// page's context must not remove those.
     #[must_use]
     pub fn versions_left(&self, cursor: &PageCursor) -> Self {
-        // One that has since ended stays, because a page keeps all that is dead.
+        // A shown twin that is now dead stays in the row, because a page keeps every dead dot.
         let left = self.page(cursor.from, None).without(&cursor.shown().without(&self.dead()));
         Self { aliases: self.aliases.clone(), ..left }.without_duplicates()
     }

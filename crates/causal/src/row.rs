@@ -24,13 +24,14 @@ use crate::{Actor, Assignment, Dot, Span};
 pub(crate) type State = u32;
 pub(crate) const DEAD: State = State::MAX;
 
+/// Consecutive dots that are all in one state.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct Run {
     pub span: Span,
     pub state: State,
 }
 
-/// How far along its life a dot that has been seen is.
+/// The state of a dot that has been seen, without its label. A dot only moves down this list.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Stage {
     Live = 1,
@@ -73,11 +74,12 @@ impl Row {
         Self { labels, runs: vec![run], aliases: Aliases::default() }
     }
 
-    /// A row that knows nothing. A deleted key's row is not empty: it remembers its dead.
+    /// Whether the row has seen no dot. A deleted key's row is not empty, because it keeps its dead dots.
     pub fn is_empty(&self) -> bool {
         self.runs.is_empty() && self.aliases.is_empty()
     }
 
+    /// A row with the further state of every dot in either row. The order of merges, and repeating one, make no difference.
     #[must_use]
     pub fn merge(&self, other: &Self) -> Self {
         if self.is_empty() || other.is_empty() {
@@ -97,7 +99,8 @@ impl Row {
         Self { aliases: self.aliases.merge(&other.aliases), ..merged }.bury_aliases()
     }
 
-    /// Empties `rows`. It merges by halves: one at a time, the first would be copied once for each.
+    /// Merges all of `rows`, and leaves them empty. It merges by halves, because merging one at a time would copy the
+    /// first row once for every other row.
     pub fn merge_all(rows: &mut [Self]) -> Self {
         match rows {
             [] => Self::default(),
@@ -173,7 +176,7 @@ impl Row {
         Self::tidy(self.labels.clone(), runs)
     }
 
-    /// All that bears on some fields: their dots, every dead dot, and the aliases.
+    /// The part of this row that concerns some fields: their dots, every dead dot, and the aliases.
     #[must_use]
     pub fn only_fields<'a>(&self, fields: impl Iterator<Item = &'a [u8]>) -> Self {
         let mut kept: SmallVec<[State; 8]> = fields.flat_map(|field| self.labels.states_of(field)).collect();
@@ -217,13 +220,13 @@ impl Row {
     }
 
     /// How far this row has come: it rises with every merge that changes the row. Of two copies
-    /// that differ, the lighter certainly lacks something.
+    /// that differ, the one with the lower weight certainly lacks something.
     pub fn weight(&self) -> u64 {
         let weigh = |run: &Run| run.span.units() * self.stage(run.state) as u64;
         self.runs.iter().map(weigh).fold(self.aliases.duplicates() as u64, u64::saturating_add)
     }
 
-    /// How many times a lane skips dots, each a write that this copy has not received.
+    /// How many times a lane skips dots. Each gap is a write that this copy has not received.
     pub fn gaps(&self) -> usize {
         let skips = |a: Span, b: Span| a.lane == b.lane && a.end < b.start;
         self.runs.windows(2).filter(|pair| skips(pair[0].span, pair[1].span)).count()
@@ -282,7 +285,7 @@ impl Row {
     }
 }
 
-/// As in the example above, with each actor cut to four digits: `[7f3a/0: 0..3 was "mug" 3..4 "pen"]`.
+/// As in the example at the top of this file, with each actor cut to four digits: `[7f3a/0: 0..3 was "mug" 3..4 "pen"]`.
 impl fmt::Debug for Row {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut lanes = f.debug_list();

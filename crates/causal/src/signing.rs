@@ -1,7 +1,8 @@
 //! Rows that pass through clients' hands.
 //!
-//! A forged context could kill dots that have not been issued yet, and one from another key would kill
-//! that key's strangers. So a row leaves the cluster with a MAC over its purpose, its key and itself.
+//! A forged context could kill dots that have not been issued yet, and a context from another key would kill
+//! unrelated dots that happen to have the same numbers. So a row leaves the cluster with a MAC over its purpose,
+//! its key and itself.
 //!
 //! ```text
 //! signed = base64url(version row mac)
@@ -32,7 +33,7 @@ pub struct BadSignature;
 #[derive(Clone)]
 pub struct Signer {
     secret: [u8; 32],
-    /// During a rotation, what these have signed is accepted as well.
+    /// The other secrets whose signatures are accepted while the key is being rotated.
     other_secrets: Vec<[u8; 32]>,
 }
 

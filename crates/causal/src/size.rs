@@ -18,7 +18,7 @@ impl Row {
         self.labels.by_field().map(|labels| line_bytes(labels.filter(is_live))).sum()
     }
 
-    /// No less than [`Self::cart_bytes`], and found in constant time.
+    /// An upper bound on [`Self::cart_bytes`], found in constant time.
     pub fn cart_bytes_at_most(&self) -> usize {
         self.labels.encoded().len() + LINE_BYTES * self.labels.len()
     }

@@ -1,6 +1,6 @@
-//! The seam between the protocols and whatever stores their bytes.
+//! The interface between the protocols and whatever stores their bytes: the real engine, or the simulator.
 //!
-//! A disk is an ordered map of bytes, and a node never waits for one. It reads only what is in memory
+//! A disk is an ordered map of bytes, and a node never waits for one. The node reads only what is in memory
 //! already. For anything else it yields a [`Read`], and is given the result later. To write it yields a
 //! [`Batch`], and is told later that the batch is durable. Everything slow is therefore an event, which
 //! the simulator can delay, lose or fail as it pleases.
@@ -13,16 +13,16 @@ use bytes::Bytes;
 
 pub use self::read::{Entries, FinishedRead, Read, Target, Urgency};
 
-/// The read side of a disk. It shows every batch that was reported synced, and may or may not show
+/// The read side of a disk. It shows every batch that was reported durable, and may or may not show
 /// the one being written, but never a part of it.
 pub trait Disk: Send {
-    /// [`Disk::get`], if that needs no device.
+    /// Like [`Disk::get`], but returns [`TryError::WouldWait`] if the answer is not in memory.
     fn try_get(&self, key: &[u8]) -> Result<Option<Bytes>, TryError>;
 
-    /// [`Disk::scan`], for as long as that needs no device. It may give up after any entry.
+    /// Like [`Disk::scan`], but visits only what is in memory. It may return [`TryError::WouldWait`] after any entry.
     fn try_scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), TryError>;
 
-    /// This and [`Disk::scan`] may wait, so a running node's thread calls neither.
+    /// The value of a key. This and [`Disk::scan`] may wait for the device, so a running node's thread calls neither.
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError>;
 
     /// Visits the entries in `from..until` in key order, until `visit` breaks.
@@ -33,6 +33,7 @@ pub trait Disk: Send {
     fn is_salvaged(&self) -> bool;
 }
 
+/// Called with each key and value of a scan. It ends the scan by returning `Break`.
 pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 
 /// Changes that reach the disk in order, and all together or not at all.
@@ -41,6 +42,7 @@ pub struct Batch {
     pub edits: Vec<Edit>,
 }
 
+/// One change in a [`Batch`].
 #[derive(Debug, Clone)]
 pub enum Edit {
     Put {
@@ -57,13 +59,13 @@ pub enum Edit {
     },
 }
 
-/// After either of these, nothing more is asked of the disk until it has been opened again.
+/// Why a disk cannot be used. After either error, nothing more is asked of the disk until it has been opened again.
 #[derive(Debug, Clone, thiserror::Error)]
 pub enum DiskError {
     /// A checksum failed, or a file is short or missing.
     #[error("the disk is damaged: {0}")]
     Damaged(String),
-    /// The disk is full, or a read, write or sync failed.
+    /// The disk is full, or a read, write or fsync failed.
     #[error("the disk failed: {0}")]
     Failed(String),
 }

@@ -6,10 +6,10 @@ use bytes::Bytes;
 
 use crate::{Disk, DiskError};
 
-/// A read that the node's driver is to make, somewhere that may wait.
+/// A read that the node's driver makes on its behalf, on a thread that may wait for the device.
 #[derive(Debug, Clone)]
 pub struct Read {
-    /// Means nothing to the driver.
+    /// Chosen by the node, and returned unchanged in the [`FinishedRead`].
     pub id: u64,
     pub urgency: Urgency,
     pub target: Target,
@@ -17,7 +17,7 @@ pub struct Read {
     pub enough_bytes: usize,
 }
 
-/// Who is waiting for a read. Neither kind may have to queue behind the other.
+/// Who is waiting for a read. The driver must not make either kind of read queue behind the other.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Urgency {
     Client = 0,
@@ -48,7 +48,7 @@ pub struct Entries {
 }
 
 impl Read {
-    /// This may wait for the device.
+    /// Makes the read. This may wait for the device.
     pub fn perform(&self, disk: &dyn Disk) -> FinishedRead {
         let outcome = match &self.target {
             Target::Entry(key) => disk.get(key).map(|value| Entries {

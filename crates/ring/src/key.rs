@@ -13,7 +13,7 @@ use crate::hashing::table_hash;
 pub const SLOTS: u16 = 16_384;
 pub const MAX_KEY_BYTES: usize = 1024;
 
-/// A fixed run of slots: the unit of placement, repair and handoff.
+/// A fixed range of slots: the unit of placement, repair and handoff.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Partition(pub u16);
 
@@ -23,12 +23,14 @@ impl Partition {
     }
 }
 
+/// Carts and objects are separate key spaces: one name can be used in both.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Space {
     Cart = 0,
     Object = 1,
 }
 
+/// The length of a name that is empty or too long to be a key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("a key must have 1 to {MAX_KEY_BYTES} bytes, and this one has {0}")]
 pub struct WrongKeyLength(pub usize);
@@ -70,7 +72,7 @@ impl Key {
         Self { hash: u64::from_le_bytes(*hash.last_chunk().expect("it has 12 bytes")), slot, bytes }
     }
 
-    /// `None` unless the key is nameless.
+    /// The hash that a nameless key consists of. `None` for a key that has a name.
     pub fn key_hash(&self) -> Option<&KeyHash> {
         self.bytes.last_chunk().filter(|_| self.bytes[0] == NAMELESS)
     }
@@ -97,12 +99,12 @@ impl Key {
         &self.bytes
     }
 
-    /// A nameless key counts as a cart: nothing is live in its row, so it has no values beside that.
+    /// A nameless key counts as a cart. Only objects store values outside their rows, and a deleted key has no values.
     pub fn space(&self) -> Space {
         if self.bytes[0] == Space::Object as u8 { Space::Object } else { Space::Cart }
     }
 
-    /// Empty for a nameless key.
+    /// The name that clients use. It is empty for a nameless key.
     pub fn name(&self) -> &[u8] {
         if self.has_name() { &self.bytes[1..] } else { &[] }
     }
@@ -111,7 +113,7 @@ impl Key {
         self.slot
     }
 
-    /// For picking a slot or a shard in memory. It differs from process to process.
+    /// A hash for picking a bucket or a shard in memory. It differs from process to process.
     pub fn table_hash(&self) -> u64 {
         self.hash
     }

@@ -1,4 +1,4 @@
-//! Where things live.
+//! Which nodes own which keys: partitioning and placement, by consistent hashing.
 //!
 //! A [`Key`] falls in a fixed [`Partition`]. The [`Members`] are a list that any two nodes can merge,
 //! and the [`Ring`] is a pure function of that list, so nodes that have heard the same news agree on

@@ -11,7 +11,7 @@ pub(crate) struct Location {
     rack: Option<u32>,
 }
 
-/// The most that a member shares with any holder of a copy. Less is better.
+/// The most that a member shares with any holder of a copy. A member that shares less is a better place for another copy.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Sharing {
     Nothing,
@@ -20,7 +20,7 @@ pub(crate) enum Sharing {
 }
 
 impl Location {
-    /// The location of each member, in the order given. Renaming a machine or a rack changes none of them.
+    /// The location of each member, in the order given. Renaming a machine or a rack changes no location.
     pub fn of_each<'a>(members: impl Iterator<Item = &'a Member>) -> Vec<Self> {
         fn index_of<'a>(name: &'a str, known: &mut BTreeMap<&'a str, u32>) -> u32 {
             let next = known.len() as u32;

@@ -38,11 +38,12 @@ impl fmt::Debug for NodeId {
     }
 }
 
-/// Within one generation a member only moves down this list, so anyone may move it.
+/// Where a member is between joining and leaving. Within one generation the phase only moves down this list, so any node
+/// may advance it without a conflict.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Phase {
     Active,
-    /// It owns nothing any more, but still handing over what it holds.
+    /// The member owns nothing any more, but is still handing over what it holds.
     Leaving,
     Left,
     Removed,
@@ -54,10 +55,11 @@ impl Phase {
     }
 }
 
-/// Which process a name stands for. The greater is the later: the order of the fields matters.
+/// Which process a name stands for. A greater incarnation is a later one. They are compared field by field, so the
+/// order of the fields matters.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Incarnation {
-    /// Rises when a name that has gone joins again.
+    /// Rises when a name that has left or been removed joins again.
     pub generation: u32,
     /// Rises when the name passes to another disk. Zero in the record of a process that does not hold the name yet.
     pub term: u32,
@@ -74,7 +76,7 @@ impl Incarnation {
         if disk == self.disk {
             Self { revision: self.revision.saturating_add(1), ..self }
         } else {
-            // The first term is for a name that has never changed hands.
+            // Term 1 is reserved for a name's first disk, so a successor's term is at least 2.
             Self { term: self.term.max(1).saturating_add(1), disk, revision: 0, ..self }
         }
     }
@@ -146,17 +148,18 @@ impl Member {
             && self.revoked_until >= other.revoked_until
     }
 
+    /// Whether this record's claim to a number is newer than `other`'s.
     /// A name that joins again starts with no claim, since its old number may be another member's by then.
     pub fn has_later_claim_than(&self, other: &Self) -> bool {
         (self.incarnation.generation, self.number_claim) > (other.incarnation.generation, other.number_claim)
     }
 
-    /// How far the name has got in its comings and goings.
+    /// The name's generation and phase. The pair rises with every join, leave and removal.
     pub fn stage(&self) -> (u32, Phase) {
         (self.incarnation.generation, self.phase)
     }
 
-    /// Equal for two records of one process, and of its restarts in place.
+    /// A hash that identifies the process behind this name. A restart on the same disk and address does not change it.
     pub fn process_mark(&self) -> u64 {
         let Incarnation { generation, disk, revision, .. } = self.incarnation;
         let mut hasher = Xxh3Default::new();
@@ -190,7 +193,8 @@ impl Member {
     }
 }
 
-/// Records of members that have gone are kept, or a node that was away would bring them back.
+/// The member list. It keeps the records of members that have left or been removed, because otherwise a node that had
+/// been away would gossip them back in.
 #[derive(Debug, Clone)]
 pub struct Members {
     records: BTreeMap<NodeId, Arc<Member>>,
@@ -236,7 +240,7 @@ impl Members {
         self.records.get(&id)
     }
 
-    /// Every record, also of those that have gone.
+    /// Every record, including those of members that have left or been removed.
     pub fn all(&self) -> impl Iterator<Item = (NodeId, &Arc<Member>)> {
         self.records.iter().map(|(id, record)| (*id, record))
     }
@@ -246,7 +250,7 @@ impl Members {
         self.all().filter(|(_, record)| !record.phase.is_gone())
     }
 
-    /// Equal on two nodes when their lists are.
+    /// A hash of the whole list, by which two nodes tell whether their lists agree.
     pub fn digest(&self) -> u64 {
         self.digest
     }

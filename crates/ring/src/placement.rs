@@ -16,9 +16,10 @@ use crate::location::{Location, Locations};
 const VIRTUAL_NODES: u32 = 256;
 /// A member is full at this percentage of the mean.
 const CAP_PERCENT: usize = 115;
-/// Odd, so that multiplying by it visits every partition once.
+/// Partitions are assigned in the order of their multiples of this. It is odd, so that order has every partition once.
 const SCATTER: u16 = 10_125;
-/// Every cluster has the same positions, so their luck can be chosen. Of sixteen seeds, this one moved the fewest partitions.
+/// Seeds the hash that places virtual nodes, and is the same in every cluster. Of sixteen seeds that we tried, this one
+/// moved the fewest partitions when members joined and left.
 const POSITION_SEED: u64 = 3;
 const VACANT: u32 = u32::MAX;
 
@@ -34,31 +35,33 @@ pub(crate) struct Plan {
 /// What a circle knows of a member.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Claimant {
-    /// What its virtual nodes are drawn from.
+    /// The member's number, from which the positions of its virtual nodes are hashed.
     pub number: u32,
-    /// One that is leaving owns nothing, but keeps its place on the circle, so that those who
-    /// take over from it can find it.
+    /// False for a member that is leaving. It owns nothing, but keeps its place on the circle, so that the
+    /// members that take over its partitions can find it.
     pub is_active: bool,
     pub location: Location,
 }
 
+/// One data center's virtual nodes, and the owners that they give each partition.
 #[derive(Debug)]
 pub(crate) struct Circle {
     plan: Plan,
     /// Each virtual node's position and the index of its member, by position.
     points: Vec<(u32, u32)>,
-    /// `replicas` member indexes for each partition.
+    /// Each partition's owners, as `replicas` member indexes.
     seats: Vec<u32>,
 }
 
 impl Circle {
-    /// Circles in use are shared: data centers of mirrors need only one, most changes to the member list leave it as
-    /// it was, and the thousands of nodes in a simulation need one copy between them.
+    /// The circle for a plan, which is reused if this process already has it. Data centers of mirrors need only one,
+    /// most changes to the member list leave it as it was, and the thousands of nodes in a simulation need one copy
+    /// between them.
     pub fn shared(plan: Plan) -> Arc<Self> {
         static IN_USE: Mutex<Vec<Weak<Circle>>> = Mutex::new(Vec::new());
         let in_use = || IN_USE.lock().unwrap_or_else(PoisonError::into_inner);
 
-        // Small circles are quicker to draw than to queue for.
+        // Building a small circle is quicker than waiting for the lock.
         if plan.members.len() < 16 && plan.partitions < 1024 {
             return Arc::new(Self::new(plan));
         }
@@ -73,7 +76,7 @@ impl Circle {
     }
 
     fn new(plan: Plan) -> Self {
-        // More virtual nodes than partitions would even nothing out.
+        // Having more virtual nodes than partitions would not improve the balance.
         let each = VIRTUAL_NODES.min(plan.partitions.into());
         let mut points = Vec::with_capacity(plan.members.len() * each as usize);
         for (index, member) in plan.members.iter().enumerate() {
@@ -95,7 +98,8 @@ impl Circle {
         let mut loads = vec![0; members.len()];
         for seat in 0..replicas.min(active().count()) {
             let cap = (usize::from(partitions) * (seat + 1) * CAP_PERCENT).div_ceil(100 * active().count());
-            // In scattered order, or the members near the end of the circle would do all the filling up.
+            // Partitions are assigned in scattered order. In plain order, the members near the end of the circle
+            // would get all the overflow from full members.
             for partition in (0..partitions).map(|n| Partition(n.wrapping_mul(SCATTER) % partitions)) {
                 let seats = &mut seats[partition.index() * replicas..][..replicas];
                 let chosen =

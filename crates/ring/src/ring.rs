@@ -21,7 +21,7 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// N.
+    /// N: how many owners each partition has.
     pub fn replicas(&self) -> usize {
         self.datacenters.len() * self.replicas_per_dc
     }
@@ -35,7 +35,7 @@ impl Layout {
         u32::from_be_bytes(*self.hash_of(key).first_chunk().expect("it has 12 bytes"))
     }
 
-    /// It begins with the key's position.
+    /// The keyed hash that identifies a key on disk. Its first four bytes are the key's position.
     pub fn hash_of(&self, key: &Key) -> KeyHash {
         key.key_hash().copied().unwrap_or_else(|| {
             *self.hasher.hash128(Domain::Position, [key.as_bytes()]).first_chunk().expect("it has 16 bytes")
@@ -72,17 +72,17 @@ impl Layout {
     }
 }
 
-/// A partition's owners, by data center. Fewer than N only while one is short of members.
+/// A partition's owners, by data center. There are fewer than N only while a data center is short of members.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Owners {
     nodes: SmallVec<[NodeId; 6]>,
-    /// The sum of their process marks.
+    /// The sum of the owners' [process marks](Member::process_mark).
     marks: u64,
 }
 
 impl Owners {
-    /// Equal on two nodes when they believe in the same owners, and in the same process behind each name. So a
-    /// process that has been replaced never makes a quorum with an owner that has heard of it.
+    /// A hash that is equal on two nodes when they list the same owners, and the same process behind each name. So a
+    /// process that has been replaced never makes a quorum with an owner that has heard of the replacement.
     pub fn digest(&self) -> u32 {
         (self.marks ^ self.marks >> 32) as u32
     }
@@ -96,7 +96,7 @@ impl std::ops::Deref for Owners {
     }
 }
 
-/// Who owns each partition, and who stands in for them, under one member list.
+/// Who owns each partition, and which members are their fallbacks, under one member list.
 #[derive(Debug, Clone)]
 pub struct Ring {
     /// In the layout's order.
@@ -143,7 +143,8 @@ impl Datacenter {
             claimants.push(Claimant {
                 number: place(index),
                 is_active: number.is_some(),
-                // A lone owner has no other to keep apart from, and one circle then serves whatever the machines.
+                // With one owner in each data center there are no copies to keep apart. Leaving the location out
+                // lets data centers share a circle even if their machines differ.
                 location: if layout.replicas_per_dc > 1 { location } else { Location::default() },
             });
             by_id[index] = placed.len();
