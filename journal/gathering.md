@@ -1,7 +1,7 @@
 # Waiting briefly so that work is batched
 
 *2027-01-04. Status: current, except for the prefetcher, which [cold reads](cold-reads.md) replaced. The measurements
-are poor.*
+are poor, and [better ones](cost-of-an-operation.md) have since lengthened the turn and turned huge pages on.*
 
 **Decision.** When a busy node has nothing left to do, its thread sleeps for the rest of a period of up to 1 ms, so that
 its next loop turn handles many events together. It also spaces fsyncs up to 4 ms apart. Both periods shrink with the

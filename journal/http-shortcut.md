@@ -1,6 +1,6 @@
 # A fast path for plain HTTP requests
 
-*2027-01-04. Status: current. The evidence is from a busy machine.*
+*2027-01-04. Status: current. It was [measured again](#measured-again) on 2027-01-05.*
 
 **Decision.** Small, well-formed reads and writes of carts bypass hyper, the HTTP library, and are handled by a short
 parser of our own. Any other request hands its connection to hyper for good. This gave 16 to 32% more operations per
@@ -44,6 +44,18 @@ There are now two ways to produce the same answer. A test checks that they agree
 connection that has carried an object or an admin request stays as slow as before. To take it back from hyper we would
 need to know that hyper has nothing half sent, and we did not trust ourselves to know that.
 
+## Measured again
+
+We meant to delete the fast path if hyper alone came close. Two clusters of nine nodes ran side by side on an otherwise idle machine, one with
+the fast path and one without, at 105,000 requests a second each. Of three pairs, the first printed no result on either side, and we do not know why.
+
+| | Operations per CPU-second | Worst read p99, ms | Largest node, MiB |
+|---|---|---|---|
+| hyper alone | 12,145; 12,659 | 6,685; 4,293 | 193; 200 |
+| With the fast path | 14,330; 14,712 | 1,036; 840 | 153; 153 |
+
+The fast path does 17% more, and HTTP has no CPU to spare at the target's rate, so it stays. A quarter of the remaining time is the kernel's, in one `send` and one `recv` for each request.
+
 ## Wrong guesses
 
 - **That cart requests were all that the fast path needed to handle.** The first version gained almost nothing:
@@ -51,4 +63,4 @@ need to know that hyper has nothing half sent, and we did not trust ourselves to
   check, as many connection pools do, and that sent the connection to hyper. The fast path now answers health checks
   too.
 - **That huge pages for the heap would help**, since the rest of the profile is cache misses. Three alternating pairs
-  gave 32,900 (28,900–36,000) without them and 32,300 (29,800–36,400) with them, at 15 MiB more memory. They stay off.
+  gave 32,900 (28,900–36,000) without them and 32,300 (29,800–36,400) with them, at 15 MiB more memory. They stayed off, until [a quiet machine showed a gain](cost-of-an-operation.md).

@@ -1,6 +1,6 @@
 # Choosing the storage engine
 
-*2027-01-04. Status: current.*
+*2027-01-04. Status: current, except that the write buffer is [now a hash table](cost-of-an-operation.md).*
 
 **Decision.** RocksDB stores and compacts the tables, but the write-ahead log and the write buffer (memtable) in front
 of it are our own. That takes less than half of plain RocksDB's CPU to rewrite a row, and lets us tell a torn write from
