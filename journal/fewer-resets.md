@@ -19,6 +19,8 @@ over 325 ms reset all of its links. On a busy machine such pauses are common, th
 
 A nonce now repeats only if the same number is sealed at the same nanosecond, modulo 4.3 s. The cipher is still AES-GCM-SIV, so even that would show only whether two packets are equal.
 
+The cost of reading the clock was lost in the noise of a busy machine. In five alternating runs of the `message_cost` example, a message by datagram took 1,299 ns (1,114–1,736) with it and 1,417 ns (1,317–1,500) without.
+
 We stopped 10 of 30 nodes, which had 435 links among them all, and counted over the next 15 s. Each cell for 0.6 s is the median of three pauses, with the range. There was one of 2.5 s.
 
 | Pause | Handshake messages before | After |
