@@ -145,9 +145,16 @@ impl Cluster {
     fn send(&mut self, from: Host, to: Destination, traffic: Traffic, message: &Message) {
         let process = self.machines[from].process.as_ref().expect("it is running");
         let sender = process.node.id();
+        let can_call_on_it = |peer: Host| {
+            let listed = self.node(peer).and_then(|node| node.members().get(sender));
+            peer != from
+                && self.standing(peer).is_staying()
+                && listed.is_some_and(|listed| listed.peer_addr == self.machines[from].member.peer_addr)
+        };
         let has_outlived_its_seeds = || {
             self.standing(from).is_staying()
                 && process.seeds.iter().all(|seed| self.standing(*seed) == Standing::Left)
+                && !self.hosts().any(can_call_on_it)
         };
         let (host, receiver) = match to {
             Destination::Seed(seed) if process.node.status().founded && !has_outlived_its_seeds() => {

@@ -98,12 +98,14 @@ impl Cluster {
         match &operation.request {
             history::Request::Write(write) => self.is_in_ousted_quorum(coordinator, key, write.w.into()),
             history::Request::Read(read) => {
+                let owners = self.listed_owners(coordinator, key);
+                let may_use_lease = !read.strict && (2..owners.len()).contains(&read.r.into());
                 let has_old_lease =
-                    |it: &&Unawareness| !read.strict && operation.start < it.start + LEASE_TERM;
+                    |it: &&Unawareness| may_use_lease && operation.start < it.start + LEASE_TERM;
                 let unaware = self.unwitnessed().chain(self.with_old_leases().filter(has_old_lease));
                 let mut unaware = unaware.filter(|it| it.end >= operation.start);
                 self.is_in_ousted_quorum(coordinator, key, read.r.into())
-                    || unaware.any(|it| self.listed_owners(coordinator, key).contains(&it.host))
+                    || unaware.any(|it| owners.contains(&it.host))
             }
         }
     }
