@@ -1,7 +1,8 @@
 //! The grantor's end of a lease.
 //!
-//! Its times are on the clock that stands still while the node is paused, so a pause or a step of the clock can only make a
-//! grant last longer. Grants are lost at a restart, and need not be remembered: a node votes again only long after they have run out.
+//! Its times are on the clock that stands still while the node is paused, so a pause can only make a grant last longer. A step
+//! of the clock can take up to 125 ms off it, and the term allows for one. Grants are lost at a restart, and need not be remembered:
+//! a node votes again only long after they have run out.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

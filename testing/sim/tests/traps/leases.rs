@@ -7,9 +7,9 @@ use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
 
 use crate::may_bring_rows;
 
-const A: Host = 0;
-const B: Host = 1;
-const C: Host = 2;
+pub const A: Host = 0;
+pub const B: Host = 1;
+pub const C: Host = 2;
 
 /// A cluster in which every node has served a read, and so holds its leases. The cart has a pen.
 fn leased(key: &Key, shape: Shape) -> Cluster {
@@ -20,7 +20,7 @@ fn leased(key: &Key, shape: Shape) -> Cluster {
     cluster
 }
 
-fn three_leased(key: &Key) -> Cluster {
+pub fn three_leased(key: &Key) -> Cluster {
     leased(key, Shape { nodes_per_dc: 1, ..Shape::default() })
 }
 
@@ -31,7 +31,7 @@ fn is_local(cluster: &mut Cluster, host: Host, key: &Key, read: Read) -> bool {
     cluster.now() - began < millis(5)
 }
 
-fn reads_locally(cluster: &mut Cluster, host: Host, key: &Key) -> bool {
+pub fn reads_locally(cluster: &mut Cluster, host: Host, key: &Key) -> bool {
     is_local(cluster, host, key, Read { r: 2, ..Read::default() })
 }
 

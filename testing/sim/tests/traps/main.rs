@@ -20,6 +20,7 @@ mod hot_carts;
 mod large_carts;
 mod large_partitions;
 mod large_values;
+mod lease_faults;
 mod leases;
 mod link_cap;
 mod listing;
