@@ -2,7 +2,7 @@
 
 *2027-01-05. Status: current. It replaces the undoing of writes that [incarnations](incarnations.md#reverts) describes.*
 
-**Decision.** A coordinator does not put a write on its own disk until it has sent the write to another node, and has heard from that node.
+**Decision.** A coordinator does not put a write on its own disk until it has sent the write to another node, and that node has answered it.
 A node that finds that it has been put back to a snapshot then has nothing to undo, and the code that undid writes is gone. It was last at `e889645`.
 
 ## The problem
@@ -30,7 +30,8 @@ Each fix so far had narrowed *when* the node undoes writes. This was the third b
 | Keep each row's earlier state, and restore it | Writes from other nodes arrive in between, so this needs a log to replay. It is more code, for a fault that few clusters will ever see |
 | Give the write new dots, and let it stand | If a peer that had missed the revert took the first dots, the write counts twice |
 | Store the own copy after another node's *acknowledgement* | Two slow disks would be waited for one after the other |
-| **Store it after any message from a node that was sent the write** | Chosen. Every message carries the evidence, and a pong needs no disk |
+| Store it after any message from a node that was sent the write | Built first, and wrong. A message that was on its way at the snapshot shows no revert, so the dot reached the disk and ended a saved write |
+| **Store it when such a node has answered anything that was sent since the write began** | Chosen. Every message says what its sender has heard, and a pong needs no disk |
 
 A write at `w=1` is stored at once, since it must succeed on a node that is alone. It was never undone before either.
 

@@ -250,6 +250,11 @@ impl Contacts {
         sent.is_some_and(|sent| sent.is_vouched_for && sent.echoed.is_some_and(|at| now - at < VOUCH_LIFE))
     }
 
+    /// Whether `peer` is known to have had a message that was sent at `since` or later.
+    pub fn has_echoed_since(&self, peer: NodeId, since: Time) -> bool {
+        self.peers.get(&peer).is_some_and(|contact| contact.sent.echoed >= Some(since))
+    }
+
     pub fn last_heard(&self, peer: NodeId) -> Time {
         self.lives_of(peer).first().map_or(Time::default(), |heard| heard.last_heard)
     }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use cartwheel_checker::{self as history, Fault, FaultKind, Write};
-use cartwheel_protocol::{Node, Settings};
+use cartwheel_protocol::{Node, Settings, Traffic};
 use cartwheel_ring::Key;
 
 use super::disk::{Entries, VirtualDisk};
@@ -131,12 +131,15 @@ impl Cluster {
     /// Begins a write that reaches no disk but its coordinator's, and leaves the coordinator cut off.
     pub fn store_only_on_coordinator(&mut self, host: Host, key: &Key, write: Write) {
         let before = self.stored(host, key);
-        let [_, inward] = self.isolate(&[host]);
-        // The coordinator stores its own copy only after it has heard from a peer.
-        self.mend(inward);
+        // The coordinator stores its own copy only after a peer has answered it.
+        self.hold(move |packet| {
+            packet.from == host && (packet.traffic == Traffic::Background || packet.kind == "store")
+        });
         self.begin(host, key, write);
         assert!(self.run_until(seconds(1), |cluster| cluster.stored(host, key) != before));
         self.isolate(&[host]);
+        self.take_held();
+        self.release();
     }
 
     pub fn mend(&mut self, cut: usize) {

@@ -224,6 +224,26 @@ fn a_node_that_starts_at_a_new_address_with_an_unreadable_disk_takes_its_name_an
     assert_eq!(cluster.shows(b, &key), "1 mug");
 }
 
+/// The node was replaced because its disk died. Its supervisor starts it again while its successor is being restarted.
+#[test]
+fn a_replaced_node_with_a_dead_disk_does_not_keep_the_name_from_its_successor() {
+    let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
+    cluster.crash(a);
+    cluster.fail_reads(a);
+    let successor = cluster.replace(a);
+    cluster.run_for(seconds(15));
+    cluster.crash(successor);
+    cluster.start(a);
+    cluster.run_for(seconds(5));
+    cluster.start(successor);
+    cluster.run_for(seconds(20));
+    cluster.crash(b);
+    let write = cluster.begin(c, &key, add("mug", 1));
+    cluster.wait(write);
+    assert_eq!(cluster.says(write), "saved");
+    cluster.finish();
+}
+
 #[test]
 fn a_replaced_node_hands_over_what_only_it_holds_however_often_it_is_started() {
     let (key, (mut cluster, [a, b, _])) = (cart("k"), three());

@@ -408,6 +408,35 @@ fn a_write_that_is_refused_after_an_unseen_revert_ends_no_saved_write() {
     assert_eq!(cluster.shows(A, &key), "1 mug, 1 pen");
 }
 
+/// B sent the message before it had heard anything that A has forgotten, so it shows no revert.
+#[test]
+fn a_late_message_does_not_let_a_reverted_node_store_a_dot_that_it_has_issued_twice() {
+    let key = cart("k");
+    let at_snapshot = || {
+        let (mut cluster, _) = three();
+        cluster.save(A, &key, Write { w: 3, ..add("pen", 1) });
+        cluster.run_for(seconds(1));
+        cluster.hold(|packet| packet.from == B && packet.to == A);
+        assert!(cluster.run_until(seconds(5), |it| !it.held().is_empty() && it.can_snapshot_machine(A)));
+        let late = cluster.take_held();
+        cluster.release();
+        (cluster, late)
+    };
+    let (mut cluster, late) = at_snapshot();
+    cluster.save(A, &key, Write { w: 3, ..add("mug", 1) });
+    cluster.run_for(seconds(3));
+    cluster.revert(A, at_snapshot().0, Revert::ClockGoesBack);
+    cluster.isolate(&[A]);
+    let write = cluster.begin(A, &key, add("tv", 1));
+    cluster.run_for(millis(1));
+    late.into_iter().for_each(|packet| cluster.deliver(packet));
+    cluster.run_for(millis(100));
+    cluster.mend_all();
+    cluster.wait(write);
+    cluster.finish();
+    assert_eq!(cluster.shows(B, &key), "1 mug, 1 pen");
+}
+
 /// Found by random search. The first use of the dot reaches a disk after the second has been dropped.
 #[test]
 fn a_write_from_the_lost_past_may_arrive_after_an_unseen_revert() {

@@ -520,11 +520,12 @@ impl Fanout {
         }
     }
 
-    /// The coordinator's own copy waits until the delta has been sent to another node, and that node has been heard from.
+    /// The coordinator's own copy waits until the delta has been sent to another node, and that node has answered
+    /// something that was sent since the write began.
     ///
-    /// A machine that is put back to a snapshot issues the same dots again, and any message from a peer tells it so. By
-    /// waiting for one, it never has to take a write back out of its own rows. The wait also keeps the own copy from
-    /// running ahead of a slow link, over which repair would then fetch it a second time.
+    /// A machine that is put back to a snapshot issues the same dots again, and any such answer tells it so. A message that
+    /// was already on its way may not. By waiting, it never has to take a write back out of its own rows. The wait also keeps
+    /// the own copy from running ahead of a slow link, over which repair would then fetch it a second time.
     fn store_own_copy(
         &mut self,
         local: &mut Local,
@@ -534,9 +535,9 @@ impl Fanout {
     ) {
         let is_witness = |target: &Target| {
             let is_queued = || replicas.windows.is_waiting(self.stream_to(target.node), self.order.write);
-            target.tries > 0
-                && local.contacts.last_heard(target.node) > self.really_began
-                && (self.size == Size::Small || !is_queued())
+            let has_answered = !matches!(target.state, State::Awaited)
+                || local.contacts.has_echoed_since(target.node, self.really_began);
+            target.tries > 0 && has_answered && (self.size == Size::Small || !is_queued())
         };
         if self.order.w == 1 || self.targets.iter().any(is_witness) {
             self.try_if_due(local, replicas, own, store);
