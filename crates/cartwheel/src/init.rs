@@ -33,7 +33,7 @@ pub struct Shape {
     #[arg(short, long, value_name = "COUNT")]
     w: Option<usize>,
     /// `local`: an owner answers reads alone, under leases. `quorum`: every read asks R owners
-    #[arg(long, value_name = "HOW", value_parser = reads(), default_value_t = Reads::Quorum)]
+    #[arg(long, value_name = "HOW", value_parser = reads(), default_value_t)]
     reads: Reads,
     /// The size beyond which no write may grow a cart: its names and values, and 24 bytes for each line
     #[arg(long, value_name = "BYTES", default_value_t = DEFAULT_MAX_CART_BYTES)]

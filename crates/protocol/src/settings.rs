@@ -55,7 +55,7 @@ impl Settings {
             cluster_id: String::new(),
             r: quorum,
             w: quorum,
-            reads: Reads::Quorum,
+            reads: Reads::default(),
             seeds: 0,
             expects_new_cluster: false,
             is_executor: false,
@@ -70,12 +70,13 @@ impl Settings {
 }
 
 /// How a node serves reads that are not strict. Nodes need not agree on it, since every node grants and honours leases.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Reads {
     /// It asks R owners, so each read crosses a link between data centers.
     Quorum,
     /// It holds leases from other owners, and answers alone while they last. Writes wait for every holder.
+    #[default]
     Local,
 }
 

@@ -53,15 +53,11 @@ pub struct ClusterFile {
     pub r: usize,
     pub w: usize,
     /// Like `max_cart_bytes`, it can be changed one node at a time.
-    #[serde(default = "default_reads")]
+    #[serde(default)]
     pub reads: Reads,
     /// No part of the [identity](Self::identity), so that it can be changed one node at a time.
     #[serde(default = "default_max_cart_bytes")]
     pub max_cart_bytes: usize,
-}
-
-fn default_reads() -> Reads {
-    Reads::Quorum
 }
 
 fn default_max_cart_bytes() -> usize {
@@ -117,7 +113,7 @@ impl ClusterFile {
             partitions: MAX_PARTITIONS,
             r: quorum,
             w: quorum,
-            reads: default_reads(),
+            reads: Reads::default(),
             max_cart_bytes: DEFAULT_MAX_CART_BYTES,
         }
     }

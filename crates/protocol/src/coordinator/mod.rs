@@ -3,6 +3,7 @@
 mod convoy;
 mod expiring;
 mod inspect;
+mod leased_read;
 mod list;
 mod read;
 mod readers;
@@ -21,7 +22,7 @@ use self::writers::{WriteConvoys, Writer};
 use self::{inspect::Inspection, read::ReadRepairs, write::Replicas, write::Writing};
 use crate::local::{Local, ReplyTo};
 use crate::message::{Id, ReplicaResponse};
-use crate::{Map, Read, Request, Ticket};
+use crate::{Map, Read, Reply, Request, Ticket};
 
 /// Whether a request still needs its coordinator.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -49,6 +50,11 @@ pub(crate) struct Coordinator {
 impl Coordinator {
     pub fn start(&mut self, local: &mut Local, ticket: Ticket, request: Request) {
         match request {
+            Request::Read(read) if let Some(found) = leased_read::answer(local, &read) => {
+                local.counters.reads += 1;
+                local.counters.leased_reads += 1;
+                return local.reply(ticket, Reply::Found(found));
+            }
             Request::Read(read) => Readers::join(local, &mut self.read_convoys, Asker::Client(ticket), read),
             Request::Write(write) => Writer::start(local, &mut self.write_convoys, ticket, write),
             Request::Inspect { key, page, is_local, max_bytes } => {

@@ -94,8 +94,7 @@ impl Granted {
 
     /// Those who may be answering reads of `partition` on this node's word, whatever the ring is now.
     pub fn holders(&self, partition: Partition, now: Time) -> Holders {
-        let covering =
-            self.grants.iter().filter(|(_, it)| it.share.partitions.binary_search(&partition).is_ok());
+        let covering = self.grants.iter().filter(|(_, it)| it.share.partitions.contains(partition.index()));
         let name = |(&node, grant): (&NodeId, &Grant)| Holder {
             node,
             run: grant.run,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cartwheel_ring::{NodeId, Partition};
+use fixedbitset::FixedBitSet;
 
 use super::shared::Share;
 use crate::Time;
@@ -16,16 +17,12 @@ struct Lease {
     epoch: Id,
     /// When the latest renewal that has been granted was asked for.
     asked: Time,
-    /// For each partition of the share, whether it has been synced from the grantor in this epoch.
-    is_synced: Vec<bool>,
+    /// The partitions that have been synced from the grantor in this epoch.
+    synced: FixedBitSet,
     next_sync: Time,
 }
 
 impl Lease {
-    fn place_of(&self, partition: Partition) -> Option<usize> {
-        self.share.partitions.binary_search(&partition).ok()
-    }
-
     fn is_running(&self, real_now: Time) -> bool {
         real_now - self.asked < HELD_TERM
     }
@@ -61,18 +58,15 @@ impl Held {
             Some(lease) if asked <= lease.asked => {}
             Some(lease) if lease.epoch == epoch => lease.asked = asked,
             _ => {
-                let is_synced = vec![false; share.partitions.len()];
-                self.leases
-                    .insert(grantor, Lease { share, epoch, asked, is_synced, next_sync: Time::default() });
+                let lease =
+                    Lease { share, epoch, asked, synced: FixedBitSet::new(), next_sync: Time::default() };
+                self.leases.insert(grantor, lease);
             }
         }
     }
 
     pub fn count_covering(&self, partition: Partition, real_now: Time) -> usize {
-        let covers = |lease: &&Lease| {
-            lease.is_running(real_now)
-                && lease.place_of(partition).is_some_and(|place| lease.is_synced[place])
-        };
+        let covers = |lease: &&Lease| lease.is_running(real_now) && lease.synced.contains(partition.index());
         self.leases.values().filter(covers).count()
     }
 
@@ -82,8 +76,8 @@ impl Held {
         for (&grantor, lease) in &mut self.leases {
             if lease.is_running(real_now) && real_now >= lease.next_sync && is_free(grantor) {
                 lease.next_sync = real_now + SYNC_AGAIN_AFTER;
-                let all = lease.share.partitions.iter().zip(&lease.is_synced);
-                let partitions = all.filter(|(_, is_synced)| !**is_synced).map(|(it, _)| *it).collect();
+                let unsynced = lease.share.partitions.difference(&lease.synced);
+                let partitions = unsynced.map(|index| Partition(index as u16)).collect();
                 wanted.push(SyncWanted { grantor, epoch: lease.epoch, partitions });
             }
         }
@@ -92,10 +86,8 @@ impl Held {
 
     /// A sync has finished that began in `epoch`, and found the grantor voting.
     pub fn synced(&mut self, grantor: NodeId, epoch: Id, partition: Partition) {
-        if let Some(lease) = self.leases.get_mut(&grantor).filter(|lease| lease.epoch == epoch)
-            && let Some(place) = lease.place_of(partition)
-        {
-            lease.is_synced[place] = true;
+        if let Some(lease) = self.leases.get_mut(&grantor).filter(|lease| lease.epoch == epoch) {
+            lease.synced.grow_and_insert(partition.index());
         }
     }
 

@@ -120,6 +120,9 @@ pub(crate) fn receive(local: &mut Local, from: NodeId, message: LeaseMessage) {
         }
         LeaseMessage::Grant { epoch, .. } if terms.run == local.run => {
             local.leases.held.renew(from, share, epoch, terms.asked);
+            // Reads under a lease cross no link, so renewals take their place in showing that a link is queueing.
+            let distance = local.detector.distance(local.view.dc_of(from));
+            local.pacer.observe((local.real_now - terms.asked).saturating_sub(distance));
         }
         LeaseMessage::Grant { .. } => {}
     }

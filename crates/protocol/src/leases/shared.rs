@@ -4,7 +4,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cartwheel_ring::{Domain, Layout, NodeId, Partition};
+use cartwheel_ring::{Domain, Layout, NodeId};
+use fixedbitset::FixedBitSet;
 use smallvec::SmallVec;
 
 use crate::membership::View;
@@ -16,8 +17,8 @@ const MAX_GRANTORS: usize = 8;
 /// The partitions that two nodes both own.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Share {
-    /// Sorted.
-    pub partitions: Vec<Partition>,
+    /// Indexed by partition.
+    pub partitions: FixedBitSet,
     /// Of those partitions and all their owners. A change elsewhere in the ring leaves it alone.
     pub digest: Digest,
 }
@@ -36,12 +37,12 @@ impl SharedPartitions {
         if std::mem::replace(&mut self.members, view.digest()) == view.digest() {
             return false;
         }
-        let mut shares = BTreeMap::<NodeId, (Vec<Partition>, Vec<u8>)>::new();
+        let mut shares = BTreeMap::<NodeId, (FixedBitSet, Vec<u8>)>::new();
         for partition in layout.all_partitions() {
             let owners = view.ring().owners(partition);
             for &peer in owners.iter().filter(|owner| **owner != me && owners.contains(&me)) {
                 let (partitions, listing) = shares.entry(peer).or_default();
-                partitions.push(partition);
+                partitions.grow_and_insert(partition.index());
                 listing.extend(partition.0.to_le_bytes().into_iter().chain(owners.digest().to_le_bytes()));
             }
         }
@@ -64,7 +65,7 @@ impl SharedPartitions {
     /// The peers with which this node shares most, and the digest of each share.
     pub fn closest_peers(&self) -> SmallVec<[(NodeId, Digest); MAX_GRANTORS]> {
         let mut shares = Vec::from_iter(&self.shares);
-        shares.sort_by_key(|(_, share)| Reverse(share.partitions.len()));
+        shares.sort_by_cached_key(|(_, share)| Reverse(share.partitions.count_ones(..)));
         shares.into_iter().take(MAX_GRANTORS).map(|(peer, share)| (*peer, share.digest)).collect()
     }
 }

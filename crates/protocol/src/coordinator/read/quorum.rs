@@ -62,7 +62,7 @@ pub(super) fn may_use_leases(tally: &Tally) -> bool {
     !tally.is_strict && !tally.needs_evidence && tally.r > 1 && tally.r < tally.owners
 }
 
-pub(super) fn is_leased(tally: &Tally) -> bool {
+pub(crate) fn is_leased(tally: &Tally) -> bool {
     may_use_leases(tally) && 1 + tally.leased_votes >= tally.r
 }
 

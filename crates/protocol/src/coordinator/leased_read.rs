@@ -1,0 +1,39 @@
+//! The usual read under a [lease](crate::leases), which is answered from the node's own copy as soon as it arrives.
+//!
+//! This is only a shortcut. A read that it passes over goes the ordinary way, and may still be answered under a lease there.
+
+use cartwheel_causal::Row;
+use cartwheel_ring::Space;
+
+use super::read::quorum::{self, Tally};
+use crate::local::Local;
+use crate::{Evidence, Found, Read, expiry};
+
+/// The answer, if the read is of a cart that is in memory and has no deadline, and the node's leases make up its quorum.
+pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
+    let tally = Tally {
+        r: read.r.unwrap_or(local.settings.r),
+        owners: local.settings.layout.replicas(),
+        is_strict: read.strict,
+        needs_evidence: read.evidence != Evidence::None,
+        leased_votes: local.leased_votes(local.partition_of(&read.key)),
+        ..Tally::default()
+    };
+    if !quorum::is_leased(&tally)
+        || read.key.space() != Space::Cart
+        || local.store.has_unsynced_expiry(&read.key)
+    {
+        return None;
+    }
+    let row = local.store.encoded_row(&read.key).ok().filter(|row| row.len() <= read.max_bytes)?;
+    let decoded = local.store.decode(&read.key, &row).ok()?;
+    let has_tokens = |row: &Row| read.after.is_empty() || row.covers(&read.after);
+    (has_tokens(&decoded) && !expiry::is_involved(&decoded)).then(|| Found {
+        row,
+        decoded,
+        values: Vec::new(),
+        next: None,
+        degraded: false,
+        clocks: None,
+    })
+}
