@@ -435,6 +435,11 @@ impl Local {
         self.health(node) == Health::Down
     }
 
+    /// Whether the node's whole data center is down.
+    pub fn is_cut_off(&self, node: NodeId) -> bool {
+        self.detector.is_cut_off(self.view.dc_of(node))
+    }
+
     pub fn is_reachable(&self, node: NodeId) -> bool {
         node == self.me || self.detector.is_reachable(node, self.view.dc_of(node), self.now)
     }

@@ -28,6 +28,9 @@ const MAX_PADDING_BYTES: usize = 350;
 /// A node that is reading a stream, and has sent no datagram for this long, sends one. The stream may have filled the
 /// path so that its sender's knocks are lost, and the sender must still hear that the link works.
 const QUIET: Duration = Duration::from_millis(500);
+/// Datagrams that went missing during a longer pause may have been lost in an outage that is over. They are not counted
+/// as [loss](crate::loss), or every datagram would be sent twice for minutes after a data center rejoins.
+const LONGEST_COUNTED_PAUSE: Duration = Duration::from_secs(2);
 /// A link ends when it has carried nothing for this long, or is this old. So old keys do not stay in memory.
 const LONGEST_IDLE: Duration = Duration::from_secs(600);
 const LONGEST_LIFE: Duration = Duration::from_secs(24 * 3600);
@@ -78,6 +81,7 @@ pub(crate) struct Link {
     made: Instant,
     last_sent: Instant,
     last_heard: Instant,
+    last_datagram: Instant,
     _counted: Share,
 }
 
@@ -102,6 +106,7 @@ impl Link {
             made: now,
             last_sent: now,
             last_heard: now,
+            last_datagram: now,
             _counted: outlet.control().share(Gauge::Links, 1),
             agreement,
         };
@@ -319,7 +324,9 @@ impl Link {
         self.last_heard = now;
         self.liveness.heard();
         self.liveness.acknowledged(now, opened.acknowledged);
-        outlet.losses[self.route.destination].add(now, opened.count);
+        if now - mem::replace(&mut self.last_datagram, now) <= LONGEST_COUNTED_PAUSE {
+            outlet.losses[self.route.destination].add(now, opened.count);
+        }
         let limit = self.path.limit();
         self.path.received(now, bytes, opened.acknowledged, opened.remarks.report);
         if self.path.limit() < limit {

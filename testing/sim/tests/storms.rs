@@ -13,6 +13,11 @@ fn empty_nodes_found_a_cluster_under_load_within_thirty_seconds() {
 }
 
 #[test]
+fn a_hundred_and_fifty_empty_nodes_found_a_cluster_under_load_within_thirty_seconds() {
+    assert_passes(&Storm::new(Scenario::Founding, 150));
+}
+
+#[test]
 fn a_whole_cluster_restarts_under_load_within_thirty_seconds() {
     assert_passes(&Storm::new(Scenario::Restart, 120));
 }
@@ -30,6 +35,12 @@ fn a_machines_power_cut_starts_no_storm() {
 #[test]
 fn slow_disks_everywhere_start_no_storm() {
     assert_passes(&under_real_load(Scenario::SlowDisks));
+}
+
+/// The burst at a rejoin grows with the number of pairs of nodes, and hardly shows with 150 nodes or fewer.
+#[test]
+fn a_data_centers_rejoin_starts_no_storm() {
+    assert_passes(&Storm { scale: 30.0, ..Storm::new(Scenario::DatacenterCut, 210) });
 }
 
 /// No protocol could serve this load through these links, so this shows that the verdict can fail.

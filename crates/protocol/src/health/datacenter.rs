@@ -2,6 +2,9 @@
 //!
 //! A data center that is cut off is one fact, and not one for each of its members. Once a few of them have ignored this
 //! node and nothing at all has come from there, they all count as down. The first message from any of them ends that.
+//!
+//! Meanwhile the node sends there only what a request is waiting for, and its usual gossip. Every link on which it kept
+//! asking would be reset, and at the rejoin all of those would be made again in the same second.
 
 use std::time::Duration;
 
@@ -10,7 +13,7 @@ use smallvec::SmallVec;
 
 use super::round_trips::{Estimate, LONGEST_SAMPLE, Wait};
 use crate::Time;
-use crate::timing::health::UNREACHABLE_SILENCE;
+use crate::timing::health::{LONG_SILENCE, UNREACHABLE_SILENCE};
 
 /// So many silent members speak for the rest. With a fifth of them dead, six picked at random are all dead once in 15,000 times.
 const WITNESSES: usize = 6;
@@ -71,6 +74,15 @@ impl Datacenter {
 
     pub fn is_down(&self) -> bool {
         self.is_down
+    }
+
+    /// Whether it has ignored this node for a while, and has enough `members` to be found down as a whole.
+    pub fn is_silent(&self, members: usize, now: Time) -> bool {
+        members >= WITNESSES && !self.ignored_by.is_empty() && now - self.silent_since > LONG_SILENCE
+    }
+
+    pub fn lacks_witnesses(&self, members: usize, now: Time) -> bool {
+        self.is_silent(members, now) && self.ignored_by.len() < WITNESSES
     }
 
     pub fn min_round_trip(&self) -> Option<Duration> {

@@ -72,7 +72,7 @@ impl FailureDetector {
             return;
         }
         if self.datacenters[dc].heard() {
-            self.peers.values_mut().filter(|peer| peer.dc == dc).for_each(|peer| peer.silence = None);
+            self.peers.values_mut().filter(|peer| peer.dc == dc).for_each(|peer| peer.rejoined(now));
         }
         match self.peers.get_mut(&node) {
             Some(peer) if is_reply => peer.replied(now),
@@ -154,6 +154,21 @@ impl FailureDetector {
             }
             _ => Health::Healthy,
         }
+    }
+
+    /// Whether a whole data center is down. Its members are then asked only what a request is waiting for.
+    pub fn is_cut_off(&self, dc: usize) -> bool {
+        self.datacenters[dc].is_down()
+    }
+
+    /// Whether a data center of so many members has fallen silent. It may not have been called cut off yet.
+    pub fn is_silent(&self, dc: usize, members: usize, now: Time) -> bool {
+        self.datacenters[dc].is_silent(members, now)
+    }
+
+    /// Whether it has fallen silent, and too few of its members have been asked to call it cut off.
+    pub fn lacks_witnesses(&self, dc: usize, members: usize, now: Time) -> bool {
+        self.datacenters[dc].lacks_witnesses(members, now)
     }
 
     pub fn is_reachable(&self, node: NodeId, dc: usize, now: Time) -> bool {
@@ -244,7 +259,8 @@ impl FailureDetector {
     /// The troubled peers that are due a ping although no request may be waiting for them, those that have waited longest
     /// first. The more there are, the likelier it is that they share one full link, so the pause grows with their number.
     pub fn due_pings(&self, now: Time) -> impl Iterator<Item = NodeId> + use<> {
-        let troubled = || self.peers.iter().filter(|(_, peer)| peer.is_troubled());
+        let troubled =
+            || self.peers.iter().filter(|(_, peer)| peer.is_troubled() && !self.is_cut_off(peer.dc));
         let longest_pause = LONGEST_PING_PAUSE * troubled().count() as u32;
         let due = troubled().filter(|(_, peer)| peer.is_due_a_ping(longest_pause, now));
         let mut due: Vec<_> = due.map(|(id, peer)| (peer.pinged, *id)).collect();

@@ -94,6 +94,13 @@ impl Peer {
         self.last_heard = now;
     }
 
+    /// Its data center was cut off, and is heard from again. A peer that had ignored many requests stays down until it
+    /// replies, because the link to it has to be made again, and requests should not wait for that.
+    pub fn rejoined(&mut self, now: Time) {
+        self.silence.take_if(|silence| silence.unanswered < MANY_ASKS);
+        self.heard(now);
+    }
+
     /// `distance` is the shortest round trip to the peer's data center.
     pub fn timed(&mut self, wait: Wait, took: Duration, distance: Duration) {
         let estimate = &mut self.estimates[wait as usize];

@@ -34,6 +34,28 @@ async fn a_peer_that_lost_power_is_reached_at_the_second_try() {
     }
 }
 
+/// Ten missing of a thousand would be loss enough for second copies.
+#[tokio::test]
+async fn datagrams_that_were_lost_in_an_outage_do_not_make_a_link_send_everything_twice() {
+    let (mut a, mut b) = pair().await;
+    a.reaches(&mut b).await;
+    b.way().is_cut = true;
+    for _ in 0..10 {
+        a.send(b.id, Traffic::Request, b"lost");
+        a.turn().await;
+    }
+    let began = Instant::now();
+    b.run_with(&mut a, |_| began.elapsed() > Duration::from_millis(2100)).await;
+    b.way().is_cut = false;
+    for count in 1..=1100 {
+        a.send(b.id, Traffic::Request, b"question");
+        a.run_with(&mut b, |b| b.received.len() == count).await;
+        b.send(a.id, Traffic::Request, b"answer");
+    }
+    b.run_with(&mut a, |a| a.received.len() == 1100).await;
+    assert_eq!((a.control().dropped(Dropped::Repeated), &a.resets[..]), (0, &[][..]));
+}
+
 #[tokio::test]
 async fn a_peer_that_is_cut_off_costs_two_packets_a_second_and_is_reached_at_the_first_try_afterwards() {
     let (mut a, mut b) = pair().await;

@@ -31,6 +31,7 @@ mod pages;
 mod placement;
 mod quorums;
 mod reads;
+mod rejoins;
 mod reports;
 mod retries;
 mod reverts;

@@ -1,0 +1,89 @@
+//! A data center that is cut off is left alone, so that nothing piles up to be let loose when it rejoins.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use cartwheel_checker::{Read, Request};
+use cartwheel_ring::NodeId;
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
+
+/// A cluster whose data centers are large enough to be found down as a whole, and the hosts of the last one.
+fn twenty_four() -> (Cluster, Vec<Host>) {
+    let cluster = Cluster::settled(Shape { nodes_per_dc: 8, partitions: 64, ..Shape::default() }, 0);
+    let last = cluster.hosts().filter(|host| cluster.dc(*host) == 2).collect();
+    (cluster, last)
+}
+
+#[test]
+fn idle_nodes_find_within_five_seconds_that_a_data_center_is_cut_off() {
+    let (mut cluster, away) = twenty_four();
+    cluster.isolate(&away);
+    // The silence begins with the first ping that happens to go there.
+    let asked = Rc::new(RefCell::new(BTreeSet::new()));
+    let (noted, side) = (asked.clone(), away.clone());
+    cluster.tamper(move |packet| {
+        if side.contains(&packet.to) && !side.contains(&packet.from) && packet.kind == "ping" {
+            noted.borrow_mut().insert(packet.from);
+        }
+    });
+    cluster.run_for(seconds(1));
+    let askers = asked.take();
+    cluster.run_for(seconds(4));
+    assert!(askers.len() >= 8);
+    for asker in askers.into_iter().map(|host| cluster.node(host).unwrap()) {
+        assert!(away.iter().all(|host| !asker.is_reachable(NodeId::of(cluster.name(*host)))));
+    }
+    cluster.finish();
+}
+
+/// Each link that carries a few unanswered messages is reset, and has to be made again at the rejoin.
+#[test]
+fn a_data_center_that_is_cut_off_is_sent_only_the_usual_gossip() {
+    let (mut cluster, away) = twenty_four();
+    let writers = Vec::from_iter(cluster.hosts().filter(|host| !away.contains(host)));
+    cluster.isolate(&away);
+    cluster.run_for(seconds(20));
+
+    let sent = Rc::new(RefCell::new(Vec::new()));
+    let (noted, side) = (sent.clone(), away.clone());
+    cluster.tamper(move |packet| {
+        if side.contains(&packet.to) && !side.contains(&packet.from) {
+            noted.borrow_mut().push(packet.kind);
+        }
+    });
+    for number in 0..600 {
+        cluster.begin(writers[number % writers.len()], &cart(&number.to_string()), add("mug", 1));
+        cluster.run_for(millis(50));
+    }
+    let sent = sent.take();
+    assert_eq!(BTreeSet::from_iter(sent.iter().copied()), ["glance", "ping"].into());
+    // In those 30 s each writer pings 100 members, of which about 35 are away, and three seeds.
+    let pings = sent.iter().filter(|kind| **kind == "ping").count();
+    assert!(pings < 45 * writers.len(), "{pings} pings");
+    cluster.finish();
+}
+
+#[test]
+fn reads_do_not_wait_for_owners_that_come_back_later_than_their_data_centers() {
+    let (mut cluster, away) = twenty_four();
+    let key = cart("anna");
+    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+    cluster.save(c, &key, add("mug", 1));
+    cluster.cut(&[c], &[a, b]);
+    let cuts = cluster.isolate(&away);
+    for _ in 0..500 {
+        cluster.submit(c, &key, Request::Read(Read { r: 2, ..Read::default() }));
+        cluster.run_for(millis(20));
+    }
+    cuts.into_iter().for_each(|cut| cluster.mend(cut));
+    for _ in 0..200 {
+        let read = cluster.submit(c, &key, Request::Read(Read { r: 2, ..Read::default() }));
+        cluster.run_for(millis(20));
+        assert_eq!(cluster.says(read), "1 mug (degraded)");
+    }
+    cluster.mend_all();
+    cluster.run_for(seconds(5));
+    assert_eq!(cluster.shows(c, &key), "1 mug");
+    cluster.finish();
+}
