@@ -16,6 +16,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [What `set` means](assignments.md): concurrent sets are all kept and the largest is shown, where they used to add up.
 - [Retries, by agreeing first](idempotency.md) (superseded): claiming dots on a majority cost a round trip, and doubled writes when no majority was in reach.
 - [Retries, by merging afterwards](twins.md): replicas that meet two attempts at one write make them count once.
+- [Records in a leave](records-in-a-leave.md): a leaver sends each idempotency record once, to its successor.
 - [Taking one off](lowering.md): a lowering ends units that it saw, where it used to be a `set` that hid adds and outlived a checkout.
 - [Expiry](expiry.md): no clock is believed alone, and an expiry is an ordinary write that ends what two owners held in time.
 - [Old actors](shedding.md): forgetting old tombstones can lose or revive a write, so rows keep them.
@@ -32,6 +33,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Slow requests](slow-requests.md): sending datagrams twice on lossy links took read p99 from 64 to 37 ms, but a paused node's clients still miss the target.
 - [Fixed deadlines](deadlines.md): after six bugs in which slow nodes blocked writes, lateness now only brings in more nodes.
 - [Health and the retry budget](health-and-budget.md): limits for each sender added up to storms, so every retry and ping is now paid for by receiver.
+- [Rejoins](rejoins.md): pinging a data center that was cut off broke every link to it, so it is now left alone.
 - [Hot carts](hot-carts.md): coordinators wait for a slow issuer, where all 600 used to number their own writes.
 
 ## Membership, catching up and repair

@@ -7,7 +7,7 @@
 whether a resend, a hedge or a ping, is paid for from one account for each peer (`budget.rs`), and nothing waives the price. A data
 center that falls silent is one fact. A node's late writes share one search for nodes that can write.
 
-This stopped the storms that never ended. The slowest reads still pass 100 ms when a data center rejoins: see [what is left](#what-is-left).
+This stopped the storms that never ended. The slowest reads still passed 100 ms when a data center rejoined: see [what is left](#what-is-left).
 
 ## The problem
 
@@ -86,6 +86,7 @@ packets were hedged reads (45,000 a second), pings (29,000) and writes to fallba
 That was a wrong guess, or a small part of it: with the new link and fewer idle pings, and the same accounts, read p99 stayed under 90 ms through the outage.
 
 The rejoin remains. Read p99 was 369 and 537 ms in its first ten seconds, in two runs. That is when every node links again to the returning ones and begins to hand over its hints.
+[Rejoins](rejoins.md) has the cause and the cure.
 
 ## What a million seeds taught the budget
 

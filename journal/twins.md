@@ -133,6 +133,7 @@ either, since an attempt may wait in a paused node for an hour. So we left it.
 - An undelivered record expires with the rest. Until then the log grows with every keyed write that is not safe, as
   hints do.
 - An owner that gives up a partition sends hours of records to all N owners, although only the new owner needs them.
+  [That has since changed](records-in-a-leave.md).
 - Reusing an idempotency key for a different write used to be error 422 in every case. Now it is an error only if the
   first write has reached the issuer. Otherwise both writes are applied, once each.
 

@@ -10,8 +10,8 @@
 //!    in its row, which count once and die together, and tells the coordinator, which saves the aliases
 //!    before it answers. (`Local::keep_records`, `coordinator/write/records.rs`)
 //! 3. Every record reaches a majority of the key's owners, so any two meet. Whoever stores one delivers it to
-//!    all the owners itself, unless the coordinator says that it [is safe](is_safe) already. So does an owner
-//!    that gives up the partition. (`store/undelivered.rs`, `background/record_delivery.rs`)
+//!    all the owners itself, unless the coordinator says that it [is safe](is_safe) already. An owner that gives up
+//!    the partition delivers its records to those that take its place. (`store/undelivered.rs`, `background/record_delivery.rs`)
 //! 4. A replica merges an attempt's dots only once its record is on that replica's disk. Otherwise a reader
 //!    could see the dots and remove them, a crash could erase the only record, and the retry would bring
 //!    the item back. (`replica/mod.rs`)

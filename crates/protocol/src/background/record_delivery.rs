@@ -4,6 +4,9 @@
 //! An entry is dropped once all have it on disk, or it has
 //! expired. As in a handoff, only a node that takes itself for an owner
 //! under the same ring accepts records, and any change of ring starts the count again.
+//!
+//! A large chunk is sent only after the owner has accepted an empty one, so an owner that is busy or not ready yet does
+//! not have the same records sent to it again and again.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -14,9 +17,11 @@ use cartwheel_ring::{NodeId, Partition};
 
 use super::pacer::cost;
 use super::pending_request::PendingRequest;
+use crate::idempotency::IdempotencyRecord;
 use crate::local::Local;
 use crate::message::{Id, RepairMessage, Verdict};
 use crate::store::{Digest, Hold, Sequence, StoreUnavailable};
+use crate::timing::background::BUSY;
 use crate::timing::retries::DELIVERY_BACKOFF;
 use crate::{Map, Time};
 
@@ -24,6 +29,9 @@ use crate::{Map, Time};
 const MAX_SHIPMENTS: usize = 32;
 /// How many partitions are looked at in one beat, so that a long outage costs little.
 const CONSIDERED_PER_BEAT: usize = 1024;
+
+/// A chunk with this many records is large.
+pub(super) const LARGE_CHUNK_RECORDS: usize = 32;
 
 /// One partition's log on its way to one owner.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -35,6 +43,8 @@ struct Route {
 /// A chunk of a log that an owner has yet to confirm.
 struct Shipment {
     request: PendingRequest,
+    /// The records of a large chunk, until the owner has accepted the empty one.
+    held_back: Vec<IdempotencyRecord>,
     entries: Vec<Sequence>,
     end: Sequence,
 }
@@ -143,11 +153,8 @@ impl Deliveries {
     }
 
     fn ship_more(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
-        while let Some(&route) = self.continuing.last()
-            && local.pacer.has_credit()
-        {
-            self.ship(local, route)?;
-            self.continuing.pop();
+        while let Some(route) = self.continuing.pop_if(|_| local.pacer.has_credit()) {
+            self.ship(local, route).inspect_err(|_| self.continuing.push(route))?;
         }
         while self.considerations_left > 0 && self.moving() < MAX_SHIPMENTS && local.pacer.has_credit() {
             let overdue = local.store.overdue();
@@ -171,11 +178,18 @@ impl Deliveries {
             return;
         };
         shipment.request.answered(local);
-        if let Verdict::Kept = verdict {
+        if matches!(verdict, Verdict::Busy) && !shipment.held_back.is_empty() {
+            // Each asks again at its own moment, so that the owner gets them at an even pace.
+            shipment.request.postpone(local.now + BUSY.first.mul_f64(local.rng.f64()));
+            self.shipments.insert(route, shipment);
+        } else if !matches!(verdict, Verdict::Kept) {
+            self.backoffs.insert(route.owner, local.now + DELIVERY_BACKOFF);
+        } else if shipment.held_back.is_empty() {
             self.advance(local, route, &shipment.entries, shipment.end);
             self.continuing.push(route);
         } else {
-            self.backoffs.insert(route.owner, local.now + DELIVERY_BACKOFF);
+            shipment.request = send(local, route, std::mem::take(&mut shipment.held_back));
+            self.shipments.insert(route, shipment);
         }
     }
 
@@ -210,9 +224,10 @@ impl Deliveries {
             self.advance(local, route, &[], from);
             return Ok(());
         }
+        let is_successor = is_successor(local, route);
         let expired_before = local.store.expired_before().min(until);
         if from < expired_before && !self.shipments.contains_key(&route) {
-            let chunk = local.store.undelivered_chunk(partition, from, expired_before)?;
+            let chunk = local.store.undelivered_chunk(partition, from, expired_before, is_successor)?;
             local.pacer.spend(cost::SCANNED * chunk.records.len() as i64);
             local.counters.records_expired += chunk.records.len() as u64;
             self.advance(local, route, &chunk.entries, chunk.end);
@@ -221,22 +236,19 @@ impl Deliveries {
         if self.shipments.contains_key(&route) || self.backoffs.contains_key(&owner) || local.is_down(owner) {
             return Ok(());
         }
-        let chunk = local.store.undelivered_chunk(partition, from, until)?;
-        if chunk.entries.is_empty() {
-            self.advance(local, route, &[], chunk.end);
+        let chunk = local.store.undelivered_chunk(partition, from, until, is_successor)?;
+        local.pacer.spend(cost::SCANNED * chunk.scanned as i64);
+        if chunk.records.is_empty() {
+            self.advance(local, route, &chunk.entries, chunk.end);
+            self.continuing.extend((chunk.end < until).then_some(route));
             return Ok(());
         }
-        local.pacer.spend(cost::SCANNED * chunk.records.len() as i64);
         local.store.mark_progress();
-        local.counters.records_delivered += chunk.records.len() as u64;
-        let owners = local.view.ring().owners(partition).digest();
-        let request = PendingRequest::send(local, owner, |id| RepairMessage::Deliver {
-            id,
-            partition,
-            owners,
-            records: chunk.records,
-        });
-        self.shipments.insert(route, Shipment { request, entries: chunk.entries, end: chunk.end });
+        let is_large = chunk.records.len() >= LARGE_CHUNK_RECORDS;
+        let (records, held_back) =
+            if is_large { (Vec::new(), chunk.records) } else { (chunk.records, Vec::new()) };
+        let request = send(local, route, records);
+        self.shipments.insert(route, Shipment { request, held_back, entries: chunk.entries, end: chunk.end });
         Ok(())
     }
 
@@ -271,6 +283,21 @@ impl Deliveries {
         }
         Ok(())
     }
+}
+
+fn send(
+    local: &mut Local,
+    Route { partition, owner }: Route,
+    records: Vec<IdempotencyRecord>,
+) -> PendingRequest {
+    local.counters.records_delivered += records.len() as u64;
+    let owners = local.view.ring().owners(partition).digest();
+    PendingRequest::send(local, owner, |id| RepairMessage::Deliver { id, partition, owners, records })
+}
+
+/// Whether a route's owner is in this node's data center. If the partition has no owner left there, all stand in.
+fn is_successor(local: &Local, Route { partition, owner }: Route) -> bool {
+    local.view.dc_of(owner) == local.dc || local.view.ring().owners_in(local.dc, partition).next().is_none()
 }
 
 /// The partitions that this node no longer owns, and whose records it has yet to log for their new owners.

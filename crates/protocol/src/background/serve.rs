@@ -5,6 +5,7 @@ use cartwheel_ring::Partition;
 
 use super::handoff::ROWS_PER_SURVEYED_STRETCH;
 use super::pacer::cost;
+use super::record_delivery::LARGE_CHUNK_RECORDS;
 use super::steps::Steps;
 use super::syncs::GROUP;
 use crate::idempotency::IdempotencyRecord;
@@ -188,9 +189,11 @@ pub(super) fn take_records(
     {
         return Ok(());
     }
+    // The sender of a large chunk has just asked with an empty one.
+    let is_large = records.len() >= LARGE_CHUNK_RECORDS;
     let verdict = if !can_take_over(local, partition, owners) {
         Verdict::NotReady
-    } else if !has_credit_for_peer(local) {
+    } else if !is_large && !has_credit_for_peer(local) {
         Verdict::Busy
     } else {
         local.keep_records(partition, records)?;

@@ -10,7 +10,7 @@
 //! merged in every order.
 
 use std::collections::{HashSet, VecDeque};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use cartwheel_causal::{Allocation, Change, Context, Lane, Plan, Row, Span};
 
@@ -39,6 +39,8 @@ enum Rule {
 struct Node {
     has_record: [bool; 2],
     must_deliver: [bool; 2],
+    /// The record is on its way from the owner whose place this node has taken.
+    inherits: [bool; 2],
     has_short_memory: bool,
 }
 
@@ -81,6 +83,12 @@ impl World {
                     step(&|world| world.nodes[node].must_deliver[attempt] = false);
                 }
             }
+            for owner in (0..OWNERS).filter(|owner| self.nodes[*owner].inherits[attempt]) {
+                step(&|world| {
+                    world.nodes[owner].inherits[attempt] = false;
+                    world.nodes[owner].has_record[attempt] = true;
+                });
+            }
             if self.attempts[attempt].is_visible && self.removed.is_none() {
                 step(&|world| world.removed = Some(attempt));
             }
@@ -90,7 +98,9 @@ impl World {
         }
         if self.mishaps == 0 {
             (0..NODES).for_each(|node| step(&|world| world.wipe(node)));
-            step(&|world| world.replace_every_owner(holds(Rule::APreviousOwnerHandsOnItsRecords)));
+            let hands_on = holds(Rule::APreviousOwnerHandsOnItsRecords);
+            (0..OWNERS).for_each(|owner| step(&|world| world.replace_owners(owner..owner + 1, hands_on)));
+            step(&|world| world.replace_owners(0..OWNERS, hands_on));
         }
         all
     }
@@ -146,15 +156,14 @@ impl World {
         self.mishaps += 1;
     }
 
-    /// The fallback stands for the previous owners too. Their reports count no longer, being of another ring.
-    fn replace_every_owner(&mut self, hands_on: bool) {
-        for owner in 0..OWNERS {
-            let previous =
-                std::mem::replace(&mut self.nodes[owner], Node { has_short_memory: true, ..Node::default() });
+    /// The fallback takes on the previous owners' deliveries to all owners. No report counts now, being of another ring.
+    fn replace_owners(&mut self, owners: Range<usize>, hands_on: bool) {
+        for owner in owners {
+            let previous = self.nodes[owner];
+            let inherits = previous.has_record.map(|has_record| has_record && hands_on);
+            self.nodes[owner] = Node { inherits, has_short_memory: true, ..Node::default() };
             for attempt in ATTEMPTS {
-                let must_deliver =
-                    previous.must_deliver[attempt] || (hands_on && previous.has_record[attempt]);
-                self.nodes[OWNERS].must_deliver[attempt] |= must_deliver;
+                self.nodes[OWNERS].must_deliver[attempt] |= previous.must_deliver[attempt];
                 self.attempts[attempt].reports = [None; NODES];
             }
         }
@@ -163,7 +172,9 @@ impl World {
 
     fn healed(&self) -> Healed {
         let is_delivered = |attempt: usize| self.nodes.iter().any(|node| node.must_deliver[attempt]);
-        let knows_both = |owner: &Node| ATTEMPTS.iter().all(|it| owner.has_record[*it] || is_delivered(*it));
+        let knows_both = |owner: &Node| {
+            ATTEMPTS.iter().all(|it| owner.has_record[*it] || owner.inherits[*it] || is_delivered(*it))
+        };
         Healed {
             is_visible: self.attempts.map(|attempt| attempt.is_visible),
             removed: self.removed,

@@ -196,7 +196,7 @@ fn store_records_first(
     let partition = local.partition_of(&request.delta.key);
     let twins = local.keep_records(partition, &request.records)?;
     let origin = Origin { coordinator: from.node, write: request.id };
-    local.store.log_undelivered(partition, &request.records, Some(origin), local.now);
+    local.store.log_undelivered(partition, &request.records, origin, local.now);
     let rest = StoreRequest {
         delta: request.delta.clone(),
         report: request.report.clone(),

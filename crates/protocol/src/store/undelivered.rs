@@ -42,6 +42,10 @@ enum Holding {
     AsOwner = 2,
 }
 
+/// This byte follows the records in an entry that only this node's **successors** need: the owners in its data center,
+/// of a partition that it has given up. The other owners keep their own copies, so a record stays on as many as it was.
+const FOR_SUCCESSORS: u8 = 1;
+
 /// An entry that is not overdue yet.
 struct Awaiting {
     origin: Option<Origin>,
@@ -84,6 +88,8 @@ impl Undelivered {
 pub(crate) struct Chunk {
     pub entries: Vec<Sequence>,
     pub records: Vec<IdempotencyRecord>,
+    /// How many records the entries have, including those that the owner does not need.
+    pub scanned: usize,
     /// Where the next chunk begins.
     pub end: Sequence,
 }
@@ -125,16 +131,19 @@ impl Store {
         &mut self,
         partition: Partition,
         records: &[IdempotencyRecord],
-        origin: Option<Origin>,
+        origin: Origin,
         now: Time,
     ) {
-        let log = &mut self.undelivered;
-        if origin.is_some_and(|origin| log.origins.contains_key(&origin)) {
-            return;
+        if !self.undelivered.origins.contains_key(&origin) {
+            self.append_entry(partition, encode(records), Some(origin), now);
         }
+    }
+
+    fn append_entry(&mut self, partition: Partition, entry: Bytes, origin: Option<Origin>, now: Time) {
+        let log = &mut self.undelivered;
         let sequence = log.next;
         log.next.0 += 1;
-        self.staging.set(layout::undelivered(partition, sequence), Some(encode(records)));
+        self.staging.set(layout::undelivered(partition, sequence), Some(entry));
         self.staging
             .set(Bytes::from_static(layout::NEXT_SEQUENCE), Some(log.next.0.to_be_bytes().to_vec().into()));
         let batch = self.staging.awaited_batch().unwrap_or_default();
@@ -200,25 +209,31 @@ impl Store {
         }
     }
 
-    /// The first entries of a partition in `from..until`, which must all be on disk.
+    /// The first entries of a partition in `from..until`, which must all be on disk. An owner that is no
+    /// successor of this node gets only the records that are for all owners.
     pub fn undelivered_chunk(
         &mut self,
         partition: Partition,
         from: Sequence,
         until: Sequence,
+        is_for_successor: bool,
     ) -> Result<Chunk, StoreUnavailable> {
-        let mut chunk = Chunk { entries: Vec::new(), records: Vec::new(), end: until };
+        let mut chunk = Chunk { entries: Vec::new(), records: Vec::new(), scanned: 0, end: until };
         let mut is_sound = true;
         let [first, last] = [from, until].map(|sequence| layout::undelivered(partition, sequence));
         self.staging.scan(&first, &last, &mut |entry, stored| {
             let sequence = Sequence(entry.last_chunk().copied().map_or(0, u64::from_be_bytes));
-            if chunk.records.len() >= CHUNK_RECORDS {
+            if chunk.scanned >= CHUNK_RECORDS {
                 chunk.end = sequence;
                 return ControlFlow::Break(());
             }
-            let records = postcard::from_bytes::<Vec<_>>(stored);
-            is_sound &= records.is_ok();
-            chunk.records.extend(records.unwrap_or_default());
+            let decoded = postcard::take_from_bytes::<Vec<_>>(stored);
+            is_sound &= decoded.is_ok();
+            let (records, rest) = decoded.unwrap_or_default();
+            chunk.scanned += records.len();
+            if is_for_successor || rest != [FOR_SUCCESSORS] {
+                chunk.records.extend(records);
+            }
             chunk.entries.push(sequence);
             ControlFlow::Continue(())
         })?;
@@ -249,7 +264,8 @@ impl Store {
     ) -> Result<RecordPage, StoreUnavailable> {
         let page = self.record_page(partition, from, CHUNK_RECORDS)?;
         if !page.records.is_empty() {
-            self.log_undelivered(partition, &page.records, None, now);
+            let entry = [&encode(&page.records)[..], &[FOR_SUCCESSORS]].concat();
+            self.append_entry(partition, entry.into(), None, now);
         }
         if page.next.is_none() {
             self.set_holding(partition, Holding::AsFallback);

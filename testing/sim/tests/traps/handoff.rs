@@ -270,3 +270,17 @@ fn a_replica_that_is_behind_is_walked_by_one_peer_at_a_time() {
         assert!(walked.get() <= PARTITIONS.into(), "{} partitions were walked", walked.get());
     }
 }
+
+/// Hints begin at 120 partitions a second in a cluster of this size, which is 30 for each of its four nodes.
+#[test]
+fn a_leaver_is_not_held_to_the_pace_of_hints() {
+    let mut cluster = Cluster::settled(Shape { nodes_per_dc: 1, partitions: 1024, ..Shape::default() }, 0);
+    for number in 0..2000 {
+        cluster.begin(0, &cart(&number.to_string()), add("mug", 1));
+        cluster.run_for(millis(1));
+    }
+    cluster.join(0);
+    cluster.leave(0, 1);
+    assert!(cluster.run_until(seconds(15), |cluster| cluster.node(0).is_none()));
+    cluster.finish();
+}

@@ -4,7 +4,7 @@ use cartwheel_checker::{Read, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, object, put, remove, seconds, set};
 
-use crate::{cart_bound_for, may_bring_rows, neighbours, nine, three};
+use crate::{beside, cart_bound_for, may_bring_rows, neighbours, nine, three};
 
 fn add_once(item: &str) -> Write {
     Write { idempotency_key: Some(1), ..add(item, 1) }
@@ -322,6 +322,26 @@ fn a_retry_that_reaches_new_owners_before_the_records_do_is_removed_when_they_co
     cluster.run_for(seconds(1));
     let late = cluster.read_with(successors[1], &key, strict);
     assert_eq!(cluster.says(late), "nothing");
+    cluster.finish();
+}
+
+#[test]
+fn a_leaver_sends_each_record_once() {
+    let key = cart("anna");
+    let (mut cluster, [a, b, _]) = three();
+    for number in 0..100 {
+        cluster.save(a, &beside(&key, number), add_once("mug"));
+    }
+    cluster.run_for(seconds(1));
+    let successor = cluster.join(0);
+    cluster.settle();
+    cluster.leave(a, b);
+    cluster.settle();
+    assert_eq!(cluster.counters().get("records_delivered"), 100);
+    for number in 0..100 {
+        cluster.save(successor, &beside(&key, number), add_once("mug"));
+    }
+    assert_eq!(cluster.counters().get("retries_recognised"), 100);
     cluster.finish();
 }
 
