@@ -52,6 +52,24 @@ minutes. So a bad disk, or a link that is cut for only one coordinator, delays w
 We first meant to revoke after 150 ms, or as soon as the failure detector called the holder down. At 1% loss, two lost packets in a row happen several
 times a second on a busy node, and each would have cost a sync. Revoking early also gains nothing when the holder is dead, since its term ends at the same moment either way.
 
+## Slow disks
+
+Our first version waited for the holder's ordinary acknowledgement, which follows its fsync. That looked simpler than the proposal's "in memory", and an
+independent attack showed three things wrong with it.
+
+- With every fsync taking half a second, writes revoked all the leases. Reads went back to quorum, and packets rose to 2.34 times their steady rate.
+- A grantor with a slow disk named its holder only after 1.5 s, too late to revoke the lease within the write's 2 s. A Redis client then read stale data.
+- A write that was saved on a fallback ended before that grantor answered at all, so the lease was never revoked.
+
+Now a replica whose fsync has kept a write for 25 ms says that it has the write in memory, and names its holders. That is one new message, which a healthy
+cluster never sends. A holder that loses its memory loses its leases too, so memory is enough.
+
+## One sync at a time
+
+After a cut heals, four leases begin at once among three owners, and each walked the same differences. That cost 10 times the size of the carts that
+differed, where repair costs under 3. A lease that a partition does not need yet now waits 5 s before it syncs, which brought that to 4.4. The rest is
+because a lease's sync compares whole hashes, where repair can risk short ones.
+
 ## What it gives up
 
 - **A write can be answered degraded although W owners have it.** That takes two faults at once: the holder is out of the coordinator's reach, and
@@ -59,6 +77,8 @@ times a second on a busy node, and each would have cost a sync. Revoking early a
   read stale data at that holder until repair. It could get the same without leases if the grantor had been lost 20 ms earlier, since the write would
   then have gone to a fallback. `cartwheel_lease_waits_given_up_total` counts these.
 - **A machine that is put back to a snapshot together with its clock** believes its old lease for up to 400 ms, or until any peer's message arrives. [The contract](../docs/design.md) allows that. Strict reads use no lease.
+- **Clocks must be a little better than the contract says.** A revert that takes under 325 ms is not noticed, and neither is a grantor's clock that steps by 125 ms several times
+  in half a second. We know of no machine that does either, and no design with leases that would survive them.
 
 ## Wrong guesses
 

@@ -44,6 +44,7 @@ mod status;
 mod store;
 mod time;
 mod timing;
+mod unsynced;
 
 use cartwheel_ring::Map;
 

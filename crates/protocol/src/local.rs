@@ -20,6 +20,7 @@ use crate::readiness::PartitionStates;
 use crate::replica::Issuer;
 use crate::store::{Hold, Merged, Parcel, Recovered, Store, StoreUnavailable, read_all};
 use crate::timing::identity::FENCE_DELAY;
+use crate::unsynced::{UnsyncedReplies, UnsyncedReply};
 use crate::{Counters, Destination, Map, Message, Output, Refusal, Reply, Settings, Ticket, Time, Traffic};
 
 /// Where a reply goes.
@@ -90,7 +91,7 @@ pub(crate) struct Local {
     /// Messages to handle before the present event ends: its own to itself, and those that have waited.
     pub loopback: VecDeque<(ReplyTo, Body)>,
     /// Replies that may leave once the batch with that number is synced.
-    unsynced: VecDeque<(u64, ReplyTo, Body)>,
+    pub unsynced: UnsyncedReplies,
     /// Requests that go on once a batch is durable, and the bytes of their deltas.
     resuming: VecDeque<Resuming>,
     resuming_bytes: usize,
@@ -139,7 +140,7 @@ impl Local {
             unanswered: Map::default(),
             own_replies: Vec::new(),
             loopback: VecDeque::new(),
-            unsynced: VecDeque::new(),
+            unsynced: UnsyncedReplies::default(),
             resuming: VecDeque::new(),
             resuming_bytes: 0,
             next_id: rng.u64(..),
@@ -255,7 +256,7 @@ impl Local {
             self.counters.disk_failures += 1;
         }
         self.run = self.new_id();
-        self.unsynced.clear();
+        self.unsynced = UnsyncedReplies::default();
         self.resuming.clear();
         self.resuming_bytes = 0;
         self.partitions = PartitionStates::new(&self.settings.layout);
@@ -511,7 +512,9 @@ impl Local {
     pub fn reply_when_durable(&mut self, reply_to: ReplyTo, body: impl Into<Body>) {
         match self.store.awaited_batch() {
             _ if !self.store.is_open() => {}
-            Some(batch) => self.unsynced.push_back((batch, reply_to, body.into())),
+            Some(batch) => {
+                self.unsynced.push(UnsyncedReply { batch, to: reply_to, body: body.into(), since: self.now })
+            }
             None => self.answer(reply_to, body),
         }
     }
@@ -545,7 +548,7 @@ impl Local {
         // A slow fsync releases many replies at once, and a thin link drops the last of them. So the answers to the
         // probes that a late write causes go last, or they could crowd out its acknowledgement every time.
         let mut less_urgent = Vec::new();
-        while let Some((_, reply_to, body)) = self.unsynced.pop_front_if(|(batch, ..)| *batch <= synced) {
+        while let Some(UnsyncedReply { to: reply_to, body, .. }) = self.unsynced.pop_synced(synced) {
             if reply_to.traffic == Traffic::Gossip {
                 less_urgent.push((reply_to, body))
             } else {

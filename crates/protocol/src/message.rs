@@ -96,6 +96,7 @@ impl Message {
             Body::Response(ReplicaResponse::Allocated { .. }) => "allocated",
             Body::Response(ReplicaResponse::Cancelled { .. }) => "cancelled",
             Body::Response(ReplicaResponse::Stored { .. }) => "stored",
+            Body::Response(ReplicaResponse::Buffered { .. }) => "buffered",
             Body::Response(ReplicaResponse::Confirmed { .. }) => "confirmed",
             Body::Response(ReplicaResponse::Knocked) => "knocked",
             Body::Response(ReplicaResponse::Probed { .. }) => "probed",
@@ -332,6 +333,12 @@ pub(crate) enum ReplicaResponse {
         acknowledgement: Acknowledgement,
         row: Option<Bytes>,
         records: Option<RecordReport>,
+    },
+    /// The delta is in memory, and the disk is slow. That is enough for leases, so a slow disk neither keeps a write
+    /// waiting for a holder nor hides whom a grantor has leased to.
+    Buffered {
+        id: Id,
+        acknowledgement: Acknowledgement,
     },
     Confirmed {
         id: Id,

@@ -423,6 +423,9 @@ impl Node {
     }
 
     fn finish(&mut self) {
+        if self.gate.is_open() {
+            leases::report_buffered_writes(&mut self.local);
+        }
         self.deliver_loopback();
         self.advance_gate();
         self.deliver_loopback();

@@ -176,6 +176,8 @@ pub(crate) mod leases {
     /// How long the grantor counts. The difference allows for clocks that run at different rates, and for one that steps
     /// by less than a node can notice.
     pub const GRANTED_TERM: Duration = millis(560);
+    /// A replica whose disk has kept a write for this long says that it has the write in memory.
+    pub const SLOW_SYNC: Duration = health::LAG;
     /// How long a write waits for a holder before it has the lease revoked.
     pub const REVOKE_AFTER: Duration = write::STORING.deadline;
     /// A write that is on W disks is answered at this age, whatever has become of the leases. That leaves a retry time to store its alias.
@@ -185,6 +187,8 @@ pub(crate) mod leases {
     pub const HOLDDOWN_MEMORY: Duration = millis(60_000);
     /// A node renews its leases for this long after it last served a read.
     pub const WANTED_FOR: Duration = millis(30_000);
+    /// How long a new lease waits to sync the partitions that older ones are enough for.
+    pub const SPARE_SYNC_DELAY: Duration = millis(5000);
     /// Between the syncs of partitions that a lease does not cover yet.
     pub const SYNC_AGAIN_AFTER: Duration = millis(1000);
 

@@ -26,9 +26,9 @@ pub struct Stage {
     #[arg(long, default_value_t = 1)]
     replicas_per_dc: usize,
 
-    /// `local` or `quorum`, as for `cartwheel init` [default: its own]
+    /// `local` or `quorum`, as for `cartwheel init --reads` [default: its own]
     #[arg(long)]
-    reads: Option<String>,
+    cluster_reads: Option<String>,
 
     /// A short run with fewer carts needs fewer, for the same carts in each
     #[arg(long, default_value_t = 16_384)]
@@ -119,7 +119,7 @@ impl Stage {
             replicas_per_dc: self.replicas_per_dc,
             links,
             init_args: once(format!("--partitions={}", self.partitions))
-                .chain(self.reads.iter().map(|how| format!("--reads={how}")))
+                .chain(self.cluster_reads.iter().map(|how| format!("--reads={how}")))
                 .collect(),
             node_args: [flags, &self.node_arg].concat(),
             cpus,

@@ -8,7 +8,7 @@ use crate::readiness::Readiness;
 pub(super) fn begin(local: &mut Local, syncs: &mut Syncs) {
     local.update_leases();
     let is_free = |grantor| syncs.can_start(grantor, Purpose::Lease);
-    for mut wanted in local.leases.held.take_syncs(local.real_now, is_free) {
+    for mut wanted in local.leases.held.take_syncs(local.settings.r - 1, local.real_now, is_free) {
         // The others are being fetched already, to catch up.
         wanted.partitions.retain(|it| local.partitions.of(*it).readiness == Readiness::Quorum);
         if !wanted.partitions.is_empty() {

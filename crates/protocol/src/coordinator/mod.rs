@@ -191,6 +191,7 @@ impl Coordinator {
                 self.advance_write(local, write);
             }
             ReplicaResponse::Stored { id, .. }
+            | ReplicaResponse::Buffered { id, .. }
             | ReplicaResponse::Confirmed { id, .. }
             | ReplicaResponse::Declined { id, .. } => {
                 let id = self.allocations.write_of(id).unwrap_or(id);

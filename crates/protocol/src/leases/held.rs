@@ -10,11 +10,13 @@ use super::shared::Share;
 use crate::Time;
 use crate::message::Id;
 use crate::store::Digest;
-use crate::timing::leases::{HELD_TERM, SYNC_AGAIN_AFTER, WANTED_FOR};
+use crate::timing::leases::{HELD_TERM, SPARE_SYNC_DELAY, SYNC_AGAIN_AFTER, WANTED_FOR};
 
 struct Lease {
     share: Arc<Share>,
     epoch: Id,
+    /// When the first grant of this epoch was asked for.
+    began: Time,
     /// When the latest renewal that has been granted was asked for.
     asked: Time,
     /// The partitions that have been synced from the grantor in this epoch.
@@ -52,14 +54,24 @@ impl Held {
         now < self.wanted_until
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.leases.is_empty()
+    }
+
     /// Takes a grant, unless it was overtaken by a later one.
     pub(super) fn renew(&mut self, grantor: NodeId, share: Arc<Share>, epoch: Id, asked: Time) {
         match self.leases.get_mut(&grantor) {
             Some(lease) if asked <= lease.asked => {}
             Some(lease) if lease.epoch == epoch => lease.asked = asked,
             _ => {
-                let lease =
-                    Lease { share, epoch, asked, synced: FixedBitSet::new(), next_sync: Time::default() };
+                let lease = Lease {
+                    share,
+                    epoch,
+                    began: asked,
+                    asked,
+                    synced: FixedBitSet::new(),
+                    next_sync: Time::default(),
+                };
                 self.leases.insert(grantor, lease);
             }
         }
@@ -70,16 +82,33 @@ impl Held {
         self.leases.values().filter(covers).count()
     }
 
-    /// The syncs that are due from the grantors that are `free` for one. They then count as begun.
-    pub fn take_syncs(&mut self, real_now: Time, is_free: impl Fn(NodeId) -> bool) -> Vec<SyncWanted> {
-        let mut wanted = Vec::new();
-        for (&grantor, lease) in &mut self.leases {
-            if lease.is_running(real_now) && real_now >= lease.next_sync && is_free(grantor) {
-                lease.next_sync = real_now + SYNC_AGAIN_AFTER;
-                let unsynced = lease.share.partitions.difference(&lease.synced);
-                let partitions = unsynced.map(|index| Partition(index as u16)).collect();
-                wanted.push(SyncWanted { grantor, epoch: lease.epoch, partitions });
+    /// The syncs that are due from the grantors that are free for one. They then count as begun.
+    ///
+    /// A read needs `needed` leases. One beyond those waits for a while, and then usually finds nothing left to fetch. Otherwise
+    /// every pair of owners would walk the same differences at once, after a cut.
+    pub fn take_syncs(
+        &mut self,
+        needed: usize,
+        real_now: Time,
+        is_free: impl Fn(NodeId) -> bool,
+    ) -> Vec<SyncWanted> {
+        let running = || self.leases.iter().filter(|(_, lease)| lease.is_running(real_now));
+        let due = running().filter(|(grantor, lease)| real_now >= lease.next_sync && is_free(**grantor));
+        let wanted = Vec::from_iter(due.map(|(&grantor, lease)| {
+            let older = || running().filter(|(other, it)| (it.began, **other) < (lease.began, grantor));
+            let is_urgent = |index: &usize| {
+                real_now - lease.began >= SPARE_SYNC_DELAY
+                    || older().filter(|(_, it)| it.share.partitions.contains(*index)).count() < needed
+            };
+            let unsynced = lease.share.partitions.difference(&lease.synced).filter(is_urgent);
+            SyncWanted {
+                grantor,
+                epoch: lease.epoch,
+                partitions: unsynced.map(|index| Partition(index as u16)).collect(),
             }
+        }));
+        for SyncWanted { grantor, .. } in &wanted {
+            self.leases.entry(*grantor).and_modify(|lease| lease.next_sync = real_now + SYNC_AGAIN_AFTER);
         }
         wanted
     }

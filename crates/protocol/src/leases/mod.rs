@@ -27,7 +27,7 @@ pub(crate) use self::granted::Holders;
 use self::held::Held;
 use self::shared::SharedPartitions;
 use crate::local::Local;
-use crate::message::Id;
+use crate::message::{Body, Id, ReplicaResponse};
 use crate::readiness::Readiness;
 use crate::store::Digest;
 use crate::{Reads, Time, Traffic};
@@ -65,8 +65,9 @@ pub(crate) struct Leases {
 impl Local {
     /// How many other owners' votes this node may cast beside its own, in a read of `partition` that has just arrived.
     pub fn leased_votes(&mut self, partition: Partition) -> usize {
-        if self.settings.reads != Reads::Local || self.partitions.of(partition).readiness != Readiness::Quorum
-        {
+        let has_use_for_leases = self.settings.reads == Reads::Local
+            && (2..self.settings.layout.replicas()).contains(&self.settings.r);
+        if !has_use_for_leases || self.partitions.of(partition).readiness != Readiness::Quorum {
             return 0;
         }
         self.update_leases();
@@ -92,13 +93,25 @@ impl Local {
 pub(crate) fn beat(local: &mut Local) {
     local.update_leases();
     local.leases.granted.expire(local.now);
-    if !local.leases.held.is_wanted(local.now) {
+    if !local.leases.held.is_wanted(local.now) || !local.store.is_open() {
         return local.leases.held.drop_leases(|_, _| true);
     }
     for (grantor, shared) in local.leases.shared.closest_peers() {
         if local.is_reachable(grantor) {
             let terms = Terms { run: local.run, shared, asked: local.real_now };
             local.send(grantor, Traffic::Request, LeaseMessage::Ask(terms));
+        }
+    }
+}
+
+/// Tells coordinators of the writes that are waiting for a slow disk, if this node is at either end of a lease.
+pub(crate) fn report_buffered_writes(local: &mut Local) {
+    while let Some(late) = local.unsynced.next_late(local.now) {
+        if let Body::Response(ReplicaResponse::Stored { id, ref acknowledgement, .. }) = late.body
+            && !(acknowledgement.holders.is_empty() && local.leases.held.is_empty())
+        {
+            let (to, acknowledgement) = (late.to, acknowledgement.clone());
+            local.answer(to, ReplicaResponse::Buffered { id, acknowledgement });
         }
     }
 }

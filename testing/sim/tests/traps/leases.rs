@@ -16,7 +16,7 @@ fn leased(key: &Key, shape: Shape) -> Cluster {
     let mut cluster = Cluster::settled(Shape { reads: Reads::Local, ..shape }, 0);
     cluster.save(A, key, add("pen", 1));
     cluster.hosts().for_each(|host| _ = cluster.read(host, key));
-    cluster.run_for(seconds(1));
+    cluster.run_for(seconds(7));
     cluster
 }
 
@@ -151,7 +151,7 @@ fn a_dead_holder_delays_writes_once_and_the_others_go_on_reading_locally() {
 }
 
 #[test]
-fn a_holder_whose_disk_stays_slow_delays_writes_ever_more_seldom() {
+fn a_holder_whose_acknowledgements_stay_lost_delays_writes_ever_more_seldom() {
     let key = cart("k");
     let mut cluster = three_leased(&key);
     cluster.hold(|packet| packet.from == C && packet.kind == "stored");

@@ -22,6 +22,7 @@ mod large_partitions;
 mod large_values;
 mod lease_faults;
 mod leases;
+mod leases_and_slow_disks;
 mod link_cap;
 mod listing;
 mod lowering;

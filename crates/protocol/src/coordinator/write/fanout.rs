@@ -51,10 +51,7 @@ struct Target {
     has_gone_by_stream: bool,
     /// No try before this.
     postponed: Time,
-    /// The holders of its leases, once it has acknowledged.
     named: Named,
-    /// Whether it is being asked to revoke some of those.
-    is_revoking: bool,
 }
 
 impl Target {
@@ -69,7 +66,6 @@ impl Target {
             has_gone_by_stream: false,
             postponed: now,
             named: Named::default(),
-            is_revoking: false,
         }
     }
 
@@ -177,13 +173,21 @@ impl Fanout {
         let holding = Holding { since: local.now, until: stamp.sent, is_early };
         target.state = State::Acknowledged { run, as_owner, holding };
         if holders::concern(self.order.w) {
-            target.named = Named { holders: acknowledgement.holders, heard: local.now };
+            target.named.has_write(acknowledgement, local.now);
         }
         if self.size == Size::Small {
             local.detector.timed(from, Wait::NetworkAndDisk, local.now - stamp.sent, local.now);
         }
         if !is_early {
             self.begin_confirming(local.now);
+        }
+    }
+
+    /// The delta is in the memory of `from`.
+    pub fn buffered(&mut self, now: Time, from: NodeId, acknowledgement: Acknowledgement) {
+        let target = self.targets.iter_mut().find(|target| target.node == from && target.holding().is_none());
+        if let Some(target) = target.filter(|_| holders::concern(self.order.w)) {
+            target.named.has_write(acknowledgement, now);
         }
     }
 
@@ -201,14 +205,11 @@ impl Fanout {
     pub fn confirmed(&mut self, local: &Local, from: NodeId, acknowledgement: Acknowledgement) {
         let (digest, allowance) = (self.owners.digest(), self.time_to_send());
         let Some(target) = self.targets.iter_mut().find(|target| target.node == from) else { return };
+        target.named.update(&acknowledgement, local.now);
         let State::Acknowledged { run, as_owner, holding } = &mut target.state else { return };
         if acknowledgement.run == *run {
             holding.until = holding.until.max(acknowledgement.stamp.sent);
             *as_owner &= acknowledgement.owners == Some(digest);
-            // Only what the node said after it had the delta shows that a holder's next lease will sync it.
-            if !target.named.holders.is_empty() && acknowledgement.stamp.sent >= holding.since {
-                target.named = Named { holders: acknowledgement.holders, heard: local.now };
-            }
         } else if acknowledgement.stamp.sent >= holding.until {
             *target = Target::new(from, local.now, allowance);
         }
@@ -245,8 +246,8 @@ impl Fanout {
         self.wake = local.now + recheck;
         if tally.saved_on >= tally.w {
             self.saved_at_age.get_or_insert(tally.age);
-            self.pursue_holders(local, &tally);
         }
+        self.pursue_holders(local, &tally);
         let mut own_copy = None;
         for index in 0..self.targets.len() {
             let target = &self.targets[index];
@@ -288,30 +289,47 @@ impl Fanout {
     /// The holders of `grantor`'s leases that keep the write from being answered.
     fn obstacles(&self, grantor: &Target, now: Time) -> impl Iterator<Item = Obstacle> {
         grantor.named.obstacles(now, |holder, leased_run| {
-            let state = self.target(holder).map(|target| target.state);
-            matches!(state, Some(State::Acknowledged { run, .. }) if run == leased_run)
+            self.target(holder).is_some_and(|target| target.named.run == Some(leased_run))
         })
     }
 
+    /// Whether some holder lacks the write, and its lease is still being renewed.
+    pub fn awaits_holders(&self, now: Time) -> bool {
+        self.targets.iter().flat_map(|grantor| self.obstacles(grantor, now)).any(|it| it.ends.is_none())
+    }
+
     /// Sends the delta to any holder that is no owner in this node's ring, and has the leases of late holders revoked.
-    fn pursue_holders(&mut self, local: &Local, tally: &Tally) {
+    fn pursue_holders(&mut self, local: &mut Local, tally: &Tally) {
         for index in 0..self.targets.len() {
             let obstacles: SmallVec<[_; 2]> = self.obstacles(&self.targets[index], local.now).collect();
-            let mut must_revoke = false;
+            let mut late = SmallVec::new();
             for Obstacle { holder, ends } in obstacles {
                 if local.view.is_present(holder) {
                     self.add_known_fallbacks(local.now, &[holder]);
                 }
                 self.wake = self.wake.min(ends.unwrap_or(self.wake));
-                must_revoke |= ends.is_none()
-                    && holders::should_revoke(tally.age, tally.storing_for, local.is_reachable(holder));
+                let is_late =
+                    holders::should_revoke(tally.age, tally.storing_for, local.is_reachable(holder));
+                late.extend((ends.is_none() && is_late).then_some(holder));
             }
-            let grantor = &mut self.targets[index];
-            if must_revoke && !grantor.is_revoking {
-                grantor.begin_asking_again(local.now);
+            if !late.is_empty() {
+                self.revoke(local, index, late);
             }
-            grantor.is_revoking = must_revoke;
         }
+    }
+
+    /// Asks a grantor to revoke the leases of these holders, unless it has just been asked.
+    fn revoke(&mut self, local: &mut Local, grantor: usize, revoke: SmallVec<[NodeId; 1]>) {
+        let Target { node, ref mut named, .. } = self.targets[grantor];
+        if local.now >= named.next_revocation && (named.revocations == 0 || local.pay(node, Purpose::Write)) {
+            let pauses = Backoff { first: local.detector.timeout(node, Wait::Network), doublings: 6 };
+            named.next_revocation = local.now + pauses.pause(named.revocations).min(LONGEST_RESEND_PAUSE);
+            named.revocations += 1;
+            let (Order { write: id, partition, .. }, stamp) =
+                (self.order, Stamp { sent: local.now, size: Size::Small });
+            local.ask(node, Traffic::Request, ReplicaRequest::Confirm { id, stamp, partition, revoke });
+        }
+        self.wake = self.wake.min(named.next_revocation.max(local.now + RECHECK));
     }
 
     /// To be called when the write ends.
@@ -549,7 +567,7 @@ impl Fanout {
     fn is_worth_a_try(&self, local: &Local, target: &Target, tally: &Tally) -> bool {
         let is_needed = tally.saved_on < tally.w;
         match target.state {
-            State::Acknowledged { .. } => target.is_revoking || (is_needed && self.is_awaited(target)),
+            State::Acknowledged { .. } => is_needed && self.is_awaited(target),
             State::Declined(reason) => is_needed && reason != Decline::Malformed,
             State::Awaited if !local.is_down(target.node) => true,
             State::Awaited => {
@@ -574,9 +592,6 @@ impl Fanout {
             self.wake = self.wake.min(due);
             return;
         }
-        let obstacles =
-            self.obstacles(&self.targets[index], local.now).filter(|_| self.targets[index].is_revoking);
-        let revoke = obstacles.map(|obstacle| obstacle.holder).collect();
         let target = &mut self.targets[index];
         let is_first = target.tries == 0;
         if !is_first {
@@ -592,7 +607,11 @@ impl Fanout {
         if target.holding().is_some() {
             local.counters.confirmations += u64::from(is_first);
             let stamp = Stamp { sent: local.now, size: Size::Small };
-            local.ask(target.node, traffic, ReplicaRequest::Confirm { id: write, stamp, partition, revoke });
+            local.ask(
+                target.node,
+                traffic,
+                ReplicaRequest::Confirm { id: write, stamp, partition, revoke: SmallVec::new() },
+            );
         } else if self.size == Size::Small {
             // A node that answers later, smaller requests promptly may be behind a path that drops this one.
             let is_swallowed = local.now - target.asked >= STORING.deadline

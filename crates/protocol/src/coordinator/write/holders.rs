@@ -1,6 +1,6 @@
 //! When a write that is on W disks may be answered, if some of those nodes have granted [leases](crate::leases).
 //!
-//! Each holder that an acknowledgement names must have the write too. If one is late, the coordinator has the
+//! Each holder that a replica names must have the write too, at least in memory. If one is late, the coordinator has the
 //! grantor revoke its lease, and waits until that has run out. These are the only rules for that, and `fanout` does what they say.
 
 use std::time::Duration;
@@ -9,15 +9,22 @@ use cartwheel_ring::NodeId;
 
 use crate::Time;
 use crate::leases::Holders;
-use crate::message::Id;
+use crate::message::{Acknowledgement, Id};
 use crate::timing::leases::{GIVE_UP_AT_AGE, REVOKE_AFTER};
 use crate::timing::write::{ANSWER_WITHIN, STORING};
 
-/// The holders that one grantor has named, and when its word came.
+/// What one node has said of its leases, since it has had the write in memory.
 #[derive(Debug, Default)]
 pub(super) struct Named {
-    pub holders: Holders,
-    pub heard: Time,
+    /// The run in which it has the write, and when that was first heard.
+    pub run: Option<Id>,
+    since: Time,
+    /// The holders that it named last, and when that word came.
+    holders: Holders,
+    heard: Time,
+    /// How often it has been asked to revoke, and when to ask again.
+    pub revocations: u32,
+    pub next_revocation: Time,
 }
 
 /// A holder that may yet answer a read without the write.
@@ -29,7 +36,23 @@ pub(super) struct Obstacle {
 }
 
 impl Named {
-    /// `has_write` says whether a node has acknowledged the write, in the run that holds the lease.
+    /// Takes the node's word that it has the write. Only its first in each run is news.
+    pub fn has_write(&mut self, acknowledgement: Acknowledgement, now: Time) {
+        let Acknowledgement { run, holders, .. } = acknowledgement;
+        if self.run != Some(run) {
+            *self = Self { run: Some(run), since: now, holders, heard: now, ..Self::default() };
+        }
+    }
+
+    /// Takes an answer to a later question. Only what the node said once it had the write shows that a holder's next lease will sync it.
+    pub fn update(&mut self, acknowledgement: &Acknowledgement, now: Time) {
+        if self.run == Some(acknowledgement.run) && acknowledgement.stamp.sent >= self.since {
+            self.holders.clone_from(&acknowledgement.holders);
+            self.heard = now;
+        }
+    }
+
+    /// `has_write` says whether a node has the write, in the run that holds the lease.
     pub fn obstacles(
         &self,
         now: Time,

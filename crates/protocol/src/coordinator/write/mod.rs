@@ -194,6 +194,9 @@ impl Writing {
                 storing.fanout.stored(local, from, acknowledgement);
                 storing.reported(row);
             }
+            (Stage::Storing(storing), ReplicaResponse::Buffered { acknowledgement, .. }) => {
+                storing.fanout.buffered(local.now, from, acknowledgement)
+            }
             (Stage::Storing(storing), ReplicaResponse::Confirmed { acknowledgement, .. }) => {
                 storing.fanout.confirmed(local, from, acknowledgement)
             }
@@ -251,7 +254,9 @@ impl Writing {
                     self.answered = Some(local.now);
                 }
                 let has_lingered = self.answered.is_some_and(|answered| local.now - answered >= LINGER);
-                if has_lingered || sloppy_quorum::is_finished(&tally) {
+                if has_lingered
+                    || (sloppy_quorum::is_finished(&tally) && !storing.fanout.awaits_holders(local.now))
+                {
                     storing.fanout.call_off(replicas);
                     let are_safe = self.records.are_safe(
                         local.settings.layout.replicas(),
