@@ -17,7 +17,7 @@ pub(super) mod cost {
     pub const OFFERED: i64 = 96;
     pub const KEPT: i64 = 96;
     /// A read and a write, with this node's share of serving those of the other owners.
-    pub const SWEPT: i64 = 1024;
+    pub const SWEPT: i64 = 4096;
 
     pub fn of_keeping(parcels: &[Parcel]) -> i64 {
         parcels.iter().map(|parcel| KEPT.max(parcel.bytes() as i64)).sum()
@@ -114,6 +114,11 @@ impl Pacer {
 
     pub fn has_credit(&mut self) -> bool {
         self.has_more_than(0.0)
+    }
+
+    /// For work that is in no hurry. Running out does not raise the rate, which would go on rising until replies ran late.
+    pub fn has_spare_credit(&self) -> bool {
+        !self.pacing.enabled || self.credit > 0.0
     }
 
     /// This node's own work takes credit as soon as it accrues, so a peer that asks would never find any.

@@ -17,7 +17,7 @@ use crate::readiness::Readiness;
 use crate::store::{Due, DueCursor, Hold, StoreUnavailable, read_all};
 
 /// The most entries that one tick looks at.
-const ENTRIES_PER_STEP: usize = 96;
+const ENTRIES_PER_STEP: usize = 32;
 /// How long a cart is left to another owner.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Carts that cannot expire yet are met by every sweep. So a sweep is followed by a rest of this many times its length,
@@ -83,7 +83,7 @@ impl Sweeper {
             self.sweep = local.store.take_earliest_due().map(begin);
         }
         let Some(sweep) =
-            self.sweep.as_mut().filter(|_| room >= ENTRIES_PER_STEP && local.pacer.has_credit())
+            self.sweep.as_mut().filter(|_| room >= ENTRIES_PER_STEP && local.pacer.has_spare_credit())
         else {
             return Vec::new();
         };
