@@ -63,7 +63,34 @@ read must be strict: over a link slower than a second every read was degraded, a
 
 ## What it costs
 
-`bench/mass-expiry` measures a sweep under load.
+All of these are from the development profile, on four cores of a busy shared machine, with three nodes 20 ms apart and 0.1% loss. Trust the ratios.
+
+**Carts with no deadline.** Three clusters ran the holiday workload side by side, at 8,000 operations a second each, so that they shared the machine's noise. These are their CPU times, in five windows of
+8 s, and then five more with the clusters started in the opposite order.
+
+| Build | CPU time, against `4edd228` |
+|---|---|
+| With expiry, `d96f8c6` | +1.1% (+0.8 to +2.0) |
+| With [erasure](erasure.md) too, `5f21ed9` | +2.1% (+0.1 to +2.5) |
+
+We had meant them to pay nothing that could be measured, and had guessed that one look at a row's last label would be all. We did not find out where the 1% goes.
+
+**Many carts at once.** `bench/mass-expiry` has strings fall due in the same millisecond, beside 5,000 operations a second. Each node held every key. Each row is one run.
+
+| The sweep | Keys | Worst read p99 before | During | Keys swept a second |
+|---|---|---|---|---|
+| Like any background job, at `5f21ed9` | 1.2 million | 50 ms | 76 ms | 9,700 |
+| Charged four times as much, and never raising the pace | 2.6 million | 49 ms | 54 ms | 2,000 |
+
+The pacer raises its rate for as long as a job uses all of its credit, until 2% of replies are 12 ms late. That suits a repair, which has two hours. A sweep has no such limit, since a read expires a cart by itself. So it now takes only
+the credit that is there. We had also guessed its cost too low: a key that is not in memory took about 160 µs over the three nodes.
+
+**The target, ten million keys with read p99 under 50 ms, has not been shown.** This rig was at the limit with no sweep, and the sweep added 5 ms. Only the first minute of that sweep was measured. A node sweeps at most 1,000 keys a second, so
+ten million would take nine nodes 20 to 30 minutes. `--pace-floor` raises that rate.
+
+**The search.** Seeds from 3,000,000,000,000 on have carts with deadlines and one wrong clock, so all other seeds draw what they drew before. In 4,000 of them the history checker saw 96,144 items expire, and none
+early, none written after its deadline, and none come back. In three a cart was never swept, all with R=3. Two of those had lost a whole data center, so that no read could have three votes, and the simulator no longer asks for a sweep there. The third is in
+[the known defects](../docs/known-defects.md#expiry-and-erasure).
 
 ## What is given up
 

@@ -63,13 +63,16 @@ impl Cluster {
         )
     }
 
-    /// With no reads to help, every cart whose deadline is near must be swept from every owner.
+    /// With no reads to help, every cart whose deadline is near must be swept from every owner. The exception is a cart
+    /// with fewer owners than the cluster's R, as when a data center has no member left: no read of it can avoid being degraded.
     pub(super) fn await_sweeps(&mut self, patience: Duration) {
         let (until, near) =
             (self.now + patience, ORIGIN + Duration::from_micros(self.now.as_micros()) + NEAR);
         let is_due = |cluster: &Self, key: &Key| {
             let due = |owner| Deadline::of(&cluster.stored(owner, key))?.falls_due();
-            cluster.owners(key).into_iter().filter_map(due).any(|due| Duration::from_millis(due.0) < near)
+            let owners = cluster.owners(key);
+            owners.len() >= cluster.shape.r.max(cluster.layout.replicas() / 2 + 1)
+                && owners.into_iter().filter_map(due).any(|due| Duration::from_millis(due.0) < near)
         };
         while let Some(key) = self.ledger.keys().into_iter().find(|key| is_due(self, key)) {
             assert!(self.now < until, "{key:?} is never swept");
