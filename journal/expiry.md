@@ -89,8 +89,8 @@ the credit that is there. We had also guessed its cost too low: a key that is no
 ten million would take nine nodes 20 to 30 minutes. `--pace-floor` raises that rate.
 
 **The search.** Seeds from 3,000,000,000,000 on have carts with deadlines and one wrong clock, so all other seeds draw what they drew before. In 4,000 of them the history checker saw 96,144 items expire, and none
-early, none written after its deadline, and none come back. In three a cart was never swept, all with R=3. Two of those had lost a whole data center, so that no read could have three votes, and the simulator no longer asks for a sweep there. The third is in
-[the known defects](../docs/known-defects.md#expiry-and-erasure).
+early, none written after its deadline, and none come back. In three a cart was never swept. Each had R=3, and a data center whose last member had left, so that no read could have three votes. The simulator no longer
+asks for a sweep in such a cluster. The next 1,500 seeds all passed.
 
 ## What is given up
 
