@@ -3,8 +3,8 @@
 *2027-01-05. Status: current. It changes the periods that [letting work gather](gathering.md) chose, and the write buffer of [the storage engine](storage-engine.md).*
 
 **Decision.** A very busy node now takes a turn every 2 ms where it took one every millisecond, and a busy node's heap uses huge pages. The
-write buffer and the row cache were rebuilt to fetch less from memory. Together these gave about a third more operations per CPU-second, for 4 ms
-more on the median read. [The results](../docs/results/cost.md) have every run, and the targets that are still missed.
+write buffer and the row cache were rebuilt to fetch less from memory. With quorum reads these gave 14% more operations per CPU-second, for 4 ms
+more on the median read. A draft from before leases and expiry had gained 35%. [The results](../docs/results/cost.md) have every run, and the targets that are still missed.
 
 ## The problem
 
