@@ -52,4 +52,4 @@ ledger had an excuse for the disk of a reverted node, and now judges that disk l
 ## What remains
 
 A reverted node that is cut off from every peer which had heard from it, and can still reach others, has its writes accepted by those. No node can
-know that the dots are not new. [The promises](../docs/promises.md) list that under what cannot be detected.
+know that the dots are not new. [The promises](../docs/evidence.md) list that under what cannot be detected.

@@ -1,4 +1,4 @@
-//! The promises of `docs/promises.md`, tested from outside on real processes.
+//! The promises of `docs/evidence.md`, tested from outside on real processes.
 
 mod carts;
 mod catching_up;
@@ -102,7 +102,7 @@ fn expect_promises_kept(cluster: &mut Cluster, recorder: Recorder) -> Result<Cov
 #[test]
 fn every_test_that_the_documents_name_exists() -> Result<()> {
     let document =
-        concat!(include_str!("../../../../docs/promises.md"), include_str!("../../../../SECURITY.md"));
+        concat!(include_str!("../../../../docs/evidence.md"), include_str!("../../../../SECURITY.md"));
     let is_test_name = |word: &&str| word.matches('_').count() > 2 && !word.contains(char::is_whitespace);
     for name in document.split('`').filter(is_test_name) {
         let mut grep = std::process::Command::new("grep");
@@ -115,7 +115,7 @@ fn every_test_that_the_documents_name_exists() -> Result<()> {
         ]);
         ensure!(
             grep.status()?.success(),
-            "docs/promises.md or SECURITY.md names {name}, and there is no such test"
+            "docs/evidence.md or SECURITY.md names {name}, and there is no such test"
         );
     }
     Ok(())
