@@ -21,6 +21,16 @@ fn matches(pattern: &str, text: &str) -> bool {
 
 #[test]
 fn the_readme_examples_print_what_it_says_they_do() -> Result<()> {
+    run_examples("README.md")
+}
+
+#[test]
+fn the_examples_of_the_promises_print_what_the_page_says_they_do() -> Result<()> {
+    run_examples("docs/promises.md")
+}
+
+/// Runs the commands in a document's `console` blocks in order, against a new `cartwheel dev`, and checks what each prints.
+fn run_examples(document: &str) -> Result<()> {
     // Only for its private address and folder: the nodes are those of `cartwheel dev`.
     let mut plan = Cluster::plan(spec(1))?;
     let (ip, dir) = (plan.node("east-1").http_addr.ip().to_string(), plan.dir().join("dev"));
@@ -40,14 +50,14 @@ fn the_readme_examples_print_what_it_says_they_do() -> Result<()> {
     };
     plan.wait_for("the cluster", |_| shell("cartwheel dev list"))?;
 
-    let readme = fs::read_to_string(repository().join("README.md"))?;
-    let blocks = readme.split("```console").skip(1).filter_map(|rest| rest.split("```").next());
+    let text = fs::read_to_string(repository().join(document))?;
+    let blocks = text.split("```console").skip(1).filter_map(|rest| rest.split("```").next());
     let examples: Vec<_> = blocks.flat_map(|block| block.split("\n$ ").skip(1)).collect();
     assert!(examples.len() > 5);
     for example in examples {
         let (line, expected) = example.split_once('\n').unwrap_or((example, ""));
         let printed = shell(line)?.replace(&ip, "127.0.0.1");
-        ensure!(matches(expected, &printed), "`{line}` printed:\n{printed}\nThe README has:\n{expected}");
+        ensure!(matches(expected, &printed), "`{line}` printed:\n{printed}\n{document} has:\n{expected}");
     }
     Ok(())
 }
