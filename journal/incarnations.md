@@ -130,7 +130,7 @@ Every address that it knew was dead, so it never learnt of its replacement, and 
 | Have the successor remember its predecessor's address, and call it | The successor may be restarted or replaced first, and a removed node has no single successor. |
 | **Keep the old address in the member list, and have any member ping it** | Chosen. The list is already stored and gossiped, and outlives every process. |
 
-The address gets a record of its own, as a removed member (`membership/absentees.rs`). Only a new disk at a new address
+The address gets a record of its own, as a removed member (`gossip/absentees.rs`). Only a new disk at a new address
 makes such a record, so nodes that move at every restart do not lengthen the list. A dead address gets about three pings
 in ten seconds from the whole cluster, for good, and no member sends more than one of them. One process still cannot be
 found: one that is itself started at a new address, with no live seed, after all the members that it knew have gone.

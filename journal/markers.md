@@ -7,7 +7,7 @@
 arrives without the reply, the request or its reply was lost. A request is abandoned only when its peer has been silent
 for 30 s or has lost its disk.
 
-The code is `background/markers.rs` and `pending_request.rs`.
+The code is `pacing/markers.rs` and `pending_request.rs`.
 
 ## The problem
 

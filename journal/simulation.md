@@ -39,7 +39,7 @@ a kill or a cut, in a fifth of the runs, that rose to 49.
 | Option | Verdict |
 |---|---|
 | A model in stateright or TLA+ | It covers every interleaving, but of a second program. Handoff had already changed its messages once, and a model would have gone on passing. Not built. |
-| **Every state of the real code** | This needs states that can be copied and hashed. The issuer of dots is small enough: 789,456 states for three requests and two faults (`replica/issuer/model.rs`). A whole node, with its clocks and estimates, is not. |
+| **Every state of the real code** | This needs states that can be copied and hashed. The issuer of dots is small enough: 789,456 states for three requests and two faults (`issuer/model.rs`). A whole node, with its clocks and estimates, is not. |
 | **Every run with at most k departures from the normal course** | This works on whole nodes, replaying each run from the start. A run takes under a millisecond with four nodes, so k = 2 fits in CI. It is exhaustive only up to k. |
 
 We use the second for issuing dots, and the third for both issuing and handoff.

@@ -5,18 +5,20 @@
 //! yields [`Output`]s, disk batches and disk reads. It has no I/O, clock or randomness of its own, so the server and
 //! the simulator drive the very same code. Messages may be lost, repeated or reordered.
 //!
-//! Every node plays every role, and each role is a folder:
+//! Every node plays four roles. `node` routes each event to one of them, and none imports another.
 //!
 //! - `coordinator`: takes a client's read or write to the replicas, and answers it.
-//! - `replica`: keeps rows and issues dots.
-//! - `readiness`: knows how far this node's copy of each partition can be trusted.
-//! - `leases`: let an owner answer a read alone.
-//! - `membership`: spreads the member list.
-//! - `health`: the failure detector. `budget`: pays for every resend, hedge and ping.
-//! - `identity`: finds out whether the process has been paused, reverted or replaced.
-//! - `background`: catching up, Merkle repair and handoff, all under one pacer.
-//! - `expiry`: the rules by which a cart's deadline is set, judged and carried out.
-//! - `store`: rows and their Merkle trees, laid out on a disk.
+//! - `replica`: reads rows, issues dots and stores writes, for coordinators.
+//! - `gossip`: spreads the member list, and founds and leaves the cluster.
+//! - `background`: catching up, Merkle repair, handoff and the sweep of expired carts.
+//!
+//! They share the following, which `local` holds, and which import no role.
+//!
+//! - `membership`: the member list and its ring. `identity`: whether the process has been paused, reverted or replaced.
+//! - `health`: the failure detector. `budget`: pays for every resend, hedge and ping. `pacing`: holds background work back.
+//! - `readiness`: how far this node's copy of each partition can be trusted. `leases`: let an owner answer a read alone.
+//! - `store`: rows and their Merkle trees, laid out on a disk. `issuer`: never issues a dot twice.
+//! - `idempotency` and `expiry`: the rules for retried writes, and for deadlines.
 
 mod background;
 mod backoff;
@@ -24,9 +26,11 @@ mod budget;
 mod coordinator;
 mod counters;
 mod expiry;
+mod gossip;
 mod health;
 mod idempotency;
 mod identity;
+mod issuer;
 mod leases;
 mod listing;
 mod local;
@@ -35,12 +39,15 @@ mod message;
 mod message_kinds;
 mod node;
 mod output;
+mod pacing;
 mod parked;
 mod readiness;
 mod replica;
+mod report;
 mod request;
 mod settings;
 mod status;
+mod steps;
 mod store;
 mod time;
 mod timing;
@@ -51,9 +58,9 @@ use cartwheel_ring::Map;
 pub use cartwheel_causal::Timestamp;
 pub use counters::Counters;
 pub use expiry::{Clocks, DEADLINE, Deadline, Evidence};
+pub use gossip::RollCall;
 pub use identity::{Departure, PauseDetector, PauseEpoch};
 pub use listing::{List, Listed, ListedKey, Place};
-pub use membership::RollCall;
 pub use message::{Message, NotAMessage, OLDEST_PEER_VERSION, WIRE_VERSION};
 pub use message_kinds::{KindSent, MessagesSent};
 pub use node::Node;

@@ -3,6 +3,8 @@
 //! Messages are postcard-encoded, so fields and variants are known by their order. Any change needs a new
 //! [`WIRE_VERSION`].
 
+mod list;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,14 +15,15 @@ use cartwheel_ring::{Key, Member, NodeId, Partition};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::background::Steps;
+pub(crate) use self::list::{KeysHeld, ListRequest, ListResponse, LiveKey};
 use crate::expiry::{Evidence, Witness};
 use crate::idempotency::{IdempotencyRecord, KeyedRequest, RecordReport, Twins};
 use crate::identity::Envelope;
 use crate::leases::{Holders, LeaseMessage};
 use crate::message_kinds::message_kinds;
 use crate::readiness::{PartitionState, PreviousOwners, Readiness};
-use crate::replica::{ListRequest, ListResponse, ReportWanted};
+use crate::report::ReportWanted;
+use crate::steps::Steps;
 use crate::store::{Cursor, Description, Digest, HashRange, Lens, Page, Parcel, Position, Print};
 use crate::{Time, Traffic};
 

@@ -8,13 +8,13 @@ use cartwheel_causal::Row;
 use cartwheel_disk::Urgency;
 use cartwheel_ring::{NodeId, Partition};
 
-use super::links;
-use super::pacer::cost;
 use super::pending_request::{PendingRequest, likely_reply_bytes};
 use super::serve::{MAX_NAMED, MAX_SCANNED};
 use crate::Traffic;
 use crate::local::Local;
 use crate::message::{Id, RepairMessage};
+use crate::pacing::links;
+use crate::pacing::pacer::cost;
 use crate::store::{
     Cursor, Description, Digest, Entry, HashRange, Hold, Lens, Parcel, Print, StoreUnavailable, read_all,
 };

@@ -21,10 +21,10 @@ use cartwheel_causal::Outlines;
 use cartwheel_disk::Urgency;
 use cartwheel_ring::{Key, Layout, NodeId, Owners, Partition};
 
-use super::pacer::cost;
 use super::pending_request::PendingRequest;
 use crate::local::Local;
 use crate::message::{HandoffStep, Id, RepairMessage, Verdict};
+use crate::pacing::pacer::cost;
 use crate::readiness::{Ownership, Readiness};
 use crate::store::{Cursor, Digest, HashRange, Hold, Parcel, Position, StoreUnavailable, read_all};
 use crate::timing::background::BUSY;

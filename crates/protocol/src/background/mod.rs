@@ -13,14 +13,10 @@ mod descent;
 mod handoff;
 mod handoffs;
 mod lease_syncs;
-mod links;
-mod markers;
-mod pacer;
 mod pending_request;
 mod record_delivery;
 mod repair;
 mod serve;
-mod steps;
 mod sweep;
 mod syncs;
 
@@ -28,11 +24,11 @@ use self::{
     catch_up::CatchUp, handoffs::Handoffs, record_delivery::RecordDelivery, repair::Repair, sweep::Sweeper,
     syncs::Syncs,
 };
-pub(crate) use self::{links::Links, markers::Markers, pacer::Pacer, steps::Steps};
 use cartwheel_ring::{Key, NodeId};
 
 use crate::local::{Local, ReplyTo};
 use crate::message::{Id, RepairMessage};
+use crate::pacing::{links, markers};
 use crate::store::StoreUnavailable;
 
 #[derive(Default)]

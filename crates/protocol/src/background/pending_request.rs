@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use cartwheel_ring::NodeId;
 
-use super::links;
-use super::markers::{self, Fate};
 use crate::backoff::Backoff;
 use crate::health::Wait;
 use crate::local::Local;
 use crate::message::{HandoffStep, Id, RepairMessage};
+use crate::pacing::links;
+use crate::pacing::markers::{self, Fate};
 use crate::store::HashRange;
 use crate::timing::background::{GIVE_UP_SILENCE, OVERDUE, STALLED_AFTER};
 use crate::{Time, Traffic};

@@ -15,11 +15,11 @@ use bytes::Bytes;
 use cartwheel_disk::Urgency;
 use cartwheel_ring::{NodeId, Partition};
 
-use super::pacer::cost;
 use super::pending_request::PendingRequest;
 use crate::idempotency::IdempotencyRecord;
 use crate::local::Local;
 use crate::message::{Id, RepairMessage, Verdict};
+use crate::pacing::pacer::cost;
 use crate::store::{Digest, Hold, Sequence, StoreUnavailable};
 use crate::timing::background::BUSY;
 use crate::timing::retries::DELIVERY_BACKOFF;

@@ -4,14 +4,14 @@
 use cartwheel_ring::Partition;
 
 use super::handoff::ROWS_PER_SURVEYED_STRETCH;
-use super::pacer::cost;
 use super::record_delivery::LARGE_CHUNK_RECORDS;
-use super::steps::Steps;
 use super::syncs::GROUP;
 use crate::idempotency::IdempotencyRecord;
 use crate::local::{Local, ReplyTo};
 use crate::message::{HandoffStep, Id, RepairMessage, Verdict};
+use crate::pacing::pacer::cost;
 use crate::readiness::{PreviousOwners, Readiness};
+use crate::steps::Steps;
 use crate::store::{Cursor, Digest, HashRange, Lens, Parcel, Print, StoreUnavailable, read_all};
 
 /// A request that names more things than this did not come from a sound peer.

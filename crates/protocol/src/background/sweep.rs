@@ -10,9 +10,9 @@ use cartwheel_causal::Timestamp;
 use cartwheel_disk::Urgency;
 use cartwheel_ring::Key;
 
-use super::pacer::cost;
 use crate::Time;
 use crate::local::Local;
+use crate::pacing::pacer::cost;
 use crate::readiness::Readiness;
 use crate::store::{Due, DueCursor, Hold, StoreUnavailable, read_all};
 

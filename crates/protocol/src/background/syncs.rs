@@ -13,13 +13,13 @@ use super::descent::{Descent, Step};
 use super::lease_syncs;
 use super::pending_request::{PendingRequest, is_gone};
 use super::serve::MAX_NAMED;
-use super::steps::Steps;
 use crate::Map;
 use crate::Traffic;
 use crate::local::{Local, ReplyTo};
 use crate::membership::reconcile;
 use crate::message::{Id, RepairMessage};
 use crate::readiness::{PartitionState, PreviousOwners, Readiness};
+use crate::steps::Steps;
 use crate::store::{Digest, HashRange, Lens, Print};
 
 /// Roots are first compared this many at a time.

@@ -17,8 +17,8 @@ use crate::health::Wait;
 use crate::local::Local;
 use crate::membership::{probe, watch};
 use crate::message::{Id, ReplicaRequest};
+use crate::message::{KeysHeld, ListRequest, ListResponse, LiveKey};
 use crate::readiness::Readiness;
-use crate::replica::{KeysHeld, ListRequest, ListResponse, LiveKey};
 use crate::timing::read::{ASK_AGAIN_AFTER, LONGEST_RESEND_PAUSE, RECHECK};
 use crate::{List, Listed, ListedKey, Map, Place, Refusal, Reply, Ticket, Time, Traffic};
 

@@ -10,10 +10,10 @@
 //! link that streams keep full, datagrams do not.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use cartwheel_ring::{BUCKETS, Member, Members, NodeId};
 
-use super::gossip::redraw_interval;
 use crate::Traffic;
 use crate::local::{Local, ReplyTo};
 use crate::message::GossipMessage;
@@ -21,7 +21,7 @@ use crate::store::Digest;
 use crate::time::millis;
 
 /// Sends a peer what it has missed, if its list is one that this node had lately. Says whether it is.
-pub(super) fn send_missed_changes(local: &mut Local, to: NodeId, their_list: Digest) -> bool {
+pub(crate) fn send_missed_changes(local: &mut Local, to: NodeId, their_list: Digest) -> bool {
     let Some(changed) = local.view.changed_since(their_list) else { return false };
     let records = local.view.records_of(changed);
     local.send(to, Traffic::Gossip, GossipMessage::Records { records, wanted: 0 });
@@ -40,7 +40,7 @@ pub(crate) fn reconcile(local: &mut Local, with: ReplyTo) {
 }
 
 /// Sends the records in the buckets that differ, and asks for the peer's.
-pub(super) fn answer_buckets(local: &mut Local, from: ReplyTo, theirs: &[Digest]) {
+pub(crate) fn answer_buckets(local: &mut Local, from: ReplyTo, theirs: &[Digest]) {
     const { assert!(BUCKETS == u64::BITS as usize) };
     let pairs = local.view.members().buckets().iter().zip(theirs).enumerate();
     let differing = pairs.fold(0, |bits, (n, (mine, theirs))| bits | u64::from(*mine != theirs.0) << n);
@@ -51,7 +51,7 @@ pub(super) fn answer_buckets(local: &mut Local, from: ReplyTo, theirs: &[Digest]
 }
 
 /// Sends those records in the `wanted` buckets that the peer lacks. `theirs` are all that it has in those buckets.
-pub(super) fn answer_records(local: &mut Local, from: ReplyTo, theirs: Vec<Arc<Member>>, wanted: u64) {
+pub(crate) fn answer_records(local: &mut Local, from: ReplyTo, theirs: Vec<Arc<Member>>, wanted: u64) {
     if wanted == 0 {
         return;
     }
@@ -65,4 +65,9 @@ pub(super) fn answer_records(local: &mut Local, from: ReplyTo, theirs: Vec<Arc<M
 
 fn in_buckets(members: &Members, buckets: u64) -> impl Iterator<Item = &Arc<Member>> {
     members.all().filter(move |(id, _)| buckets >> id.bucket() & 1 == 1).map(|(_, record)| record)
+}
+
+/// Redrawing a large ring takes milliseconds, so it is not done more often than this.
+pub(crate) fn redraw_interval(local: &Local) -> Duration {
+    Duration::from_micros(300) * local.view.present().len().saturating_sub(32).min(1000) as u32
 }

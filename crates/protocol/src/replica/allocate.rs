@@ -8,9 +8,9 @@ use cartwheel_ring::{Key, Space};
 use smallvec::SmallVec;
 
 use super::grant_window::GrantWindows;
-use super::issuer::{Issued, Requester};
 use crate::Map;
 use crate::idempotency::IdempotencyRecord;
+use crate::issuer::{Issued, Requester};
 use crate::local::{Local, ReplyTo};
 use crate::message::{Decline, Grant, Id, ReplicaResponse, Wanted};
 use crate::store::{StoreUnavailable, read_all};

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use cartwheel_causal::{Row, Span};
 use cartwheel_ring::Key;
 
-use super::issuer::Requester;
+use crate::issuer::Requester;
 use crate::local::{Local, ReplyTo};
 use crate::message::ReplicaRequest;
 use crate::timing::hot_keys::GRANT_LIFE;

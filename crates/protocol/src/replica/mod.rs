@@ -2,10 +2,8 @@
 
 mod allocate;
 mod grant_window;
-mod issuer;
 mod large_pages;
 mod list;
-mod report;
 
 use std::time::Duration;
 
@@ -13,12 +11,9 @@ use cartwheel_causal::Dot;
 use cartwheel_ring::{Key, Partition};
 
 use self::grant_window::GrantWindows;
-pub(crate) use self::issuer::Issuer;
-use self::issuer::Requester;
 use self::large_pages::LargePages;
-pub(crate) use self::list::{KeysHeld, ListRequest, ListResponse, LiveKey};
-pub(crate) use self::report::{ReportWanted, report};
 use crate::idempotency::RecordReport;
+use crate::issuer::Requester;
 use crate::local::{Local, ReplyTo};
 use crate::message::{
     Acknowledgement, Decline, Id, ReplicaRequest, ReplicaResponse, Size, Stamp, StoreRequest, Vote,

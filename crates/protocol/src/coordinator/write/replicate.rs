@@ -14,7 +14,7 @@ use crate::coordinator::writers::Packed;
 use crate::idempotency::IdempotencyRecord;
 use crate::local::Local;
 use crate::message::{Id, ReplicaRequest, StoreRequest};
-use crate::replica::{ReportWanted, report};
+use crate::report::{ReportWanted, report};
 use crate::store::Parcel;
 
 /// One delta on its way to the replicas.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use crate::{Pacing, Time};
 
 /// What each row costs, from timing them: a byte is some 40 ns.
-pub(super) mod cost {
+pub(crate) mod cost {
     use crate::store::Parcel;
 
     pub const SCANNED: i64 = 16;

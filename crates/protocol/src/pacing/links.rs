@@ -56,7 +56,7 @@ impl Links {
     }
 
     /// The most that one request to a data center should carry, or ask for.
-    pub(super) fn largest_load(&self, dc: usize) -> usize {
+    pub(crate) fn largest_load(&self, dc: usize) -> usize {
         self.share
             .filter(|_| dc != self.own_dc)
             .map_or(LOAD_BYTES, |share| (share * LARGEST_LOAD) as usize)
@@ -74,7 +74,7 @@ impl Links {
     }
 
     /// Pays for a request that has been ready since some time, if it may go now.
-    pub(super) fn admit(&mut self, dc: usize, since: Time, price: i64) -> bool {
+    pub(crate) fn admit(&mut self, dc: usize, since: Time, price: i64) -> bool {
         let Some(Link { allowance, oldest }) = self.capped(dc) else { return true };
         let may_go =
             *allowance >= price as f64 && oldest[0].is_none_or(|(oldest, _)| since <= oldest + OVERTAKING);
@@ -87,7 +87,7 @@ impl Links {
     }
 
     /// Negative to give back what was set aside.
-    pub(super) fn pay(&mut self, dc: usize, bytes: i64) {
+    pub(crate) fn pay(&mut self, dc: usize, bytes: i64) {
         if let Some(link) = self.capped(dc) {
             link.allowance -= bytes as f64;
         }
@@ -99,7 +99,7 @@ impl Links {
 }
 
 /// No fewer than it takes on the wire.
-pub(super) fn bytes_of(chore: &RepairMessage) -> i64 {
+pub(crate) fn bytes_of(chore: &RepairMessage) -> i64 {
     let bytes: usize = postcard::serialize_with_flavor(chore, Size::default()).unwrap_or_default();
     (FRAMING_BYTES + bytes + bytes / BYTES_PER_HEADER_BYTE) as i64
 }

@@ -2,20 +2,22 @@
 //!
 //! News is pushed to a few random members by each node that learns it, which reaches nearly everyone in
 //! a logarithmic number of beats. Pings mop up the rest: each carries a hash of the whole list, and two
-//! nodes that differ [reconcile](super::reconciliation) their lists. So a quiet node sends the same few small
+//! nodes that differ [reconcile](reconciliation) their lists. So a quiet node sends the same few small
 //! messages whatever the size of the cluster.
+
+mod absentees;
+mod roll;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use cartwheel_ring::{Member, NodeId, Phase};
 
-use super::absentees;
-use super::reconciliation::{self, reconcile};
-use crate::budget::Purpose;
-use crate::health::Health;
+pub use self::roll::RollCall;
 use crate::local::{Local, ReplyTo};
-use crate::message::{Body, GossipMessage, Greeting, ReplicaRequest, WakeMessage};
+use crate::membership::reconciliation::{self, reconcile, redraw_interval};
+use crate::membership::{MAX_UNREACHABLE_NAMED, check_on, greeting, ping, probe, random_members};
+use crate::message::{Body, GossipMessage, Greeting, WakeMessage};
 use crate::time::millis;
 use crate::timing::identity::CALL_ON_ABSENTEES;
 use crate::{Destination, Message, Output, Time, Traffic, WrongMember};
@@ -30,7 +32,6 @@ const CHECKERS: usize = 20;
 const RUMOUR_FANOUT: usize = 4;
 /// More news than this at once means that this node was behind, not that others are.
 const MAX_RUMOUR: usize = 64;
-const MAX_UNREACHABLE_NAMED: usize = 16;
 /// Names ever listed, gone ones included. Beyond this, new names are ignored.
 const MAX_MEMBERS: usize = 1 << 16;
 const MAX_SEEDS: usize = 256;
@@ -355,46 +356,11 @@ fn with_replaced(local: &Local, mut records: Vec<Arc<Member>>) -> Vec<Arc<Member
     records
 }
 
-/// Asks after a node that is late with a request. A pong needs no disk, so it tells a slow fsync from a dead node
-/// before a write is degraded for nothing.
-///
-/// A link that streams keep full may drop every datagram. So a peer that stays silent is also asked by stream.
-pub(crate) fn probe(local: &mut Local, node: NodeId) {
-    if local.detector.take_knock(node, local.now) {
-        local.ask(node, Traffic::Ordered, ReplicaRequest::Knock);
-    }
-    check_on(local, node);
-}
-
-/// A request has begun that these nodes are to serve. It adds to their budgets, and asks after any that are in trouble.
-pub(crate) fn watch(local: &mut Local, nodes: &[NodeId]) {
-    for &node in nodes {
-        if node != local.me {
-            local.budget.earn(node, local.now);
-            if local.health(node) != Health::Healthy && !local.is_cut_off(node) {
-                check_on(local, node);
-            }
-        }
-    }
-}
-
-/// Pings a node that is in trouble, if it is due a ping and the budget allows.
-pub(crate) fn check_on(local: &mut Local, node: NodeId) {
-    if node != local.me && local.detector.take_ping(node, local.now) && local.pay(node, Purpose::Ping) {
-        ping(local, node);
-    }
-}
-
 fn found(local: &mut Local) {
     if !std::mem::replace(&mut local.view.founded, true) {
         local.store.put_founded(true);
         local.outputs.push_back(Output::Founded);
     }
-}
-
-pub(crate) fn ping(local: &mut Local, node: NodeId) {
-    let ping = GossipMessage::Ping(greeting(local, local.now, None));
-    local.ask(node, Traffic::Gossip, ping);
 }
 
 /// These pings find out when a data center that was cut off is back. Until then, silence says nothing about one member.
@@ -419,33 +385,6 @@ fn ping_witnesses(local: &mut Local) {
             }
         }
     }
-}
-
-fn greeting(local: &mut Local, sent: Time, seed: Option<u32>) -> Greeting {
-    let mut unreachable: Vec<_> = local.detector.unreachable(local.now).collect();
-    local.rng.shuffle(&mut unreachable);
-    unreachable.truncate(MAX_UNREACHABLE_NAMED);
-    let sender = local.own_record();
-    let (founded, expects_new_cluster) = (local.view.founded, local.settings.expects_new_cluster);
-    Greeting { sender, members: local.view.digest(), founded, expects_new_cluster, unreachable, sent, seed }
-}
-
-/// Up to `count` other members, at random.
-pub(crate) fn random_members(local: &mut Local, count: usize) -> Vec<NodeId> {
-    let (present, mut chosen) = (local.view.present(), Vec::new());
-    let available = present.len() - usize::from(local.view.is_present(local.me));
-    while chosen.len() < count.min(available) {
-        let node = present[local.rng.usize(..present.len())];
-        if node != local.me && !chosen.contains(&node) {
-            chosen.push(node);
-        }
-    }
-    chosen
-}
-
-/// Redrawing a large ring takes milliseconds, so it is not done more often than this.
-pub(super) fn redraw_interval(local: &Local) -> Duration {
-    Duration::from_micros(300) * local.view.present().len().saturating_sub(32).min(1000) as u32
 }
 
 fn seed_interval(local: &Local) -> Duration {

@@ -18,7 +18,7 @@ use crate::{Map, Time, Traffic};
 
 /// What an echo says of the requests that were sent before its marker, and have had no reply.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Fate {
+pub(crate) enum Fate {
     Lost,
     /// The peer has lost the use of its disk, and answers no such request.
     Unserved,
@@ -43,16 +43,16 @@ pub(crate) struct Markers(Map<NodeId, Stream>);
 
 impl Markers {
     /// None while a request that was sent then may still be answered.
-    pub(super) fn fate(&self, peer: NodeId, sent: Time) -> Option<Fate> {
+    pub(crate) fn fate(&self, peer: NodeId, sent: Time) -> Option<Fate> {
         self.0.get(&peer).filter(|stream| stream.echoed > sent)?.fate
     }
 
     /// When the peer last answered any background request.
-    pub(super) fn last_reply(&self, peer: NodeId) -> Time {
+    pub(crate) fn last_reply(&self, peer: NodeId) -> Time {
         self.0.get(&peer).map_or(Time::default(), |stream| stream.last_reply)
     }
 
-    pub(super) fn replied(&mut self, peer: NodeId, now: Time) {
+    pub(crate) fn replied(&mut self, peer: NodeId, now: Time) {
         self.0.entry(peer).or_default().last_reply = now;
     }
 
@@ -62,7 +62,7 @@ impl Markers {
 }
 
 /// Sends a marker, if one is due. A suspect gets none, so that one is due as soon as it is back.
-pub(super) fn send(local: &mut Local, peer: NodeId) {
+pub(crate) fn send(local: &mut Local, peer: NodeId) {
     let is_down = local.is_down(peer);
     let stream = local.markers.0.entry(peer).or_default();
     if is_down || local.now < stream.next_marker {
@@ -79,13 +79,13 @@ pub(super) fn send(local: &mut Local, peer: NodeId) {
 }
 
 /// Some replies wait for an fsync, so the echo does too.
-pub(super) fn echo(local: &mut Local, to: ReplyTo, run: Id, sent: Time) {
+pub(crate) fn echo(local: &mut Local, to: ReplyTo, run: Id, sent: Time) {
     let has_disk = local.store.is_open();
     let echo = RepairMessage::Echo { run, sent, has_disk };
     if has_disk { local.reply_when_durable(to, echo) } else { local.answer(to, echo) }
 }
 
-pub(super) fn echoed(local: &mut Local, peer: NodeId, run: Id, sent: Time, has_disk: bool) {
+pub(crate) fn echoed(local: &mut Local, peer: NodeId, run: Id, sent: Time, has_disk: bool) {
     // A time from an earlier run may be from another clock.
     let is_news =
         |stream: &&mut Stream| run == local.run && stream.echoed < sent && sent <= stream.last_marker;

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use cartwheel_ring::NodeId;
 
-use super::gossip::ping;
 use crate::Time;
 use crate::local::Local;
+use crate::membership::ping;
 use crate::time::millis;
 
 /// Long enough for a lost ping to be followed by two probes.

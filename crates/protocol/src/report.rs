@@ -41,7 +41,7 @@ pub(crate) fn report(
 
 impl ReportWanted {
     /// The report to send, unless it would tell the coordinator nothing.
-    pub(super) fn news(
+    pub(crate) fn news(
         &self,
         local: &mut Local,
         key: &Key,
