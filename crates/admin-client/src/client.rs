@@ -58,15 +58,27 @@ impl Client {
     }
 
     fn with_scheme(scheme: &str, host: &str, tls: TlsConfig, timeout: Duration) -> Self {
-        let agent = config_with(tls).timeout_global(Some(timeout)).max_idle_connections(0).build().into();
-        Self { agent, scheme: scheme.into(), host: host.into(), token: None, advice: Advice::default() }
+        let agent = config_with(tls)
+            .timeout_global(Some(timeout))
+            .max_idle_connections(0)
+            .build()
+            .into();
+        Self {
+            agent,
+            scheme: scheme.into(),
+            host: host.into(),
+            token: None,
+            advice: Advice::default(),
+        }
     }
 
     /// For many requests: keeps up to so many connections open for the next ones. The timeout then covers each step of a
     /// request, because one that covers the whole makes the library start a thread for every look-up of the host.
     pub fn keeping_connections(self, count: usize) -> Self {
-        let (tls, timeout) =
-            (self.agent.config().tls_config().clone(), self.agent.config().timeouts().global);
+        let (tls, timeout) = (
+            self.agent.config().tls_config().clone(),
+            self.agent.config().timeouts().global,
+        );
         let config = config_with(tls)
             .timeout_connect(timeout)
             .timeout_send_request(timeout)
@@ -75,7 +87,10 @@ impl Client {
             .timeout_recv_body(timeout)
             .max_idle_connections(count)
             .max_idle_connections_per_host(count);
-        Self { agent: config.build().into(), ..self }
+        Self {
+            agent: config.build().into(),
+            ..self
+        }
     }
 
     pub fn with_token(self, token: Option<String>) -> Self {
@@ -88,7 +103,10 @@ impl Client {
 
     /// A client of another node, with the same settings and credentials.
     pub fn at(&self, host: &str) -> Self {
-        Self { host: host.into(), ..self.clone() }
+        Self {
+            host: host.into(),
+            ..self.clone()
+        }
     }
 
     pub fn status(&self) -> Result<Status> {
@@ -120,33 +138,62 @@ impl Client {
             .with_context(|| format!("{} does not answer as Cartwheel does", self.host))
     }
 
-    fn exchange(&self, method: &str, path: &str, headers: &[(&str, &str)], body: &[u8]) -> Result<Vec<u8>> {
-        let Self { agent, scheme, host, token, advice } = self;
-        let mut request =
-            ureq::http::Request::builder().method(method).uri(format!("{scheme}://{host}{path}"));
+    fn exchange(
+        &self,
+        method: &str,
+        path: &str,
+        headers: &[(&str, &str)],
+        body: &[u8],
+    ) -> Result<Vec<u8>> {
+        let Self {
+            agent,
+            scheme,
+            host,
+            token,
+            advice,
+        } = self;
+        let mut request = ureq::http::Request::builder()
+            .method(method)
+            .uri(format!("{scheme}://{host}{path}"));
         for (name, value) in headers {
             request = request.header(*name, *value);
         }
         if let Some(token) = token {
             request = request.header("authorization", format!("Bearer {token}"));
         }
-        let request = request.body(body).context("the address, the token or a header is malformed")?;
+        let request = request
+            .body(body)
+            .context("the address, the token or a header is malformed")?;
         let unanswered = || format!("no answer from {scheme}://{host}{}", advice.when_unanswered);
         let mut answer = agent.run(request).with_context(unanswered)?;
-        let bytes = answer.body_mut().with_config().read_to_vec().with_context(unanswered)?;
+        let bytes = answer
+            .body_mut()
+            .with_config()
+            .read_to_vec()
+            .with_context(unanswered)?;
         let status = answer.status().as_u16();
         let explanation = match status {
             200 => return Ok(bytes),
             401 => format!("{host} wants one of its tokens{}", advice.when_unauthorized),
             _ => {
                 let problem: serde_json::Value = serde_json::from_slice(&bytes).unwrap_or_default();
-                format!("{} ({status})", problem["detail"].as_str().unwrap_or("the request failed"))
+                format!(
+                    "{} ({status})",
+                    problem["detail"].as_str().unwrap_or("the request failed")
+                )
             }
         };
-        Err(Refused { status, explanation }.into())
+        Err(Refused {
+            status,
+            explanation,
+        }
+        .into())
     }
 }
 
 fn config_with(tls: TlsConfig) -> ConfigBuilder<AgentScope> {
-    ureq::Agent::config_builder().http_status_as_error(false).tls_config(tls).proxy(None)
+    ureq::Agent::config_builder()
+        .http_status_as_error(false)
+        .tls_config(tls)
+        .proxy(None)
 }

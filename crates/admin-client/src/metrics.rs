@@ -20,18 +20,27 @@ impl From<String> for Metrics {
 
 impl Metrics {
     pub fn samples(&self) -> impl Iterator<Item = Sample<'_>> {
-        self.0.lines().filter(|line| !line.starts_with('#')).filter_map(|line| {
-            let (series, value) = line.rsplit_once(' ')?;
-            let (name, labels) = series.split_once('{').unwrap_or((series, "}"));
-            Some(Sample { name, labels: labels.strip_suffix('}')?, value: value.parse().ok()? })
-        })
+        self.0
+            .lines()
+            .filter(|line| !line.starts_with('#'))
+            .filter_map(|line| {
+                let (series, value) = line.rsplit_once(' ')?;
+                let (name, labels) = series.split_once('{').unwrap_or((series, "}"));
+                Some(Sample {
+                    name,
+                    labels: labels.strip_suffix('}')?,
+                    value: value.parse().ok()?,
+                })
+            })
     }
 
     /// The sum of one metric's samples whose labels contain each of `labels`, such as `traffic="gossip"`.
     /// It is `None` if no sample matches, so that a misspelt name cannot pass for a count of zero.
     pub fn sum(&self, name: &str, labels: &[&str]) -> Option<f64> {
         self.samples()
-            .filter(|sample| sample.name == name && labels.iter().all(|label| sample.labels.contains(label)))
+            .filter(|sample| {
+                sample.name == name && labels.iter().all(|label| sample.labels.contains(label))
+            })
             .map(|sample| sample.value)
             .reduce(|sum, value| sum + value)
     }

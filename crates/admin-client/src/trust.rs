@@ -23,14 +23,22 @@ impl Trust {
     pub fn from_pem_file(path: &Path) -> Result<Self> {
         let pem = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
         let roots: Vec<_> = CertificateDer::pem_slice_iter(&pem).flatten().collect();
-        ensure!(!roots.is_empty(), "{} must hold a certificate in PEM", path.display());
+        ensure!(
+            !roots.is_empty(),
+            "{} must hold a certificate in PEM",
+            path.display()
+        );
         Ok(Self(roots))
     }
 
     /// For a [`Client`](crate::Client).
     pub fn for_http(&self) -> TlsConfig {
-        let roots = self.0.iter().map(|der| Certificate::from_der(der).to_owned());
-        let builder = TlsConfig::builder().unversioned_rustls_crypto_provider(Arc::new(default_provider()));
+        let roots = self
+            .0
+            .iter()
+            .map(|der| Certificate::from_der(der).to_owned());
+        let builder =
+            TlsConfig::builder().unversioned_rustls_crypto_provider(Arc::new(default_provider()));
         builder.root_certs(roots.into()).build()
     }
 
@@ -39,7 +47,9 @@ impl Trust {
         let mut roots = RootCertStore::empty();
         roots.add_parsable_certificates(self.0.iter().cloned());
         let builder = ClientConfig::builder_with_provider(Arc::new(default_provider()));
-        let builder = builder.with_safe_default_protocol_versions().expect("the provider has both versions");
+        let builder = builder
+            .with_safe_default_protocol_versions()
+            .expect("the provider has both versions");
         Arc::new(builder.with_root_certificates(roots).with_no_client_auth())
     }
 }

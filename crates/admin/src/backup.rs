@@ -29,7 +29,11 @@ pub(crate) struct Attempt {
 /// A backup's name becomes a folder's.
 pub(crate) fn check_backup_name(name: &str) -> Result<(), String> {
     check_name("a backup's name", name)?;
-    if name.starts_with('.') { Err("a backup's name must not start with '.'".into()) } else { Ok(()) }
+    if name.starts_with('.') {
+        Err("a backup's name must not start with '.'".into())
+    } else {
+        Ok(())
+    }
 }
 
 impl Admin {
@@ -39,14 +43,16 @@ impl Admin {
         match (&*latest, check_backup_name(&attempt.name)) {
             (_, Err(reason)) => Backup::Failed { reason },
             (Some((last, state)), _) if *last == attempt => state.clone(),
-            (Some((last, Backup::Running)), _) => {
-                Backup::Failed { reason: format!("the backup {} is still running", last.name) }
-            }
+            (Some((last, Backup::Running)), _) => Backup::Failed {
+                reason: format!("the backup {} is still running", last.name),
+            },
             _ => {
                 *latest = Some((attempt.clone(), Backup::Running));
                 let admin = self.clone();
                 tokio::spawn(async move {
-                    let failed = |error| Backup::Failed { reason: format!("{error:#}") };
+                    let failed = |error| Backup::Failed {
+                        reason: format!("{error:#}"),
+                    };
                     let state = admin.save(&attempt).await.unwrap_or_else(failed);
                     tracing::info!(name = attempt.name, ?state, "backup finished");
                     *admin.latest_backup.lock().unwrap() = Some((attempt, state));
@@ -67,14 +73,21 @@ impl Admin {
             Ok(File::open(draft)?.sync_all()?)
         };
         tokio::task::spawn_blocking(move || {
-            create_whole(&target, fill).with_context(|| format!("cannot write {}", target.display()))
+            create_whole(&target, fill)
+                .with_context(|| format!("cannot write {}", target.display()))
         })
         .await??;
-        Ok(Backup::Saved { path: path.display().to_string(), holdings: self.holdings().await? })
+        Ok(Backup::Saved {
+            path: path.display().to_string(),
+            holdings: self.holdings().await?,
+        })
     }
 
     pub(crate) async fn holdings(&self) -> Result<Holdings, Stopped> {
-        let started_micros = self.started_at.duration_since(UNIX_EPOCH).map_or(0, |it| it.as_micros() as u64);
+        let started_micros = self
+            .started_at
+            .duration_since(UNIX_EPOCH)
+            .map_or(0, |it| it.as_micros() as u64);
         self.handle
             .with_node(move |node, _| {
                 let status = node.status();
@@ -103,15 +116,23 @@ impl Admin {
         });
         // A disk that hangs must not keep this node from answering other orders.
         let outcome = tokio::time::timeout(COVERAGE_PATIENCE, write).await;
-        Accepted { accepted: matches!(outcome, Ok(Ok(Ok(())))) }
+        Accepted {
+            accepted: matches!(outcome, Ok(Ok(Ok(())))),
+        }
     }
 }
 
 /// Has `fill` create a directory beside `target`, then renames it, so that half a copy is never
 /// taken for a whole one. `target` must be missing or empty.
-pub fn create_whole(target: &Path, fill: impl FnOnce(&Path) -> anyhow::Result<()>) -> anyhow::Result<()> {
+pub fn create_whole(
+    target: &Path,
+    fill: impl FnOnce(&Path) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
     let is_free = fs::read_dir(target).map_or(true, |mut entries| entries.next().is_none());
-    ensure!(is_free, "it already holds something, which is never overwritten");
+    ensure!(
+        is_free,
+        "it already holds something, which is never overwritten"
+    );
     let parent = target.parent().context("it has no parent directory")?;
     fs::create_dir_all(parent)?;
     let draft = target.with_added_extension("partial");

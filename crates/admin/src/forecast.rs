@@ -16,16 +16,32 @@ pub(crate) struct Forecast {
 
 impl Forecast {
     pub fn update(&mut self, now: Instant, kind: WorkKind, left: u64) -> Work {
-        self.readings.retain(|(at, then)| now - *at <= MEMORY && *then > 0);
-        self.peak = if self.readings.is_empty() { left } else { self.peak.max(left) };
-        if left == 0 || self.readings.front().is_some_and(|(_, first)| left >= *first) {
+        self.readings
+            .retain(|(at, then)| now - *at <= MEMORY && *then > 0);
+        self.peak = if self.readings.is_empty() {
+            left
+        } else {
+            self.peak.max(left)
+        };
+        if left == 0
+            || self
+                .readings
+                .front()
+                .is_some_and(|(_, first)| left >= *first)
+        {
             self.readings.clear();
         }
         self.readings.push_back((now, left));
         let (since, first) = self.readings[0];
-        let seconds_left = (first > left)
-            .then(|| ((now - since).as_secs_f64() * left as f64 / (first - left) as f64).ceil() as u64);
-        Work { kind, left, peak: self.peak, seconds_left }
+        let seconds_left = (first > left).then(|| {
+            ((now - since).as_secs_f64() * left as f64 / (first - left) as f64).ceil() as u64
+        });
+        Work {
+            kind,
+            left,
+            peak: self.peak,
+            seconds_left,
+        }
     }
 }
 
@@ -47,6 +63,10 @@ mod tests {
         assert_eq!(at(14, 500), (1000, Some(5)));
         assert_eq!(at(20, 0), (1000, None));
         assert_eq!(at(22, 40), (40, None));
-        assert_eq!(at(99, 30), (30, None), "nobody was looking, so the old readings say nothing");
+        assert_eq!(
+            at(99, 30),
+            (30, None),
+            "nobody was looking, so the old readings say nothing"
+        );
     }
 }

@@ -11,46 +11,92 @@ const NAMES_SHOWN: usize = 3;
 pub(crate) fn judge(overview: &Overview) -> Health {
     let mut findings = Vec::new();
     let mut note = |level, reason: String| findings.push((level, reason));
-    let Overview { shape, load, by_owners_up, .. } = overview;
+    let Overview {
+        shape,
+        load,
+        by_owners_up,
+        ..
+    } = overview;
     let in_state = |state| overview.nodes().filter(move |node| node.state == state);
 
-    if overview.nodes().flat_map(|node| &node.vitals).all(|vitals| !vitals.founded) {
+    if overview
+        .nodes()
+        .flat_map(|node| &node.vitals)
+        .all(|vitals| !vitals.founded)
+    {
         let needs = "every data center needs its nodes, and they must reach their seeds";
-        note(Level::Failing, format!("The cluster is not founded yet: {needs}."));
+        note(
+            Level::Failing,
+            format!("The cluster is not founded yet: {needs}."),
+        );
     }
     let is_rejected = |node: &&Node| node.vitals.iter().any(|vitals| vitals.rejected);
-    let rejected = Vec::from_iter(overview.nodes().filter(is_rejected).map(|node| node.name.as_str()));
+    let rejected = Vec::from_iter(
+        overview
+            .nodes()
+            .filter(is_rejected)
+            .map(|node| node.name.as_str()),
+    );
     if !rejected.is_empty() {
-        note(Level::Failing, format!("Not ready ({}): {}.", some_of(&rejected), cartwheel_runtime::REJECTED));
+        note(
+            Level::Failing,
+            format!(
+                "Not ready ({}): {}.",
+                some_of(&rejected),
+                cartwheel_runtime::REJECTED
+            ),
+        );
     }
-    let writable = overview.nodes().filter(|node| node.state > State::DiskFailed).count();
+    let writable = overview
+        .nodes()
+        .filter(|node| node.state > State::DiskFailed)
+        .count();
     if writable < shape.w {
-        note(Level::Failing, format!("Writes need {} nodes, and {writable} can take them.", shape.w));
+        note(
+            Level::Failing,
+            format!(
+                "Writes need {} nodes, and {writable} can take them.",
+                shape.w
+            ),
+        );
     }
     if by_owners_up[0] > 0 {
         note(
             Level::Failing,
-            format!("{} of the keys have no owner up, and cannot be read.", share(by_owners_up[0], overview)),
+            format!(
+                "{} of the keys have no owner up, and cannot be read.",
+                share(by_owners_up[0], overview)
+            ),
         );
     }
     for (flow, what) in [(&load.writes, "writes"), (&load.reads, "reads")] {
         if flow.refused_per_second > 0.0 {
             note(
                 Level::Failing,
-                format!("{:.1} {what} a second are being refused.", flow.refused_per_second),
+                format!(
+                    "{:.1} {what} a second are being refused.",
+                    flow.refused_per_second
+                ),
             );
         }
     }
 
     let (mut unreachable, mut machines_down) = (Vec::<&Node>::new(), Vec::new());
     for dc in &overview.datacenters {
-        match dc.nodes.iter().filter(|node| node.state == State::Unreachable).count() {
-            _ if dc.nodes.is_empty() => {
-                note(Level::Impaired, format!("Data center {} has no nodes.", dc.name))
-            }
-            all if all == dc.nodes.len() => {
-                note(Level::Impaired, format!("Data center {} is unreachable.", dc.name))
-            }
+        match dc
+            .nodes
+            .iter()
+            .filter(|node| node.state == State::Unreachable)
+            .count()
+        {
+            _ if dc.nodes.is_empty() => note(
+                Level::Impaired,
+                format!("Data center {} has no nodes.", dc.name),
+            ),
+            all if all == dc.nodes.len() => note(
+                Level::Impaired,
+                format!("Data center {} is unreachable.", dc.name),
+            ),
             _ => {
                 for nodes in dc.machines() {
                     let down = nodes.iter().filter(|node| node.state == State::Unreachable);
@@ -63,31 +109,73 @@ pub(crate) fn judge(overview: &Overview) -> Health {
         }
     }
     if !machines_down.is_empty() {
-        note(Level::Impaired, format!("Unreachable machines: {}.", some_of(&machines_down)));
+        note(
+            Level::Impaired,
+            format!("Unreachable machines: {}.", some_of(&machines_down)),
+        );
     }
     for (kind, limit) in [("Read", READ_LIMIT_MS), ("Write", WRITE_LIMIT_MS)] {
         let is_slow = |dc: &&Datacenter| {
-            let flow = if kind == "Read" { &dc.load.reads } else { &dc.load.writes };
+            let flow = if kind == "Read" {
+                &dc.load.reads
+            } else {
+                &dc.load.writes
+            };
             flow.p99_ms > Some(limit) && flow.per_second >= TELLING_RATE
         };
-        let slow: Vec<_> = overview.datacenters.iter().filter(is_slow).map(|dc| dc.name.as_str()).collect();
+        let slow: Vec<_> = overview
+            .datacenters
+            .iter()
+            .filter(is_slow)
+            .map(|dc| dc.name.as_str())
+            .collect();
         if !slow.is_empty() {
-            note(Level::Impaired, format!("{kind} p99 is over {limit} ms in {}.", slow.join(", ")));
+            note(
+                Level::Impaired,
+                format!("{kind} p99 is over {limit} ms in {}.", slow.join(", ")),
+            );
         }
     }
-    let has_wrong_tokens = |node: &&Node| node.vitals.iter().any(|vitals| vitals.tokens_file_fault.is_some());
+    let has_wrong_tokens = |node: &&Node| {
+        node.vitals
+            .iter()
+            .any(|vitals| vitals.tokens_file_fault.is_some())
+    };
     for (level, nodes, what) in [
         (Level::Impaired, unreachable, "Unreachable"),
-        (Level::Impaired, in_state(State::DiskFailed).collect(), "Disk failed"),
-        (Level::Impaired, overview.nodes().filter(has_wrong_tokens).collect(), "Tokens file is wrong"),
-        (Level::Settling, in_state(State::Leaving).collect(), "Leaving"),
-        (Level::Settling, in_state(State::Moving).collect(), "Moving partitions"),
-        (Level::Settling, in_state(State::CatchingUp).collect(), "Catching up"),
+        (
+            Level::Impaired,
+            in_state(State::DiskFailed).collect(),
+            "Disk failed",
+        ),
+        (
+            Level::Impaired,
+            overview.nodes().filter(has_wrong_tokens).collect(),
+            "Tokens file is wrong",
+        ),
+        (
+            Level::Settling,
+            in_state(State::Leaving).collect(),
+            "Leaving",
+        ),
+        (
+            Level::Settling,
+            in_state(State::Moving).collect(),
+            "Moving partitions",
+        ),
+        (
+            Level::Settling,
+            in_state(State::CatchingUp).collect(),
+            "Catching up",
+        ),
     ] {
         if !nodes.is_empty() {
             note(
                 level,
-                format!("{what}: {}.", some_of(&Vec::from_iter(nodes.iter().map(|node| node.name.as_str())))),
+                format!(
+                    "{what}: {}.",
+                    some_of(&Vec::from_iter(nodes.iter().map(|node| node.name.as_str())))
+                ),
             );
         }
     }
@@ -96,11 +184,17 @@ pub(crate) fn judge(overview: &Overview) -> Health {
         let keys = share(below_quorum, overview);
         note(
             Level::Impaired,
-            format!("{keys} of the keys have fewer than {} owners up, so their reads are degraded.", shape.r),
+            format!(
+                "{keys} of the keys have fewer than {} owners up, so their reads are degraded.",
+                shape.r
+            ),
         );
     }
     if !overview.rings_agree {
-        note(Level::Settling, "News of a change to the ring is still spreading.".into());
+        note(
+            Level::Settling,
+            "News of a change to the ring is still spreading.".into(),
+        );
     }
 
     findings.sort_by_key(|(level, _)| std::cmp::Reverse(*level));
@@ -112,12 +206,18 @@ pub(crate) fn judge(overview: &Overview) -> Health {
         };
         findings.push((level, reason.into()));
     }
-    Health { level, reasons: findings.into_iter().map(|(_, reason)| reason).collect() }
+    Health {
+        level,
+        reasons: findings.into_iter().map(|(_, reason)| reason).collect(),
+    }
 }
 
 /// A few keys never read as none.
 fn share(partitions: usize, overview: &Overview) -> String {
-    format!("{:.1}%", (100.0 * partitions as f64 / overview.shape.partitions as f64).max(0.1))
+    format!(
+        "{:.1}%",
+        (100.0 * partitions as f64 / overview.shape.partitions as f64).max(0.1)
+    )
 }
 
 fn some_of(names: &[&str]) -> String {

@@ -63,8 +63,10 @@ impl Admin {
             let end = now.as_secs() / PERIOD_SECONDS + 1;
             tokio::time::sleep(Duration::from_secs(end * PERIOD_SECONDS) - now).await;
             let later = self.handle.with_meter(|meter, _| meter.since_start());
-            let (reads, writes) =
-                (between(&earlier.reads, &later.reads), between(&earlier.writes, &later.writes));
+            let (reads, writes) = (
+                between(&earlier.reads, &later.reads),
+                between(&earlier.writes, &later.writes),
+            );
             let mut samples = self.samples.lock().unwrap();
             if samples.len() == PERIODS_KEPT {
                 samples.pop_front();
@@ -84,24 +86,35 @@ pub(crate) async fn history(State(admin): State<Arc<Admin>>) -> Result<Json<Hist
     *last_asked = Instant::now();
     let roll = admin.call_roll(Order::History).await?;
     let datacenters = admin.handle.cluster().datacenters.clone();
-    Ok(Json(off_thread(move || add_up(&roll, &datacenters, since_1970().as_secs())).await?))
+    Ok(Json(
+        off_thread(move || add_up(&roll, &datacenters, since_1970().as_secs())).await?,
+    ))
 }
 
 /// The replies come unparsed: those of 600 nodes are megabytes, which the node's own thread has no time for.
 fn add_up(roll: &Roll<Box<RawValue>>, datacenters: &[String], now_seconds: u64) -> History {
     let samples_by_node: Vec<(&str, Samples)> = (roll.members.present())
         .filter_map(|(id, member)| {
-            Some((&*member.dc, serde_json::from_str(roll.replies.get(&id)?.get()).ok()?))
+            Some((
+                &*member.dc,
+                serde_json::from_str(roll.replies.get(&id)?.get()).ok()?,
+            ))
         })
         .collect();
     let period = |end: u64| {
-        let of_period =
-            samples_by_node.iter().flat_map(|(dc, all)| all.iter().map(move |sample| (*dc, sample)));
+        let of_period = samples_by_node
+            .iter()
+            .flat_map(|(dc, all)| all.iter().map(move |sample| (*dc, sample)));
         let samples: Vec<_> = of_period.filter(|(_, sample)| sample.end == end).collect();
         let load = |only_dc: Option<&str>| {
-            let chosen = samples.iter().filter(|(dc, _)| only_dc.is_none_or(|only| only == *dc));
+            let chosen = samples
+                .iter()
+                .filter(|(dc, _)| only_dc.is_none_or(|only| only == *dc));
             Load {
-                reads: Recent::flow_over(PERIOD_SECONDS, chosen.clone().map(|(_, sample)| &sample.reads)),
+                reads: Recent::flow_over(
+                    PERIOD_SECONDS,
+                    chosen.clone().map(|(_, sample)| &sample.reads),
+                ),
                 writes: Recent::flow_over(PERIOD_SECONDS, chosen.map(|(_, sample)| &sample.writes)),
             }
         };
@@ -113,5 +126,8 @@ fn add_up(roll: &Roll<Box<RawValue>>, datacenters: &[String], now_seconds: u64) 
     };
     let latest = now_seconds / PERIOD_SECONDS;
     let ends = (latest + 1).saturating_sub(PERIODS_KEPT as u64)..=latest;
-    History { period_seconds: PERIOD_SECONDS, periods: ends.filter_map(period).collect() }
+    History {
+        period_seconds: PERIOD_SECONDS,
+        periods: ends.filter_map(period).collect(),
+    }
 }

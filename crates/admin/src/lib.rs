@@ -75,7 +75,9 @@ pub fn start(
         clients,
         dropped_log_lines,
         data_dir: data_dir.into(),
-        backup_dir: options.backup_dir.unwrap_or_else(|| data_dir.join("backups")),
+        backup_dir: options
+            .backup_dir
+            .unwrap_or_else(|| data_dir.join("backups")),
         allow_faults: options.allow_faults,
         started: Instant::now(),
         started_at: SystemTime::now(),
@@ -121,7 +123,9 @@ impl Admin {
 }
 
 /// The handlers share a thread with the node, so whatever takes milliseconds is done elsewhere.
-async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Problem> {
+async fn off_thread<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Problem> {
     let outcome = tokio::task::spawn_blocking(work).await;
     outcome.map_err(|_| cartwheel_runtime::Stopped.into())
 }

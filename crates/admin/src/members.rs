@@ -21,14 +21,29 @@ use crate::{Admin, off_thread};
 /// The members, and this node's own state
 #[utoipa::path(get, path = "/v1/admin/status", tag = "admin", responses((status = 200, description = "As this node sees it", body = api::Status), Problem))]
 pub(crate) async fn status(State(admin): State<Arc<Admin>>) -> Result<Json<api::Status>, Problem> {
-    let (status, counters) = admin.handle.with_node(|node, _| (node.status(), node.counters())).await?;
+    let (status, counters) = admin
+        .handle
+        .with_node(|node, _| (node.status(), node.counters()))
+        .await?;
     let mut members: Vec<_> = status.members.iter().map(member).collect();
     members.sort_by(|a, b| (&a.dc, &a.name).cmp(&(&b.dc, &b.name)));
     let vitals = admin.vitals(&status, &counters);
-    Ok(Json(api::Status { node: admin.name.clone(), shape: admin.shape(), members, vitals }))
+    Ok(Json(api::Status {
+        node: admin.name.clone(),
+        shape: admin.shape(),
+        members,
+        vitals,
+    }))
 }
 
-fn member(MemberStatus { member, number, reachable, round_trip }: &MemberStatus) -> api::Member {
+fn member(
+    MemberStatus {
+        member,
+        number,
+        reachable,
+        round_trip,
+    }: &MemberStatus,
+) -> api::Member {
     api::Member {
         name: member.name.clone(),
         dc: member.dc.clone(),
@@ -56,7 +71,12 @@ pub(crate) async fn leave(
     Path(name): Path<String>,
 ) -> Result<Json<Accepted>, Problem> {
     tracing::info!(name, "an operator asked a member to leave");
-    accepted(admin.handle.with_node(move |node, now| node.leave(now, &name)).await?)
+    accepted(
+        admin
+            .handle
+            .with_node(move |node, now| node.leave(now, &name))
+            .await?,
+    )
 }
 
 /// Take a dead member off the ring, giving up whatever only it held, and revoke its credentials. For a name that has
@@ -73,13 +93,24 @@ pub(crate) async fn remove(
 ) -> Result<Json<Accepted>, Problem> {
     tracing::info!(name, "an operator asked to remove a member");
     // The credential that the member was seen to use is revoked even if this machine's clock is behind the operator's.
-    let in_use = admin.handle.peers().latest_credential_of(&name).unwrap_or_default();
+    let in_use = admin
+        .handle
+        .peers()
+        .latest_credential_of(&name)
+        .unwrap_or_default();
     let revoked_until = clock::timestamp().0.max(in_use);
-    accepted(admin.handle.with_node(move |node, now| node.remove(now, &name, revoked_until)).await?)
+    accepted(
+        admin
+            .handle
+            .with_node(move |node, now| node.remove(now, &name, revoked_until))
+            .await?,
+    )
 }
 
 fn accepted(result: Result<(), WrongMember>) -> Result<Json<Accepted>, Problem> {
-    result.map(|()| Json(Accepted { accepted: true })).map_err(wrong_member)
+    result
+        .map(|()| Json(Accepted { accepted: true }))
+        .map_err(wrong_member)
 }
 
 fn wrong_member(error: WrongMember) -> Problem {
@@ -109,45 +140,85 @@ pub(crate) async fn preview(
     Path(name): Path<String>,
     Query(Change { join }): Query<Change>,
 ) -> Result<Json<Preview>, Problem> {
-    check_name("a node's name", &name).map_err(|reason| Problem::new(StatusCode::NOT_FOUND, reason))?;
-    let (layout, status) = admin.handle.with_node(|node, _| (node.layout().clone(), node.status())).await?;
-    let known = status.members.iter().find(|known| known.member.name == name);
+    check_name("a node's name", &name)
+        .map_err(|reason| Problem::new(StatusCode::NOT_FOUND, reason))?;
+    let (layout, status) = admin
+        .handle
+        .with_node(|node, _| (node.layout().clone(), node.status()))
+        .await?;
+    let known = status
+        .members
+        .iter()
+        .find(|known| known.member.name == name);
     let changed = match (known, join) {
-        (Some(known), None) => Member { phase: Phase::Left, ..Member::clone(&known.member) },
+        (Some(known), None) => Member {
+            phase: Phase::Left,
+            ..Member::clone(&known.member)
+        },
         (None, Some(dc)) if layout.dc_index(&dc).is_some() => Member::new(&name, &dc),
         (None, Some(dc)) => {
-            let detail =
-                format!("no data center is called {dc:?}; there are {}", layout.datacenters.join(", "));
+            let detail = format!(
+                "no data center is called {dc:?}; there are {}",
+                layout.datacenters.join(", ")
+            );
             return Err(Problem::new(StatusCode::NOT_FOUND, detail));
         }
         (None, None) => return Err(wrong_member(WrongMember::Unknown(name))),
         (Some(_), Some(_)) => {
-            return Err(Problem::new(StatusCode::CONFLICT, format!("{name} is a member already")));
+            return Err(Problem::new(
+                StatusCode::CONFLICT,
+                format!("{name} is a member already"),
+            ));
         }
     };
     // Who answers now, not whom gossip has given up on: that takes seconds, and a removal is for good.
     let reports = admin.call_roll::<Report>(Order::Report).await?.replies;
-    let up = reports.into_iter().filter(|(_, report)| report.vitals.disk_works).map(|(id, _)| id).collect();
+    let up = reports
+        .into_iter()
+        .filter(|(_, report)| report.vitals.disk_works)
+        .map(|(id, _)| id)
+        .collect();
     let disk_bytes = admin.disk_bytes();
     off_thread(move || {
         let preview = compare(&layout, &status.members, &up, changed);
-        let scale =
-            |own: u64| own.saturating_mul(preview.moving as u64) / status.owned_partitions.max(1) as u64;
-        Json(Preview { rows: scale(status.owned_rows), bytes: scale(disk_bytes), ..preview })
+        let scale = |own: u64| {
+            own.saturating_mul(preview.moving as u64) / status.owned_partitions.max(1) as u64
+        };
+        Json(Preview {
+            rows: scale(status.owned_rows),
+            bytes: scale(disk_bytes),
+            ..preview
+        })
     })
     .await
 }
 
 /// Draws the ring before and after one record changes. The sizes are left at zero.
-fn compare(layout: &Layout, known: &[MemberStatus], up: &HashSet<NodeId>, changed: Member) -> Preview {
+fn compare(
+    layout: &Layout,
+    known: &[MemberStatus],
+    up: &HashSet<NodeId>,
+    changed: Member,
+) -> Preview {
     let (id, dc) = (changed.id(), changed.dc.clone());
-    let mut members: Members = known.iter().map(|known| Member::clone(&known.member)).collect();
+    let mut members: Members = known
+        .iter()
+        .map(|known| Member::clone(&known.member))
+        .collect();
     let before = Ring::new(layout, &members);
     members.merge(Arc::new(changed));
     let after = Ring::new(layout, &members);
 
-    let blank = |member: &Member| Share { node: member.name.clone(), before: 0, gains: 0, loses: 0 };
-    let mut shares: BTreeMap<NodeId, Share> = members.all().map(|(id, member)| (id, blank(member))).collect();
+    let blank = |member: &Member| Share {
+        node: member.name.clone(),
+        before: 0,
+        gains: 0,
+        loses: 0,
+    };
+    let mut shares: BTreeMap<NodeId, Share> = members
+        .all()
+        .map(|(id, member)| (id, blank(member)))
+        .collect();
     let (mut moving, mut short_of_owners, mut by_other_owners) = (0, 0, vec![0; layout.replicas()]);
     for partition in layout.all_partitions() {
         let (old, new) = (before.owners(partition), after.owners(partition));
@@ -162,10 +233,24 @@ fn compare(layout: &Layout, known: &[MemberStatus], up: &HashSet<NodeId>, change
         }
         short_of_owners += usize::from(new.len() < layout.replicas());
         if old.contains(&id) {
-            by_other_owners[old.iter().filter(|owner| **owner != id && up.contains(owner)).count()] += 1;
+            by_other_owners[old
+                .iter()
+                .filter(|owner| **owner != id && up.contains(owner))
+                .count()] += 1;
         }
     }
-    let mut shares: Vec<_> = shares.into_values().filter(|share| share.gains + share.loses > 0).collect();
+    let mut shares: Vec<_> = shares
+        .into_values()
+        .filter(|share| share.gains + share.loses > 0)
+        .collect();
     shares.sort_by_key(|share| std::cmp::Reverse(share.gains + share.loses));
-    Preview { dc, moving, rows: 0, bytes: 0, shares, short_of_owners, by_other_owners }
+    Preview {
+        dc,
+        moving,
+        rows: 0,
+        bytes: 0,
+        shares,
+        short_of_owners,
+        by_other_owners,
+    }
 }

@@ -22,7 +22,10 @@ use crate::{Admin, off_thread};
 #[utoipa::path(get, path = "/metrics", tag = "admin",
     responses((status = 200, description = "The metrics", body = String, content_type = "text/plain"), Problem))]
 pub(crate) async fn metrics(State(admin): State<Arc<Admin>>) -> Result<impl IntoResponse, Problem> {
-    let (status, counters) = admin.handle.with_node(|node, _| (node.status(), node.counters())).await?;
+    let (status, counters) = admin
+        .handle
+        .with_node(|node, _| (node.status(), node.counters()))
+        .await?;
     let tallies = admin.handle.with_meter(|meter, _| meter.since_start());
     let messages_sent = admin.handle.messages_sent().await?;
     let text = off_thread(move || {
@@ -30,7 +33,8 @@ pub(crate) async fn metrics(State(admin): State<Arc<Admin>>) -> Result<impl Into
         page.identity(&admin, &status);
         page.node(&status);
         for (name, help, value) in counters.iter() {
-            page.counter(&format!("cartwheel_{name}_total"), help).is(value);
+            page.counter(&format!("cartwheel_{name}_total"), help)
+                .is(value);
         }
         page.latencies(&tallies);
         page.clients(&admin);
@@ -40,7 +44,10 @@ pub(crate) async fn metrics(State(admin): State<Arc<Admin>>) -> Result<impl Into
         page.process(&admin);
         page.text
     });
-    Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text.await?))
+    Ok((
+        [(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")],
+        text.await?,
+    ))
 }
 
 #[derive(Default)]
@@ -52,24 +59,37 @@ struct Page {
 
 impl Page {
     fn identity(&mut self, admin: &Admin, status: &Status) {
-        let me = status.members.iter().find(|known| known.member.name == admin.name);
+        let me = status
+            .members
+            .iter()
+            .find(|known| known.member.name == admin.name);
         let labels = [
             ("cluster", admin.handle.cluster().id.as_str()),
             ("node", &admin.name),
             ("dc", me.map_or("", |me| &me.member.dc)),
             ("version", env!("CARGO_PKG_VERSION")),
         ];
-        self.gauge("cartwheel_info", "Always 1; the labels say which node this is").with(&labels, 1);
+        self.gauge(
+            "cartwheel_info",
+            "Always 1; the labels say which node this is",
+        )
+        .with(&labels, 1);
         for (name, help, only_unreachable) in [
             ("cartwheel_members", "Members on the ring", false),
-            ("cartwheel_unreachable_members", "Members that this node cannot reach", true),
+            (
+                "cartwheel_unreachable_members",
+                "Members that this node cannot reach",
+                true,
+            ),
         ] {
             self.gauge(name, help);
             for dc in &admin.handle.cluster().datacenters {
                 let local = status.members.iter().filter(|known| known.member.dc == *dc);
                 self.with(
                     &[("dc", dc)],
-                    local.filter(|known| !(only_unreachable && known.reachable)).count(),
+                    local
+                        .filter(|known| !(only_unreachable && known.reachable))
+                        .count(),
                 );
             }
         }
@@ -109,9 +129,15 @@ impl Page {
 
     fn latencies(&mut self, Tallies { reads, writes }: &Tallies) {
         let name = "cartwheel_request_duration_seconds";
-        self.family(name, "histogram", "From a request's arrival to its answer, at the coordinator");
+        self.family(
+            name,
+            "histogram",
+            "From a request's arrival to its answer, at the coordinator",
+        );
         for (kind, tally) in [("read", reads), ("write", writes)] {
-            let bounds = LATENCY_BOUNDS_MICROS.iter().map(|micros| (*micros as f64 / 1e6).to_string());
+            let bounds = LATENCY_BOUNDS_MICROS
+                .iter()
+                .map(|micros| (*micros as f64 / 1e6).to_string());
             let mut so_far = 0;
             self.name = format!("{name}_bucket");
             for (bound, count) in bounds.chain(["+Inf".into()]).zip(tally.latencies) {
@@ -127,54 +153,98 @@ impl Page {
 
     fn clients(&mut self, admin: &Admin) {
         let reading = admin.clients.read();
-        self.gauge("cartwheel_admission_limit", "Requests taken on at once; it falls under overload")
-            .is(admin.handle.admission_limit());
-        self.gauge("cartwheel_client_connections", "Open connections that have shown a token, or need none")
-            .with(&[("protocol", "http")], reading.http_connections)
-            .with(&[("protocol", "redis")], reading.redis_connections);
-        self.gauge("cartwheel_client_max_connections", "The most that both listeners together will take")
-            .is(reading.max_connections);
-        self.gauge("cartwheel_unauthenticated_connections", "Open connections that have yet to show a token")
-            .is(reading.unauthenticated_connections);
-        self.gauge("cartwheel_unauthenticated_bytes", "Bytes in the buffers of those connections")
-            .is(reading.unauthenticated_bytes);
+        self.gauge(
+            "cartwheel_admission_limit",
+            "Requests taken on at once; it falls under overload",
+        )
+        .is(admin.handle.admission_limit());
+        self.gauge(
+            "cartwheel_client_connections",
+            "Open connections that have shown a token, or need none",
+        )
+        .with(&[("protocol", "http")], reading.http_connections)
+        .with(&[("protocol", "redis")], reading.redis_connections);
+        self.gauge(
+            "cartwheel_client_max_connections",
+            "The most that both listeners together will take",
+        )
+        .is(reading.max_connections);
+        self.gauge(
+            "cartwheel_unauthenticated_connections",
+            "Open connections that have yet to show a token",
+        )
+        .is(reading.unauthenticated_connections);
+        self.gauge(
+            "cartwheel_unauthenticated_bytes",
+            "Bytes in the buffers of those connections",
+        )
+        .is(reading.unauthenticated_bytes);
         self.gauge(
             "cartwheel_client_connection_buffer_bytes",
             "Bytes in the buffers of the other connections",
         )
         .is(reading.connection_buffer_bytes);
-        self.gauge("cartwheel_client_buffered_bytes", "Bytes reserved for clients' requests and replies")
-            .is(reading.pools.iter().map(|pool| pool.used_bytes).sum::<usize>());
+        self.gauge(
+            "cartwheel_client_buffered_bytes",
+            "Bytes reserved for clients' requests and replies",
+        )
+        .is(reading
+            .pools
+            .iter()
+            .map(|pool| pool.used_bytes)
+            .sum::<usize>());
         let mut by_pool = |name, help, figure: fn(&PoolReading) -> usize| {
             self.gauge(name, help);
             for pool in &reading.pools {
                 self.with(&[("pool", pool.name)], figure(pool));
             }
         };
-        by_pool("cartwheel_client_pool_capacity_bytes", "Each part of that budget", |pool| {
-            pool.capacity_bytes
-        });
-        by_pool("cartwheel_client_pool_used_bytes", "Bytes reserved in each part", |pool| pool.used_bytes);
-        by_pool("cartwheel_client_pool_waiting", "Requests that wait for each part", |pool| pool.waiting);
-        self.gauge("cartwheel_tokens_file_works", "0 while the tokens file is missing, wrong or open to all")
-            .is(u8::from(reading.tokens_file_fault.is_none()));
+        by_pool(
+            "cartwheel_client_pool_capacity_bytes",
+            "Each part of that budget",
+            |pool| pool.capacity_bytes,
+        );
+        by_pool(
+            "cartwheel_client_pool_used_bytes",
+            "Bytes reserved in each part",
+            |pool| pool.used_bytes,
+        );
+        by_pool(
+            "cartwheel_client_pool_waiting",
+            "Requests that wait for each part",
+            |pool| pool.waiting,
+        );
+        self.gauge(
+            "cartwheel_tokens_file_works",
+            "0 while the tokens file is missing, wrong or open to all",
+        )
+        .is(u8::from(reading.tokens_file_fault.is_none()));
         self.counter(
             "cartwheel_string_versions_replaced_total",
             "Concurrent versions that SET replaced unseen",
         )
         .is(reading.replaced_versions);
-        self.counter("cartwheel_client_rejections_total", "Connections and requests turned away");
+        self.counter(
+            "cartwheel_client_rejections_total",
+            "Connections and requests turned away",
+        );
         for (reason, count) in reading.rejected {
             self.with(&[("reason", reason)], count);
         }
     }
 
     fn messages(&mut self, messages_sent: &MessagesSent) {
-        self.counter("cartwheel_messages_sent_total", "Messages sent to peers, by kind");
+        self.counter(
+            "cartwheel_messages_sent_total",
+            "Messages sent to peers, by kind",
+        );
         for sent in messages_sent.iter() {
             self.with(&[("kind", sent.kind)], sent.messages);
         }
-        self.counter("cartwheel_messages_sent_bytes_total", "Bytes of those messages, without headers");
+        self.counter(
+            "cartwheel_messages_sent_bytes_total",
+            "Bytes of those messages, without headers",
+        );
         for sent in messages_sent.iter() {
             self.with(&[("kind", sent.kind)], sent.bytes);
         }
@@ -187,13 +257,25 @@ impl Page {
             "Bytes sent to peers, headers included, by destination",
         );
         for sent in peers.sent() {
-            self.with(&[("traffic", sent.traffic.name()), ("dc", sent.dc)], sent.bytes);
+            self.with(
+                &[("traffic", sent.traffic.name()), ("dc", sent.dc)],
+                sent.bytes,
+            );
         }
-        self.counter("cartwheel_peer_sent_packets_total", "Packets sent to peers, by destination");
+        self.counter(
+            "cartwheel_peer_sent_packets_total",
+            "Packets sent to peers, by destination",
+        );
         for sent in peers.sent() {
-            self.with(&[("traffic", sent.traffic.name()), ("dc", sent.dc)], sent.packets);
+            self.with(
+                &[("traffic", sent.traffic.name()), ("dc", sent.dc)],
+                sent.packets,
+            );
         }
-        self.counter("cartwheel_peer_dropped_total", "Messages and packets that went no further");
+        self.counter(
+            "cartwheel_peer_dropped_total",
+            "Messages and packets that went no further",
+        );
         for reason in Dropped::ALL {
             self.with(&[("reason", reason.name())], peers.dropped(reason));
         }
@@ -202,40 +284,80 @@ impl Page {
             "Times that a path was found to drop large datagrams",
         )
         .is(peers.narrowings());
-        self.gauge("cartwheel_peer_links", "Peers to which a link is up").is(peers.links_up());
-        self.gauge("cartwheel_peer_streams", "Open TCP connections with peers").is(peers.connections());
-        self.counter("cartwheel_peer_handshakes_total", "Handshake messages that took public-key work")
-            .is(peers.handshakes());
-        self.counter("cartwheel_peer_link_resets_total", "Times that messages to a peer may have been lost")
-            .is(peers.resets());
-        self.gauge("cartwheel_peer_queued_bytes", "Bytes waiting to be written to peers")
-            .is(peers.queued_bytes());
+        self.gauge("cartwheel_peer_links", "Peers to which a link is up")
+            .is(peers.links_up());
+        self.gauge("cartwheel_peer_streams", "Open TCP connections with peers")
+            .is(peers.connections());
+        self.counter(
+            "cartwheel_peer_handshakes_total",
+            "Handshake messages that took public-key work",
+        )
+        .is(peers.handshakes());
+        self.counter(
+            "cartwheel_peer_link_resets_total",
+            "Times that messages to a peer may have been lost",
+        )
+        .is(peers.resets());
+        self.gauge(
+            "cartwheel_peer_queued_bytes",
+            "Bytes waiting to be written to peers",
+        )
+        .is(peers.queued_bytes());
     }
 
     fn disk(&mut self, admin: &Admin) {
         let stats = admin.handle.storage().stats();
         for (name, help, value) in [
-            ("table_bytes", "Size of the engine's table files", stats.table_bytes),
-            ("write_buffer_bytes", "Memory in the engine's write buffers", stats.write_buffer_bytes),
-            ("cache_bytes", "Memory in the engine's block cache", stats.cache_bytes),
-            ("index_bytes", "Memory in the indexes and filters of the engine's tables", stats.index_bytes),
+            (
+                "table_bytes",
+                "Size of the engine's table files",
+                stats.table_bytes,
+            ),
+            (
+                "write_buffer_bytes",
+                "Memory in the engine's write buffers",
+                stats.write_buffer_bytes,
+            ),
+            (
+                "cache_bytes",
+                "Memory in the engine's block cache",
+                stats.cache_bytes,
+            ),
+            (
+                "index_bytes",
+                "Memory in the indexes and filters of the engine's tables",
+                stats.index_bytes,
+            ),
             (
                 "pending_compaction_bytes",
                 "Bytes that compaction has yet to rewrite",
                 stats.pending_compaction_bytes,
             ),
         ] {
-            self.gauge(&format!("cartwheel_disk_{name}"), help).is(value);
+            self.gauge(&format!("cartwheel_disk_{name}"), help)
+                .is(value);
         }
-        self.counter("cartwheel_disk_committed_bytes_total", "Bytes written to the log, in whole pages")
-            .is(stats.committed_bytes);
-        self.counter("cartwheel_disk_stalled_commits_total", "Batches that waited for a full write buffer")
-            .is(stats.stalled_commits);
+        self.counter(
+            "cartwheel_disk_committed_bytes_total",
+            "Bytes written to the log, in whole pages",
+        )
+        .is(stats.committed_bytes);
+        self.counter(
+            "cartwheel_disk_stalled_commits_total",
+            "Batches that waited for a full write buffer",
+        )
+        .is(stats.stalled_commits);
         if let Ok(volume) = rustix::fs::statvfs(&admin.data_dir) {
-            self.gauge("cartwheel_disk_free_bytes", "Room left on the data directory's file system")
-                .is(volume.f_bavail * volume.f_frsize);
-            self.gauge("cartwheel_disk_size_bytes", "Size of the data directory's file system")
-                .is(volume.f_blocks * volume.f_frsize);
+            self.gauge(
+                "cartwheel_disk_free_bytes",
+                "Room left on the data directory's file system",
+            )
+            .is(volume.f_bavail * volume.f_frsize);
+            self.gauge(
+                "cartwheel_disk_size_bytes",
+                "Size of the data directory's file system",
+            )
+            .is(volume.f_blocks * volume.f_frsize);
         }
     }
 
@@ -248,21 +370,34 @@ impl Page {
         let cpu = clock_gettime(ClockId::ProcessCPUTime);
         self.counter("process_cpu_seconds_total", "User and system CPU time")
             .is(cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9);
-        self.gauge("process_start_time_seconds", "When the node started, in Unix time").is(admin
+        self.gauge(
+            "process_start_time_seconds",
+            "When the node started, in Unix time",
+        )
+        .is(admin
             .started_at
             .duration_since(UNIX_EPOCH)
             .unwrap_or_default()
             .as_secs());
         let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-        let field = |name| status.lines().find_map(|line| line.strip_prefix(name))?.split_whitespace().next();
+        let field = |name| {
+            status
+                .lines()
+                .find_map(|line| line.strip_prefix(name))?
+                .split_whitespace()
+                .next()
+        };
         if let Some(Ok(kib)) = field("VmRSS:").map(str::parse::<u64>) {
-            self.gauge("process_resident_memory_bytes", "Resident memory").is(kib * 1024);
+            self.gauge("process_resident_memory_bytes", "Resident memory")
+                .is(kib * 1024);
         }
         if let Ok(files) = std::fs::read_dir("/proc/self/fd") {
-            self.gauge("process_open_fds", "Open file descriptors").is(files.count());
+            self.gauge("process_open_fds", "Open file descriptors")
+                .is(files.count());
         }
         if let Some(most) = getrlimit(Resource::Nofile).current {
-            self.gauge("process_max_fds", "The limit on open file descriptors").is(most);
+            self.gauge("process_max_fds", "The limit on open file descriptors")
+                .is(most);
         }
     }
 
@@ -286,7 +421,10 @@ impl Page {
 
     /// Label values need no escaping: they are our own words, or names that `check_name` has passed.
     fn with(&mut self, labels: &[(&str, &str)], value: impl Display) -> &mut Self {
-        let labels: Vec<_> = labels.iter().map(|(label, text)| format!("{label}=\"{text}\"")).collect();
+        let labels: Vec<_> = labels
+            .iter()
+            .map(|(label, text)| format!("{label}=\"{text}\""))
+            .collect();
         _ = writeln!(self.text, "{}{{{}}} {value}", self.name, labels.join(","));
         self
     }

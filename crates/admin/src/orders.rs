@@ -31,7 +31,9 @@ pub(crate) async fn retune(
     State(admin): State<Arc<Admin>>,
     Json(retune): Json<Retune>,
 ) -> Result<Json<Outcomes<Pacing>>, Problem> {
-    retune.check().map_err(|reason| Problem::new(StatusCode::BAD_REQUEST, reason))?;
+    retune
+        .check()
+        .map_err(|reason| Problem::new(StatusCode::BAD_REQUEST, reason))?;
     Ok(Json(admin.call_roll(Order::Retune(retune)).await?.into()))
 }
 
@@ -53,13 +55,23 @@ pub(crate) async fn back_up(
     Query(Occasion { attempt }): Query<Occasion>,
 ) -> Result<Json<Outcomes<Backup>>, Problem> {
     check_backup_name(&name).map_err(|reason| Problem::new(StatusCode::BAD_REQUEST, reason))?;
-    Ok(Json(admin.call_roll(Order::Backup(Attempt { name, number: attempt })).await?.into()))
+    Ok(Json(
+        admin
+            .call_roll(Order::Backup(Attempt {
+                name,
+                number: attempt,
+            }))
+            .await?
+            .into(),
+    ))
 }
 
 /// What each member has let go of so far. Asked before a backup, this shows which writes the backup holds
 #[utoipa::path(get, path = "/v1/admin/holdings", tag = "admin",
     responses((status = 200, description = "Each member's counts", body = Outcomes<Holdings>), Problem))]
-pub(crate) async fn holdings(State(admin): State<Arc<Admin>>) -> Result<Json<Outcomes<Holdings>>, Problem> {
+pub(crate) async fn holdings(
+    State(admin): State<Arc<Admin>>,
+) -> Result<Json<Outcomes<Holdings>>, Problem> {
     Ok(Json(admin.call_roll(Order::Holdings).await?.into()))
 }
 
@@ -74,10 +86,21 @@ pub(crate) async fn note_coverage(
     text: String,
 ) -> Result<Json<Outcomes<Accepted>>, Problem> {
     if text.is_empty() {
-        return Err(Problem::new(StatusCode::BAD_REQUEST, "the body must say what the backup covers"));
+        return Err(Problem::new(
+            StatusCode::BAD_REQUEST,
+            "the body must say what the backup covers",
+        ));
     }
-    let attempt = Attempt { name, number: attempt };
-    Ok(Json(admin.call_roll(Order::NoteCoverage { attempt, text }).await?.into()))
+    let attempt = Attempt {
+        name,
+        number: attempt,
+    };
+    Ok(Json(
+        admin
+            .call_roll(Order::NoteCoverage { attempt, text })
+            .await?
+            .into(),
+    ))
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -92,7 +115,9 @@ pub(crate) struct Links {
 #[utoipa::path(get, path = "/v1/admin/links", tag = "admin",
     responses((status = 200, description = "Empty unless it has been set", body = Links), Problem))]
 pub(crate) async fn links(State(admin): State<Arc<Admin>>) -> Json<Links> {
-    Json(Links { links: admin.handle.peers().links() })
+    Json(Links {
+        links: admin.handle.peers().links(),
+    })
 }
 
 /// Delay, drop or cut what this node sends to its peers. Needs `--allow-faults`
@@ -112,6 +137,10 @@ pub(crate) async fn set_links(
         ));
     }
     let peers = admin.handle.peers();
-    peers.set_links(new.links).map_err(|wrong| Problem::new(StatusCode::BAD_REQUEST, wrong.to_string()))?;
-    Ok(Json(Links { links: peers.links() }))
+    peers
+        .set_links(new.links)
+        .map_err(|wrong| Problem::new(StatusCode::BAD_REQUEST, wrong.to_string()))?;
+    Ok(Json(Links {
+        links: peers.links(),
+    }))
 }

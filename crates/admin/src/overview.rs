@@ -11,7 +11,9 @@ use bytes::Bytes;
 use cartwheel_api::http::Problem;
 use cartwheel_ring::{Layout, Member, NodeId, Phase, Ring};
 
-use crate::api::{Backlog, Datacenter, Health, HotKey, Level, Load, Node, Overview, Shape, State, WorkKind};
+use crate::api::{
+    Backlog, Datacenter, Health, HotKey, Level, Load, Node, Overview, Shape, State, WorkKind,
+};
 use crate::forecast::Forecast;
 use crate::report::{HOT_KEYS, Recent, Report};
 use crate::roll_call::{Order, Roll};
@@ -23,7 +25,9 @@ const REST: Duration = Duration::from_millis(500);
 type Measure = fn(&Backlog) -> u64;
 const WORK: [(WorkKind, Measure); 5] = [
     (WorkKind::Hints, |backlog| backlog.hints),
-    (WorkKind::CatchingUp, |backlog| backlog.catching_up.saturating_sub(backlog.moving_in)),
+    (WorkKind::CatchingUp, |backlog| {
+        backlog.catching_up.saturating_sub(backlog.moving_in)
+    }),
     (WorkKind::MovingIn, |backlog| backlog.moving_in),
     (WorkKind::MovingOut, |backlog| backlog.moving_out),
     (WorkKind::Repair, |backlog| backlog.syncing),
@@ -50,9 +54,18 @@ pub(crate) async fn overview(With(admin): With<Arc<Admin>>) -> Result<impl IntoR
     }
     let began = Instant::now();
     let roll = admin.call_roll(Order::Report).await?;
-    let layout = admin.handle.with_node(|node, _| node.layout().clone()).await?;
+    let layout = admin
+        .handle
+        .with_node(|node, _| node.layout().clone())
+        .await?;
     let bytes = off_thread(move || {
-        let overview = summarise(&admin.name, admin.shape(), &layout, &roll, &mut gathered.forecasts);
+        let overview = summarise(
+            &admin.name,
+            admin.shape(),
+            &layout,
+            &roll,
+            &mut gathered.forecasts,
+        );
         let bytes = Bytes::from(serde_json::to_vec(&overview).expect("the overview is plain data"));
         gathered.latest = Some((began, bytes.clone()));
         bytes
@@ -67,13 +80,25 @@ fn summarise(
     roll: &Roll<Report>,
     forecasts: &mut [Forecast],
 ) -> Overview {
-    let Roll { members, replies: reports } = roll;
+    let Roll {
+        members,
+        replies: reports,
+    } = roll;
     let ring = Ring::new(layout, members);
     let mut shares = HashMap::<NodeId, usize>::new();
     let mut by_owners_up = vec![0; layout.replicas() + 1];
-    for owners in layout.all_partitions().map(|partition| ring.owners(partition)) {
-        owners.iter().for_each(|owner| *shares.entry(*owner).or_default() += 1);
-        let is_up = |owner: &&NodeId| reports.get(owner).is_some_and(|report| report.vitals.disk_works);
+    for owners in layout
+        .all_partitions()
+        .map(|partition| ring.owners(partition))
+    {
+        owners
+            .iter()
+            .for_each(|owner| *shares.entry(*owner).or_default() += 1);
+        let is_up = |owner: &&NodeId| {
+            reports
+                .get(owner)
+                .is_some_and(|report| report.vitals.disk_works)
+        };
         by_owners_up[owners.iter().filter(is_up).count()] += 1;
     }
 
@@ -88,22 +113,40 @@ fn summarise(
         vitals: reports.get(id).map(|report| report.vitals.clone()),
     };
     let datacenter = |name: &String| {
-        let mut local: Vec<_> = members.present().filter(|(_, member)| member.dc == *name).collect();
+        let mut local: Vec<_> = members
+            .present()
+            .filter(|(_, member)| member.dc == *name)
+            .collect();
         // Shorter names first puts east-9 before east-10.
         local.sort_by_key(|(_, member)| (member.name.len(), &member.name));
         let load = load(local.iter().filter_map(|(id, _)| reports.get(id)));
-        Datacenter { name: name.clone(), load, nodes: local.iter().map(node).collect() }
+        Datacenter {
+            name: name.clone(),
+            load,
+            nodes: local.iter().map(node).collect(),
+        }
     };
-    let work = WORK.iter().zip(forecasts).map(|((kind, measure), forecast)| {
-        let left = reports.values().map(|report| measure(&report.vitals.backlog)).sum();
-        forecast.update(Instant::now(), *kind, left)
-    });
+    let work = WORK
+        .iter()
+        .zip(forecasts)
+        .map(|((kind, measure), forecast)| {
+            let left = reports
+                .values()
+                .map(|report| measure(&report.vitals.backlog))
+                .sum();
+            forecast.update(Instant::now(), *kind, left)
+        });
 
     let mut overview = Overview {
         node: me.into(),
         shape,
-        health: Health { level: Level::Settled, reasons: Vec::new() },
-        rings_agree: reports.values().all(|report| report.members_digest == members.digest()),
+        health: Health {
+            level: Level::Settled,
+            reasons: Vec::new(),
+        },
+        rings_agree: reports
+            .values()
+            .all(|report| report.members_digest == members.digest()),
         members_digest: members.digest(),
         load: load(reports.values()),
         datacenters: layout.datacenters.iter().map(datacenter).collect(),
@@ -116,13 +159,19 @@ fn summarise(
 }
 
 fn state(member: &Member, report: Option<&Report>) -> State {
-    let Some(Report { vitals, .. }) = report else { return State::Unreachable };
+    let Some(Report { vitals, .. }) = report else {
+        return State::Unreachable;
+    };
     match &vitals.backlog {
         _ if !vitals.disk_works => State::DiskFailed,
         _ if member.phase == Phase::Leaving => State::Leaving,
         _ if vitals.settled => State::Settled,
         backlog if backlog.moving_in + backlog.moving_out > 0 => State::Moving,
-        Backlog { catching_up: 0, hints: 1.., .. } => State::HoldingHints,
+        Backlog {
+            catching_up: 0,
+            hints: 1..,
+            ..
+        } => State::HoldingHints,
         _ => State::CatchingUp,
     }
 }

@@ -46,18 +46,29 @@ pub(crate) async fn cart_replicas(
     reservation: Reservation,
 ) -> Result<Response, Problem> {
     let copies = match local {
-        true => within_budget(&reservation, 1, |max_bytes| admin.own_copy(key.clone(), max_bytes)).await?,
+        true => {
+            within_budget(&reservation, 1, |max_bytes| {
+                admin.own_copy(key.clone(), max_bytes)
+            })
+            .await?
+        }
         false => admin.copies_within_budget(&key, &reservation).await?,
     };
     let signer = admin.handle.context_keys().signer().clone();
     let replica = move |(owner, copy): (Owner, Option<Copy>)| CartReplica {
         owner,
         items: copy.as_ref().map(|copy| items(&copy.first)),
-        context_bytes: copy
-            .map(|copy| signer.sign_context(key.as_bytes(), &Context::of(&copy.first.decoded)).len()),
+        context_bytes: copy.map(|copy| {
+            signer
+                .sign_context(key.as_bytes(), &Context::of(&copy.first.decoded))
+                .len()
+        }),
     };
     crate::off_thread(|| {
-        Json(CartReplicas { replicas: copies.into_iter().map(replica).collect() }).into_response()
+        Json(CartReplicas {
+            replicas: copies.into_iter().map(replica).collect(),
+        })
+        .into_response()
     })
     .await
 }
@@ -70,13 +81,27 @@ pub(crate) async fn object_replicas(
     ObjectKey(key): ObjectKey,
     reservation: Reservation,
 ) -> Result<Response, Problem> {
-    let copies = admin.copies_within_budget(&key, &reservation).await?.into_iter();
+    let copies = admin
+        .copies_within_budget(&key, &reservation)
+        .await?
+        .into_iter();
     crate::off_thread(|| {
         let versions = |copy: Copy| {
-            copy.values.iter().map(|value| StoredVersion { value: BASE64.encode(value) }).collect()
+            copy.values
+                .iter()
+                .map(|value| StoredVersion {
+                    value: BASE64.encode(value),
+                })
+                .collect()
         };
-        let replicas = copies.map(|(owner, copy)| ObjectReplica { owner, versions: copy.map(versions) });
-        Json(ObjectReplicas { replicas: replicas.collect() }).into_response()
+        let replicas = copies.map(|(owner, copy)| ObjectReplica {
+            owner,
+            versions: copy.map(versions),
+        });
+        Json(ObjectReplicas {
+            replicas: replicas.collect(),
+        })
+        .into_response()
     })
     .await
 }
@@ -91,7 +116,13 @@ struct Copy {
 
 impl Copy {
     fn new(first: Found) -> Self {
-        Self { first: first.clone(), values: Vec::new(), bytes: 0, next: None }.with(first)
+        Self {
+            first: first.clone(),
+            values: Vec::new(),
+            bytes: 0,
+            next: None,
+        }
+        .with(first)
     }
 
     fn with(mut self, page: Found) -> Self {
@@ -135,55 +166,97 @@ async fn within_budget<Fetch: Future<Output = Result<Copies, NotFetched>>>(
 }
 
 impl Admin {
-    async fn copies_within_budget(&self, key: &Key, reservation: &Reservation) -> Result<Copies, Problem> {
+    async fn copies_within_budget(
+        &self,
+        key: &Key,
+        reservation: &Reservation,
+    ) -> Result<Copies, Problem> {
         let owners = self.handle.cluster().replicas();
-        within_budget(reservation, owners, |max_bytes| self.copies(key.clone(), max_bytes)).await
+        within_budget(reservation, owners, |max_bytes| {
+            self.copies(key.clone(), max_bytes)
+        })
+        .await
     }
 
     async fn copies(&self, key: Key, max_bytes: usize) -> Result<Copies, NotFetched> {
         let first = self.inspect(&key, PageCursor::FIRST, max_bytes).await?;
-        let mut copies: Vec<_> =
-            first.into_iter().map(|owner| (owner.node, owner.copy.map(Copy::new))).collect();
+        let mut copies: Vec<_> = first
+            .into_iter()
+            .map(|owner| (owner.node, owner.copy.map(Copy::new)))
+            .collect();
 
         // Owners that differ break their pages at different dots, so each follows its own trail.
         let next_of = |copy: &Option<Copy>| copy.as_ref()?.next.clone();
         while let Some(page) = copies.iter().filter_map(|(_, copy)| next_of(copy)).min() {
-            if copies.iter().flat_map(|(_, copy)| copy).map(|copy| copy.bytes).sum::<u64>() > MAX_SHOWN_BYTES
+            if copies
+                .iter()
+                .flat_map(|(_, copy)| copy)
+                .map(|copy| copy.bytes)
+                .sum::<u64>()
+                > MAX_SHOWN_BYTES
             {
-                let detail = "this object's copies are too large to show at once; read it in pages instead";
-                return Err(NotFetched::Failed(Problem::new(StatusCode::UNPROCESSABLE_ENTITY, detail)));
+                let detail =
+                    "this object's copies are too large to show at once; read it in pages instead";
+                return Err(NotFetched::Failed(Problem::new(
+                    StatusCode::UNPROCESSABLE_ENTITY,
+                    detail,
+                )));
             }
-            let largest = copies.iter().flat_map(|(_, copy)| copy).map(|copy| copy.bytes as usize).max();
+            let largest = copies
+                .iter()
+                .flat_map(|(_, copy)| copy)
+                .map(|copy| copy.bytes as usize)
+                .max();
             if let Some(bytes) = largest.filter(|bytes| *bytes > max_bytes) {
                 return Err(NotFetched::TooLarge(bytes));
             }
             let mut pages = self.inspect(&key, page.clone(), max_bytes).await?;
-            for (node, copy) in copies.iter_mut().filter(|(_, copy)| next_of(copy) == Some(page.clone())) {
-                let found =
-                    pages.iter_mut().find(|owner| owner.node == *node).and_then(|owner| owner.copy.take());
+            for (node, copy) in copies
+                .iter_mut()
+                .filter(|(_, copy)| next_of(copy) == Some(page.clone()))
+            {
+                let found = pages
+                    .iter_mut()
+                    .find(|owner| owner.node == *node)
+                    .and_then(|owner| owner.copy.take());
                 *copy = copy.take().zip(found).map(|(copy, found)| copy.with(found));
             }
         }
 
         let owners = self.handle.with_node(|node, _| {
-            let name =
-                |id: NodeId| node.members().get(id).map_or(format!("{id:?}"), |member| member.name.clone());
+            let name = |id: NodeId| {
+                node.members()
+                    .get(id)
+                    .map_or(format!("{id:?}"), |member| member.name.clone())
+            };
             let owner = |id, copy: Option<&Copy>| Owner {
                 node: name(id),
                 votes: copy.map(|copy| !copy.first.degraded),
                 bytes: copy.map(|copy| copy.bytes),
             };
-            copies.into_iter().map(|(id, copy)| (owner(id, copy.as_ref()), copy)).collect()
+            copies
+                .into_iter()
+                .map(|(id, copy)| (owner(id, copy.as_ref()), copy))
+                .collect()
         });
         Ok(owners.await?)
     }
 
     async fn own_copy(&self, key: Key, max_bytes: usize) -> Result<Copies, NotFetched> {
-        let mut own =
-            self.call(Request::Inspect { key, page: PageCursor::FIRST, is_local: true, max_bytes }).await?;
+        let mut own = self
+            .call(Request::Inspect {
+                key,
+                page: PageCursor::FIRST,
+                is_local: true,
+                max_bytes,
+            })
+            .await?;
         let copy = own.pop().and_then(|own| own.copy).map(Copy::new);
-        let owner =
-            Owner { node: self.name.clone(), votes: None, bytes: copy.as_ref().map(|copy| copy.bytes) };
+        let owner = Owner {
+            node: self.name.clone(),
+            votes: None,
+            bytes: copy.as_ref().map(|copy| copy.bytes),
+        };
         Ok(vec![(owner, copy)])
     }
 
@@ -193,7 +266,13 @@ impl Admin {
         page: PageCursor,
         max_bytes: usize,
     ) -> Result<Vec<Inspected>, NotFetched> {
-        self.call(Request::Inspect { key: key.clone(), page, is_local: false, max_bytes }).await
+        self.call(Request::Inspect {
+            key: key.clone(),
+            page,
+            is_local: false,
+            max_bytes,
+        })
+        .await
     }
 
     async fn call(&self, inspection: Request) -> Result<Vec<Inspected>, NotFetched> {

@@ -27,14 +27,19 @@ impl Admin {
             .handle
             .with_node(|node, _| (node.status(), node.counters(), node.members().digest()))
             .await?;
-        let (recent, hot_keys) =
-            self.handle.with_meter(|meter, now| (meter.recent(now), meter.hot_keys(now)));
+        let (recent, hot_keys) = self
+            .handle
+            .with_meter(|meter, now| (meter.recent(now), meter.hot_keys(now)));
         Ok(Report {
             vitals: self.vitals(&status, &counters),
             members_digest,
             reads: recent.reads.into(),
             writes: recent.writes.into(),
-            hot_keys: hot_keys.iter().take(HOT_KEYS).map(|(key, requests)| hot_key(key, *requests)).collect(),
+            hot_keys: hot_keys
+                .iter()
+                .take(HOT_KEYS)
+                .map(|(key, requests)| hot_key(key, *requests))
+                .collect(),
         })
     }
 
@@ -75,8 +80,16 @@ impl Admin {
 
 fn hot_key(key: &Key, requests: u64) -> HotKey {
     HotKey {
-        space: if key.space() == Space::Cart { "cart" } else { "object" }.into(),
-        key: String::from_utf8_lossy(key.name()).chars().take(SHOWN_KEY_CHARS).collect(),
+        space: if key.space() == Space::Cart {
+            "cart"
+        } else {
+            "object"
+        }
+        .into(),
+        key: String::from_utf8_lossy(key.name())
+            .chars()
+            .take(SHOWN_KEY_CHARS)
+            .collect(),
         per_second: per_second(requests),
     }
 }
@@ -91,7 +104,11 @@ pub(crate) struct Recent {
 
 impl From<Tally> for Recent {
     fn from(tally: Tally) -> Self {
-        Self { latencies: tally.latencies.into(), degraded: tally.degraded, refused: tally.refused }
+        Self {
+            latencies: tally.latencies.into(),
+            degraded: tally.degraded,
+            refused: tally.refused,
+        }
     }
 }
 
@@ -105,7 +122,10 @@ impl Recent {
         let per_second = |count: u64| count as f64 / seconds as f64;
         let mut sum = Self::from(Tally::default());
         for part in parts {
-            sum.latencies.iter_mut().zip(&part.latencies).for_each(|(sum, count)| *sum += count);
+            sum.latencies
+                .iter_mut()
+                .zip(&part.latencies)
+                .for_each(|(sum, count)| *sum += count);
             sum.degraded += part.degraded;
             sum.refused += part.refused;
         }
@@ -152,7 +172,10 @@ mod tests {
         let p99 = |parts: &[Recent]| Recent::flow(parts.iter()).p99_ms;
         assert_eq!(p99(&[]), None);
         assert_eq!(p99(&[recent(990, 48_000), recent(10, 900_000)]), Some(50.0));
-        assert_eq!(p99(&[recent(980, 48_000), recent(20, 900_000)]), Some(750.0));
+        assert_eq!(
+            p99(&[recent(980, 48_000), recent(20, 900_000)]),
+            Some(750.0)
+        );
         assert_eq!(p99(&[recent(1, 60_000_000)]), Some(5000.0));
     }
 }

@@ -54,13 +54,19 @@ pub(crate) struct Calls {
 impl Calls {
     pub fn new() -> Self {
         // Not from zero, or a late reply to this node's last run could be taken for a new one.
-        Self { next: AtomicU64::new(rand::random()), open: Mutex::default() }
+        Self {
+            next: AtomicU64::new(rand::random()),
+            open: Mutex::default(),
+        }
     }
 
     fn open(&self, replies: Replies) -> Call<'_> {
         let number = self.next.fetch_add(1, Relaxed);
         self.open.lock().unwrap().insert(number, replies);
-        Call { calls: self, number }
+        Call {
+            calls: self,
+            number,
+        }
     }
 }
 
@@ -85,10 +91,16 @@ impl<T> From<Roll<T>> for Outcomes<T> {
     fn from(mut roll: Roll<T>) -> Self {
         let mut members: Vec<_> = roll.members.present().collect();
         members.sort_by_key(|(_, member)| &member.name);
-        let mut outcomes = Self { nodes: Vec::new(), unreachable: Vec::new() };
+        let mut outcomes = Self {
+            nodes: Vec::new(),
+            unreachable: Vec::new(),
+        };
         for (id, member) in members {
             match roll.replies.remove(&id) {
-                Some(outcome) => outcomes.nodes.push(Outcome { node: member.name.clone(), outcome }),
+                Some(outcome) => outcomes.nodes.push(Outcome {
+                    node: member.name.clone(),
+                    outcome,
+                }),
                 None => outcomes.unreachable.push(member.name.clone()),
             }
         }
@@ -109,16 +121,25 @@ impl Admin {
                 (node.id(), node.members().clone(), reachable)
             })
             .await?;
-        let mut silent: HashSet<_> = members.present().map(|(id, _)| id).filter(|id| *id != me).collect();
+        let mut silent: HashSet<_> = members
+            .present()
+            .map(|(id, _)| id)
+            .filter(|id| *id != me)
+            .collect();
         let (sender, mut receiver) = mpsc::channel(silent.len() + 1);
         let call = self.calls.open(sender);
         let mut said = vec![(me, self.obey(order.clone()).await?)];
 
-        let aside = encode(&Aside::Order { call: call.number, order });
+        let aside = encode(&Aside::Order {
+            call: call.number,
+            order,
+        });
         for round in 0..ROUNDS {
             // Those thought to be unreachable get one chance, and are not waited for a second time.
             silent.retain(|id| round == 0 || reachable.contains(id));
-            silent.iter().for_each(|id| self.handle.send_aside(*id, aside.clone()));
+            silent
+                .iter()
+                .for_each(|id| self.handle.send_aside(*id, aside.clone()));
             let deadline = Instant::now() + ROUND;
             while !silent.is_empty()
                 && let Ok(Some((from, reply))) = timeout_at(deadline, receiver.recv()).await
@@ -127,9 +148,13 @@ impl Admin {
                 said.push((from, reply));
             }
         }
-        let understood =
-            |(id, reply): (NodeId, Box<RawValue>)| Some((id, serde_json::from_str(reply.get()).ok()?));
-        Ok(Roll { members, replies: said.into_iter().filter_map(understood).collect() })
+        let understood = |(id, reply): (NodeId, Box<RawValue>)| {
+            Some((id, serde_json::from_str(reply.get()).ok()?))
+        };
+        Ok(Roll {
+            members,
+            replies: said.into_iter().filter_map(understood).collect(),
+        })
     }
 
     /// Runs for as long as the node does.
@@ -139,7 +164,8 @@ impl Admin {
             match serde_json::from_slice(&bytes) {
                 Ok(Aside::Order { call, order }) => {
                     let reply = self.obey(order).await?;
-                    self.handle.send_aside(from, encode(&Aside::Reply { call, reply }));
+                    self.handle
+                        .send_aside(from, encode(&Aside::Reply { call, reply }));
                 }
                 Ok(Aside::Reply { call, reply }) => {
                     if let Some(replies) = self.calls.open.lock().unwrap().get(&call) {
@@ -174,7 +200,9 @@ impl Admin {
                 to_raw_value(&crate::api::Pacing::from(pacing))
             }
             Order::Holdings => to_raw_value(&self.holdings().await?),
-            Order::NoteCoverage { attempt, text } => to_raw_value(&self.note_coverage(attempt, text).await),
+            Order::NoteCoverage { attempt, text } => {
+                to_raw_value(&self.note_coverage(attempt, text).await)
+            }
             Order::Backup(attempt) => to_raw_value(&self.back_up(attempt)),
         };
         Ok(reply.expect("replies are plain data"))
@@ -182,5 +210,7 @@ impl Admin {
 }
 
 fn encode(aside: &Aside) -> bytes::Bytes {
-    serde_json::to_vec(aside).expect("asides are plain data").into()
+    serde_json::to_vec(aside)
+        .expect("asides are plain data")
+        .into()
 }

@@ -24,9 +24,13 @@ pub const MAX_REQUEST_BYTES: usize = 8 << 20;
 pub enum Wrong {
     #[error(transparent)]
     Key(#[from] WrongKeyLength),
-    #[error("an item may have at most {MAX_ITEM_BYTES} bytes, and this one has {0}; use a shorter name")]
+    #[error(
+        "an item may have at most {MAX_ITEM_BYTES} bytes, and this one has {0}; use a shorter name"
+    )]
     LongItem(usize),
-    #[error("an item must be UTF-8 text, so that JSON can show it; write binary names in hex or base64")]
+    #[error(
+        "an item must be UTF-8 text, so that JSON can show it; write binary names in hex or base64"
+    )]
     BinaryItem,
     #[error("a value may have at most {MAX_VALUE_BYTES} bytes (1 MiB); split it over several keys")]
     LargeValue,
@@ -34,9 +38,13 @@ pub enum Wrong {
     ChangeCount(usize),
     #[error("this quantity must be a whole number from {least} to {MAX_QUANTITY}")]
     Quantity { least: u32 },
-    #[error("{name} must be a whole number from 1 to {replicas}, this cluster's number of replicas")]
+    #[error(
+        "{name} must be a whole number from 1 to {replicas}, this cluster's number of replicas"
+    )]
     Quorum { name: char, replicas: usize },
-    #[error("only an add or a put can do without a context; read the key first, and send its context")]
+    #[error(
+        "only an add or a put can do without a context; read the key first, and send its context"
+    )]
     NoContext,
     #[error("the context is not valid: {0}; read the key again, and send its context unchanged")]
     Context(BadSignature),
@@ -68,7 +76,9 @@ impl Checker {
     pub fn quorum(&self, name: char, digits: &[u8]) -> Result<usize, Wrong> {
         let quorum = integer(digits).and_then(|number| usize::try_from(number).ok());
         let replicas = self.replicas;
-        quorum.filter(|quorum| (1..=replicas).contains(quorum)).ok_or(Wrong::Quorum { name, replicas })
+        quorum
+            .filter(|quorum| (1..=replicas).contains(quorum))
+            .ok_or(Wrong::Quorum { name, replicas })
     }
 
     /// The tokens of a read, as one row.
@@ -77,7 +87,10 @@ impl Checker {
             return Err(Wrong::TokenCount);
         }
         tokens.iter().try_fold(Row::default(), |all, token| {
-            let row = self.keys.signer().verify_token(key.as_bytes(), token.as_ref());
+            let row = self
+                .keys
+                .signer()
+                .verify_token(key.as_bytes(), token.as_ref());
             Ok(all.merge(&row.map_err(Wrong::Token)?))
         })
     }
@@ -112,24 +125,38 @@ impl Checker {
         let verify = |signed| self.keys.signer().verify_context(key.as_bytes(), signed);
         let context = context.map(verify).transpose().map_err(Wrong::Context)?;
         let idempotency_key = idempotency_key.map(Bytes::copy_from_slice);
-        Ok(Write { context, w, idempotency_key, ..Write::of(key, edit) })
+        Ok(Write {
+            context,
+            w,
+            idempotency_key,
+            ..Write::of(key, edit)
+        })
     }
 }
 
 pub fn change_count(count: usize) -> Result<(), Wrong> {
-    if (1..=MAX_CHANGES).contains(&count) { Ok(()) } else { Err(Wrong::ChangeCount(count)) }
+    if (1..=MAX_CHANGES).contains(&count) {
+        Ok(())
+    } else {
+        Err(Wrong::ChangeCount(count))
+    }
 }
 
 pub fn item(name: &[u8]) -> Result<Field, Wrong> {
     if name.len() > MAX_ITEM_BYTES {
         return Err(Wrong::LongItem(name.len()));
     }
-    str::from_utf8(name).map(|_| Field::from_slice(name)).or(Err(Wrong::BinaryItem))
+    str::from_utf8(name)
+        .map(|_| Field::from_slice(name))
+        .or(Err(Wrong::BinaryItem))
 }
 
 /// `quantity` is `None` if the client sent something other than an integer.
 pub fn add(name: &[u8], quantity: Option<i64>) -> Result<Change, Wrong> {
-    Ok(Change::Add { field: item(name)?, quantity: at_least(1, quantity)? })
+    Ok(Change::Add {
+        field: item(name)?,
+        quantity: at_least(1, quantity)?,
+    })
 }
 
 /// A `set` of the native interfaces, where a quantity of 0 removes the line.
@@ -141,16 +168,27 @@ pub fn set(name: &[u8], quantity: Option<i64>) -> Result<Change, Wrong> {
 }
 
 pub fn value(value: &[u8]) -> Result<&[u8], Wrong> {
-    if value.len() > MAX_VALUE_BYTES { Err(Wrong::LargeValue) } else { Ok(value) }
+    if value.len() > MAX_VALUE_BYTES {
+        Err(Wrong::LargeValue)
+    } else {
+        Ok(value)
+    }
 }
 
 pub fn idempotency_key(id: &[u8]) -> Result<&[u8], Wrong> {
-    if (1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&id.len()) { Ok(id) } else { Err(Wrong::IdempotencyKey) }
+    if (1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&id.len()) {
+        Ok(id)
+    } else {
+        Err(Wrong::IdempotencyKey)
+    }
 }
 
 /// Makes every removal of a line remove its details too.
 fn remove_details_with_lines(changes: &mut Vec<Change>) {
-    if changes.iter().any(|change| matches!(change, Change::Remove { .. })) {
+    if changes
+        .iter()
+        .any(|change| matches!(change, Change::Remove { .. }))
+    {
         for change in std::mem::replace(changes, Vec::with_capacity(changes.len() + 1)) {
             match change {
                 Change::Remove { field } => changes.extend(fields::removing(field)),
@@ -162,24 +200,32 @@ fn remove_details_with_lines(changes: &mut Vec<Change>) {
 
 fn at_least(least: u32, quantity: Option<i64>) -> Result<u32, Wrong> {
     let quantity = quantity.and_then(|quantity| u32::try_from(quantity).ok());
-    quantity.filter(|quantity| (least..=MAX_QUANTITY).contains(quantity)).ok_or(Wrong::Quantity { least })
+    quantity
+        .filter(|quantity| (least..=MAX_QUANTITY).contains(quantity))
+        .ok_or(Wrong::Quantity { least })
 }
 
 /// Where a page starts. Any dots will do, so it needs no signature.
 pub fn encode_page(cursor: &PageCursor) -> String {
     let dots = std::iter::once(&cursor.from).chain(&cursor.shown_twins);
-    dots.map(|dot| format!("{:0DOT_DIGITS$x}", u128::from_be_bytes(dot.to_bytes()))).collect()
+    dots.map(|dot| format!("{:0DOT_DIGITS$x}", u128::from_be_bytes(dot.to_bytes())))
+        .collect()
 }
 
 pub fn decode_page(text: &[u8]) -> Result<PageCursor, Wrong> {
     let dot = |digits: &[u8; DOT_DIGITS]| {
-        let number = str::from_utf8(digits).ok().and_then(|digits| u128::from_str_radix(digits, 16).ok());
-        number.map(|number| Dot::from_bytes(number.to_be_bytes())).ok_or(Wrong::Page)
+        let number = str::from_utf8(digits)
+            .ok()
+            .and_then(|digits| u128::from_str_radix(digits, 16).ok());
+        number
+            .map(|number| Dot::from_bytes(number.to_be_bytes()))
+            .ok_or(Wrong::Page)
     };
     match text.as_chunks() {
-        ([from, twins @ ..], []) if twins.len() <= PageCursor::MAX_TWINS => {
-            Ok(PageCursor { from: dot(from)?, shown_twins: twins.iter().map(dot).collect::<Result<_, _>>()? })
-        }
+        ([from, twins @ ..], []) if twins.len() <= PageCursor::MAX_TWINS => Ok(PageCursor {
+            from: dot(from)?,
+            shown_twins: twins.iter().map(dot).collect::<Result<_, _>>()?,
+        }),
         _ => Err(Wrong::Page),
     }
 }

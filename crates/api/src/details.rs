@@ -26,10 +26,16 @@ pub fn are_in(write: &Write) -> bool {
 /// The write that removes old details, if the report on a saved write shows too many. It spares that write's own.
 pub fn trimming(key: Key, saved: &Saved) -> Option<Write> {
     let known = saved.known.as_deref()?;
-    let piles = known.lines().filter(|line| fields::item_detailed_by(line.field).is_some());
+    let piles = known
+        .lines()
+        .filter(|line| fields::item_detailed_by(line.field).is_some());
     let old = piles.flat_map(|line| {
         let versions = known.assignments_by_age(line.field);
-        let excess = if versions.len() > MAX_VERSIONS { versions.len() - SPARED_VERSIONS } else { 0 };
+        let excess = if versions.len() > MAX_VERSIONS {
+            versions.len() - SPARED_VERSIONS
+        } else {
+            0
+        };
         versions.into_iter().take(excess)
     });
     let old = Row::killing(old).without(&Row::killing(saved.token.live_spans()));

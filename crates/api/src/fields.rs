@@ -37,7 +37,11 @@ pub fn versions<'a>(line: &Line<'a>) -> Vec<&'a [u8]> {
     latest_first.sort_unstable_by(|a, b| b.cmp(a));
     let mut listed = std::collections::BTreeSet::new();
     latest_first.retain(|assignment| listed.insert(assignment.value));
-    latest_first.iter().rev().map(|assignment| assignment.value).collect()
+    latest_first
+        .iter()
+        .rev()
+        .map(|assignment| assignment.value)
+        .collect()
 }
 
 pub fn details_of(item: &[u8]) -> Field {
@@ -53,5 +57,10 @@ pub fn item_detailed_by(field: &[u8]) -> Option<&[u8]> {
 
 /// The changes that remove a line together with its details.
 pub fn removing(item: Field) -> [Change; 2] {
-    [Change::Remove { field: details_of(&item) }, Change::Remove { field: item }]
+    [
+        Change::Remove {
+            field: details_of(&item),
+        },
+        Change::Remove { field: item },
+    ]
 }

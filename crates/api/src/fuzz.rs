@@ -8,7 +8,10 @@ use crate::check::Checker;
 use crate::{http, redis};
 
 pub(crate) fn checker() -> Checker {
-    Checker { keys: ContextKeys::new(Signer::new([7; 32])), replicas: 3 }
+    Checker {
+        keys: ContextKeys::new(Signer::new([7; 32])),
+        replicas: 3,
+    }
 }
 
 /// Takes `bytes` for a whole request, for a query, for a path and for the body of a cart write. Says whether
@@ -28,7 +31,8 @@ pub fn redis_stream(mut bytes: &[u8]) -> usize {
     while let Ok(frame) = redis::Frame::parse(bytes, redis::Limits::AUTHENTICATED) {
         bytes = &bytes[frame.length..];
         let spec = frame.words.first().and_then(|name| redis::Spec::find(name));
-        right += usize::from(spec.is_some_and(|spec| spec.parse(&checker, &frame.words[1..]).is_ok()));
+        right +=
+            usize::from(spec.is_some_and(|spec| spec.parse(&checker, &frame.words[1..]).is_ok()));
     }
     right
 }

@@ -26,12 +26,15 @@ impl Now {
     /// `None` if that time has certainly come, so that the key is to be deleted at once.
     pub fn deadline(self, when: When) -> Option<Deadline> {
         match when {
-            When::In(millis @ 1..) => {
-                Some(Deadline::after(Duration::from_millis(millis.unsigned_abs()), self.0))
-            }
+            When::In(millis @ 1..) => Some(Deadline::after(
+                Duration::from_millis(millis.unsigned_abs()),
+                self.0,
+            )),
             When::At(millis @ 1..) => {
                 let time = Timestamp(millis.unsigned_abs());
-                self.0.is_none_or(|clocks| clocks.earliest < time).then_some(Deadline::At(time))
+                self.0
+                    .is_none_or(|clocks| clocks.earliest < time)
+                    .then_some(Deadline::At(time))
             }
             _ => None,
         }
@@ -48,7 +51,9 @@ impl Now {
     pub fn expiry_of(self, deadline: Option<Deadline>) -> Option<i64> {
         match deadline? {
             Deadline::At(time) => Some(millis_of(time)),
-            Deadline::After(lifetime) => Some(self.time_of(When::In(lifetime.as_millis().try_into().ok()?))),
+            Deadline::After(lifetime) => {
+                Some(self.time_of(When::In(lifetime.as_millis().try_into().ok()?)))
+            }
             Deadline::Never => None,
         }
     }

@@ -18,7 +18,9 @@ use tokio::time::{sleep, timeout};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::auth::Credentials;
-use crate::limits::{Capacity, Credential, Limits, Metered, Meters, Protocol, Rejection, Slot, WaitingOn};
+use crate::limits::{
+    Capacity, Credential, Limits, Metered, Meters, Protocol, Rejection, Slot, WaitingOn,
+};
 use crate::store::Store;
 use crate::tls_thread::TlsThread;
 use crate::{Options, http, redis};
@@ -79,7 +81,11 @@ pub struct Shared {
 impl Shared {
     /// The credential that a connection starts with.
     fn newcomers(&self) -> Credential {
-        if self.credentials.has_tokens() { Credential::STRANGERS } else { Credential::ANYONE }
+        if self.credentials.has_tokens() {
+            Credential::STRANGERS
+        } else {
+            Credential::ANYONE
+        }
     }
 }
 
@@ -94,15 +100,26 @@ impl Listeners {
                  and pass --tokens-file, or let anyone in with --allow-unauthenticated"
             );
             if is_exposed && credentials.has_tokens() && credentials.tls().is_none() {
-                tracing::warn!("tokens will reach {address} unencrypted: pass --tls-cert and --tls-key");
+                tracing::warn!(
+                    "tokens will reach {address} unencrypted: pass --tls-cert and --tls-key"
+                );
             }
             Listener::bind(address)
                 .with_context(|| format!("cannot listen on {address}; choose another {flag}"))
         };
         let http = bind("--http-addr", options.http_addr)?;
-        let redis = options.redis_addr.map(|address| bind("--redis-addr", address)).transpose()?;
+        let redis = options
+            .redis_addr
+            .map(|address| bind("--redis-addr", address))
+            .transpose()?;
         let limits = Arc::new(limits_for(&options));
-        Ok(Self { options, credentials, limits, http, redis })
+        Ok(Self {
+            options,
+            credentials,
+            limits,
+            http,
+            redis,
+        })
     }
 
     /// The HTTP and Redis addresses to tell clients. `ip` takes the place of a wildcard.
@@ -114,32 +131,56 @@ impl Listeners {
             }
             (None, address) => address.to_string(),
         };
-        let redis = self.redis.as_ref().map(|redis| name(redis, &self.options.advertise_redis));
+        let redis = self
+            .redis
+            .as_ref()
+            .map(|redis| name(redis, &self.options.advertise_redis));
         (name(&self.http, &self.options.advertise_http), redis)
     }
 
     pub fn meters(&self) -> Meters {
-        Meters { limits: self.limits.clone(), credentials: self.credentials.clone() }
+        Meters {
+            limits: self.limits.clone(),
+            credentials: self.credentials.clone(),
+        }
     }
 
     /// Serves until the node is stopping and the requests under way have been answered.
     pub async fn serve(self, handle: Handle, admin: OpenApiRouter) -> std::io::Result<()> {
-        let Self { options, credentials, limits, http, redis } = self;
+        let Self {
+            options,
+            credentials,
+            limits,
+            http,
+            redis,
+        } = self;
         let store = Store::new(handle);
         let tls_thread = credentials.tls().map(|_| TlsThread::start()).transpose()?;
-        let shared =
-            Arc::new(Shared { store, credentials, limits, options, started: Instant::now(), tls_thread });
+        let shared = Arc::new(Shared {
+            store,
+            credentials,
+            limits,
+            options,
+            started: Instant::now(),
+            tls_thread,
+        });
         let scheduler = &shared.limits.scheduler;
         let running = tokio::spawn(scheduler.clone().run());
         // Accepting is work for whoever connects, so it takes its turns among the newcomers.
         let newcomers = shared.newcomers();
         let start = |listener: Listener, service| {
             let shared = shared.clone();
-            scheduler.spawn(move || newcomers, async move { listener.serve(service, &shared).await })
+            scheduler.spawn(move || newcomers, async move {
+                listener.serve(service, &shared).await
+            })
         };
         let http = start(http, Service::Http(http::router(&shared, admin)));
-        let listeners =
-            try_join_all(redis.map(|redis| start(redis, Service::Redis)).into_iter().chain([http]));
+        let listeners = try_join_all(
+            redis
+                .map(|redis| start(redis, Service::Redis))
+                .into_iter()
+                .chain([http]),
+        );
         let outcome = tokio::select! {
             outcome = listeners => outcome.map(drop),
             () = shared.limits.enforce_deadlines(&shared.credentials) => unreachable!("it never ends"),
@@ -151,7 +192,9 @@ impl Listeners {
 }
 
 fn limits_for(options: &Options) -> Limits {
-    let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    let descriptors = getrlimit(Resource::Nofile)
+        .current
+        .map_or(usize::MAX, |limit| limit as usize);
     let capacity = Capacity::new(options.max_connections as usize, descriptors);
     if capacity.authenticated() < options.max_connections as usize {
         tracing::warn!(
@@ -161,7 +204,11 @@ fn limits_for(options: &Options) -> Limits {
         );
     }
     let timeout = Duration::from_secs(options.client_timeout.into());
-    Limits::new((options.client_buffer_mib as usize) << 20, capacity, timeout)
+    Limits::new(
+        (options.client_buffer_mib as usize) << 20,
+        capacity,
+        timeout,
+    )
 }
 
 /// What a listener speaks.
@@ -184,14 +231,20 @@ impl Listener {
         socket.bind(&address.into())?;
         socket.listen(MAX_BACKLOG as i32)?;
         let socket = std::net::TcpListener::from(socket);
-        Ok(Self { address: socket.local_addr()?, socket })
+        Ok(Self {
+            address: socket.local_addr()?,
+            socket,
+        })
     }
 
     async fn serve(self, service: Service, shared: &Arc<Shared>) -> std::io::Result<()> {
         let listener = TcpListener::from_std(self.socket)?;
         let (protocol, full) = match service {
             Service::Http(_) => (Protocol::Http, http::too_many_connections_response()),
-            Service::Redis => (Protocol::Redis, format!("-ERR {}\r\n", redis::TOO_MANY_CONNECTIONS)),
+            Service::Redis => (
+                Protocol::Redis,
+                format!("-ERR {}\r\n", redis::TOO_MANY_CONNECTIONS),
+            ),
         };
         let stop = watch::Sender::new(false);
         let mut stopping = std::pin::pin!(shared.store.handle.stopping());
@@ -257,21 +310,34 @@ async fn serve_connection(
     }
     let descriptor = socket.as_raw_fd();
     let socket = Metered::new(socket, client.clone());
-    let mut stream: Box<dyn Stream> = match shared.credentials.tls().zip(shared.tls_thread.as_ref()) {
+    let mut stream: Box<dyn Stream> = match shared.credentials.tls().zip(shared.tls_thread.as_ref())
+    {
         None => Box::new(socket),
         Some((tls, thread)) => match Box::pin(thread.shake_hands(tls, socket)).await {
             Ok(mut stream) => {
-                stream.get_mut().1.set_buffer_limit(Some(MAX_TLS_BUFFER_BYTES));
+                stream
+                    .get_mut()
+                    .1
+                    .set_buffer_limit(Some(MAX_TLS_BUFFER_BYTES));
                 Box::new(stream)
             }
             Err(_) => return shared.limits.count(Rejection::TlsHandshake),
         },
     };
     match service {
-        Service::Http(router) => http::serve_connection(&mut *stream, router, &shared, client, &stop).await,
+        Service::Http(router) => {
+            http::serve_connection(&mut *stream, router, &shared, client, &stop).await
+        }
         Service::Redis => {
             let pauses = redis::PauseWatch::new(&shared.store.handle, descriptor, arrived);
-            Box::pin(redis::serve_connection(&mut *stream, pauses, &shared, client, stop.comes())).await
+            Box::pin(redis::serve_connection(
+                &mut *stream,
+                pauses,
+                &shared,
+                client,
+                stop.comes(),
+            ))
+            .await
         }
     }
     client.timer.set(WaitingOn::Nobody);

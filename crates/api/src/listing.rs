@@ -56,21 +56,43 @@ impl<M: ReplyMemory + Sync> Lister<'_, M> {
     }
 
     /// Looks at about `count` rows of these partitions, from `cursor` on. A page may be empty and yet not the last.
-    pub async fn page(&self, partitions: Range<u16>, cursor: Place, count: usize) -> Result<Page, Failure> {
-        let (count, end) = (count.clamp(1, MAX_COUNT), Place::start_of(Partition(partitions.end)));
+    pub async fn page(
+        &self,
+        partitions: Range<u16>,
+        cursor: Place,
+        count: usize,
+    ) -> Result<Page, Failure> {
+        let (count, end) = (
+            count.clamp(1, MAX_COUNT),
+            Place::start_of(Partition(partitions.end)),
+        );
         let start = cursor.max(Place::start_of(Partition(partitions.start)));
         let (mut from, mut width, mut listed) = (start, 1, Vec::<ListedKey>::new());
         let (mut full_requests_left, mut is_degraded) = (count.div_ceil(List::MAX_LIMIT), false);
-        let name_bytes = |listed: &[ListedKey]| listed.iter().map(|it| it.key.name().len()).sum::<usize>();
+        let name_bytes =
+            |listed: &[ListedKey]| listed.iter().map(|it| it.key.name().len()).sum::<usize>();
         while from < end
             && full_requests_left > 0
             && listed.len() < count
             && name_bytes(&listed) < ENOUGH_NAME_BYTES
         {
-            let (first, limit) = (from.partition().0, (count - listed.len()).min(List::MAX_LIMIT));
+            let (first, limit) = (
+                from.partition().0,
+                (count - listed.len()).min(List::MAX_LIMIT),
+            );
             let until = Partition((first + width as u16).min(partitions.end));
-            let list = List { space: self.space, from, until, limit, strict: self.strict };
-            let Listed { keys, next, degraded } = self.list(list).await?;
+            let list = List {
+                space: self.space,
+                from,
+                until,
+                limit,
+                strict: self.strict,
+            };
+            let Listed {
+                keys,
+                next,
+                degraded,
+            } = self.list(list).await?;
             is_degraded |= degraded;
             listed.extend(keys);
             from = next;
@@ -80,12 +102,15 @@ impl<M: ReplyMemory + Sync> Lister<'_, M> {
             } else {
                 let covered = usize::from(until.0 - start.partition().0);
                 let wanted = count.saturating_sub(listed.len()).min(List::MAX_LIMIT);
-                let likely_enough = (wanted * covered).checked_div(listed.len()).unwrap_or(usize::MAX);
+                let likely_enough = (wanted * covered)
+                    .checked_div(listed.len())
+                    .unwrap_or(usize::MAX);
                 width = likely_enough.clamp(1, (width * WIDENING).min(List::MAX_PARTITIONS.into()));
             }
         }
-        let keys =
-            stream::iter(listed).map(|listed| self.confirm(listed, is_degraded)).buffered(READS_AT_ONCE);
+        let keys = stream::iter(listed)
+            .map(|listed| self.confirm(listed, is_degraded))
+            .buffered(READS_AT_ONCE);
         let keys: Vec<_> = keys.try_collect().await?;
         Ok(Page {
             keys: keys.into_iter().flatten().collect(),
@@ -98,17 +123,27 @@ impl<M: ReplyMemory + Sync> Lister<'_, M> {
     pub async fn count(&self) -> Result<u64, Failure> {
         let partitions = self.all_partitions();
         let width = (partitions.end / COUNTED_RANGES).max(1);
-        let counts = partitions.step_by(width.into()).map(|first| self.count_range(first..first + width));
-        Ok(futures_util::future::try_join_all(counts).await?.into_iter().sum())
+        let counts = partitions
+            .step_by(width.into())
+            .map(|first| self.count_range(first..first + width));
+        Ok(futures_util::future::try_join_all(counts)
+            .await?
+            .into_iter()
+            .sum())
     }
 
     async fn count_range(&self, partitions: Range<u16>) -> Result<u64, Failure> {
-        let [start, end] = [partitions.start, partitions.end].map(|it| Place::start_of(Partition(it)));
+        let [start, end] =
+            [partitions.start, partitions.end].map(|it| Place::start_of(Partition(it)));
         let (mut keys, mut pages, mut cursor) = (0, 0, start);
         while keys < MAX_COUNTED_KEYS && pages < MAX_COUNTED_PAGES {
-            let page = self.page(partitions.clone(), cursor, List::MAX_LIMIT).await?;
+            let page = self
+                .page(partitions.clone(), cursor, List::MAX_LIMIT)
+                .await?;
             (keys, pages) = (keys + page.keys.len(), pages + 1);
-            let Some(next) = page.next else { return Ok(keys as u64) };
+            let Some(next) = page.next else {
+                return Ok(keys as u64);
+            };
             cursor = next;
         }
         Ok((keys as f64 * (end.0 - start.0) as f64 / (cursor.0 - start.0) as f64) as u64)
@@ -116,7 +151,12 @@ impl<M: ReplyMemory + Sync> Lister<'_, M> {
 
     async fn list(&self, list: List) -> Result<Listed, Failure> {
         with_patience(|| async move {
-            match self.memory.client().call(&self.store.handle, Request::List(list)).await {
+            match self
+                .memory
+                .client()
+                .call(&self.store.handle, Request::List(list))
+                .await
+            {
                 Ok(Reply::Listed(listed)) => Ok(listed),
                 Ok(Reply::Refused(_)) => Err(Failure::CannotList),
                 Ok(_) => unreachable!("a listing is answered or refused"),
@@ -136,14 +176,20 @@ impl<M: ReplyMemory + Sync> Lister<'_, M> {
             return Ok(Some((key, key_type)));
         }
         let read_type = || async {
-            let read = Read { strict: !is_degraded, ..Read::of(key.clone()) };
-            let (outcome, _permit) = read_within_budget(&self.store.handle, self.memory, read, None).await;
+            let read = Read {
+                strict: !is_degraded,
+                ..Read::of(key.clone())
+            };
+            let (outcome, _permit) =
+                read_within_budget(&self.store.handle, self.memory, read, None).await;
             match store::found(outcome) {
                 Err(Failure::Refused(_)) => Err(Failure::CannotList),
                 found => Ok(found?.decoded.key_type()),
             }
         };
-        Ok(Box::pin(with_patience(read_type)).await?.map(|key_type| (key, key_type)))
+        Ok(Box::pin(with_patience(read_type))
+            .await?
+            .map(|key_type| (key, key_type)))
     }
 }
 

@@ -47,58 +47,112 @@ impl Merge {
         if cart == guest {
             return Err(Wrong::Syntax("a cart cannot be merged into itself".into()));
         }
-        Ok(Self { cart, guest, w, strict })
+        Ok(Self {
+            cart,
+            guest,
+            w,
+            strict,
+        })
     }
 
-    pub async fn run(&self, store: &Store, memory: &(impl ReplyMemory + Sync)) -> Result<Merged, Failure> {
+    pub async fn run(
+        &self,
+        store: &Store,
+        memory: &(impl ReplyMemory + Sync),
+    ) -> Result<Merged, Failure> {
         let write = async |key: &Key, context, change| {
-            let write = Write { context, w: self.w, ..Write::of(key.clone(), Edit::Cart(vec![change])) };
+            let write = Write {
+                context,
+                w: self.w,
+                ..Write::of(key.clone(), Edit::Cart(vec![change]))
+            };
             store.write(memory.client(), write).await
         };
         let carts = self.read_both(store, memory).await?;
-        let (guest, mut merged) =
-            (&*carts.guest.decoded, Merged { token: None, degraded: carts.guest.degraded });
+        let (guest, mut merged) = (
+            &*carts.guest.decoded,
+            Merged {
+                token: None,
+                degraded: carts.guest.degraded,
+            },
+        );
         if guest.is_empty() {
             return Ok(merged);
         }
         if has_something_to_move(guest)? {
             let graft = movable(guest).graft(self.guest.as_bytes());
             if let Some(shopper) = &carts.shopper {
-                check_room(&shopper.decoded, &graft, store.handle.cluster().max_cart_bytes)?;
+                check_room(
+                    &shopper.decoded,
+                    &graft,
+                    store.handle.cluster().max_cart_bytes,
+                )?;
             }
             let saved = write(&self.cart, None, Change::Graft(graft.into())).await?;
             merged.token = Some(store.receipt(&self.cart, &saved).0);
             merged.degraded |= saved.degraded;
         } else if guest.line(fields::STRING).is_some() {
-            return Err(Wrong::Syntax("the guest's key holds a string, which cannot be merged".into()).into());
+            return Err(Wrong::Syntax(
+                "the guest's key holds a string, which cannot be merged".into(),
+            )
+            .into());
         }
         // Even with nothing to clear: the read may have seen an earlier attempt's step 2, which was never saved.
-        let staying = guest.lines().map(|line| line.field).filter(|field| *field == fields::STRING);
+        let staying = guest
+            .lines()
+            .map(|line| line.field)
+            .filter(|field| *field == fields::STRING);
         let seen = guest.without(&Row::killing(guest.only_fields(staying).live_spans()));
-        merged.degraded |= write(&self.guest, Some(Context::of(&seen)), Change::Clear).await?.degraded;
+        merged.degraded |= write(&self.guest, Some(Context::of(&seen)), Change::Clear)
+            .await?
+            .degraded;
         Ok(merged)
     }
 
     /// A graft asks no issuer for dots, and it is issuers who notice that a cart may be full. So the merge reads the
     /// shopper's cart itself. One reservation covers both rows, since a request must not wait while it holds another.
-    async fn read_both(&self, store: &Store, memory: &(impl ReplyMemory + Sync)) -> Result<Carts, Failure> {
+    async fn read_both(
+        &self,
+        store: &Store,
+        memory: &(impl ReplyMemory + Sync),
+    ) -> Result<Carts, Failure> {
         let (mut both_bytes, mut max_bytes) = (None, SMALL_ROW_BYTES);
         loop {
-            let read = Read { strict: self.strict, ..Read::of(self.guest.clone()) };
-            let (outcome, _permit) = read_within_budget(&store.handle, memory, read, both_bytes).await;
+            let read = Read {
+                strict: self.strict,
+                ..Read::of(self.guest.clone())
+            };
+            let (outcome, _permit) =
+                read_within_budget(&store.handle, memory, read, both_bytes).await;
             let guest = store::found(outcome)?;
             if fields::lines(&guest.decoded).next().is_none() {
-                return Ok(Carts { guest, shopper: None, _permit });
+                return Ok(Carts {
+                    guest,
+                    shopper: None,
+                    _permit,
+                });
             }
-            let read = Read { or_any_copy: true, max_bytes, ..Read::of(self.cart.clone()) };
-            match memory.client().call(&store.handle, Request::Read(read)).await {
+            let read = Read {
+                or_any_copy: true,
+                max_bytes,
+                ..Read::of(self.cart.clone())
+            };
+            match memory
+                .client()
+                .call(&store.handle, Request::Read(read))
+                .await
+            {
                 Ok(Reply::TooLarge { bytes, .. }) => {
                     max_bytes = bytes + bytes / 8;
                     both_bytes = Some(guest.bytes() + max_bytes);
                 }
                 outcome => {
                     let shopper = store::found(outcome).ok().filter(|found| !found.degraded);
-                    return Ok(Carts { guest, shopper, _permit });
+                    return Ok(Carts {
+                        guest,
+                        shopper,
+                        _permit,
+                    });
                 }
             }
         }
@@ -107,13 +161,18 @@ impl Merge {
 
 /// The lines and their details.
 fn movable(guest: &Row) -> Row {
-    let is_movable = |field: &&[u8]| fields::is_item(field) || fields::item_detailed_by(field).is_some();
+    let is_movable =
+        |field: &&[u8]| fields::is_item(field) || fields::item_detailed_by(field).is_some();
     guest.only_fields(guest.lines().map(|line| line.field).filter(is_movable))
 }
 
 fn has_something_to_move(guest: &Row) -> Result<bool, Wrong> {
     let lines = fields::lines(guest).count();
-    if lines > MAX_CHANGES || guest.items().any(|(_, quantity)| quantity > MAX_QUANTITY.into()) {
+    if lines > MAX_CHANGES
+        || guest
+            .items()
+            .any(|(_, quantity)| quantity > MAX_QUANTITY.into())
+    {
         return Err(Wrong::Syntax(format!(
             "a merge can move at most {MAX_CHANGES} lines, with quantities of at most {MAX_QUANTITY}"
         )));

@@ -57,7 +57,9 @@ pub struct Options {
 }
 
 fn host_and_port(address: &str) -> Result<String, &'static str> {
-    split(address).map(|_| address.to_owned()).ok_or("it must look like carts-1.example.com:6379")
+    split(address)
+        .map(|_| address.to_owned())
+        .ok_or("it must look like carts-1.example.com:6379")
 }
 
 /// An address's host, with no brackets, and its port. Hosts go into replies as they are, so only plain
@@ -65,6 +67,8 @@ fn host_and_port(address: &str) -> Result<String, &'static str> {
 pub(crate) fn split(address: &str) -> Option<(&str, u16)> {
     let (host, port) = address.rsplit_once(':')?;
     let host = host.trim_start_matches('[').trim_end_matches(']');
-    let is_plain = host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.:".contains(&byte));
+    let is_plain = host
+        .bytes()
+        .all(|byte| byte.is_ascii_alphanumeric() || b"-_.:".contains(&byte));
     (is_plain && !host.is_empty()).then_some((host, port.parse().ok()?))
 }

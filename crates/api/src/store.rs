@@ -35,7 +35,10 @@ pub struct Store {
 impl Store {
     pub fn new(handle: Handle) -> Self {
         let cluster = handle.cluster();
-        let checker = Checker { keys: handle.context_keys().clone(), replicas: cluster.replicas() };
+        let checker = Checker {
+            keys: handle.context_keys().clone(),
+            replicas: cluster.replicas(),
+        };
         Self { handle, checker }
     }
 
@@ -46,13 +49,20 @@ impl Store {
         if let Some(trimming) = key_with_details.and_then(|key| details::trimming(key, &saved)) {
             // The client's write is saved whatever becomes of this one, so it does not wait. If the node is busy or
             // this one fails, the next write with details tries again.
-            drop(self.handle.room().map(|room| room.submit(Request::Write(trimming))));
+            drop(
+                self.handle
+                    .room()
+                    .map(|room| room.submit(Request::Write(trimming))),
+            );
         }
         Ok(saved)
     }
 
     pub fn context(&self, key: &Key, found: &Found) -> String {
-        self.checker.keys.signer().sign_context(key.as_bytes(), &Context::of(&found.decoded))
+        self.checker
+            .keys
+            .signer()
+            .sign_context(key.as_bytes(), &Context::of(&found.decoded))
     }
 
     /// A write's token, and its updated context if it had one.
@@ -60,7 +70,10 @@ impl Store {
         let (signer, key) = (self.checker.keys.signer(), key.as_bytes());
         (
             signer.sign_token(key, &saved.token),
-            saved.context.as_ref().map(|context| signer.sign_context(key, context)),
+            saved
+                .context
+                .as_ref()
+                .map(|context| signer.sign_context(key, context)),
         )
     }
 }

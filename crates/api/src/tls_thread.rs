@@ -33,11 +33,18 @@ impl TlsThread {
             _ = rustix::process::nice(NICENESS);
             _ = runtime.block_on(ended);
         })?;
-        Ok(Self { runtime: handle, _running })
+        Ok(Self {
+            runtime: handle,
+            _running,
+        })
     }
 
     /// Dropping the future ends the handshake, and closes the socket.
-    pub async fn shake_hands(&self, tls: TlsAcceptor, socket: Metered) -> io::Result<TlsStream<Metered>> {
+    pub async fn shake_hands(
+        &self,
+        tls: TlsAcceptor,
+        socket: Metered,
+    ) -> io::Result<TlsStream<Metered>> {
         self.run(async move { tls.accept(socket).await }).await?
     }
 
@@ -47,7 +54,10 @@ impl TlsThread {
         _ = self.run(async {}).await;
     }
 
-    async fn run<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> io::Result<T> {
+    async fn run<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> io::Result<T> {
         // Unlike a plain handle, a set aborts its task when it is dropped.
         let mut task = JoinSet::new();
         task.spawn_on(work, &self.runtime);

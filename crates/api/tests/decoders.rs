@@ -17,8 +17,10 @@ const WORDS: &str = "k add set remove clear context id w r strict after page slo
                      -9223372036854775808 18446744073709551616 AQ é";
 
 fn damaged(right: &'static str) -> impl Strategy<Value = Vec<u8>> {
-    let patch =
-        prop_oneof![vec(any::<u8>(), 0..3), "[-0-9*$%\\[\\]{}\",:=&\r\n]{0,20}".prop_map(String::into_bytes)];
+    let patch = prop_oneof![
+        vec(any::<u8>(), 0..3),
+        "[-0-9*$%\\[\\]{}\",:=&\r\n]{0,20}".prop_map(String::into_bytes)
+    ];
     vec((any::<Index>(), 0..4usize, patch), 1..4).prop_map(move |edits| {
         let mut bytes = right.as_bytes().to_vec();
         for (at, cut, patch) in edits {
@@ -42,7 +44,11 @@ fn the_undamaged_requests_are_right() {
 #[test]
 fn deep_nesting_does_not_overflow_the_stack() {
     assert!(!http_request(
-        format!(r#"{{"changes": [{{"op": "add", "quantity": {}"#, "[".repeat(1 << 20)).as_bytes()
+        format!(
+            r#"{{"changes": [{{"op": "add", "quantity": {}"#,
+            "[".repeat(1 << 20)
+        )
+        .as_bytes()
     ));
     assert_eq!(redis_stream("*1\r\n".repeat(1 << 20).as_bytes()), 0);
 }

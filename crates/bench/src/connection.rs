@@ -73,14 +73,25 @@ impl Connection {
     }
 
     pub fn queue(&mut self, flight: Flight, wire: &dyn Wire) {
-        wire.encode(flight.operation.cart, &flight.operation.request, &mut self.unsent);
+        wire.encode(
+            flight.operation.cart,
+            &flight.operation.request,
+            &mut self.unsent,
+        );
         self.flights.push_back(flight);
     }
 
     /// Writes as much as the socket takes. It signals when it will take more.
     pub fn flush(&mut self) -> Result<(), Broken> {
         match self.write() {
-            Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::NotConnected) => Ok(()),
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    ErrorKind::WouldBlock | ErrorKind::NotConnected
+                ) =>
+            {
+                Ok(())
+            }
             outcome => Ok(outcome?),
         }
     }
@@ -116,7 +127,8 @@ impl Connection {
             self.undecoded.extend_from_slice(&chunk[..count]);
             let mut rest = self.undecoded.as_slice();
             loop {
-                let garbled = || Broken::Garbled(rest[..rest.len().min(200)].escape_ascii().to_string());
+                let garbled =
+                    || Broken::Garbled(rest[..rest.len().min(200)].escape_ascii().to_string());
                 let length = match wire.decode(rest, answer) {
                     Ok(length) => length,
                     Err(Undecoded::Incomplete) => break,

@@ -31,7 +31,8 @@ pub struct Clock(pub Instant);
 
 impl Clock {
     pub fn at(self, instant: Instant) -> i64 {
-        let micros = |from: Instant, to: Instant| to.saturating_duration_since(from).as_micros() as i64;
+        let micros =
+            |from: Instant, to: Instant| to.saturating_duration_since(from).as_micros() as i64;
         micros(self.0, instant) - micros(instant, self.0)
     }
 
@@ -95,18 +96,27 @@ impl Lane {
     pub fn preload(&mut self) -> Result<()> {
         let carts = 0..self.shoppers.carts_in_use();
         let mut refusal = None;
-        self.sweep(carts, Shoppers::preload, |tally, _, outcome, answer| match outcome {
-            Outcome::Saved => {
-                tally.counts.preloaded += 1;
-                tally.counts.degraded_writes += u64::from(answer.degraded);
-            }
-            _ => refusal = Some(answer.text.escape_ascii().to_string()),
-        })?;
-        refusal.map_or(Ok(()), |refusal| bail!("a write of the preload was refused: {refusal}"))
+        self.sweep(
+            carts,
+            Shoppers::preload,
+            |tally, _, outcome, answer| match outcome {
+                Outcome::Saved => {
+                    tally.counts.preloaded += 1;
+                    tally.counts.degraded_writes += u64::from(answer.degraded);
+                }
+                _ => refusal = Some(answer.text.escape_ascii().to_string()),
+            },
+        )?;
+        refusal.map_or(Ok(()), |refusal| {
+            bail!("a write of the preload was refused: {refusal}")
+        })
     }
 
     pub fn assume_preloaded(&mut self) {
-        let saved = Answer { kind: Kind::Saved, ..Answer::default() };
+        let saved = Answer {
+            kind: Kind::Saved,
+            ..Answer::default()
+        };
         for index in 0..self.shoppers.carts_in_use() {
             if let Some(write) = self.shoppers.preload(index) {
                 self.shoppers.hear(&write, &saved);
@@ -117,7 +127,10 @@ impl Lane {
 
     pub fn run(&mut self, clock: Clock) {
         self.clock = clock;
-        let (start, end) = (self.load.warm_up as i64 * -1_000_000, self.load.seconds as i64 * 1_000_000);
+        let (start, end) = (
+            self.load.warm_up as i64 * -1_000_000,
+            self.load.seconds as i64 * 1_000_000,
+        );
         let share = self.shoppers.share();
         let mean_gap = self.load.rate.map(|rate| 1e6 / (rate * share));
         let closed_in_flight = ((self.load.in_flight as f64 * share).round() as usize).max(1);
@@ -127,7 +140,10 @@ impl Lane {
             match mean_gap {
                 _ if now >= end + DRAIN_TIME.as_micros() as i64 => break,
                 Some(mean_gap) if (due as i64) < end => {
-                    while now >= next_tick && (due as i64) < now.min(end) && self.in_flight < MOST_IN_FLIGHT {
+                    while now >= next_tick
+                        && (due as i64) < now.min(end)
+                        && self.in_flight < MOST_IN_FLIGHT
+                    {
                         let operation = self.shoppers.next();
                         self.launch(operation, due as i64);
                         due += mean_gap * self.rng.sample::<f64, _>(Exp1);
@@ -160,7 +176,9 @@ impl Lane {
     pub fn audit(&mut self) -> Result<()> {
         let deadline = Instant::now() + Duration::from_secs(self.load.audit_patience);
         let is_audited = |index: &usize| self.audits_all || self.was_written[*index];
-        let mut carts: Vec<usize> = (0..self.shoppers.carts_in_use()).filter(is_audited).collect();
+        let mut carts: Vec<usize> = (0..self.shoppers.carts_in_use())
+            .filter(is_audited)
+            .collect();
         while !carts.is_empty() {
             let is_last = Instant::now() >= deadline;
             // Where every write was firm and every read complete, waiting could only hide a wrong answer.
@@ -168,16 +186,18 @@ impl Lane {
                 || !self.shoppers.quorums_overlap()
                 || lock(&self.tally).counts.degraded_writes > 0;
             let read = |shoppers: &mut Shoppers, index| Some(shoppers.audit(index));
-            self.sweep(std::mem::take(&mut carts).into_iter(), read, |tally, index, outcome, answer| {
-                match outcome {
+            self.sweep(
+                std::mem::take(&mut carts).into_iter(),
+                read,
+                |tally, index, outcome, answer| match outcome {
                     Outcome::Read(verdict) => tally.counts.audited(verdict.exact),
                     Outcome::Wrong(why) if is_last || !(may_lag || answer.degraded) => {
                         tally.wrong(format!("in the audit, {why}"));
                     }
                     _ if is_last => tally.refused(answer),
                     _ => carts.push(index),
-                }
-            })?;
+                },
+            )?;
             if !carts.is_empty() {
                 std::thread::sleep(Duration::from_millis(500));
             }
@@ -222,18 +242,26 @@ impl Lane {
         {
             self.written.push(operation.cart);
         }
-        self.route(Flight { operation, due, failed_over: false });
+        self.route(Flight {
+            operation,
+            due,
+            failed_over: false,
+        });
     }
 
     fn route(&mut self, flight: Flight) {
         let (ring, is_up) = (&self.pool.ring, |node| self.pool.is_up(node));
-        let dcs = self.shoppers.data_centers(&flight.operation, ring.dcs.len());
+        let dcs = self
+            .shoppers
+            .data_centers(&flight.operation, ring.dcs.len());
         let node = if self.load.workload.is_hot_cart() {
             ring.route_blindly(self.rng.random::<u32>() as usize, dcs, is_up)
         } else {
             ring.route(flight.operation.cart.partition(), dcs, is_up)
         };
-        let Some(node) = node else { return self.unrouted.push(flight) };
+        let Some(node) = node else {
+            return self.unrouted.push(flight);
+        };
         if flight.failed_over {
             let age = Duration::from_micros(self.clock.now().abs_diff(flight.due));
             self.shoppers.resend(&flight.operation, age);
@@ -243,19 +271,32 @@ impl Lane {
     }
 
     /// Sends what is queued, and judges the answers that arrive within a tick.
-    fn turn(&mut self, mut answered: impl FnMut(&mut Tally, Flight, Outcome, &Answer, usize, Instant)) {
+    fn turn(
+        &mut self,
+        mut answered: impl FnMut(&mut Tally, Flight, Outcome, &Answer, usize, Instant),
+    ) {
         self.pool.follow(lock(&self.latest_ring).clone());
         for flight in std::mem::take(&mut self.unrouted) {
             self.route(flight);
         }
         for flight in std::mem::take(&mut self.pool.stranded) {
-            self.route(Flight { failed_over: true, ..flight });
+            self.route(Flight {
+                failed_over: true,
+                ..flight
+            });
         }
         let mut tally = None;
         self.pool.poll(TICK, |flight, answer, dc, arrival| {
             self.in_flight -= 1;
             let outcome = self.shoppers.hear(&flight.operation, answer);
-            answered(tally.get_or_insert_with(|| lock(&self.tally)), flight, outcome, answer, dc, arrival);
+            answered(
+                tally.get_or_insert_with(|| lock(&self.tally)),
+                flight,
+                outcome,
+                answer,
+                dc,
+                arrival,
+            );
         });
         drop(tally);
         for why in self.pool.garbled.drain(..) {

@@ -51,17 +51,32 @@ pub fn run(options: &Options) -> Result<()> {
     let report = match options.merge.as_slice() {
         [] => {
             let mut bench = Bench::preload(&options.addr, &options.load)?;
-            let start = options.load.start_at.map_or(UNIX_EPOCH, |at| UNIX_EPOCH + Duration::from_secs(at));
-            let warm_up_start = match (options.load.start_at, start.duration_since(SystemTime::now())) {
+            let start = options
+                .load
+                .start_at
+                .map_or(UNIX_EPOCH, |at| UNIX_EPOCH + Duration::from_secs(at));
+            let warm_up_start = match (
+                options.load.start_at,
+                start.duration_since(SystemTime::now()),
+            ) {
                 (None, _) => Instant::now(),
-                (Some(_), wait) => Instant::now() + wait.context("the preload ended after --start-at")?,
+                (Some(_), wait) => {
+                    Instant::now() + wait.context("the preload ended after --start-at")?
+                }
             };
             bench.run(warm_up_start + Duration::from_secs(options.load.warm_up));
             bench.audit()?
         }
         files => merge(files)?,
     };
-    println!("{}", if options.json { serde_json::to_string(&report)? } else { report.to_string() });
+    println!(
+        "{}",
+        if options.json {
+            serde_json::to_string(&report)?
+        } else {
+            report.to_string()
+        }
+    );
     let wrong = report.tally.counts.wrong;
     ensure!(
         wrong == 0,
@@ -72,13 +87,20 @@ pub fn run(options: &Options) -> Result<()> {
 }
 
 fn merge(files: &[PathBuf]) -> Result<Report> {
-    let read = |file: &PathBuf| -> Result<Report> { Ok(serde_json::from_slice(&std::fs::read(file)?)?) };
+    let read =
+        |file: &PathBuf| -> Result<Report> { Ok(serde_json::from_slice(&std::fs::read(file)?)?) };
     let mut total: Option<Tally> = None;
     for file in files {
-        let tally = read(file).with_context(|| format!("reading {}", file.display()))?.tally;
+        let tally = read(file)
+            .with_context(|| format!("reading {}", file.display()))?
+            .tally;
         match &mut total {
             Some(total) => {
-                ensure!(total.matches(&tally), "{} is from another run", file.display());
+                ensure!(
+                    total.matches(&tally),
+                    "{} is from another run",
+                    file.display()
+                );
                 total.add(&tally);
             }
             None => total = Some(tally),
@@ -111,7 +133,11 @@ impl Bench {
         })
     }
 
-    fn prepare(seeds: &[impl ToString], load: &Load, fill: fn(&mut Lane) -> Result<()>) -> Result<Self> {
+    fn prepare(
+        seeds: &[impl ToString],
+        load: &Load,
+        fill: fn(&mut Lane) -> Result<()>,
+    ) -> Result<Self> {
         rlimit::increase_nofile_limit(u64::MAX)?;
         let survey = Survey::new(load.token.clone(), load.tls.clone());
         let (ring, status) = survey.discover(seeds)?;
@@ -124,22 +150,38 @@ impl Bench {
         let lanes = ranks.filter(|ranks| ranks.count() > 0);
         let lanes = lanes.map(|ranks| Lane::new(load, ranks, status.quorums_overlap(), &ring));
         let lanes: Vec<Lane> = lanes.collect::<Result<_>>()?;
-        ensure!(!lanes.is_empty(), "this shard has no cart; use fewer shards or more carts");
+        ensure!(
+            !lanes.is_empty(),
+            "this shard has no cart; use fewer shards or more carts"
+        );
 
-        let mut bench =
-            Self { load: load.clone(), lanes, survey: survey.into(), ring, server_cpu_seconds: 0.0 };
-        bench.on_every_lane(fill, |counts| format!("preload: {} carts", counts.preloaded))?;
+        let mut bench = Self {
+            load: load.clone(),
+            lanes,
+            survey: survey.into(),
+            ring,
+            server_cpu_seconds: 0.0,
+        };
+        bench.on_every_lane(fill, |counts| {
+            format!("preload: {} carts", counts.preloaded)
+        })?;
         Ok(bench)
     }
 
     /// Asks for a list of the carts written in these seconds of the run, which `written` then gives.
     pub fn note_writes(&mut self, seconds: Range<u64>) {
         let micros = |seconds: u64| seconds as i64 * 1_000_000;
-        self.lanes.iter_mut().for_each(|lane| lane.noted = micros(seconds.start)..micros(seconds.end));
+        self.lanes
+            .iter_mut()
+            .for_each(|lane| lane.noted = micros(seconds.start)..micros(seconds.end));
     }
 
     pub fn written(&self) -> Vec<CartId> {
-        self.lanes.iter().flat_map(|lane| &lane.written).copied().collect()
+        self.lanes
+            .iter()
+            .flat_map(|lane| &lane.written)
+            .copied()
+            .collect()
     }
 
     /// The added units that the audit will accept in each slot of this shard's hottest cart.
@@ -170,9 +212,18 @@ impl Bench {
 
         let (clock, mut last) = (Clock(start), (Instant::now(), 0));
         let progress = |counts: Counts| {
-            let Counts { reads, writes, wrong, refused, .. } = counts;
+            let Counts {
+                reads,
+                writes,
+                wrong,
+                refused,
+                ..
+            } = counts;
             let (then, before) = std::mem::replace(&mut last, (Instant::now(), reads + writes));
-            let (rate, at) = ((reads + writes - before) as f64 / then.elapsed().as_secs_f64(), clock.now());
+            let (rate, at) = (
+                (reads + writes - before) as f64 / then.elapsed().as_secs_f64(),
+                clock.now(),
+            );
             format!(
                 "{} s of {}: {rate:.0} ops/s, {wrong} wrong, {refused} refused",
                 at / 1_000_000,
@@ -183,7 +234,8 @@ impl Bench {
             lane.run(clock);
             Ok(())
         };
-        self.on_every_lane(run, progress).expect("a lane's run does not fail");
+        self.on_every_lane(run, progress)
+            .expect("a lane's run does not fail");
         if let Some(meter) = meter.map(|meter| meter.join().expect("the meter does not panic")) {
             self.server_cpu_seconds = meter.seconds;
             let members: usize = lock(&self.ring).dcs.iter().map(|dc| dc.members.len()).sum();
@@ -194,9 +246,13 @@ impl Bench {
 
     /// Reads every cart once more, and reports.
     pub fn audit(mut self) -> Result<Report> {
-        self.on_every_lane(Lane::audit, |counts| format!("audit: {} carts", counts.audited_carts))?;
+        self.on_every_lane(Lane::audit, |counts| {
+            format!("audit: {} carts", counts.audited_carts)
+        })?;
         let mut total = lock(&self.lanes[0].tally).clone();
-        self.lanes[1..].iter().for_each(|lane| total.add(&lock(&lane.tally)));
+        self.lanes[1..]
+            .iter()
+            .for_each(|lane| total.add(&lock(&lane.tally)));
         total.server_cpu_seconds = self.server_cpu_seconds;
         Ok(total.into())
     }
@@ -209,7 +265,11 @@ impl Bench {
     ) -> Result<()> {
         let tallies: Vec<_> = self.lanes.iter().map(|lane| lane.tally.clone()).collect();
         thread::scope(|scope| {
-            let threads: Vec<_> = self.lanes.iter_mut().map(|lane| scope.spawn(|| step(lane))).collect();
+            let threads: Vec<_> = self
+                .lanes
+                .iter_mut()
+                .map(|lane| scope.spawn(|| step(lane)))
+                .collect();
             let (mut surveyed, mut shown) = (Instant::now(), Instant::now());
             while !threads.iter().all(|thread| thread.is_finished()) {
                 thread::sleep(Duration::from_millis(20));
@@ -220,12 +280,16 @@ impl Bench {
                 }
                 if shown.elapsed() >= PROGRESS_INTERVAL {
                     let mut counts = Counts::default();
-                    tallies.iter().for_each(|tally| counts.add(&lock(tally).counts));
+                    tallies
+                        .iter()
+                        .for_each(|tally| counts.add(&lock(tally).counts));
                     eprintln!("{}", progress(counts));
                     shown = Instant::now();
                 }
             }
-            threads.into_iter().try_for_each(|thread| thread.join().expect("a lane does not panic"))
+            threads
+                .into_iter()
+                .try_for_each(|thread| thread.join().expect("a lane does not panic"))
         })
     }
 }
@@ -233,9 +297,14 @@ impl Bench {
 /// The name of each partition's owner in each data center, as stock clients are told.
 pub fn owners(seeds: &[impl ToString]) -> Result<Vec<String>> {
     let (ring, _) = Survey::new(None, None).discover(seeds)?;
-    ensure!(ring.dcs.iter().all(|dc| !dc.owners.is_empty()), "a data center gave no list of slots");
+    ensure!(
+        ring.dcs.iter().all(|dc| !dc.owners.is_empty()),
+        "a data center gave no list of slots"
+    );
     let owners = ring.dcs.iter().flat_map(|dc| &dc.owners);
-    Ok(owners.map(|&owner| ring.nodes[usize::from(owner)].name.clone()).collect())
+    Ok(owners
+        .map(|&owner| ring.nodes[usize::from(owner)].name.clone())
+        .collect())
 }
 
 pub fn sleep_until(time: Instant) {

@@ -10,7 +10,12 @@ use crate::tls::Tls;
 #[derive(Args, Clone, Debug)]
 pub struct Options {
     /// The HTTP address of any node. The others are found through it.
-    #[arg(long, env = "CARTWHEEL_ADDR", value_name = "HOST:PORT", default_value = "127.0.0.1:8080")]
+    #[arg(
+        long,
+        env = "CARTWHEEL_ADDR",
+        value_name = "HOST:PORT",
+        default_value = "127.0.0.1:8080"
+    )]
     pub addr: Vec<String>,
 
     #[command(flatten)]
@@ -94,7 +99,12 @@ pub struct Load {
     pub audit_patience: u64,
 
     /// This machine's part of the carts and of the load, such as 0/4. Shard 0 measures the servers' CPU.
-    #[arg(long, default_value = "0/1", requires = "seed", value_name = "INDEX/COUNT")]
+    #[arg(
+        long,
+        default_value = "0/1",
+        requires = "seed",
+        value_name = "INDEX/COUNT"
+    )]
     pub shard: Shard,
 
     /// The Unix time at which all shards start their warm-up. Leave time for the preload.
@@ -115,13 +125,22 @@ impl Load {
     pub fn from_flags(flags: &str) -> Result<Self, clap::Error> {
         // The default is drawn only once in a process.
         let flags = format!("--seed {} {flags}", rand::random::<u32>());
-        let command =
-            Self::augment_args(clap::Command::new("load").no_binary_name(true).args_override_self(true));
-        clap::FromArgMatches::from_arg_matches(&command.try_get_matches_from(flags.split_whitespace())?)
+        let command = Self::augment_args(
+            clap::Command::new("load")
+                .no_binary_name(true)
+                .args_override_self(true),
+        );
+        clap::FromArgMatches::from_arg_matches(
+            &command.try_get_matches_from(flags.split_whitespace())?,
+        )
     }
 
     pub(crate) fn carts(&self) -> u64 {
-        if self.workload.is_hot_cart() { 1 } else { self.carts }
+        if self.workload.is_hot_cart() {
+            1
+        } else {
+            self.carts
+        }
     }
 }
 
@@ -165,7 +184,10 @@ impl FromStr for Shard {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text.split_once('/').map(|(index, count)| (index.parse(), count.parse())) {
+        match text
+            .split_once('/')
+            .map(|(index, count)| (index.parse(), count.parse()))
+        {
             Some((Ok(index), Ok(count))) if index < count => Ok(Self { index, count }),
             _ => Err("write INDEX/COUNT, counting from 0, such as 0/4"),
         }

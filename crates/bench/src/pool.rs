@@ -86,7 +86,9 @@ impl Pool {
             driver: load.driver,
             wire: match load.driver {
                 Driver::Http => Box::new(Http::new(load.token.as_deref())),
-                Driver::Pipelined | Driver::Unpipelined => Box::new(Redis { token: load.token.clone() }),
+                Driver::Pipelined | Driver::Unpipelined => Box::new(Redis {
+                    token: load.token.clone(),
+                }),
             },
             tls: load.tls.clone(),
             bundle_limit: load.connections.unwrap_or(match load.driver {
@@ -109,7 +111,12 @@ impl Pool {
     }
 
     pub fn follow(&mut self, ring: Arc<Ring>) {
-        let peer = || Peer { bundles: Default::default(), up: true, in_flight: 0, silent_since: self.now };
+        let peer = || Peer {
+            bundles: Default::default(),
+            up: true,
+            in_flight: 0,
+            silent_since: self.now,
+        };
         self.peers.resize_with(ring.nodes.len(), peer);
         self.ring = ring;
     }
@@ -127,7 +134,10 @@ impl Pool {
             peer.silent_since = Instant::now();
         }
         peer.in_flight += 1;
-        match peer.bundles[kind].batch.or_else(|| self.begin_batch(node, kind)) {
+        match peer.bundles[kind]
+            .batch
+            .or_else(|| self.begin_batch(node, kind))
+        {
             Some(key) => self.members[key].connection.queue(flight, &*self.wire),
             None => self.peers[node].bundles[kind].waiting.push_back(flight),
         }
@@ -139,7 +149,10 @@ impl Pool {
     fn begin_batch(&mut self, node: usize, kind: usize) -> Option<usize> {
         let bundle = &mut self.peers[node].bundles[kind];
         let has_room = bundle.all.len() < self.bundle_limit;
-        let mut key = bundle.idle.pop().or_else(|| has_room.then(|| self.open(node, kind))?);
+        let mut key = bundle
+            .idle
+            .pop()
+            .or_else(|| has_room.then(|| self.open(node, kind))?);
         if self.driver == Driver::Pipelined {
             let bundle = &mut self.peers[node].bundles[kind];
             bundle.rotation += usize::from(key.is_none());
@@ -152,34 +165,66 @@ impl Pool {
 
     fn open(&mut self, node: usize, bundle: usize) -> Option<usize> {
         let addresses = &self.ring.nodes[node];
-        let address = if self.driver == Driver::Http { addresses.http } else { addresses.redis };
+        let address = if self.driver == Driver::Http {
+            addresses.http
+        } else {
+            addresses.redis
+        };
         let key = self.members.vacant_key();
-        let advertised = &self.ring.nodes[node].advertised[usize::from(self.driver != Driver::Http)];
-        let session = self.tls.as_ref().map(|tls| tls.begin(advertised)).transpose().ok()?;
-        let connection =
-            Connection::open(address, session, &*self.wire, self.poll.registry(), Token(key)).ok()?;
+        let advertised =
+            &self.ring.nodes[node].advertised[usize::from(self.driver != Driver::Http)];
+        let session = self
+            .tls
+            .as_ref()
+            .map(|tls| tls.begin(advertised))
+            .transpose()
+            .ok()?;
+        let connection = Connection::open(
+            address,
+            session,
+            &*self.wire,
+            self.poll.registry(),
+            Token(key),
+        )
+        .ok()?;
         self.peers[node].bundles[bundle].all.push(key);
-        Some(self.members.insert(Member { connection, node, bundle }))
+        Some(self.members.insert(Member {
+            connection,
+            node,
+            bundle,
+        }))
     }
 
     /// Sends what is queued, waits up to `timeout` for replies, and hands each to `answered` with its
     /// coordinator's data center and its time of arrival.
-    pub fn poll(&mut self, timeout: Duration, mut answered: impl FnMut(Flight, &Answer, usize, Instant)) {
+    pub fn poll(
+        &mut self,
+        timeout: Duration,
+        mut answered: impl FnMut(Flight, &Answer, usize, Instant),
+    ) {
         while let Some(key) = self.unflushed.pop() {
-            let Some(member) = self.members.get_mut(key) else { continue };
+            let Some(member) = self.members.get_mut(key) else {
+                continue;
+            };
             self.peers[member.node].bundles[member.bundle].batch = None;
             if let Err(broken) = member.connection.flush() {
                 self.close(key, broken);
             }
         }
-        let mut events = self.events.take().unwrap_or_else(|| Events::with_capacity(1024));
+        let mut events = self
+            .events
+            .take()
+            .unwrap_or_else(|| Events::with_capacity(1024));
         // Only a signal makes this fail, and then there are no events.
         _ = self.poll.poll(&mut events, Some(timeout));
         for event in &events {
             let key = event.token().0;
             if self.members.contains(key) {
                 let served = self.serve(key, &mut answered);
-                if let Some(broken) = served.err().or(event.is_read_closed().then_some(Broken::Closed)) {
+                if let Some(broken) = served
+                    .err()
+                    .or(event.is_read_closed().then_some(Broken::Closed))
+                {
                     self.close(key, broken);
                 }
             }
@@ -196,14 +241,25 @@ impl Pool {
         key: usize,
         answered: &mut impl FnMut(Flight, &Answer, usize, Instant),
     ) -> Result<(), Broken> {
-        let Member { connection, node, bundle } = &mut self.members[key];
+        let Member {
+            connection,
+            node,
+            bundle,
+        } = &mut self.members[key];
         let (peer, dc) = (&mut self.peers[*node], self.ring.nodes[*node].dc);
-        let (was_busy, mut arrival) = (!connection.flights.is_empty() || !connection.is_greeted(), None);
-        connection.receive(&*self.wire, (&mut self.chunk, &mut self.answer), |flight, answer| {
-            peer.in_flight -= 1;
-            peer.silent_since = *arrival.get_or_insert_with(Instant::now);
-            answered(flight, answer, dc, peer.silent_since);
-        })?;
+        let (was_busy, mut arrival) = (
+            !connection.flights.is_empty() || !connection.is_greeted(),
+            None,
+        );
+        connection.receive(
+            &*self.wire,
+            (&mut self.chunk, &mut self.answer),
+            |flight, answer| {
+                peer.in_flight -= 1;
+                peer.silent_since = *arrival.get_or_insert_with(Instant::now);
+                answered(flight, answer, dc, peer.silent_since);
+            },
+        )?;
         if was_busy && connection.is_greeted() && connection.flights.is_empty() {
             peer.up = true;
             match peer.bundles[*bundle].waiting.pop_front() {
@@ -215,9 +271,16 @@ impl Pool {
     }
 
     fn close(&mut self, key: usize, broken: Broken) {
-        let Member { connection, node, bundle } = &self.members[key];
+        let Member {
+            connection,
+            node,
+            bundle,
+        } = &self.members[key];
         if let Broken::Garbled(bytes) = broken {
-            self.garbled.push(format!("{} sent what is no answer: {bytes}", self.ring.nodes[*node].name));
+            self.garbled.push(format!(
+                "{} sent what is no answer: {bytes}",
+                self.ring.nodes[*node].name
+            ));
         }
         if !connection.flights.is_empty() {
             return self.give_up(*node);
@@ -235,7 +298,8 @@ impl Pool {
         for bundle in std::mem::take(&mut peer.bundles) {
             self.stranded.extend(bundle.waiting);
             for key in bundle.all {
-                self.stranded.extend(self.members.remove(key).connection.flights);
+                self.stranded
+                    .extend(self.members.remove(key).connection.flights);
             }
         }
     }
@@ -250,7 +314,10 @@ impl Pool {
                 self.give_up(node);
             } else if !peer.up && silence > GREETING_INTERVAL {
                 self.give_up(node);
-                if self.ring.dcs[self.ring.nodes[node].dc].members.contains(&node) {
+                if self.ring.dcs[self.ring.nodes[node].dc]
+                    .members
+                    .contains(&node)
+                {
                     self.open(node, READS);
                 }
             }

@@ -21,8 +21,14 @@ pub enum Change {
 
 #[derive(Debug)]
 pub enum Request {
-    Read { after: Option<Arc<[u8]>> },
-    Write { context: Option<Box<[u8]>>, changes: SmallVec<[Change; 1]>, idempotency_key: Option<u64> },
+    Read {
+        after: Option<Arc<[u8]>>,
+    },
+    Write {
+        context: Option<Box<[u8]>>,
+        changes: SmallVec<[Change; 1]>,
+        idempotency_key: Option<u64>,
+    },
 }
 
 pub type ItemName = [u8; 16];
@@ -86,7 +92,10 @@ impl CartId {
 
     pub fn item(self, name: &ItemName) -> Option<Item> {
         let number = u32::from_str_radix(str::from_utf8(&name[8..]).ok()?, 16).ok()?;
-        let item = Item { generation: number >> 8, slot: number as u8 };
+        let item = Item {
+            generation: number >> 8,
+            slot: number as u8,
+        };
         (self.name(item) == *name).then_some(item)
     }
 }

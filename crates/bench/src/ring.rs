@@ -33,9 +33,16 @@ pub struct Ring {
 impl Ring {
     /// The first node that is up among: the partition's owner in the first of the shopper's data centers, that
     /// one's other members, the same in their second, and the same anywhere.
-    pub fn route(&self, partition: usize, dcs: [usize; 2], is_up: impl Fn(usize) -> bool) -> Option<usize> {
+    pub fn route(
+        &self,
+        partition: usize,
+        dcs: [usize; 2],
+        is_up: impl Fn(usize) -> bool,
+    ) -> Option<usize> {
         dcs.into_iter().chain(0..self.dcs.len()).find_map(|dc| {
-            let DataCenter { members, owners, .. } = &self.dcs[dc];
+            let DataCenter {
+                members, owners, ..
+            } = &self.dcs[dc];
             let others = (0..members.len()).map(|step| members[(partition + step) % members.len()]);
             owners
                 .get(partition)

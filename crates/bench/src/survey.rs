@@ -31,13 +31,21 @@ impl Survey {
     /// The first view of the cluster, through any one of these nodes.
     pub fn discover(&self, seeds: &[impl ToString]) -> Result<(Ring, Status)> {
         let mut failure = anyhow!("give the HTTP address of a node with --addr");
-        for seed in seeds.iter().cycle().take(3 * seeds.len()).map(ToString::to_string) {
-            let host =
-                seed.trim_start_matches("http://").trim_start_matches("https://").trim_end_matches('/');
+        for seed in seeds
+            .iter()
+            .cycle()
+            .take(3 * seeds.len())
+            .map(ToString::to_string)
+        {
+            let host = seed
+                .trim_start_matches("http://")
+                .trim_start_matches("https://")
+                .trim_end_matches('/');
             match self.client(host).status() {
                 Ok(status) => return Ok((self.first_ring(&status)?, status)),
                 Err(error) => {
-                    failure = error.context(format!("no status from {seed}; is the cluster running?"))
+                    failure =
+                        error.context(format!("no status from {seed}; is the cluster running?"))
                 }
             }
         }
@@ -45,11 +53,24 @@ impl Survey {
     }
 
     fn first_ring(&self, status: &Status) -> Result<Ring> {
-        let mut names: Vec<_> = status.members.iter().map(|member| member.dc.clone()).collect();
+        let mut names: Vec<_> = status
+            .members
+            .iter()
+            .map(|member| member.dc.clone())
+            .collect();
         names.sort();
         names.dedup();
-        let dcs = names.into_iter().map(|name| DataCenter { name, ..DataCenter::default() }).collect();
-        let mut ring = Ring { nodes: Vec::new(), dcs };
+        let dcs = names
+            .into_iter()
+            .map(|name| DataCenter {
+                name,
+                ..DataCenter::default()
+            })
+            .collect();
+        let mut ring = Ring {
+            nodes: Vec::new(),
+            dcs,
+        };
         note_members(&mut ring, status);
         if ring.nodes.is_empty() {
             bail!(
@@ -65,8 +86,14 @@ impl Survey {
     /// Asks a random node of each data center. One that does not answer leaves its part as it was.
     pub fn refresh(&self, ring: &Ring) -> Arc<Ring> {
         let mut ring = ring.clone();
-        let any = ring.dcs.iter().flat_map(|dc| &dc.members).choose(&mut rand::rng());
-        if let Some(Ok(status)) = any.map(|&node| self.client(&ring.nodes[node].advertised[0]).status()) {
+        let any = ring
+            .dcs
+            .iter()
+            .flat_map(|dc| &dc.members)
+            .choose(&mut rand::rng());
+        if let Some(Ok(status)) =
+            any.map(|&node| self.client(&ring.nodes[node].advertised[0]).status())
+        {
             note_members(&mut ring, &status);
         }
         for dc in 0..ring.dcs.len() {
@@ -77,7 +104,12 @@ impl Survey {
 
     fn refresh_owners(&self, ring: &mut Ring, dc: usize) -> Option<()> {
         let asked = *ring.dcs[dc].members.choose(&mut rand::rng())?;
-        let by_address: BTreeMap<_, _> = ring.nodes.iter().map(|node| &node.advertised[1]).zip(0..).collect();
+        let by_address: BTreeMap<_, _> = ring
+            .nodes
+            .iter()
+            .map(|node| &node.advertised[1])
+            .zip(0..)
+            .collect();
         let mut owners = vec![asked as u16; PARTITIONS];
         for (partitions, address) in self.slots(&ring.nodes[asked]).ok()? {
             owners.get_mut(partitions)?.fill(*by_address.get(&address)?);
@@ -90,16 +122,20 @@ impl Survey {
         let stream = TcpStream::connect_timeout(&node.redis, TIMEOUT)?;
         stream.set_read_timeout(Some(TIMEOUT))?;
         match &self.tls {
-            Some(tls) => {
-                self.ask_for_slots(rustls::StreamOwned::new(tls.begin(&node.advertised[1])?, stream))
-            }
+            Some(tls) => self.ask_for_slots(rustls::StreamOwned::new(
+                tls.begin(&node.advertised[1])?,
+                stream,
+            )),
             None => self.ask_for_slots(stream),
         }
     }
 
     fn ask_for_slots(&self, mut stream: impl Read + Write) -> Result<Vec<SlotRange>> {
         let (mut bytes, mut chunk) = (Vec::new(), vec![0; 1 << 20]);
-        Redis { token: self.token.clone() }.greet(&mut bytes);
+        Redis {
+            token: self.token.clone(),
+        }
+        .greet(&mut bytes);
         redis::command(&mut bytes, &[b"CLUSTER", b"SLOTS"]);
         stream.write_all(&std::mem::take(&mut bytes))?;
         loop {
@@ -124,16 +160,27 @@ impl Survey {
     /// The CPU seconds of each member that answers.
     pub fn cpu_seconds(&self, ring: &Ring) -> Vec<(usize, f64)> {
         let scrape = |&node: &usize| {
-            let metrics = self.client(&ring.nodes[node].advertised[0]).metrics().ok()?;
+            let metrics = self
+                .client(&ring.nodes[node].advertised[0])
+                .metrics()
+                .ok()?;
             Some((node, metrics.sum("process_cpu_seconds_total", &[])?))
         };
-        let members: Vec<usize> = ring.dcs.iter().flat_map(|dc| &dc.members).copied().collect();
+        let members: Vec<usize> = ring
+            .dcs
+            .iter()
+            .flat_map(|dc| &dc.members)
+            .copied()
+            .collect();
         std::thread::scope(|scope| {
             let groups = members.chunks(members.len().div_ceil(SCRAPING_THREADS).max(1));
             let threads: Vec<_> = groups
                 .map(|group| scope.spawn(|| group.iter().filter_map(scrape).collect::<Vec<_>>()))
                 .collect();
-            threads.into_iter().flat_map(|thread| thread.join().expect("scraping does not panic")).collect()
+            threads
+                .into_iter()
+                .flat_map(|thread| thread.join().expect("scraping does not panic"))
+                .collect()
         })
     }
 }
@@ -149,17 +196,29 @@ fn note_members(ring: &mut Ring, status: &Status) {
 
 fn find_or_add(ring: &mut Ring, member: &Member) -> Option<usize> {
     let advertised = [member.http_addr.clone(), member.redis_addr.clone()?];
-    let known = ring.nodes.iter().position(|node| node.name == member.name && node.advertised == advertised);
+    let known = ring
+        .nodes
+        .iter()
+        .position(|node| node.name == member.name && node.advertised == advertised);
     known.or_else(|| {
         let dc = ring.dcs.iter().position(|dc| dc.name == member.dc)?;
         let (http, redis) = (resolve(&advertised[0]).ok()?, resolve(&advertised[1]).ok()?);
-        ring.nodes.push(Node { name: member.name.clone(), dc, http, redis, advertised });
+        ring.nodes.push(Node {
+            name: member.name.clone(),
+            dc,
+            http,
+            redis,
+            advertised,
+        });
         Some(ring.nodes.len() - 1)
     })
 }
 
 fn resolve(address: &str) -> Result<SocketAddr> {
-    address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).context("the host has no address")
+    address
+        .to_socket_addrs()?
+        .min_by_key(SocketAddr::is_ipv6)
+        .context("the host has no address")
 }
 
 /// Adds up the CPU time that nodes use between readings, through joins, deaths and restarts.
@@ -172,14 +231,23 @@ pub struct CpuMeter {
 
 impl CpuMeter {
     pub fn new(readings: Vec<(usize, f64)>) -> Self {
-        Self { last_read: readings.len(), last: readings.into_iter().collect(), seconds: 0.0 }
+        Self {
+            last_read: readings.len(),
+            last: readings.into_iter().collect(),
+            seconds: 0.0,
+        }
     }
 
     pub fn add(&mut self, readings: Vec<(usize, f64)>) {
         self.last_read = readings.len();
         for (node, now) in readings {
             // A node that is new, or whose count fell, has started since the last reading.
-            self.seconds += now - self.last.insert(node, now).filter(|&last| last <= now).unwrap_or(0.0);
+            self.seconds += now
+                - self
+                    .last
+                    .insert(node, now)
+                    .filter(|&last| last <= now)
+                    .unwrap_or(0.0);
         }
     }
 }

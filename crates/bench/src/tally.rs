@@ -30,7 +30,9 @@ impl Latencies {
     }
 
     fn record(&mut self, micros: u64, count: u64) {
-        self.0.record_n(micros, count).expect("the histogram grows as needed");
+        self.0
+            .record_n(micros, count)
+            .expect("the histogram grows as needed");
     }
 }
 
@@ -43,14 +45,20 @@ impl Default for Latencies {
 impl From<Vec<(u64, u64)>> for Latencies {
     fn from(pairs: Vec<(u64, u64)>) -> Self {
         let mut latencies = Self::default();
-        pairs.into_iter().for_each(|(micros, count)| latencies.record(micros.min(u32::MAX.into()), count));
+        pairs
+            .into_iter()
+            .for_each(|(micros, count)| latencies.record(micros.min(u32::MAX.into()), count));
         latencies
     }
 }
 
 impl From<Latencies> for Vec<(u64, u64)> {
     fn from(latencies: Latencies) -> Self {
-        latencies.0.iter_recorded().map(|step| (step.value_iterated_to(), step.count_at_value())).collect()
+        latencies
+            .0
+            .iter_recorded()
+            .map(|step| (step.value_iterated_to(), step.count_at_value()))
+            .collect()
     }
 }
 
@@ -145,7 +153,14 @@ impl Tally {
         }
     }
 
-    pub(crate) fn record(&mut self, flight: &Flight, outcome: Outcome, answer: &Answer, dc: usize, now: i64) {
+    pub(crate) fn record(
+        &mut self,
+        flight: &Flight,
+        outcome: Outcome,
+        answer: &Answer,
+        dc: usize,
+        now: i64,
+    ) {
         let counts = &mut self.counts;
         match outcome {
             Outcome::Wrong(why) => return self.wrong(why),
@@ -159,7 +174,13 @@ impl Tally {
                 counts.own_adds_missed += u64::from(verdict.missed_own_add == Some(true));
             }
             Outcome::Saved => {
-                let is_edit = matches!(flight.operation.request, Request::Write { context: Some(_), .. });
+                let is_edit = matches!(
+                    flight.operation.request,
+                    Request::Write {
+                        context: Some(_),
+                        ..
+                    }
+                );
                 counts.writes += 1;
                 counts.edits += u64::from(is_edit);
                 counts.degraded_writes += u64::from(answer.degraded);
@@ -167,7 +188,9 @@ impl Tally {
         }
         counts.measured += u64::from((0..self.seconds as i64 * 1_000_000).contains(&now));
 
-        let Ok(due) = u64::try_from(flight.due) else { return };
+        let Ok(due) = u64::try_from(flight.due) else {
+            return;
+        };
         let index = ((due / 1_000_000 / self.window_seconds) as usize).min(self.windows.len() - 1);
         let window = &mut self.windows[index][dc];
         let latencies = match flight.operation.request {
@@ -191,7 +214,10 @@ impl Tally {
     pub(crate) fn refused(&mut self, answer: &Answer) {
         self.counts.refused += 1;
         if self.counts.refused <= 3 {
-            self.examples.push(format!("refused: {}", String::from_utf8_lossy(&answer.text)));
+            self.examples.push(format!(
+                "refused: {}",
+                String::from_utf8_lossy(&answer.text)
+            ));
         }
     }
 
@@ -202,10 +228,17 @@ impl Tally {
     }
 
     pub fn add(&mut self, other: &Self) {
-        for (window, theirs) in self.windows.iter_mut().flatten().zip(other.windows.iter().flatten()) {
+        for (window, theirs) in self
+            .windows
+            .iter_mut()
+            .flatten()
+            .zip(other.windows.iter().flatten())
+        {
             window.reads.add(&theirs.reads);
             window.writes.add(&theirs.writes);
-            window.largest_context_bytes = window.largest_context_bytes.max(theirs.largest_context_bytes);
+            window.largest_context_bytes = window
+                .largest_context_bytes
+                .max(theirs.largest_context_bytes);
         }
         self.failed_over.add(&other.failed_over);
         self.counts.add(&other.counts);

@@ -18,7 +18,10 @@ pub struct Tls {
 impl Tls {
     pub(crate) fn from_pem_file(path: &str) -> anyhow::Result<Self> {
         let trust = Trust::from_pem_file(path.as_ref())?;
-        Ok(Self { config: trust.for_sockets(), trust })
+        Ok(Self {
+            config: trust.for_sockets(),
+            trust,
+        })
     }
 
     /// The node's certificate must name the host in `advertised`, as it must for any client that follows the ring.
@@ -26,11 +29,14 @@ impl Tls {
         let name = match advertised.parse::<SocketAddr>() {
             Ok(address) => address.ip().into(),
             Err(_) => {
-                let host = advertised.rsplit_once(':').map_or(advertised, |(host, _)| host);
+                let host = advertised
+                    .rsplit_once(':')
+                    .map_or(advertised, |(host, _)| host);
                 ServerName::try_from(host.to_owned()).map_err(io::Error::other)?
             }
         };
-        let mut session = ClientConnection::new(self.config.clone(), name).map_err(io::Error::other)?;
+        let mut session =
+            ClientConnection::new(self.config.clone(), name).map_err(io::Error::other)?;
         // An open loop's backlog waits here, as it would in a plain connection's own buffer.
         session.set_buffer_limit(None);
         Ok(session)

@@ -26,7 +26,16 @@ pub struct Args {
     file: PathBuf,
 }
 
-pub fn run(Args { cluster: cluster_path, admission_key, name, dc, issued, file }: Args) -> Result<()> {
+pub fn run(
+    Args {
+        cluster: cluster_path,
+        admission_key,
+        name,
+        dc,
+        issued,
+        file,
+    }: Args,
+) -> Result<()> {
     let cluster = ClusterFile::load(&cluster_path)?;
     let known = cluster.datacenters.join(", ");
     ensure!(
@@ -37,6 +46,8 @@ pub fn run(Args { cluster: cluster_path, admission_key, name, dc, issued, file }
     let issued = issued.unwrap_or(clock::timestamp().0);
     create_credential_file(&file, &cluster.admit(&admission_key, &name, &dc, issued)?)?;
     let path = file.display();
-    println!("Wrote {path}. Give it to {name} alone, and start that node with `--credential {path}`.");
+    println!(
+        "Wrote {path}. Give it to {name} alone, and start that node with `--credential {path}`."
+    );
     Ok(())
 }

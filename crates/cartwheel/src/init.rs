@@ -41,8 +41,13 @@ pub struct Shape {
 }
 
 fn reads() -> impl TypedValueParser<Value = Reads> {
-    PossibleValuesParser::new(["local", "quorum"])
-        .map(|how| if how == "local" { Reads::Local } else { Reads::Quorum })
+    PossibleValuesParser::new(["local", "quorum"]).map(|how| {
+        if how == "local" {
+            Reads::Local
+        } else {
+            Reads::Quorum
+        }
+    })
 }
 
 impl Shape {
@@ -64,8 +69,16 @@ pub fn run(args: Args) -> Result<()> {
     ensure!(!args.file.exists(), ClusterFileError::Exists(args.file));
     let admission_key = cluster.create_admission_key(&args.file)?;
     cluster.create(&args.file)?;
-    let (path, n, r, w) = (args.file.display(), cluster.replicas(), cluster.r, cluster.w);
-    println!("Wrote {path}: cluster {}, N={n}, R={r}, W={w}. Keep it private.", cluster.id);
+    let (path, n, r, w) = (
+        args.file.display(),
+        cluster.replicas(),
+        cluster.r,
+        cluster.w,
+    );
+    println!(
+        "Wrote {path}: cluster {}, N={n}, R={r}, W={w}. Keep it private.",
+        cluster.id
+    );
     println!(
         "Wrote {}: the admission key. Whoever has both files can join the cluster.\n\
          For a trial, copy both to each machine, and start a node there with `cartwheel node --cluster {path} ...`.\n\

@@ -61,7 +61,11 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
-            if error.is::<node::NoMember>() { node::NoMember::EXIT_CODE.into() } else { ExitCode::FAILURE }
+            if error.is::<node::NoMember>() {
+                node::NoMember::EXIT_CODE.into()
+            } else {
+                ExitCode::FAILURE
+            }
         }
     }
 }
@@ -69,7 +73,9 @@ fn main() -> ExitCode {
 fn parse() -> Result<Command> {
     let cli = Cli::command().mut_subcommand("node", node::settings::with_variables);
     let mut args: Vec<_> = std::env::args_os().collect();
-    if let Some(node) = cli.find_subcommand("node").filter(|_| args.get(1).is_some_and(|word| word == "node"))
+    if let Some(node) = cli
+        .find_subcommand("node")
+        .filter(|_| args.get(1).is_some_and(|word| word == "node"))
     {
         args.extend(node::settings::from_file(node, &args[1..])?);
     }

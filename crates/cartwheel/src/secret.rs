@@ -38,7 +38,10 @@ pub fn run(Args { step, file }: Args) -> Result<()> {
             return Ok(());
         }
         Step::Add => {
-            ensure!(cluster.next_secret.is_none(), "one is added already: run `cartwheel secret use {path}`");
+            ensure!(
+                cluster.next_secret.is_none(),
+                "one is added already: run `cartwheel secret use {path}`"
+            );
             cluster.next_secret = Some(Secret::generate());
             cluster.next_context_key = Some(Secret::generate());
             format!("When every node has it, run `cartwheel secret use {path}`.")
@@ -48,8 +51,10 @@ pub fn run(Args { step, file }: Args) -> Result<()> {
                 cluster.old_secret.is_none(),
                 "the last rotation has not ended: run `cartwheel secret retire {path}` first"
             );
-            let next =
-                cluster.next_secret.take().context("there is no new secret: run `cartwheel secret add`")?;
+            let next = cluster
+                .next_secret
+                .take()
+                .context("there is no new secret: run `cartwheel secret add`")?;
             cluster.old_secret = Some(std::mem::replace(&mut cluster.secret, next));
             if let Some(next) = cluster.next_context_key.take() {
                 cluster.old_context_key = Some(std::mem::replace(&mut cluster.context_key, next));
@@ -60,13 +65,18 @@ pub fn run(Args { step, file }: Args) -> Result<()> {
             )
         }
         Step::Retire => {
-            cluster.old_secret.take().context("there is no old secret: run `cartwheel secret use` first")?;
+            cluster
+                .old_secret
+                .take()
+                .context("there is no old secret: run `cartwheel secret use` first")?;
             cluster.old_context_key = None;
             "A node that has it refuses the old secret, and contexts and tokens from before `secret use`."
                 .to_owned()
         }
     };
     cluster.replace(&file)?;
-    println!("Changed {path}. Copy it to each node, and send the node SIGHUP or restart it.\n{next}");
+    println!(
+        "Changed {path}. Copy it to each node, and send the node SIGHUP or restart it.\n{next}"
+    );
     Ok(())
 }

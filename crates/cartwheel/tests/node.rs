@@ -23,7 +23,10 @@ const NODE: &str = "node --cluster cluster.toml --name east-1 --dc east --data-d
 
 fn cartwheel(dir: &Path, line: &str) -> Command {
     let mut command = Command::new(CARTWHEEL);
-    command.current_dir(dir).args(line.split_whitespace()).stdin(Stdio::null());
+    command
+        .current_dir(dir)
+        .args(line.split_whitespace())
+        .stdin(Stdio::null());
     command
 }
 
@@ -38,11 +41,17 @@ fn succeeds(command: &mut Command) -> String {
 fn fails(command: &mut Command, complaint: &str) {
     let output = command.output().unwrap();
     let log = String::from_utf8_lossy(&output.stderr);
-    assert!(!output.status.success() && log.contains(complaint), "{command:?} said: {log}");
+    assert!(
+        !output.status.success() && log.contains(complaint),
+        "{command:?} said: {log}"
+    );
 }
 
 fn three_nodes() -> Result<Cluster> {
-    Cluster::start(Spec { nodes_per_dc: 1, ..Spec::new(CARTWHEEL) })
+    Cluster::start(Spec {
+        nodes_per_dc: 1,
+        ..Spec::new(CARTWHEEL)
+    })
 }
 
 /// Only if every node can talk to both others, by datagram and by stream.
@@ -50,7 +59,10 @@ fn everyone_confirms(cluster: &Cluster) -> Result<()> {
     for name in cluster.names() {
         for size in [10, 100_000] {
             let path = format!("/v1/objects/{name}-{size}?w=3");
-            cluster.client(&name).send("PUT", &path, &[], &vec![7; size])?.json()?;
+            cluster
+                .client(&name)
+                .send("PUT", &path, &[], &vec![7; size])?
+                .json()?;
         }
     }
     Ok(())
@@ -62,16 +74,30 @@ fn log_of(cluster: &Cluster, name: &str) -> String {
 
 /// A node that the cluster's seeds may or may not accept. It stops when this is dropped.
 fn start_outsider(cluster: &Cluster, file: &str) -> Result<Child> {
-    let line = NODE.replace("cluster.toml", file).replace("east-1", "outsider");
+    let line = NODE
+        .replace("cluster.toml", file)
+        .replace("east-1", "outsider");
     let mut command = cartwheel(cluster.dir(), &line);
-    command.args(cluster.nodes().map(|node| format!("--seed={}", node.peer_addr)));
-    Ok(command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn()?)
+    command.args(
+        cluster
+            .nodes()
+            .map(|node| format!("--seed={}", node.peer_addr)),
+    );
+    Ok(command
+        .stdin(Stdio::piped())
+        .stderr(Stdio::null())
+        .spawn()?)
 }
 
 fn expect_outsider_refused(cluster: &mut Cluster, file: &str) -> Result<()> {
     let mut outsider = start_outsider(cluster, file)?;
     cluster.wait_for("a refusal", |cluster| {
-        ensure!(cluster.names().iter().any(|name| log_of(cluster, name).contains("refused a stranger")));
+        ensure!(
+            cluster
+                .names()
+                .iter()
+                .any(|name| log_of(cluster, name).contains("refused a stranger"))
+        );
         Ok(())
     })?;
     outsider.wait()?;
@@ -79,7 +105,8 @@ fn expect_outsider_refused(cluster: &mut Cluster, file: &str) -> Result<()> {
 }
 
 fn write_with_fewer_partitions(cluster: &Cluster, file: &str) -> Result<()> {
-    let edited = fs::read_to_string(cluster.cluster_file())?.replace("partitions = 16384", "partitions = 64");
+    let edited = fs::read_to_string(cluster.cluster_file())?
+        .replace("partitions = 16384", "partitions = 64");
     Ok(fs::write(cluster.dir().join(file), edited)?)
 }
 
@@ -100,8 +127,14 @@ fn the_cluster_file_alone_admits_no_node() -> Result<()> {
     let mut cluster = three_nodes()?;
     fs::remove_file(admission_key_in(cluster.dir())?)?;
     expect_outsider_refused(&mut cluster, "cluster.toml")?;
-    let logs: String = cluster.names().iter().map(|name| log_of(&cluster, name)).collect();
-    assert!(logs.contains("not signed by this cluster's admission key") && !logs.contains("outsider"));
+    let logs: String = cluster
+        .names()
+        .iter()
+        .map(|name| log_of(&cluster, name))
+        .collect();
+    assert!(
+        logs.contains("not signed by this cluster's admission key") && !logs.contains("outsider")
+    );
 
     // A node that has admitted itself does not need the key again.
     cluster.kill("east-1")?;
@@ -118,20 +151,35 @@ fn a_node_that_is_given_a_credential_joins_without_the_admission_key_on_any_disk
     fs::rename(admission_key_in(&dir)?, dir.join("vault"))?;
     let admit = "admit --cluster cluster.toml --name east-1 --dc east east-1.toml";
     fails(&mut cartwheel(&dir, admit), "cannot read admission-");
-    fails(cartwheel(&dir, admit).arg("--admission-key=cluster.toml"), "is not this cluster's admission key");
+    fails(
+        cartwheel(&dir, admit).arg("--admission-key=cluster.toml"),
+        "is not this cluster's admission key",
+    );
     succeeds(cartwheel(&dir, admit).arg("--admission-key=vault"));
     for private in ["vault", "east-1.toml", "east-1/credential.toml"] {
-        assert_eq!(fs::metadata(dir.join(private))?.permissions().mode() & 0o777, 0o600);
+        assert_eq!(
+            fs::metadata(dir.join(private))?.permissions().mode() & 0o777,
+            0o600
+        );
     }
     let other_node = NODE.replace("east-1", "east-2") + " --credential east-1.toml";
-    fails(&mut cartwheel(&dir, &other_node), "its credential is for east-1 in east");
+    fails(
+        &mut cartwheel(&dir, &other_node),
+        "its credential is for east-1 in east",
+    );
 
     cluster.kill("east-1")?;
     cluster.wipe("east-1")?;
     let words = cluster.command("east-1");
     let mut command = Command::new(&words[0]);
-    command.args(&words[1..]).args(["--stop-with-stdin", "--credential"]).arg(dir.join("east-1.toml"));
-    let mut node = command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn()?;
+    command
+        .args(&words[1..])
+        .args(["--stop-with-stdin", "--credential"])
+        .arg(dir.join("east-1.toml"));
+    let mut node = command
+        .stdin(Stdio::piped())
+        .stderr(Stdio::null())
+        .spawn()?;
     let cart = wait_for("a read from every owner", Duration::from_secs(60), || {
         cluster.client("east-1").cart("ada?r=3&strict=true")?.json()
     });
@@ -144,15 +192,22 @@ fn a_node_that_is_given_a_credential_joins_without_the_admission_key_on_any_disk
 fn a_node_whose_credential_is_damaged_admits_itself_again() -> Result<()> {
     let mut cluster = three_nodes()?;
     let kept = cluster.node("east-1").data_dir.join("credential.toml");
-    let harms: [fn(&str) -> String; 2] =
-        [|text| text[..200].into(), |text| text.replace("issued = 1", "issued = 2")];
+    let harms: [fn(&str) -> String; 2] = [
+        |text| text[..200].into(),
+        |text| text.replace("issued = 1", "issued = 2"),
+    ];
     for harm in harms {
         cluster.kill("east-1")?;
         fs::write(&kept, harm(&fs::read_to_string(&kept)?))?;
         cluster.restart("east-1")?;
         cluster.settle()?;
     }
-    assert_eq!(log_of(&cluster, "east-1").matches("has admitted itself").count(), 3);
+    assert_eq!(
+        log_of(&cluster, "east-1")
+            .matches("has admitted itself")
+            .count(),
+        3
+    );
     everyone_confirms(&cluster)
 }
 
@@ -161,9 +216,18 @@ fn wrong_settings_are_explained_and_change_nothing() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let dir = dir.path();
     fails(&mut cartwheel(dir, NODE), "run `cartwheel init`");
-    fails(&mut cartwheel(dir, "init --datacenters east,west -w 3 cluster.toml"), "w must be from 1 to 2");
-    succeeds(&mut cartwheel(dir, "init --datacenters east,west cluster.toml"));
-    fails(&mut cartwheel(dir, "init --datacenters east,west cluster.toml"), "already exists");
+    fails(
+        &mut cartwheel(dir, "init --datacenters east,west -w 3 cluster.toml"),
+        "w must be from 1 to 2",
+    );
+    succeeds(&mut cartwheel(
+        dir,
+        "init --datacenters east,west cluster.toml",
+    ));
+    fails(
+        &mut cartwheel(dir, "init --datacenters east,west cluster.toml"),
+        "already exists",
+    );
     fs::write(dir.join("typo.toml"), "sead = 'a:1'")?;
     fs::write(dir.join("range.toml"), "row-cache-mib = 0")?;
     let taken = UdpSocket::bind("127.0.0.1:0")?;
@@ -172,12 +236,28 @@ fn wrong_settings_are_explained_and_change_nothing() -> Result<()> {
     for (right, wrong, complaint) in [
         ("--dc east", "--dc north", "give --dc one of east, west"),
         ("east-1", "east/1", "letters, digits"),
-        ("--peer-addr 127.0.0.1:0", &*at_taken_port, "choose another --peer-addr"),
-        ("--peer-addr 127.0.0.1:0", "--peer-addr 0.0.0.0:0", "give --advertise-peer"),
+        (
+            "--peer-addr 127.0.0.1:0",
+            &*at_taken_port,
+            "choose another --peer-addr",
+        ),
+        (
+            "--peer-addr 127.0.0.1:0",
+            "--peer-addr 0.0.0.0:0",
+            "give --advertise-peer",
+        ),
         ("node", "node --seed east-2", "as HOST:PORT"),
-        ("node", "node --config typo.toml", "no setting called `sead`"),
+        (
+            "node",
+            "node --config typo.toml",
+            "no setting called `sead`",
+        ),
         ("node", "node --config range.toml", "--row-cache-mib"),
-        ("node", "node --config missing.toml", "cannot use the config file missing.toml"),
+        (
+            "node",
+            "node --config missing.toml",
+            "cannot use the config file missing.toml",
+        ),
     ] {
         fails(&mut cartwheel(dir, &NODE.replace(right, wrong)), complaint);
         assert!(!dir.join("data").exists());
@@ -189,21 +269,42 @@ fn wrong_settings_are_explained_and_change_nothing() -> Result<()> {
 fn a_flag_wins_over_a_variable_and_that_over_the_file() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let dir = dir.path();
-    succeeds(&mut cartwheel(dir, "init --datacenters east,central,west cluster.toml"));
+    succeeds(&mut cartwheel(
+        dir,
+        "init --datacenters east,central,west cluster.toml",
+    ));
     fs::write(
         dir.join("node.toml"),
         "cluster = 'cluster.toml'\nname = 'from-file'\ndc = 'east'\ndata_dir = 'data'\nlog-format = 'json'\n\
          peer-addr = '0.0.0.0:0'\nhttp-addr = '127.0.0.1:0'\nseed = ['localhost:1', '127.0.0.1:2']\n\
          stop-with-stdin = true\nno-pacing = false\nrow-cache-mib = 8",
     )?;
-    let variables =
-        [("CARTWHEEL_CONFIG", "node.toml"), ("CARTWHEEL_NAME", "from-env"), ("CARTWHEEL_DC", "central")];
+    let variables = [
+        ("CARTWHEEL_CONFIG", "node.toml"),
+        ("CARTWHEEL_NAME", "from-env"),
+        ("CARTWHEEL_DC", "central"),
+    ];
     let log = succeeds(cartwheel(dir, "node --dc west").envs(variables));
 
-    let lines = log.lines().map(serde_json::from_str).collect::<Result<Vec<serde_json::Value>, _>>()?;
-    let start = lines.iter().find(|line| line["message"] == "starting").unwrap();
-    assert_eq!((&start["name"], &start["dc"]), (&json!("from-env"), &json!("west")));
-    assert!(start["peer_addr"].as_str().unwrap().starts_with("127.0.0.1:"), "the IP that reaches a seed");
+    let lines = log
+        .lines()
+        .map(serde_json::from_str)
+        .collect::<Result<Vec<serde_json::Value>, _>>()?;
+    let start = lines
+        .iter()
+        .find(|line| line["message"] == "starting")
+        .unwrap();
+    assert_eq!(
+        (&start["name"], &start["dc"]),
+        (&json!("from-env"), &json!("west"))
+    );
+    assert!(
+        start["peer_addr"]
+            .as_str()
+            .unwrap()
+            .starts_with("127.0.0.1:"),
+        "the IP that reaches a seed"
+    );
     Ok(())
 }
 
@@ -211,11 +312,17 @@ fn a_flag_wins_over_a_variable_and_that_over_the_file() -> Result<()> {
 fn a_data_directory_serves_one_node_of_one_cluster() -> Result<()> {
     let mut cluster = three_nodes()?;
     cluster.client("east-1").add("ada", "mug", 2)?.json()?;
-    let (dir, intruder) = (cluster.dir().to_owned(), NODE.replace("--data-dir data", "--data-dir east-1"));
+    let (dir, intruder) = (
+        cluster.dir().to_owned(),
+        NODE.replace("--data-dir data", "--data-dir east-1"),
+    );
     fails(&mut cartwheel(&dir, &intruder), "is in use by another node");
 
     assert!(cluster.stop("east-1")?.success());
-    succeeds(&mut cartwheel(&dir, "init --datacenters east,central,west other.toml"));
+    succeeds(&mut cartwheel(
+        &dir,
+        "init --datacenters east,central,west other.toml",
+    ));
     fails(
         &mut cartwheel(&dir, &intruder.replace("cluster.toml", "other.toml")),
         "belongs to another cluster",
@@ -226,11 +333,17 @@ fn a_data_directory_serves_one_node_of_one_cluster() -> Result<()> {
     );
 
     write_with_fewer_partitions(&cluster, "edited.toml")?;
-    fails(&mut cartwheel(&dir, &intruder.replace("cluster.toml", "edited.toml")), "with 16384 partitions");
+    fails(
+        &mut cartwheel(&dir, &intruder.replace("cluster.toml", "edited.toml")),
+        "with 16384 partitions",
+    );
 
     cluster.restart("east-1")?;
     cluster.settle()?;
-    assert_eq!(cluster.client("east-1").cart("ada")?.json()?["items"], json!({"mug": 2}));
+    assert_eq!(
+        cluster.client("east-1").cart("ada")?.json()?["items"],
+        json!({"mug": 2})
+    );
     Ok(())
 }
 
@@ -244,7 +357,10 @@ fn a_log_that_nobody_reads_holds_nothing_up() -> Result<()> {
     log.set_nonblocking(false)?;
 
     let words = cluster.command("east-1");
-    let mut node = Command::new(&words[0]).args(&words[1..]).stderr(OwnedFd::from(log)).spawn()?;
+    let mut node = Command::new(&words[0])
+        .args(&words[1..])
+        .stderr(OwnedFd::from(log))
+        .spawn()?;
     let saved = wait_for("a write", Duration::from_secs(30), || {
         cluster.client("east-1").add("ada?w=3", "mug", 1)?.json()
     });
@@ -256,13 +372,19 @@ fn a_log_that_nobody_reads_holds_nothing_up() -> Result<()> {
 #[test]
 fn another_clusters_node_and_garbage_get_nowhere() -> Result<()> {
     let mut cluster = three_nodes()?;
-    succeeds(&mut cartwheel(cluster.dir(), "init --datacenters east,central,west other.toml"));
+    succeeds(&mut cartwheel(
+        cluster.dir(),
+        "init --datacenters east,central,west other.toml",
+    ));
     expect_outsider_refused(&mut cluster, "other.toml")?;
 
     let (udp, mut silent) = (UdpSocket::bind("127.0.0.1:0")?, Vec::new());
-    for (round, node) in (0..100_u8).flat_map(|round| cluster.nodes().map(move |node| (round, node))) {
-        let garbage: Vec<u8> =
-            (0..usize::from(round) * 40).map(|n| (n as u8).wrapping_mul(round) ^ 1).collect();
+    for (round, node) in
+        (0..100_u8).flat_map(|round| cluster.nodes().map(move |node| (round, node)))
+    {
+        let garbage: Vec<u8> = (0..usize::from(round) * 40)
+            .map(|n| (n as u8).wrapping_mul(round) ^ 1)
+            .collect();
         udp.send_to(&garbage, node.peer_addr)?;
         TcpStream::connect(node.peer_addr)?.write_all(&garbage)?;
         silent.push(TcpStream::connect(node.peer_addr)?);
@@ -272,7 +394,8 @@ fn another_clusters_node_and_garbage_get_nowhere() -> Result<()> {
 }
 
 #[test]
-fn the_secret_rotates_with_no_write_refused_and_contexts_last_until_their_key_is_retired() -> Result<()> {
+fn the_secret_rotates_with_no_write_refused_and_contexts_last_until_their_key_is_retired()
+-> Result<()> {
     let mut cluster = three_nodes()?;
     let before = fs::read_to_string(cluster.cluster_file())?;
     fs::write(cluster.dir().join("before.toml"), &before)?;
@@ -284,17 +407,34 @@ fn the_secret_rotates_with_no_write_refused_and_contexts_last_until_their_key_is
     };
     let status_with = |cluster: &Cluster, name: &str, context: &serde_json::Value| {
         anyhow::Ok(
-            cluster.client(name).change("ada", context, json!({"op": "remove", "item": "pen"}))?.status,
+            cluster
+                .client(name)
+                .change("ada", context, json!({"op": "remove", "item": "pen"}))?
+                .status,
         )
     };
 
-    fails(&mut cartwheel(cluster.dir(), "secret retire cluster.toml"), "run `cartwheel secret use` first");
+    fails(
+        &mut cartwheel(cluster.dir(), "secret retire cluster.toml"),
+        "run `cartwheel secret use` first",
+    );
     for (done, step) in ["add", "use", "retire"].into_iter().enumerate() {
-        succeeds(&mut cartwheel(cluster.dir(), &format!("secret {step} cluster.toml")));
+        succeeds(&mut cartwheel(
+            cluster.dir(),
+            &format!("secret {step} cluster.toml"),
+        ));
         for name in cluster.names() {
-            kill(Pid::from_raw(cluster.node(&name).pid().unwrap() as i32), Signal::SIGHUP)?;
+            kill(
+                Pid::from_raw(cluster.node(&name).pid().unwrap() as i32),
+                Signal::SIGHUP,
+            )?;
             cluster.wait_for("the node to read the file", |cluster| {
-                ensure!(log_of(cluster, &name).matches("read the cluster's secrets again").count() > done);
+                ensure!(
+                    log_of(cluster, &name)
+                        .matches("read the cluster's secrets again")
+                        .count()
+                        > done
+                );
                 Ok(())
             })?;
             everyone_confirms(&cluster)?;
@@ -309,7 +449,10 @@ fn the_secret_rotates_with_no_write_refused_and_contexts_last_until_their_key_is
                     );
                 }
             }
-            assert_eq!(status_with(&cluster, &name, &context)?, if step == "retire" { 400 } else { 200 });
+            assert_eq!(
+                status_with(&cluster, &name, &context)?,
+                if step == "retire" { 400 } else { 200 }
+            );
         }
     }
     expect_outsider_refused(&mut cluster, "before.toml")?;
@@ -317,12 +460,22 @@ fn the_secret_rotates_with_no_write_refused_and_contexts_last_until_their_key_is
     let context = read(&cluster, "east-1")?;
     cluster.stop("west-1")?;
     cluster.restart("west-1")?;
-    cluster.client("west-1").change("ada", &context, json!({"op": "clear"}))?.json()?;
-    assert_eq!(cluster.client("east-1").cart("ada")?.json()?["items"], json!({}));
+    cluster
+        .client("west-1")
+        .change("ada", &context, json!({"op": "clear"}))?
+        .json()?;
+    assert_eq!(
+        cluster.client("east-1").cart("ada")?.json()?["items"],
+        json!({})
+    );
 
     let files = before + &fs::read_to_string(cluster.cluster_file())?;
     let keys: Vec<_> = files.split('"').filter(|word| word.len() == 44).collect();
-    let logs: String = cluster.names().iter().map(|name| log_of(&cluster, name)).collect();
+    let logs: String = cluster
+        .names()
+        .iter()
+        .map(|name| log_of(&cluster, name))
+        .collect();
     assert!(keys.len() == 8 && !keys.iter().any(|key| logs.contains(key)));
     Ok(())
 }
@@ -331,7 +484,11 @@ fn link_resets(cluster: &Cluster) -> Result<f64> {
     cluster
         .names()
         .iter()
-        .map(|name| cluster.client(name).metric("cartwheel_peer_link_resets_total", &[]))
+        .map(|name| {
+            cluster
+                .client(name)
+                .metric("cartwheel_peer_link_resets_total", &[])
+        })
         .sum()
 }
 
@@ -339,7 +496,11 @@ fn link_resets(cluster: &Cluster) -> Result<f64> {
 fn a_short_pause_resets_no_link() -> Result<()> {
     let mut cluster = three_nodes()?;
     everyone_confirms(&cluster)?;
-    let pauses = |cluster: &Cluster| cluster.client("east-1").metric("cartwheel_pauses_total", &[]);
+    let pauses = |cluster: &Cluster| {
+        cluster
+            .client("east-1")
+            .metric("cartwheel_pauses_total", &[])
+    };
     let (resets_before, pauses_before) = (link_resets(&cluster)?, pauses(&cluster)?);
     cluster.pause("east-1")?;
     std::thread::sleep(Duration::from_millis(600));
@@ -357,7 +518,12 @@ fn many_large_reads_at_once_reset_no_link() -> Result<()> {
     for key in 0..200 {
         cluster
             .client("east-1")
-            .send("PUT", &format!("/v1/objects/{key}?w=3"), &[], &vec![7; 1 << 20])?
+            .send(
+                "PUT",
+                &format!("/v1/objects/{key}?w=3"),
+                &[],
+                &vec![7; 1 << 20],
+            )?
             .json()?;
     }
     let before = link_resets(&cluster)?;

@@ -14,8 +14,11 @@ static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
 fn run(command: &str) {
     let _turn = ONE_AT_A_TIME.lock();
     let words = ["scenario"].into_iter().chain(command.split_whitespace());
-    let scenario =
-        Scenario::parse_from(words.chain(["--unpinned", "--binary", env!("CARGO_BIN_EXE_cartwheel")]));
+    let scenario = Scenario::parse_from(words.chain([
+        "--unpinned",
+        "--binary",
+        env!("CARGO_BIN_EXE_cartwheel"),
+    ]));
     scenario.run().unwrap();
 }
 
@@ -31,7 +34,9 @@ fn the_other_drivers_get_right_answers_and_fail_over() {
 
 #[test]
 fn a_data_center_rejoins_for_three_times_the_size_of_what_changed() {
-    run("rejoin --partitions 32 --carts 1500 --rate 2000 --before 1 --outage 9 --after 1 --leeway 1.25");
+    run(
+        "rejoin --partitions 32 --carts 1500 --rate 2000 --before 1 --outage 9 --after 1 --leeway 1.25",
+    );
 }
 
 #[test]
@@ -43,7 +48,9 @@ fn a_hot_cart_stays_small_through_a_split_and_its_issuers_death() {
 
 #[test]
 fn a_hot_object_keeps_few_siblings_or_all_of_them() {
-    run("hot-object --nodes-per-dc 1 --links none --partitions 64 --clients 8 --rounds 30 --blind-puts 3000");
+    run(
+        "hot-object --nodes-per-dc 1 --links none --partitions 64 --clients 8 --rounds 30 --blind-puts 3000",
+    );
 }
 
 #[test]
@@ -68,6 +75,8 @@ fn carts_that_were_loaded_in_bulk_are_served_through_a_kill_and_a_salvage() {
 
 #[test]
 fn mirrored_nodes_found_a_cluster_take_a_join_and_a_leave_and_serve_a_load() {
-    run("many-nodes --nodes-per-dc 2 --links none --partitions 64 --idle 1 --rate 500 \
-         --warm-up 0 --seconds 2 --carts 1000");
+    run(
+        "many-nodes --nodes-per-dc 2 --links none --partitions 64 --idle 1 --rate 500 \
+         --warm-up 0 --seconds 2 --carts 1000",
+    );
 }

@@ -86,10 +86,16 @@ impl Aliases {
         put(out, self.0.len() as u64);
         let mut last: &[Span] = &[];
         for alias in &self.0 {
-            let has_same_lanes = alias.iter().map(|span| span.lane).eq(last.iter().map(|span| span.lane));
+            let has_same_lanes = alias
+                .iter()
+                .map(|span| span.lane)
+                .eq(last.iter().map(|span| span.lane));
             put(out, alias[0].units() << 1 | u64::from(has_same_lanes));
             if has_same_lanes {
-                alias.iter().zip(last).for_each(|(span, last)| put(out, zigzag(last.end, span.start)));
+                alias
+                    .iter()
+                    .zip(last)
+                    .for_each(|(span, last)| put(out, zigzag(last.end, span.start)));
             } else {
                 put(out, alias.len() as u64);
                 for span in alias {
@@ -106,7 +112,11 @@ impl Aliases {
         let mut aliases = Self::default();
         for _ in 0..take(bytes)? {
             let head = take(bytes)?;
-            let span = |lane, start: u64| Span { lane, start, end: start.saturating_add(head >> 1) };
+            let span = |lane, start: u64| Span {
+                lane,
+                start,
+                end: start.saturating_add(head >> 1),
+            };
             let last = aliases.0.last().map_or(&[][..], |last| last);
             let mut alias = Alias::new();
             if head & 1 == 1 {
@@ -117,7 +127,11 @@ impl Aliases {
                 for _ in 0..take(bytes)? {
                     alias.push(span(Lane(take(bytes)?), take(bytes)?));
                 }
-                if alias.iter().map(|span| span.lane).eq(last.iter().map(|span| span.lane)) {
+                if alias
+                    .iter()
+                    .map(|span| span.lane)
+                    .eq(last.iter().map(|span| span.lane))
+                {
                     return Err(Malformed);
                 }
             }
@@ -126,17 +140,29 @@ impl Aliases {
         let is_sound = !aliases.is_empty()
             && aliases.0.iter().flatten().all(|span| span.is_valid())
             && aliases == Self::joining(aliases.0.iter());
-        if is_sound { Ok(aliases) } else { Err(Malformed) }
+        if is_sound {
+            Ok(aliases)
+        } else {
+            Err(Malformed)
+        }
     }
 }
 
 /// The step from one counter to another, small whichever way it goes.
 fn zigzag(from: u64, to: u64) -> u64 {
-    if to >= from { (to - from) << 1 } else { ((from - to) << 1) - 1 }
+    if to >= from {
+        (to - from) << 1
+    } else {
+        ((from - to) << 1) - 1
+    }
 }
 
 fn unzigzag(from: u64, step: u64) -> u64 {
-    if step & 1 == 0 { from.wrapping_add(step >> 1) } else { from.wrapping_sub(step.div_ceil(2)) }
+    if step & 1 == 0 {
+        from.wrapping_add(step >> 1)
+    } else {
+        from.wrapping_sub(step.div_ceil(2))
+    }
 }
 
 /// Numbered things, in groups that can only grow together: a union-find.
@@ -169,21 +195,28 @@ impl Groups {
 impl Row {
     /// A row that knows only that some attempts are twins. Each has one span for each of the write's needs.
     pub fn aliasing(attempts: &[&[Span]]) -> Self {
-        let [first, _, ..] = attempts else { return Self::default() };
+        let [first, _, ..] = attempts else {
+            return Self::default();
+        };
         let alias = |(need, model): (usize, &Span)| {
             let spans = attempts.iter().filter_map(|spans| spans.get(need).copied());
             spans
                 .filter(|span| span.is_valid() && model.is_valid() && span.units() == model.units())
                 .collect::<Alias>()
         };
-        Self { aliases: Aliases::joining(first.iter().enumerate().map(alias)), ..Self::default() }
+        Self {
+            aliases: Aliases::joining(first.iter().enumerate().map(alias)),
+            ..Self::default()
+        }
     }
 
     /// The live spans that do not count, because an earlier twin is live too. Each lies within one run. They are not
     /// in order.
     pub(crate) fn duplicate_spans(&self) -> impl Iterator<Item = Span> {
-        let is_live =
-            |span: &Span| self.state_within(*span).is_some_and(|state| self.stage(state) == Stage::Live);
+        let is_live = |span: &Span| {
+            self.state_within(*span)
+                .is_some_and(|state| self.stage(state) == Stage::Live)
+        };
         let slices = self.aliases.iter().flat_map(|alias| self.slices_of(alias));
         slices.flat_map(move |slice| slice.into_iter().filter(is_live).skip(1))
     }
@@ -191,7 +224,10 @@ impl Row {
     /// This row as if it had not seen its duplicates.
     #[must_use]
     pub fn without_duplicates(&self) -> Self {
-        Self { aliases: self.aliases.clone(), ..self.without(&Self::killing(self.duplicate_spans())) }
+        Self {
+            aliases: self.aliases.clone(),
+            ..self.without(&Self::killing(self.duplicate_spans()))
+        }
     }
 
     /// Every span that has an alias, seen or not.
@@ -214,22 +250,32 @@ impl Row {
             self = self.merge(&Self::merge_all(&mut endings));
             // One pass is enough, unless some aliased spans overlap, as only dots that were issued twice can.
             // Following those dot by dot could take a pass for each dot, so such an alias ends whole.
-            let tangled = aliases.iter().filter(|alias| self.has_half_ended_pair(alias));
-            endings = tangled.map(|alias| Self::killing(alias.iter().copied())).collect();
+            let tangled = aliases
+                .iter()
+                .filter(|alias| self.has_half_ended_pair(alias));
+            endings = tangled
+                .map(|alias| Self::killing(alias.iter().copied()))
+                .collect();
         }
         aliases.0.retain(|alias| !self.has_wholly_ended(alias));
         Self { aliases, ..self }
     }
 
     pub(crate) fn has_unburied_aliases(&self) -> bool {
-        let mut touched = self.aliases.iter().filter(|alias| self.end_of(alias).is_some());
+        let mut touched = self
+            .aliases
+            .iter()
+            .filter(|alias| self.end_of(alias).is_some());
         touched.any(|alias| self.has_half_ended_pair(alias) || self.has_wholly_ended(alias))
     }
 
     /// Whether `other` has no alias that would change this row.
     pub(crate) fn covers_aliases_of(&self, other: &Self) -> bool {
         other.aliases.is_empty()
-            || self.merge(&Self { aliases: other.aliases.clone(), ..Self::default() }) == *self
+            || self.merge(&Self {
+                aliases: other.aliases.clone(),
+                ..Self::default()
+            }) == *self
     }
 
     /// Cuts an alias into shorter ones, in each of which every span is wholly unseen or within one run.
@@ -246,7 +292,13 @@ impl Row {
                 1 => 1,
                 _ => rest.iter().map(dots_in_first_state).min()?,
             };
-            let slice = rest.iter().map(|span| Span { end: span.start + length, ..*span }).collect();
+            let slice = rest
+                .iter()
+                .map(|span| Span {
+                    end: span.start + length,
+                    ..*span
+                })
+                .collect();
             rest.iter_mut().for_each(|span| span.start += length);
             Some(slice)
         })
@@ -266,18 +318,25 @@ impl Row {
 
     /// Whether a dot of an alias has ended, and one of its twins has not.
     fn has_half_ended_pair(&self, alias: &[Span]) -> bool {
-        self.slices_of(alias).any(|slice| self.endings_of(slice).next().is_some())
+        self.slices_of(alias)
+            .any(|slice| self.endings_of(slice).next().is_some())
     }
 
     /// Whether each dot of an alias has ended, or has a twin that has.
     fn has_wholly_ended(&self, alias: &[Span]) -> bool {
-        self.slices_of(alias).all(|slice| self.end_of(&slice).is_some())
+        self.slices_of(alias)
+            .all(|slice| self.end_of(&slice).is_some())
     }
 
     /// The furthest state of any of these dots that have ended.
     fn end_of(&self, spans: &[Span]) -> Option<State> {
-        let states = spans.iter().flat_map(|span| self.runs_within(*span)).map(|run| run.state);
-        states.filter(|state| self.stage(*state) > Stage::Live).max()
+        let states = spans
+            .iter()
+            .flat_map(|span| self.runs_within(*span))
+            .map(|run| run.state);
+        states
+            .filter(|state| self.stage(*state) > Stage::Live)
+            .max()
     }
 
     /// The state of the first dot in `span` that this row has seen.
@@ -286,7 +345,11 @@ impl Row {
     }
 
     fn runs_within(&self, span: Span) -> impl Iterator<Item = &Run> {
-        let first = self.runs.partition_point(|run| run.span.bound() <= span.first());
-        self.runs[first..].iter().take_while(move |run| run.span.first() < span.bound())
+        let first = self
+            .runs
+            .partition_point(|run| run.span.bound() <= span.first());
+        self.runs[first..]
+            .iter()
+            .take_while(move |run| run.span.first() < span.bound())
     }
 }

@@ -23,7 +23,11 @@ pub enum Change {
     Set { field: Field, value: Bytes },
     /// Takes out `quantity` added units: first those that the same request adds, and then the dots in `seen`.
     /// They become superseded in `field`. [`Row::lowering`] makes one for a client.
-    Lower { field: Field, quantity: u32, seen: Vec<Span> },
+    Lower {
+        field: Field,
+        quantity: u32,
+        seen: Vec<Span>,
+    },
     /// Takes out what the context saw in the field.
     Remove { field: Field },
     /// Takes out all that the context saw.
@@ -35,7 +39,10 @@ pub enum Change {
 impl Change {
     /// A `set` to a whole number.
     pub fn assigning_number(field: Field, number: i64) -> Self {
-        Self::Set { field, value: number.to_string().into() }
+        Self::Set {
+            field,
+            value: number.to_string().into(),
+        }
     }
 }
 
@@ -60,7 +67,8 @@ pub struct Allocation {
 impl Allocation {
     /// Whether an allocation that came from outside can be used for these needs.
     pub fn meets(&self, needs: &[Need]) -> bool {
-        let fits = |(span, need): (&Span, &Need)| span.is_valid() && span.units() == need.dots.into();
+        let fits =
+            |(span, need): (&Span, &Need)| span.is_valid() && span.units() == need.dots.into();
         self.spans.len() == needs.len() && self.spans.iter().zip(needs).all(fits)
     }
 }
@@ -102,7 +110,11 @@ impl Plan {
                 let effect = self.effect_on(field);
                 effect.added = effect.added.saturating_add(quantity);
             }
-            Change::Lower { field, quantity, seen } => {
+            Change::Lower {
+                field,
+                quantity,
+                seen,
+            } => {
                 let effect = self.effect_on(field);
                 effect.lowered_by += u64::from(quantity.saturating_sub(effect.added));
                 effect.added = effect.added.saturating_sub(quantity);
@@ -110,7 +122,12 @@ impl Plan {
             }
             Change::Set { field, value } => self.effect_on(field).replace_with(Some(value)),
             Change::Remove { field } => self.effect_on(field).replace_with(None),
-            Change::Clear => *self = Self { clears: true, ..Self::default() },
+            Change::Clear => {
+                *self = Self {
+                    clears: true,
+                    ..Self::default()
+                }
+            }
             Change::Graft(graft) => self.graft = Some(graft),
         }
     }
@@ -122,25 +139,51 @@ impl Plan {
 
     /// What the plan does to a field, if it names it.
     pub(crate) fn effect(&self, field: &[u8]) -> Option<&Effect> {
-        let place = self.effects.binary_search_by(|effect| effect.field[..].cmp(field));
+        let place = self
+            .effects
+            .binary_search_by(|effect| effect.field[..].cmp(field));
         place.ok().map(|place| &self.effects[place])
     }
 
     fn effect_on(&mut self, field: Field) -> &mut Effect {
         let place = self.effects.partition_point(|effect| effect.field < field);
-        if self.effects.get(place).is_none_or(|effect| effect.field != field) {
-            self.effects.insert(place, Effect { field, ..Effect::default() });
+        if self
+            .effects
+            .get(place)
+            .is_none_or(|effect| effect.field != field)
+        {
+            self.effects.insert(
+                place,
+                Effect {
+                    field,
+                    ..Effect::default()
+                },
+            );
         }
         &mut self.effects[place]
     }
 
     pub fn needs(&self) -> impl Iterator<Item = Need> {
-        self.effects.iter().flat_map(|Effect { field, assigned, added, .. }| {
-            let need = |dots, value_bytes| Need { field: field.clone(), dots, value_bytes };
-            let assignment =
-                assigned.as_ref().map(|value| need(1, value.len().try_into().unwrap_or(u32::MAX)));
-            assignment.into_iter().chain((*added > 0).then(|| need(*added, 0)))
-        })
+        self.effects.iter().flat_map(
+            |Effect {
+                 field,
+                 assigned,
+                 added,
+                 ..
+             }| {
+                let need = |dots, value_bytes| Need {
+                    field: field.clone(),
+                    dots,
+                    value_bytes,
+                };
+                let assignment = assigned
+                    .as_ref()
+                    .map(|value| need(1, value.len().try_into().unwrap_or(u32::MAX)));
+                assignment
+                    .into_iter()
+                    .chain((*added > 0).then(|| need(*added, 0)))
+            },
+        )
     }
 
     /// Whether the plan removes what was seen of every field that it does not name.
@@ -155,13 +198,18 @@ impl Plan {
 
     /// The fields in which the plan removes what was seen, and adds nothing.
     pub fn removed_fields(&self) -> impl Iterator<Item = &Field> {
-        let removes = |effect: &&Effect| effect.replaces && effect.assigned.is_none() && effect.added == 0;
-        self.effects.iter().filter(removes).map(|effect| &effect.field)
+        let removes =
+            |effect: &&Effect| effect.replaces && effect.assigned.is_none() && effect.added == 0;
+        self.effects
+            .iter()
+            .filter(removes)
+            .map(|effect| &effect.field)
     }
 
     /// About how many bytes of fields and values the plan's delta will have.
     pub fn bytes(&self) -> usize {
-        let bytes_of = |effect: &Effect| effect.field.len() + effect.assigned.as_ref().map_or(0, Bytes::len);
+        let bytes_of =
+            |effect: &Effect| effect.field.len() + effect.assigned.as_ref().map_or(0, Bytes::len);
         self.effects.iter().map(bytes_of).sum::<usize>()
             + self.graft.as_deref().map_or(0, Row::cart_bytes_at_most)
     }
@@ -171,12 +219,22 @@ impl Plan {
         let mut spans = allocation.spans.iter().copied();
         let mut next_span = || spans.next().expect("there is a span for each need");
         let mut parts = SmallVec::<[Row; 2]>::new();
-        for Effect { field, assigned, added, lowered, .. } in &self.effects {
+        for Effect {
+            field,
+            assigned,
+            added,
+            lowered,
+            ..
+        } in &self.effects
+        {
             parts.extend(lowered.iter().map(|span| Row::superseding(field, *span)));
             if let Some(value) = assigned {
                 parts.push(Row::assigning(
                     field,
-                    Assignment { timestamp: allocation.timestamp, value },
+                    Assignment {
+                        timestamp: allocation.timestamp,
+                        value,
+                    },
                     next_span(),
                 ));
             }
@@ -185,7 +243,10 @@ impl Plan {
             }
         }
         parts.extend(self.graft.as_deref().cloned());
-        let fates = self.effects.iter().filter_map(|effect| Some((&effect.field[..], effect.fate()?)));
+        let fates = self
+            .effects
+            .iter()
+            .filter_map(|effect| Some((&effect.field[..], effect.fate()?)));
         parts.extend(context.map(|seen| seen.ending(fates, self.clears)));
         Row::merge_all(&mut parts)
     }
@@ -193,12 +254,21 @@ impl Plan {
 
 impl Effect {
     fn fate(&self) -> Option<Fate> {
-        self.replaces.then_some(if self.assigned.is_some() { Fate::Assigned } else { Fate::Removed })
+        self.replaces.then_some(if self.assigned.is_some() {
+            Fate::Assigned
+        } else {
+            Fate::Removed
+        })
     }
 
     /// Replaces the field. That also cancels this request's earlier changes to it, which nobody can have seen.
     fn replace_with(&mut self, value: Option<Bytes>) {
         let field = std::mem::take(&mut self.field);
-        *self = Self { field, replaces: true, assigned: value, ..Self::default() };
+        *self = Self {
+            field,
+            replaces: true,
+            assigned: value,
+            ..Self::default()
+        };
     }
 }

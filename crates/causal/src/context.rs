@@ -35,17 +35,25 @@ impl Context {
             .fields(0..row.labels.len())
             .for_each(|(field, states)| fields.push((short_name(field), states)));
         // The row's fields are in order, but their hashes are not.
-        if fields.iter().any(|(name, _)| name.len() == HASHED_FIELD_BYTES) {
+        if fields
+            .iter()
+            .any(|(name, _)| name.len() == HASHED_FIELD_BYTES)
+        {
             fields.sort_unstable_by(|(a, _), (b, _)| a.cmp(b));
         }
         let mut renumbered = SmallVec::<[State; 32]>::from_elem(0, row.labels.len());
         for (new_state, (_, states)) in (0..).zip(&fields) {
             renumbered[states.clone()].fill(new_state);
         }
-        let renumber =
-            |run: &Run| Run { state: renumbered.get(run.state as usize).copied().unwrap_or(DEAD), ..*run };
+        let renumber = |run: &Run| Run {
+            state: renumbered.get(run.state as usize).copied().unwrap_or(DEAD),
+            ..*run
+        };
         let labels = Labels::of_fields(fields.iter().map(|(name, _)| &name[..]));
-        Self(Row::joining(labels, row.runs.iter().map(renumber).collect()))
+        Self(Row::joining(
+            labels,
+            row.runs.iter().map(renumber).collect(),
+        ))
     }
 
     /// The context of the same client, once it knows of `news` too.
@@ -61,7 +69,10 @@ impl Context {
 
     /// Whether anything that was seen in a field is live or superseded.
     pub fn has_field(&self, field: &[u8]) -> bool {
-        self.0.labels.state_of(Label::units(&short_name(field))).is_some()
+        self.0
+            .labels
+            .state_of(Label::units(&short_name(field)))
+            .is_some()
     }
 
     /// How many fields have something live or superseded.
@@ -83,11 +94,18 @@ impl Context {
 
     /// The row that ends the dots which a write replaces. `fates` are in the order of their fields, and `clears`
     /// says whether all other fields are removed.
-    pub(crate) fn ending<'a>(&self, fates: impl Iterator<Item = (&'a [u8], Fate)>, clears: bool) -> Row {
-        let mut new_states = SmallVec::<[_; 16]>::from_elem(clears.then_some(DEAD), self.0.labels.len());
+    pub(crate) fn ending<'a>(
+        &self,
+        fates: impl Iterator<Item = (&'a [u8], Fate)>,
+        clears: bool,
+    ) -> Row {
+        let mut new_states =
+            SmallVec::<[_; 16]>::from_elem(clears.then_some(DEAD), self.0.labels.len());
         let mut labels = SmallVec::<[Label; 1]>::new();
         for (field, fate) in fates {
-            let Some(state) = self.0.labels.state_of(Label::units(&short_name(field))) else { continue };
+            let Some(state) = self.0.labels.state_of(Label::units(&short_name(field))) else {
+                continue;
+            };
             new_states[state as usize] = Some(match fate {
                 Fate::Removed => DEAD,
                 Fate::Assigned => {
@@ -96,8 +114,18 @@ impl Context {
                 }
             });
         }
-        let new_state = |run: &Run| new_states.get(run.state as usize).copied().unwrap_or(Some(DEAD));
-        let runs = self.0.runs.iter().filter_map(|run| Some(Run { state: new_state(run)?, ..*run }));
+        let new_state = |run: &Run| {
+            new_states
+                .get(run.state as usize)
+                .copied()
+                .unwrap_or(Some(DEAD))
+        };
+        let runs = self.0.runs.iter().filter_map(|run| {
+            Some(Run {
+                state: new_state(run)?,
+                ..*run
+            })
+        });
         Row::tidy(Labels::of_sorted(labels.iter().copied()), runs.collect())
     }
 }
@@ -113,6 +141,8 @@ pub(crate) enum Fate {
 fn short_name(field: &[u8]) -> Cow<'_, [u8]> {
     match field.len() {
         ..HASHED_FIELD_BYTES => field.into(),
-        _ => blake3::hash(field).as_bytes()[..HASHED_FIELD_BYTES].to_vec().into(),
+        _ => blake3::hash(field).as_bytes()[..HASHED_FIELD_BYTES]
+            .to_vec()
+            .into(),
     }
 }

@@ -46,7 +46,10 @@ pub struct Dot {
 }
 
 impl Dot {
-    pub const FIRST: Self = Self { lane: Lane(0), counter: 0 };
+    pub const FIRST: Self = Self {
+        lane: Lane(0),
+        counter: 0,
+    };
 
     /// Bytes that sort as dots do.
     pub fn to_bytes(self) -> [u8; 16] {
@@ -55,7 +58,10 @@ impl Dot {
 
     pub fn from_bytes(bytes: [u8; 16]) -> Self {
         let number = u128::from_be_bytes(bytes);
-        Self { lane: Lane((number >> 64) as u64), counter: number as u64 }
+        Self {
+            lane: Lane((number >> 64) as u64),
+            counter: number as u64,
+        }
     }
 }
 
@@ -82,16 +88,25 @@ impl Span {
     }
 
     pub fn first(self) -> Dot {
-        Dot { lane: self.lane, counter: self.start }
+        Dot {
+            lane: self.lane,
+            counter: self.start,
+        }
     }
 
     /// The dot just past the last.
     pub fn bound(self) -> Dot {
-        Dot { lane: self.lane, counter: self.end }
+        Dot {
+            lane: self.lane,
+            counter: self.end,
+        }
     }
 
     pub fn dots(self) -> impl Iterator<Item = Dot> {
-        (self.start..self.end).map(move |counter| Dot { lane: self.lane, counter })
+        (self.start..self.end).map(move |counter| Dot {
+            lane: self.lane,
+            counter,
+        })
     }
 
     /// The part that lies at or after `from` and before `until`, if any does.

@@ -19,7 +19,11 @@ use crate::{Lane, Row, Span};
 
 const HAS_GAP: u64 = 1;
 const HAS_LANE_STEP: u64 = 2;
-const NOWHERE: Span = Span { lane: Lane(0), start: 0, end: 0 };
+const NOWHERE: Span = Span {
+    lane: Lane(0),
+    start: 0,
+    end: 0,
+};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("these bytes are not a row")]
@@ -31,7 +35,10 @@ impl Row {
             return Vec::new();
         }
         let mut out = Vec::with_capacity(self.labels.encoded().len() + 4 * self.runs.len() + 32);
-        put(&mut out, (self.labels.len() as u64) << 1 | u64::from(!self.aliases.is_empty()));
+        put(
+            &mut out,
+            (self.labels.len() as u64) << 1 | u64::from(!self.aliases.is_empty()),
+        );
         out.extend_from_slice(self.labels.encoded());
         if !self.aliases.is_empty() {
             self.aliases.encode(&mut out);
@@ -39,8 +46,13 @@ impl Row {
         let mut last = NOWHERE;
         for &Run { span, state } in &self.runs {
             let lane_step = span.lane.0 - last.lane.0;
-            let gap = if lane_step == 0 { span.start - last.end } else { span.start };
-            let flags = if lane_step > 0 { HAS_LANE_STEP } else { 0 } | if gap > 0 { HAS_GAP } else { 0 };
+            let gap = if lane_step == 0 {
+                span.start - last.end
+            } else {
+                span.start
+            };
+            let flags =
+                if lane_step > 0 { HAS_LANE_STEP } else { 0 } | if gap > 0 { HAS_GAP } else { 0 };
             put(&mut out, u64::from(state.wrapping_add(1)) << 2 | flags);
             if lane_step > 0 {
                 put(&mut out, lane_step);
@@ -60,7 +72,11 @@ impl Row {
         }
         let head = take(&mut bytes)?;
         let labels = Labels::decode(head >> 1, &mut bytes)?;
-        let aliases = if head & 1 == 1 { Aliases::decode(&mut bytes)? } else { Aliases::default() };
+        let aliases = if head & 1 == 1 {
+            Aliases::decode(&mut bytes)?
+        } else {
+            Aliases::default()
+        };
         let mut in_use = smallvec::SmallVec::<[bool; 64]>::from_elem(false, labels.len());
         let mut runs: Vec<Run> = Vec::with_capacity(bytes.len() / 2);
         while !bytes.is_empty() {
@@ -68,15 +84,18 @@ impl Row {
             if run.state != DEAD {
                 *in_use.get_mut(run.state as usize).ok_or(Malformed)? = true;
             }
-            if runs
-                .last()
-                .is_some_and(|last| last.state == run.state && last.span.bound() == run.span.first())
-            {
+            if runs.last().is_some_and(|last| {
+                last.state == run.state && last.span.bound() == run.span.first()
+            }) {
                 return Err(Malformed);
             }
             runs.push(run);
         }
-        let row = Self { labels, runs, aliases };
+        let row = Self {
+            labels,
+            runs,
+            aliases,
+        };
         if row.is_empty() || in_use.contains(&false) || row.has_unburied_aliases() {
             return Err(Malformed);
         }
@@ -87,7 +106,9 @@ impl Row {
 #[inline(always)]
 fn take_run(bytes: &mut &[u8], last: Span) -> Result<Run, Malformed> {
     let head = take(bytes)?;
-    let state = State::try_from(head >> 2).map_err(|_| Malformed)?.wrapping_sub(1);
+    let state = State::try_from(head >> 2)
+        .map_err(|_| Malformed)?
+        .wrapping_sub(1);
     let (mut lane, mut start) = (last.lane, last.end);
     if head & HAS_LANE_STEP != 0 {
         (lane, start) = (Lane(advance(bytes, lane.0)?), 0);
@@ -95,14 +116,24 @@ fn take_run(bytes: &mut &[u8], last: Span) -> Result<Run, Malformed> {
     if head & HAS_GAP != 0 {
         start = advance(bytes, start)?;
     }
-    let span = Span { lane, start, end: advance(bytes, start)? };
-    if span.is_valid() { Ok(Run { span, state }) } else { Err(Malformed) }
+    let span = Span {
+        lane,
+        start,
+        end: advance(bytes, start)?,
+    };
+    if span.is_valid() {
+        Ok(Run { span, state })
+    } else {
+        Err(Malformed)
+    }
 }
 
 /// Reads a difference, which must not be zero, and adds it to the previous number.
 #[inline(always)]
 fn advance(bytes: &mut &[u8], from: u64) -> Result<u64, Malformed> {
-    from.checked_add(take(bytes)?).filter(|to| *to > from).ok_or(Malformed)
+    from.checked_add(take(bytes)?)
+        .filter(|to| *to > from)
+        .ok_or(Malformed)
 }
 
 #[inline]
@@ -133,7 +164,11 @@ fn take_long(bytes: &mut &[u8]) -> Result<u64, Malformed> {
         if byte < 0x80 {
             let is_padded = byte == 0 && shift > 0;
             let overflows = shift == 63 && byte > 1;
-            return if is_padded || overflows { Err(Malformed) } else { Ok(number) };
+            return if is_padded || overflows {
+                Err(Malformed)
+            } else {
+                Ok(number)
+            };
         }
     }
     Err(Malformed)

@@ -29,12 +29,17 @@ impl Row {
         counted
             .live_runs()
             .for_each(|(label, span)| by_field.entry(label.field).or_default().push((label, span)));
-        by_field.values().for_each(|runs| graft_line(source, runs, &mut parts));
+        by_field
+            .values()
+            .for_each(|runs| graft_line(source, runs, &mut parts));
         Self::merge_all(&mut parts)
     }
 
     fn live_runs(&self) -> impl Iterator<Item = (Label<'_>, Span)> {
-        let live = self.runs.iter().filter(|run| self.stage(run.state) == Stage::Live);
+        let live = self
+            .runs
+            .iter()
+            .filter(|run| self.stage(run.state) == Stage::Live);
         live.filter_map(|run| Some((self.labels.get(run.state)?, run.span)))
     }
 }
@@ -42,13 +47,20 @@ impl Row {
 /// Adds to `parts` the rows that bring one line, given its live runs without duplicates.
 fn graft_line(source: &[u8], runs: &[(Label, Span)], parts: &mut Vec<Row>) {
     // Concurrent sets never add up, so only the largest is brought.
-    let numbers = runs.iter().filter_map(|(label, span)| Some((number_in(*label)?, Reverse(span.first()))));
+    let numbers = runs
+        .iter()
+        .filter_map(|(label, span)| Some((number_in(*label)?, Reverse(span.first()))));
     let largest = numbers.max();
-    let added: u64 =
-        runs.iter().filter(|(label, _)| label.assignment().is_none()).map(|(_, span)| span.units()).sum();
+    let added: u64 = runs
+        .iter()
+        .filter(|(label, _)| label.assignment().is_none())
+        .map(|(_, span)| span.units())
+        .sum();
     let is_quantity = largest.is_none_or(|(number, _)| number.saturating_add_unsigned(added) > 0);
     // A line that was set to -3 and then given 5 brings 2 units.
-    let mut owed = largest.filter(|_| is_quantity).map_or(0, |(number, _)| number.min(0).unsigned_abs());
+    let mut owed = largest
+        .filter(|_| is_quantity)
+        .map_or(0, |(number, _)| number.min(0).unsigned_abs());
 
     for &(label, mut span) in runs {
         match number_in(label) {
@@ -70,7 +82,9 @@ fn graft_line(source: &[u8], runs: &[(Label, Span)], parts: &mut Vec<Row>) {
             }
             _ => {}
         }
-        let images = images(source, label, span).into_iter().filter(|image| image.is_valid());
+        let images = images(source, label, span)
+            .into_iter()
+            .filter(|image| image.is_valid());
         parts.extend(images.map(|span| Row::of_run(Labels::one(label), Run { span, state: 0 })));
     }
 }
@@ -83,13 +97,23 @@ fn number_in(label: Label) -> Option<i64> {
 fn images(source: &[u8], label: Label, span: Span) -> Vec<Span> {
     let Some(quantity @ 1..) = number_in(label) else {
         let actor = derived_actor(source, span.lane.actor().lane(0).0, None);
-        return vec![Span { lane: actor.lane(span.lane.number()), ..span }];
+        return vec![Span {
+            lane: actor.lane(span.lane.number()),
+            ..span
+        }];
     };
     // Each assigned quantity gets a lane for its units. Neighbouring dots share an actor, which encodes in fewer bytes.
     let units_of = |Dot { lane, counter }| {
-        let (block, number) = (counter / u64::from(Actor::LANES), counter % u64::from(Actor::LANES));
+        let (block, number) = (
+            counter / u64::from(Actor::LANES),
+            counter % u64::from(Actor::LANES),
+        );
         let lane = derived_actor(source, lane.0, Some(block)).lane(number as u16);
-        Span { lane, start: 0, end: quantity.unsigned_abs().min(Span::LIMIT) }
+        Span {
+            lane,
+            start: 0,
+            end: quantity.unsigned_abs().min(Span::LIMIT),
+        }
     };
     span.dots().map(units_of).collect()
 }
@@ -97,8 +121,15 @@ fn images(source: &[u8], label: Label, span: Span) -> Vec<Span> {
 /// The actor for a graft's dots, hashed from the source. It is as unlikely to equal a node's actor as two random actors are.
 fn derived_actor(source: &[u8], lane: u64, block: Option<u64>) -> Actor {
     let mut hasher = blake3::Hasher::new_derive_key("cartwheel graft");
-    hasher.update(&lane.to_le_bytes()).update(&block.unwrap_or(u64::MAX).to_le_bytes()).update(source);
+    hasher
+        .update(&lane.to_le_bytes())
+        .update(&block.unwrap_or(u64::MAX).to_le_bytes())
+        .update(source);
     Actor::from_random(u64::from_le_bytes(
-        *hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"),
+        *hasher
+            .finalize()
+            .as_bytes()
+            .first_chunk()
+            .expect("a hash has 32 bytes"),
     ))
 }

@@ -28,7 +28,9 @@ pub type Field = SmallVec<[u8; 24]>;
 
 /// Milliseconds on the wall clock of the node that took a write. It may choose which of several
 /// concurrent values is shown, and never which is kept.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Timestamp(pub u64);
 
 /// A value that a `set` gave to a field. Assignments are ordered by timestamp, and then by value.
@@ -65,7 +67,11 @@ impl PartialOrd for Label<'_> {
 /// The usual order. An empty slice may point at no memory, and a vectorised `memcmp` is very slow on such an address.
 #[inline]
 fn compare(a: &[u8], b: &[u8]) -> Ordering {
-    if a.is_empty() || b.is_empty() { a.len().cmp(&b.len()) } else { a.cmp(b) }
+    if a.is_empty() || b.is_empty() {
+        a.len().cmp(&b.len())
+    } else {
+        a.cmp(b)
+    }
 }
 
 /// What a label says of its dots.
@@ -78,16 +84,27 @@ pub(crate) enum Kind {
 
 impl<'a> Label<'a> {
     pub fn units(field: &'a [u8]) -> Self {
-        Self { field, kind: Kind::Units, assignment: &[] }
+        Self {
+            field,
+            kind: Kind::Units,
+            assignment: &[],
+        }
     }
 
     pub fn superseded(field: &'a [u8]) -> Self {
-        Self { field, kind: Kind::Superseded, assignment: &[] }
+        Self {
+            field,
+            kind: Kind::Superseded,
+            assignment: &[],
+        }
     }
 
     pub fn assignment(self) -> Option<Assignment<'a>> {
         let mut value = self.assignment;
-        take(&mut value).ok().map(|millis| Assignment { timestamp: Timestamp(millis), value })
+        take(&mut value).ok().map(|millis| Assignment {
+            timestamp: Timestamp(millis),
+            value,
+        })
     }
 
     /// About how many bytes the label takes when encoded.
@@ -140,35 +157,56 @@ impl Labels {
         let mut assignment = Vec::with_capacity(value.len() + 8);
         put(&mut assignment, timestamp.0);
         assignment.extend_from_slice(value);
-        Self::one(Label { field, kind: Kind::Assignment, assignment: &assignment })
+        Self::one(Label {
+            field,
+            kind: Kind::Assignment,
+            assignment: &assignment,
+        })
     }
 
     pub fn of_sorted<'a>(sorted: impl Iterator<Item = Label<'a>> + Clone) -> Self {
-        let mut labels = Self::with_room(sorted.clone().count(), sorted.clone().map(Label::room).sum());
+        let mut labels = Self::with_room(
+            sorted.clone().count(),
+            sorted.clone().map(Label::room).sum(),
+        );
         sorted.for_each(|label| labels.push(label));
         labels
     }
 
     /// A label of units for each of these fields, which are sorted and distinct.
     pub fn of_fields<'a>(fields: impl ExactSizeIterator<Item = &'a [u8]> + Clone) -> Self {
-        let mut labels = Self::with_room(fields.len(), fields.clone().map(|field| field.len() + 2).sum());
+        let mut labels = Self::with_room(
+            fields.len(),
+            fields.clone().map(|field| field.len() + 2).sum(),
+        );
         fields.for_each(|field| labels.push_after(None, Label::units(field)));
         labels
     }
 
     fn with_room(count: usize, bytes: usize) -> Self {
-        Self { encoded: Vec::with_capacity(bytes), bounds: SmallVec::with_capacity(count) }
+        Self {
+            encoded: Vec::with_capacity(bytes),
+            bounds: SmallVec::with_capacity(count),
+        }
     }
 
     fn push(&mut self, label: Label) {
-        let same_field = self.bounds.last().copied().filter(|last| self.within(last).field == label.field);
+        let same_field = self
+            .bounds
+            .last()
+            .copied()
+            .filter(|last| self.within(last).field == label.field);
         self.push_after(same_field, label);
     }
 
     /// `same_field` is the last label, if that has the same field as the new one.
     #[inline]
     fn push_after(&mut self, same_field: Option<Bounds>, label: Label) {
-        let field_head = if same_field.is_some() { 0 } else { 1 + label.field.len() as u64 };
+        let field_head = if same_field.is_some() {
+            0
+        } else {
+            1 + label.field.len() as u64
+        };
         put(&mut self.encoded, field_head << 2 | label.kind as u64);
         let (field_start, field_end) = match same_field {
             Some(last) => (last.field_start, last.field_end),
@@ -201,12 +239,15 @@ impl Labels {
         Label {
             field: &self.encoded[bounds.field_start as usize..bounds.field_end as usize],
             kind: bounds.kind,
-            assignment: &self.encoded[bounds.assignment_start as usize..bounds.assignment_end as usize],
+            assignment: &self.encoded
+                [bounds.assignment_start as usize..bounds.assignment_end as usize],
         }
     }
 
     pub fn get(&self, state: State) -> Option<Label<'_>> {
-        self.bounds.get(state as usize).map(|bounds| self.within(bounds))
+        self.bounds
+            .get(state as usize)
+            .map(|bounds| self.within(bounds))
     }
 
     /// The kind of the label for a state. `None` for the state of dead dots, which have no label.
@@ -236,28 +277,44 @@ impl Labels {
     /// Each field that has labels among `places`, with the places of those.
     pub fn fields(&self, places: Range<usize>) -> impl Iterator<Item = (&[u8], Range<usize>)> {
         let mut end = places.start;
-        self.bounds[places].chunk_by(|a, b| a.field_start == b.field_start).map(move |same_field| {
-            end += same_field.len();
-            (self.within(&same_field[0]).field, end - same_field.len()..end)
-        })
+        self.bounds[places]
+            .chunk_by(|a, b| a.field_start == b.field_start)
+            .map(move |same_field| {
+                end += same_field.len();
+                (
+                    self.within(&same_field[0]).field,
+                    end - same_field.len()..end,
+                )
+            })
     }
 
     pub fn state_of(&self, label: Label) -> Option<State> {
-        let found = self.bounds.binary_search_by(|bounds| self.within(bounds).cmp(&label));
+        let found = self
+            .bounds
+            .binary_search_by(|bounds| self.within(bounds).cmp(&label));
         found.ok().map(|index| index as State)
     }
 
     /// The states of one field's labels.
     pub fn states_of(&self, field: &[u8]) -> Range<State> {
-        let start = self.bounds.partition_point(|bounds| self.within(bounds).field < field);
-        let count =
-            self.bounds[start..].iter().take_while(|bounds| self.within(bounds).field == field).count();
+        let start = self
+            .bounds
+            .partition_point(|bounds| self.within(bounds).field < field);
+        let count = self.bounds[start..]
+            .iter()
+            .take_while(|bounds| self.within(bounds).field == field)
+            .count();
         start as State..(start + count) as State
     }
 
     #[must_use]
     pub fn only(&self, is_kept: impl Fn(usize) -> bool) -> Self {
-        Self::of_sorted(self.iter().enumerate().filter(|(index, _)| is_kept(*index)).map(|(_, label)| label))
+        Self::of_sorted(
+            self.iter()
+                .enumerate()
+                .filter(|(index, _)| is_kept(*index))
+                .map(|(_, label)| label),
+        )
     }
 
     /// The union of two lists, and where each one's labels are in it.
@@ -273,11 +330,17 @@ impl Labels {
             return (self.clone(), unchanged(), theirs);
         }
 
-        let mut labels = Self::with_room(self.len() + other.len(), self.encoded.len() + other.encoded.len());
+        let mut labels = Self::with_room(
+            self.len() + other.len(),
+            self.encoded.len() + other.encoded.len(),
+        );
         let mut mine = Renumbering::with_capacity(self.len());
         let mut theirs = Renumbering::with_capacity(other.len());
         loop {
-            let (order, label) = match (self.get(mine.len() as State), other.get(theirs.len() as State)) {
+            let (order, label) = match (
+                self.get(mine.len() as State),
+                other.get(theirs.len() as State),
+            ) {
                 (None, None) => return (labels, mine, theirs),
                 (Some(a), None) => (Ordering::Less, a),
                 (None, Some(b)) => (Ordering::Greater, b),
@@ -309,10 +372,14 @@ impl Labels {
         let mut last = None::<Label>;
         for _ in 0..count {
             let head = take(bytes)?;
-            let kind =
-                *[Kind::Units, Kind::Assignment, Kind::Superseded].get(head as usize & 3).ok_or(Malformed)?;
+            let kind = *[Kind::Units, Kind::Assignment, Kind::Superseded]
+                .get(head as usize & 3)
+                .ok_or(Malformed)?;
             let (field, field_start) = match (head >> 2).checked_sub(1) {
-                None => (last.ok_or(Malformed)?.field, bounds[bounds.len() - 1].field_start),
+                None => (
+                    last.ok_or(Malformed)?.field,
+                    bounds[bounds.len() - 1].field_start,
+                ),
                 Some(length) => {
                     let start = offset(bytes);
                     let field = take_bytes(bytes, length)?;
@@ -322,24 +389,42 @@ impl Labels {
                     (field, start)
                 }
             };
-            let mut label = Label { field, kind, assignment: &[] };
+            let mut label = Label {
+                field,
+                kind,
+                assignment: &[],
+            };
             if kind == Kind::Assignment {
                 let length = take(bytes)?;
                 label.assignment = take_bytes(bytes, length)?;
                 label.assignment().ok_or(Malformed)?;
             }
-            if last.replace(label).is_some_and(|last| head >> 2 == 0 && last >= label) {
+            if last
+                .replace(label)
+                .is_some_and(|last| head >> 2 == 0 && last >= label)
+            {
                 return Err(Malformed);
             }
             let field_end = field_start + field.len() as u32;
             let assignment_end = offset(bytes);
             let assignment_start = assignment_end - label.assignment.len() as u32;
-            bounds.push(Bounds { field_start, field_end, assignment_start, assignment_end, kind });
+            bounds.push(Bounds {
+                field_start,
+                field_end,
+                assignment_start,
+                assignment_end,
+                kind,
+            });
         }
-        Ok(Self { encoded: all[..offset(bytes) as usize].to_vec(), bounds })
+        Ok(Self {
+            encoded: all[..offset(bytes) as usize].to_vec(),
+            bounds,
+        })
     }
 }
 
 fn take_bytes<'a>(bytes: &mut &'a [u8], length: u64) -> Result<&'a [u8], Malformed> {
-    bytes.split_off(..usize::try_from(length).map_err(|_| Malformed)?).ok_or(Malformed)
+    bytes
+        .split_off(..usize::try_from(length).map_err(|_| Malformed)?)
+        .ok_or(Malformed)
 }

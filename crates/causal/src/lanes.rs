@@ -27,15 +27,28 @@ const NEW: State = DEAD - 1;
 /// The span for `units` more of a line that has `runs` from this actor.
 /// `tips` has the last run in each of the actor's lanes. A line is known by the first state of its field.
 fn next_span(tips: &[Run], actor: Actor, state: State, runs: u8, units: u32) -> Option<Span> {
-    let after = |last: Span| Span { lane: last.lane, start: last.end, end: last.end + u64::from(units) };
-    let first_of = |number| Span { lane: actor.lane(number), start: 0, end: units.into() };
+    let after = |last: Span| Span {
+        lane: last.lane,
+        start: last.end,
+        end: last.end + u64::from(units),
+    };
+    let first_of = |number| Span {
+        lane: actor.lane(number),
+        start: 0,
+        end: units.into(),
+    };
     let extend = |wanted: &dyn Fn(&Run) -> bool| {
-        tips.iter().filter(|tip| wanted(tip)).map(|tip| after(tip.span)).find(|span| span.is_valid())
+        tips.iter()
+            .filter(|tip| wanted(tip))
+            .map(|tip| after(tip.span))
+            .find(|span| span.is_valid())
     };
 
     let own = || extend(&|tip| state != NEW && tip.state == state);
     let shared = || match tips.first() {
-        Some(tip) if tip.span.lane.number() == 0 => Some(after(tip.span)).filter(|span| span.is_valid()),
+        Some(tip) if tip.span.lane.number() == 0 => {
+            Some(after(tip.span)).filter(|span| span.is_valid())
+        }
         _ => Some(first_of(0)),
     };
     let freed = || extend(&|tip| tip.state == DEAD && tip.span.lane.number() > 0);
@@ -63,7 +76,13 @@ impl Row {
         let mut run_counts = SmallVec::<[u8; 256]>::from_elem(0, self.labels.len());
         let first_states = self.labels.first_states();
         for run in self.runs_of(actor) {
-            let run = Run { state: first_states.get(run.state as usize).copied().unwrap_or(DEAD), ..*run };
+            let run = Run {
+                state: first_states
+                    .get(run.state as usize)
+                    .copied()
+                    .unwrap_or(DEAD),
+                ..*run
+            };
             match tips.last_mut() {
                 Some(tip) if tip.span.lane == run.span.lane => *tip = run,
                 _ => tips.push(run),
@@ -92,29 +111,44 @@ impl Row {
     #[must_use]
     pub fn past_tips_of(&self, shown: &Self) -> Self {
         self.rewrite(|run| {
-            let end = shown.runs.partition_point(|other| other.span.lane <= run.span.lane);
-            let tip = shown.runs[..end].last().filter(|tip| tip.span.lane == run.span.lane);
-            tip.is_none_or(|tip| tip.span.end < run.span.end).then_some(run)
+            let end = shown
+                .runs
+                .partition_point(|other| other.span.lane <= run.span.lane);
+            let tip = shown.runs[..end]
+                .last()
+                .filter(|tip| tip.span.lane == run.span.lane);
+            tip.is_none_or(|tip| tip.span.end < run.span.end)
+                .then_some(run)
         })
     }
 
     /// Whether this row has seen any dot of `span`.
     pub fn has_seen(&self, span: Span) -> bool {
-        let next = self.runs.partition_point(|run| run.span.bound() <= span.first());
-        self.runs.get(next).is_some_and(|run| run.span.first() < span.bound())
+        let next = self
+            .runs
+            .partition_point(|run| run.span.bound() <= span.first());
+        self.runs
+            .get(next)
+            .is_some_and(|run| run.span.first() < span.bound())
     }
 
     /// Only the last run in each lane, which is enough never to issue a dot twice.
     #[must_use]
     pub fn tips(&self) -> Self {
         let lanes = self.runs.chunk_by(|a, b| a.span.lane == b.span.lane);
-        Self::tidy(self.labels.clone(), lanes.filter_map(|runs| runs.last().copied()).collect())
+        Self::tidy(
+            self.labels.clone(),
+            lanes.filter_map(|runs| runs.last().copied()).collect(),
+        )
     }
 
     /// Only the dots that `actor` issued, as if they were dead.
     #[must_use]
     pub fn issued_by(&self, actor: Actor) -> Self {
-        let runs = self.runs_of(actor).iter().map(|run| Run { state: DEAD, ..*run });
+        let runs = self.runs_of(actor).iter().map(|run| Run {
+            state: DEAD,
+            ..*run
+        });
         Self::tidy(Labels::default(), runs.collect())
     }
 }

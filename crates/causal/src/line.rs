@@ -79,13 +79,18 @@ impl Row {
 
     /// The lines that show a whole number above 0, with that number.
     pub fn items(&self) -> impl Iterator<Item = (&[u8], u64)> {
-        self.lines().filter_map(|line| Some((line.field, line.quantity()?)))
+        self.lines()
+            .filter_map(|line| Some((line.field, line.quantity()?)))
     }
 
     /// The last field in which anything is live or superseded. It is found in constant time.
     #[inline]
     pub fn last_field(&self) -> Option<&[u8]> {
-        Some(self.labels.get(self.labels.len().checked_sub(1)? as State)?.field)
+        Some(
+            self.labels
+                .get(self.labels.len().checked_sub(1)? as State)?
+                .field,
+        )
     }
 
     pub fn line(&self, field: &[u8]) -> Option<Line<'_>> {
@@ -94,34 +99,52 @@ impl Row {
 
     /// What a field shows if that is a whole number above 0, and otherwise 0.
     pub fn quantity(&self, field: &[u8]) -> u64 {
-        self.line(field).and_then(|line| line.quantity()).unwrap_or(0)
+        self.line(field)
+            .and_then(|line| line.quantity())
+            .unwrap_or(0)
     }
 
     /// The dots of the assignments to a field, the earliest first.
     pub fn assignments_by_age(&self, field: &[u8]) -> Vec<Span> {
         let states = self.labels.states_of(field);
         let runs = self.runs.iter().filter(|run| states.contains(&run.state));
-        let mut assigned: Vec<_> =
-            runs.filter_map(|run| Some((self.labels.get(run.state)?.assignment()?, run.span))).collect();
+        let mut assigned: Vec<_> = runs
+            .filter_map(|run| Some((self.labels.get(run.state)?.assignment()?, run.span)))
+            .collect();
         assigned.sort_unstable();
-        let each_dot = |dot: Dot| Span { lane: dot.lane, start: dot.counter, end: dot.counter + 1 };
-        assigned.into_iter().flat_map(|(_, span)| span.dots().map(each_dot)).collect()
+        let each_dot = |dot: Dot| Span {
+            lane: dot.lane,
+            start: dot.counter,
+            end: dot.counter + 1,
+        };
+        assigned
+            .into_iter()
+            .flat_map(|(_, span)| span.dots().map(each_dot))
+            .collect()
     }
 
     fn lines_of(&self, states: Range<State>) -> impl Iterator<Item = Line<'_>> {
         let dots = self.counted_dots(states.clone());
         let first = states.start as usize;
-        self.labels.fields(first..states.end as usize).filter_map(move |(field, places)| {
-            let mut line = Line { field, assignments: SmallVec::new(), added: 0 };
-            for place in places.filter(|place| dots[place - first] > 0) {
-                match self.labels.kind(place as State)? {
-                    Kind::Units => line.added = dots[place - first],
-                    Kind::Assignment => line.assignments.push(self.labels.get(place as State)?.assignment()?),
-                    Kind::Superseded => {}
+        self.labels
+            .fields(first..states.end as usize)
+            .filter_map(move |(field, places)| {
+                let mut line = Line {
+                    field,
+                    assignments: SmallVec::new(),
+                    added: 0,
+                };
+                for place in places.filter(|place| dots[place - first] > 0) {
+                    match self.labels.kind(place as State)? {
+                        Kind::Units => line.added = dots[place - first],
+                        Kind::Assignment => line
+                            .assignments
+                            .push(self.labels.get(place as State)?.assignment()?),
+                        Kind::Superseded => {}
+                    }
                 }
-            }
-            (line.added > 0 || !line.assignments.is_empty()).then_some(line)
-        })
+                (line.added > 0 || !line.assignments.is_empty()).then_some(line)
+            })
     }
 
     /// For each of these states, how many dots are in it and are not duplicates.
@@ -134,7 +157,10 @@ impl Row {
             }
         }
         for span in self.duplicate_spans() {
-            if let Some(count) = self.state_within(span).and_then(|state| counts.get_mut(place(state))) {
+            if let Some(count) = self
+                .state_within(span)
+                .and_then(|state| counts.get_mut(place(state)))
+            {
                 *count = count.saturating_sub(span.units());
             }
         }

@@ -39,28 +39,53 @@ pub struct Lowering {
 impl Row {
     /// Lowers a field of this row, which a client has read. `earlier` has the changes that come before this one in
     /// the same request. Units that those add are taken first, since nobody else can have seen them.
-    pub fn lowering(&self, earlier: &Plan, field: &[u8], amount: u32) -> Result<Lowering, CannotLower> {
+    pub fn lowering(
+        &self,
+        earlier: &Plan,
+        field: &[u8],
+        amount: u32,
+    ) -> Result<Lowering, CannotLower> {
         let untouched = Effect::default();
         let effect = earlier.effect(field).unwrap_or(&untouched);
         let is_replaced = earlier.clears() || effect.replaces;
         let seen = if is_replaced { None } else { self.line(field) };
-        let mut line = seen.unwrap_or(Line { field, assignments: SmallVec::new(), added: 0 });
+        let mut line = seen.unwrap_or(Line {
+            field,
+            assignments: SmallVec::new(),
+            added: 0,
+        });
         let assigned = effect.assigned.as_deref();
-        line.assignments.extend(assigned.map(|value| Assignment { timestamp: Timestamp::default(), value }));
+        line.assignments.extend(assigned.map(|value| Assignment {
+            timestamp: Timestamp::default(),
+            value,
+        }));
         line.added = line.added.saturating_sub(effect.lowered_by);
 
-        let Value::Number(number) = line.value() else { return Err(CannotLower::NotANumber) };
+        let Value::Number(number) = line.value() else {
+            return Err(CannotLower::NotANumber);
+        };
         // The client has been told that the request's own adds raise the number, whatever the line holds.
         let step = i64::from(effect.added) - i64::from(amount);
         let result = number.checked_add(step).ok_or(CannotLower::Overflow)?;
         // Added units do not always count toward the number: not beside a value that is no number, nor past the
         // largest number. So the test is whether the line would show the result without them.
-        let rest = line.added.checked_add_signed(step).map(|added| Line { added, ..line });
-        let takes_units = result > 0 && rest.is_some_and(|rest| rest.value() == Value::Number(result));
+        let rest = line
+            .added
+            .checked_add_signed(step)
+            .map(|added| Line { added, ..line });
+        let takes_units =
+            result > 0 && rest.is_some_and(|rest| rest.value() == Value::Number(result));
         let change = if takes_units {
-            let seen =
-                self.lowest_units(field, effect.lowered_by, amount.saturating_sub(effect.added).into());
-            Change::Lower { field: field.into(), quantity: amount, seen }
+            let seen = self.lowest_units(
+                field,
+                effect.lowered_by,
+                amount.saturating_sub(effect.added).into(),
+            );
+            Change::Lower {
+                field: field.into(),
+                quantity: amount,
+                seen,
+            }
         } else {
             Change::assigning_number(field.into(), result)
         };
@@ -74,7 +99,10 @@ impl Row {
     fn lowest_units(&self, field: &[u8], mut skipped: u64, mut count: u64) -> Vec<Span> {
         let state = self.labels.state_of(Label::units(field));
         let units = self.rewrite(|run| Some(run).filter(|run| Some(run.state) == state));
-        let units = Self { aliases: self.aliases.clone(), ..units };
+        let units = Self {
+            aliases: self.aliases.clone(),
+            ..units
+        };
         let mut lowest = Vec::new();
         for span in units.without_duplicates().live_spans() {
             let start = span.end.min(span.start.saturating_add(skipped));

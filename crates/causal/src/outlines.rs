@@ -28,7 +28,12 @@ pub struct Outlines(pub Vec<Row>);
 
 impl Outlines {
     pub fn encode(&self) -> Vec<u8> {
-        let mut lanes: Vec<_> = self.0.iter().flat_map(|row| &row.runs).map(|run| run.span.lane.0).collect();
+        let mut lanes: Vec<_> = self
+            .0
+            .iter()
+            .flat_map(|row| &row.runs)
+            .map(|run| run.span.lane.0)
+            .collect();
         lanes.sort_unstable();
         lanes.dedup();
         let mut out = Vec::new();
@@ -37,14 +42,21 @@ impl Outlines {
             put(&mut out, lane - last);
         }
         for row in &self.0 {
-            put(&mut out, (row.runs.len() as u64) << 1 | u64::from(!row.aliases.is_empty()));
+            put(
+                &mut out,
+                (row.runs.len() as u64) << 1 | u64::from(!row.aliases.is_empty()),
+            );
             if !row.aliases.is_empty() {
                 row.aliases.encode(&mut out);
             }
             let (mut place, mut end) = (0, 0);
             for &Run { span, state } in &row.runs {
                 let step = lanes[place..].partition_point(|lane| *lane < span.lane.0);
-                let gap = if step == 0 { span.start - end } else { span.start };
+                let gap = if step == 0 {
+                    span.start - end
+                } else {
+                    span.start
+                };
                 let flags = (row.stage(state) as u64) << 1 | if gap > 0 { HAS_GAP } else { 0 };
                 put(&mut out, (step as u64) << 3 | flags);
                 if gap > 0 {
@@ -70,22 +82,38 @@ impl Outlines {
         while !bytes.is_empty() && rows.len() < MAX_OUTLINES {
             rows.push(take_outline(&mut bytes, &lanes)?);
         }
-        if bytes.is_empty() { Ok(Self(rows)) } else { Err(Malformed) }
+        if bytes.is_empty() {
+            Ok(Self(rows))
+        } else {
+            Err(Malformed)
+        }
     }
 }
 
 fn take_outline(bytes: &mut &[u8], mut lanes: &[Lane]) -> Result<Row, Malformed> {
     let (mut runs, mut end) = (Vec::new(), 0);
     let counts = take(bytes)?;
-    let aliases = if counts & 1 == 1 { Aliases::decode(bytes)? } else { Aliases::default() };
+    let aliases = if counts & 1 == 1 {
+        Aliases::decode(bytes)?
+    } else {
+        Aliases::default()
+    };
     for _ in 0..counts >> 1 {
         let head = take(bytes)?;
         let step = usize::try_from(head >> 3).map_err(|_| Malformed)?;
         lanes = lanes.get(step..).ok_or(Malformed)?;
         let start = if step == 0 { end } else { 0 };
-        let start = if head & HAS_GAP == 0 { start } else { after(bytes, start)? };
+        let start = if head & HAS_GAP == 0 {
+            start
+        } else {
+            after(bytes, start)?
+        };
         end = after(bytes, start)?;
-        let span = Span { lane: *lanes.first().ok_or(Malformed)?, start, end };
+        let span = Span {
+            lane: *lanes.first().ok_or(Malformed)?,
+            start,
+            end,
+        };
         if !span.is_valid() {
             return Err(Malformed);
         }
@@ -94,8 +122,15 @@ fn take_outline(bytes: &mut &[u8], mut lanes: &[Lane]) -> Result<Row, Malformed>
             .find(|stage| *stage as u64 == head >> 1 & 3);
         runs.push((span, stage.ok_or(Malformed)?));
     }
-    let row = Row { aliases, ..Row::of_stages(runs.into_iter()) };
-    if row.has_unburied_aliases() { Err(Malformed) } else { Ok(row) }
+    let row = Row {
+        aliases,
+        ..Row::of_stages(runs.into_iter())
+    };
+    if row.has_unburied_aliases() {
+        Err(Malformed)
+    } else {
+        Ok(row)
+    }
 }
 
 fn after(bytes: &mut &[u8], from: u64) -> Result<u64, Malformed> {

@@ -14,14 +14,25 @@ pub struct PageCursor {
 }
 
 impl PageCursor {
-    pub const FIRST: Self = Self { from: Dot::FIRST, shown_twins: Vec::new() };
+    pub const FIRST: Self = Self {
+        from: Dot::FIRST,
+        shown_twins: Vec::new(),
+    };
     pub const MAX_TWINS: usize = 128;
 
     /// A row that has seen only the [`Self::shown_twins`]. It is for leaving them out of another, and never for merging.
     pub fn shown(&self) -> Row {
-        let span =
-            |dot: &Dot| Span { lane: dot.lane, start: dot.counter, end: dot.counter.saturating_add(1) };
-        Row::killing(self.shown_twins.iter().map(span).filter(|span| span.is_valid()))
+        let span = |dot: &Dot| Span {
+            lane: dot.lane,
+            start: dot.counter,
+            end: dot.counter.saturating_add(1),
+        };
+        Row::killing(
+            self.shown_twins
+                .iter()
+                .map(span)
+                .filter(|span| span.is_valid()),
+        )
     }
 }
 
@@ -31,19 +42,36 @@ impl Row {
     #[must_use]
     pub fn versions_left(&self, cursor: &PageCursor) -> Self {
         // A shown twin that is now dead stays in the row, because a page keeps every dead dot.
-        let left = self.page(cursor.from, None).without(&cursor.shown().without(&self.dead()));
-        Self { aliases: self.aliases.clone(), ..left }.without_duplicates()
+        let left = self
+            .page(cursor.from, None)
+            .without(&cursor.shown().without(&self.dead()));
+        Self {
+            aliases: self.aliases.clone(),
+            ..left
+        }
+        .without_duplicates()
     }
 
     /// Where the next page begins, if this one began at `cursor` and ends before `until`. This row must be
     /// what was [left](Self::versions_left) then.
     pub fn cursor_after(&self, cursor: &PageCursor, until: Dot) -> PageCursor {
         let is_shown = |span: &Span| span.first() < until && self.state_within(*span).is_some();
-        let twins = self.aliases.iter().filter(|alias| alias.iter().any(is_shown)).flatten();
-        let shown_twins = cursor.shown_twins.iter().copied().chain(twins.map(|span| span.first()));
+        let twins = self
+            .aliases
+            .iter()
+            .filter(|alias| alias.iter().any(is_shown))
+            .flatten();
+        let shown_twins = cursor
+            .shown_twins
+            .iter()
+            .copied()
+            .chain(twins.map(|span| span.first()));
         PageCursor {
             from: until,
-            shown_twins: shown_twins.filter(|dot| *dot >= until).take(PageCursor::MAX_TWINS).collect(),
+            shown_twins: shown_twins
+                .filter(|dot| *dot >= until)
+                .take(PageCursor::MAX_TWINS)
+                .collect(),
         }
     }
 }

@@ -55,12 +55,18 @@ impl Row {
 
     /// A row in which `span` is live as an assignment to `field`, and nothing else is known.
     pub fn assigning(field: &[u8], assignment: Assignment, span: Span) -> Self {
-        Self::of_run(Labels::of_assignment(field, assignment), Run { span, state: 0 })
+        Self::of_run(
+            Labels::of_assignment(field, assignment),
+            Run { span, state: 0 },
+        )
     }
 
     /// A row in which `span` is superseded in `field`, and nothing else is known.
     pub(crate) fn superseding(field: &[u8], span: Span) -> Self {
-        Self::of_run(Labels::one(Label::superseded(field)), Run { span, state: 0 })
+        Self::of_run(
+            Labels::one(Label::superseded(field)),
+            Run { span, state: 0 },
+        )
     }
 
     /// A row in which these spans are dead, and nothing else is known.
@@ -71,7 +77,11 @@ impl Row {
 
     pub(crate) fn of_run(labels: Labels, run: Run) -> Self {
         debug_assert!(run.span.is_valid());
-        Self { labels, runs: vec![run], aliases: Aliases::default() }
+        Self {
+            labels,
+            runs: vec![run],
+            aliases: Aliases::default(),
+        }
     }
 
     /// Whether the row has seen no dot. A deleted key's row is not empty, because it keeps its dead dots.
@@ -86,17 +96,29 @@ impl Row {
             return if self.is_empty() { other } else { self }.clone();
         }
         let (labels, mine, theirs) = self.labels.unite(&other.labels);
-        let renumber = |table: &[State], state| if state == DEAD { DEAD } else { table[state as usize] };
+        let renumber = |table: &[State], state| {
+            if state == DEAD {
+                DEAD
+            } else {
+                table[state as usize]
+            }
+        };
         let mut runs = Vec::with_capacity(self.runs.len() + other.runs.len());
         overlay(&self.runs, &other.runs, |span, a, b| {
-            let state = a.map(|a| renumber(&mine, a)).max(b.map(|b| renumber(&theirs, b)));
+            let state = a
+                .map(|a| renumber(&mine, a))
+                .max(b.map(|b| renumber(&theirs, b)));
             runs.extend(state.map(|state| Run { span, state }));
         });
         let merged = Self::tidy(labels, runs);
         if self.aliases.is_empty() && other.aliases.is_empty() {
             return merged;
         }
-        Self { aliases: self.aliases.merge(&other.aliases), ..merged }.bury_aliases()
+        Self {
+            aliases: self.aliases.merge(&other.aliases),
+            ..merged
+        }
+        .bury_aliases()
     }
 
     /// Merges all of `rows`, and leaves them empty. It merges by halves, because merging one at a time would copy the
@@ -116,15 +138,17 @@ impl Row {
     pub fn covers(&self, other: &Self) -> bool {
         let mut covered = true;
         overlay(&self.runs, &other.runs, |_, mine, theirs| {
-            covered &= mine.map(|state| self.stage(state)) >= theirs.map(|state| other.stage(state));
+            covered &=
+                mine.map(|state| self.stage(state)) >= theirs.map(|state| other.stage(state));
         });
         covered && self.covers_aliases_of(other)
     }
 
     /// The spans that are live here and not in `other`.
     pub fn live_beyond(&self, other: &Self) -> Vec<Span> {
-        let is_live =
-            |row: &Self, state: Option<State>| state.is_some_and(|state| row.stage(state) == Stage::Live);
+        let is_live = |row: &Self, state: Option<State>| {
+            state.is_some_and(|state| row.stage(state) == Stage::Live)
+        };
         let mut spans = Vec::new();
         overlay(&self.runs, &other.runs, |span, mine, theirs| {
             if is_live(self, mine) && !is_live(other, theirs) {
@@ -135,24 +159,39 @@ impl Row {
     }
 
     pub fn live_spans(&self) -> impl Iterator<Item = Span> {
-        self.runs.iter().filter(|run| self.stage(run.state) == Stage::Live).map(|run| run.span)
+        self.runs
+            .iter()
+            .filter(|run| self.stage(run.state) == Stage::Live)
+            .map(|run| run.span)
     }
 
     /// The live dots from `from` on, in order.
     pub fn live_dots(&self, from: Dot) -> impl Iterator<Item = Dot> {
-        self.live_spans().filter_map(move |span| span.within(from, None)).flat_map(Span::dots)
+        self.live_spans()
+            .filter_map(move |span| span.within(from, None))
+            .flat_map(Span::dots)
     }
 
     /// Only the dead dots.
     #[must_use]
     pub fn dead(&self) -> Self {
-        Self { runs: self.runs.iter().filter(|run| run.state == DEAD).copied().collect(), ..Self::default() }
+        Self {
+            runs: self
+                .runs
+                .iter()
+                .filter(|run| run.state == DEAD)
+                .copied()
+                .collect(),
+            ..Self::default()
+        }
     }
 
     /// The dots that are no longer live, all as dead.
     #[must_use]
     pub fn ended(&self) -> Self {
-        self.rewrite(|run| (self.stage(run.state) > Stage::Live).then_some(Run { state: DEAD, ..run }))
+        self.rewrite(|run| {
+            (self.stage(run.state) > Stage::Live).then_some(Run { state: DEAD, ..run })
+        })
     }
 
     /// All the dead dots, and the others in `from..until`. A page must keep every dead dot,
@@ -163,7 +202,10 @@ impl Row {
             DEAD => Some(run),
             state => run.span.within(from, until).map(|span| Run { span, state }),
         });
-        Self { aliases: self.aliases.clone(), ..page }
+        Self {
+            aliases: self.aliases.clone(),
+            ..page
+        }
     }
 
     /// This row's dots, less those that `other` has seen.
@@ -171,7 +213,10 @@ impl Row {
     pub fn without(&self, other: &Self) -> Self {
         let mut runs = Vec::new();
         overlay(&self.runs, &other.runs, |span, mine, theirs| {
-            runs.extend(mine.filter(|_| theirs.is_none()).map(|state| Run { span, state }));
+            runs.extend(
+                mine.filter(|_| theirs.is_none())
+                    .map(|state| Run { span, state }),
+            );
         });
         Self::tidy(self.labels.clone(), runs)
     }
@@ -179,12 +224,17 @@ impl Row {
     /// The part of this row that concerns some fields: their dots, every dead dot, and the aliases.
     #[must_use]
     pub fn only_fields<'a>(&self, fields: impl Iterator<Item = &'a [u8]>) -> Self {
-        let mut kept: SmallVec<[State; 8]> = fields.flat_map(|field| self.labels.states_of(field)).collect();
+        let mut kept: SmallVec<[State; 8]> = fields
+            .flat_map(|field| self.labels.states_of(field))
+            .collect();
         kept.sort_unstable();
         kept.dedup();
         let renumber = |run: &Run| match run.state {
             DEAD => Some(*run),
-            state => kept.binary_search(&state).ok().map(|state| Run { state: state as State, ..*run }),
+            state => kept.binary_search(&state).ok().map(|state| Run {
+                state: state as State,
+                ..*run
+            }),
         };
         let labels = Labels::of_sorted(kept.iter().filter_map(|state| self.labels.get(*state)));
         Self {
@@ -196,8 +246,15 @@ impl Row {
     /// The same dots and aliases with no labels, which is all that [`Row::covers`] looks at.
     #[must_use]
     pub fn nameless(&self) -> Self {
-        let dots = Self::of_stages(self.runs.iter().map(|run| (run.span, self.stage(run.state))));
-        Self { aliases: self.aliases.clone(), ..dots }
+        let dots = Self::of_stages(
+            self.runs
+                .iter()
+                .map(|run| (run.span, self.stage(run.state))),
+        );
+        Self {
+            aliases: self.aliases.clone(),
+            ..dots
+        }
     }
 
     /// A nameless row, from sorted and disjoint spans.
@@ -208,7 +265,15 @@ impl Row {
             Stage::Superseded => 1,
             Stage::Dead => DEAD,
         };
-        Self::tidy(labels, spans.map(|(span, stage)| Run { span, state: state(stage) }).collect())
+        Self::tidy(
+            labels,
+            spans
+                .map(|(span, stage)| Run {
+                    span,
+                    state: state(stage),
+                })
+                .collect(),
+        )
     }
 
     pub(crate) fn stage(&self, state: State) -> Stage {
@@ -223,13 +288,19 @@ impl Row {
     /// that differ, the one with the lower weight certainly lacks something.
     pub fn weight(&self) -> u64 {
         let weigh = |run: &Run| run.span.units() * self.stage(run.state) as u64;
-        self.runs.iter().map(weigh).fold(self.aliases.duplicates() as u64, u64::saturating_add)
+        self.runs
+            .iter()
+            .map(weigh)
+            .fold(self.aliases.duplicates() as u64, u64::saturating_add)
     }
 
     /// How many times a lane skips dots. Each gap is a write that this copy has not received.
     pub fn gaps(&self) -> usize {
         let skips = |a: Span, b: Span| a.lane == b.lane && a.end < b.start;
-        self.runs.windows(2).filter(|pair| skips(pair[0].span, pair[1].span)).count()
+        self.runs
+            .windows(2)
+            .filter(|pair| skips(pair[0].span, pair[1].span))
+            .count()
     }
 
     pub fn run_count(&self) -> usize {
@@ -238,30 +309,48 @@ impl Row {
 
     /// How many actors have a dot in the row, live or dead.
     pub fn actor_count(&self) -> usize {
-        self.runs.chunk_by(|a, b| a.span.lane.actor() == b.span.lane.actor()).count()
+        self.runs
+            .chunk_by(|a, b| a.span.lane.actor() == b.span.lane.actor())
+            .count()
     }
 
     pub(crate) fn runs_of(&self, actor: Actor) -> &[Run] {
-        let start = self.runs.partition_point(|run| run.span.lane.actor() < actor);
-        let end = self.runs.partition_point(|run| run.span.lane.actor() <= actor);
+        let start = self
+            .runs
+            .partition_point(|run| run.span.lane.actor() < actor);
+        let end = self
+            .runs
+            .partition_point(|run| run.span.lane.actor() <= actor);
         &self.runs[start..end]
     }
 
     /// A row with some of these runs, or parts of them, and no aliases.
     pub(crate) fn rewrite(&self, edit: impl FnMut(Run) -> Option<Run>) -> Self {
         let runs: Vec<_> = self.runs.iter().copied().filter_map(edit).collect();
-        if runs.is_empty() { Self::default() } else { Self::tidy(self.labels.clone(), runs) }
+        if runs.is_empty() {
+            Self::default()
+        } else {
+            Self::tidy(self.labels.clone(), runs)
+        }
     }
 
     /// Brings sorted, disjoint runs into the one form that their state has.
     pub(crate) fn tidy(labels: Labels, runs: Vec<Run>) -> Self {
-        let Self { mut labels, mut runs, .. } = Self::joining(labels, runs);
+        let Self {
+            mut labels,
+            mut runs,
+            ..
+        } = Self::joining(labels, runs);
         let mut renumbered = Renumbering::from_elem(DEAD, labels.len());
         for run in runs.iter().filter(|run| run.state != DEAD) {
             renumbered[run.state as usize] = 0;
         }
         if renumbered.contains(&DEAD) {
-            for (new, state) in renumbered.iter_mut().filter(|state| **state != DEAD).enumerate() {
+            for (new, state) in renumbered
+                .iter_mut()
+                .filter(|state| **state != DEAD)
+                .enumerate()
+            {
                 *state = new as State;
             }
             labels = labels.only(|index| renumbered[index] != DEAD);
@@ -269,7 +358,11 @@ impl Row {
                 run.state = renumbered[run.state as usize];
             }
         }
-        Self { labels, runs, aliases: Aliases::default() }
+        Self {
+            labels,
+            runs,
+            aliases: Aliases::default(),
+        }
     }
 
     /// As [`Row::tidy`], for runs that use every label.
@@ -281,7 +374,11 @@ impl Row {
             }
             joins
         });
-        Self { labels, runs, aliases: Aliases::default() }
+        Self {
+            labels,
+            runs,
+            aliases: Aliases::default(),
+        }
     }
 }
 
@@ -297,13 +394,22 @@ impl fmt::Debug for Row {
                     write!(f, " {}..{} ", span.start, span.end)?;
                     match self.labels.get(*state) {
                         None => write!(f, "dead")?,
-                        Some(Label { field, kind: Kind::Superseded, .. }) => {
-                            write!(f, "was \"{}\"", field.escape_ascii())?
-                        }
+                        Some(Label {
+                            field,
+                            kind: Kind::Superseded,
+                            ..
+                        }) => write!(f, "was \"{}\"", field.escape_ascii())?,
                         Some(Label { field, .. }) => write!(f, "\"{}\"", field.escape_ascii())?,
                     }
-                    if let Some(assignment) = self.labels.get(*state).and_then(|label| label.assignment()) {
-                        write!(f, "=\"{}\"@{}", assignment.value.escape_ascii(), assignment.timestamp.0)?;
+                    if let Some(assignment) =
+                        self.labels.get(*state).and_then(|label| label.assignment())
+                    {
+                        write!(
+                            f,
+                            "=\"{}\"@{}",
+                            assignment.value.escape_ascii(),
+                            assignment.timestamp.0
+                        )?;
                     }
                 }
                 Ok(())
@@ -341,11 +447,24 @@ fn overlay(a: &[Run], b: &[Run], mut visit: impl FnMut(Span, Option<State>, Opti
             false => first.end,
         };
         let span = match order {
-            Ordering::Less => Span { end: end_before(x.span, y.span), ..x.span },
-            Ordering::Greater => Span { end: end_before(y.span, x.span), ..y.span },
-            Ordering::Equal => Span { end: x.span.end.min(y.span.end), ..x.span },
+            Ordering::Less => Span {
+                end: end_before(x.span, y.span),
+                ..x.span
+            },
+            Ordering::Greater => Span {
+                end: end_before(y.span, x.span),
+                ..y.span
+            },
+            Ordering::Equal => Span {
+                end: x.span.end.min(y.span.end),
+                ..x.span
+            },
         };
-        visit(span, order.is_le().then_some(x.state), order.is_ge().then_some(y.state));
+        visit(
+            span,
+            order.is_le().then_some(x.state),
+            order.is_ge().then_some(y.state),
+        );
         if order.is_le() {
             x.span.start = span.end;
         }
@@ -353,8 +472,15 @@ fn overlay(a: &[Run], b: &[Run], mut visit: impl FnMut(Span, Option<State>, Opti
             y.span.start = span.end;
         }
         left = left.filter(|run| run.span.units() > 0).or_else(|| a.next());
-        right = right.filter(|run| run.span.units() > 0).or_else(|| b.next());
+        right = right
+            .filter(|run| run.span.units() > 0)
+            .or_else(|| b.next());
     }
-    left.into_iter().chain(a).for_each(|run| visit(run.span, Some(run.state), None));
-    right.into_iter().chain(b).for_each(|run| visit(run.span, None, Some(run.state)));
+    left.into_iter()
+        .chain(a)
+        .for_each(|run| visit(run.span, Some(run.state), None));
+    right
+        .into_iter()
+        .chain(b)
+        .for_each(|run| visit(run.span, None, Some(run.state)));
 }

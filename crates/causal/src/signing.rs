@@ -39,11 +39,17 @@ pub struct Signer {
 
 impl Signer {
     pub fn new(secret: [u8; 32]) -> Self {
-        Self { secret, other_secrets: Vec::new() }
+        Self {
+            secret,
+            other_secrets: Vec::new(),
+        }
     }
 
     pub fn also_accepting(self, other_secrets: impl IntoIterator<Item = [u8; 32]>) -> Self {
-        Self { other_secrets: other_secrets.into_iter().collect(), ..self }
+        Self {
+            other_secrets: other_secrets.into_iter().collect(),
+            ..self
+        }
     }
 
     pub fn sign_context(&self, key: &[u8], context: &Context) -> String {
@@ -82,8 +88,9 @@ impl Signer {
             return Err(BadSignature);
         };
         // One comparison of whole numbers: its time does not tell how much of a guess was right.
-        let has_signed =
-            |secret| u128::from_le_bytes(*mac) == u128::from_le_bytes(Self::mac(secret, purpose, key, row));
+        let has_signed = |secret| {
+            u128::from_le_bytes(*mac) == u128::from_le_bytes(Self::mac(secret, purpose, key, row))
+        };
         if !has_signed(&self.secret) && !self.other_secrets.iter().any(has_signed) {
             return Err(BadSignature);
         }
@@ -92,9 +99,14 @@ impl Signer {
 
     fn mac(secret: &[u8; 32], purpose: Purpose, key: &[u8], row: &[u8]) -> [u8; MAC_BYTES] {
         let mut hasher = blake3::Hasher::new_keyed(secret);
-        hasher.update(&[VERSION, purpose as u8]).update(&(key.len() as u32).to_le_bytes());
+        hasher
+            .update(&[VERSION, purpose as u8])
+            .update(&(key.len() as u32).to_le_bytes());
         let hash = hasher.update(key).update(row).finalize();
-        *hash.as_bytes().first_chunk().expect("a hash is longer than a MAC")
+        *hash
+            .as_bytes()
+            .first_chunk()
+            .expect("a hash is longer than a MAC")
     }
 }
 

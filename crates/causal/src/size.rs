@@ -15,7 +15,10 @@ pub const LINE_BYTES: usize = 24;
 impl Row {
     /// The cart's size. It takes time in proportion to the number of lines.
     pub fn cart_bytes(&self) -> usize {
-        self.labels.by_field().map(|labels| line_bytes(labels.filter(is_live))).sum()
+        self.labels
+            .by_field()
+            .map(|labels| line_bytes(labels.filter(is_live)))
+            .sum()
     }
 
     /// An upper bound on [`Self::cart_bytes`], found in constant time.
@@ -27,15 +30,29 @@ impl Row {
     pub fn growth_at_most(&self, needs: &[Need]) -> usize {
         let growth_in_field = |needs: &[Need]| {
             let field = &needs[0].field;
-            let new_line = if self.has_line(field) { 0 } else { LINE_BYTES + field.len() };
-            new_line + needs.iter().map(|need| need.value_bytes as usize).sum::<usize>()
+            let new_line = if self.has_line(field) {
+                0
+            } else {
+                LINE_BYTES + field.len()
+            };
+            new_line
+                + needs
+                    .iter()
+                    .map(|need| need.value_bytes as usize)
+                    .sum::<usize>()
         };
-        needs.chunk_by(|a, b| a.field == b.field).map(growth_in_field).sum()
+        needs
+            .chunk_by(|a, b| a.field == b.field)
+            .map(growth_in_field)
+            .sum()
     }
 
     /// Whether anything is live in a field. Unlike [`Self::line`], it does not walk the row.
     pub fn has_line(&self, field: &[u8]) -> bool {
-        self.labels.states_of(field).filter_map(|state| self.labels.get(state)).any(|label| is_live(&label))
+        self.labels
+            .states_of(field)
+            .filter_map(|state| self.labels.get(state))
+            .any(|label| is_live(&label))
     }
 }
 
@@ -45,8 +62,11 @@ fn line_bytes<'a>(mut labels: impl Iterator<Item = Label<'a>>) -> usize {
     let value_bytes = match labels.next() {
         None => value_of(first).map_or(0, <[u8]>::len),
         Some(second) => {
-            let distinct: BTreeSet<_> =
-                [first, second].into_iter().chain(labels).filter_map(value_of).collect();
+            let distinct: BTreeSet<_> = [first, second]
+                .into_iter()
+                .chain(labels)
+                .filter_map(value_of)
+                .collect();
             distinct.into_iter().map(<[u8]>::len).sum()
         }
     };
@@ -66,7 +86,11 @@ mod tests {
     use crate::{Assignment, Lane, Row, Span, Timestamp};
 
     fn span(counter: u64) -> Span {
-        Span { lane: Lane(1), start: counter, end: counter + 1 }
+        Span {
+            lane: Lane(1),
+            start: counter,
+            end: counter + 1,
+        }
     }
 
     fn units(field: &str, counter: u64) -> Row {
@@ -74,7 +98,10 @@ mod tests {
     }
 
     fn value(field: &str, value: &str, counter: u64) -> Row {
-        let assignment = Assignment { timestamp: Timestamp(counter), value: value.as_bytes() };
+        let assignment = Assignment {
+            timestamp: Timestamp(counter),
+            value: value.as_bytes(),
+        };
         Row::assigning(field.as_bytes(), assignment, span(counter))
     }
 
@@ -82,14 +109,34 @@ mod tests {
     fn the_size_of_a_cart() {
         let cases = [
             ("an empty cart", vec![], 0),
-            ("added units take no room", vec![units("mug", 0), units("mug", 2)], 27),
+            (
+                "added units take no room",
+                vec![units("mug", 0), units("mug", 2)],
+                27,
+            ),
             ("two lines", vec![units("mug", 0), units("pencil", 1)], 57),
             ("the empty name", vec![units("", 0)], 24),
             ("a value", vec![value("note", "gift", 0)], 32),
-            ("a value and units in one line", vec![value("mug", "12", 0), units("mug", 1)], 29),
-            ("concurrent values all count", vec![value("note", "gift", 0), value("note", "rush", 1)], 36),
-            ("equal ones count once", vec![value("a", "x", 0), value("a", "y", 1), value("a", "x", 2)], 27),
-            ("a removed line", vec![value("note", "gift", 0), Row::killing([span(0)])], 0),
+            (
+                "a value and units in one line",
+                vec![value("mug", "12", 0), units("mug", 1)],
+                29,
+            ),
+            (
+                "concurrent values all count",
+                vec![value("note", "gift", 0), value("note", "rush", 1)],
+                36,
+            ),
+            (
+                "equal ones count once",
+                vec![value("a", "x", 0), value("a", "y", 1), value("a", "x", 2)],
+                27,
+            ),
+            (
+                "a removed line",
+                vec![value("note", "gift", 0), Row::killing([span(0)])],
+                0,
+            ),
         ];
         for (case, mut parts, expected) in cases {
             let cart = Row::merge_all(&mut parts);

@@ -38,7 +38,11 @@ fn concurrent_adds_sum_and_concurrent_sets_do_not() {
         (set("mug", i64::MAX), add("mug", 1), i64::MAX),
     ] {
         for order in [[phone.clone(), laptop.clone()], [laptop, phone]] {
-            assert_eq!(after(order.clone()).mugs(), Some(Value::Number(mugs)), "{order:?}");
+            assert_eq!(
+                after(order.clone()).mugs(),
+                Some(Value::Number(mugs)),
+                "{order:?}"
+            );
         }
     }
 }
@@ -47,11 +51,20 @@ fn concurrent_adds_sum_and_concurrent_sets_do_not() {
 fn beside_a_value_that_is_no_number_the_latest_is_shown_and_the_rest_are_kept() {
     let cart = after([set("mug", 9), set("mug", "blue"), add("mug", 1)]);
     let line = cart.row.line(b"mug").unwrap();
-    assert_eq!((line.value(), line.assignments.len(), line.added), (Value::Bytes(b"blue"), 2, 1));
+    assert_eq!(
+        (line.value(), line.assignments.len(), line.added),
+        (Value::Bytes(b"blue"), 2, 1)
+    );
     assert!(line.has_hidden_writes() && line.quantity().is_none());
-    assert_eq!(after([set("mug", "blue"), set("mug", 2)]).mugs(), Some(Value::Number(2)));
+    assert_eq!(
+        after([set("mug", "blue"), set("mug", 2)]).mugs(),
+        Some(Value::Number(2))
+    );
     for not_a_number in ["", "007", "+1", "-0", "1.0", "9223372036854775808"] {
-        assert_eq!(after([set("mug", not_a_number)]).mugs(), Some(Value::Bytes(not_a_number.as_bytes())));
+        assert_eq!(
+            after([set("mug", not_a_number)]).mugs(),
+            Some(Value::Bytes(not_a_number.as_bytes()))
+        );
     }
 }
 
@@ -106,24 +119,40 @@ fn a_write_to_another_line_does_not_spread_half_of_a_set() {
         let (mut cart, first) = Cart::with_three_mugs();
         cart.write(1, &first, &[set("mug", 2)]);
         let delta = cart.write(1, &cart.row.clone(), &[other]);
-        assert_eq!(first.merge(&delta).quantity(b"mug"), 3, "this replica has not had the set");
+        assert_eq!(
+            first.merge(&delta).quantity(b"mug"),
+            3,
+            "this replica has not had the set"
+        );
     }
 }
 
 #[test]
 fn a_context_holds_no_values_and_no_long_names_yet_tells_them_apart() {
-    let (mut cart, names) = (Cart::default(), ["a", "b"].map(|last| "x".repeat(1000) + last));
-    cart.write(1, &Row::default(), &[set(&names[0], "v".repeat(5000)), add(&names[1], 2)]);
+    let (mut cart, names) = (
+        Cart::default(),
+        ["a", "b"].map(|last| "x".repeat(1000) + last),
+    );
+    cart.write(
+        1,
+        &Row::default(),
+        &[set(&names[0], "v".repeat(5000)), add(&names[1], 2)],
+    );
     assert!(Context::of(&cart.row).encode().len() < 80);
     cart.write(1, &cart.row.clone(), &[remove(&names[0])]);
-    assert_eq!(Vec::from_iter(cart.row.lines().map(|line| line.field)), [names[1].as_bytes()]);
+    assert_eq!(
+        Vec::from_iter(cart.row.lines().map(|line| line.field)),
+        [names[1].as_bytes()]
+    );
 }
 
 /// Two attempts at one write, each with its own dots, and the alias that a replica makes of them.
 fn twins(change: Change) -> [Row; 3] {
-    let attempts =
-        [2, 3].map(|actor| Cart::default().write(actor, &Row::default(), std::slice::from_ref(&change)));
-    let spans = attempts.each_ref().map(|attempt| Vec::<Span>::from_iter(attempt.live_spans()));
+    let attempts = [2, 3]
+        .map(|actor| Cart::default().write(actor, &Row::default(), std::slice::from_ref(&change)));
+    let spans = attempts
+        .each_ref()
+        .map(|attempt| Vec::<Span>::from_iter(attempt.live_spans()));
     let [first, second] = attempts;
     [first, second, Row::aliasing(&[&spans[0], &spans[1]])]
 }
@@ -134,7 +163,11 @@ fn twins_count_once_and_end_together_in_whatever_order_the_news_comes() {
         let [first, second, alias] = twins(change);
         let both = first.merge(&alias).merge(&second);
         assert!(both.quantity(b"mug") == 2 && !both.line(b"mug").unwrap().has_hidden_writes());
-        assert_eq!(second.merge(&alias).quantity(b"mug"), 2, "the twin that it has seen counts");
+        assert_eq!(
+            second.merge(&alias).quantity(b"mug"),
+            2,
+            "the twin that it has seen counts"
+        );
 
         for (ending, mugs) in [(remove("mug"), 0), (set("mug", 1), 1)] {
             for seen in [&first, &second] {
@@ -142,13 +175,20 @@ fn twins_count_once_and_end_together_in_whatever_order_the_news_comes() {
                 let mut news = [&first, &second, &alias, &ending];
                 let outcomes = [(); 4].map(|()| {
                     news.rotate_left(1);
-                    news.iter().fold(Row::default(), |row, news| row.merge(news))
+                    news.iter()
+                        .fold(Row::default(), |row, news| row.merge(news))
                 });
                 assert!(
-                    outcomes.iter().all(|row| *row == outcomes[0] && row.quantity(b"mug") == mugs),
+                    outcomes
+                        .iter()
+                        .all(|row| *row == outcomes[0] && row.quantity(b"mug") == mugs),
                     "{outcomes:?}"
                 );
-                assert_eq!(outcomes[0].aliased_spans().count(), 0, "the alias has done its work");
+                assert_eq!(
+                    outcomes[0].aliased_spans().count(),
+                    0,
+                    "the alias has done its work"
+                );
             }
         }
     }
@@ -158,12 +198,20 @@ fn twins_count_once_and_end_together_in_whatever_order_the_news_comes() {
 fn hot_cart(mut change: impl FnMut(u64, &Row) -> Change) -> Vec<(usize, usize)> {
     let (mut cart, mut random) = (Cart::default(), 1u64);
     let mut write = || {
-        random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        random = random
+            .wrapping_mul(6_364_136_223_846_793_005)
+            .wrapping_add(1);
         let seen = cart.row.clone();
-        cart.write(1 + (random >> 60) % 3, &seen, &[change(random >> 32 & 0xfff_ffff, &seen)]);
+        cart.write(
+            1 + (random >> 60) % 3,
+            &seen,
+            &[change(random >> 32 & 0xfff_ffff, &seen)],
+        );
         (cart.row.encode().len(), cart.row.run_count())
     };
-    let peaks = (0..4).map(|_| (0..50_000).map(|_| write()).max().unwrap()).collect();
+    let peaks = (0..4)
+        .map(|_| (0..50_000).map(|_| write()).max().unwrap())
+        .collect();
     println!("{peaks:?}");
     peaks
 }
@@ -178,7 +226,12 @@ fn a_hot_cart_stays_small() {
         }
     });
     // For each actor and line: two runs from before it was busy, and then superseded, assigned and added.
-    assert!(peaks.iter().all(|&(bytes, runs)| bytes < 1500 && runs <= 3 * 20 * 5), "{peaks:?}");
+    assert!(
+        peaks
+            .iter()
+            .all(|&(bytes, runs)| bytes < 1500 && runs <= 3 * 20 * 5),
+        "{peaks:?}"
+    );
 }
 
 #[test]
@@ -191,13 +244,23 @@ fn so_does_one_whose_items_are_always_new() {
         newest += 1;
         remove(&format!("item-{:011}", newest - 20))
     });
-    assert!(peaks.iter().all(|&(bytes, runs)| bytes < 1500 && runs < 3 * 20 * 6), "{peaks:?}");
+    assert!(
+        peaks
+            .iter()
+            .all(|&(bytes, runs)| bytes < 1500 && runs < 3 * 20 * 6),
+        "{peaks:?}"
+    );
 }
 
 #[test]
 fn and_one_whose_lines_are_only_ever_set() {
     let peaks = hot_cart(|random, _| set(&format!("item-{:011}", random % 20), random % 7));
-    assert!(peaks.iter().all(|&(bytes, runs)| bytes < 1500 && runs < 3 * 20 * 4), "{peaks:?}");
+    assert!(
+        peaks
+            .iter()
+            .all(|&(bytes, runs)| bytes < 1500 && runs < 3 * 20 * 4),
+        "{peaks:?}"
+    );
 }
 
 #[test]
@@ -205,13 +268,21 @@ fn lines_added_together_get_the_dots_that_they_would_one_by_one() {
     let (mut together, mut singly) = (Cart::default(), Cart::default());
     let items = ["cap", "hat", "mug", "pen", "tea", "urn"];
     for round in 1..200_usize {
-        let chosen = items.iter().enumerate().filter(|(bit, _)| (round * 37) >> bit & 1 == 1);
+        let chosen = items
+            .iter()
+            .enumerate()
+            .filter(|(bit, _)| (round * 37) >> bit & 1 == 1);
         let adds = Vec::from_iter(chosen.map(|(_, item)| add(item, 2)));
         together.write(1, &Row::default(), &adds);
-        adds.chunks(1).for_each(|one| _ = singly.write(1, &Row::default(), one));
+        adds.chunks(1)
+            .for_each(|one| _ = singly.write(1, &Row::default(), one));
         assert_eq!(together.row, singly.row);
         for cart in [&mut together, &mut singly] {
-            cart.write(1, &cart.row.clone(), &[remove(items[round % 5])][..usize::from(round % 3 == 0)]);
+            cart.write(
+                1,
+                &cart.row.clone(),
+                &[remove(items[round % 5])][..usize::from(round % 3 == 0)],
+            );
         }
     }
 }
@@ -222,7 +293,11 @@ fn lines_added_together_get_the_dots_that_they_would_one_by_one() {
 fn a_crowd_of_passing_lines_leaves_little_behind() {
     let mut cart = Cart::default();
     for turn in 0..2500 {
-        cart.write(1, &Row::default(), &[add(&format!("item-{}", turn / 35 * 7 + turn % 7), 1)]);
+        cart.write(
+            1,
+            &Row::default(),
+            &[add(&format!("item-{}", turn / 35 * 7 + turn % 7), 1)],
+        );
     }
     cart.write(1, &cart.row.clone(), &[Change::Clear]);
     println!("{} bytes", cart.row.encode().len());

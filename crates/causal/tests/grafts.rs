@@ -12,24 +12,46 @@ const GUEST: &[u8] = b"guest";
 /// A cart after some writes, each of which saw those before it.
 fn cart_after(changes: &[Change]) -> Cart {
     let mut cart = Cart::default();
-    changes.iter().for_each(|change| _ = cart.write(1, &cart.row.clone(), std::slice::from_ref(change)));
+    changes
+        .iter()
+        .for_each(|change| _ = cart.write(1, &cart.row.clone(), std::slice::from_ref(change)));
     cart
 }
 
 #[test]
 fn a_graft_adds_what_the_source_shows() {
     let cases = [
-        ("added units", vec![add("mug", 2), add("pen", 1), add("mug", 3)], Value::Number(9)),
-        ("a quantity that was set", vec![set("mug", 2)], Value::Number(6)),
-        ("a set and an add", vec![add("mug", 7), set("mug", 2), add("mug", 1)], Value::Number(7)),
+        (
+            "added units",
+            vec![add("mug", 2), add("pen", 1), add("mug", 3)],
+            Value::Number(9),
+        ),
+        (
+            "a quantity that was set",
+            vec![set("mug", 2)],
+            Value::Number(6),
+        ),
+        (
+            "a set and an add",
+            vec![add("mug", 7), set("mug", 2), add("mug", 1)],
+            Value::Number(7),
+        ),
         (
             "adds on top of a negative number",
             vec![set("mug", -3), add("mug", 2), add("mug", 3)],
             Value::Number(6),
         ),
-        ("a removed line", vec![add("mug", 2), remove("mug")], Value::Number(4)),
+        (
+            "a removed line",
+            vec![add("mug", 2), remove("mug")],
+            Value::Number(4),
+        ),
         ("zero", vec![set("mug", 0)], Value::Number(4)),
-        ("a later value that is no number", vec![add("pen", 1), set("mug", "blue")], Value::Bytes(b"blue")),
+        (
+            "a later value that is no number",
+            vec![add("pen", 1), set("mug", "blue")],
+            Value::Bytes(b"blue"),
+        ),
     ];
     for (case, changes, expected) in cases {
         let mut shopper = cart_after(&[set("mug", 4)]);
@@ -41,12 +63,21 @@ fn a_graft_adds_what_the_source_shows() {
 #[test]
 fn two_guests_that_have_the_same_dots_both_count() {
     let guest = cart_after(&[add("mug", 2)]).row;
-    assert_eq!(guest.graft(b"one").merge(&guest.graft(b"other")).merge(&guest).quantity(b"mug"), 6);
+    assert_eq!(
+        guest
+            .graft(b"one")
+            .merge(&guest.graft(b"other"))
+            .merge(&guest)
+            .quantity(b"mug"),
+        6
+    );
 }
 
 #[test]
 fn a_late_graft_does_not_bring_back_what_the_shopper_has_removed() {
-    let graft = cart_after(&[add("mug", 2), set("pen", 1), set("note", "gift")]).row.graft(GUEST);
+    let graft = cart_after(&[add("mug", 2), set("pen", 1), set("note", "gift")])
+        .row
+        .graft(GUEST);
     let mut shopper = Cart::default();
     shopper.row = graft.clone();
     shopper.write(2, &graft, &[Change::Clear]);
@@ -60,14 +91,27 @@ fn a_graft_that_sees_more_concurrent_sets_or_twins_replaces_what_an_earlier_one_
         let mut guest = Cart::default();
         let first = guest.write(1, &unseen, &[set("mug", one)]);
         guest.write(2, &unseen, &[set("mug", other)]);
-        assert_eq!(first.graft(GUEST).merge(&guest.row.graft(GUEST)).quantity(b"mug"), expected);
+        assert_eq!(
+            first
+                .graft(GUEST)
+                .merge(&guest.row.graft(GUEST))
+                .quantity(b"mug"),
+            expected
+        );
     }
     let mut guest = Cart::default();
     let twins = [1, 2].map(|actor| guest.write(actor, &unseen, &[add("mug", 3)]));
-    let spans = twins.each_ref().map(|twin| Vec::<Span>::from_iter(twin.live_spans()));
+    let spans = twins
+        .each_ref()
+        .map(|twin| Vec::<Span>::from_iter(twin.live_spans()));
     let aliased = guest.row.merge(&Row::aliasing(&[&spans[0], &spans[1]]));
     for twin in twins {
-        assert_eq!(twin.graft(GUEST).merge(&aliased.graft(GUEST)).quantity(b"mug"), 3);
+        assert_eq!(
+            twin.graft(GUEST)
+                .merge(&aliased.graft(GUEST))
+                .quantity(b"mug"),
+            3
+        );
     }
 }
 

@@ -20,7 +20,11 @@ impl Cart {
         for step in steps {
             changes.push(match step {
                 Do(change) => change.clone(),
-                LowerMugs(by) => seen.lowering(&Plan::of(changes.clone()), b"mug", *by).unwrap().change,
+                LowerMugs(by) => {
+                    seen.lowering(&Plan::of(changes.clone()), b"mug", *by)
+                        .unwrap()
+                        .change
+                }
             });
         }
         self.write(actor, seen, &changes)
@@ -28,7 +32,9 @@ impl Cart {
 
     fn after(changes: &[Change]) -> (Self, Row) {
         let mut cart = Self::default();
-        changes.chunks(1).for_each(|change| _ = cart.write(1, &cart.row.clone(), change));
+        changes
+            .chunks(1)
+            .for_each(|change| _ = cart.write(1, &cart.row.clone(), change));
         let seen = cart.row.clone();
         (cart, seen)
     }
@@ -37,7 +43,10 @@ impl Cart {
 #[test]
 fn a_lowering_beside_a_checkout_leaves_nothing_unless_the_mugs_were_set() {
     for checkout in [remove("mug"), Change::Clear] {
-        for (start, mugs) in [(add("mug", 3), None), (set("mug", 3), Some(Value::Number(2)))] {
+        for (start, mugs) in [
+            (add("mug", 3), None),
+            (set("mug", 3), Some(Value::Number(2))),
+        ] {
             let (mut cart, seen) = Cart::after(&[start]);
             cart.send(2, &seen, &[LowerMugs(1)]);
             assert_eq!(cart.row.quantity(b"mug"), 2);
@@ -55,7 +64,11 @@ fn lowerings_on_two_sides_of_a_split_hide_no_add() {
             let side = seen.merge(&cart.write(actor, &seen, &[add("mug", added)]));
             cart.send(actor, &side, &[LowerMugs(1)]);
         }
-        assert!((31..=mugs).contains(&cart.row.quantity(b"mug")), "{:?}", cart.row);
+        assert!(
+            (31..=mugs).contains(&cart.row.quantity(b"mug")),
+            "{:?}",
+            cart.row
+        );
     }
 }
 
@@ -78,11 +91,22 @@ fn a_lowering_is_a_set_only_if_added_units_cannot_pay_for_it() {
         (vec![set("mug", 5), add("mug", 2)], 3, 4, true),
         (vec![set("mug", -5), add("mug", 9)], 3, 1, false),
         (vec![set("mug", -5), add("mug", 9)], 4, 0, true),
-        (vec![set("mug", i64::MAX), add("mug", 2)], 1, i64::MAX - 1, true),
+        (
+            vec![set("mug", i64::MAX), add("mug", 2)],
+            1,
+            i64::MAX - 1,
+            true,
+        ),
     ] {
         let (mut cart, seen) = Cart::after(&start);
         let lowering = seen.lowering(&Plan::default(), b"mug", by).unwrap();
-        assert_eq!((lowering.result, matches!(lowering.change, Change::Set { .. })), (result, is_a_set));
+        assert_eq!(
+            (
+                lowering.result,
+                matches!(lowering.change, Change::Set { .. })
+            ),
+            (result, is_a_set)
+        );
         cart.write(2, &seen, &[lowering.change]);
         assert_eq!(cart.mugs(), Some(Value::Number(result)), "{start:?}");
     }
@@ -109,9 +133,10 @@ fn units_that_are_hidden_beside_a_value_that_is_no_number_cannot_pay() {
 
 #[test]
 fn only_a_number_can_be_lowered_and_only_as_far_as_it_fits() {
-    for (value, error) in
-        [("blue".into(), CannotLower::NotANumber), (i64::MIN.to_string(), CannotLower::Overflow)]
-    {
+    for (value, error) in [
+        ("blue".into(), CannotLower::NotANumber),
+        (i64::MIN.to_string(), CannotLower::Overflow),
+    ] {
         let (_, seen) = Cart::after(&[set("mug", value)]);
         assert_eq!(seen.lowering(&Plan::default(), b"mug", 1), Err(error));
     }
@@ -126,9 +151,26 @@ fn a_lowering_follows_the_earlier_changes_of_its_request() {
         (vec![Do(add("mug", 1)), LowerMugs(2), LowerMugs(1)], 3, 0),
         (vec![LowerMugs(2), Do(add("mug", 1))], 4, 1),
         (vec![Do(set("mug", 9)), LowerMugs(1)], 8, 8),
-        (vec![Do(set("mug", 9)), Do(add("mug", 2)), LowerMugs(1)], 10, 10),
-        (vec![Do(Change::Clear), Do(add("mug", 3)), LowerMugs(1)], 2, 2),
-        (vec![LowerMugs(1), Do(remove("mug")), Do(add("mug", 3)), LowerMugs(1)], 2, 2),
+        (
+            vec![Do(set("mug", 9)), Do(add("mug", 2)), LowerMugs(1)],
+            10,
+            10,
+        ),
+        (
+            vec![Do(Change::Clear), Do(add("mug", 3)), LowerMugs(1)],
+            2,
+            2,
+        ),
+        (
+            vec![
+                LowerMugs(1),
+                Do(remove("mug")),
+                Do(add("mug", 3)),
+                LowerMugs(1),
+            ],
+            2,
+            2,
+        ),
         (vec![LowerMugs(3), LowerMugs(2), Do(add("mug", 1))], 1, 1),
     ] {
         let (mut cart, seen) = Cart::after(&[add("mug", 5)]);
@@ -143,7 +185,13 @@ fn a_lowering_follows_the_earlier_changes_of_its_request() {
 fn a_replica_may_get_a_lowering_before_the_add() {
     let (mut cart, added) = Cart::after(&[add("mug", 3)]);
     let lowering = cart.send(2, &added, &[LowerMugs(1)]);
-    assert_eq!((lowering.lines().count(), lowering.merge(&added).quantity(b"mug")), (0, 2));
+    assert_eq!(
+        (
+            lowering.lines().count(),
+            lowering.merge(&added).quantity(b"mug")
+        ),
+        (0, 2)
+    );
 }
 
 #[test]
@@ -153,7 +201,11 @@ fn a_lowering_does_not_spread_half_of_a_set() {
     let added = cart.write(2, &Row::default(), &[add("mug", 2)]);
     let lowering = cart.send(2, &cart.row.clone(), &[LowerMugs(1)]);
     assert_eq!(cart.row.quantity(b"mug"), 10);
-    assert_eq!(first.merge(&added).merge(&lowering).quantity(b"mug"), 4, "this replica has not had the set");
+    assert_eq!(
+        first.merge(&added).merge(&lowering).quantity(b"mug"),
+        4,
+        "this replica has not had the set"
+    );
 }
 
 #[test]
@@ -161,12 +213,20 @@ fn a_write_to_another_line_does_not_spread_a_lowering_without_the_rest_of_its_re
     let (mut cart, first) = Cart::after(&[add("mug", 3)]);
     cart.send(1, &first, &[LowerMugs(1), Do(add("cup", 1))]);
     let delta = cart.write(2, &cart.row.clone(), &[add("pen", 1)]);
-    assert_eq!(first.merge(&delta).quantity(b"mug"), 3, "this replica has not had the cup");
+    assert_eq!(
+        first.merge(&delta).quantity(b"mug"),
+        3,
+        "this replica has not had the cup"
+    );
 }
 
 #[test]
 fn three_twins_lose_the_same_unit_whichever_of_them_a_lowering_saw() {
-    let spans = [1, 2, 3].map(|lane| Span { lane: Lane(lane), start: 5 * lane, end: 5 * lane + 3 });
+    let spans = [1, 2, 3].map(|lane| Span {
+        lane: Lane(lane),
+        start: 5 * lane,
+        end: 5 * lane + 3,
+    });
     let [a, b, c] = spans.map(|span| Row::live(b"mug", span));
     let [ab, bc] = [0, 1].map(|first| Row::aliasing(&[&[spans[first]], &[spans[first + 1]]]));
     for seen in [a.clone(), c.clone(), a.merge(&c), b.merge(&c).merge(&bc)] {
@@ -174,9 +234,15 @@ fn three_twins_lose_the_same_unit_whichever_of_them_a_lowering_saw() {
         let mut news = [&a, &ab, &lowering, &b, &bc, &c];
         let outcomes = [(); 6].map(|()| {
             news.rotate_left(1);
-            news.iter().fold(Row::default(), |row, news| row.merge(news))
+            news.iter()
+                .fold(Row::default(), |row, news| row.merge(news))
         });
-        assert!(outcomes.iter().all(|row| *row == outcomes[0] && row.quantity(b"mug") == 1), "{outcomes:?}");
+        assert!(
+            outcomes
+                .iter()
+                .all(|row| *row == outcomes[0] && row.quantity(b"mug") == 1),
+            "{outcomes:?}"
+        );
 
         let checkout = Cart::default().write(4, &b, &[Change::Clear]);
         let emptied = outcomes[0].merge(&checkout);
@@ -187,8 +253,13 @@ fn three_twins_lose_the_same_unit_whichever_of_them_a_lowering_saw() {
 /// No honest peer sends such an alias. Pairing its dots one by one would take 2^40 passes.
 #[test]
 fn an_alias_that_overlaps_itself_is_merged_at_once() {
-    let [first, second] = [0, 1].map(|start| Span { lane: Lane(1), start, end: start + (1 << 40) });
-    let row = Row::aliasing(&[&[first], &[second]]).merge(&Row::killing([Span { end: 1, ..first }]));
+    let [first, second] = [0, 1].map(|start| Span {
+        lane: Lane(1),
+        start,
+        end: start + (1 << 40),
+    });
+    let row =
+        Row::aliasing(&[&[first], &[second]]).merge(&Row::killing([Span { end: 1, ..first }]));
     assert_eq!(Row::decode(&row.encode()), Ok(row));
 }
 
@@ -197,19 +268,33 @@ fn an_alias_that_overlaps_itself_is_merged_at_once() {
 fn peaks(mut request: impl FnMut(u64, &Row) -> Step) -> [usize; 4] {
     let ((mut cart, mut stale), mut random) = (Cart::after(&[add("pen", 1)]), 1u64);
     let mut send = |turn: u32| {
-        random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        random = random
+            .wrapping_mul(6_364_136_223_846_793_005)
+            .wrapping_add(1);
         let seen = if turn.is_multiple_of(4) {
             std::mem::replace(&mut stale, cart.row.clone())
         } else {
             cart.row.clone()
         };
-        cart.send(1 + (random >> 60) % 3, &seen, &[request(random >> 32 & 0xfff_ffff, &seen)]);
-        let bytes = cart.row.encode().len().max(Context::of(&cart.row).encode().len());
+        cart.send(
+            1 + (random >> 60) % 3,
+            &seen,
+            &[request(random >> 32 & 0xfff_ffff, &seen)],
+        );
+        let bytes = cart
+            .row
+            .encode()
+            .len()
+            .max(Context::of(&cart.row).encode().len());
         assert!(bytes < 200, "{bytes} bytes after {turn} requests");
         bytes
     };
-    let peaks =
-        [0, 1, 2, 3].map(|quarter| (0..250_000).map(|turn| send(quarter * 250_000 + turn)).max().unwrap());
+    let peaks = [0, 1, 2, 3].map(|quarter| {
+        (0..250_000)
+            .map(|turn| send(quarter * 250_000 + turn))
+            .max()
+            .unwrap()
+    });
     println!("{peaks:?}");
     peaks
 }
@@ -224,10 +309,20 @@ fn a_line_that_goes_up_and_down_a_million_times_stays_small() {
 
 #[test]
 fn a_line_that_is_often_lowered_to_zero_stays_small() {
-    peaks(|random, seen| if seen.quantity(b"mug") > random % 3 { LowerMugs(1) } else { Do(add("mug", 1)) });
-    peaks(
-        |random, _| if random % 5 < 2 { Do(add("mug", 2)) } else { LowerMugs(1 + (random / 5 % 2) as u32) },
-    );
+    peaks(|random, seen| {
+        if seen.quantity(b"mug") > random % 3 {
+            LowerMugs(1)
+        } else {
+            Do(add("mug", 1))
+        }
+    });
+    peaks(|random, _| {
+        if random % 5 < 2 {
+            Do(add("mug", 2))
+        } else {
+            LowerMugs(1 + (random / 5 % 2) as u32)
+        }
+    });
 }
 
 #[test]

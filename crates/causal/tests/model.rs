@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cartwheel_causal::{
-    Allocation, Assignment, Change, Context, Dot, Lane, Outlines, Plan, Row, Signer, Span, Timestamp,
+    Allocation, Assignment, Change, Context, Dot, Lane, Outlines, Plan, Row, Signer, Span,
+    Timestamp,
 };
 use proptest::prelude::*;
 
@@ -37,7 +38,11 @@ fn is_in_adds(dot: Dot) -> bool {
 }
 
 fn span_of(dot: Dot) -> Span {
-    Span { lane: dot.lane, start: dot.counter, end: dot.counter + 1 }
+    Span {
+        lane: dot.lane,
+        start: dot.counter,
+        end: dot.counter + 1,
+    }
 }
 
 fn row_of(naive: &Naive) -> Row {
@@ -45,7 +50,10 @@ fn row_of(naive: &Naive) -> Row {
         let live = match number_of(dot).map(|number| number.to_string()) {
             Some(value) => Row::assigning(
                 item_of(dot),
-                Assignment { timestamp: Timestamp(1), value: value.as_bytes() },
+                Assignment {
+                    timestamp: Timestamp(1),
+                    value: value.as_bytes(),
+                },
                 span_of(dot),
             ),
             None => Row::live(item_of(dot), span_of(dot)),
@@ -53,10 +61,17 @@ fn row_of(naive: &Naive) -> Row {
         row.merge(&match stage {
             Stage::Live => live,
             Stage::Superseded => {
-                let spare = span_of(Dot { lane: Lane(9), counter: 0 });
-                let allocation = Allocation { spans: [spare].into(), timestamp: Timestamp(1) };
+                let spare = span_of(Dot {
+                    lane: Lane(9),
+                    counter: 0,
+                });
+                let allocation = Allocation {
+                    spans: [spare].into(),
+                    timestamp: Timestamp(1),
+                };
                 let set = Plan::of([Change::assigning_number(item_of(dot).into(), 1)]);
-                set.delta(Some(&Context::of(&live)), &allocation).without(&Row::killing([spare]))
+                set.delta(Some(&Context::of(&live)), &allocation)
+                    .without(&Row::killing([spare]))
             }
             Stage::Dead => Row::killing([span_of(dot)]),
         })
@@ -66,17 +81,36 @@ fn row_of(naive: &Naive) -> Row {
 fn merge(a: &Naive, b: &Naive) -> Naive {
     let mut merged = a.clone();
     for (dot, stage) in b {
-        merged.entry(*dot).and_modify(|known| *known = *stage.max(known)).or_insert(*stage);
+        merged
+            .entry(*dot)
+            .and_modify(|known| *known = *stage.max(known))
+            .or_insert(*stage);
     }
     merged
 }
 
 /// Adds of three mugs each, any of which may be twins. They are in lanes of their own, and some touch.
 const ADDS: [Span; 4] = [
-    Span { lane: Lane(3), start: 0, end: 3 },
-    Span { lane: Lane(3), start: 3, end: 6 },
-    Span { lane: Lane(4), start: 7, end: 10 },
-    Span { lane: Lane(5), start: 0, end: 3 },
+    Span {
+        lane: Lane(3),
+        start: 0,
+        end: 3,
+    },
+    Span {
+        lane: Lane(3),
+        start: 3,
+        end: 6,
+    },
+    Span {
+        lane: Lane(4),
+        start: 7,
+        end: 10,
+    },
+    Span {
+        lane: Lane(5),
+        start: 0,
+        end: 3,
+    },
 ];
 
 /// Some of what there is to know about [`ADDS`].
@@ -90,16 +124,22 @@ fn twins() -> impl Strategy<Value = Twins> {
     let add = || prop::sample::select(&ADDS);
     let unit = prop::sample::select(Vec::from_iter(ADDS.into_iter().flat_map(Span::dots)));
     let dots = prop::collection::btree_map(unit, stage(8), 0..12);
-    (dots, prop::collection::vec((add(), add()), 0..3)).prop_map(|(dots, pairs)| Twins { dots, pairs })
+    (dots, prop::collection::vec((add(), add()), 0..3))
+        .prop_map(|(dots, pairs)| Twins { dots, pairs })
 }
 
 impl Twins {
     fn row(&self) -> Row {
-        self.pairs.iter().fold(row_of(&self.dots), |row, (a, b)| row.merge(&Row::aliasing(&[&[*a], &[*b]])))
+        self.pairs.iter().fold(row_of(&self.dots), |row, (a, b)| {
+            row.merge(&Row::aliasing(&[&[*a], &[*b]]))
+        })
     }
 
     fn merge(&self, other: &Self) -> Self {
-        Self { dots: merge(&self.dots, &other.dots), pairs: [&self.pairs[..], &other.pairs].concat() }
+        Self {
+            dots: merge(&self.dots, &other.dots),
+            pairs: [&self.pairs[..], &other.pairs].concat(),
+        }
     }
 
     /// The mugs that count. Each is the set of its dots that have been seen, all of which are live.
@@ -123,12 +163,25 @@ impl Twins {
 
 /// A row with some aliases among the units of one item, of single dots and of longer spans.
 fn row_with_aliases() -> impl Strategy<Value = Row> {
-    let unit = || dot().prop_filter("a mug", |dot| item_of(*dot) == b"mug" && number_of(*dot).is_none());
+    let unit = || {
+        dot().prop_filter("a mug", |dot| {
+            item_of(*dot) == b"mug" && number_of(*dot).is_none()
+        })
+    };
     let mostly_live = prop::collection::btree_map(dot(), stage(8), 0..20);
-    (mostly_live, prop::collection::vec((unit(), unit()), 0..3), twins()).prop_map(|(naive, pairs, twins)| {
-        let alias = |(a, b): &(Dot, Dot)| Row::aliasing(&[&[span_of(*a)], &[span_of(*b)]]);
-        pairs.iter().map(alias).fold(row_of(&naive), |row, alias| row.merge(&alias)).merge(&twins.row())
-    })
+    (
+        mostly_live,
+        prop::collection::vec((unit(), unit()), 0..3),
+        twins(),
+    )
+        .prop_map(|(naive, pairs, twins)| {
+            let alias = |(a, b): &(Dot, Dot)| Row::aliasing(&[&[span_of(*a)], &[span_of(*b)]]);
+            pairs
+                .iter()
+                .map(alias)
+                .fold(row_of(&naive), |row, alias| row.merge(&alias))
+                .merge(&twins.row())
+        })
 }
 
 fn stage(live_odds: u32) -> impl Strategy<Value = Stage> {
@@ -136,8 +189,10 @@ fn stage(live_odds: u32) -> impl Strategy<Value = Stage> {
 }
 
 fn dot() -> impl Strategy<Value = Dot> {
-    (prop::sample::select(&[0, 1, 1 << 60]), 0..12u64)
-        .prop_map(|(lane, counter)| Dot { lane: Lane(lane), counter })
+    (prop::sample::select(&[0, 1, 1 << 60]), 0..12u64).prop_map(|(lane, counter)| Dot {
+        lane: Lane(lane),
+        counter,
+    })
 }
 
 fn naive() -> impl Strategy<Value = Naive> {

@@ -33,21 +33,42 @@ impl Backup {
         let overview = fetch_overview(&client)?;
         let before = survey(&client)?;
         let (name, attempt) = (encode(&self.name), UNIX_EPOCH.elapsed()?.as_micros());
-        let members = before.nodes.iter().map(|said| &said.node).chain(&before.unreachable);
-        let copies = make_copies(&client, &format!("/v1/admin/backups/{name}?attempt={attempt}"), members)?;
+        let members = before
+            .nodes
+            .iter()
+            .map(|said| &said.node)
+            .chain(&before.unreachable);
+        let copies = make_copies(
+            &client,
+            &format!("/v1/admin/backups/{name}?attempt={attempt}"),
+            members,
+        )?;
 
         let witness = |(name, copy): (&String, &api::Backup)| Witness {
             name: name.clone(),
             dc: (overview.datacenters.iter())
                 .find(|dc| dc.nodes.iter().any(|node| node.name == *name))
                 .map(|dc| dc.name.clone()),
-            was_up: overview.nodes().any(|node| node.name == *name && node.state > api::State::DiskFailed),
-            before: before.nodes.iter().find(|said| said.node == *name).map(|said| said.outcome),
-            after: if let api::Backup::Saved { holdings, .. } = copy { Some(*holdings) } else { None },
+            was_up: overview
+                .nodes()
+                .any(|node| node.name == *name && node.state > api::State::DiskFailed),
+            before: before
+                .nodes
+                .iter()
+                .find(|said| said.node == *name)
+                .map(|said| said.outcome),
+            after: if let api::Backup::Saved { holdings, .. } = copy {
+                Some(*holdings)
+            } else {
+                None
+            },
         };
         let witnesses: Vec<_> = copies.iter().map(witness).collect();
-        let fewest_owners_up =
-            overview.by_owners_up.iter().position(|partitions| *partitions > 0).unwrap_or(0);
+        let fewest_owners_up = overview
+            .by_owners_up
+            .iter()
+            .position(|partitions| *partitions > 0)
+            .unwrap_or(0);
         let ring = Ring {
             w: overview.shape.w,
             replicas_per_dc: overview.shape.replicas / overview.datacenters.len(),
@@ -59,14 +80,18 @@ impl Backup {
         let path = format!("/v1/admin/backups/{name}/coverage?attempt={attempt}");
         let noted = client.send::<Outcomes<api::Accepted>>("PUT", &path, &[], statement.as_bytes());
 
-        self.connection.show(&json!({"copies": copies, "coverage": coverage}), |_| {
-            let rows = copies.iter().map(|(node, copy)| match copy {
-                api::Backup::Saved { path, .. } => [node.clone(), path.clone()],
-                api::Backup::Failed { reason } => [node.clone(), format!("failed: {reason}")],
-                api::Backup::Running => unreachable!("every copy was waited for"),
+        self.connection
+            .show(&json!({"copies": copies, "coverage": coverage}), |_| {
+                let rows = copies.iter().map(|(node, copy)| match copy {
+                    api::Backup::Saved { path, .. } => [node.clone(), path.clone()],
+                    api::Backup::Failed { reason } => [node.clone(), format!("failed: {reason}")],
+                    api::Backup::Running => unreachable!("every copy was waited for"),
+                });
+                say!(
+                    "{}\n\n{statement}",
+                    table(["NODE", "BACKUP, ON ITS OWN MACHINE"], rows)
+                );
             });
-            say!("{}\n\n{statement}", table(["NODE", "BACKUP, ON ITS OWN MACHINE"], rows));
-        });
         if !noted.is_ok_and(|noted| noted.nodes.iter().any(|said| said.outcome.accepted)) {
             eprintln!("No copy has recorded what the backup holds, so keep this output with them.");
         }
@@ -74,7 +99,9 @@ impl Backup {
             coverage.covers != Covers::SomeWrites,
             "the backup is incomplete. Keep it until you have a better one, and take another under a new name"
         );
-        eprintln!("\nCopy these directories off their machines, and keep the cluster file with them.");
+        eprintln!(
+            "\nCopy these directories off their machines, and keep the cluster file with them."
+        );
         Ok(())
     }
 }
@@ -84,7 +111,11 @@ fn survey(client: &Client) -> Result<Outcomes<Holdings>> {
     let began = Instant::now();
     loop {
         let outcomes: Outcomes<Holdings> = client.get("/v1/admin/holdings")?;
-        let lists: HashSet<_> = outcomes.nodes.iter().map(|said| said.outcome.members_digest).collect();
+        let lists: HashSet<_> = outcomes
+            .nodes
+            .iter()
+            .map(|said| said.outcome.members_digest)
+            .collect();
         if lists.len() == 1 || began.elapsed() > AGREEMENT_PATIENCE {
             return Ok(outcomes);
         }
@@ -98,11 +129,15 @@ fn make_copies<'a>(
     path: &str,
     members: impl Iterator<Item = &'a String>,
 ) -> Result<BTreeMap<String, api::Backup>> {
-    let silent = || api::Backup::Failed { reason: "unreachable".into() };
+    let silent = || api::Backup::Failed {
+        reason: "unreachable".into(),
+    };
     let mut copies: BTreeMap<_, _> = members.map(|name| (name.clone(), silent())).collect();
     loop {
         let Outcomes::<api::Backup> { nodes, unreachable } = client.send("PUT", path, &[], &[])?;
-        unreachable.into_iter().for_each(|name| _ = copies.entry(name).or_insert_with(silent));
+        unreachable
+            .into_iter()
+            .for_each(|name| _ = copies.entry(name).or_insert_with(silent));
         let mut is_running = false;
         for api::Outcome { node, outcome } in nodes {
             let copy = copies.entry(node).or_insert_with(silent);
@@ -138,24 +173,36 @@ pub struct Restore {
 impl Restore {
     pub fn run(self) -> Result<()> {
         let (backup, data_dir) = (self.backup.display(), self.data_dir.display());
-        let is_whole = self.backup.extension().is_none_or(|extension| extension != "partial");
+        let is_whole = self
+            .backup
+            .extension()
+            .is_none_or(|extension| extension != "partial");
         ensure!(
             is_whole && self.backup.join("identity").is_file(),
             "{backup} is not a finished backup of one node; give the directory that is named after the node"
         );
         cartwheel_storage::check_format(&self.backup)?;
-        let name = (!self.same_cluster).then(|| self.name_of_new_cluster()).transpose()?;
+        let name = (!self.same_cluster)
+            .then(|| self.name_of_new_cluster())
+            .transpose()?;
         let fill = |draft: &Path| {
             copy_synced(&self.backup, draft)?;
             _ = fs::remove_file(draft.join(BACKUP_ID_FILE));
             _ = fs::remove_file(draft.join(COVERAGE_FILE));
-            Ok(name.iter().try_for_each(|name| mark_restored(draft, name))?)
+            Ok(name
+                .iter()
+                .try_for_each(|name| mark_restored(draft, name))?)
         };
         create_whole(&std::path::absolute(&self.data_dir)?, fill)
             .with_context(|| format!("cannot restore to {data_dir}"))?;
-        let unknown =
-            |_| "This copy does not say what its backup holds. Another of the backup's copies may.".into();
-        say!("{}\n", fs::read_to_string(self.backup.join(COVERAGE_FILE)).unwrap_or_else(unknown));
+        let unknown = |_| {
+            "This copy does not say what its backup holds. Another of the backup's copies may."
+                .into()
+        };
+        say!(
+            "{}\n",
+            fs::read_to_string(self.backup.join(COVERAGE_FILE)).unwrap_or_else(unknown)
+        );
         match name {
             Some(name) => say!(
                 "Restored {data_dir} as a node of a NEW cluster, {name}, which never talks to the old one.\n\
@@ -173,9 +220,12 @@ impl Restore {
 
     fn name_of_new_cluster(&self) -> Result<String> {
         // A plain copy of a data directory has no id.
-        let id = || fs::read_to_string(self.backup.join(BACKUP_ID_FILE)).unwrap_or_else(|_| "copy".into());
+        let id = || {
+            fs::read_to_string(self.backup.join(BACKUP_ID_FILE)).unwrap_or_else(|_| "copy".into())
+        };
         let name = self.name.clone().unwrap_or_else(id);
-        cartwheel_runtime::check_name("the new cluster's name", &name).map_err(anyhow::Error::msg)?;
+        cartwheel_runtime::check_name("the new cluster's name", &name)
+            .map_err(anyhow::Error::msg)?;
         ensure!(
             restored_as(&self.backup).as_ref() != Some(&name),
             "the backup is of a cluster that was itself restored as {name}; choose another name with --as"

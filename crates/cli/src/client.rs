@@ -21,7 +21,12 @@ const ADVICE: Advice = Advice {
 #[command(next_help_heading = "Connection and output")]
 pub struct Connection {
     /// Any node's HTTP address: HOST:PORT, or https://HOST:PORT for TLS
-    #[arg(long, global = true, env = "CARTWHEEL_ADDR", default_value = "127.0.0.1:8080")]
+    #[arg(
+        long,
+        global = true,
+        env = "CARTWHEEL_ADDR",
+        default_value = "127.0.0.1:8080"
+    )]
     addr: String,
     /// A file that holds a token and nothing else. Or put the token in CARTWHEEL_TOKEN
     #[arg(long, global = true, env = "CARTWHEEL_TOKEN_FILE", value_name = "FILE")]
@@ -36,12 +41,17 @@ pub struct Connection {
 
 impl Connection {
     pub fn open(&self) -> Result<Client> {
-        let implied = if self.tls_ca.is_some() { "https" } else { "http" };
+        let implied = if self.tls_ca.is_some() {
+            "https"
+        } else {
+            "http"
+        };
         let (scheme, host) = self.addr.split_once("://").unwrap_or((implied, &self.addr));
         let token = match &self.token_file {
-            Some(path) => {
-                Some(fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?)
-            }
+            Some(path) => Some(
+                fs::read_to_string(path)
+                    .with_context(|| format!("cannot read {}", path.display()))?,
+            ),
             None => std::env::var("CARTWHEEL_TOKEN").ok(),
         };
         let host = host.trim_end_matches('/');
@@ -51,13 +61,18 @@ impl Connection {
             ("http", _) => Client::new(host, TIMEOUT),
             _ => bail!("--addr must be HOST:PORT, or begin with http:// or https://"),
         };
-        Ok(client.with_token(token.map(|token| token.trim().into())).with_advice(ADVICE))
+        Ok(client
+            .with_token(token.map(|token| token.trim().into()))
+            .with_advice(ADVICE))
     }
 
     /// Prints `value` if JSON was asked for, and otherwise calls `for_people`.
     pub fn show<T: Serialize>(&self, value: &T, for_people: impl FnOnce(&T)) {
         if self.json {
-            say!("{}", serde_json::to_string_pretty(value).expect("answers are plain data"));
+            say!(
+                "{}",
+                serde_json::to_string_pretty(value).expect("answers are plain data")
+            );
         } else {
             for_people(value);
         }

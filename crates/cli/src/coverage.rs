@@ -43,7 +43,11 @@ impl Ring {
             }
             _ => false,
         };
-        self.most_owners_down < self.w && witnesses.iter().filter(|witness| witness.was_up).all(is_sound)
+        self.most_owners_down < self.w
+            && witnesses
+                .iter()
+                .filter(|witness| witness.was_up)
+                .all(is_sound)
     }
 }
 
@@ -76,10 +80,16 @@ pub struct Coverage {
 
 impl Coverage {
     pub fn of(witnesses: &[Witness], ring: &Ring) -> Self {
-        let Ring { w, replicas_per_dc, .. } = *ring;
-        let lists: BTreeSet<_> =
-            witnesses.iter().flat_map(|it| &it.before).map(|it| it.members_digest).collect();
-        let (mut missing, mut moved_rows, mut handed_off_hints) = (Vec::new(), Vec::new(), Vec::new());
+        let Ring {
+            w, replicas_per_dc, ..
+        } = *ring;
+        let lists: BTreeSet<_> = witnesses
+            .iter()
+            .flat_map(|it| &it.before)
+            .map(|it| it.members_digest)
+            .collect();
+        let (mut missing, mut moved_rows, mut handed_off_hints) =
+            (Vec::new(), Vec::new(), Vec::new());
         for witness in witnesses {
             match (&witness.before, &witness.after) {
                 (_, None) => missing.push(witness),
@@ -102,7 +112,10 @@ impl Coverage {
 
         // However the ring has changed, only so many of a write's owners were in one data center.
         let mut doubtful_by_dc = BTreeMap::<_, usize>::new();
-        missing.iter().chain(&moved_rows).for_each(|it| *doubtful_by_dc.entry(&it.dc).or_default() += 1);
+        missing
+            .iter()
+            .chain(&moved_rows)
+            .for_each(|it| *doubtful_by_dc.entry(&it.dc).or_default() += 1);
         let owners_among = |(dc, nodes): (&&Option<String>, &usize)| match dc {
             Some(_) => replicas_per_dc.min(*nodes),
             None => *nodes,
@@ -113,12 +126,21 @@ impl Coverage {
         let covers = match missing.len() + moved_rows.len() + handed_off_hints.len() {
             _ if !member_lists_agreed => Covers::SomeWrites,
             doubtful if doubtful < w => Covers::EveryWrite,
-            _ if doubtful_owners < w || ring.has_a_quorum_everywhere(witnesses) => Covers::WritesNotDegraded,
+            _ if doubtful_owners < w || ring.has_a_quorum_everywhere(witnesses) => {
+                Covers::WritesNotDegraded
+            }
             _ => Covers::SomeWrites,
         };
-        let [missing, moved_rows, handed_off_hints] =
-            [missing, moved_rows, handed_off_hints].map(|all| all.iter().map(|it| it.name.clone()).collect());
-        Self { covers, w, missing, moved_rows, handed_off_hints, member_lists_agreed }
+        let [missing, moved_rows, handed_off_hints] = [missing, moved_rows, handed_off_hints]
+            .map(|all| all.iter().map(|it| it.name.clone()).collect());
+        Self {
+            covers,
+            w,
+            missing,
+            moved_rows,
+            handed_off_hints,
+            member_lists_agreed,
+        }
     }
 
     /// The whole claim, for an operator who may read it a year later.
@@ -145,7 +167,9 @@ impl Coverage {
             lines.extend((!names.is_empty()).then(|| format!("{what}: {}.", names.join(", "))));
         }
         if !self.member_lists_agreed {
-            lines.push("Not asked: any member that the node which led the backup had not heard of.".into());
+            lines.push(
+                "Not asked: any member that the node which led the backup had not heard of.".into(),
+            );
         }
         lines.join("\n")
     }
@@ -155,32 +179,76 @@ impl Coverage {
 mod tests {
     use super::*;
 
-    const QUIET: Holdings =
-        Holdings { started_micros: 1, rows_released: 7, moving_out: 0, catching_up: 0, members_digest: 9 };
+    const QUIET: Holdings = Holdings {
+        started_micros: 1,
+        rows_released: 7,
+        moving_out: 0,
+        catching_up: 0,
+        members_digest: 9,
+    };
     type Event = fn(&mut Witness);
     const DIES: Event = |it| it.after = None;
-    const HANDS_OFF: Event = |it| it.after = Some(Holdings { rows_released: 8, ..QUIET });
-    const RESTARTS: Event = |it| it.after = Some(Holdings { started_micros: 2, ..QUIET });
+    const HANDS_OFF: Event = |it| {
+        it.after = Some(Holdings {
+            rows_released: 8,
+            ..QUIET
+        })
+    };
+    const RESTARTS: Event = |it| {
+        it.after = Some(Holdings {
+            started_micros: 2,
+            ..QUIET
+        })
+    };
     const ANSWERS_LATE: Event = |it| it.before = None;
-    const LOSES_A_PARTITION: Event =
-        |it| it.after = Some(Holdings { rows_released: 8, members_digest: 10, ..QUIET });
+    const LOSES_A_PARTITION: Event = |it| {
+        it.after = Some(Holdings {
+            rows_released: 8,
+            members_digest: 10,
+            ..QUIET
+        })
+    };
     const MOVES_OUT: Event = |it| {
-        it.before = Some(Holdings { moving_out: 1, ..QUIET });
+        it.before = Some(Holdings {
+            moving_out: 1,
+            ..QUIET
+        });
         HANDS_OFF(it);
     };
-    const HAS_ANOTHER_LIST: Event = |it| it.before = Some(Holdings { members_digest: 10, ..QUIET });
+    const HAS_ANOTHER_LIST: Event = |it| {
+        it.before = Some(Holdings {
+            members_digest: 10,
+            ..QUIET
+        })
+    };
 
     /// Two nodes in each of the data centers a, b and c, and W=2.
     fn covers(events: &[(&str, Event)], replicas_per_dc: usize) -> Covers {
-        covers_on(events, Ring { w: 2, replicas_per_dc, members_digest: 9, most_owners_down: 2 })
+        covers_on(
+            events,
+            Ring {
+                w: 2,
+                replicas_per_dc,
+                members_digest: 9,
+                most_owners_down: 2,
+            },
+        )
     }
 
     fn covers_on(events: &[(&str, Event)], ring: Ring) -> Covers {
         let witnesses = ["a1", "a2", "b1", "b2", "c1", "c2"].map(|name| {
             let dc = Some(name[..1].into());
-            let mut witness =
-                Witness { name: name.into(), dc, was_up: true, before: Some(QUIET), after: Some(QUIET) };
-            events.iter().filter(|(node, _)| *node == name).for_each(|(_, event)| event(&mut witness));
+            let mut witness = Witness {
+                name: name.into(),
+                dc,
+                was_up: true,
+                before: Some(QUIET),
+                after: Some(QUIET),
+            };
+            events
+                .iter()
+                .filter(|(node, _)| *node == name)
+                .for_each(|(_, event)| event(&mut witness));
             witness
         });
         Coverage::of(&witnesses, &ring).covers
@@ -196,7 +264,10 @@ mod tests {
 
     #[test]
     fn hints_and_one_whole_data_center_can_hide_only_degraded_writes() {
-        assert_eq!(covers(&[("a1", HANDS_OFF), ("b1", HANDS_OFF)], 1), Covers::WritesNotDegraded);
+        assert_eq!(
+            covers(&[("a1", HANDS_OFF), ("b1", HANDS_OFF)], 1),
+            Covers::WritesNotDegraded
+        );
         assert_eq!(
             covers(&[("a1", DIES), ("a2", MOVES_OUT), ("b1", HANDS_OFF)], 1),
             Covers::WritesNotDegraded
@@ -206,14 +277,32 @@ mod tests {
     #[test]
     fn dead_nodes_that_share_no_partition_hide_only_degraded_writes() {
         const WAS_DOWN: Event = |it| (it.was_up, it.before, it.after) = (false, None, None);
-        const CATCHES_UP: Event = |it| it.before = Some(Holdings { catching_up: 1, ..QUIET });
+        const CATCHES_UP: Event = |it| {
+            it.before = Some(Holdings {
+                catching_up: 1,
+                ..QUIET
+            })
+        };
         let with = |event: Event, members_digest, most_owners_down| {
-            let ring = Ring { w: 2, replicas_per_dc: 1, members_digest, most_owners_down };
+            let ring = Ring {
+                w: 2,
+                replicas_per_dc: 1,
+                members_digest,
+                most_owners_down,
+            };
             covers_on(&[("a1", WAS_DOWN), ("b2", WAS_DOWN), ("c1", event)], ring)
         };
         assert_eq!(with(HANDS_OFF, 9, 1), Covers::WritesNotDegraded);
-        assert_eq!(with(HANDS_OFF, 9, 2), Covers::SomeWrites, "they do share one");
-        assert_eq!(with(HANDS_OFF, 8, 1), Covers::SomeWrites, "that was on another ring");
+        assert_eq!(
+            with(HANDS_OFF, 9, 2),
+            Covers::SomeWrites,
+            "they do share one"
+        );
+        assert_eq!(
+            with(HANDS_OFF, 8, 1),
+            Covers::SomeWrites,
+            "that was on another ring"
+        );
         for event in [DIES, RESTARTS, CATCHES_UP, LOSES_A_PARTITION] {
             assert_eq!(with(event, 9, 1), Covers::SomeWrites);
         }
@@ -222,7 +311,10 @@ mod tests {
     #[test]
     fn w_doubtful_owners_can_hide_any_write() {
         for event in [DIES, RESTARTS, ANSWERS_LATE, LOSES_A_PARTITION, MOVES_OUT] {
-            assert_eq!(covers(&[("a1", DIES), ("b1", event)], 1), Covers::SomeWrites);
+            assert_eq!(
+                covers(&[("a1", DIES), ("b1", event)], 1),
+                Covers::SomeWrites
+            );
         }
         assert_eq!(covers(&[("a1", DIES), ("a2", DIES)], 2), Covers::SomeWrites);
         assert_eq!(covers(&[("a1", HAS_ANOTHER_LIST)], 1), Covers::SomeWrites);

@@ -33,7 +33,12 @@ impl Quorums {
     fn path(&self, space: &str, key: &str) -> String {
         let quorums = [("r", self.r), ("w", self.w)]
             .map(|(name, n)| n.map(|n| format!("&{name}={n}")).unwrap_or_default());
-        format!("/v1/{space}/{}?strict={}{}", encode(key), self.strict, quorums.concat())
+        format!(
+            "/v1/{space}/{}?strict={}{}",
+            encode(key),
+            self.strict,
+            quorums.concat()
+        )
     }
 }
 
@@ -130,7 +135,10 @@ impl Contents {
     fn print(&self) {
         let mut sections = Vec::new();
         if !self.items.is_empty() {
-            let rows = self.items.iter().map(|(item, quantity)| [harmless(item), count(*quantity)]);
+            let rows = self
+                .items
+                .iter()
+                .map(|(item, quantity)| [harmless(item), count(*quantity)]);
             sections.push(table(["ITEM", ">QUANTITY"], rows));
         }
         let mut section = |headings, rows: Vec<[String; 2]>| {
@@ -138,21 +146,40 @@ impl Contents {
                 sections.push(table(headings, rows));
             }
         };
-        let values = self.values.iter().map(|(field, value)| [harmless(field), value.summary()]);
+        let values = self
+            .values
+            .iter()
+            .map(|(field, value)| [harmless(field), value.summary()]);
         section(["FIELD", "VALUE"], values.collect());
         let details = self.details.iter().flat_map(|(item, latest)| {
-            let all = self.concurrent_details.get(item).map_or(std::slice::from_ref(latest), Vec::as_slice);
-            all.iter().map(move |details| [harmless(item), harmless(&details.to_string())])
+            let all = self
+                .concurrent_details
+                .get(item)
+                .map_or(std::slice::from_ref(latest), Vec::as_slice);
+            all.iter()
+                .map(move |details| [harmless(item), harmless(&details.to_string())])
         });
         section(["ITEM", "DETAILS"], details.collect());
-        let concurrent = self.concurrent.iter().map(|(field, Concurrent { values, added })| {
-            let values: Vec<_> = values.iter().map(FieldValue::summary).collect();
-            [harmless(field), format!("{}, and {} added", values.join(", "), count(*added))]
-        });
+        let concurrent = self
+            .concurrent
+            .iter()
+            .map(|(field, Concurrent { values, added })| {
+                let values: Vec<_> = values.iter().map(FieldValue::summary).collect();
+                [
+                    harmless(field),
+                    format!("{}, and {} added", values.join(", "), count(*added)),
+                ]
+            });
         section(["FIELD", "CONCURRENT WRITES"], concurrent.collect());
-        let strings = (1..).zip(&self.strings).map(|(n, string): (u64, _)| [count(n), string.summary()]);
+        let strings = (1..)
+            .zip(&self.strings)
+            .map(|(n, string): (u64, _)| [count(n), string.summary()]);
         section(["VERSION", "STRING"], strings.collect());
-        sections.extend(self.expires_at.filter(|_| !sections.is_empty()).map(describe_deadline));
+        sections.extend(
+            self.expires_at
+                .filter(|_| !sections.is_empty())
+                .map(describe_deadline),
+        );
         match sections.is_empty() {
             true => say!("The cart is empty."),
             false => say!("{}", sections.join("\n\n")),
@@ -174,15 +201,19 @@ impl Cart {
         if let Expire { .. } | Persist { .. } = self.action {
             let path = path.replacen('?', "/deadline?", 1);
             let receipt = match self.action {
-                Expire { seconds, .. } => {
-                    client.send("PUT", &path, &[JSON], json!({"seconds": seconds}).to_string().as_bytes())?
-                }
+                Expire { seconds, .. } => client.send(
+                    "PUT",
+                    &path,
+                    &[JSON],
+                    json!({"seconds": seconds}).to_string().as_bytes(),
+                )?,
                 _ => client.send("DELETE", &path, &[], &[])?,
             };
-            self.connection.show(&receipt, |receipt: &Value| match receipt["empty"] == true {
-                true => say!("The cart is empty, so it has no deadline."),
-                false => print_receipt(receipt),
-            });
+            self.connection
+                .show(&receipt, |receipt: &Value| match receipt["empty"] == true {
+                    true => say!("The cart is empty, so it has no deadline."),
+                    false => print_receipt(receipt),
+                });
             return Ok(());
         }
         let mut body = json!({"changes": [self.action]});
@@ -196,8 +227,10 @@ impl Cart {
             }
             body["context"] = cart.context.into();
         }
-        self.connection
-            .show(&client.send("POST", &path, &[JSON], body.to_string().as_bytes())?, print_receipt);
+        self.connection.show(
+            &client.send("POST", &path, &[JSON], body.to_string().as_bytes())?,
+            print_receipt,
+        );
         Ok(())
     }
 }
@@ -247,10 +280,15 @@ impl Object {
         use ObjectAction::{Delete, Get, Put};
         let (Get { key, .. } | Put { key, .. } | Delete { key }) = &self.action;
         let (client, path) = (self.connection.open()?, self.quorums.path("objects", key));
-        let pages =
-            if let Put { blind: true, .. } = self.action { Vec::new() } else { read_pages(&client, &path)? };
+        let pages = if let Put { blind: true, .. } = self.action {
+            Vec::new()
+        } else {
+            read_pages(&client, &path)?
+        };
         let versions: Vec<_> = pages.iter().flat_map(|page| &page.versions).collect();
-        let mut contexts = pages.iter().map(|page| ("cartwheel-context", page.context.as_str()));
+        let mut contexts = pages
+            .iter()
+            .map(|page| ("cartwheel-context", page.context.as_str()));
 
         let mut receipt = match self.action {
             Get { raw: true, .. } => {
@@ -262,12 +300,14 @@ impl Object {
                 return Ok(stdout().write_all(&BASE64.decode(&versions[0].value)?)?);
             }
             Get { .. } => {
-                let object =
-                    json!({"versions": versions, "degraded": pages.iter().any(|page| page.degraded)});
-                self.connection.show(&object, |_| match versions.is_empty() {
-                    true => say!("The object has no versions."),
-                    false => versions.iter().for_each(|version| say!("{}", summarise_value(&version.value))),
-                });
+                let object = json!({"versions": versions, "degraded": pages.iter().any(|page| page.degraded)});
+                self.connection
+                    .show(&object, |_| match versions.is_empty() {
+                        true => say!("The object has no versions."),
+                        false => versions
+                            .iter()
+                            .for_each(|version| say!("{}", summarise_value(&version.value))),
+                    });
                 return Ok(());
             }
             Put { value, .. } => {
@@ -304,14 +344,22 @@ pub fn summarise_value(base64: &str) -> String {
     let beginning: String = text.chars().take(SHOWN_CHARS).collect();
     match beginning == text {
         true => format!("\"{}\"", harmless(&beginning)),
-        false => format!("\"{}\"… ({} bytes)", harmless(&beginning), count(bytes.len())),
+        false => format!(
+            "\"{}\"… ({} bytes)",
+            harmless(&beginning),
+            count(bytes.len())
+        ),
     }
 }
 
 /// By this machine's clock.
 fn describe_deadline(expires_at: u64) -> String {
-    let left = Duration::from_millis(expires_at).saturating_sub(UNIX_EPOCH.elapsed().unwrap_or_default());
-    format!("It expires in {} s.", count(left.as_millis().div_ceil(1000) as u64))
+    let left =
+        Duration::from_millis(expires_at).saturating_sub(UNIX_EPOCH.elapsed().unwrap_or_default());
+    format!(
+        "It expires in {} s.",
+        count(left.as_millis().div_ceil(1000) as u64)
+    )
 }
 
 fn note_degraded(degraded: bool) {
@@ -323,6 +371,10 @@ fn note_degraded(degraded: bool) {
 fn print_receipt(receipt: &Value) {
     say!(
         "{}",
-        if receipt["degraded"] == true { "Saved (degraded: not all on its owners yet)." } else { "Saved." }
+        if receipt["degraded"] == true {
+            "Saved (degraded: not all on its owners yet)."
+        } else {
+            "Saved."
+        }
     );
 }

@@ -29,18 +29,29 @@ pub struct Join {
 
 impl Join {
     pub fn run(self) -> Result<()> {
-        let Self { name, dc, connection, dry_run } = self;
+        let Self {
+            name,
+            dc,
+            connection,
+            dry_run,
+        } = self;
         let client = connection.open()?;
         let status: Status = client.get("/v1/admin/status")?;
         let has_started = status.members.iter().any(|member| member.name == name);
         if dry_run || !has_started {
-            let preview =
-                client.get(&format!("/v1/admin/members/{}/preview?join={}", encode(&name), encode(&dc)))?;
+            let preview = client.get(&format!(
+                "/v1/admin/members/{}/preview?join={}",
+                encode(&name),
+                encode(&dc)
+            ))?;
             if dry_run {
                 connection.show(&preview, |preview| say!("{}", describe(preview)));
                 return Ok(());
             }
-            let seed = status.members.iter().find(|member| member.name == status.node);
+            let seed = status
+                .members
+                .iter()
+                .find(|member| member.name == status.node);
             eprintln!(
                 "{}\n\nA node joins by starting. On its machine, run:\n\n  \
                  cartwheel node --cluster FILE --name {name} --dc {dc} --data-dir DIR \\\n      \
@@ -49,11 +60,15 @@ impl Join {
                 seed.map_or("HOST:PORT", |seed| &seed.peer_addr),
             );
         }
-        progress::watch(&client, &MOVES, |overview| match overview.nodes().find(|node| node.name == name) {
-            Some(node) if node.vitals.is_some() => moves(overview),
-            _ => Progress::Waiting(format!("waiting for {name} to start")),
+        progress::watch(&client, &MOVES, |overview| {
+            match overview.nodes().find(|node| node.name == name) {
+                Some(node) if node.vitals.is_some() => moves(overview),
+                _ => Progress::Waiting(format!("waiting for {name} to start")),
+            }
         })?;
-        connection.show(&json!({"node": name, "done": true}), |_| say!("{name} has joined."));
+        connection.show(&json!({"node": name, "done": true}), |_| {
+            say!("{name} has joined.")
+        });
         Ok(())
     }
 }
@@ -124,19 +139,31 @@ impl Dismiss {
             return Ok(());
         }
         ensure!(self.yes || confirms()?, "nothing was changed");
-        let Accepted { .. } =
-            client.send("POST", &format!("/v1/admin/members/{}/remove", encode(name)), &[], &[])?;
+        let Accepted { .. } = client.send(
+            "POST",
+            &format!("/v1/admin/members/{}/remove", encode(name)),
+            &[],
+            &[],
+        )?;
         self.connection
-            .show(&json!({"node": name, "done": true}), |_| say!("The credentials of {name} are revoked."));
+            .show(&json!({"node": name, "done": true}), |_| {
+                say!("The credentials of {name} are revoked.")
+            });
         Ok(())
     }
 
-    fn run(self, verb: &str, outcome: &str, warn_of_risks: impl Fn(&str, &Overview, &Preview)) -> Result<()> {
+    fn run(
+        self,
+        verb: &str,
+        outcome: &str,
+        warn_of_risks: impl Fn(&str, &Overview, &Preview),
+    ) -> Result<()> {
         let (client, name) = (self.connection.open()?, &self.name);
         let member = format!("/v1/admin/members/{}", encode(name));
         let preview: Preview = client.get(&format!("{member}/preview"))?;
         if self.dry_run {
-            self.connection.show(&preview, |preview| say!("{}", describe(preview)));
+            self.connection
+                .show(&preview, |preview| say!("{}", describe(preview)));
         } else {
             eprintln!("{}\n", describe(&preview));
         }
@@ -155,22 +182,32 @@ impl Dismiss {
         if !self.no_wait {
             wait_until_gone(&client, name)?;
         }
-        let outcome =
-            if self.no_wait { "is on its way out; `cartwheel status` shows the move" } else { outcome };
-        self.connection.show(&json!({"node": name, "done": !self.no_wait}), |_| say!("{name} {outcome}."));
+        let outcome = if self.no_wait {
+            "is on its way out; `cartwheel status` shows the move"
+        } else {
+            outcome
+        };
+        self.connection
+            .show(&json!({"node": name, "done": !self.no_wait}), |_| {
+                say!("{name} {outcome}.")
+            });
         Ok(())
     }
 }
 
 fn is_up(overview: &Overview, name: &str) -> bool {
-    overview.nodes().any(|node| node.name == name && node.vitals.is_some())
+    overview
+        .nodes()
+        .any(|node| node.name == name && node.vitals.is_some())
 }
 
 fn wait_until_gone(client: &Client, name: &str) -> Result<Overview> {
-    progress::watch(client, &MOVES, |overview| match overview.nodes().find(|node| node.name == name) {
-        None => moves(overview),
-        Some(node) if node.leaving => Progress::Working,
-        Some(_) => Progress::Waiting("spreading the news".into()),
+    progress::watch(client, &MOVES, |overview| {
+        match overview.nodes().find(|node| node.name == name) {
+            None => moves(overview),
+            Some(node) if node.leaving => Progress::Working,
+            Some(_) => Progress::Waiting("spreading the news".into()),
+        }
     })
 }
 
@@ -183,7 +220,10 @@ fn moves(overview: &Overview) -> Progress {
 }
 
 fn confirms() -> Result<bool> {
-    ensure!(stdin().is_terminal(), "nothing was changed; to go ahead without a terminal, add --yes");
+    ensure!(
+        stdin().is_terminal(),
+        "nothing was changed; to go ahead without a terminal, add --yes"
+    );
     eprint!("Go ahead? [y/N] ");
     let mut answer = String::new();
     stdin().read_line(&mut answer)?;
@@ -191,15 +231,30 @@ fn confirms() -> Result<bool> {
 }
 
 fn describe(preview: &Preview) -> String {
-    let Preview { dc, moving, rows, shares, .. } = preview;
+    let Preview {
+        dc,
+        moving,
+        rows,
+        shares,
+        ..
+    } = preview;
     let lines = shares.iter().take(SHARES_SHOWN).map(|share| {
         let after = share.before + share.gains - share.loses;
-        [share.node.clone(), count(share.before), count(share.gains), count(share.loses), count(after)]
+        [
+            share.node.clone(),
+            count(share.before),
+            count(share.gains),
+            count(share.loses),
+            count(after),
+        ]
     });
     let mut text = table(["NODE", ">PARTITIONS", ">GAINS", ">LOSES", ">AFTER"], lines);
     if shares.len() > SHARES_SHOWN {
         text += &format!("\nand {} more nodes, by less", shares.len() - SHARES_SHOWN);
     }
     let size = format!("about {} rows, or {}", count(*rows), bytes(preview.bytes));
-    format!("{text}\n\n{} partitions get a new owner in {dc}: {size}.", count(*moving))
+    format!(
+        "{text}\n\n{} partitions get a new owner in {dc}: {size}.",
+        count(*moving)
+    )
 }

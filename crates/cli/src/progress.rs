@@ -31,7 +31,12 @@ pub fn watch(
     let (mut client, mut most) = (client.clone(), 1);
     let mut overview = fetch_overview(&client)?;
     loop {
-        let work = || overview.work.iter().filter(|work| kinds.contains(&work.kind) && work.left > 0);
+        let work = || {
+            overview
+                .work
+                .iter()
+                .filter(|work| kinds.contains(&work.kind) && work.left > 0)
+        };
         let message = match judge(&overview) {
             Progress::Done => break,
             Progress::Waiting(reason) => reason,
@@ -53,10 +58,15 @@ pub fn watch(
         bar.set_message(message);
         std::thread::sleep(PAUSE);
         overview = fetch_overview(&client).or_else(|error| {
-            let others = overview.nodes().filter(|node| node.vitals.is_some() && node.name != overview.node);
-            let mut others = others.take(FALLBACKS).map(|node| client.at(&node.http_addr));
-            let (other, fresh) =
-                others.find_map(|other| Some((other.clone(), fetch_overview(&other).ok()?))).ok_or(error)?;
+            let others = overview
+                .nodes()
+                .filter(|node| node.vitals.is_some() && node.name != overview.node);
+            let mut others = others
+                .take(FALLBACKS)
+                .map(|node| client.at(&node.http_addr));
+            let (other, fresh) = others
+                .find_map(|other| Some((other.clone(), fetch_overview(&other).ok()?)))
+                .ok_or(error)?;
             client = other;
             anyhow::Ok(fresh)
         })?;
@@ -66,7 +76,12 @@ pub fn watch(
 }
 
 pub fn left(overview: &Overview, kinds: &[WorkKind]) -> u64 {
-    overview.work.iter().filter(|work| kinds.contains(&work.kind)).map(|work| work.left).sum()
+    overview
+        .work
+        .iter()
+        .filter(|work| kinds.contains(&work.kind))
+        .map(|work| work.left)
+        .sum()
 }
 
 pub fn describe(work: &cartwheel_admin::api::Work) -> String {
@@ -77,6 +92,8 @@ pub fn describe(work: &cartwheel_admin::api::Work) -> String {
         WorkKind::MovingOut => "partitions moving out",
         WorkKind::Repair => "partitions syncing",
     };
-    let outlook = work.seconds_left.map(|seconds| format!(", about {} left", duration(seconds)));
+    let outlook = work
+        .seconds_left
+        .map(|seconds| format!(", about {} left", duration(seconds)));
     format!("{} {what}{}", count(work.left), outlook.unwrap_or_default())
 }

@@ -36,7 +36,8 @@ impl Repair {
         }
         let nodes = started.nodes.len();
         if self.no_wait {
-            self.connection.show(&started, |_| say!("Repair has begun on {nodes} nodes."));
+            self.connection
+                .show(&started, |_| say!("Repair has begun on {nodes} nodes."));
             return Ok(());
         }
         // Under load some node is always comparing again, so each need be seen at rest only once.
@@ -45,10 +46,16 @@ impl Repair {
         let after = progress::watch(&client, &[WorkKind::Repair], |overview| {
             looks += 1;
             if looks > EARLY_LOOKS {
-                let is_syncing =
-                    |node: &&Node| node.vitals.as_ref().is_some_and(|own| own.backlog.syncing > 0);
-                let syncing: HashSet<_> =
-                    overview.nodes().filter(is_syncing).map(|node| &node.name).collect();
+                let is_syncing = |node: &&Node| {
+                    node.vitals
+                        .as_ref()
+                        .is_some_and(|own| own.backlog.syncing > 0)
+                };
+                let syncing: HashSet<_> = overview
+                    .nodes()
+                    .filter(is_syncing)
+                    .map(|node| &node.name)
+                    .collect();
                 unfinished.retain(|node| syncing.contains(node));
             }
             match progress::left(overview, &[WorkKind::Repair]) {
@@ -58,19 +65,29 @@ impl Repair {
             }
         })?;
         let mended = |overview: &Overview| -> u64 {
-            overview.nodes().flat_map(|node| &node.vitals).map(|vitals| vitals.done.rows_mended).sum()
+            overview
+                .nodes()
+                .flat_map(|node| &node.vitals)
+                .map(|vitals| vitals.done.rows_mended)
+                .sum()
         };
         let mended = mended(&after).saturating_sub(mended(&before));
-        let result = json!({"nodes": nodes, "rows_mended": mended, "unreachable": started.unreachable});
+        let result =
+            json!({"nodes": nodes, "rows_mended": mended, "unreachable": started.unreachable});
         self.connection.show(&result, |_| {
-            say!("{nodes} nodes compared their trees, and mended {} rows.", count(mended))
+            say!(
+                "{nodes} nodes compared their trees, and mended {} rows.",
+                count(mended)
+            )
         });
         Ok(())
     }
 }
 
 #[derive(clap::Args)]
-#[command(after_help = "A rate is in bytes a second, such as 20MiB. A change lasts until a node restarts.")]
+#[command(
+    after_help = "A rate is in bytes a second, such as 20MiB. A change lasts until a node restarts."
+)]
 pub struct Pace {
     /// Let background work go as fast as it can, whatever that does to requests
     #[arg(long)]
@@ -106,7 +123,12 @@ impl Pace {
         let client = self.connection.open()?;
         let is_change = retune != Retune::default();
         let outcomes = match is_change {
-            true => client.send("PATCH", "/v1/admin/pacing", &[JSON], &serde_json::to_vec(&retune)?)?,
+            true => client.send(
+                "PATCH",
+                "/v1/admin/pacing",
+                &[JSON],
+                &serde_json::to_vec(&retune)?,
+            )?,
             false => pacing_in(&fetch_overview(&client)?),
         };
         self.connection.show(&outcomes, print_pacing);
@@ -120,10 +142,16 @@ impl Pace {
 }
 
 fn pacing_in(overview: &Overview) -> Outcomes<Pacing> {
-    let mut outcomes = Outcomes { nodes: Vec::new(), unreachable: Vec::new() };
+    let mut outcomes = Outcomes {
+        nodes: Vec::new(),
+        unreachable: Vec::new(),
+    };
     for node in overview.nodes() {
         match &node.vitals {
-            Some(vitals) => outcomes.nodes.push(Outcome { node: node.name.clone(), outcome: vitals.pacing }),
+            Some(vitals) => outcomes.nodes.push(Outcome {
+                node: node.name.clone(),
+                outcome: vitals.pacing,
+            }),
             None => outcomes.unreachable.push(node.name.clone()),
         }
     }
@@ -133,11 +161,20 @@ fn pacing_in(overview: &Overview) -> Outcomes<Pacing> {
 /// One line for all the nodes that have the same settings.
 fn print_pacing(outcomes: &Outcomes<Pacing>) {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
-    outcomes.nodes.iter().for_each(|said| groups.entry(said.outcome).or_default().push(said.node.as_str()));
+    outcomes.nodes.iter().for_each(|said| {
+        groups
+            .entry(said.outcome)
+            .or_default()
+            .push(said.node.as_str())
+    });
     let rows = groups.into_iter().map(|(pacing, nodes)| {
         let rate = |rate| format!("{}/s", bytes(rate));
         [
-            if nodes.len() <= 3 { nodes.join(", ") } else { format!("{} nodes", nodes.len()) },
+            if nodes.len() <= 3 {
+                nodes.join(", ")
+            } else {
+                format!("{} nodes", nodes.len())
+            },
             if pacing.enabled { "on" } else { "off" }.into(),
             rate(pacing.floor_bytes_per_second),
             rate(pacing.ceiling_bytes_per_second),
@@ -145,5 +182,18 @@ fn print_pacing(outcomes: &Outcomes<Pacing>) {
             format!("{} ms", pacing.tolerance_ms),
         ]
     });
-    say!("{}", table(["NODES", "PACING", ">FLOOR", ">CEILING", ">LINK CAP", ">TOLERANCE"], rows));
+    say!(
+        "{}",
+        table(
+            [
+                "NODES",
+                "PACING",
+                ">FLOOR",
+                ">CEILING",
+                ">LINK CAP",
+                ">TOLERANCE"
+            ],
+            rows
+        )
+    );
 }

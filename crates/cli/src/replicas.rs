@@ -28,17 +28,28 @@ impl Replicas {
         match self.space {
             Space::Cart => {
                 let found: CartReplicas = client.get(&format!("/v1/admin/replicas/carts/{key}"))?;
-                let line = |(item, quantity): (&String, &u64)| format!("{} × {quantity}", harmless(item));
-                let copies = found.replicas.iter().map(|replica| (&replica.owner, replica.items.as_ref()));
-                self.connection
-                    .show(&found, |_| print(copies, "ITEMS", |items| items.iter().map(line).collect()));
+                let line =
+                    |(item, quantity): (&String, &u64)| format!("{} × {quantity}", harmless(item));
+                let copies = found
+                    .replicas
+                    .iter()
+                    .map(|replica| (&replica.owner, replica.items.as_ref()));
+                self.connection.show(&found, |_| {
+                    print(copies, "ITEMS", |items| items.iter().map(line).collect())
+                });
             }
             Space::Object => {
-                let found: ObjectReplicas = client.get(&format!("/v1/admin/replicas/objects/{key}"))?;
-                let copies = found.replicas.iter().map(|replica| (&replica.owner, replica.versions.as_ref()));
+                let found: ObjectReplicas =
+                    client.get(&format!("/v1/admin/replicas/objects/{key}"))?;
+                let copies = found
+                    .replicas
+                    .iter()
+                    .map(|replica| (&replica.owner, replica.versions.as_ref()));
                 self.connection.show(&found, |_| {
                     print(copies, "VERSIONS", |all| {
-                        all.iter().map(|version| summarise_value(&version.value)).collect()
+                        all.iter()
+                            .map(|version| summarise_value(&version.value))
+                            .collect()
                     })
                 });
             }
@@ -53,10 +64,23 @@ fn print<'a, T: PartialEq + 'a>(
     list: impl Fn(&T) -> Vec<String>,
 ) {
     let rows = copies.clone().map(|(owner, copy)| {
-        let state = owner.votes.map_or("unreachable", |votes| if votes { "votes" } else { "catching up" });
-        let content =
-            copy.map(&list).map(|list| if list.is_empty() { "none".into() } else { list.join(", ") });
-        [owner.node.clone(), state.into(), or_dash(owner.bytes.map(count)), or_dash(content)]
+        let state = owner.votes.map_or(
+            "unreachable",
+            |votes| if votes { "votes" } else { "catching up" },
+        );
+        let content = copy.map(&list).map(|list| {
+            if list.is_empty() {
+                "none".into()
+            } else {
+                list.join(", ")
+            }
+        });
+        [
+            owner.node.clone(),
+            state.into(),
+            or_dash(owner.bytes.map(count)),
+            or_dash(content),
+        ]
     });
     say!("{}\n", table(["OWNER", "STATE", ">BYTES", title], rows));
     let seen: Vec<_> = copies.filter_map(|(_, copy)| copy).collect();

@@ -38,22 +38,38 @@ impl Status {
         use WorkKind::{CatchingUp, Hints, MovingIn, MovingOut};
         let client = self.connection.open()?;
         let (began, mut have_settled) = (Instant::now(), HashSet::new());
-        let overview = progress::watch(&client, &[Hints, CatchingUp, MovingIn, MovingOut], |overview| {
-            let settled = overview.nodes().filter(|node| node.state == State::Settled);
-            have_settled.extend(settled.map(|node| node.name.clone()));
-            let will_do = |node: &Node| match node.state {
-                State::HoldingHints => began.elapsed() > STRICTNESS && have_settled.contains(&node.name),
-                state => state == State::Settled,
-            };
-            let is_settled = overview.rings_agree && overview.nodes().all(will_do);
-            if is_settled || !self.wait { Progress::Done } else { Progress::Working }
-        })?;
-        self.connection.show(&overview, |overview| self.print(overview));
+        let overview = progress::watch(
+            &client,
+            &[Hints, CatchingUp, MovingIn, MovingOut],
+            |overview| {
+                let settled = overview.nodes().filter(|node| node.state == State::Settled);
+                have_settled.extend(settled.map(|node| node.name.clone()));
+                let will_do = |node: &Node| match node.state {
+                    State::HoldingHints => {
+                        began.elapsed() > STRICTNESS && have_settled.contains(&node.name)
+                    }
+                    state => state == State::Settled,
+                };
+                let is_settled = overview.rings_agree && overview.nodes().all(will_do);
+                if is_settled || !self.wait {
+                    Progress::Done
+                } else {
+                    Progress::Working
+                }
+            },
+        )?;
+        self.connection
+            .show(&overview, |overview| self.print(overview));
         Ok(())
     }
 
     fn print(&self, overview: &Overview) {
-        let Overview { node, shape, health, .. } = overview;
+        let Overview {
+            node,
+            shape,
+            health,
+            ..
+        } = overview;
         let headline = match health.level {
             Level::Settled => style("Settled.").green(),
             Level::Settling => style("Settling.").blue(),
@@ -63,14 +79,29 @@ impl Status {
         say!("{} {}\n", headline.bold(), health.reasons.join(" "));
 
         let rows = overview.datacenters.iter().flat_map(|dc| self.rows(dc));
-        let heading = ["NODE", "STATE", ">ROWS", ">DISK", ">HINTS", ">READS/S", ">P99", ">WRITES/S", ">P99"];
+        let heading = [
+            "NODE",
+            "STATE",
+            ">ROWS",
+            ">DISK",
+            ">HINTS",
+            ">READS/S",
+            ">P99",
+            ">WRITES/S",
+            ">P99",
+        ];
         say!("{}\n", table(heading, rows));
 
         for work in overview.work.iter().filter(|work| work.left > 0) {
             say!("{}", progress::describe(work));
         }
         for hot in overview.hot_keys.iter().take(3) {
-            say!("Hot {}: {}, about {}/s", hot.space, harmless(&hot.key), count(hot.per_second as u64));
+            say!(
+                "Hot {}: {}, about {}/s",
+                hot.space,
+                harmless(&hot.key),
+                count(hot.per_second as u64)
+            );
         }
         say!(
             "Cluster {}, N={} R={} W={}, seen from {node}.",
@@ -120,19 +151,37 @@ fn describe(state: State) -> String {
 }
 
 fn node_row(node: &Node) -> [String; 9] {
-    row(node.name.clone(), describe(node.state), &[node], [&node.load.reads, &node.load.writes])
+    row(
+        node.name.clone(),
+        describe(node.state),
+        &[node],
+        [&node.load.reads, &node.load.writes],
+    )
 }
 
 fn worst_of(nodes: &[&Node]) -> State {
-    nodes.iter().map(|node| node.state).min().unwrap_or(State::Settled)
+    nodes
+        .iter()
+        .map(|node| node.state)
+        .min()
+        .unwrap_or(State::Settled)
 }
 
 fn health_of(nodes: &[&Node]) -> String {
-    let count_of = |wanted: &dyn Fn(State) -> bool| nodes.iter().filter(|node| wanted(node.state)).count();
-    let healthy = format!("{} of {} healthy", count_of(&|state| state >= State::HoldingHints), nodes.len());
+    let count_of =
+        |wanted: &dyn Fn(State) -> bool| nodes.iter().filter(|node| wanted(node.state)).count();
+    let healthy = format!(
+        "{} of {} healthy",
+        count_of(&|state| state >= State::HoldingHints),
+        nodes.len()
+    );
     match worst_of(nodes) {
         State::HoldingHints | State::Settled => healthy,
-        worst => format!("{healthy}, {} {}", count_of(&|state| state == worst), describe(worst)),
+        worst => format!(
+            "{healthy}, {} {}",
+            count_of(&|state| state == worst),
+            describe(worst)
+        ),
     }
 }
 
@@ -140,11 +189,22 @@ fn health_of(nodes: &[&Node]) -> String {
 fn machine_row(nodes: &[&Node]) -> [String; 9] {
     let total = |flow: fn(&Node) -> &Flow| Flow {
         per_second: nodes.iter().map(|node| flow(node).per_second).sum(),
-        p99_ms: nodes.iter().filter_map(|node| flow(node).p99_ms).reduce(f64::max),
+        p99_ms: nodes
+            .iter()
+            .filter_map(|node| flow(node).p99_ms)
+            .reduce(f64::max),
         ..Flow::default()
     };
-    let (reads, writes) = (total(|node| &node.load.reads), total(|node| &node.load.writes));
-    row(nodes[0].machine.clone(), health_of(nodes), nodes, [&reads, &writes])
+    let (reads, writes) = (
+        total(|node| &node.load.reads),
+        total(|node| &node.load.writes),
+    );
+    row(
+        nodes[0].machine.clone(),
+        health_of(nodes),
+        nodes,
+        [&reads, &writes],
+    )
 }
 
 fn row(name: String, state: String, nodes: &[&Node], flows: [&Flow; 2]) -> [String; 9] {
@@ -152,10 +212,15 @@ fn row(name: String, state: String, nodes: &[&Node], flows: [&Flow; 2]) -> [Stri
     let known = |text| or_dash(vitals().next().map(|_| text));
     let rows = known(count(vitals().map(|vitals| vitals.rows).sum::<u64>()));
     let disk = known(bytes(vitals().map(|vitals| vitals.disk_bytes).sum()));
-    let hints = known(count(vitals().map(|vitals| vitals.backlog.hints).sum::<u64>()));
+    let hints = known(count(
+        vitals().map(|vitals| vitals.backlog.hints).sum::<u64>(),
+    ));
     let [reads, writes] = flows.map(|flow| known(count(flow.per_second.ceil() as u64)));
-    let [read_p99, write_p99] = flows.map(|flow| or_dash(flow.p99_ms.map(|ms| format!("{ms:.1} ms"))));
-    [name, state, rows, disk, hints, reads, read_p99, writes, write_p99]
+    let [read_p99, write_p99] =
+        flows.map(|flow| or_dash(flow.p99_ms.map(|ms| format!("{ms:.1} ms"))));
+    [
+        name, state, rows, disk, hints, reads, read_p99, writes, write_p99,
+    ]
 }
 
 #[derive(clap::Args)]
@@ -167,16 +232,34 @@ pub struct Ring {
 impl Ring {
     pub fn run(self) -> Result<()> {
         let overview = fetch_overview(&self.connection.open()?)?;
-        let Overview { shape, datacenters, by_owners_up, .. } = &overview;
-        let shares = || datacenters.iter().flat_map(|dc| dc.nodes.iter().map(move |node| (dc, node)));
+        let Overview {
+            shape,
+            datacenters,
+            by_owners_up,
+            ..
+        } = &overview;
+        let shares = || {
+            datacenters
+                .iter()
+                .flat_map(|dc| dc.nodes.iter().map(move |node| (dc, node)))
+        };
         let nodes: Vec<_> = shares()
             .map(|(dc, node)| json!({"name": node.name, "dc": dc.name, "partitions": node.partitions}))
             .collect();
-        let ring = json!({"partitions": shape.partitions, "nodes": nodes, "by_owners_up": by_owners_up});
+        let ring =
+            json!({"partitions": shape.partitions, "nodes": nodes, "by_owners_up": by_owners_up});
         self.connection.show(&ring, |_| {
-            let fullest = overview.nodes().map(|node| node.partitions).max().unwrap_or(0).max(1);
+            let fullest = overview
+                .nodes()
+                .map(|node| node.partitions)
+                .max()
+                .unwrap_or(0)
+                .max(1);
             let rows = shares().map(|(dc, node)| {
-                let share = format!("{:.1}%", 100.0 * node.partitions as f64 / shape.partitions as f64);
+                let share = format!(
+                    "{:.1}%",
+                    100.0 * node.partitions as f64 / shape.partitions as f64
+                );
                 let bar = "━".repeat((30 * node.partitions).div_ceil(fullest));
                 [
                     dc.name.clone(),
@@ -187,9 +270,21 @@ impl Ring {
                     bar,
                 ]
             });
-            say!("{}\n", table(["DC", "NODE", "HTTP", ">PARTITIONS", ">OF KEYS", ""], rows));
-            for (up, partitions) in by_owners_up.iter().enumerate().rev().filter(|(_, found)| **found > 0) {
-                say!("{} partitions have {up} of {} owners up.", count(*partitions), shape.replicas);
+            say!(
+                "{}\n",
+                table(["DC", "NODE", "HTTP", ">PARTITIONS", ">OF KEYS", ""], rows)
+            );
+            for (up, partitions) in by_owners_up
+                .iter()
+                .enumerate()
+                .rev()
+                .filter(|(_, found)| **found > 0)
+            {
+                say!(
+                    "{} partitions have {up} of {} owners up.",
+                    count(*partitions),
+                    shape.replicas
+                );
             }
         });
         Ok(())

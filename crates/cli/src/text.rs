@@ -6,15 +6,25 @@ use console::{Alignment, measure_text_width, pad_str, style};
 use indicatif::{HumanBytes, HumanCount, HumanDuration};
 
 /// Rows under a heading. A heading that starts with `>` marks a column of numbers, set to the right.
-pub fn table<const N: usize>(heading: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+pub fn table<const N: usize>(
+    heading: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
     let titles = heading.map(|title| style(title.trim_start_matches('>')).dim().to_string());
     let rows: Vec<_> = [titles].into_iter().chain(rows).collect();
     let widths: [usize; N] = std::array::from_fn(|column| {
-        rows.iter().map(|row| measure_text_width(&row[column])).max().unwrap_or(0)
+        rows.iter()
+            .map(|row| measure_text_width(&row[column]))
+            .max()
+            .unwrap_or(0)
     });
     let line = |row: &[String; N]| {
         let cells = (0..N).map(|column| {
-            let side = if heading[column].starts_with('>') { Alignment::Right } else { Alignment::Left };
+            let side = if heading[column].starts_with('>') {
+                Alignment::Right
+            } else {
+                Alignment::Left
+            };
             pad_str(&row[column], widths[column], side, None)
         });
         cells.collect::<Vec<_>>().join("  ").trim_end().to_owned()
@@ -40,9 +50,20 @@ pub fn or_dash(text: Option<String>) -> String {
 
 /// Keys, items and values are a stranger's bytes, which must not reach a terminal as commands.
 pub fn harmless(text: &str) -> String {
-    text.chars().map(|c| if c.is_control() { c.escape_default().to_string() } else { c.into() }).collect()
+    text.chars()
+        .map(|c| {
+            if c.is_control() {
+                c.escape_default().to_string()
+            } else {
+                c.into()
+            }
+        })
+        .collect()
 }
 
 pub fn warn(warning: impl std::fmt::Display) {
-    eprintln!("{} {warning}", style("warning:").for_stderr().yellow().bold());
+    eprintln!(
+        "{} {warning}",
+        style("warning:").for_stderr().yellow().bold()
+    );
 }

@@ -52,20 +52,33 @@ impl Read {
     pub fn perform(&self, disk: &dyn Disk) -> FinishedRead {
         let outcome = match &self.target {
             Target::Entry(key) => disk.get(key).map(|value| Entries {
-                found: value.map(|value| (key.clone(), value)).into_iter().collect(),
+                found: value
+                    .map(|value| (key.clone(), value))
+                    .into_iter()
+                    .collect(),
                 rest: None,
             }),
             Target::Range { from, until } => read_range(disk, from, until, self.enough_bytes),
         };
-        FinishedRead { id: self.id, outcome }
+        FinishedRead {
+            id: self.id,
+            outcome,
+        }
     }
 }
 
-fn read_range(disk: &dyn Disk, from: &[u8], until: &[u8], enough_bytes: usize) -> Result<Entries, DiskError> {
+fn read_range(
+    disk: &dyn Disk,
+    from: &[u8],
+    until: &[u8],
+    enough_bytes: usize,
+) -> Result<Entries, DiskError> {
     let mut entries = Entries::default();
     let mut bytes = 0;
     disk.scan(from, until, &mut |key, value| {
-        entries.found.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+        entries
+            .found
+            .push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
         bytes += key.len() + value.len();
         if bytes < enough_bytes {
             return ControlFlow::Continue(());

@@ -49,8 +49,19 @@ impl Launcher {
     pub fn new(settings: Settings) -> Result<Self> {
         // Each node's log takes two file descriptors here, so 600 nodes exceed the usual soft limit.
         let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-        _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-        Ok(Self { network: Network::default(), settings, nodes: Vec::new(), reaper: Reaper::start()? })
+        _ = setrlimit(
+            Resource::Nofile,
+            Rlimit {
+                current: maximum,
+                maximum,
+            },
+        );
+        Ok(Self {
+            network: Network::default(),
+            settings,
+            nodes: Vec::new(),
+            reaper: Reaper::start()?,
+        })
     }
 
     /// Adds a node, without starting it.
@@ -73,11 +84,17 @@ impl Launcher {
     }
 
     pub fn names_in(&self, dc: &str) -> Vec<String> {
-        self.nodes().filter(|node| node.dc == dc).map(|node| node.name.clone()).collect()
+        self.nodes()
+            .filter(|node| node.dc == dc)
+            .map(|node| node.name.clone())
+            .collect()
     }
 
     pub fn names_except(&self, names: &[impl AsRef<str>]) -> Vec<String> {
-        self.names().into_iter().filter(|name| !names.iter().any(|n| n.as_ref() == name)).collect()
+        self.names()
+            .into_iter()
+            .filter(|name| !names.iter().any(|n| n.as_ref() == name))
+            .collect()
     }
 
     pub fn node(&self, name: &str) -> &Node {
@@ -90,7 +107,10 @@ impl Launcher {
     }
 
     fn index(&self, name: &str) -> usize {
-        self.nodes.iter().position(|node| node.name == name).unwrap_or_else(|| panic!("no node {name}"))
+        self.nodes
+            .iter()
+            .position(|node| node.name == name)
+            .unwrap_or_else(|| panic!("no node {name}"))
     }
 
     /// The command line that starts a node.
@@ -99,7 +119,12 @@ impl Launcher {
         let mut words = Vec::new();
         if let Some(cgroup) = settings.cgroups.iter().cycle().nth(index) {
             let enter = r#"echo $$ > "$0/cgroup.procs" && exec "$@""#;
-            words.extend(["sh".into(), "-c".into(), enter.into(), cgroup.display().to_string()]);
+            words.extend([
+                "sh".into(),
+                "-c".into(),
+                enter.into(),
+                cgroup.display().to_string(),
+            ]);
         }
         if let Some(cpus) = settings.cpus.iter().cycle().nth(index) {
             words.extend(["taskset".into(), "-c".into(), cpus.clone()]);
@@ -108,10 +133,17 @@ impl Launcher {
         // short, and take every later reply for a late one. An older build ignores the variable, as it would not a flag.
         words.extend([
             "env".into(),
-            format!("CARTWHEEL_LINKS={}", json!(self.network.datacenter_links(node))),
+            format!(
+                "CARTWHEEL_LINKS={}",
+                json!(self.network.datacenter_links(node))
+            ),
         ]);
         words.extend(node.environment.clone());
-        words.extend([settings.binary.display().to_string(), "node".into(), "--allow-faults".into()]);
+        words.extend([
+            settings.binary.display().to_string(),
+            "node".into(),
+            "--allow-faults".into(),
+        ]);
         words.extend([
             format!("--cluster={}", settings.cluster_file.display()),
             format!("--name={name}"),
@@ -121,15 +153,24 @@ impl Launcher {
             format!("--http-addr={}", node.http_addr),
             format!("--redis-addr={}", node.redis_addr),
         ]);
-        words.extend(self.seeds().iter().map(|seed| format!("--seed={}", seed.peer_addr)));
+        words.extend(
+            self.seeds()
+                .iter()
+                .map(|seed| format!("--seed={}", seed.peer_addr)),
+        );
         words.extend(settings.node_args.clone());
         words
     }
 
     fn seeds(&self) -> Vec<&Node> {
-        let Settings { seeds, datacenters, .. } = &self.settings;
+        let Settings {
+            seeds, datacenters, ..
+        } = &self.settings;
         if seeds.is_empty() {
-            datacenters.iter().filter_map(|dc| self.nodes().find(|node| node.dc == *dc)).collect()
+            datacenters
+                .iter()
+                .filter_map(|dc| self.nodes().find(|node| node.dc == *dc))
+                .collect()
         } else {
             seeds.iter().map(|name| self.node(name)).collect()
         }
@@ -139,7 +180,8 @@ impl Launcher {
     pub fn spawn(&mut self, name: &str) -> Result<()> {
         ensure!(!self.node(name).has_process(), "{name} is already running");
         let process = self.spawn_program(&self.command(name), &self.node(name).log);
-        self.node_mut(name).process = Some(process.with_context(|| format!("cannot start {name}"))?);
+        self.node_mut(name).process =
+            Some(process.with_context(|| format!("cannot start {name}"))?);
         Ok(())
     }
 
@@ -164,8 +206,12 @@ impl Launcher {
     pub fn shape(&self, name: &str) -> Result<()> {
         let node = self.node(name);
         let body = json!({ "links": self.network.all_links(node) }).to_string();
-        let answer = node.admin().send::<IgnoredAny>("PUT", "/v1/admin/links", &[JSON], body.as_bytes());
-        answer.map(drop).with_context(|| format!("cannot shape the links of {name}"))
+        let answer =
+            node.admin()
+                .send::<IgnoredAny>("PUT", "/v1/admin/links", &[JSON], body.as_bytes());
+        answer
+            .map(drop)
+            .with_context(|| format!("cannot shape the links of {name}"))
     }
 
     /// Tells every running node of the current [`Network`].
@@ -186,7 +232,12 @@ impl Launcher {
         for node in self.nodes().filter(|node| node.is_running()) {
             let status = node.admin().status()?;
             let listed: BTreeSet<_> = status.members.iter().map(|member| &member.name).collect();
-            ensure!(listed == members && status.settled, "{} says {}", node.name, json!(status));
+            ensure!(
+                listed == members && status.settled,
+                "{} says {}",
+                node.name,
+                json!(status)
+            );
         }
         Ok(())
     }
@@ -195,18 +246,28 @@ impl Launcher {
     pub fn check_alive(&mut self) -> Result<()> {
         for node in self.nodes.iter_mut().filter(|node| node.is_member) {
             if let Some(status) = node.exit_status() {
-                bail!("{} stopped ({status}). Its log ends:\n{}", node.name, node.end_of_log());
+                bail!(
+                    "{} stopped ({status}). Its log ends:\n{}",
+                    node.name,
+                    node.end_of_log()
+                );
             }
         }
         Ok(())
     }
 
     /// Tries until `attempt` succeeds. It fails if patience runs out, a member exits or the wait is interrupted.
-    pub fn wait_for<T>(&mut self, what: &str, mut attempt: impl FnMut(&Self) -> Result<T>) -> Result<T> {
+    pub fn wait_for<T>(
+        &mut self,
+        what: &str,
+        mut attempt: impl FnMut(&Self) -> Result<T>,
+    ) -> Result<T> {
         // The outer result decides whether to try again, so a reason to give up goes in the inner one.
-        wait_for(what, self.settings.patience, || match self.check_worth_waiting() {
-            Ok(()) => attempt(self).map(Ok),
-            Err(reason) => Ok(Err(reason)),
+        wait_for(what, self.settings.patience, || {
+            match self.check_worth_waiting() {
+                Ok(()) => attempt(self).map(Ok),
+                Err(reason) => Ok(Err(reason)),
+            }
         })?
     }
 

@@ -15,7 +15,10 @@ pub struct Route {
 
 impl Route {
     pub fn new(from: &str, to: &str) -> Self {
-        Self { from: from.into(), to: to.into() }
+        Self {
+            from: from.into(),
+            to: to.into(),
+        }
     }
 }
 
@@ -51,19 +54,36 @@ pub(crate) struct Link<'a> {
 impl Network {
     /// The links from a node to the other data centers.
     pub(crate) fn datacenter_links(&self, node: &Node) -> Vec<Link<'_>> {
-        let routes = self.between_datacenters.iter().filter(|(route, _)| route.from == node.dc);
-        routes.map(|(route, &shaping)| Link { to: &route.to, shaping, cut: false }).collect()
+        let routes = self
+            .between_datacenters
+            .iter()
+            .filter(|(route, _)| route.from == node.dc);
+        routes
+            .map(|(route, &shaping)| Link {
+                to: &route.to,
+                shaping,
+                cut: false,
+            })
+            .collect()
     }
 
     /// Every link from a node that is not plain.
     pub(crate) fn all_links(&self, node: &Node) -> Vec<Link<'_>> {
         let mut links = self.datacenter_links(node);
         for route in self.cuts.iter().filter(|route| route.from == node.name) {
-            links.push(Link { to: &route.to, shaping: Shaping::default(), cut: true });
+            links.push(Link {
+                to: &route.to,
+                shaping: Shaping::default(),
+                cut: true,
+            });
         }
         for (route, &shaping) in &self.between_nodes {
             if route.from == node.name && !self.cuts.contains(route) {
-                links.push(Link { to: &route.to, shaping, cut: false });
+                links.push(Link {
+                    to: &route.to,
+                    shaping,
+                    cut: false,
+                });
             }
         }
         links

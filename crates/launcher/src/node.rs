@@ -39,7 +39,13 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(name: String, dc: &str, addresses: Addresses, data_dir: PathBuf, log: PathBuf) -> Self {
+    pub fn new(
+        name: String,
+        dc: &str,
+        addresses: Addresses,
+        data_dir: PathBuf,
+        log: PathBuf,
+    ) -> Self {
         Self {
             name,
             dc: dc.into(),
@@ -61,7 +67,9 @@ impl Node {
 
     /// The node's process, if it has been started and not killed. It may be paused.
     pub fn process(&self) -> Result<&Process> {
-        self.process.as_ref().with_context(|| format!("{} is not running", self.name))
+        self.process
+            .as_ref()
+            .with_context(|| format!("{} is not running", self.name))
     }
 
     pub fn pid(&self) -> Option<u32> {

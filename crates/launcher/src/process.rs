@@ -21,12 +21,20 @@ impl Reaper {
             for mount; do umount --lazy "$mount"; done
             kill -9 0"#;
         let mut shell = Command::new("sh");
-        shell.args(["-c", script]).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+        shell
+            .args(["-c", script])
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null());
         Ok(Self(shell.process_group(0).spawn()?))
     }
 
     pub fn unmount_at_the_end(&mut self, mount: &Path) -> Result<()> {
-        Ok(writeln!(self.0.stdin.as_ref().context("the reaper has no input")?, "{}", mount.display())?)
+        Ok(writeln!(
+            self.0.stdin.as_ref().context("the reaper has no input")?,
+            "{}",
+            mount.display()
+        )?)
     }
 
     /// Runs a program with its output appended to `log`.
@@ -44,7 +52,10 @@ impl Reaper {
             .process_group(self.0.id() as i32)
             .spawn()?;
         let log_writer = std::thread::spawn(move || _ = std::io::copy(&mut output, &mut log));
-        Ok(Process { child, log_writer: Some(log_writer) })
+        Ok(Process {
+            child,
+            log_writer: Some(log_writer),
+        })
     }
 }
 
@@ -85,7 +96,10 @@ impl Process {
         prlimit(
             Some(Pid::from_child(&self.child)),
             Resource::Fsize,
-            Rlimit { current: bytes, maximum: None },
+            Rlimit {
+                current: bytes,
+                maximum: None,
+            },
         )?;
         Ok(())
     }

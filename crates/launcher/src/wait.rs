@@ -5,7 +5,11 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 
 /// Tries until it succeeds. Past the limit, its last error says what was still wrong.
-pub fn wait_for<T>(what: &str, limit: Duration, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+pub fn wait_for<T>(
+    what: &str,
+    limit: Duration,
+    mut attempt: impl FnMut() -> Result<T>,
+) -> Result<T> {
     let start = Instant::now();
     loop {
         match attempt() {
@@ -15,7 +19,9 @@ pub fn wait_for<T>(what: &str, limit: Duration, mut attempt: impl FnMut() -> Res
             }
             Err(_) => {
                 let pause = start.elapsed() / 10;
-                std::thread::sleep(pause.clamp(Duration::from_millis(10), Duration::from_millis(500)));
+                std::thread::sleep(
+                    pause.clamp(Duration::from_millis(10), Duration::from_millis(500)),
+                );
             }
         }
     }
@@ -31,13 +37,17 @@ pub fn wait_for_each<T: Sync>(
     const THREADS: usize = 32;
     let start = Instant::now();
     let wait_for_group = |group: &[T]| {
-        group
-            .iter()
-            .try_for_each(|item| wait_for(what, limit.saturating_sub(start.elapsed()), || check(item)))
+        group.iter().try_for_each(|item| {
+            wait_for(what, limit.saturating_sub(start.elapsed()), || check(item))
+        })
     };
     std::thread::scope(|scope| {
         let groups = items.chunks(items.len().div_ceil(THREADS).max(1));
-        let threads: Vec<_> = groups.map(|group| scope.spawn(|| wait_for_group(group))).collect();
-        threads.into_iter().try_for_each(|thread| thread.join().expect("a check panicked"))
+        let threads: Vec<_> = groups
+            .map(|group| scope.spawn(|| wait_for_group(group)))
+            .collect();
+        threads
+            .into_iter()
+            .try_for_each(|thread| thread.join().expect("a check panicked"))
     })
 }

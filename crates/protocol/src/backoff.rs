@@ -23,7 +23,10 @@ mod tests {
 
     #[test]
     fn pauses_double_up_to_the_limit() {
-        let backoff = Backoff { first: millis(100), doublings: 2 };
+        let backoff = Backoff {
+            first: millis(100),
+            doublings: 2,
+        };
         assert_eq!(
             [0, 1, 2, 3, u32::MAX].map(|earlier| backoff.pause(earlier)),
             [100, 200, 400, 400, 400].map(millis)

@@ -85,7 +85,10 @@ impl Budget {
     }
 
     fn account(&mut self, peer: NodeId, now: Time) -> &mut Account {
-        self.accounts.entry(peer).or_insert(Account { balance: FLOOR, trickled: now })
+        self.accounts.entry(peer).or_insert(Account {
+            balance: FLOOR,
+            trickled: now,
+        })
     }
 }
 
@@ -95,7 +98,11 @@ mod tests {
     use crate::time::millis;
 
     /// What one node can spend on a peer in a minute, if it tries every millisecond.
-    fn spent_in_a_minute(purpose: Purpose, members: usize, requests_per_millisecond: usize) -> usize {
+    fn spent_in_a_minute(
+        purpose: Purpose,
+        members: usize,
+        requests_per_millisecond: usize,
+    ) -> usize {
         let (mut budget, peer) = (Budget::default(), NodeId::of("west-1"));
         let can_spend = |millisecond: &u64| {
             let now = Time::default() + millis(*millisecond);
@@ -108,8 +115,12 @@ mod tests {
     #[test]
     fn the_pings_that_a_node_receives_do_not_grow_with_the_cluster() {
         for members in [6, 60, 600] {
-            let beyond_the_first_three = members * (spent_in_a_minute(Purpose::Ping, members, 0) - 3);
-            assert!((2400..=3000).contains(&beyond_the_first_three), "{beyond_the_first_three} at {members}");
+            let beyond_the_first_three =
+                members * (spent_in_a_minute(Purpose::Ping, members, 0) - 3);
+            assert!(
+                (2400..=3000).contains(&beyond_the_first_three),
+                "{beyond_the_first_three} at {members}"
+            );
         }
     }
 

@@ -64,9 +64,13 @@ impl IdempotencyRecord {
 
     /// The aliases between this attempt and its twins among `others`. Empty if it has none.
     pub fn aliases_with(&self, others: &[Self]) -> Row {
-        let twins = others.iter().filter(|other| other.request == self.request && *other != self);
-        let attempts: SmallVec<[_; 2]> =
-            twins.chain([self]).map(|attempt| &attempt.allocation.spans[..]).collect();
+        let twins = others
+            .iter()
+            .filter(|other| other.request == self.request && *other != self);
+        let attempts: SmallVec<[_; 2]> = twins
+            .chain([self])
+            .map(|attempt| &attempt.allocation.spans[..])
+            .collect();
         Row::aliasing(&attempts)
     }
 }
@@ -117,8 +121,15 @@ mod tests {
             (6, 5, 3, false),
             (6, 4, 4, true),
         ] {
-            let holders = Holders { owners, with_long_memory };
-            assert_eq!(is_safe(holders, replicas), expected, "{holders:?} of {replicas}");
+            let holders = Holders {
+                owners,
+                with_long_memory,
+            };
+            assert_eq!(
+                is_safe(holders, replicas),
+                expected,
+                "{holders:?} of {replicas}"
+            );
         }
     }
 }

@@ -96,15 +96,24 @@ impl Issuer {
         rng: &mut fastrand::Rng,
     ) -> Issued {
         if needs.is_empty() {
-            return Issued { spans: SmallVec::new(), void: Row::default() };
+            return Issued {
+                spans: SmallVec::new(),
+                void: Row::default(),
+            };
         }
-        let outstanding = self.outstanding.entry(key.clone()).or_insert_with(|| Outstanding::new(partition));
-        let mut spans: SmallVec<[Option<Span>; 1]> =
-            needs.iter().map(|need| outstanding.take_spare(need)).collect();
+        let outstanding = self
+            .outstanding
+            .entry(key.clone())
+            .or_insert_with(|| Outstanding::new(partition));
+        let mut spans: SmallVec<[Option<Span>; 1]> = needs
+            .iter()
+            .map(|need| outstanding.take_spare(need))
+            .collect();
 
         // In order, so that a batch's adds to one line share a run.
-        let mut unmet: SmallVec<[usize; 1]> =
-            (0..needs.len()).filter(|place| spans[*place].is_none()).collect();
+        let mut unmet: SmallVec<[usize; 1]> = (0..needs.len())
+            .filter(|place| spans[*place].is_none())
+            .collect();
         unmet.sort_by_key(|place| needs[*place]);
         let unmet_needs: SmallVec<[_; 1]> = unmet.iter().map(|place| needs[*place]).collect();
 
@@ -112,7 +121,10 @@ impl Issuer {
             true => Cow::Borrowed(row),
             false => Cow::Owned(row.merge(&outstanding.issued)),
         };
-        let actor = self.actors.entry(partition).or_insert_with(|| Actor::from_random(rng.u64(..)));
+        let actor = self
+            .actors
+            .entry(partition)
+            .or_insert_with(|| Actor::from_random(rng.u64(..)));
         let new_spans = loop {
             match known.next_dots(*actor, &unmet_needs) {
                 Some(new_spans) => break new_spans,
@@ -125,8 +137,15 @@ impl Issuer {
             issued.push(Row::live(&needs[place].field, span));
         }
         let issued = Row::merge_all(&mut issued);
-        outstanding.issued = if issued.run_count() > MAX_OUTSTANDING_RUNS { issued.tips() } else { issued };
-        Issued { spans: spans.into_iter().flatten().collect(), void: outstanding.void_stale_spares(now) }
+        outstanding.issued = if issued.run_count() > MAX_OUTSTANDING_RUNS {
+            issued.tips()
+        } else {
+            issued
+        };
+        Issued {
+            spans: spans.into_iter().flatten().collect(),
+            void: outstanding.void_stale_spares(now),
+        }
     }
 
     /// An issuer for keys whose rows cannot be read. It has actors of its own and is never shown a row, so all
@@ -144,7 +163,15 @@ impl Issuer {
         grants: Vec<Grant>,
         new: Vec<(Need, Span)>,
     ) {
-        self.note(requester, Some(Granted { partition, key: key.clone(), grants, new }));
+        self.note(
+            requester,
+            Some(Granted {
+                partition,
+                key: key.clone(),
+                grants,
+                new,
+            }),
+        );
     }
 
     /// Returns what had been noted of the request before.
@@ -153,7 +180,9 @@ impl Issuer {
         if earlier.is_none() {
             self.granted_order.push_back(requester);
             if self.granted_order.len() > MAX_ALLOCATIONS {
-                self.granted_order.pop_front().and_then(|oldest| self.granted.remove(&oldest));
+                self.granted_order
+                    .pop_front()
+                    .and_then(|oldest| self.granted.remove(&oldest));
             }
         }
         earlier.flatten()
@@ -173,9 +202,13 @@ impl Issuer {
 
     /// Cancels a request whose coordinator will never use its dots. Says whether it had been granted any.
     pub fn take_back(&mut self, requester: Requester, now: Time) -> bool {
-        let Some(granted) = self.note(requester, None) else { return false };
-        let outstanding =
-            self.outstanding.entry(granted.key).or_insert_with(|| Outstanding::new(granted.partition));
+        let Some(granted) = self.note(requester, None) else {
+            return false;
+        };
+        let outstanding = self
+            .outstanding
+            .entry(granted.key)
+            .or_insert_with(|| Outstanding::new(granted.partition));
         if outstanding.spares.is_empty() {
             outstanding.spare_since = now;
             outstanding.chances_left = 0;
@@ -200,7 +233,9 @@ impl Issuer {
 
     /// This node has dropped `row`. Says whether that cost an actor.
     pub fn released(&mut self, partition: Partition, key: &Key, row: &Row) -> bool {
-        let Some(actor) = self.actors.get(&partition) else { return false };
+        let Some(actor) = self.actors.get(&partition) else {
+            return false;
+        };
         let mut forgotten = row.issued_by(*actor);
         if let Some(outstanding) = self.outstanding.get(key) {
             forgotten = forgotten.past_tips_of(&outstanding.issued);
@@ -210,7 +245,11 @@ impl Issuer {
 
     /// Empties the table if it is full, and returns how many actors that cost.
     pub fn make_room(&mut self) -> u64 {
-        if self.outstanding.len() < MAX_OUTSTANDING_KEYS { 0 } else { self.forget_outstanding() }
+        if self.outstanding.len() < MAX_OUTSTANDING_KEYS {
+            0
+        } else {
+            self.forget_outstanding()
+        }
     }
 
     fn forget_outstanding(&mut self) -> u64 {

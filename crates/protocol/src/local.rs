@@ -21,7 +21,9 @@ use crate::readiness::PartitionStates;
 use crate::store::{Hold, Merged, Parcel, Recovered, Store, StoreUnavailable, read_all};
 use crate::timing::identity::FENCE_DELAY;
 use crate::unsynced::{UnsyncedReplies, UnsyncedReply};
-use crate::{Counters, Destination, Map, Message, Output, Refusal, Reply, Settings, Ticket, Time, Traffic};
+use crate::{
+    Counters, Destination, Map, Message, Output, Refusal, Reply, Settings, Ticket, Time, Traffic,
+};
 
 /// Where a reply goes.
 #[derive(Debug, Clone, Copy)]
@@ -34,7 +36,10 @@ impl ReplyTo {
     /// For a short reply, which is not worth a stream of its own, nor a wait behind large messages.
     pub fn by_datagram(self) -> Self {
         match self.traffic {
-            Traffic::Ordered | Traffic::Bulk => Self { traffic: Traffic::Request, ..self },
+            Traffic::Ordered | Traffic::Bulk => Self {
+                traffic: Traffic::Request,
+                ..self
+            },
             _ => self,
         }
     }
@@ -111,7 +116,9 @@ impl Local {
             Name::unread(&settings.me)
         };
         let layout = &settings.layout;
-        let dc = layout.dc_index(&settings.me.dc).expect("the driver has checked the data center");
+        let dc = layout
+            .dc_index(&settings.me.dc)
+            .expect("the driver has checked the data center");
         Self {
             me: settings.me.id(),
             dc,
@@ -154,7 +161,11 @@ impl Local {
         let mut stored = self.store.adopt(disk);
         self.counters.rows_salvaged += stored.rows_salvaged;
         self.view.founded |= stored.founded;
-        if stored.name.as_ref().is_some_and(|name| name.cluster_id != self.settings.cluster_id) {
+        if stored
+            .name
+            .as_ref()
+            .is_some_and(|name| name.cluster_id != self.settings.cluster_id)
+        {
             stored.forget_addresses();
         }
         self.view.merge(&self.settings.layout, stored.members);
@@ -172,15 +183,22 @@ impl Local {
         }
         self.store_name();
         self.store.put_founded(self.view.founded);
-        self.outputs.extend(self.view.founded.then_some(Output::Founded));
+        self.outputs
+            .extend(self.view.founded.then_some(Output::Founded));
 
         self.partitions = PartitionStates::new(&self.settings.layout);
-        self.partitions.restore(stored.ownerships, is_same_ring, &mut self.store);
-        self.partitions.follow(self.view.ring(), self.dc, self.me, &mut self.store);
+        self.partitions
+            .restore(stored.ownerships, is_same_ring, &mut self.store);
+        self.partitions
+            .follow(self.view.ring(), self.dc, self.me, &mut self.store);
     }
 
     fn read_name(&mut self, stored: Option<&StoredName>) {
-        let was_gone = self.view.members().get(self.me).is_some_and(|me| me.phase.is_gone());
+        let was_gone = self
+            .view
+            .members()
+            .get(self.me)
+            .is_some_and(|me| me.phase.is_gone());
         self.name = match stored {
             None => Name::new(&self.settings.me, self.rng.u32(..)),
             Some(stored) => Name::resumed(&self.settings.me, stored, was_gone),
@@ -205,18 +223,25 @@ impl Local {
     /// An executor leaves the disk as its last process had it.
     pub fn store_name(&mut self) {
         if !self.settings.is_executor {
-            self.store.put_name(&self.name.stored(&self.settings.cluster_id));
+            self.store
+                .put_name(&self.name.stored(&self.settings.cluster_id));
         }
     }
 
     /// Whether the disk is readable, and holds nothing that is another node's to keep.
     pub fn has_handed_everything_over(&self) -> bool {
-        self.store.is_open() && self.partitions.strays().is_empty() && self.store.has_handed_on_all_records()
+        self.store.is_open()
+            && self.partitions.strays().is_empty()
+            && self.store.has_handed_on_all_records()
     }
 
     /// What the member list has under this node's name. That is another process's record while the name is contested.
     pub fn own_record(&self) -> Arc<Member> {
-        self.view.members().get(self.me).expect("a node lists itself").clone()
+        self.view
+            .members()
+            .get(self.me)
+            .expect("a node lists itself")
+            .clone()
     }
 
     /// Trusts the disk no more than after a restart.
@@ -243,7 +268,9 @@ impl Local {
 
     /// Whether another of these owners has lately taken this process for a member.
     pub fn is_vouched_for(&self, owners: &Owners) -> bool {
-        owners.iter().any(|owner| self.contacts.is_vouched_for_by(*owner, self.real_now))
+        owners
+            .iter()
+            .any(|owner| self.contacts.is_vouched_for_by(*owner, self.real_now))
     }
 
     /// Whether a process that this node has stopped vouching for may still rely on its word.
@@ -270,7 +297,8 @@ impl Local {
         for record in &records {
             let listed = self.view.members().get(record.id());
             has_dc_changed |= record.dc == self.settings.me.dc
-                && listed.is_none_or(|listed| self.settings.layout.may_move_partitions(listed, record));
+                && listed
+                    .is_none_or(|listed| self.settings.layout.may_move_partitions(listed, record));
             if listed.is_some_and(|listed| fences(record, listed)) {
                 self.fenced_at = self.now;
             }
@@ -286,9 +314,11 @@ impl Local {
             }
         }
         if !news.is_empty() && self.store.is_open() {
-            self.partitions.follow(self.view.ring(), self.dc, self.me, &mut self.store);
-            self.counters.previous_owner_lists_overflowed +=
-                self.partitions.note_previous_owners(&ring_before, &self.view);
+            self.partitions
+                .follow(self.view.ring(), self.dc, self.me, &mut self.store);
+            self.counters.previous_owner_lists_overflowed += self
+                .partitions
+                .note_previous_owners(&ring_before, &self.view);
             if has_dc_changed {
                 self.partitions.move_in_again(&mut self.store);
             }
@@ -335,7 +365,10 @@ impl Local {
             Evidence::ClocksAndNotes if self.store.is_open() => self.store.note(key)?,
             _ => None,
         };
-        Ok(Some(Box::new(Witness { clock: self.own_clock(), note })))
+        Ok(Some(Box::new(Witness {
+            clock: self.own_clock(),
+            note,
+        })))
     }
 
     /// Whether this node should treat itself as it would a slow peer.
@@ -346,7 +379,9 @@ impl Local {
     /// Merges a parcel into this node's copy. A node keeps whatever it is sent, owner or not, and
     /// hands on later what is not its own.
     pub fn keep(&mut self, parcel: &Parcel, row: &Row) -> Result<Merged, StoreUnavailable> {
-        let merged = self.store.merge(parcel, row, || self.wall_clock.at(self.real_now))?;
+        let merged = self
+            .store
+            .merge(parcel, row, || self.wall_clock.at(self.real_now))?;
         let partition = self.partition_of(&parcel.key);
         self.partitions.note_rows(partition);
         if self.partitions.of(partition).is_owner {
@@ -369,7 +404,11 @@ impl Local {
     ) -> Result<Vec<Twins>, StoreUnavailable> {
         if records.len() > 1 {
             // So that any that are cold are waited for together.
-            read_all(records.iter().map(|record| self.store.records(partition, record.request.id)))?;
+            read_all(
+                records
+                    .iter()
+                    .map(|record| self.store.records(partition, record.request.id)),
+            )?;
         }
         // Twins may come together, and then each must meet the others before any is stored.
         let mut attempts = Map::<IdempotencyId, Vec<IdempotencyRecord>>::default();
@@ -379,12 +418,20 @@ impl Local {
         for record in records {
             let known = match attempts.entry(record.request.id) {
                 Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(unknown) => unknown.insert(self.store.records(partition, record.request.id)?),
+                Entry::Vacant(unknown) => {
+                    unknown.insert(self.store.records(partition, record.request.id)?)
+                }
             };
             let aliases = record.aliases_with(known);
             if !aliases.is_empty() {
-                aliases_by_key.entry(&record.key).or_default().push(aliases.clone());
-                twins.push(Twins { request: record.request, aliases });
+                aliases_by_key
+                    .entry(&record.key)
+                    .or_default()
+                    .push(aliases.clone());
+                twins.push(Twins {
+                    request: record.request,
+                    aliases,
+                });
             }
             known_before_each.push(known.clone());
             if !known.contains(record) {
@@ -398,7 +445,12 @@ impl Local {
             self.counters.twins_aliased += u64::from(merged.changed);
         }
         for (record, known) in records.iter().zip(known_before_each) {
-            self.store.put_record(partition, record, known, self.partitions.of(partition).is_owner);
+            self.store.put_record(
+                partition,
+                record,
+                known,
+                self.partitions.of(partition).is_owner,
+            );
         }
         Ok(twins)
     }
@@ -421,14 +473,18 @@ impl Local {
     }
 
     pub fn phase(&self) -> Phase {
-        self.view.members().get(self.me).map_or(Phase::Active, |me| me.phase)
+        self.view
+            .members()
+            .get(self.me)
+            .map_or(Phase::Active, |me| me.phase)
     }
 
     pub fn health(&self, node: NodeId) -> Health {
         if node == self.me {
             Health::Healthy
         } else {
-            self.detector.health(node, || self.view.dc_of(node), self.now)
+            self.detector
+                .health(node, || self.view.dc_of(node), self.now)
         }
     }
 
@@ -442,7 +498,10 @@ impl Local {
     }
 
     pub fn is_reachable(&self, node: NodeId) -> bool {
-        node == self.me || self.detector.is_reachable(node, self.view.dc_of(node), self.now)
+        node == self.me
+            || self
+                .detector
+                .is_reachable(node, self.view.dc_of(node), self.now)
     }
 
     pub fn disk_health_mut(&mut self, node: NodeId) -> &mut DiskHealth {
@@ -455,15 +514,18 @@ impl Local {
     }
 
     pub fn pay(&mut self, node: NodeId, purpose: Purpose) -> bool {
-        let is_paid =
-            node == self.me || self.budget.spend(node, purpose, self.view.present().len(), self.now);
+        let is_paid = node == self.me
+            || self
+                .budget
+                .spend(node, purpose, self.view.present().len(), self.now);
         self.counters.retries_postponed += u64::from(!is_paid && purpose != Purpose::Ping);
         is_paid
     }
 
     /// Whether a node may be only slow. No request is refused for want of one that may.
     pub fn may_yet_answer(&self, node: NodeId) -> bool {
-        node == self.me || (self.detector.may_yet_answer(node, self.now) && self.view.is_present(node))
+        node == self.me
+            || (self.detector.may_yet_answer(node, self.now) && self.view.is_present(node))
     }
 
     /// For sorting nodes, nearest first: this one, then its data center, then the others by their round trips.
@@ -472,7 +534,11 @@ impl Local {
             return 0;
         }
         let dc = self.view.dc_of(node);
-        if dc == self.dc { 1 } else { 2 + self.detector.distance(dc).as_micros() as u64 }
+        if dc == self.dc {
+            1
+        } else {
+            2 + self.detector.distance(dc).as_micros() as u64
+        }
     }
 
     pub fn new_id(&mut self) -> Id {
@@ -482,11 +548,21 @@ impl Local {
 
     pub fn send(&mut self, to: NodeId, traffic: Traffic, body: impl Into<Body>) {
         if to == self.me {
-            return self.loopback.push_back((ReplyTo { node: to, traffic: Traffic::Request }, body.into()));
+            return self.loopback.push_back((
+                ReplyTo {
+                    node: to,
+                    traffic: Traffic::Request,
+                },
+                body.into(),
+            ));
         }
         self.counters.hedges += u64::from(traffic == Traffic::Hedge);
         let message = Message::new(body);
-        self.outputs.push_back(Output::Send { to: Destination::Member(to), traffic, message });
+        self.outputs.push_back(Output::Send {
+            to: Destination::Member(to),
+            traffic,
+            message,
+        });
     }
 
     /// Sends a message that calls for a reply, so that silence counts against the receiver.
@@ -499,8 +575,16 @@ impl Local {
 
     /// The same, for a message whose reply waits for an fsync. Silence about that says nothing of a node whose disk is known to be slow.
     pub fn ask_disk(&mut self, to: NodeId, traffic: Traffic, body: impl Into<Body>) {
-        let is_slow = self.detector.disk(to).delay().is_some_and(|delay| !delay.is_prompt());
-        if is_slow { self.send(to, traffic, body) } else { self.ask(to, traffic, body) }
+        let is_slow = self
+            .detector
+            .disk(to)
+            .delay()
+            .is_some_and(|delay| !delay.is_prompt());
+        if is_slow {
+            self.send(to, traffic, body)
+        } else {
+            self.ask(to, traffic, body)
+        }
     }
 
     pub fn answer(&mut self, reply_to: ReplyTo, body: impl Into<Body>) {
@@ -512,9 +596,12 @@ impl Local {
     pub fn reply_when_durable(&mut self, reply_to: ReplyTo, body: impl Into<Body>) {
         match self.store.awaited_batch() {
             _ if !self.store.is_open() => {}
-            Some(batch) => {
-                self.unsynced.push(UnsyncedReply { batch, to: reply_to, body: body.into(), since: self.now })
-            }
+            Some(batch) => self.unsynced.push(UnsyncedReply {
+                batch,
+                to: reply_to,
+                body: body.into(),
+                since: self.now,
+            }),
             None => self.answer(reply_to, body),
         }
     }
@@ -524,7 +611,12 @@ impl Local {
         match self.store.awaited_batch() {
             Some(batch) => {
                 self.resuming_bytes += bytes;
-                self.resuming.push_back(Resuming { batch, from, rest: rest.into(), bytes });
+                self.resuming.push_back(Resuming {
+                    batch,
+                    from,
+                    rest: rest.into(),
+                    bytes,
+                });
             }
             None => self.loopback.push_back((from, rest.into())),
         }
@@ -543,21 +635,29 @@ impl Local {
     }
 
     pub fn batch_synced(&mut self) {
-        let Some(synced) = self.store.batch_synced() else { return };
+        let Some(synced) = self.store.batch_synced() else {
+            return;
+        };
         self.counters.batches += 1;
         // A slow fsync releases many replies at once, and a thin link drops the last of them. So the answers to the
         // probes that a late write causes go last, or they could crowd out its acknowledgement every time.
         let mut less_urgent = Vec::new();
-        while let Some(UnsyncedReply { to: reply_to, body, .. }) = self.unsynced.pop_synced(synced) {
+        while let Some(UnsyncedReply {
+            to: reply_to, body, ..
+        }) = self.unsynced.pop_synced(synced)
+        {
             if reply_to.traffic == Traffic::Gossip {
                 less_urgent.push((reply_to, body))
             } else {
                 self.answer(reply_to, body)
             }
         }
-        less_urgent.into_iter().for_each(|(reply_to, body)| self.answer(reply_to, body));
-        while let Some(Resuming { from, rest, bytes, .. }) =
-            self.resuming.pop_front_if(|next| next.batch <= synced)
+        less_urgent
+            .into_iter()
+            .for_each(|(reply_to, body)| self.answer(reply_to, body));
+        while let Some(Resuming {
+            from, rest, bytes, ..
+        }) = self.resuming.pop_front_if(|next| next.batch <= synced)
         {
             self.resuming_bytes -= bytes;
             self.loopback.push_back((from, rest));

@@ -46,7 +46,10 @@ pub struct NotAMessage;
 impl Message {
     /// The envelope is filled in as the message leaves the node.
     pub(crate) fn new(body: impl Into<Body>) -> Self {
-        Self { envelope: Envelope::default(), body: body.into() }
+        Self {
+            envelope: Envelope::default(),
+            body: body.into(),
+        }
     }
 
     /// Appends the message to `out`.
@@ -65,7 +68,8 @@ impl Message {
     pub(crate) fn claimed_sender(&self) -> Option<NodeId> {
         match &self.body {
             Body::Gossip(
-                GossipMessage::Ping(Greeting { sender, .. }) | GossipMessage::Pong(Greeting { sender, .. }),
+                GossipMessage::Ping(Greeting { sender, .. })
+                | GossipMessage::Pong(Greeting { sender, .. }),
             )
             | Body::Wake(WakeMessage::Check { sender, .. }) => Some(sender.id()),
             _ => None,
@@ -155,7 +159,10 @@ impl Body {
     pub fn is_reply(&self) -> bool {
         match self {
             Self::Background(chore) => chore.is_reply(),
-            _ => matches!(self, Self::Response(_) | Self::Gossip(GossipMessage::Pong(_))),
+            _ => matches!(
+                self,
+                Self::Response(_) | Self::Gossip(GossipMessage::Pong(_))
+            ),
         }
     }
 }
@@ -177,9 +184,16 @@ pub(crate) enum GossipMessage {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum WakeMessage {
     /// "What did you last hear from me?" A process asks its peers after a pause, and a challenger asks the holder of its name.
-    Check { sender: Arc<Member>, woke: Time, paused_for: Duration },
+    Check {
+        sender: Arc<Member>,
+        woke: Time,
+        paused_for: Duration,
+    },
     /// `woke` is the check's. `heard_another_life` says that some other process spoke in the asker's name during its pause.
-    Checked { woke: Time, heard_another_life: bool },
+    Checked {
+        woke: Time,
+        heard_another_life: bool,
+    },
     /// "I have had a request with that number before."
     Refused,
 }
@@ -259,9 +273,9 @@ impl ReplicaRequest {
     /// `None` if it cannot be declined.
     pub fn id(&self) -> Option<Id> {
         match self {
-            Self::Read { id, .. } | Self::Allocate { id, .. } | Self::Store(StoreRequest { id, .. }) => {
-                Some(*id)
-            }
+            Self::Read { id, .. }
+            | Self::Allocate { id, .. }
+            | Self::Store(StoreRequest { id, .. }) => Some(*id),
             _ => None,
         }
     }
@@ -583,7 +597,11 @@ pub(crate) enum Verdict {
     Differs(Vec<u16>, Vec<Digest>),
     /// Each outline but those with these indexes is covered by a row on the owner's disk. Two keys may share
     /// a position, so `keys` says whose rows those are. `covers` has their digests, if they were wanted.
-    Lacks { lacking: Vec<u16>, keys: Digest, covers: Vec<Digest> },
+    Lacks {
+        lacking: Vec<u16>,
+        keys: Digest,
+        covers: Vec<Digest>,
+    },
 }
 
 macro_rules! into_body {

@@ -46,7 +46,11 @@ pub struct MessagesSent([KindSent; Message::KINDS.len()]);
 
 impl Default for MessagesSent {
     fn default() -> Self {
-        Self(std::array::from_fn(|index| KindSent { kind: Message::KINDS[index], messages: 0, bytes: 0 }))
+        Self(std::array::from_fn(|index| KindSent {
+            kind: Message::KINDS[index],
+            messages: 0,
+            bytes: 0,
+        }))
     }
 }
 
@@ -77,10 +81,20 @@ mod tests {
 
     #[test]
     fn a_message_is_counted_under_its_kind_only() {
-        let (mut sent, message) = (MessagesSent::default(), Message::new(GossipMessage::Buckets(Vec::new())));
+        let (mut sent, message) = (
+            MessagesSent::default(),
+            Message::new(GossipMessage::Buckets(Vec::new())),
+        );
         sent.count(&message, 30);
         sent.count(&message, 12);
         let counted: Vec<KindSent> = sent.iter().filter(|sent| sent.messages > 0).collect();
-        assert_eq!(counted, [KindSent { kind: "buckets", messages: 2, bytes: 42 }]);
+        assert_eq!(
+            counted,
+            [KindSent {
+                kind: "buckets",
+                messages: 2,
+                bytes: 42
+            }]
+        );
     }
 }

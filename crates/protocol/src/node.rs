@@ -20,8 +20,8 @@ use crate::replica::{self, Replica};
 use crate::store::{Hold, StoreUnavailable};
 use crate::time::millis;
 use crate::{
-    Counters, Message, Output, Pacing, Recovered, Recovery, Request, Settings, Status, Ticket, Time, Traffic,
-    WrongMember, leases, status,
+    Counters, Message, Output, Pacing, Recovered, Recovery, Request, Settings, Status, Ticket,
+    Time, Traffic, WrongMember, leases, status,
 };
 
 /// How often timers are looked at while requests are under way, while only background work is, and
@@ -86,12 +86,21 @@ impl Node {
 
     /// `from` is the sender's id as the transport authenticated it.
     pub fn receive(&mut self, now: Time, from: NodeId, traffic: Traffic, message: Message) {
-        if message.claimed_sender().is_some_and(|claimed| claimed != from) {
+        if message
+            .claimed_sender()
+            .is_some_and(|claimed| claimed != from)
+        {
             self.local.counters.messages_forged += 1;
             return;
         }
         self.begin(now);
-        self.admit_message(ReplyTo { node: from, traffic }, message);
+        self.admit_message(
+            ReplyTo {
+                node: from,
+                traffic,
+            },
+            message,
+        );
         self.finish();
     }
 
@@ -119,7 +128,9 @@ impl Node {
         }
         let local = &mut self.local;
         self.background.tick(local);
-        let due = self.background.sweep(local, self.coordinator.room_for_sweeps());
+        let due = self
+            .background
+            .sweep(local, self.coordinator.room_for_sweeps());
         self.coordinator.sweep(local, due);
         self.next_tick = now + (self.next_beat - local.now);
         self.finish();
@@ -128,7 +139,10 @@ impl Node {
     /// Tells the node how long after 1970 `now` is by the wall clock. Call it before the first event, and again before any
     /// event at which the wall clock may have been set since.
     pub fn set_wall_clock(&mut self, now: Time, reading: Duration) {
-        self.local.wall_clock = WallClock { read_at: now, reading };
+        self.local.wall_clock = WallClock {
+            read_at: now,
+            reading,
+        };
     }
 
     /// Any event may bring this forward.
@@ -152,7 +166,11 @@ impl Node {
     /// The changes to write and sync next. There is none while the last is still in flight; whatever
     /// arrives meanwhile shares the next sync.
     pub fn take_batch(&mut self) -> Option<Batch> {
-        if matches!(self.gate, Gate::Closed) { None } else { self.local.store.take_batch() }
+        if matches!(self.gate, Gate::Closed) {
+            None
+        } else {
+            self.local.store.take_batch()
+        }
     }
 
     /// The batch in flight is on disk. Only this releases the acknowledgements that depend on it.
@@ -178,7 +196,9 @@ impl Node {
     /// Takes up whatever was waiting for these.
     pub fn reads_finished(&mut self, now: Time, reads: impl IntoIterator<Item = FinishedRead>) {
         self.begin(now);
-        reads.into_iter().for_each(|read| self.local.store.read_finished(read));
+        reads
+            .into_iter()
+            .for_each(|read| self.local.store.read_finished(read));
         self.resume();
         self.finish();
     }
@@ -266,7 +286,9 @@ impl Node {
     /// Requests wait meanwhile, or are refused if this process is known to have lost the name.
     pub fn rival(&self) -> Option<&Member> {
         let listed = self.local.view.members().get(self.local.me);
-        listed.filter(|_| self.local.name.claim() == Claim::Contested).map(|listed| &**listed)
+        listed
+            .filter(|_| self.local.name.claim() == Claim::Contested)
+            .map(|listed| &**listed)
     }
 
     pub fn layout(&self) -> &Layout {
@@ -305,14 +327,25 @@ impl Node {
 
     /// Takes time in proportion to the number of partitions and members.
     pub fn status(&self) -> Status {
-        status::of(&self.local, self.coordinator.in_flight(), self.parked.len(), &self.background)
+        status::of(
+            &self.local,
+            self.coordinator.in_flight(),
+            self.parked.len(),
+            &self.background,
+        )
     }
 
     pub fn counters(&self) -> Counters {
         let (cache_hits, cache_misses) = self.local.store.cache_hits_and_misses();
         let rows_scanned = self.local.store.rows_scanned();
         let cold_reads = self.local.store.cold_reads();
-        Counters { cache_hits, cache_misses, cold_reads, rows_scanned, ..self.local.counters.clone() }
+        Counters {
+            cache_hits,
+            cache_misses,
+            cold_reads,
+            rows_scanned,
+            ..self.local.counters.clone()
+        }
     }
 
     fn move_member(&mut self, now: Time, name: &str, order: Dismissal) -> Result<(), WrongMember> {
@@ -324,9 +357,18 @@ impl Node {
 
     fn route(&mut self, from: ReplyTo, body: Body) {
         let local = &mut self.local;
-        local.detector.received(from.node, local.view.dc_of(from.node), body.is_reply(), local.now);
+        local.detector.received(
+            from.node,
+            local.view.dc_of(from.node),
+            body.is_reply(),
+            local.now,
+        );
         if let Some(urgency) = body.urgency() {
-            return self.admit(Waiting { from, body, hold: Hold::new(urgency) });
+            return self.admit(Waiting {
+                from,
+                body,
+                hold: Hold::new(urgency),
+            });
         }
         match body {
             Body::Gossip(message) => self.gossip.receive(local, from, message),
@@ -351,7 +393,8 @@ impl Node {
         }
         let local = &mut self.local;
         let urgency = request.hold.urgency();
-        let has_room = self.parked.has_room(urgency) && local.store.has_room_to_wait(urgency, local.now);
+        let has_room =
+            self.parked.has_room(urgency) && local.store.has_room_to_wait(urgency, local.now);
         if let Body::Request(asked) = &request.body
             && (!has_room || local.has_slow_disk())
         {
@@ -366,7 +409,10 @@ impl Node {
     }
 
     /// Fails if the request has to wait for the device.
-    fn serve(&mut self, Waiting { from, body, hold }: &mut Waiting) -> Result<(), StoreUnavailable> {
+    fn serve(
+        &mut self,
+        Waiting { from, body, hold }: &mut Waiting,
+    ) -> Result<(), StoreUnavailable> {
         let outcome = self.local.attempt(hold, |local| match &*body {
             Body::Request(request) => self.replica.receive(local, *from, request),
             Body::Background(request) => self.background.serve(local, *from, request),
@@ -435,13 +481,17 @@ impl Node {
         } else if self.background.has_work_under_way() {
             self.next_tick = self.next_tick.min(self.local.real_now + WORKING_TICK);
         }
-        self.pauses.expect_event_by(self.next_tick.max(self.local.real_now));
+        self.pauses
+            .expect_event_by(self.next_tick.max(self.local.real_now));
     }
 
     fn deliver_loopback(&mut self) {
         loop {
             self.let_go_of_failed_disk();
-            let Some((from, body)) = self.local.loopback.pop_front_if(|_| self.gate.is_open()) else { break };
+            let Some((from, body)) = self.local.loopback.pop_front_if(|_| self.gate.is_open())
+            else {
+                break;
+            };
             self.route(from, body);
         }
     }

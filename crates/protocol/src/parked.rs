@@ -55,8 +55,9 @@ impl Parked {
     pub fn take_ready(&mut self) -> Vec<Waiting> {
         let mut ready = Vec::new();
         for line in &mut self.lines {
-            for Place { request, bytes } in
-                line.requests.extract_if(.., |place| place.request.hold.is_ready())
+            for Place { request, bytes } in line
+                .requests
+                .extract_if(.., |place| place.request.hold.is_ready())
             {
                 line.bytes -= bytes;
                 ready.push(request);
@@ -66,7 +67,10 @@ impl Parked {
     }
 
     pub fn has_background_from(&self, peer: NodeId) -> bool {
-        self.lines[Urgency::Background as usize].requests.iter().any(|place| place.request.from.node == peer)
+        self.lines[Urgency::Background as usize]
+            .requests
+            .iter()
+            .any(|place| place.request.from.node == peer)
     }
 
     pub fn len(&self) -> usize {

@@ -34,9 +34,17 @@ pub(crate) fn report(
     }
     // The deadline tells the writer whether these quantities may have expired.
     let deadline_in = |row: &Row| is_involved(row).then_some(DEADLINE);
-    let only_fields =
-        |row: &Row| row.only_fields(fields.iter().map(|field| &field[..]).chain(deadline_in(row)));
-    Ok(Some(only_fields(&*local.store.row(key)?).merge(&only_fields(delta))))
+    let only_fields = |row: &Row| {
+        row.only_fields(
+            fields
+                .iter()
+                .map(|field| &field[..])
+                .chain(deadline_in(row)),
+        )
+    };
+    Ok(Some(
+        only_fields(&*local.store.row(key)?).merge(&only_fields(delta)),
+    ))
 }
 
 impl ReportWanted {
@@ -47,7 +55,8 @@ impl ReportWanted {
         key: &Key,
         delta: &Row,
     ) -> Result<Option<Bytes>, StoreUnavailable> {
-        let encoded = report(local, key, &self.fields, delta)?.map(|report| Bytes::from(report.encode()));
+        let encoded =
+            report(local, key, &self.fields, delta)?.map(|report| Bytes::from(report.encode()));
         Ok(encoded.filter(|encoded| local.store.digest_of(key, encoded) != self.known))
     }
 }

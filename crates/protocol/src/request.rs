@@ -45,9 +45,9 @@ impl Request {
     /// `None` for a listing, which is about no one key.
     pub fn key(&self) -> Option<&Key> {
         match self {
-            Self::Read(Read { key, .. }) | Self::Write(Write { key, .. }) | Self::Inspect { key, .. } => {
-                Some(key)
-            }
+            Self::Read(Read { key, .. })
+            | Self::Write(Write { key, .. })
+            | Self::Inspect { key, .. } => Some(key),
             Self::List(_) => None,
         }
     }

@@ -82,7 +82,11 @@ pub enum Reads {
 
 impl fmt::Display for Reads {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str(if *self == Self::Local { "local" } else { "quorum" })
+        f.write_str(if *self == Self::Local {
+            "local"
+        } else {
+            "quorum"
+        })
     }
 }
 

@@ -73,7 +73,9 @@ pub struct MemberStatus {
 pub enum WrongMember {
     #[error("no member is called {0:?}; `cartwheel status` lists them")]
     Unknown(String),
-    #[error("{0} is the last active member, so its data would have nowhere to go; start another node first")]
+    #[error(
+        "{0} is the last active member, so its data would have nowhere to go; start another node first"
+    )]
     Last(String),
 }
 
@@ -116,7 +118,10 @@ pub(crate) fn of(
         undelivered_partitions: local.store.overdue().len(),
     };
     for partition in local.settings.layout.all_partitions() {
-        let (state, rows) = (local.partitions.of(partition), local.store.row_count(partition));
+        let (state, rows) = (
+            local.partitions.of(partition),
+            local.store.row_count(partition),
+        );
         if state.is_owner {
             status.owned_partitions += 1;
             status.leased_partitions +=

@@ -10,7 +10,10 @@ pub(crate) struct Steps(Vec<u16>);
 
 impl Steps {
     pub fn to(partitions: &[Partition]) -> Self {
-        let distances: Vec<_> = partitions.windows(2).map(|pair| pair[1].0 - pair[0].0).collect();
+        let distances: Vec<_> = partitions
+            .windows(2)
+            .map(|pair| pair[1].0 - pair[0].0)
+            .collect();
         let mut steps = Vec::from_iter(partitions.first().map(|first| first.0));
         for same in distances.chunk_by(|a, b| a == b) {
             match same {
@@ -45,9 +48,15 @@ mod tests {
     #[test]
     fn every_set_of_partitions_comes_back() {
         for set in 0..1 << 12 {
-            let partitions: Vec<_> = (0..12).filter(|bit| set >> bit & 1 == 1).map(Partition).collect();
+            let partitions: Vec<_> = (0..12)
+                .filter(|bit| set >> bit & 1 == 1)
+                .map(Partition)
+                .collect();
             assert!(Steps::to(&partitions).partitions().eq(partitions));
         }
-        assert_eq!(Steps::to(&Vec::from_iter((0..16_384).map(Partition))).0, [0, 0, 16_383]);
+        assert_eq!(
+            Steps::to(&Vec::from_iter((0..16_384).map(Partition))).0,
+            [0, 0, 16_383]
+        );
     }
 }

@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 
 /// An instant on a clock that never runs backwards and keeps counting while the process is paused.
 /// Its origin is arbitrary. No protocol compares two nodes' times, and only expiry reads the wall clock.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Time(u64);
 
 impl Time {
@@ -29,8 +31,10 @@ impl Add<Duration> for Time {
     type Output = Self;
 
     fn add(self, duration: Duration) -> Self {
-        let micros =
-            duration.as_secs().saturating_mul(1_000_000).saturating_add(duration.subsec_micros().into());
+        let micros = duration
+            .as_secs()
+            .saturating_mul(1_000_000)
+            .saturating_add(duration.subsec_micros().into());
         Self(self.0.saturating_add(micros))
     }
 }

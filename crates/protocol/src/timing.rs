@@ -20,7 +20,9 @@ pub(crate) const BUDGET_PAUSE: Duration = millis(25);
 /// Whether the durations are in strictly rising order.
 const fn is_rising(durations: &[Duration]) -> bool {
     match durations {
-        [first, second, ..] => first.as_micros() < second.as_micros() && is_rising(durations.split_at(1).1),
+        [first, second, ..] => {
+            first.as_micros() < second.as_micros() && is_rising(durations.split_at(1).1)
+        }
         _ => true,
     }
 }
@@ -94,7 +96,10 @@ pub(crate) mod write {
     pub const RESEND_PAUSE: Duration = millis(300);
     pub const LONGEST_RESEND_PAUSE: Duration = millis(4000);
     /// How soon to ask whether a stream has lost something, and how soon again while there is no answer.
-    pub const STREAM_PROBES: Backoff = Backoff { first: millis(100), doublings: 2 };
+    pub const STREAM_PROBES: Backoff = Backoff {
+        first: millis(100),
+        doublings: 2,
+    };
     /// How far one datagram may overtake another without causing a delta to be sent twice.
     pub const REORDERING: Duration = millis(30);
 
@@ -115,16 +120,29 @@ pub(crate) mod write {
         ALLOCATING.short_deadline.saturating_mul(3),
         super::hot_keys::PONG_WAIT,
     ]);
-    const _: () =
-        assert!(is_rising(&[sum(&[LONGEST_GATHERING, ALLOCATING.short_deadline]), ALLOCATING.hurry_at_age]));
-    const _: () = assert!(is_rising(&[sum(&[ALLOCATED, STORING.short_deadline]), STORING.hurry_at_age]));
     const _: () = assert!(is_rising(&[
-        sum(&[CHECK_SIZE_UNTIL_AGE, ALLOCATING.short_deadline, STORING.short_deadline]),
+        sum(&[LONGEST_GATHERING, ALLOCATING.short_deadline]),
+        ALLOCATING.hurry_at_age
+    ]));
+    const _: () = assert!(is_rising(&[
+        sum(&[ALLOCATED, STORING.short_deadline]),
+        STORING.hurry_at_age
+    ]));
+    const _: () = assert!(is_rising(&[
+        sum(&[
+            CHECK_SIZE_UNTIL_AGE,
+            ALLOCATING.short_deadline,
+            STORING.short_deadline
+        ]),
         STORING.hurry_at_age
     ]));
     /// The oldest that it is when it is saved: its owners and two waves of fallbacks were late, and a proven node was not.
-    const SAVED: Duration =
-        sum(&[STORING.hurry_at_age, STORING.short_deadline, STORING.short_deadline, HEALTHY]);
+    const SAVED: Duration = sum(&[
+        STORING.hurry_at_age,
+        STORING.short_deadline,
+        STORING.short_deadline,
+        HEALTHY,
+    ]);
     // That leaves time for one lost packet, and for a retry to store its alias.
     const _: () = assert!(is_rising(&[
         HOLD_UNTIL_AGE,
@@ -134,15 +152,27 @@ pub(crate) mod write {
     ]));
     // Nobody is refused before the members have been probed, and no write that is answered in time needs confirming.
     const _: () = assert!(is_rising(&[
-        sum(&[SEARCH_AT_AGE, SAMPLE_PAUSE.saturating_mul(3), HEALTHY, HEALTHY]),
+        sum(&[
+            SEARCH_AT_AGE,
+            SAMPLE_PAUSE.saturating_mul(3),
+            HEALTHY,
+            HEALTHY
+        ]),
         REFUSE_AFTER,
         ANSWER_WITHIN
     ]));
     const _: () = assert!(!is_rising(&[ACKNOWLEDGEMENT_LIFE, ANSWER_WITHIN]));
-    const _: () =
-        assert!(is_rising(&[HEALTHY, ALLOCATING.short_deadline, STORING.short_deadline, STORING.deadline]));
+    const _: () = assert!(is_rising(&[
+        HEALTHY,
+        ALLOCATING.short_deadline,
+        STORING.short_deadline,
+        STORING.deadline
+    ]));
     // Over the Redis protocol most writes begin with a read.
-    const _: () = assert!(is_rising(&[sum(&[super::read::DEGRADE_AFTER, HOLD_FOR_OWNERS]), ANSWER_WITHIN]));
+    const _: () = assert!(is_rising(&[
+        sum(&[super::read::DEGRADE_AFTER, HOLD_FOR_OWNERS]),
+        ANSWER_WITHIN
+    ]));
 }
 
 /// A read's.
@@ -163,7 +193,10 @@ pub(crate) mod read {
     pub const COPY_PAGES_FOR: Duration = millis(1000);
     /// How long after it was last asked a replica remembers that it has sent a large page.
     pub const SENT_PAGE_MEMORY: Duration = millis(10_000);
-    const _: () = assert!(is_rising(&[LONGEST_RESEND_PAUSE.saturating_mul(2), SENT_PAGE_MEMORY]));
+    const _: () = assert!(is_rising(&[
+        LONGEST_RESEND_PAUSE.saturating_mul(2),
+        SENT_PAGE_MEMORY
+    ]));
 }
 
 /// Those of read leases.
@@ -183,7 +216,10 @@ pub(crate) mod leases {
     /// A write that is on W disks is answered at this age, whatever has become of the leases. That leaves a retry time to store its alias.
     pub const GIVE_UP_AT_AGE: Duration = millis(1700);
     /// How long a holder whose lease was revoked gets no other, by how often that has happened, and how long that is remembered.
-    pub const HOLDDOWN: Backoff = Backoff { first: millis(2000), doublings: 7 };
+    pub const HOLDDOWN: Backoff = Backoff {
+        first: millis(2000),
+        doublings: 7,
+    };
     pub const HOLDDOWN_MEMORY: Duration = millis(60_000);
     /// A node renews its leases for this long after it last served a read.
     pub const WANTED_FOR: Duration = millis(30_000);
@@ -193,7 +229,12 @@ pub(crate) mod leases {
     pub const SYNC_AGAIN_AFTER: Duration = millis(1000);
 
     // A lease has run out before its grantor can vote after a restart, and before a successor to either end can.
-    const _: () = assert!(is_rising(&[HELD_TERM, GRANTED_TERM, identity::FENCE_DELAY, ACKNOWLEDGEMENT_LIFE]));
+    const _: () = assert!(is_rising(&[
+        HELD_TERM,
+        GRANTED_TERM,
+        identity::FENCE_DELAY,
+        ACKNOWLEDGEMENT_LIFE
+    ]));
     const _: () = assert!(is_rising(&[
         sum(&[write::STORING.hurry_at_age, health::IN_TIME, GRANTED_TERM]),
         GIVE_UP_AT_AGE
@@ -212,7 +253,10 @@ pub(crate) mod hot_keys {
     /// How long a coordinator remembers that an issuer called a key hot.
     pub const HOT_MEMORY: Duration = millis(30_000);
     /// Between the repeats of a cancellation, and for how long they go on with no answer.
-    pub const CANCELS: Backoff = Backoff { first: millis(100), doublings: 4 };
+    pub const CANCELS: Backoff = Backoff {
+        first: millis(100),
+        doublings: 4,
+    };
     pub const CANCEL_FOR: Duration = millis(3_600_000);
     /// How long a write waits for fallbacks in its own data center to answer a ping, and how long an answer is good for.
     pub const PONG_WAIT: Duration = millis(40);
@@ -225,21 +269,38 @@ pub(crate) mod background {
     use crate::backoff::Backoff;
 
     /// When a request is overdue, at the soonest, by how often it has been lost.
-    pub const OVERDUE: Backoff = Backoff { first: millis(600), doublings: 3 };
+    pub const OVERDUE: Backoff = Backoff {
+        first: millis(600),
+        doublings: 3,
+    };
     /// Between the markers to one peer.
-    pub const MARKERS: Backoff = Backoff { first: millis(300), doublings: 4 };
+    pub const MARKERS: Backoff = Backoff {
+        first: millis(300),
+        doublings: 4,
+    };
     /// Other work no longer waits for a request whose peer has answered none for this long.
     pub const STALLED_AFTER: Duration = millis(8800);
     /// Work with a peer that has not even answered a ping for this long is dropped, to free its memory.
     pub const GIVE_UP_SILENCE: Duration = millis(30_000);
 
     /// Before an owner that had no credit for a handoff is asked again: every request repeats its hashes.
-    pub const BUSY: Backoff = Backoff { first: millis(100), doublings: 4 };
+    pub const BUSY: Backoff = Backoff {
+        first: millis(100),
+        doublings: 4,
+    };
     /// A partition is left alone for the first of these after a handoff, and an owner after it was not ready for one.
     /// An owner that is moving in may not be for hours.
-    pub const REST: Backoff = Backoff { first: millis(300), doublings: 3 };
+    pub const REST: Backoff = Backoff {
+        first: millis(300),
+        doublings: 3,
+    };
 
-    const _: () = assert!(is_rising(&[health::LONG_SILENCE, OVERDUE.first, STALLED_AFTER, GIVE_UP_SILENCE]));
+    const _: () = assert!(is_rising(&[
+        health::LONG_SILENCE,
+        OVERDUE.first,
+        STALLED_AFTER,
+        GIVE_UP_SILENCE
+    ]));
 }
 
 /// The failure detector's.
@@ -280,9 +341,17 @@ pub(crate) mod health {
     pub const KNOCK_PAUSE: Duration = millis(1000);
 
     // Each verdict is reached only after a ping has had the chance to prevent it.
-    const _: () = assert!(is_rising(&[SHORTEST_PING_PAUSE, SHORT_SILENCE, LONG_SILENCE]));
+    const _: () = assert!(is_rising(&[
+        SHORTEST_PING_PAUSE,
+        SHORT_SILENCE,
+        LONG_SILENCE
+    ]));
     const _: () = assert!(is_rising(&[LONGEST_PING_PAUSE, UNREACHABLE_SILENCE]));
-    const _: () = assert!(is_rising(&[UNREACHABLE_SILENCE, GIVE_UP_SILENCE, GIVE_UP_UNANSWERED]));
+    const _: () = assert!(is_rising(&[
+        UNREACHABLE_SILENCE,
+        GIVE_UP_SILENCE,
+        GIVE_UP_UNANSWERED
+    ]));
 }
 
 /// For reads that wait for the device.
@@ -322,11 +391,15 @@ pub(crate) mod retries {
     pub const DELIVERY_BACKOFF: Duration = millis(200);
 
     const _: () = assert!(is_rising(&[
-        RETRY_WINDOW.saturating_add(LONGEST_OUTAGE).saturating_add(LONGEST_SAFE_ATTEMPT),
+        RETRY_WINDOW
+            .saturating_add(LONGEST_OUTAGE)
+            .saturating_add(LONGEST_SAFE_ATTEMPT),
         LONG_MEMORY
     ]));
     const _: () = assert!(is_rising(&[
-        RETRY_WINDOW.saturating_add(LONGEST_OUTAGE).saturating_add(TIME_TO_AGREE),
+        RETRY_WINDOW
+            .saturating_add(LONGEST_OUTAGE)
+            .saturating_add(TIME_TO_AGREE),
         RECORD_LIFE
     ]));
 }
@@ -348,7 +421,10 @@ pub(crate) mod identity {
     /// By how much an answer may take longer than the shortest round trip of its link.
     pub const ROUND_TRIP_SLACK: Duration = millis(8);
     /// How long the holder of a name must be silent to lose it, by how often the challenger has taken it before.
-    pub const HOLDER_SILENCE: Backoff = Backoff { first: health::UNREACHABLE_SILENCE, doublings: 4 };
+    pub const HOLDER_SILENCE: Backoff = Backoff {
+        first: health::UNREACHABLE_SILENCE,
+        doublings: 4,
+    };
     /// How often either question is repeated.
     pub const ASK_AGAIN_AFTER: Duration = millis(100);
     /// By how much one node's clock may run faster than another's.
@@ -363,6 +439,12 @@ pub(crate) mod identity {
     /// How often a member may ping the address of a process that was removed or replaced in its absence.
     pub const CALL_ON_ABSENTEES: Duration = millis(10_000);
 
-    const _: () = assert!(is_rising(&[HICCUP, ASK_AGAIN_AFTER, CHECK_PATIENCE, PAUSE, LONG_PAUSE]));
+    const _: () = assert!(is_rising(&[
+        HICCUP,
+        ASK_AGAIN_AFTER,
+        CHECK_PATIENCE,
+        PAUSE,
+        LONG_PAUSE
+    ]));
     const _: () = assert!(VOUCH_LIFE.as_secs_f64() * CLOCK_RATE_SLACK < FENCE_DELAY.as_secs_f64());
 }

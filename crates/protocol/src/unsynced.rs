@@ -37,7 +37,10 @@ impl UnsyncedReplies {
 
     /// The next reply that has waited for longer than a healthy disk takes. Each is given once.
     pub fn next_late(&mut self, now: Time) -> Option<&UnsyncedReply> {
-        let reply = self.replies.get(self.late).filter(|reply| now - reply.since >= SLOW_SYNC)?;
+        let reply = self
+            .replies
+            .get(self.late)
+            .filter(|reply| now - reply.since >= SLOW_SYNC)?;
         self.late += 1;
         Some(reply)
     }

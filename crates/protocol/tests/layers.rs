@@ -11,14 +11,21 @@ const ABOVE_THE_ROLES: [&str; 3] = ["lib", "node", "status"];
 fn trespasses(path: &Path, module: &str) -> Vec<String> {
     if path.is_dir() {
         let entries = fs::read_dir(path).unwrap();
-        return entries.flat_map(|entry| trespasses(&entry.unwrap().path(), module)).collect();
+        return entries
+            .flat_map(|entry| trespasses(&entry.unwrap().path(), module))
+            .collect();
     }
     let names_another_role = |line: &&str| {
         let mut others = ROLES.iter().filter(|role| **role != module);
-        !line.trim_start().starts_with("//") && others.any(|role| line.contains(&format!("crate::{role}")))
+        !line.trim_start().starts_with("//")
+            && others.any(|role| line.contains(&format!("crate::{role}")))
     };
     let source = fs::read_to_string(path).unwrap();
-    source.lines().filter(names_another_role).map(|line| format!("{}: {line}", path.display())).collect()
+    source
+        .lines()
+        .filter(names_another_role)
+        .map(|line| format!("{}: {line}", path.display()))
+        .collect()
 }
 
 #[test]

@@ -46,13 +46,23 @@ impl ClusterHasher {
     }
 
     /// For hashes that name things, where any two among billions must differ.
-    pub fn hash128<'a>(&self, domain: Domain, parts: impl IntoIterator<Item = &'a [u8]>) -> [u8; 16] {
-        absorb(sip128::SipHasher24::new_with_key(&self.key), domain, parts).finish128().as_bytes()
+    pub fn hash128<'a>(
+        &self,
+        domain: Domain,
+        parts: impl IntoIterator<Item = &'a [u8]>,
+    ) -> [u8; 16] {
+        absorb(sip128::SipHasher24::new_with_key(&self.key), domain, parts)
+            .finish128()
+            .as_bytes()
     }
 }
 
 /// Each part follows its length, so that no two lists of parts are the same bytes.
-fn absorb<'a, H: Hasher>(mut hasher: H, domain: Domain, parts: impl IntoIterator<Item = &'a [u8]>) -> H {
+fn absorb<'a, H: Hasher>(
+    mut hasher: H,
+    domain: Domain,
+    parts: impl IntoIterator<Item = &'a [u8]>,
+) -> H {
     for part in parts {
         hasher.write_u64(((part.len() as u64) << 8 | domain as u64).to_le());
         hasher.write(part);
@@ -134,8 +144,10 @@ mod tests {
             (ours, Domain::Keys, ["ab", "c"]),
             (ours, Domain::Row, ["a", "bc"]),
         ];
-        let short = inputs.map(|(hasher, domain, parts)| hasher.hash64(domain, parts.map(str::as_bytes)));
-        let long = inputs.map(|(hasher, domain, parts)| hasher.hash128(domain, parts.map(str::as_bytes)));
+        let short =
+            inputs.map(|(hasher, domain, parts)| hasher.hash64(domain, parts.map(str::as_bytes)));
+        let long =
+            inputs.map(|(hasher, domain, parts)| hasher.hash128(domain, parts.map(str::as_bytes)));
         assert!(!short[1..].contains(&short[0]));
         assert!(!long[1..].contains(&long[0]));
     }

@@ -61,7 +61,11 @@ impl Key {
         let mut bytes = SmallVec::with_capacity(1 + name.len());
         bytes.push(space as u8);
         bytes.extend_from_slice(name);
-        Ok(Self { hash: table_hash(&bytes), slot: slot_of(name), bytes })
+        Ok(Self {
+            hash: table_hash(&bytes),
+            slot: slot_of(name),
+            bytes,
+        })
     }
 
     pub(crate) fn nameless(slot: u16, hash: KeyHash) -> Self {
@@ -69,12 +73,18 @@ impl Key {
         let mut bytes = SmallVec::from_slice(&[NAMELESS, high, low]);
         bytes.extend_from_slice(&hash);
         // No client can predict this hash, and no cursor shows this part of it.
-        Self { hash: u64::from_le_bytes(*hash.last_chunk().expect("it has 12 bytes")), slot, bytes }
+        Self {
+            hash: u64::from_le_bytes(*hash.last_chunk().expect("it has 12 bytes")),
+            slot,
+            bytes,
+        }
     }
 
     /// The hash that a nameless key consists of. `None` for a key that has a name.
     pub fn key_hash(&self) -> Option<&KeyHash> {
-        self.bytes.last_chunk().filter(|_| self.bytes[0] == NAMELESS)
+        self.bytes
+            .last_chunk()
+            .filter(|_| self.bytes[0] == NAMELESS)
     }
 
     pub fn has_name(&self) -> bool {
@@ -101,12 +111,20 @@ impl Key {
 
     /// A nameless key counts as a cart. Only objects store values outside their rows, and a deleted key has no values.
     pub fn space(&self) -> Space {
-        if self.bytes[0] == Space::Object as u8 { Space::Object } else { Space::Cart }
+        if self.bytes[0] == Space::Object as u8 {
+            Space::Object
+        } else {
+            Space::Cart
+        }
     }
 
     /// The name that clients use. It is empty for a nameless key.
     pub fn name(&self) -> &[u8] {
-        if self.has_name() { &self.bytes[1..] } else { &[] }
+        if self.has_name() {
+            &self.bytes[1..]
+        } else {
+            &[]
+        }
     }
 
     pub fn slot(&self) -> u16 {
@@ -121,9 +139,17 @@ impl Key {
 
 /// The Redis Cluster slot of a name: by its `{tag}` if it has one.
 pub fn slot_of(name: &[u8]) -> u16 {
-    let after_brace = name.iter().position(|byte| *byte == b'{').map(|open| &name[open + 1..]);
-    let tag = after_brace.and_then(|rest| rest.iter().position(|byte| *byte == b'}').map(|end| &rest[..end]));
-    crc16::State::<crc16::XMODEM>::calculate(tag.filter(|tag| !tag.is_empty()).unwrap_or(name)) % SLOTS
+    let after_brace = name
+        .iter()
+        .position(|byte| *byte == b'{')
+        .map(|open| &name[open + 1..]);
+    let tag = after_brace.and_then(|rest| {
+        rest.iter()
+            .position(|byte| *byte == b'}')
+            .map(|end| &rest[..end])
+    });
+    crc16::State::<crc16::XMODEM>::calculate(tag.filter(|tag| !tag.is_empty()).unwrap_or(name))
+        % SLOTS
 }
 
 impl Hash for Key {
@@ -149,7 +175,8 @@ impl Serialize for Key {
 
 impl<'de> Deserialize<'de> for Key {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::from_bytes(<&[u8]>::deserialize(deserializer)?).ok_or_else(|| D::Error::custom("not a key"))
+        Self::from_bytes(<&[u8]>::deserialize(deserializer)?)
+            .ok_or_else(|| D::Error::custom("not a key"))
     }
 }
 

@@ -29,7 +29,10 @@ impl Location {
         let (mut machines, mut racks) = (BTreeMap::new(), BTreeMap::new());
         let locate = |member: &'a Member| Self {
             machine: index_of(&member.machine, &mut machines),
-            rack: member.rack.as_deref().map(|rack| index_of(rack, &mut racks)),
+            rack: member
+                .rack
+                .as_deref()
+                .map(|rack| index_of(rack, &mut racks)),
         };
         members.map(locate).collect()
     }

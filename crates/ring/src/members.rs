@@ -74,10 +74,18 @@ impl Incarnation {
     /// The incarnation that takes over from this one, on the same disk or another.
     pub fn succeeded_on(self, disk: u32) -> Self {
         if disk == self.disk {
-            Self { revision: self.revision.saturating_add(1), ..self }
+            Self {
+                revision: self.revision.saturating_add(1),
+                ..self
+            }
         } else {
             // Term 1 is reserved for a name's first disk, so a successor's term is at least 2.
-            Self { term: self.term.max(1).saturating_add(1), disk, revision: 0, ..self }
+            Self {
+                term: self.term.max(1).saturating_add(1),
+                disk,
+                revision: 0,
+                ..self
+            }
         }
     }
 }
@@ -134,8 +142,25 @@ impl Member {
     /// back can use one incarnation twice, so the addresses break a tie.
     pub fn is_later_than(&self, other: &Self) -> bool {
         fn order(member: &Member) -> impl Ord {
-            let Member { incarnation, dc, peer_addr, http_addr, redis_addr, machine, rack, .. } = member;
-            (incarnation, dc, peer_addr, http_addr, redis_addr, machine, rack)
+            let Member {
+                incarnation,
+                dc,
+                peer_addr,
+                http_addr,
+                redis_addr,
+                machine,
+                rack,
+                ..
+            } = member;
+            (
+                incarnation,
+                dc,
+                peer_addr,
+                http_addr,
+                redis_addr,
+                machine,
+                rack,
+            )
         }
         order(self) > order(other)
     }
@@ -151,7 +176,8 @@ impl Member {
     /// Whether this record's claim to a number is newer than `other`'s.
     /// A name that joins again starts with no claim, since its old number may be another member's by then.
     pub fn has_later_claim_than(&self, other: &Self) -> bool {
-        (self.incarnation.generation, self.number_claim) > (other.incarnation.generation, other.number_claim)
+        (self.incarnation.generation, self.number_claim)
+            > (other.incarnation.generation, other.number_claim)
     }
 
     /// The name's generation and phase. The pair rises with every join, leave and removal.
@@ -161,22 +187,44 @@ impl Member {
 
     /// A hash that identifies the process behind this name. A restart on the same disk and address does not change it.
     pub fn process_mark(&self) -> u64 {
-        let Incarnation { generation, disk, revision, .. } = self.incarnation;
+        let Incarnation {
+            generation,
+            disk,
+            revision,
+            ..
+        } = self.incarnation;
         let mut hasher = Xxh3Default::new();
-        hasher.update([generation, disk, revision].map(u32::to_le_bytes).as_flattened());
+        hasher.update(
+            [generation, disk, revision]
+                .map(u32::to_le_bytes)
+                .as_flattened(),
+        );
         hasher.update(self.name.as_bytes());
         hasher.update(self.peer_addr.as_bytes());
         hasher.finish()
     }
 
     fn digest(&self) -> u64 {
-        let Incarnation { generation, term, disk, revision } = self.incarnation;
+        let Incarnation {
+            generation,
+            term,
+            disk,
+            revision,
+        } = self.incarnation;
         let mut hasher = Xxh3Default::new();
         for number in [generation, term, disk, revision, self.phase as u32] {
             hasher.update(&number.to_le_bytes());
         }
-        if let Some(NumberClaim { earlier_claims, number }) = self.number_claim {
-            hasher.update([earlier_claims, number].map(u32::to_le_bytes).as_flattened());
+        if let Some(NumberClaim {
+            earlier_claims,
+            number,
+        }) = self.number_claim
+        {
+            hasher.update(
+                [earlier_claims, number]
+                    .map(u32::to_le_bytes)
+                    .as_flattened(),
+            );
         }
         if let Some(until) = self.revoked_until {
             hasher.update(&[0xfe]);
@@ -184,8 +232,15 @@ impl Member {
         }
         let redis_addr = self.redis_addr.as_deref().unwrap_or_default();
         let rack = self.rack.as_deref().unwrap_or_default();
-        for text in [&self.name, &self.dc, &self.machine, rack, &self.peer_addr, &self.http_addr, redis_addr]
-        {
+        for text in [
+            &self.name,
+            &self.dc,
+            &self.machine,
+            rack,
+            &self.peer_addr,
+            &self.http_addr,
+            redis_addr,
+        ] {
             hasher.update(text.as_bytes());
             hasher.update(&[0xff]);
         }
@@ -204,7 +259,11 @@ pub struct Members {
 
 impl Default for Members {
     fn default() -> Self {
-        Self { records: BTreeMap::new(), buckets: [0; BUCKETS], digest: 0 }
+        Self {
+            records: BTreeMap::new(),
+            buckets: [0; BUCKETS],
+            digest: 0,
+        }
     }
 }
 
@@ -218,10 +277,22 @@ impl Members {
             // An order to leave may have been given to a record that the member has since replaced. And a new process
             // announces itself without the claim and the revocation, which it inherits here.
             Some(old) if !record.covers(old) => {
-                let later = if record.is_later_than(old) { &record } else { old };
-                let claimant = if record.has_later_claim_than(old) { &record } else { old };
+                let later = if record.is_later_than(old) {
+                    &record
+                } else {
+                    old
+                };
+                let claimant = if record.has_later_claim_than(old) {
+                    &record
+                } else {
+                    old
+                };
                 Arc::new(Member {
-                    phase: if record.stage() > old.stage() { record.phase } else { old.phase },
+                    phase: if record.stage() > old.stage() {
+                        record.phase
+                    } else {
+                        old.phase
+                    },
                     number_claim: claimant.number_claim,
                     revoked_until: record.revoked_until.max(old.revoked_until),
                     ..(**later).clone()

@@ -26,7 +26,10 @@ impl NumberClaim {
     /// The claim to `number` that replaces `previous`.
     pub(crate) fn after(previous: Option<Self>, number: u32) -> Self {
         let earlier_claims = previous.map_or(0, |claim| claim.earlier_claims.saturating_add(1));
-        Self { earlier_claims, number }
+        Self {
+            earlier_claims,
+            number,
+        }
     }
 }
 
@@ -41,7 +44,9 @@ pub(crate) fn numbers_of(members: &[&Member]) -> Vec<Option<u32>> {
 
     let (mut numbers, mut taken) = (vec![None; members.len()], BTreeSet::new());
     for &index in &by_name {
-        numbers[index] = members[index].claimed_number().filter(|number| taken.insert(*number));
+        numbers[index] = members[index]
+            .claimed_number()
+            .filter(|number| taken.insert(*number));
     }
     let mut free = (0..).filter(|number| !taken.contains(number));
     for index in by_name {

@@ -65,7 +65,11 @@ impl Circle {
         if plan.members.len() < 16 && plan.partitions < 1024 {
             return Arc::new(Self::new(plan));
         }
-        if let Some(circle) = in_use().iter().filter_map(Weak::upgrade).find(|circle| circle.plan == plan) {
+        if let Some(circle) = in_use()
+            .iter()
+            .filter_map(Weak::upgrade)
+            .find(|circle| circle.plan == plan)
+        {
             return circle;
         }
         let circle = Arc::new(Self::new(plan));
@@ -83,7 +87,11 @@ impl Circle {
             points.extend((0..each).map(|n| (position(member.number, n), index as u32)));
         }
         points.sort_unstable();
-        let mut circle = Self { plan, points, seats: Vec::new() };
+        let mut circle = Self {
+            plan,
+            points,
+            seats: Vec::new(),
+        };
         circle.seats = circle.fill_seats();
         circle
     }
@@ -91,19 +99,27 @@ impl Circle {
     /// Every partition gets its first owner before any gets its second. So first owners do not depend on machines and
     /// racks, and are mirrors even in data centers whose machines differ.
     fn fill_seats(&self) -> Vec<u32> {
-        let Plan { partitions, replicas, ref members } = self.plan;
+        let Plan {
+            partitions,
+            replicas,
+            ref members,
+        } = self.plan;
         let mut seats = vec![VACANT; usize::from(partitions) * replicas];
         let active = || members.iter().filter(|member| member.is_active);
         let locations = active().map(|member| member.location).collect();
         let mut loads = vec![0; members.len()];
         for seat in 0..replicas.min(active().count()) {
-            let cap = (usize::from(partitions) * (seat + 1) * CAP_PERCENT).div_ceil(100 * active().count());
+            let cap = (usize::from(partitions) * (seat + 1) * CAP_PERCENT)
+                .div_ceil(100 * active().count());
             // Partitions are assigned in scattered order. In plain order, the members near the end of the circle
             // would get all the overflow from full members.
-            for partition in (0..partitions).map(|n| Partition(n.wrapping_mul(SCATTER) % partitions)) {
+            for partition in
+                (0..partitions).map(|n| Partition(n.wrapping_mul(SCATTER) % partitions))
+            {
                 let seats = &mut seats[partition.index() * replicas..][..replicas];
-                let chosen =
-                    self.next_owner(partition, &seats[..seat], &locations, |member| loads[member] >= cap);
+                let chosen = self.next_owner(partition, &seats[..seat], &locations, |member| {
+                    loads[member] >= cap
+                });
                 seats[seat] = chosen as u32;
                 loads[chosen] += 1;
             }
@@ -121,12 +137,25 @@ impl Circle {
         is_full: impl Fn(usize) -> bool,
     ) -> usize {
         let members = &self.plan.members;
-        let holders: SmallVec<[Location; 4]> =
-            seated.iter().map(|it| members[*it as usize].location).collect();
-        let rank = |member: usize| (members[member].location.sharing_with(&holders), is_full(member));
-        let is_free = |member: usize| members[member].is_active && !seated.contains(&(member as u32));
-        self.first_of_best_rank(partition, (locations.least_sharing_with(&holders), false), rank, is_free)
-            .expect("there are more active members than filled seats")
+        let holders: SmallVec<[Location; 4]> = seated
+            .iter()
+            .map(|it| members[*it as usize].location)
+            .collect();
+        let rank = |member: usize| {
+            (
+                members[member].location.sharing_with(&holders),
+                is_full(member),
+            )
+        };
+        let is_free =
+            |member: usize| members[member].is_active && !seated.contains(&(member as u32));
+        self.first_of_best_rank(
+            partition,
+            (locations.least_sharing_with(&holders), false),
+            rank,
+            is_free,
+        )
+        .expect("there are more active members than filled seats")
     }
 
     /// Of the eligible members with the lowest rank, the first clockwise. The walk ends early at a member of rank `ideal`.
@@ -153,14 +182,19 @@ impl Circle {
     fn lap(&self, partition: Partition) -> impl Iterator<Item = u32> {
         // Evenly spaced, so that a small cluster's slots form few ranges for Redis clients to fetch.
         let start = ((u64::from(partition.0) << 32) / u64::from(self.plan.partitions)) as u32;
-        let (before, after) = self.points.split_at(self.points.partition_point(|(at, _)| *at < start));
+        let (before, after) = self
+            .points
+            .split_at(self.points.partition_point(|(at, _)| *at < start));
         after.iter().chain(before).map(|(_, member)| *member)
     }
 
     /// A partition's owners, as indexes into the plan's members.
     pub fn seated(&self, partition: Partition) -> impl Iterator<Item = usize> {
         let seats = &self.seats[partition.index() * self.plan.replicas..][..self.plan.replicas];
-        seats.iter().filter(|seat| **seat != VACANT).map(|seat| *seat as usize)
+        seats
+            .iter()
+            .filter(|seat| **seat != VACANT)
+            .map(|seat| *seat as usize)
     }
 
     /// Every member once, clockwise from a partition.
@@ -171,7 +205,10 @@ impl Circle {
             let (word, bit) = (&mut met[member / 64], 1 << (member % 64));
             std::mem::replace(word, *word | bit) & bit == 0
         };
-        self.lap(partition).map(|member| member as usize).filter(is_new).take(count)
+        self.lap(partition)
+            .map(|member| member as usize)
+            .filter(is_new)
+            .take(count)
     }
 }
 

@@ -7,7 +7,9 @@ use smallvec::SmallVec;
 use crate::location::{Location, Locations};
 use crate::numbering::numbers_of;
 use crate::placement::{Circle, Claimant, Plan};
-use crate::{ClusterHasher, Domain, Key, KeyHash, Member, Members, NodeId, NumberClaim, Partition, SLOTS};
+use crate::{
+    ClusterHasher, Domain, Key, KeyHash, Member, Members, NodeId, NumberClaim, Partition, SLOTS,
+};
 
 /// The shape of a cluster, fixed when it is founded.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -38,7 +40,11 @@ impl Layout {
     /// The keyed hash that identifies a key on disk. Its first four bytes are the key's position.
     pub fn hash_of(&self, key: &Key) -> KeyHash {
         key.key_hash().copied().unwrap_or_else(|| {
-            *self.hasher.hash128(Domain::Position, [key.as_bytes()]).first_chunk().expect("it has 16 bytes")
+            *self
+                .hasher
+                .hash128(Domain::Position, [key.as_bytes()])
+                .first_chunk()
+                .expect("it has 16 bytes")
         })
     }
 
@@ -49,7 +55,10 @@ impl Layout {
 
     /// The nameless key with this hash, in one of this layout's partitions.
     pub fn key_at(&self, partition: Partition, hash: KeyHash) -> Key {
-        Key::nameless(partition.0 << (SLOTS.trailing_zeros() - self.partitions.trailing_zeros()), hash)
+        Key::nameless(
+            partition.0 << (SLOTS.trailing_zeros() - self.partitions.trailing_zeros()),
+            hash,
+        )
     }
 
     pub fn partition_of_slot(&self, slot: u16) -> Partition {
@@ -64,7 +73,9 @@ impl Layout {
     /// between are not known, so that may be so even if the two give the same ring.
     pub fn may_move_partitions(&self, listed: &Member, news: &Member) -> bool {
         let may_have_changed_machine = self.replicas_per_dc > 1 && news.is_later_than(listed);
-        news.stage() > listed.stage() || news.has_later_claim_than(listed) || may_have_changed_machine
+        news.stage() > listed.stage()
+            || news.has_later_claim_than(listed)
+            || may_have_changed_machine
     }
 
     pub fn dc_index(&self, dc: &str) -> Option<usize> {
@@ -132,7 +143,11 @@ impl Datacenter {
             .unzip();
         let numbers = numbers_of(&records);
         // A leaver stays where its last claim put it, just behind any member that has its number now.
-        let place = |index: usize| numbers[index].or(records[index].claimed_number()).unwrap_or(u32::MAX);
+        let place = |index: usize| {
+            numbers[index]
+                .or(records[index].claimed_number())
+                .unwrap_or(u32::MAX)
+        };
         let mut order = Vec::from_iter(0..records.len());
         order.sort_by_key(|index| (place(*index), numbers[*index].is_none()));
         let locations = Location::of_each(order.iter().map(|index| records[*index]));
@@ -145,7 +160,11 @@ impl Datacenter {
                 is_active: number.is_some(),
                 // With one owner in each data center there are no copies to keep apart. Leaving the location out
                 // lets data centers share a circle even if their machines differ.
-                location: if layout.replicas_per_dc > 1 { location } else { Location::default() },
+                location: if layout.replicas_per_dc > 1 {
+                    location
+                } else {
+                    Location::default()
+                },
             });
             by_id[index] = placed.len();
             placed.push(Placed {
@@ -155,26 +174,43 @@ impl Datacenter {
                 location,
             });
         }
-        let plan =
-            Plan { partitions: layout.partitions, replicas: layout.replicas_per_dc, members: claimants };
+        let plan = Plan {
+            partitions: layout.partitions,
+            replicas: layout.replicas_per_dc,
+            members: claimants,
+        };
         let locations = placed.iter().map(|member| member.location).collect();
-        Self { circle: Circle::shared(plan), members: placed, by_id, locations }
+        Self {
+            circle: Circle::shared(plan),
+            members: placed,
+            by_id,
+            locations,
+        }
     }
 
     fn index_of(&self, id: NodeId) -> Option<usize> {
-        let at = self.by_id.binary_search_by_key(&id, |index| self.members[*index].id).ok()?;
+        let at = self
+            .by_id
+            .binary_search_by_key(&id, |index| self.members[*index].id)
+            .ok()?;
         Some(self.by_id[at])
     }
 
     fn owners(&self, partition: Partition) -> impl Iterator<Item = &Placed> {
-        self.circle.seated(partition).map(|index| &self.members[index])
+        self.circle
+            .seated(partition)
+            .map(|index| &self.members[index])
     }
 }
 
 impl Ring {
     pub fn new(layout: &Layout, members: &Members) -> Self {
         Self {
-            datacenters: layout.datacenters.iter().map(|dc| Datacenter::new(layout, dc, members)).collect(),
+            datacenters: layout
+                .datacenters
+                .iter()
+                .map(|dc| Datacenter::new(layout, dc, members))
+                .collect(),
         }
     }
 
@@ -198,7 +234,9 @@ impl Ring {
     /// and so are its likely previous owners.
     pub fn preference_list(&self, dc: usize, partition: Partition) -> impl Iterator<Item = NodeId> {
         let dc = &self.datacenters[dc];
-        dc.circle.clockwise(partition).map(|index| dc.members[index].id)
+        dc.circle
+            .clockwise(partition)
+            .map(|index| dc.members[index].id)
     }
 
     /// The members of a data center that should take further copies of a write, best first.
@@ -216,9 +254,11 @@ impl Ring {
         is_usable: F,
     ) -> impl Iterator<Item = NodeId> + use<'a, F> {
         let dc = &self.datacenters[dc];
-        let mut holders: SmallVec<[usize; 6]> = holders.iter().filter_map(|id| dc.index_of(*id)).collect();
+        let mut holders: SmallVec<[usize; 6]> =
+            holders.iter().filter_map(|id| dc.index_of(*id)).collect();
         std::iter::from_fn(move || {
-            let taken: SmallVec<[Location; 6]> = holders.iter().map(|it| dc.members[*it].location).collect();
+            let taken: SmallVec<[Location; 6]> =
+                holders.iter().map(|it| dc.members[*it].location).collect();
             let chosen = dc.circle.first_of_best_rank(
                 partition,
                 dc.locations.least_sharing_with(&taken),
@@ -236,12 +276,19 @@ impl Ring {
 
     /// An active member's number within its data center, whether it has claimed it yet or not.
     pub fn number_of(&self, id: NodeId) -> Option<u32> {
-        self.datacenters.iter().find_map(|dc| dc.members[dc.index_of(id)?].number)
+        self.datacenters
+            .iter()
+            .find_map(|dc| dc.members[dc.index_of(id)?].number)
     }
 
     /// The record with which a listed member claims its number, if that is only provisional so far.
     pub fn claim_for(&self, member: &Member) -> Option<Member> {
-        let number = self.number_of(member.id()).filter(|number| member.claimed_number() != Some(*number))?;
-        Some(Member { number_claim: Some(NumberClaim::after(member.number_claim, number)), ..member.clone() })
+        let number = self
+            .number_of(member.id())
+            .filter(|number| member.claimed_number() != Some(*number))?;
+        Some(Member {
+            number_claim: Some(NumberClaim::after(member.number_claim, number)),
+            ..member.clone()
+        })
     }
 }

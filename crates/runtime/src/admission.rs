@@ -41,7 +41,9 @@ pub(crate) fn tells_of_load(reply: &Reply) -> bool {
     match reply {
         Reply::Found(found) => found.bytes() - found.row.len() <= BULKY_BYTES,
         Reply::Saved(_) => true,
-        Reply::Refused(_) | Reply::Inspected(_) | Reply::Listed(_) | Reply::TooLarge { .. } => false,
+        Reply::Refused(_) | Reply::Inspected(_) | Reply::Listed(_) | Reply::TooLarge { .. } => {
+            false
+        }
     }
 }
 
@@ -65,7 +67,12 @@ struct Window {
 
 impl Admission {
     pub fn new(highest: usize) -> Self {
-        Self { limit: highest, highest, slow_windows: 0, windows: Default::default() }
+        Self {
+            limit: highest,
+            highest,
+            slow_windows: 0,
+            windows: Default::default(),
+        }
     }
 
     pub fn limit(&self) -> usize {
@@ -73,7 +80,8 @@ impl Admission {
     }
 
     pub fn room(&self) -> usize {
-        self.limit.saturating_sub(self.windows.iter().map(|window| window.under_way).sum())
+        self.limit
+            .saturating_sub(self.windows.iter().map(|window| window.under_way).sum())
     }
 
     pub fn admitted(&mut self) {
@@ -81,7 +89,11 @@ impl Admission {
     }
 
     pub fn answered(&mut self, now: Time, admitted: Time, tells_of_load: bool) {
-        if let Some(window) = self.windows.iter_mut().find(|window| admitted >= window.began) {
+        if let Some(window) = self
+            .windows
+            .iter_mut()
+            .find(|window| admitted >= window.began)
+        {
             window.under_way = window.under_way.saturating_sub(1);
         }
         if tells_of_load {
@@ -95,11 +107,28 @@ impl Admission {
         if now - last.began < WINDOW {
             return;
         }
-        self.windows = [Window { began: now, ..Window::default() }, last];
-        let Network { round_trip, has_prompt_quorum } = network();
+        self.windows = [
+            Window {
+                began: now,
+                ..Window::default()
+            },
+            last,
+        ];
+        let Network {
+            round_trip,
+            has_prompt_quorum,
+        } = network();
         let allowed = 2 * round_trip + QUEUEING;
-        let mean = if has_prompt_quorum { Duration::ZERO } else { last.took / last.served.max(1) };
-        self.slow_windows = if mean > allowed { self.slow_windows + 1 } else { 0 };
+        let mean = if has_prompt_quorum {
+            Duration::ZERO
+        } else {
+            last.took / last.served.max(1)
+        };
+        self.slow_windows = if mean > allowed {
+            self.slow_windows + 1
+        } else {
+            0
+        };
 
         let limit = if mean <= allowed / 2 {
             2 * self.limit
@@ -141,7 +170,13 @@ mod tests {
         }
 
         /// Serves so many each millisecond, none sooner than `least`. Gives the last one's latency.
-        fn run(&mut self, millis: u32, per_milli: usize, least: Duration, is_refusal: bool) -> Duration {
+        fn run(
+            &mut self,
+            millis: u32,
+            per_milli: usize,
+            least: Duration,
+            is_refusal: bool,
+        ) -> Duration {
             let mut latency = Duration::ZERO;
             for _ in 0..millis {
                 self.now += MS;
@@ -150,7 +185,9 @@ mod tests {
                     has_prompt_quorum: self.has_prompt_quorum,
                 });
                 for _ in 0..per_milli {
-                    if let Some(admitted) = self.inside.pop_front_if(|since| self.now - *since >= least) {
+                    if let Some(admitted) =
+                        self.inside.pop_front_if(|since| self.now - *since >= least)
+                    {
                         self.admission.answered(self.now, admitted, !is_refusal);
                         latency = self.now - admitted;
                     }
@@ -170,7 +207,10 @@ mod tests {
         trial.run(10_000, 2, 20 * MS, false);
         for _ in 0..20 {
             let latency = trial.run(100, 2, 20 * MS, false);
-            assert!((150 * MS..350 * MS).contains(&latency), "{latency:?}, where 4,096 would take 2 s");
+            assert!(
+                (150 * MS..350 * MS).contains(&latency),
+                "{latency:?}, where 4,096 would take 2 s"
+            );
         }
         trial.run(1500, 1000, 20 * MS, false);
         assert_eq!(trial.admission.limit, 4096);
@@ -178,7 +218,10 @@ mod tests {
 
     #[test]
     fn owners_that_limp_while_other_peers_are_prompt_put_no_queue_at_the_door() {
-        let mut trial = Trial { has_prompt_quorum: true, ..Trial::new() };
+        let mut trial = Trial {
+            has_prompt_quorum: true,
+            ..Trial::new()
+        };
         trial.run(10_000, 2, 700 * MS, false);
         assert_eq!(trial.admission.limit, 4096);
     }
@@ -186,9 +229,12 @@ mod tests {
     #[test]
     fn neither_a_bad_moment_nor_slow_refusals_lower_the_limit() {
         let mut trial = Trial::new();
-        for (millis, least, is_refusal) in
-            [(500, 20, false), (650, 300, false), (500, 20, false), (9000, 900, true)]
-        {
+        for (millis, least, is_refusal) in [
+            (500, 20, false),
+            (650, 300, false),
+            (500, 20, false),
+            (9000, 900, true),
+        ] {
             trial.run(millis, 100, least * MS, is_refusal);
             assert_eq!(trial.admission.limit, 4096);
         }

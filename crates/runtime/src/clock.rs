@@ -43,18 +43,26 @@ struct Reading {
 
 impl Reading {
     fn now() -> Self {
-        Self { wall: UNIX_EPOCH.elapsed().unwrap_or_default(), machine: now() }
+        Self {
+            wall: UNIX_EPOCH.elapsed().unwrap_or_default(),
+            machine: now(),
+        }
     }
 
     fn step_since(self, last: Self) -> Option<Duration> {
-        let step = self.wall.saturating_sub(last.wall).saturating_sub(self.machine - last.machine);
+        let step = self
+            .wall
+            .saturating_sub(last.wall)
+            .saturating_sub(self.machine - last.machine);
         (step >= LEAST_STEP).then_some(step)
     }
 }
 
 impl WallWatch {
     pub fn new() -> Self {
-        Self { last: Reading::now() }
+        Self {
+            last: Reading::now(),
+        }
     }
 
     /// Gives the node the latest reading of the wall clock.
@@ -82,7 +90,8 @@ mod tests {
             wall: Duration::from_secs(wall),
             machine: Time::default() + Duration::from_secs(machine),
         };
-        let steps = [at(1060, 60), at(500, 0), at(1060, 0)].map(|reading| reading.step_since(at(1000, 0)));
+        let steps =
+            [at(1060, 60), at(500, 0), at(1060, 0)].map(|reading| reading.step_since(at(1000, 0)));
         assert_eq!(steps, [None, None, Some(Duration::from_secs(60))]);
     }
 }

@@ -66,7 +66,9 @@ fn default_max_cart_bytes() -> usize {
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClusterFileError {
-    #[error("cannot read the cluster file {0} ({1}): copy it from another node, or run `cartwheel init`")]
+    #[error(
+        "cannot read the cluster file {0} ({1}): copy it from another node, or run `cartwheel init`"
+    )]
     Read(PathBuf, io::Error),
     #[error("cannot write the cluster file {0} ({1})")]
     Write(PathBuf, io::Error),
@@ -82,7 +84,11 @@ pub enum ClusterFileError {
 
 /// Writes a file that only its owner can read. It never replaces one.
 pub(crate) fn create_private(path: &Path, text: &str) -> io::Result<()> {
-    let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+    let mut file = OpenOptions::new()
+        .write(true)
+        .create_new(true)
+        .mode(0o600)
+        .open(path)?;
     file.write_all(text.as_bytes())?;
     file.sync_all()
 }
@@ -129,7 +135,13 @@ impl ClusterFile {
         }
         let derive = |secret: &Secret| {
             let mut hasher = blake3::Hasher::new_derive_key("cartwheel 2027 restored cluster");
-            Secret(hasher.update(&secret.0).update(name.as_bytes()).finalize().into())
+            Secret(
+                hasher
+                    .update(&secret.0)
+                    .update(name.as_bytes())
+                    .finalize()
+                    .into(),
+            )
         };
         Self {
             restored_as: Some(name.to_owned()),
@@ -143,7 +155,10 @@ impl ClusterFile {
     pub fn load(path: &Path) -> Result<Self, ClusterFileError> {
         let read = || {
             let file = fs::File::open(path)?;
-            Ok((file.metadata()?.permissions().mode(), io::read_to_string(file)?))
+            Ok((
+                file.metadata()?.permissions().mode(),
+                io::read_to_string(file)?,
+            ))
         };
         let (mode, text) = read().map_err(|error| ClusterFileError::Read(path.into(), error))?;
         if mode & 0o022 != 0 {
@@ -186,20 +201,40 @@ impl ClusterFile {
 
     pub fn layout(&self) -> Layout {
         let (datacenters, replicas_per_dc) = (self.datacenters.clone(), self.replicas_per_dc);
-        Layout { datacenters, replicas_per_dc, partitions: self.partitions as u16, hasher: self.hasher() }
+        Layout {
+            datacenters,
+            replicas_per_dc,
+            partitions: self.partitions as u16,
+            hasher: self.hasher(),
+        }
     }
 
     fn hasher(&self) -> ClusterHasher {
-        ClusterHasher::new(*self.hash_key.0.first_chunk().expect("a secret is longer than SipHash's key"))
+        ClusterHasher::new(
+            *self
+                .hash_key
+                .0
+                .first_chunk()
+                .expect("a secret is longer than SipHash's key"),
+        )
     }
 
     /// What peers and data directories must match. The layout is part of it, because a node with an
     /// edited one would look for rows in the wrong places and find carts empty.
     pub fn identity(&self) -> String {
-        let Self { id, datacenters, replicas_per_dc, partitions, .. } = self;
+        let Self {
+            id,
+            datacenters,
+            replicas_per_dc,
+            partitions,
+            ..
+        } = self;
         let fingerprint = self.hasher().hash64(Domain::Fingerprint, [id.as_bytes()]);
-        let restored =
-            self.restored_as.as_ref().map(|name| format!("{RESTORED_AS}{name}")).unwrap_or_default();
+        let restored = self
+            .restored_as
+            .as_ref()
+            .map(|name| format!("{RESTORED_AS}{name}"))
+            .unwrap_or_default();
         format!(
             "{id} with {partitions} partitions and {replicas_per_dc} replica(s) in each of {}, \
              and the hash key whose fingerprint is {fingerprint:016x}{restored}",
@@ -209,7 +244,12 @@ impl ClusterFile {
 
     /// Every secret that is accepted, with the one to send with first.
     pub fn secrets(&self) -> Vec<[u8; 32]> {
-        [&self.secret].into_iter().chain(&self.next_secret).chain(&self.old_secret).map(|it| it.0).collect()
+        [&self.secret]
+            .into_iter()
+            .chain(&self.next_secret)
+            .chain(&self.old_secret)
+            .map(|it| it.0)
+            .collect()
     }
 
     /// Signs with the context key, and accepts every one that is listed.
@@ -225,21 +265,37 @@ impl ClusterFile {
             false => Err(format!("{what} must be from 1 to {most}, not {value}")),
         };
         check_name("id", &self.id)?;
-        self.restored_as.iter().try_for_each(|name| check_name("restored_as", name))?;
-        within("the number of data centers", self.datacenters.len(), MAX_DATACENTERS)?;
+        self.restored_as
+            .iter()
+            .try_for_each(|name| check_name("restored_as", name))?;
+        within(
+            "the number of data centers",
+            self.datacenters.len(),
+            MAX_DATACENTERS,
+        )?;
         for (index, dc) in self.datacenters.iter().enumerate() {
             check_name("a data center's name", dc)?;
             if self.datacenters[..index].contains(dc) {
                 return Err(format!("the data center {dc} is listed twice"));
             }
         }
-        within("replicas_per_dc", self.replicas_per_dc, MAX_REPLICAS / self.datacenters.len())?;
+        within(
+            "replicas_per_dc",
+            self.replicas_per_dc,
+            MAX_REPLICAS / self.datacenters.len(),
+        )?;
         within("r", self.r, self.replicas())?;
         within("w", self.w, self.replicas())?;
-        within("max_cart_bytes", self.max_cart_bytes, HIGHEST_MAX_CART_BYTES)?;
+        within(
+            "max_cart_bytes",
+            self.max_cart_bytes,
+            HIGHEST_MAX_CART_BYTES,
+        )?;
         if !self.partitions.is_power_of_two() || self.partitions > MAX_PARTITIONS {
             let found = self.partitions;
-            return Err(format!("partitions must be a power of two up to {MAX_PARTITIONS}, not {found}"));
+            return Err(format!(
+                "partitions must be a power of two up to {MAX_PARTITIONS}, not {found}"
+            ));
         }
         Ok(())
     }
@@ -250,31 +306,56 @@ impl ClusterFile {
             if error.message() == "missing field `hash_key`" {
                 return FROM_FORMAT_1.to_owned();
             }
-            let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+            let before = error
+                .span()
+                .and_then(|span| text.get(..span.start))
+                .unwrap_or_default();
             let message: Vec<_> = error.message().split('"').step_by(2).collect();
-            format!("line {}: {}", before.matches('\n').count() + 1, message.join("\"…\""))
+            format!(
+                "line {}: {}",
+                before.matches('\n').count() + 1,
+                message.join("\"…\"")
+            )
         })?;
         file.check()?;
         Ok(file)
     }
 
     fn render(&self) -> String {
-        let Self { id, created, datacenters, replicas_per_dc, partitions, r, w, max_cart_bytes, .. } = self;
-        let line = |name, secret: Option<&Secret>| secret.map(|it| format!("{name} = {:?}\n", it.reveal()));
+        let Self {
+            id,
+            created,
+            datacenters,
+            replicas_per_dc,
+            partitions,
+            r,
+            w,
+            max_cart_bytes,
+            ..
+        } = self;
+        let line = |name, secret: Option<&Secret>| {
+            secret.map(|it| format!("{name} = {:?}\n", it.reveal()))
+        };
         let secrets = [
             line("secret", Some(&self.secret)),
             line("next_secret", self.next_secret.as_ref()),
             line("old_secret", self.old_secret.as_ref()),
         ];
         let secrets: String = secrets.into_iter().flatten().collect();
-        let restored_as =
-            self.restored_as.as_ref().map(|name| format!("restored_as = {name:?}\n")).unwrap_or_default();
-        let admission = line("admission_public_key", self.admission_public_key.as_ref()).unwrap_or_default();
+        let restored_as = self
+            .restored_as
+            .as_ref()
+            .map(|name| format!("restored_as = {name:?}\n"))
+            .unwrap_or_default();
+        let admission =
+            line("admission_public_key", self.admission_public_key.as_ref()).unwrap_or_default();
         let reads = self.reads;
         let context_key = self.context_key.reveal();
         let hash_key = self.hash_key.reveal();
-        let next_context_key = line("next_context_key", self.next_context_key.as_ref()).unwrap_or_default();
-        let old_context_key = line("old_context_key", self.old_context_key.as_ref()).unwrap_or_default();
+        let next_context_key =
+            line("next_context_key", self.next_context_key.as_ref()).unwrap_or_default();
+        let old_context_key =
+            line("old_context_key", self.old_context_key.as_ref()).unwrap_or_default();
         format!(
             "# A Cartwheel cluster. Give every node a copy, and nobody else: it holds the keys.\n\
              id = {id:?}\n\
@@ -307,11 +388,15 @@ impl ClusterFile {
 
 /// Names end up in URLs, metric labels and Redis replies, so they are kept plain.
 pub fn check_name(what: &str, name: &str) -> Result<(), String> {
-    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+    let is_plain = name
+        .bytes()
+        .all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
     if is_plain && (1..=MAX_NAME_BYTES).contains(&name.len()) {
         return Ok(());
     }
-    Err(format!("{what} must be 1 to {MAX_NAME_BYTES} letters, digits, '-', '_' or '.', not {name:?}"))
+    Err(format!(
+        "{what} must be 1 to {MAX_NAME_BYTES} letters, digits, '-', '_' or '.', not {name:?}"
+    ))
 }
 
 /// A key that stays out of logs.
@@ -333,8 +418,13 @@ impl TryFrom<String> for Secret {
     type Error = &'static str;
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
-        let bytes = BASE64.decode(text).ok().and_then(|bytes| bytes.try_into().ok());
-        bytes.map(Self).ok_or("a key must be 32 bytes in base64: copy the file from another node again")
+        let bytes = BASE64
+            .decode(text)
+            .ok()
+            .and_then(|bytes| bytes.try_into().ok());
+        bytes
+            .map(Self)
+            .ok_or("a key must be 32 bytes in base64: copy the file from another node again")
     }
 }
 
@@ -357,8 +447,14 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let (file, path) = (example(), dir.path().join("cluster.toml"));
         file.create(&path).unwrap();
-        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
-        assert!(matches!(example().create(&path), Err(ClusterFileError::Exists(_))));
+        assert_eq!(
+            fs::metadata(&path).unwrap().permissions().mode() & 0o777,
+            0o600
+        );
+        assert!(matches!(
+            example().create(&path),
+            Err(ClusterFileError::Exists(_))
+        ));
         assert_eq!(ClusterFile::load(&path).unwrap(), file);
     }
 
@@ -367,12 +463,20 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("cluster.toml");
         example().create(&path).unwrap();
-        for (mode, is_refused) in
-            [(0o666, true), (0o620, true), (0o602, true), (0o640, false), (0o440, false)]
-        {
+        for (mode, is_refused) in [
+            (0o666, true),
+            (0o620, true),
+            (0o602, true),
+            (0o640, false),
+            (0o440, false),
+        ] {
             fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
             let loaded = ClusterFile::load(&path);
-            assert_eq!(matches!(loaded, Err(ClusterFileError::Writable(_))), is_refused, "{mode:o}");
+            assert_eq!(
+                matches!(loaded, Err(ClusterFileError::Writable(_))),
+                is_refused,
+                "{mode:o}"
+            );
             assert_eq!(loaded.is_err(), is_refused, "{mode:o}");
         }
     }
@@ -381,17 +485,40 @@ mod tests {
     #[test]
     fn the_hash_key_is_part_of_the_identity_and_the_other_keys_are_not() {
         let file = example();
-        let rotated =
-            ClusterFile { secret: Secret::generate(), context_key: Secret::generate(), ..file.clone() };
-        assert_eq!((rotated.identity(), rotated.layout()), (file.identity(), file.layout()));
-        assert_ne!(ClusterFile { hash_key: Secret::generate(), ..file.clone() }.identity(), file.identity());
+        let rotated = ClusterFile {
+            secret: Secret::generate(),
+            context_key: Secret::generate(),
+            ..file.clone()
+        };
+        assert_eq!(
+            (rotated.identity(), rotated.layout()),
+            (file.identity(), file.layout())
+        );
+        assert_ne!(
+            ClusterFile {
+                hash_key: Secret::generate(),
+                ..file.clone()
+            }
+            .identity(),
+            file.identity()
+        );
     }
 
     #[test]
     fn the_limit_on_a_cart_has_a_default_and_is_no_part_of_the_identity() {
         let file = example();
-        assert_eq!(ClusterFile::parse(&file.render().replace("max_cart_bytes =", "#")).unwrap(), file);
-        assert_eq!(ClusterFile { max_cart_bytes: 2 << 20, ..file.clone() }.identity(), file.identity());
+        assert_eq!(
+            ClusterFile::parse(&file.render().replace("max_cart_bytes =", "#")).unwrap(),
+            file
+        );
+        assert_eq!(
+            ClusterFile {
+                max_cart_bytes: 2 << 20,
+                ..file.clone()
+            }
+            .identity(),
+            file.identity()
+        );
     }
 
     #[test]
@@ -404,7 +531,11 @@ mod tests {
             ("r = 2", "r = 0", "r must be from 1 to 3"),
             ("r = 2", "quorum = 2", "unknown field `quorum`"),
             ("r = 2", "", "missing field `r`"),
-            ("= 1048576", "= 8388609", "max_cart_bytes must be from 1 to 8388608"),
+            (
+                "= 1048576",
+                "= 8388609",
+                "max_cart_bytes must be from 1 to 8388608",
+            ),
             ("16384", "1000", "power of two"),
             ("\"west\"", "\"east\"", "east is listed twice"),
             ("\"west\"", "\"we st\"", "letters, digits"),
@@ -412,7 +543,10 @@ mod tests {
             ("r = 2", &misplaced, "invalid type"),
         ] {
             let error = ClusterFile::parse(&file.render().replace(right, wrong)).unwrap_err();
-            assert!(error.contains(complaint) && !error.contains(&secret), "{error}");
+            assert!(
+                error.contains(complaint) && !error.contains(&secret),
+                "{error}"
+            );
         }
     }
 }

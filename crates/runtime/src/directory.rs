@@ -25,8 +25,9 @@ impl FromStr for Seed {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let is_host = |host: &str| !host.is_empty() && !host.contains([':', '/', ' ']);
-        let is_named =
-            text.rsplit_once(':').is_some_and(|(host, port)| is_host(host) && port.parse::<u16>().is_ok());
+        let is_named = text
+            .rsplit_once(':')
+            .is_some_and(|(host, port)| is_host(host) && port.parse::<u16>().is_ok());
         match is_named || text.parse::<SocketAddr>().is_ok() {
             true => Ok(Self(text.to_owned())),
             false => Err("a seed is another node's peer address, as HOST:PORT"),
@@ -56,7 +57,10 @@ impl Seed {
             usable.sort();
             if usable.is_empty() {
                 if turn == 0 {
-                    tracing::warn!(seed = self.0, "a seed's name has no address yet; still trying");
+                    tracing::warn!(
+                        seed = self.0,
+                        "a seed's name has no address yet; still trying"
+                    );
                 }
                 sleep(RETRY_AFTER).await;
             } else {
@@ -76,7 +80,11 @@ pub(crate) struct Directory {
 impl Directory {
     pub fn new(seeds: Vec<Seed>, is_ipv4: bool) -> Self {
         let seeds = seeds.into_iter().map(|seed| seed.follow(is_ipv4)).collect();
-        Self { seeds, introduced: HashMap::default(), digest: 0 }
+        Self {
+            seeds,
+            introduced: HashMap::default(),
+            digest: 0,
+        }
     }
 
     pub fn find(&self, destination: Destination) -> Option<To> {
@@ -93,17 +101,35 @@ impl Directory {
             return;
         }
         for (id, member) in members.all() {
-            if self.introduced.get(&id).is_some_and(|old| Arc::ptr_eq(old, member)) {
+            if self
+                .introduced
+                .get(&id)
+                .is_some_and(|old| Arc::ptr_eq(old, member))
+            {
                 continue;
             }
-            let Member { name, dc, phase, peer_addr, revoked_until, .. } = &**member;
+            let Member {
+                name,
+                dc,
+                phase,
+                peer_addr,
+                revoked_until,
+                ..
+            } = &**member;
             tracing::info!(member = name, dc, ?phase, peer_addr, "heard of a member");
             self.introduced.insert(id, member.clone());
             if let Some(until) = revoked_until {
                 peers.revoke(name, *until);
             }
             if let Ok(addr) = peer_addr.parse() {
-                peers.introduce(id.0, Card { name: name.clone(), dc: dc.clone(), addr });
+                peers.introduce(
+                    id.0,
+                    Card {
+                        name: name.clone(),
+                        dc: dc.clone(),
+                        addr,
+                    },
+                );
             }
         }
     }

@@ -69,7 +69,10 @@ impl DiskThreads {
         let (jobs, job_queue) = blocking::channel();
         let (_scrubbing, stop) = blocking::channel();
         let (_erasing, stop_erasing) = blocking::channel();
-        let worker = || Worker { storage: storage.clone(), reports: reporter.clone() };
+        let worker = || Worker {
+            storage: storage.clone(),
+            reports: reporter.clone(),
+        };
         let (writer, scrubber, eraser) = (worker(), worker(), worker());
         let _threads = [
             Joined::spawn("disk-writer", move || writer.write(&job_queue))?,
@@ -88,37 +91,44 @@ impl DiskThreads {
     }
 
     pub fn commit(&self, batch: Batch) {
-        self.jobs.send(Job::Commit(batch)).expect("the writer outlives its queue");
+        self.jobs
+            .send(Job::Commit(batch))
+            .expect("the writer outlives its queue");
     }
 
     /// The note is written before any later batch, and so before the node confirms anything.
     pub fn write_note(&self, note: FoundingNote) {
-        self.jobs.send(Job::WriteNote(note)).expect("the writer outlives its queue");
+        self.jobs
+            .send(Job::WriteNote(note))
+            .expect("the writer outlives its queue");
     }
 
     /// Nothing more is reported, not even of the batch in flight, until [`DiskEvent::Reopened`].
     pub fn reopen(&mut self, recovery: Recovery) {
         if !std::mem::replace(&mut self.is_reopening, true) {
-            self.jobs.send(Job::Reopen(recovery)).expect("the writer outlives its queue");
+            self.jobs
+                .send(Job::Reopen(recovery))
+                .expect("the writer outlives its queue");
         }
     }
 
     pub fn poll_event(&mut self, cx: &mut Context) -> Poll<DiskEvent> {
         loop {
-            let event = match ready!(self.reports.poll_recv(cx)).expect("the writer outlives its queue") {
-                Report::Reopened(disk) => {
-                    self.is_reopening = false;
-                    DiskEvent::Reopened(disk)
-                }
-                _ if self.is_reopening => continue,
-                Report::Committed(Ok(())) => DiskEvent::Synced,
-                Report::Committed(Err(error)) => DiskEvent::Failed(error),
-                // It may have met a disk that has been opened again since. Errors stick, so ask.
-                Report::UpkeepFailed => match self.storage.try_get(&[]) {
-                    Ok(_) | Err(TryError::WouldWait) => continue,
-                    Err(TryError::Disk(error)) => DiskEvent::Failed(error),
-                },
-            };
+            let event =
+                match ready!(self.reports.poll_recv(cx)).expect("the writer outlives its queue") {
+                    Report::Reopened(disk) => {
+                        self.is_reopening = false;
+                        DiskEvent::Reopened(disk)
+                    }
+                    _ if self.is_reopening => continue,
+                    Report::Committed(Ok(())) => DiskEvent::Synced,
+                    Report::Committed(Err(error)) => DiskEvent::Failed(error),
+                    // It may have met a disk that has been opened again since. Errors stick, so ask.
+                    Report::UpkeepFailed => match self.storage.try_get(&[]) {
+                        Ok(_) | Err(TryError::WouldWait) => continue,
+                        Err(TryError::Disk(error)) => DiskEvent::Failed(error),
+                    },
+                };
             return Poll::Ready(event);
         }
     }
@@ -185,7 +195,9 @@ impl Worker {
         while pace.bytes_per_second > 0 && rest(stop, pause) {
             pause = match self.storage.scrub(SCRUB_STEP_BYTES) {
                 Ok(step) if step.finished_pass => pace.rest_between_passes,
-                Ok(step) => Duration::from_secs_f64(step.bytes as f64 / pace.bytes_per_second as f64),
+                Ok(step) => {
+                    Duration::from_secs_f64(step.bytes as f64 / pace.bytes_per_second as f64)
+                }
                 Err(_) => {
                     _ = self.reports.send(Report::UpkeepFailed);
                     LAST_BACKOFF
@@ -223,7 +235,9 @@ pub(crate) struct Joined(Option<JoinHandle<()>>);
 
 impl Joined {
     pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<Self> {
-        Ok(Self(Some(thread::Builder::new().name(name.to_owned()).spawn(work)?)))
+        Ok(Self(Some(
+            thread::Builder::new().name(name.to_owned()).spawn(work)?,
+        )))
     }
 }
 
@@ -246,7 +260,10 @@ mod tests {
     use crate::ClusterFile;
 
     fn storage_in(dir: &tempfile::TempDir) -> Storage {
-        let identity = Identity { cluster_id: "shop".into(), node_name: "east-1".into() };
+        let identity = Identity {
+            cluster_id: "shop".into(),
+            node_name: "east-1".into(),
+        };
         Storage::open(dir.path(), identity, Options::default()).unwrap()
     }
 
@@ -254,19 +271,35 @@ mod tests {
     #[tokio::test]
     async fn a_batch_that_was_in_flight_when_the_disk_failed_is_never_reported() {
         let dir = tempfile::tempdir().unwrap();
-        let no_scrub = Scrub { bytes_per_second: 0, rest_between_passes: Duration::ZERO };
+        let no_scrub = Scrub {
+            bytes_per_second: 0,
+            rest_between_passes: Duration::ZERO,
+        };
         let storage = storage_in(&dir);
-        let settings =
-            Settings::new(Member::new("east-1", "east"), ClusterFile::generate(vec!["east".into()]).layout());
+        let settings = Settings::new(
+            Member::new("east-1", "east"),
+            ClusterFile::generate(vec!["east".into()]).layout(),
+        );
         let node = Node::new(settings, Box::new(storage.clone()), 0, Time::default());
         let mut disk = DiskThreads::start(&storage, no_scrub).unwrap();
-        let batch = || Batch { edits: vec![Edit::Put { key: "cart".into(), value: "mug".into() }] };
+        let batch = || Batch {
+            edits: vec![Edit::Put {
+                key: "cart".into(),
+                value: "mug".into(),
+            }],
+        };
 
         disk.commit(batch());
         disk.reopen(node.recovery());
         disk.reopen(node.recovery());
-        assert!(matches!(poll_fn(|cx| disk.poll_event(cx)).await, DiskEvent::Reopened(_)));
+        assert!(matches!(
+            poll_fn(|cx| disk.poll_event(cx)).await,
+            DiskEvent::Reopened(_)
+        ));
         disk.commit(batch());
-        assert!(matches!(poll_fn(|cx| disk.poll_event(cx)).await, DiskEvent::Synced));
+        assert!(matches!(
+            poll_fn(|cx| disk.poll_event(cx)).await,
+            DiskEvent::Synced
+        ));
     }
 }

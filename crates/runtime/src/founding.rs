@@ -23,17 +23,28 @@ impl FoundingNote {
             return None;
         }
         let path = cluster_path.with_added_extension("founded");
-        let mut file = OpenOptions::new().read(true).append(true).create(true).open(&path).ok()?;
+        let mut file = OpenOptions::new()
+            .read(true)
+            .append(true)
+            .create(true)
+            .open(&path)
+            .ok()?;
         let mut text = String::new();
         file.read_to_string(&mut text).ok()?;
         let directory = path.canonicalize().ok()?.parent()?.to_owned();
-        File::open(directory).and_then(|directory| directory.sync_all()).ok()?;
-        (!text.contains(&cluster.id)).then(|| Self { file, cluster_id: cluster.id.clone() })
+        File::open(directory)
+            .and_then(|directory| directory.sync_all())
+            .ok()?;
+        (!text.contains(&cluster.id)).then(|| Self {
+            file,
+            cluster_id: cluster.id.clone(),
+        })
     }
 
     /// This waits for the device.
     pub(crate) fn write(mut self) -> io::Result<()> {
-        self.file.write_all(format!("{}\n", self.cluster_id).as_bytes())?;
+        self.file
+            .write_all(format!("{}\n", self.cluster_id).as_bytes())?;
         self.file.sync_all()
     }
 }
@@ -47,10 +58,22 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("cluster.toml");
         let [first, second] = [(); 2].map(|()| ClusterFile::generate(vec!["east".into()]));
-        FoundingNote::if_unwritten(&path, &first).unwrap().write().unwrap();
+        FoundingNote::if_unwritten(&path, &first)
+            .unwrap()
+            .write()
+            .unwrap();
         assert!(FoundingNote::if_unwritten(&path, &first).is_none());
         assert!(FoundingNote::if_unwritten(&path, &second).is_some());
         assert!(FoundingNote::if_unwritten(&dir.path().join("no/cluster.toml"), &second).is_none());
-        assert!(FoundingNote::if_unwritten(&path, &ClusterFile { created: 0, ..second }).is_none());
+        assert!(
+            FoundingNote::if_unwritten(
+                &path,
+                &ClusterFile {
+                    created: 0,
+                    ..second
+                }
+            )
+            .is_none()
+        );
     }
 }

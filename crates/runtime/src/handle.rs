@@ -94,7 +94,11 @@ impl Room<'_> {
             write.timestamp = clock::timestamp();
         }
         let (reply, pending) = oneshot::channel();
-        let client = Client { reply, since, is_write: matches!(request, Request::Write(_)) };
+        let client = Client {
+            reply,
+            since,
+            is_write: matches!(request, Request::Write(_)),
+        };
         self.0.send((request, client));
         Pending(pending)
     }
@@ -137,7 +141,14 @@ impl Handle {
             storage,
             peers,
         };
-        (Self(Arc::new(shared)), Mailbox { requests, errands, asides })
+        (
+            Self(Arc::new(shared)),
+            Mailbox {
+                requests,
+                errands,
+                asides,
+            },
+        )
     }
 
     /// Room for one request, if there is some now and nobody is waiting for it.
@@ -147,7 +158,14 @@ impl Handle {
 
     /// Waits, in turn, until there is room for so many requests. None if the node has stopped.
     pub async fn rooms(&self, count: usize) -> Vec<Room<'_>> {
-        self.0.requests.reserve_many(count).await.into_iter().flatten().map(Room).collect()
+        self.0
+            .requests
+            .reserve_many(count)
+            .await
+            .into_iter()
+            .flatten()
+            .map(Room)
+            .collect()
     }
 
     /// Waits, in turn, until there is room for the request, and then for its reply.
@@ -171,7 +189,11 @@ impl Handle {
     /// What the node has sent to its peers so far, by kind of message.
     pub async fn messages_sent(&self) -> Result<MessagesSent, Stopped> {
         let (reply, result) = oneshot::channel();
-        self.0.errands.send(Errand::ReadMessagesSent(reply)).await.map_err(|_| Stopped)?;
+        self.0
+            .errands
+            .send(Errand::ReadMessagesSent(reply))
+            .await
+            .map_err(|_| Stopped)?;
         result.await.map_err(|_| Stopped)
     }
 
@@ -218,7 +240,12 @@ impl Handle {
 
     /// Returns once [`Self::pause_epoch`] has moved on from `seen`.
     pub async fn pause_after(&self, seen: PauseEpoch) {
-        _ = self.0.last_pause.subscribe().wait_for(|epoch| *epoch > seen).await;
+        _ = self
+            .0
+            .last_pause
+            .subscribe()
+            .wait_for(|epoch| *epoch > seen)
+            .await;
     }
 
     pub(crate) fn announce_pause(&self, epoch: PauseEpoch) {
@@ -246,7 +273,12 @@ impl Handle {
 
     /// Returns once the process has been asked to stop, or the node has left the cluster.
     pub async fn stopping(&self) {
-        _ = self.0.stopping.subscribe().wait_for(|stopping| *stopping).await;
+        _ = self
+            .0
+            .stopping
+            .subscribe()
+            .wait_for(|stopping| *stopping)
+            .await;
     }
 
     /// The cluster file as it was when the node started.

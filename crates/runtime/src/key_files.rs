@@ -56,7 +56,10 @@ impl ClusterFile {
     /// Makes the cluster's admission key, and writes it beside `cluster_path`. This cluster file, which now has the
     /// public half, has yet to be written.
     pub fn create_admission_key(&mut self, cluster_path: &Path) -> Result<PathBuf, KeyFileError> {
-        let (key, path) = (AdmissionKey::generate(), self.admission_key_path(cluster_path));
+        let (key, path) = (
+            AdmissionKey::generate(),
+            self.admission_key_path(cluster_path),
+        );
         write(&path, &format!("{}\n", BASE64.encode(key.0)))?;
         self.admission_public_key = Some(Secret(key.public().0));
         Ok(path)
@@ -64,28 +67,58 @@ impl ClusterFile {
 
     /// Issues a key pair and a credential, with the admission key that is at `key_path`. The time is in
     /// milliseconds since 1970.
-    pub fn admit(&self, key_path: &Path, name: &str, dc: &str, issued: u64) -> Result<NodeKey, KeyFileError> {
+    pub fn admit(
+        &self,
+        key_path: &Path,
+        name: &str,
+        dc: &str,
+        issued: u64,
+    ) -> Result<NodeKey, KeyFileError> {
         let admission = self.admission()?;
-        let key =
-            Secret::try_from(read(key_path)?.trim().to_owned()).ok().map(|secret| AdmissionKey(secret.0));
+        let key = Secret::try_from(read(key_path)?.trim().to_owned())
+            .ok()
+            .map(|secret| AdmissionKey(secret.0));
         let key = key.filter(|key| key.public() == admission);
-        Ok(key.ok_or_else(|| KeyFileError::OtherAdmissionKey(key_path.into()))?.admit(name, dc, issued))
+        Ok(key
+            .ok_or_else(|| KeyFileError::OtherAdmissionKey(key_path.into()))?
+            .admit(name, dc, issued))
     }
 }
 
 pub fn load_credential_file(path: &Path) -> Result<NodeKey, KeyFileError> {
     // The parser's own message would quote the file.
     let damaged = || KeyFileError::Damaged(path.into());
-    let CredentialFile { name, dc, public_key, issued, signature, private_key } =
-        toml::from_str(&read(path)?).map_err(|_| damaged())?;
+    let CredentialFile {
+        name,
+        dc,
+        public_key,
+        issued,
+        signature,
+        private_key,
+    } = toml::from_str(&read(path)?).map_err(|_| damaged())?;
     let signature = BASE64.decode(signature).map_err(|_| damaged())?;
-    let credential = Credential { name, dc, public_key: public_key.0, issued, signature };
-    Ok(NodeKey { private_key: private_key.0, credential })
+    let credential = Credential {
+        name,
+        dc,
+        public_key: public_key.0,
+        issued,
+        signature,
+    };
+    Ok(NodeKey {
+        private_key: private_key.0,
+        credential,
+    })
 }
 
 /// Writes a file that only its owner can read. It never replaces one.
 pub fn create_credential_file(path: &Path, key: &NodeKey) -> Result<(), KeyFileError> {
-    let Credential { name, dc, public_key, issued, signature } = &key.credential;
+    let Credential {
+        name,
+        dc,
+        public_key,
+        issued,
+        signature,
+    } = &key.credential;
     let [public_key, signature, private_key] =
         [&public_key[..], signature, &key.private_key].map(|bytes| BASE64.encode(bytes));
     let text = format!(

@@ -11,8 +11,9 @@ use cartwheel_ring::Key;
 /// The upper bounds of the latency buckets; one more holds whatever is slower. They are densest below
 /// the limits of 50 and 100 ms, and both limits are bounds, so which side a percentile is on is exact.
 pub const LATENCY_BOUNDS_MICROS: [u64; 26] = [
-    100, 250, 500, 1_000, 2_000, 3_000, 5_000, 7_500, 10_000, 15_000, 20_000, 25_000, 30_000, 35_000, 40_000,
-    45_000, 50_000, 60_000, 75_000, 100_000, 150_000, 250_000, 500_000, 1_000_000, 2_500_000, 5_000_000,
+    100, 250, 500, 1_000, 2_000, 3_000, 5_000, 7_500, 10_000, 15_000, 20_000, 25_000, 30_000,
+    35_000, 40_000, 45_000, 50_000, 60_000, 75_000, 100_000, 150_000, 250_000, 500_000, 1_000_000,
+    2_500_000, 5_000_000,
 ];
 
 /// "Recent" means this many whole seconds, ending with the last one that is over.
@@ -33,7 +34,10 @@ pub struct Tally {
 
 impl Tally {
     fn add(&mut self, other: &Self) {
-        self.latencies.iter_mut().zip(other.latencies).for_each(|(sum, count)| *sum += count);
+        self.latencies
+            .iter_mut()
+            .zip(other.latencies)
+            .for_each(|(sum, count)| *sum += count);
         self.total_micros += other.total_micros;
         self.degraded += other.degraded;
         self.refused += other.refused;
@@ -72,7 +76,10 @@ struct Second {
 impl Meter {
     pub fn started(&mut self, now: Time, key: &Key) {
         // A plain counter would see only one kind of request from a client that repeats a cycle.
-        self.dice = self.dice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        self.dice = self
+            .dice
+            .wrapping_mul(6_364_136_223_846_793_005)
+            .wrapping_add(1);
         if (self.dice >> 32).is_multiple_of(SAMPLE_ONE_IN) {
             self.second(now).keys.add(key);
         }
@@ -86,7 +93,11 @@ impl Meter {
             Reply::Inspected(_) | Reply::Listed(_) | Reply::TooLarge { .. } => return,
         };
         let tallies = &mut self.second(now).tallies;
-        let tally = if is_write { &mut tallies.writes } else { &mut tallies.reads };
+        let tally = if is_write {
+            &mut tallies.writes
+        } else {
+            &mut tallies.reads
+        };
         let micros = latency.as_micros() as u64;
         tally.latencies[LATENCY_BOUNDS_MICROS.partition_point(|bound| *bound < micros)] += 1;
         tally.total_micros += micros;
@@ -96,13 +107,16 @@ impl Meter {
 
     pub fn since_start(&self) -> Tallies {
         let mut sum = self.earlier.clone();
-        self.seconds.iter().for_each(|second| sum.add(&second.tallies));
+        self.seconds
+            .iter()
+            .for_each(|second| sum.add(&second.tallies));
         sum
     }
 
     pub fn recent(&self, now: Time) -> Tallies {
         let mut sum = Tallies::default();
-        self.recent_seconds(now).for_each(|second| sum.add(&second.tallies));
+        self.recent_seconds(now)
+            .for_each(|second| sum.add(&second.tallies));
         sum
     }
 
@@ -118,7 +132,8 @@ impl Meter {
         }
         // Any key may be sampled once or twice by chance.
         hot.retain(|(_, samples)| *samples > 2);
-        hot.iter_mut().for_each(|(_, count)| *count *= SAMPLE_ONE_IN);
+        hot.iter_mut()
+            .for_each(|(_, count)| *count *= SAMPLE_ONE_IN);
         hot.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
         hot
     }
@@ -127,7 +142,16 @@ impl Meter {
         let number = now.as_micros() / 1_000_000;
         let second = &mut self.seconds[(number % (RECENT_SECONDS + 1)) as usize];
         if second.number != number {
-            self.earlier.add(&std::mem::replace(second, Second { number, ..Second::default() }).tallies);
+            self.earlier.add(
+                &std::mem::replace(
+                    second,
+                    Second {
+                        number,
+                        ..Second::default()
+                    },
+                )
+                .tallies,
+            );
         }
         second
     }
@@ -135,7 +159,9 @@ impl Meter {
     fn recent_seconds(&self, now: Time) -> impl Iterator<Item = &Second> {
         let current = now.as_micros() / 1_000_000;
         let recent = current.saturating_sub(RECENT_SECONDS)..current;
-        self.seconds.iter().filter(move |second| recent.contains(&second.number))
+        self.seconds
+            .iter()
+            .filter(move |second| recent.contains(&second.number))
     }
 }
 
@@ -175,7 +201,12 @@ mod tests {
         let mut meter = Meter::default();
         let refusal = Reply::Refused(Refusal::Unavailable);
         for second in 0..20 {
-            meter.finished(at(second * 1000), false, &refusal, Duration::from_millis(50));
+            meter.finished(
+                at(second * 1000),
+                false,
+                &refusal,
+                Duration::from_millis(50),
+            );
         }
         assert_eq!(meter.recent(at(19_500)).reads.refused, RECENT_SECONDS);
         assert_eq!(meter.recent(at(60_000)).reads.refused, 0);
@@ -188,12 +219,23 @@ mod tests {
         let key = |name: &str| Key::new(Space::Cart, name.as_bytes()).unwrap();
         let mut meter = Meter::default();
         for n in 0..80_000 {
-            let name = if n % 8 == 0 { "hot".into() } else { n.to_string() };
+            let name = if n % 8 == 0 {
+                "hot".into()
+            } else {
+                n.to_string()
+            };
             meter.started(at(n / 20), &key(&name));
         }
-        let [(hot, requests)] = &meter.hot_keys(at(4000))[..] else { panic!("exactly one key is hot") };
+        let [(hot, requests)] = &meter.hot_keys(at(4000))[..] else {
+            panic!("exactly one key is hot")
+        };
         assert_eq!(*hot, key("hot"));
         assert!((6_000..11_000).contains(requests), "{requests} of 10,000");
-        assert!(meter.seconds.iter().all(|second| second.keys.0.len() <= SKETCH_KEYS));
+        assert!(
+            meter
+                .seconds
+                .iter()
+                .all(|second| second.keys.0.len() <= SKETCH_KEYS)
+        );
     }
 }

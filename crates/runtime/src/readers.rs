@@ -45,7 +45,11 @@ struct Queue {
 impl Readers {
     pub fn start(storage: &Storage) -> io::Result<Self> {
         let (sender, finished) = mpsc::unbounded_channel();
-        let mut readers = Self { pools: Default::default(), finished, threads: Vec::new() };
+        let mut readers = Self {
+            pools: Default::default(),
+            finished,
+            threads: Vec::new(),
+        };
         for (urgency, threads) in THREADS {
             for _ in 0..threads {
                 let pool = readers.pools[urgency as usize].clone();
@@ -65,9 +69,18 @@ impl Readers {
         let mut is_used = [false; 2];
         for read in reads {
             is_used[read.urgency as usize] = true;
-            self.pools[read.urgency as usize].queue.lock().reads.push_back(read);
+            self.pools[read.urgency as usize]
+                .queue
+                .lock()
+                .reads
+                .push_back(read);
         }
-        for (pool, _) in self.pools.iter().zip(is_used).filter(|(_, is_used)| *is_used) {
+        for (pool, _) in self
+            .pools
+            .iter()
+            .zip(is_used)
+            .filter(|(_, is_used)| *is_used)
+        {
             pool.call_for_help(&mut pool.queue.lock());
         }
     }

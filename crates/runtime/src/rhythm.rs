@@ -24,8 +24,14 @@ const BLOCKING_THREADS: usize = 16;
 /// The longest turn at each rate of requests, the highest rate first. A node with less to do has CPU to spare, and
 /// would gather too little to be worth the wait.
 const PACES: [Pace; 2] = [
-    Pace { from_requests_a_second: 8000, turn: Duration::from_millis(2) },
-    Pace { from_requests_a_second: 1000, turn: Duration::from_millis(1) },
+    Pace {
+        from_requests_a_second: 8000,
+        turn: Duration::from_millis(2),
+    },
+    Pace {
+        from_requests_a_second: 1000,
+        turn: Duration::from_millis(1),
+    },
 ];
 /// A write waits for two syncs in a row, and one with an idempotency key for up to four.
 const LONGEST_BETWEEN_SYNCS: Duration = Duration::from_millis(4);
@@ -60,7 +66,8 @@ impl Rhythm {
         let (period, woke) = (self.turn_micros.clone(), Arc::new(AtomicU64::default()));
         let awake_since = woke.clone();
         let sleep_out_the_period = move || {
-            let rest = Time::from_micros(awake_since.load(Relaxed) + period.load(Relaxed)) - clock::now();
+            let rest =
+                Time::from_micros(awake_since.load(Relaxed) + period.load(Relaxed)) - clock::now();
             if rest >= SHORTEST_SLEEP {
                 std::thread::sleep(rest);
             }
@@ -83,14 +90,22 @@ impl Rhythm {
         if window < WINDOW {
             return;
         }
-        let (rate, round_trip) = (f64::from(self.requests) / window.as_secs_f64(), round_trip());
-        let pace = PACES.iter().find(|pace| rate >= pace.from_requests_a_second.into());
+        let (rate, round_trip) = (
+            f64::from(self.requests) / window.as_secs_f64(),
+            round_trip(),
+        );
+        let pace = PACES
+            .iter()
+            .find(|pace| rate >= pace.from_requests_a_second.into());
         self.is_busy = pace.is_some();
         let pace = pace.filter(|_| round_trip >= SHORTEST_ROUND_TRIP);
-        let turn = pace.map_or(Duration::ZERO, |pace| pace.turn.min(round_trip / TURNS_IN_A_ROUND_TRIP));
+        let turn = pace.map_or(Duration::ZERO, |pace| {
+            pace.turn.min(round_trip / TURNS_IN_A_ROUND_TRIP)
+        });
         self.turn_micros.store(turn.as_micros() as u64, Relaxed);
-        self.between_syncs =
-            pace.map_or(Duration::ZERO, |_| LONGEST_BETWEEN_SYNCS.min(round_trip / SYNCS_IN_A_ROUND_TRIP));
+        self.between_syncs = pace.map_or(Duration::ZERO, |_| {
+            LONGEST_BETWEEN_SYNCS.min(round_trip / SYNCS_IN_A_ROUND_TRIP)
+        });
         (self.window_began, self.requests) = (now, 0);
     }
 
@@ -112,8 +127,13 @@ mod tests {
     fn periods_after(round_trip_micros: u64, requests_a_second: u32) -> (u64, u128) {
         let mut rhythm = Rhythm::default();
         (0..requests_a_second / 10).for_each(|_| rhythm.finished());
-        rhythm.review(Time::default() + WINDOW, || Duration::from_micros(round_trip_micros));
-        (rhythm.turn_micros.load(Relaxed), rhythm.between_syncs().as_micros())
+        rhythm.review(Time::default() + WINDOW, || {
+            Duration::from_micros(round_trip_micros)
+        });
+        (
+            rhythm.turn_micros.load(Relaxed),
+            rhythm.between_syncs().as_micros(),
+        )
     }
 
     #[test]

@@ -141,8 +141,17 @@ impl Buffer {
 
     fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
         let hash = self.hash(key);
-        let Self { entries, order, bytes, .. } = self;
-        let entry = entries.entry(widen(hash), |entry| entry.key.of(bytes) == key, |entry| widen(entry.hash));
+        let Self {
+            entries,
+            order,
+            bytes,
+            ..
+        } = self;
+        let entry = entries.entry(
+            widen(hash),
+            |entry| entry.key.of(bytes) == key,
+            |entry| widen(entry.hash),
+        );
         let entry = entry.or_insert_with(|| {
             let key = Span::append(bytes, key);
             order.insert(key, bytes);
@@ -150,9 +159,14 @@ impl Buffer {
             Entry { hash, key }
         });
         let key = entry.get().key;
-        let mut slot = Slot { state: State::Deleted, ..Slot::read(key, bytes) };
+        let mut slot = Slot {
+            state: State::Deleted,
+            ..Slot::read(key, bytes)
+        };
         if let Some(value) = value {
-            let length = u32::try_from(value.len()).ok().filter(|length| *length < Slot::COVERED);
+            let length = u32::try_from(value.len())
+                .ok()
+                .filter(|length| *length < Slot::COVERED);
             let length = length.expect("the log takes no value of 4 GiB");
             if length <= slot.room {
                 bytes[slot.start..][..value.len()].copy_from_slice(value);
@@ -167,18 +181,27 @@ impl Buffer {
 
     fn delete_range(&mut self, range: Range<&[u8]>) {
         for key in Vec::from_iter(self.order.range(range.clone(), &self.bytes)) {
-            Slot { state: State::Covered, ..Slot::read(key, &self.bytes) }.write(key, &mut self.bytes);
+            Slot {
+                state: State::Covered,
+                ..Slot::read(key, &self.bytes)
+            }
+            .write(key, &mut self.bytes);
         }
         self.range_bytes += ENTRY_BYTES + range.start.len() + range.end.len();
-        self.deleted_ranges.insert(range.start.to_vec()..range.end.to_vec());
+        self.deleted_ranges
+            .insert(range.start.to_vec()..range.end.to_vec());
     }
 
     /// `None` if it knows nothing of the key, and `Some(None)` if it knows that it was deleted.
     pub fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
-        let entry = self.entries.find(widen(self.hash(key)), |entry| entry.key.of(&self.bytes) == key);
+        let entry = self.entries.find(widen(self.hash(key)), |entry| {
+            entry.key.of(&self.bytes) == key
+        });
         let is_in_deleted_range =
             || !self.deleted_ranges.is_empty() && self.deleted_ranges.contains(&key.to_vec());
-        entry.and_then(|entry| self.own_change(entry.key)).or_else(|| is_in_deleted_range().then_some(None))
+        entry
+            .and_then(|entry| self.own_change(entry.key))
+            .or_else(|| is_in_deleted_range().then_some(None))
     }
 
     /// As [`Self::get`], without looking at the deleted ranges.
@@ -192,7 +215,10 @@ impl Buffer {
     }
 
     /// Each of these keys that has a change of its own, with its value unless it was deleted.
-    fn with_values(&self, keys: impl Iterator<Item = Span>) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+    fn with_values(
+        &self,
+        keys: impl Iterator<Item = Span>,
+    ) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
         keys.filter_map(|key| Some((key.of(&self.bytes), self.own_change(key)?)))
     }
 
@@ -204,7 +230,9 @@ impl Buffer {
         until: &[u8],
         visit: &mut Visitor<'_>,
     ) -> Scanned<E> {
-        let mut ours = self.with_values(self.order.range(from..until, &self.bytes)).peekable();
+        let mut ours = self
+            .with_values(self.order.range(from..until, &self.bytes))
+            .peekable();
         let mut show = |key: &[u8], value: Option<&[u8]>| {
             value.map_or(ControlFlow::Continue(()), |value| visit(key, value))
         };
@@ -215,7 +243,10 @@ impl Buffer {
                     show(key, value)?;
                 }
                 let ours = ours.next_if(|(key, _)| *key == older_key);
-                show(older_key, ours.map_or(Some(older_value), |(_, value)| value))
+                show(
+                    older_key,
+                    ours.map_or(Some(older_value), |(_, value)| value),
+                )
             })?;
             if flow.is_break() {
                 return Ok(flow);
@@ -227,10 +258,15 @@ impl Buffer {
     /// The fewest changes with the same effect: the deleted ranges, then each key in order.
     pub fn changes(&self) -> impl Iterator<Item = Change<'_>> {
         let ranges = self.deleted_ranges.iter();
-        let ranges = ranges.map(|range| Change::DeleteRange { from: &range.start, until: &range.end });
-        ranges.chain(self.with_values(self.order.all(&self.bytes)).map(|(key, value)| match value {
-            Some(value) => Change::Put { key, value },
-            None => Change::Delete { key },
-        }))
+        let ranges = ranges.map(|range| Change::DeleteRange {
+            from: &range.start,
+            until: &range.end,
+        });
+        ranges.chain(self.with_values(self.order.all(&self.bytes)).map(
+            |(key, value)| match value {
+                Some(value) => Change::Put { key, value },
+                None => Change::Delete { key },
+            },
+        ))
     }
 }

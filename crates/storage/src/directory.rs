@@ -46,12 +46,20 @@ pub enum OpenError {
         "the data directory {dir} belongs to another cluster ({found}, not {expected}): \
          start with that cluster's file, or choose an empty --data-dir"
     )]
-    OtherCluster { dir: PathBuf, found: String, expected: String },
+    OtherCluster {
+        dir: PathBuf,
+        found: String,
+        expected: String,
+    },
     #[error(
         "the data directory {dir} belongs to node {found}, not {expected}: \
          start with --name {found}, or choose an empty --data-dir"
     )]
-    OtherNode { dir: PathBuf, found: String, expected: String },
+    OtherNode {
+        dir: PathBuf,
+        found: String,
+        expected: String,
+    },
     #[error(
         "{dir} has format version {found}, and this build reads only version {FORMAT}: run the Cartwheel \
          release that wrote it, or start a new cluster with an empty --data-dir and copy the data over \
@@ -71,11 +79,15 @@ pub enum OpenError {
 pub fn check_format(root: &Path) -> Result<(), OpenError> {
     let dir = root.to_owned();
     match Label::read(root) {
-        Ok(Some(label)) if label.format != FORMAT => {
-            Err(OpenError::UnknownFormat { dir, found: label.format })
-        }
+        Ok(Some(label)) if label.format != FORMAT => Err(OpenError::UnknownFormat {
+            dir,
+            found: label.format,
+        }),
         Ok(_) => Ok(()),
-        Err(error) => Err(OpenError::Disk { dir, source: failed(error) }),
+        Err(error) => Err(OpenError::Disk {
+            dir,
+            source: failed(error),
+        }),
     }
 }
 
@@ -85,15 +97,25 @@ pub const RESTORED_AS: &str = ", restored as ";
 /// The name of the restored cluster that a data directory belongs to, if it belongs to one.
 pub fn restored_as(root: &Path) -> Option<String> {
     let label = Label::read(root).ok()??;
-    label.cluster.split_once(RESTORED_AS).map(|(_, name)| name.to_owned())
+    label
+        .cluster
+        .split_once(RESTORED_AS)
+        .map(|(_, name)| name.to_owned())
 }
 
 /// Makes a fresh copy of a data directory that of a new cluster, which the cluster it came from will refuse.
 pub fn mark_restored(root: &Path, name: &str) -> io::Result<()> {
     let old = Label::read(root)?.ok_or_else(|| io::Error::other("its identity file is damaged"))?;
-    let origin = old.cluster.split_once(RESTORED_AS).map_or(&old.cluster[..], |(origin, _)| origin);
+    let origin = old
+        .cluster
+        .split_once(RESTORED_AS)
+        .map_or(&old.cluster[..], |(origin, _)| origin);
     let cluster = format!("{origin}{RESTORED_AS}{name}");
-    let new = Label { format: old.format.clone(), cluster, node: old.node.clone() };
+    let new = Label {
+        format: old.format.clone(),
+        cluster,
+        node: old.node.clone(),
+    };
     fs::rename(root.join(old.folder()), root.join(new.folder()))?;
     new.write(root)
 }
@@ -108,7 +130,10 @@ pub struct Directory {
 impl Directory {
     pub fn claim(root: &Path, identity: &Identity) -> Result<Self, OpenError> {
         let dir = || root.to_owned();
-        let disk = |error| OpenError::Disk { dir: dir(), source: failed(error) };
+        let disk = |error| OpenError::Disk {
+            dir: dir(),
+            source: failed(error),
+        };
 
         create_private(root).map_err(disk)?;
         // The directory itself is the lock: it cannot be deleted from under us as a file could.
@@ -118,7 +143,11 @@ impl Directory {
             TryLockError::Error(error) => disk(error),
         })?;
 
-        let directory = Self { root: dir(), label: Label::of(identity), lock };
+        let directory = Self {
+            root: dir(),
+            label: Label::of(identity),
+            lock,
+        };
         match Label::read(root).map_err(disk)? {
             Some(found) => directory.label.expect(found, dir())?,
             None if directory.holds_a_stranger().map_err(disk)? => {
@@ -142,7 +171,10 @@ impl Directory {
 
     fn holds_a_stranger(&self) -> io::Result<bool> {
         let ours = self.label.folder();
-        Ok(!list(&self.root, |name| name.starts_with(ENGINE_PREFIX) && !name.starts_with(&ours))?.is_empty())
+        Ok(!list(&self.root, |name| {
+            name.starts_with(ENGINE_PREFIX) && !name.starts_with(&ours)
+        })?
+        .is_empty())
     }
 }
 
@@ -172,7 +204,10 @@ impl Label {
     }
 
     fn lines(&self) -> String {
-        format!("format {}\ncluster {}\nnode {}\n", self.format, self.cluster, self.node)
+        format!(
+            "format {}\ncluster {}\nnode {}\n",
+            self.format, self.cluster, self.node
+        )
     }
 
     fn fingerprint(&self) -> String {
@@ -195,7 +230,11 @@ impl Label {
     fn parse(text: &str) -> Option<Self> {
         let mut lines = text.lines();
         let mut field = |name| Some(lines.next()?.strip_prefix(name)?.to_owned());
-        let label = Self { format: field("format ")?, cluster: field("cluster ")?, node: field("node ")? };
+        let label = Self {
+            format: field("format ")?,
+            cluster: field("cluster ")?,
+            node: field("node ")?,
+        };
         (field("checksum ")? == label.fingerprint()).then_some(label)
     }
 
@@ -210,11 +249,22 @@ impl Label {
 
     fn expect(&self, found: Self, dir: PathBuf) -> Result<(), OpenError> {
         if found.format != self.format {
-            Err(OpenError::UnknownFormat { dir, found: found.format })
+            Err(OpenError::UnknownFormat {
+                dir,
+                found: found.format,
+            })
         } else if found.cluster != self.cluster {
-            Err(OpenError::OtherCluster { dir, found: found.cluster, expected: self.cluster.clone() })
+            Err(OpenError::OtherCluster {
+                dir,
+                found: found.cluster,
+                expected: self.cluster.clone(),
+            })
         } else if found.node != self.node {
-            Err(OpenError::OtherNode { dir, found: found.node, expected: self.node.clone() })
+            Err(OpenError::OtherNode {
+                dir,
+                found: found.node,
+                expected: self.node.clone(),
+            })
         } else {
             Ok(())
         }

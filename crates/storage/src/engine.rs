@@ -144,17 +144,27 @@ impl Engine {
     pub fn open(folder: &Path, options: &Options, confirmed: u64) -> Result<Self, DiskError> {
         let mut mark = Tables::peek(folder, options)?;
         let contents = Contents::read(folder).map_err(failed)?;
-        let records = contents.unbroken_after(mark.last_commit).map_err(DiskError::Damaged)?;
+        let records = contents
+            .unbroken_after(mark.last_commit)
+            .map_err(DiskError::Damaged)?;
         if mark.last_commit + (records.len() as u64) < confirmed {
-            return Err(DiskError::Damaged(format!("commit {confirmed} was synced, and is unreadable")));
+            return Err(DiskError::Damaged(format!(
+                "commit {confirmed} was synced, and is unreadable"
+            )));
         }
 
         let tables = Tables::open(folder, options)?;
         // The last record may never have been synced. Flushing first makes it safe to show.
         if let Some(last) = records.last() {
             let mut buffer = Buffer::default();
-            records.iter().flat_map(|record| record.changes()).for_each(|change| buffer.apply(change));
-            mark = Mark { last_commit: last.number, salvaged: false };
+            records
+                .iter()
+                .flat_map(|record| record.changes())
+                .for_each(|change| buffer.apply(change));
+            mark = Mark {
+                last_commit: last.number,
+                salvaged: false,
+            };
             tables.flush(&buffer, Some(mark))?;
         }
         let writer = Writer {
@@ -164,7 +174,10 @@ impl Engine {
             latest_flush: Arc::new(Ok(mark.last_commit).into()),
             flusher: None,
         };
-        let layers = Arc::new(Layers { buffers: RwLock::default(), tables });
+        let layers = Arc::new(Layers {
+            buffers: RwLock::default(),
+            tables,
+        });
         Ok(Self {
             _index_loader: IndexLoader::start(layers.clone())?,
             layers,
@@ -176,8 +189,12 @@ impl Engine {
 
     pub fn commit(&self, batch: &Batch) -> Result<(), DiskError> {
         let changes = batch.edits.iter().map(Change::from);
-        let is_mark =
-            |change| matches!(change, Change::Put { key: MARK_KEY, .. } | Change::Delete { key: MARK_KEY });
+        let is_mark = |change| {
+            matches!(
+                change,
+                Change::Put { key: MARK_KEY, .. } | Change::Delete { key: MARK_KEY }
+            )
+        };
         assert!(!changes.clone().any(is_mark), "the empty key is reserved");
 
         let mut writer = self.writer.lock();
@@ -190,7 +207,10 @@ impl Engine {
             writer.flushed = flushed.clone()?;
         }
         let (flushed, start) = (writer.flushed, writer.log.bytes_since_switch());
-        writer.log.append(changes.clone(), flushed).map_err(failed)?;
+        writer
+            .log
+            .append(changes.clone(), flushed)
+            .map_err(failed)?;
         self.salvaged.store(false, Relaxed);
 
         let mut buffers = self.layers.buffers.write();
@@ -204,13 +224,17 @@ impl Engine {
         let log_bytes = writer.log.bytes_since_switch();
         self.layers.buffers.read().filling.bytes() >= self.write_buffer_bytes
             || log_bytes >= 2 * self.write_buffer_bytes
-            || log_bytes >= QUIET_FLUSH_LOG_BYTES && writer.filling_since.elapsed() >= QUIET_FLUSH_AGE
+            || log_bytes >= QUIET_FLUSH_LOG_BYTES
+                && writer.filling_since.elapsed() >= QUIET_FLUSH_AGE
     }
 
     /// Waits for the last flush, and starts one for every commit since.
     fn start_flush(&self, writer: &mut Writer, old_log: OldLog) -> Result<(), DiskError> {
         writer.flushed = writer.latest_flush.wait().clone()?;
-        let mark = Mark { last_commit: writer.log.last_commit(), salvaged: false };
+        let mark = Mark {
+            last_commit: writer.log.last_commit(),
+            salvaged: false,
+        };
         if mark.last_commit == writer.flushed && old_log == OldLog::Keep {
             return Ok(());
         }
@@ -222,8 +246,11 @@ impl Engine {
         buffers.flushing = Arc::new(mem::replace(&mut buffers.filling, successor));
 
         writer.latest_flush = Flush::default();
-        let (layers, buffer, flush) =
-            (self.layers.clone(), buffers.flushing.clone(), writer.latest_flush.clone());
+        let (layers, buffer, flush) = (
+            self.layers.clone(),
+            buffers.flushing.clone(),
+            writer.latest_flush.clone(),
+        );
         let to_blank = (old_log == OldLog::Blank).then(|| writer.log.other_file());
         let flusher = thread::Builder::new().name("flush".into()).spawn(move || {
             give_way();
@@ -234,7 +261,9 @@ impl Engine {
             let blank = |path: PathBuf| Log::blank(&path, mark.last_commit).map_err(failed);
             let outcome = outcome.and_then(|()| to_blank.map_or(Ok(()), blank));
             flush.get_or_init(|| {
-                outcome.and_then(|()| layers.tables.wait_for_compaction()).map(|()| mark.last_commit)
+                outcome
+                    .and_then(|()| layers.tables.wait_for_compaction())
+                    .map(|()| mark.last_commit)
             });
         });
         let never_ran = |error: &DiskError| _ = writer.latest_flush.set(Err(error.clone()));
@@ -275,8 +304,15 @@ impl Engine {
         let mut writer = self.writer.lock();
         writer.join_flusher();
         let (buffers, mut changes) = (self.layers.buffers.read(), Buffer::default());
-        buffers.flushing.changes().chain(buffers.filling.changes()).for_each(|change| changes.apply(change));
-        Unflushed { changes, last_commit: writer.log.last_commit() }
+        buffers
+            .flushing
+            .changes()
+            .chain(buffers.filling.changes())
+            .for_each(|change| changes.apply(change));
+        Unflushed {
+            changes,
+            last_commit: writer.log.last_commit(),
+        }
     }
 
     pub fn tables(&self) -> &Tables {
@@ -285,7 +321,10 @@ impl Engine {
 
     pub fn check_log(&self) -> Result<(), DiskError> {
         match self.writer.lock().log.lost_file().map_err(failed)? {
-            Some(path) => Err(DiskError::Damaged(format!("{} is missing or cut short", path.display()))),
+            Some(path) => Err(DiskError::Damaged(format!(
+                "{} is missing or cut short",
+                path.display()
+            ))),
             None => Ok(()),
         }
     }
@@ -314,7 +353,10 @@ impl Layers {
     /// `None` if the buffers know nothing of the key.
     fn buffered(&self, key: &[u8]) -> Option<Option<Bytes>> {
         let buffers = self.buffers.read_recursive();
-        let value = buffers.filling.get(key).or_else(|| buffers.flushing.get(key))?;
+        let value = buffers
+            .filling
+            .get(key)
+            .or_else(|| buffers.flushing.get(key))?;
         Some(value.map(Bytes::copy_from_slice))
     }
 
@@ -333,13 +375,18 @@ impl Layers {
         let older = |from: &[u8], until: &[u8], visit: &mut Visitor<'_>| {
             buffers.flushing.scan_over(&tables, from, until, visit)
         };
-        buffers.filling.scan_over(older, from, until, visit).map(drop)
+        buffers
+            .filling
+            .scan_over(older, from, until, visit)
+            .map(drop)
     }
 }
 
 impl Disk for Engine {
     fn try_get(&self, key: &[u8]) -> Result<Option<Bytes>, TryError> {
-        self.layers.buffered(key).map_or_else(|| self.tables().try_get(key), Ok)
+        self.layers
+            .buffered(key)
+            .map_or_else(|| self.tables().try_get(key), Ok)
     }
 
     fn try_scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), TryError> {
@@ -352,11 +399,18 @@ impl Disk for Engine {
     }
 
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        self.layers.buffered(key).map_or_else(|| self.tables().get(key), Ok)
+        self.layers
+            .buffered(key)
+            .map_or_else(|| self.tables().get(key), Ok)
     }
 
     fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), DiskError> {
-        self.layers.scan_over(|from, until, visit| self.tables().scan(from, until, visit), from, until, visit)
+        self.layers.scan_over(
+            |from, until, visit| self.tables().scan(from, until, visit),
+            from,
+            until,
+            visit,
+        )
     }
 
     fn is_salvaged(&self) -> bool {
@@ -390,8 +444,13 @@ impl IndexLoader {
         let is_closing = Arc::new(AtomicBool::new(false));
         let stop = is_closing.clone();
         let thread = thread::Builder::new().name("load-indexes".into());
-        let thread = thread.spawn(move || layers.tables.load_indexes(&stop)).map_err(failed)?;
-        Ok(Self { is_closing, thread: Some(thread) })
+        let thread = thread
+            .spawn(move || layers.tables.load_indexes(&stop))
+            .map_err(failed)?;
+        Ok(Self {
+            is_closing,
+            thread: Some(thread),
+        })
     }
 }
 

@@ -22,7 +22,10 @@ pub fn create_private(folder: &Path) -> io::Result<()> {
         return Ok(());
     }
     create_private(parent_of(folder))?;
-    DirBuilder::new().mode(0o700).recursive(true).create(folder)?;
+    DirBuilder::new()
+        .mode(0o700)
+        .recursive(true)
+        .create(folder)?;
     sync_name(folder)
 }
 
@@ -32,9 +35,15 @@ pub fn build_folder(
     fill: impl FnOnce(&Path) -> Result<(), DiskError>,
 ) -> Result<(), DiskError> {
     let partial = folder.with_added_extension("partial");
-    remove_folder(&partial).and_then(|()| create_private(&partial)).map_err(failed)?;
+    remove_folder(&partial)
+        .and_then(|()| create_private(&partial))
+        .map_err(failed)?;
     fill(&partial)
-        .and_then(|()| sync(&partial).and_then(|()| rename(&partial, folder)).map_err(failed))
+        .and_then(|()| {
+            sync(&partial)
+                .and_then(|()| rename(&partial, folder))
+                .map_err(failed)
+        })
         .inspect_err(|_| {
             // The disk may be full. If this fails too, the next attempt clears up.
             let _ = remove_folder(&partial);
@@ -82,7 +91,11 @@ pub fn read(path: &Path) -> io::Result<Vec<u8>> {
 /// Reads what can be read. A bad sector comes back as zeros, which no checksum passes.
 pub fn read_range(path: &Path, range: Range<usize>) -> io::Result<Vec<u8>> {
     let file = File::open(path)?;
-    read_around_bad_sectors(range, |bytes, offset| file.read_at(bytes, offset), || probe(parent_of(path)))
+    read_around_bad_sectors(
+        range,
+        |bytes, offset| file.read_at(bytes, offset),
+        || probe(parent_of(path)),
+    )
 }
 
 /// What is given up here is gone for good, and a device that is away for a moment fails a read just as a
@@ -115,11 +128,15 @@ fn read_around_bad_sectors(
 /// Succeeds if the device under `folder` is working.
 fn probe(folder: &Path) -> io::Result<()> {
     let path = folder.join("probe");
-    fs::write(&path, [0]).and_then(|()| sync(&path)).and_then(|()| fs::remove_file(&path))
+    fs::write(&path, [0])
+        .and_then(|()| sync(&path))
+        .and_then(|()| fs::remove_file(&path))
 }
 
 fn parent_of(path: &Path) -> &Path {
-    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+    path.parent()
+        .filter(|parent| !parent.as_os_str().is_empty())
+        .unwrap_or(Path::new("."))
 }
 
 #[cfg(test)]

@@ -23,9 +23,15 @@ pub struct Span {
 
 impl Span {
     pub fn append(all: &mut Vec<u8>, bytes: &[u8]) -> Self {
-        let length = bytes.len().try_into().expect("the log takes no key of 4 GiB");
+        let length = bytes
+            .len()
+            .try_into()
+            .expect("the log takes no key of 4 GiB");
         all.extend_from_slice(bytes);
-        Self { start: all.len() - bytes.len(), length }
+        Self {
+            start: all.len() - bytes.len(),
+            length,
+        }
     }
 
     pub fn of(self, all: &[u8]) -> &[u8] {
@@ -50,7 +56,10 @@ impl Head {
         let (mut padded, length) = ([0; 16], key.len().min(12));
         padded[..length].copy_from_slice(&key[..length]);
         let number = u128::from_be_bytes(padded);
-        Self { first: (number >> 64) as u64, next: (number >> 32) as u32 }
+        Self {
+            first: (number >> 64) as u64,
+            next: (number >> 32) as u32,
+        }
     }
 }
 
@@ -62,7 +71,9 @@ struct Key {
 
 impl Key {
     fn compare(&self, other: &Self, bytes: &[u8]) -> Ordering {
-        self.head.cmp(&other.head).then_with(|| self.span.of(bytes).cmp(other.span.of(bytes)))
+        self.head
+            .cmp(&other.head)
+            .then_with(|| self.span.of(bytes).cmp(other.span.of(bytes)))
     }
 }
 
@@ -75,7 +86,10 @@ pub struct KeyOrder {
 impl KeyOrder {
     /// The key must be new.
     pub fn insert(&mut self, span: Span, bytes: &[u8]) {
-        self.keys.push(Key { head: Head::of(span.of(bytes)), span });
+        self.keys.push(Key {
+            head: Head::of(span.of(bytes)),
+            span,
+        });
         let last_run = start_of_last_run(self.keys.len());
         // The standard library's stable sort finds the runs that are there, and only merges them.
         self.keys[last_run..].sort_by(|a, b| a.compare(b, bytes));
@@ -85,14 +99,25 @@ impl KeyOrder {
         merged(self.runs(), bytes)
     }
 
-    pub fn range<'a>(&'a self, range: Range<&'a [u8]>, bytes: &'a [u8]) -> impl Iterator<Item = Span> {
+    pub fn range<'a>(
+        &'a self,
+        range: Range<&'a [u8]>,
+        bytes: &'a [u8],
+    ) -> impl Iterator<Item = Span> {
         let [from, until] = [range.start, range.end].map(|bound| {
             let head = Head::of(bound);
-            move |key: &Key| key.head.cmp(&head).then_with(|| key.span.of(bytes).cmp(bound)).is_lt()
+            move |key: &Key| {
+                key.head
+                    .cmp(&head)
+                    .then_with(|| key.span.of(bytes).cmp(bound))
+                    .is_lt()
+            }
         });
-        let runs = self
-            .runs()
-            .map(move |run| run[run.partition_point(from)..].iter().take_while(move |key| until(key)));
+        let runs = self.runs().map(move |run| {
+            run[run.partition_point(from)..]
+                .iter()
+                .take_while(move |key| until(key))
+        });
         merged(runs, bytes)
     }
 
@@ -115,7 +140,8 @@ fn merged<'a>(
     runs: impl Iterator<Item = impl IntoIterator<Item = &'a Key>>,
     bytes: &[u8],
 ) -> impl Iterator<Item = Span> {
-    runs.kmerge_by(|a, b| a.compare(b, bytes).is_lt()).map(|key| key.span)
+    runs.kmerge_by(|a, b| a.compare(b, bytes).is_lt())
+        .map(|key| key.span)
 }
 
 #[cfg(test)]
@@ -146,7 +172,9 @@ mod tests {
                 let mut bounds = [random_key(), random_key()];
                 bounds.sort();
                 let [from, until] = bounds;
-                let found = order.range(&from[..]..&until[..], &bytes).map(|key| key.of(&bytes));
+                let found = order
+                    .range(&from[..]..&until[..], &bytes)
+                    .map(|key| key.of(&bytes));
                 assert!(found.eq(model.range(from.clone()..until.clone())));
                 assert!(order.all(&bytes).map(|key| key.of(&bytes)).eq(&model));
             }

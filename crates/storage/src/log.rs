@@ -57,9 +57,16 @@ impl Log {
     pub fn create(folder: &Path, last_commit: u64) -> io::Result<()> {
         for _ in 0..2 {
             let path = folder.join(format!("commits-{:016x}.log", rand::random::<u64>()));
-            OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path)?;
+            OpenOptions::new()
+                .write(true)
+                .create_new(true)
+                .mode(0o600)
+                .open(&path)?;
             // An empty record, so that the log can tell if the tables fall behind it.
-            let header = Header { number: last_commit, flushed: last_commit };
+            let header = Header {
+                number: last_commit,
+                flushed: last_commit,
+            };
             LogFile::open(&path)?.write(0, header, iter::empty(), &mut Vec::new())?;
         }
         files::sync(folder)
@@ -68,9 +75,18 @@ impl Log {
     /// Goes on from a whole log, once every commit in it is in the tables.
     pub fn resume(contents: &Contents, last_commit: u64) -> io::Result<Self> {
         let [current, other] = [0, 1].map(|file| LogFile::open(&contents.files[file]));
-        let mut log =
-            Self { current: current?, other: other?, position: 0, last_commit, scratch: Vec::new() };
-        if contents.records.last().is_some_and(|newest| newest.file == 0) {
+        let mut log = Self {
+            current: current?,
+            other: other?,
+            position: 0,
+            last_commit,
+            scratch: Vec::new(),
+        };
+        if contents
+            .records
+            .last()
+            .is_some_and(|newest| newest.file == 0)
+        {
             log.switch_files();
         }
         Ok(log)
@@ -82,8 +98,13 @@ impl Log {
         changes: impl Iterator<Item = Change<'a>> + Clone,
         flushed: u64,
     ) -> io::Result<()> {
-        let header = Header { number: self.last_commit + 1, flushed };
-        self.position = self.current.write(self.position, header, changes, &mut self.scratch)?;
+        let header = Header {
+            number: self.last_commit + 1,
+            flushed,
+        };
+        self.position = self
+            .current
+            .write(self.position, header, changes, &mut self.scratch)?;
         self.last_commit += 1;
         Ok(())
     }
@@ -103,7 +124,15 @@ impl Log {
     /// empty record, as a new log has.
     pub fn blank(path: &Path, flushed: u64) -> io::Result<()> {
         let (mut file, mut scratch) = (LogFile::open(path)?, Vec::new());
-        file.write(0, Header { number: flushed, flushed }, iter::empty(), &mut scratch)?;
+        file.write(
+            0,
+            Header {
+                number: flushed,
+                flushed,
+            },
+            iter::empty(),
+            &mut scratch,
+        )?;
         for start in (PAGE..file.bytes).step_by(BLANKED_AT_ONCE) {
             let zeros = zeroed_pages(&mut scratch, BLANKED_AT_ONCE.min(file.bytes - start));
             file.file.write_all_at(zeros, start as u64)?;
@@ -146,7 +175,10 @@ struct LogFile {
 impl LogFile {
     fn open(path: &Path) -> io::Result<Self> {
         // Past the page cache, where the file system allows it: that saves a third of the cost.
-        let file = match OpenOptions::new().write(true).custom_flags(OFlags::DIRECT.bits() as i32).open(path)
+        let file = match OpenOptions::new()
+            .write(true)
+            .custom_flags(OFlags::DIRECT.bits() as i32)
+            .open(path)
         {
             Err(error) if error.kind() == ErrorKind::InvalidInput => {
                 OpenOptions::new().write(true).open(path)
@@ -156,7 +188,12 @@ impl LogFile {
         // Records will vouch for this size, which a crash in the middle of growing left unsynced.
         file.sync_data()?;
         let bytes = file.metadata()?.len() as usize / PAGE * PAGE;
-        Ok(Self { path: path.into(), file, salt: salt_of(path), bytes })
+        Ok(Self {
+            path: path.into(),
+            file,
+            salt: salt_of(path),
+            bytes,
+        })
     }
 
     /// Returns where the record ends.
@@ -172,7 +209,10 @@ impl LogFile {
             Change::Delete { key } => (DELETE, [key, &[]]),
             Change::DeleteRange { from, until } => (DELETE_RANGE, [from, until]),
         });
-        let length: usize = changes.clone().map(|(_, [first, second])| 9 + first.len() + second.len()).sum();
+        let length: usize = changes
+            .clone()
+            .map(|(_, [first, second])| 9 + first.len() + second.len())
+            .sum();
         let end = position + (HEADER_BYTES + length).next_multiple_of(PAGE);
         if end > self.bytes {
             self.grow(end + end.min(MAX_GROWTH_BYTES), scratch)?;
@@ -180,13 +220,23 @@ impl LogFile {
 
         let record = zeroed_pages(scratch, end - position);
         let mut out = &mut record[8..];
-        for field in [header.number, header.flushed, self.bytes as u64, length as u64] {
+        for field in [
+            header.number,
+            header.flushed,
+            self.bytes as u64,
+            length as u64,
+        ] {
             out.put_u64_le(field);
         }
         for (kind, strings) in changes {
             out.put_u8(kind);
             for string in strings {
-                out.put_u32_le(string.len().try_into().map_err(|_| ErrorKind::FileTooLarge)?);
+                out.put_u32_le(
+                    string
+                        .len()
+                        .try_into()
+                        .map_err(|_| ErrorKind::FileTooLarge)?,
+                );
                 out.put_slice(string);
             }
         }
@@ -200,7 +250,8 @@ impl LogFile {
 
     /// Writes real zeros: space that is merely reserved still costs a change of metadata on first use.
     fn grow(&mut self, bytes: usize, scratch: &mut Vec<u8>) -> io::Result<()> {
-        self.file.write_all_at(zeroed_pages(scratch, bytes - self.bytes), self.bytes as u64)?;
+        self.file
+            .write_all_at(zeroed_pages(scratch, bytes - self.bytes), self.bytes as u64)?;
         self.file.sync_data()?;
         self.bytes = bytes;
         Ok(())
@@ -221,7 +272,9 @@ fn salt_in(name: &str) -> Option<u64> {
 }
 
 fn salt_of(path: &Path) -> u64 {
-    path.file_name().and_then(|name| salt_in(name.to_str()?)).expect("logs are picked by their names")
+    path.file_name()
+        .and_then(|name| salt_in(name.to_str()?))
+        .expect("logs are picked by their names")
 }
 
 /// Every record that can be read in a folder, those left from earlier turns included.
@@ -255,7 +308,11 @@ impl Contents {
             }
         }
         records.sort_by_key(|record| record.number);
-        Ok(Self { files, records, cut_short })
+        Ok(Self {
+            files,
+            records,
+            cut_short,
+        })
     }
 
     /// The commits that tables holding everything up to `flushed` lack, or what is wrong with them.
@@ -270,8 +327,12 @@ impl Contents {
             ));
         }
         let records = &self.records[self.first_after(flushed)..];
-        match iter::zip(flushed + 1.., records).find(|(expected, record)| record.number != *expected) {
-            Some((missing, _)) => Err(format!("commit {missing} is unreadable, and later ones follow it")),
+        match iter::zip(flushed + 1.., records)
+            .find(|(expected, record)| record.number != *expected)
+        {
+            Some((missing, _)) => Err(format!(
+                "commit {missing} is unreadable, and later ones follow it"
+            )),
             None => Ok(records),
         }
     }
@@ -290,11 +351,16 @@ impl Contents {
     }
 
     fn known_flushed(&self) -> u64 {
-        self.records.iter().map(|record| record.flushed).max().unwrap_or(0)
+        self.records
+            .iter()
+            .map(|record| record.flushed)
+            .max()
+            .unwrap_or(0)
     }
 
     fn first_after(&self, number: u64) -> usize {
-        self.records.partition_point(|record| record.number <= number)
+        self.records
+            .partition_point(|record| record.number <= number)
     }
 }
 
@@ -322,12 +388,19 @@ impl Record {
             let kind = rest.try_get_u8().ok()?;
             let [first, second] = [(); 2].map(|()| {
                 let length = rest.get_u32_le() as usize;
-                rest.split_off(..length).expect("the record passed its checksum")
+                rest.split_off(..length)
+                    .expect("the record passed its checksum")
             });
             Some(match kind {
-                PUT => Change::Put { key: first, value: second },
+                PUT => Change::Put {
+                    key: first,
+                    value: second,
+                },
                 DELETE => Change::Delete { key: first },
-                DELETE_RANGE => Change::DeleteRange { from: first, until: second },
+                DELETE_RANGE => Change::DeleteRange {
+                    from: first,
+                    until: second,
+                },
                 _ => unreachable!("the record passed its checksum"),
             })
         })

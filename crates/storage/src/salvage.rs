@@ -35,7 +35,9 @@ pub fn open(folder: &Path, options: &Options, unflushed: &Unflushed) -> Result<E
     let damaged = aside(folder);
     if exists(folder)? {
         // Whoever gave the folder its name may have died before syncing that.
-        files::sync_name(folder).and_then(|()| files::remove_folder(&damaged)).map_err(failed)?;
+        files::sync_name(folder)
+            .and_then(|()| files::remove_folder(&damaged))
+            .map_err(failed)?;
         match Engine::open(folder, options, unflushed.last_commit) {
             Err(DiskError::Damaged(how)) => set_aside(folder, &how)?,
             opened => return opened,
@@ -66,7 +68,12 @@ fn aside(folder: &Path) -> PathBuf {
     folder.with_added_extension("damaged")
 }
 
-fn rebuild(damaged: &Path, folder: &Path, options: &Options, unflushed: &Unflushed) -> Result<(), DiskError> {
+fn rebuild(
+    damaged: &Path,
+    folder: &Path,
+    options: &Options,
+    unflushed: &Unflushed,
+) -> Result<(), DiskError> {
     Engine::create(folder, options, |tables| {
         let paths = files::list(damaged, |name| name.ends_with(".sst")).map_err(failed)?;
         check_room(damaged, &paths)?;
@@ -75,19 +82,32 @@ fn rebuild(damaged: &Path, folder: &Path, options: &Options, unflushed: &Unflush
         let log = Contents::read(damaged).map_err(failed)?;
         let records = log.worth_salvaging(flushed);
         let mut buffer = Buffer::default();
-        let changes = records.iter().flat_map(|record| record.changes()).chain(unflushed.changes.changes());
+        let changes = records
+            .iter()
+            .flat_map(|record| record.changes())
+            .chain(unflushed.changes.changes());
         changes.for_each(|change| buffer.apply(change));
         tables.flush(&buffer, None)?;
 
-        tracing::warn!(tables = paths.len(), commits = records.len(), "salvaged the disk");
-        Ok(Mark { last_commit: 0, salvaged: true })
+        tracing::warn!(
+            tables = paths.len(),
+            commits = records.len(),
+            "salvaged the disk"
+        );
+        Ok(Mark {
+            last_commit: 0,
+            salvaged: true,
+        })
     })
 }
 
 /// Saves filling the disk to the brim, again at each retry, only to find out.
 fn check_room(folder: &Path, tables: &[PathBuf]) -> Result<(), DiskError> {
-    let needed: u64 =
-        tables.iter().map(|path| Ok(path.metadata()?.len())).sum::<io::Result<_>>().map_err(failed)?;
+    let needed: u64 = tables
+        .iter()
+        .map(|path| Ok(path.metadata()?.len()))
+        .sum::<io::Result<_>>()
+        .map_err(failed)?;
     let disk = rustix::fs::statvfs(folder).map_err(|error| failed(error.into()))?;
     if disk.f_bavail * disk.f_frsize < needed {
         let mib = needed.div_ceil(1 << 20);
@@ -100,7 +120,11 @@ fn check_room(folder: &Path, tables: &[PathBuf]) -> Result<(), DiskError> {
 
 /// Copies the newest readable version of each key, and returns the last commit they say they hold.
 fn copy_tables(paths: &[PathBuf], tables: &Tables, options: &Options) -> Result<u64, DiskError> {
-    let sources: Vec<_> = paths.iter().map(|path| readable_entries(path)).try_collect().map_err(failed)?;
+    let sources: Vec<_> = paths
+        .iter()
+        .map(|path| readable_entries(path))
+        .try_collect()
+        .map_err(failed)?;
     let merged = sources.into_iter().kmerge_by(|a, b| match (a, b) {
         (Ok(a), Ok(b)) => (&a.key, Reverse(a.sequence)) < (&b.key, Reverse(b.sequence)),
         _ => a.is_err() && b.is_ok(),
@@ -109,12 +133,22 @@ fn copy_tables(paths: &[PathBuf], tables: &Tables, options: &Options) -> Result<
 
     let (mut buffer, mut mark) = (Buffer::default(), Mark::default());
     for entry in newest {
-        let Entry { key, value: Some(value), .. } = entry.map_err(failed)? else { continue };
+        let Entry {
+            key,
+            value: Some(value),
+            ..
+        } = entry.map_err(failed)?
+        else {
+            continue;
+        };
         if key == MARK_KEY {
             mark = Mark::decode(&value).unwrap_or_default();
             continue;
         }
-        buffer.apply(Change::Put { key: &key, value: &value });
+        buffer.apply(Change::Put {
+            key: &key,
+            value: &value,
+        });
         if buffer.bytes() >= options.write_buffer_bytes {
             tables.flush(&std::mem::take(&mut buffer), None)?;
         }
@@ -127,12 +161,21 @@ fn copy_tables(paths: &[PathBuf], tables: &Tables, options: &Options) -> Result<
 fn readable_entries(path: &Path) -> io::Result<impl Iterator<Item = io::Result<Entry>>> {
     let bytes = files::read(path)?;
     let join = |run: Range<usize>, next: Range<usize>| {
-        if next.end - run.start <= RUN_BYTES { Ok(run.start..next.end) } else { Err((run, next)) }
+        if next.end - run.start <= RUN_BYTES {
+            Ok(run.start..next.end)
+        } else {
+            Err((run, next))
+        }
     };
-    let runs: Vec<_> = Block::all_in(&bytes).map(|(place, _)| place).coalesce(join).collect();
+    let runs: Vec<_> = Block::all_in(&bytes)
+        .map(|(place, _)| place)
+        .coalesce(join)
+        .collect();
     let read = move |run| {
         let bytes = files::read_range(path, run)?;
-        Ok(Block::all_in(&bytes).flat_map(|(_, block)| block.entries()).collect_vec())
+        Ok(Block::all_in(&bytes)
+            .flat_map(|(_, block)| block.entries())
+            .collect_vec())
     };
     Ok(runs.into_iter().map(read).flatten_ok())
 }

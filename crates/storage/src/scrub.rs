@@ -41,8 +41,15 @@ enum Checked {
 impl Scrub {
     pub fn step(&mut self, tables: &Tables, budget_bytes: usize) -> Result<Scrubbed, DiskError> {
         if self.remaining.is_empty() {
-            self.remaining =
-                tables.files()?.into_iter().map(|(path, size)| Unchecked { path, size, from: 0 }).collect();
+            self.remaining = tables
+                .files()?
+                .into_iter()
+                .map(|(path, size)| Unchecked {
+                    path,
+                    size,
+                    from: 0,
+                })
+                .collect();
         }
         let mut done = 0;
         while let Some(mut file) = self.remaining.pop() {
@@ -53,27 +60,35 @@ impl Scrub {
             match checked {
                 Checked::Sound { bytes } => {
                     done += bytes;
-                    self.remaining.extend((file.from < file.size).then_some(file));
+                    self.remaining
+                        .extend((file.from < file.size).then_some(file));
                 }
                 // Compaction may have replaced it since the pass began.
                 Checked::Damaged if tables.files()?.iter().all(|(path, _)| *path != file.path) => {}
                 Checked::Damaged => {
                     let (path, from) = (file.path.display(), file.from);
-                    return Err(DiskError::Damaged(format!("{path} is missing, or bad after byte {from}")));
+                    return Err(DiskError::Damaged(format!(
+                        "{path} is missing, or bad after byte {from}"
+                    )));
                 }
             }
             if done >= budget_bytes {
                 break;
             }
         }
-        Ok(Scrubbed { bytes: done as u64, finished_pass: self.remaining.is_empty() })
+        Ok(Scrubbed {
+            bytes: done as u64,
+            finished_pass: self.remaining.is_empty(),
+        })
     }
 }
 
 impl Unchecked {
     /// Checks the blocks that fit in the budget, and at least one.
     fn check(&mut self, budget_bytes: usize) -> io::Result<Checked> {
-        let Some(end) = data_end(&self.path, self.size)? else { return Ok(Checked::Damaged) };
+        let Some(end) = data_end(&self.path, self.size)? else {
+            return Ok(Checked::Damaged);
+        };
         let (start, mut window) = (self.from, budget_bytes.max(2 * PAGE));
         while self.from == start && start < end {
             let until = end.min(start.saturating_add(window));

@@ -53,11 +53,22 @@ pub enum BackupError {
 
 impl Storage {
     /// Opens `dir`, which is created if it is missing and salvaged if it is damaged.
-    pub fn open(dir: impl AsRef<Path>, identity: Identity, options: Options) -> Result<Self, OpenError> {
+    pub fn open(
+        dir: impl AsRef<Path>,
+        identity: Identity,
+        options: Options,
+    ) -> Result<Self, OpenError> {
         let directory = Directory::claim(dir.as_ref(), &identity)?;
-        let storage =
-            Self(Arc::new(Shared { open: RwLock::default(), closed: Mutex::default(), options, directory }));
-        storage.reopen().map_err(|source| OpenError::Disk { dir: dir.as_ref().into(), source })?;
+        let storage = Self(Arc::new(Shared {
+            open: RwLock::default(),
+            closed: Mutex::default(),
+            options,
+            directory,
+        }));
+        storage.reopen().map_err(|source| OpenError::Disk {
+            dir: dir.as_ref().into(),
+            source,
+        })?;
         Ok(storage)
     }
 
@@ -79,7 +90,11 @@ impl Storage {
     fn read_ahead(&self, from: &[u8], until: &[u8], mut bytes: usize) -> Result<(), DiskError> {
         let mut count = |key: &[u8], value: &[u8]| {
             bytes = bytes.saturating_sub(key.len() + value.len());
-            if bytes == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            if bytes == 0 {
+                ControlFlow::Break(())
+            } else {
+                ControlFlow::Continue(())
+            }
         };
         self.guarded(|open| open.engine.tables().scan(from, until, &mut count).map(drop))
     }
@@ -108,7 +123,11 @@ impl Storage {
         }
         let engine = salvage::open(&folder, &self.0.options, &closed.unflushed)?;
         *closed = Closed::default();
-        *self.0.open.write() = Some(Open { engine, scrub: Mutex::default(), error: OnceLock::new() });
+        *self.0.open.write() = Some(Open {
+            engine,
+            scrub: Mutex::default(),
+            error: OnceLock::new(),
+        });
         Ok(())
     }
 
@@ -125,7 +144,9 @@ impl Storage {
     pub fn scrub(&self, budget_bytes: u64) -> Result<Scrubbed, DiskError> {
         self.guarded(|open| {
             open.engine.check_log()?;
-            open.scrub.lock().step(open.engine.tables(), budget_bytes as usize)
+            open.scrub
+                .lock()
+                .step(open.engine.tables(), budget_bytes as usize)
         })
     }
 
@@ -139,7 +160,10 @@ impl Storage {
             return Err(BackupError::Exists(dir.into()));
         }
         let copy = |open: &Open| {
-            build_folder(dir, |dir| open.engine.copy_to(&self.0.directory.replicate(dir).map_err(failed)?))
+            build_folder(dir, |dir| {
+                open.engine
+                    .copy_to(&self.0.directory.replicate(dir).map_err(failed)?)
+            })
         };
         // Trouble at the destination is no reason to stop using this disk.
         Ok(self.guarded(|open| Ok(copy(open)))??)
@@ -147,7 +171,8 @@ impl Storage {
 
     /// All zero while the disk is unusable.
     pub fn stats(&self) -> Stats {
-        self.guarded(|open| Ok(open.engine.stats())).unwrap_or_default()
+        self.guarded(|open| Ok(open.engine.stats()))
+            .unwrap_or_default()
     }
 
     fn guarded<T>(&self, work: impl FnOnce(&Open) -> Result<T, DiskError>) -> Result<T, DiskError> {
@@ -160,7 +185,10 @@ impl Storage {
         work(open).inspect_err(|error| _ = open.error.set(error.clone()))
     }
 
-    fn try_guarded<T>(&self, work: impl FnOnce(&Engine) -> Result<T, TryError>) -> Result<T, TryError> {
+    fn try_guarded<T>(
+        &self,
+        work: impl FnOnce(&Engine) -> Result<T, TryError>,
+    ) -> Result<T, TryError> {
         self.guarded(|open| match work(&open.engine) {
             Err(TryError::Disk(error)) => Err(error),
             outcome => Ok(outcome),
@@ -186,6 +214,10 @@ impl Disk for Storage {
     }
 
     fn is_salvaged(&self) -> bool {
-        self.0.open.read_recursive().as_ref().is_some_and(|open| open.engine.is_salvaged())
+        self.0
+            .open
+            .read_recursive()
+            .as_ref()
+            .is_some_and(|open| open.engine.is_salvaged())
     }
 }

@@ -60,15 +60,20 @@ impl<'a> Block<'a> {
         // Plain contents begin with a zero, the first key's shared length; LZ4's with their size.
         if *bytes.first()? == 0 {
             let contents = verified(bytes, data_length(bytes)?, PLAIN)?;
-            return Some(Self { contents: contents.into(), bytes: contents.len() + TRAILER_BYTES });
+            return Some(Self {
+                contents: contents.into(),
+                bytes: contents.len() + TRAILER_BYTES,
+            });
         }
         let mut stream = bytes;
         let size = varint(&mut stream)?;
         let stream_length = lz4_length(stream, size)?;
         let stored = verified(bytes, bytes.len() - stream.len() + stream_length, LZ4)?;
         let contents = lz4_flex::decompress(&stream[..stream_length], size).ok()?;
-        (data_length(&contents)? == size)
-            .then(|| Self { contents: contents.into(), bytes: stored.len() + TRAILER_BYTES })
+        (data_length(&contents)? == size).then(|| Self {
+            contents: contents.into(),
+            bytes: stored.len() + TRAILER_BYTES,
+        })
     }
 
     /// Every whole data block in `bytes`, with its place.
@@ -93,7 +98,11 @@ impl<'a> Block<'a> {
         walk(&self.contents, |key, value| {
             let (key, suffix) = key.split_last_chunk()?;
             let value = (suffix[0] == PUT).then(|| value.to_vec());
-            entries.push(Entry { key: key.to_vec(), sequence: u64::from_le_bytes(*suffix) >> 8, value });
+            entries.push(Entry {
+                key: key.to_vec(),
+                sequence: u64::from_le_bytes(*suffix) >> 8,
+                value,
+            });
             Some(())
         });
         entries
@@ -103,19 +112,29 @@ impl<'a> Block<'a> {
 /// Where the data blocks of a file of `size` bytes end. `None` if the blocks that say so are bad.
 pub fn data_end(path: &Path, size: usize) -> io::Result<Option<usize>> {
     let field = |handle: Option<&[u8]>, name: &[u8]| -> io::Result<Option<Vec<u8>>> {
-        let Some(place) = handle.and_then(block_place).filter(|place| place.end <= size) else {
+        let Some(place) = handle
+            .and_then(block_place)
+            .filter(|place| place.end <= size)
+        else {
             return Ok(None);
         };
         let block = files::read_range(path, place.clone())?;
         let mut found = None;
-        walk(verified(&block, place.len() - TRAILER_BYTES, PLAIN).unwrap_or_default(), |key, value| {
-            found = found.take().or_else(|| (key == name).then(|| value.to_vec()));
-            Some(())
-        });
+        walk(
+            verified(&block, place.len() - TRAILER_BYTES, PLAIN).unwrap_or_default(),
+            |key, value| {
+                found = found
+                    .take()
+                    .or_else(|| (key == name).then(|| value.to_vec()));
+                Some(())
+            },
+        );
         Ok(found)
     };
     let footer = files::read_range(path, size.saturating_sub(FOOTER_BYTES)..size)?;
-    let meta_index = footer.strip_prefix(&[XXH3]).filter(|_| footer.len() == FOOTER_BYTES);
+    let meta_index = footer
+        .strip_prefix(&[XXH3])
+        .filter(|_| footer.len() == FOOTER_BYTES);
     let properties = field(meta_index, b"rocksdb.properties")?;
     let data_size = field(properties.as_deref(), b"rocksdb.data.size")?;
     Ok(data_size.and_then(|bytes| varint(&mut &bytes[..])))
@@ -139,9 +158,15 @@ fn walk(mut bytes: &[u8], mut visit: impl FnMut(&[u8], &[u8]) -> Option<()>) -> 
     let mut key = Vec::new();
     // The first restart offset is zero, and no entry starts with four zeros.
     while !bytes.starts_with(&[0; 4]) {
-        let (shared, unshared, value_length) =
-            (varint(&mut bytes)?, varint(&mut bytes)?, varint(&mut bytes)?);
-        let (rest_of_key, value) = (bytes.split_off(..unshared)?, bytes.split_off(..value_length)?);
+        let (shared, unshared, value_length) = (
+            varint(&mut bytes)?,
+            varint(&mut bytes)?,
+            varint(&mut bytes)?,
+        );
+        let (rest_of_key, value) = (
+            bytes.split_off(..unshared)?,
+            bytes.split_off(..value_length)?,
+        );
         key.truncate(key.get(..shared)?.len());
         key.extend_from_slice(rest_of_key);
         visit(&key, value)?;
@@ -169,7 +194,9 @@ fn data_length(bytes: &[u8]) -> Option<usize> {
         return Some(start_of_rest + 4);
     }
     // A hash index has a bucket of one byte for each key, and up to as many spare.
-    (count..=2 * count).find(hash_index_ends).map(|buckets| start_of_rest + buckets + 2 + 4)
+    (count..=2 * count)
+        .find(hash_index_ends)
+        .map(|buckets| start_of_rest + buckets + 2 + 4)
 }
 
 /// The length of the LZ4 stream that `bytes` start with, given the size of what it holds.
@@ -190,7 +217,9 @@ fn lz4_length(bytes: &[u8], size: usize) -> Option<usize> {
         if produced >= size {
             return (produced == size).then_some(bytes.len() - rest.len());
         }
-        rest.try_get_u16_le().ok().filter(|&distance| (1..=produced).contains(&distance.into()))?;
+        rest.try_get_u16_le()
+            .ok()
+            .filter(|&distance| (1..=produced).contains(&distance.into()))?;
         produced += run(&mut rest, token & 15)? + 4;
     }
 }
@@ -198,5 +227,11 @@ fn lz4_length(bytes: &[u8], size: usize) -> Option<usize> {
 /// Up to 42 bits, which is more than any length or offset here needs.
 fn varint(bytes: &mut &[u8]) -> Option<usize> {
     let length = bytes.iter().take(6).position(|byte| byte & 0x80 == 0)? + 1;
-    Some(bytes.split_off(..length)?.iter().rev().fold(0, |value, byte| value << 7 | usize::from(byte & 0x7f)))
+    Some(
+        bytes
+            .split_off(..length)?
+            .iter()
+            .rev()
+            .fold(0, |value, byte| value << 7 | usize::from(byte & 0x7f)),
+    )
 }

@@ -10,8 +10,9 @@ use bytes::Bytes;
 use cartwheel_disk::{DiskError, TryError, Visitor};
 use rocksdb::checkpoint::Checkpoint;
 use rocksdb::{
-    BlockBasedOptions, Cache, ChecksumType, DB, DBCompressionType, DataBlockIndexType, Env, ErrorKind,
-    IngestExternalFileOptions, LogLevel, ReadOptions, ReadTier, SstFileWriter, WriteBatch,
+    BlockBasedOptions, Cache, ChecksumType, DB, DBCompressionType, DataBlockIndexType, Env,
+    ErrorKind, IngestExternalFileOptions, LogLevel, ReadOptions, ReadTier, SstFileWriter,
+    WriteBatch,
 };
 
 use crate::buffer::{Buffer, Change, Scanned};
@@ -44,8 +45,13 @@ impl Mark {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (last_commit, &[salvaged]) = bytes.split_first_chunk()? else { return None };
-        Some(Self { last_commit: u64::from_le_bytes(*last_commit), salvaged: salvaged != 0 })
+        let (last_commit, &[salvaged]) = bytes.split_first_chunk()? else {
+            return None;
+        };
+        Some(Self {
+            last_commit: u64::from_le_bytes(*last_commit),
+            salvaged: salvaged != 0,
+        })
     }
 }
 
@@ -89,20 +95,30 @@ impl Tables {
 
     /// Filters are in memory, so this answers for nearly every absent key.
     pub fn try_get(&self, key: &[u8]) -> Result<Option<Bytes>, TryError> {
-        self.get_with(&self.never_waiting, key).map_err(classify_try)
+        self.get_with(&self.never_waiting, key)
+            .map_err(classify_try)
     }
 
     pub fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Scanned {
-        self.scan_with(ReadOptions::default(), from, until, visit).map_err(classify)
+        self.scan_with(ReadOptions::default(), from, until, visit)
+            .map_err(classify)
     }
 
-    pub fn try_scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Scanned<TryError> {
-        self.scan_with(never_waiting(), from, until, visit).map_err(classify_try)
+    pub fn try_scan(
+        &self,
+        from: &[u8],
+        until: &[u8],
+        visit: &mut Visitor<'_>,
+    ) -> Scanned<TryError> {
+        self.scan_with(never_waiting(), from, until, visit)
+            .map_err(classify_try)
     }
 
     fn get_with(&self, options: &ReadOptions, key: &[u8]) -> Result<Option<Bytes>, rocksdb::Error> {
         let value = self.db.get_pinned_opt(key, options)?;
-        Ok(value.filter(|_| key != MARK_KEY).map(|value| Bytes::copy_from_slice(&value)))
+        Ok(value
+            .filter(|_| key != MARK_KEY)
+            .map(|value| Bytes::copy_from_slice(&value)))
     }
 
     fn scan_with(
@@ -129,7 +145,9 @@ impl Tables {
     pub fn load_indexes(&self, is_closing: &AtomicBool) {
         let files = self.db.live_files().unwrap_or_default();
         for file in files.iter().take_while(|_| !is_closing.load(Relaxed)) {
-            self.db.raw_iterator().seek(file.start_key.as_deref().unwrap_or_default());
+            self.db
+                .raw_iterator()
+                .seek(file.start_key.as_deref().unwrap_or_default());
         }
     }
 
@@ -149,19 +167,32 @@ impl Tables {
         if let Some(mark) = mark {
             batch.put(MARK_KEY, mark.encode());
         }
-        self.db.write_without_wal(batch).and_then(|()| self.db.flush()).map_err(classify)
+        self.db
+            .write_without_wal(batch)
+            .and_then(|()| self.db.flush())
+            .map_err(classify)
     }
 
     /// Adds a finished table, at the oldest level where it overlaps nothing.
     pub fn import(&self, entries: &[(Bytes, Bytes)], options: &Options) -> Result<(), DiskError> {
-        let (tuning, path) =
-            (tuning(options)?, self.db.path().join(format!("{}.import", rand::random::<u64>())));
-        let (mut table, mut by_moving) =
-            (SstFileWriter::create(&tuning), IngestExternalFileOptions::default());
+        let (tuning, path) = (
+            tuning(options)?,
+            self.db
+                .path()
+                .join(format!("{}.import", rand::random::<u64>())),
+        );
+        let (mut table, mut by_moving) = (
+            SstFileWriter::create(&tuning),
+            IngestExternalFileOptions::default(),
+        );
         by_moving.set_move_files(true);
         table
             .open(&path)
-            .and_then(|()| entries.iter().try_for_each(|(key, value)| table.put(key, value)))
+            .and_then(|()| {
+                entries
+                    .iter()
+                    .try_for_each(|(key, value)| table.put(key, value))
+            })
             .and_then(|()| table.finish())
             .and_then(|()| self.db.ingest_external_file_opts(&by_moving, vec![&path]))
             .map_err(classify)
@@ -173,7 +204,9 @@ impl Tables {
     pub fn wait_for_compaction(&self) -> Result<(), DiskError> {
         while self.property("rocksdb.num-files-at-level0") >= MAX_UNCOMPACTED_TABLES {
             if self.property("rocksdb.background-errors") > 0 {
-                return Err(DiskError::Failed("compaction keeps failing: is the disk full?".into()));
+                return Err(DiskError::Failed(
+                    "compaction keeps failing: is the disk full?".into(),
+                ));
             }
             thread::sleep(Duration::from_millis(10));
         }
@@ -192,19 +225,30 @@ impl Tables {
         let files = self.db.live_files().map_err(classify)?;
         Ok(files
             .iter()
-            .map(|file| (self.db.path().join(file.name.trim_start_matches('/')), file.size))
+            .map(|file| {
+                (
+                    self.db.path().join(file.name.trim_start_matches('/')),
+                    file.size,
+                )
+            })
             .collect())
     }
 
     pub fn property(&self, name: &str) -> u64 {
-        self.db.property_value(name).ok().flatten().and_then(|value| value.parse().ok()).unwrap_or(0)
+        self.db
+            .property_value(name)
+            .ok()
+            .flatten()
+            .and_then(|value| value.parse().ok())
+            .unwrap_or(0)
     }
 }
 
 /// Makes the calling thread, and those it starts, give way to requests.
 pub fn give_way() {
     // Linux keeps a niceness for each thread. A refusal only means that we are nicer already.
-    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), BACKGROUND_NICENESS);
+    let _ =
+        rustix::process::setpriority_process(Some(rustix::thread::gettid()), BACKGROUND_NICENESS);
 }
 
 /// `journal/storage-engine.md` has the measurements behind these.
@@ -291,7 +335,11 @@ fn never_waiting() -> ReadOptions {
 }
 
 fn classify_try(error: rocksdb::Error) -> TryError {
-    if error.kind() == ErrorKind::Incomplete { TryError::WouldWait } else { classify(error).into() }
+    if error.kind() == ErrorKind::Incomplete {
+        TryError::WouldWait
+    } else {
+        classify(error).into()
+    }
 }
 
 fn classify(error: rocksdb::Error) -> DiskError {
@@ -302,8 +350,14 @@ fn classify(error: rocksdb::Error) -> DiskError {
         | ErrorKind::NotFound
         | ErrorKind::InvalidArgument
         | ErrorKind::NotSupported => true,
-        ErrorKind::IOError => says("No such file") || says("While pread") && says("Input/output error"),
+        ErrorKind::IOError => {
+            says("No such file") || says("While pread") && says("Input/output error")
+        }
         _ => false,
     };
-    if damaged { DiskError::Damaged(error.into_string()) } else { DiskError::Failed(error.into_string()) }
+    if damaged {
+        DiskError::Damaged(error.into_string())
+    } else {
+        DiskError::Failed(error.into_string())
+    }
 }

@@ -17,22 +17,38 @@ const WARM_UP_TURNS: usize = 1000;
 const TURNS: usize = 2000;
 
 fn main() {
-    let numbers: Vec<usize> = std::env::args().skip(1).filter_map(|arg| arg.parse().ok()).collect();
+    let numbers: Vec<usize> = std::env::args()
+        .skip(1)
+        .filter_map(|arg| arg.parse().ok())
+        .collect();
     let [nodes, per_turn] = numbers[..] else {
         return eprintln!("usage: message_cost NODES MESSAGES_PER_TURN");
     };
-    for (carrier, traffic) in [("datagram", Traffic::Request), ("stream", Traffic::Background)] {
-        let sockets: Vec<_> =
-            (0..nodes).map(|_| Sockets::bind(([127, 0, 0, 1], 0).into()).unwrap()).collect();
+    for (carrier, traffic) in [
+        ("datagram", Traffic::Request),
+        ("stream", Traffic::Background),
+    ] {
+        let sockets: Vec<_> = (0..nodes)
+            .map(|_| Sockets::bind(([127, 0, 0, 1], 0).into()).unwrap())
+            .collect();
         let addrs: Vec<_> = sockets.iter().map(Sockets::addr).collect();
         let spawn = |(me, sockets)| {
             let addrs = addrs.clone();
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+            let runtime = tokio::runtime::Builder::new_current_thread()
+                .enable_all()
+                .build()
+                .unwrap();
             thread::spawn(move || runtime.block_on(node(me, sockets, addrs, traffic, per_turn)))
         };
         let threads: Vec<_> = sockets.into_iter().enumerate().map(spawn).collect();
-        let cpu: Duration = threads.into_iter().map(|thread| thread.join().unwrap()).sum();
-        print!("{carrier}: {:.0} ns a message.  ", cpu.as_nanos() as f64 / (nodes * per_turn * TURNS) as f64);
+        let cpu: Duration = threads
+            .into_iter()
+            .map(|thread| thread.join().unwrap())
+            .sum();
+        print!(
+            "{carrier}: {:.0} ns a message.  ",
+            cpu.as_nanos() as f64 / (nodes * per_turn * TURNS) as f64
+        );
     }
     println!();
 }
@@ -45,7 +61,11 @@ async fn node(
     per_turn: usize,
 ) -> Duration {
     let operator = AdmissionKey([2; 32]);
-    let card = |index: usize| Card { name: (index + 1).to_string(), dc: String::new(), addr: addrs[index] };
+    let card = |index: usize| Card {
+        name: (index + 1).to_string(),
+        dc: String::new(),
+        addr: addrs[index],
+    };
     let settings = Settings {
         cluster_id: "shop".into(),
         wire: cartwheel_transport::WireVersion::only(1),
@@ -66,13 +86,20 @@ async fn node(
         }
         for _ in 0..per_turn {
             let peer = (me + rand::random_range(1..addrs.len())) % addrs.len();
-            peers.send(To::Member(peer as u64 + 1), traffic, &[7; 200][..rand::random_range(30..200)]);
+            peers.send(
+                To::Member(peer as u64 + 1),
+                traffic,
+                &[7; 200][..rand::random_range(30..200)],
+            );
         }
         peers.flush();
         tokio::task::yield_now().await;
         thread::sleep(Duration::from_millis(1));
         tokio::task::yield_now().await;
-        while poll_fn(|cx| Poll::Ready(peers.poll_receive(cx, |_| {}))).await.is_ready() {}
+        while poll_fn(|cx| Poll::Ready(peers.poll_receive(cx, |_| {})))
+            .await
+            .is_ready()
+        {}
     }
     cpu() - start
 }

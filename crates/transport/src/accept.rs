@@ -28,7 +28,9 @@ pub(crate) async fn run(listener: TcpListener, arrivals: mpsc::Sender<Arrival>) 
         match accepted {
             Ok((socket, from)) => {
                 silent.retain(|task| !task.is_finished());
-                silent.push_back(tokio::spawn(read_preamble(socket, from, arrivals.clone())).abort_handle());
+                silent.push_back(
+                    tokio::spawn(read_preamble(socket, from, arrivals.clone())).abort_handle(),
+                );
                 let excess = silent.len().saturating_sub(MAX_SILENT_CONNECTIONS);
                 silent.drain(..excess).for_each(|oldest| oldest.abort());
             }
@@ -44,6 +46,12 @@ pub(crate) async fn run(listener: TcpListener, arrivals: mpsc::Sender<Arrival>) 
 async fn read_preamble(mut socket: TcpStream, from: SocketAddr, arrivals: mpsc::Sender<Arrival>) {
     let mut preamble = Preamble([0; _]);
     if let Ok(Ok(_)) = timeout(PATIENCE, socket.read_exact(&mut preamble.0)).await {
-        _ = arrivals.send(Arrival::Connection { socket, from, preamble }).await;
+        _ = arrivals
+            .send(Arrival::Connection {
+                socket,
+                from,
+                preamble,
+            })
+            .await;
     }
 }

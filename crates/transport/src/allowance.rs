@@ -14,7 +14,11 @@ pub(crate) struct Allowance {
 
 impl Allowance {
     pub fn new(interval: Duration, burst: u32) -> Self {
-        Self { interval, burst, paid: Instant::now() }
+        Self {
+            interval,
+            burst,
+            paid: Instant::now(),
+        }
     }
 
     pub fn take(&mut self, now: Instant) -> bool {
@@ -27,6 +31,8 @@ impl Allowance {
 
     /// A time by which [`Self::take`] succeeds again.
     pub fn refilled(&self) -> Instant {
-        self.paid.checked_sub(self.interval * (self.burst - 1)).unwrap_or(self.paid)
+        self.paid
+            .checked_sub(self.interval * (self.burst - 1))
+            .unwrap_or(self.paid)
     }
 }

@@ -135,7 +135,9 @@ impl Control {
             cluster_id: cluster_id.to_owned(),
             cluster_keys: watch::Sender::default(),
             links: watch::Sender::default(),
-            sent: destinations.map(|dc| (dc.to_owned(), Default::default())).collect(),
+            sent: destinations
+                .map(|dc| (dc.to_owned(), Default::default()))
+                .collect(),
             dropped: Default::default(),
             gauges: Default::default(),
             handshakes: Default::default(),
@@ -155,7 +157,9 @@ impl Control {
     /// secret which is no longer listed is reset.
     pub fn set_secrets(&self, secrets: &[[u8; 32]]) {
         assert!(!secrets.is_empty(), "a cluster has a secret");
-        let keys = secrets.iter().map(|secret| ClusterKey::new(&self.0.cluster_id, secret));
+        let keys = secrets
+            .iter()
+            .map(|secret| ClusterKey::new(&self.0.cluster_id, secret));
         self.0.cluster_keys.send_replace(keys.collect());
     }
 
@@ -172,12 +176,15 @@ impl Control {
 
     pub fn sent(&self) -> impl Iterator<Item = Sent<'_>> {
         self.0.sent.iter().flat_map(|(dc, tallies)| {
-            CLASSES.into_iter().zip(tallies).map(|(traffic, Tally { bytes, packets })| Sent {
-                traffic,
-                dc,
-                bytes: bytes.load(Relaxed),
-                packets: packets.load(Relaxed),
-            })
+            CLASSES
+                .into_iter()
+                .zip(tallies)
+                .map(|(traffic, Tally { bytes, packets })| Sent {
+                    traffic,
+                    dc,
+                    bytes: bytes.load(Relaxed),
+                    packets: packets.load(Relaxed),
+                })
         })
     }
 
@@ -240,10 +247,20 @@ impl Control {
 
     /// The index that [`Self::count_sent`] takes for a data center.
     pub(crate) fn destination(&self, dc: &str) -> usize {
-        self.0.sent.iter().position(|(name, _)| name == dc).unwrap_or(self.0.sent.len() - 1)
+        self.0
+            .sent
+            .iter()
+            .position(|(name, _)| name == dc)
+            .unwrap_or(self.0.sent.len() - 1)
     }
 
-    pub(crate) fn count_sent(&self, destination: usize, traffic: Traffic, bytes: usize, packets: usize) {
+    pub(crate) fn count_sent(
+        &self,
+        destination: usize,
+        traffic: Traffic,
+        bytes: usize,
+        packets: usize,
+    ) {
         let tally = &self.0.sent[destination].1[traffic as usize];
         tally.bytes.fetch_add(bytes as u64, Relaxed);
         tally.packets.fetch_add(packets as u64, Relaxed);
@@ -263,7 +280,11 @@ impl Control {
 
     pub(crate) fn share(&self, gauge: Gauge, amount: usize) -> Share {
         self.0.gauges[gauge as usize].fetch_add(amount, Relaxed);
-        Share { control: self.clone(), gauge, amount }
+        Share {
+            control: self.clone(),
+            gauge,
+            amount,
+        }
     }
 
     pub(crate) fn count_narrowing(&self, peer: SocketAddr, limit: usize) {

@@ -59,7 +59,10 @@ pub enum Refusal {
     #[error("it has another cluster file")]
     NotOurs,
     #[error("it has {theirs}, but this node has {ours}")]
-    OtherVersion { theirs: WireVersion, ours: WireVersion },
+    OtherVersion {
+        theirs: WireVersion,
+        ours: WireVersion,
+    },
     #[error("its credential was not signed by this cluster's admission key")]
     NotAdmitted,
     #[error("its credential is for another private key")]
@@ -74,17 +77,31 @@ impl AdmissionKey {
     }
 
     pub fn public(&self) -> AdmissionPublicKey {
-        AdmissionPublicKey(self.pair().public_key().as_ref().try_into().expect("a public key is 32 bytes"))
+        AdmissionPublicKey(
+            self.pair()
+                .public_key()
+                .as_ref()
+                .try_into()
+                .expect("a public key is 32 bytes"),
+        )
     }
 
     /// Makes a new key pair for a node, and signs its credential.
     pub fn admit(&self, name: &str, dc: &str, issued: u64) -> NodeKey {
         let private_key = random_bytes();
         let public_key = public_half(&private_key);
-        let mut credential =
-            Credential { name: name.into(), dc: dc.into(), public_key, issued, signature: Vec::new() };
+        let mut credential = Credential {
+            name: name.into(),
+            dc: dc.into(),
+            public_key,
+            issued,
+            signature: Vec::new(),
+        };
         credential.signature = self.pair().sign(&credential.statement()).as_ref().to_vec();
-        NodeKey { private_key, credential }
+        NodeKey {
+            private_key,
+            credential,
+        }
     }
 
     fn pair(&self) -> Ed25519KeyPair {
@@ -94,8 +111,14 @@ impl AdmissionKey {
 
 impl NodeKey {
     /// Whether peers will let the holder of this key speak as `name` in `dc`.
-    pub fn check(&self, admission: AdmissionPublicKey, name: &str, dc: &str) -> Result<(), Refusal> {
-        self.credential.check(admission, &public_half(&self.private_key), name, dc)
+    pub fn check(
+        &self,
+        admission: AdmissionPublicKey,
+        name: &str,
+        dc: &str,
+    ) -> Result<(), Refusal> {
+        self.credential
+            .check(admission, &public_half(&self.private_key), name, dc)
     }
 }
 
@@ -109,37 +132,59 @@ impl Credential {
         dc: &str,
     ) -> Result<(), Refusal> {
         let verifier = UnparsedPublicKey::new(&ED25519, admission.0);
-        verifier.verify(&self.statement(), &self.signature).map_err(|_| Refusal::NotAdmitted)?;
+        verifier
+            .verify(&self.statement(), &self.signature)
+            .map_err(|_| Refusal::NotAdmitted)?;
         if public_key != self.public_key {
             return Err(Refusal::OtherKey);
         }
         if dc != self.dc || !name.strip_prefix(&self.name).is_some_and(is_allowed_suffix) {
-            return Err(Refusal::OtherName { name: self.name.clone(), dc: self.dc.clone() });
+            return Err(Refusal::OtherName {
+                name: self.name.clone(),
+                dc: self.dc.clone(),
+            });
         }
         Ok(())
     }
 
     pub(crate) fn revoked_by(&self, until: u64) -> Option<Revocation> {
-        (self.issued <= until).then_some(Revocation { issued: self.issued, until })
+        (self.issued <= until).then_some(Revocation {
+            issued: self.issued,
+            until,
+        })
     }
 
     /// The bytes that are signed.
     fn statement(&self) -> Vec<u8> {
-        let fields = ("cartwheel 2027 credential", &self.name, &self.dc, self.public_key, self.issued);
+        let fields = (
+            "cartwheel 2027 credential",
+            &self.name,
+            &self.dc,
+            self.public_key,
+            self.issued,
+        );
         postcard::to_stdvec(&fields).expect("a vector takes any fields")
     }
 }
 
 /// A process that has been replaced hands over its rows as `NAME~xxxxxxxx`, with eight hexadecimal digits.
 fn is_allowed_suffix(suffix: &str) -> bool {
-    let is_number = |digits: &str| digits.len() == 8 && digits.bytes().all(|digit| digit.is_ascii_hexdigit());
+    let is_number =
+        |digits: &str| digits.len() == 8 && digits.bytes().all(|digit| digit.is_ascii_hexdigit());
     suffix.is_empty() || suffix.strip_prefix('~').is_some_and(is_number)
 }
 
 fn public_half(private_key: &[u8; 32]) -> [u8; 32] {
-    let public_key = PrivateKey::from_private_key(&X25519, private_key).map(|key| key.compute_public_key());
-    let public_key = public_key.ok().and_then(Result::ok).expect("any 32 bytes are a key");
-    public_key.as_ref().try_into().expect("a public key is 32 bytes")
+    let public_key =
+        PrivateKey::from_private_key(&X25519, private_key).map(|key| key.compute_public_key());
+    let public_key = public_key
+        .ok()
+        .and_then(Result::ok)
+        .expect("any 32 bytes are a key");
+    public_key
+        .as_ref()
+        .try_into()
+        .expect("a public key is 32 bytes")
 }
 
 #[cfg(test)]
@@ -152,14 +197,31 @@ mod tests {
         let key = operator.admit("east-1", "east", 7);
         let admits = |name, dc| key.check(operator.public(), name, dc).is_ok();
         assert!(admits("east-1", "east") && admits("east-1~0badcafe", "east"));
-        for name in ["east-2", "east-10", "east-", "east-1~", "east-1~0badcafe0", "east-1~east-two"] {
+        for name in [
+            "east-2",
+            "east-10",
+            "east-",
+            "east-1~",
+            "east-1~0badcafe0",
+            "east-1~east-two",
+        ] {
             assert!(!admits(name, "east"), "{name}");
         }
         assert!(!admits("east-1", "west"));
 
-        let check = |key: NodeKey| key.check(operator.public(), &key.credential.name, &key.credential.dc);
-        assert_eq!(check(NodeKey { private_key: random_bytes(), ..key.clone() }), Err(Refusal::OtherKey));
-        assert_eq!(check(AdmissionKey::generate().admit("east-1", "east", 7)), Err(Refusal::NotAdmitted));
+        let check =
+            |key: NodeKey| key.check(operator.public(), &key.credential.name, &key.credential.dc);
+        assert_eq!(
+            check(NodeKey {
+                private_key: random_bytes(),
+                ..key.clone()
+            }),
+            Err(Refusal::OtherKey)
+        );
+        assert_eq!(
+            check(AdmissionKey::generate().admit("east-1", "east", 7)),
+            Err(Refusal::NotAdmitted)
+        );
         let edits: [fn(&mut Credential); 4] = [
             |it| it.name = "east-2".into(),
             |it| it.dc = "west".into(),

@@ -57,7 +57,9 @@ pub(crate) fn is_small(traffic: Traffic, message: &[u8]) -> bool {
 
 impl Queue {
     fn pop_if(&mut self, is_unwanted: impl FnOnce(&Waiting, usize) -> bool) -> Option<Waiting> {
-        let first = self.messages.pop_front_if(|first| is_unwanted(first, self.bytes))?;
+        let first = self
+            .messages
+            .pop_front_if(|first| is_unwanted(first, self.bytes))?;
         self.bytes -= first.share.amount();
         Some(first)
     }
@@ -75,12 +77,28 @@ impl Dial {
         }
     }
 
-    pub fn push(&mut self, receiver: Option<u64>, traffic: Traffic, message: &[u8], control: &Control) {
-        let queue = if is_small(traffic, message) { &mut self.small } else { &mut self.large };
+    pub fn push(
+        &mut self,
+        receiver: Option<u64>,
+        traffic: Traffic,
+        message: &[u8],
+        control: &Control,
+    ) {
+        let queue = if is_small(traffic, message) {
+            &mut self.small
+        } else {
+            &mut self.large
+        };
         let share = control.share(Gauge::QueuedBytes, BOOKKEEPING_BYTES + message.len());
         queue.bytes += share.amount();
         let (message, since) = (message.to_vec(), Instant::now());
-        queue.messages.push_back(Waiting { receiver, traffic, message, since, share });
+        queue.messages.push_back(Waiting {
+            receiver,
+            traffic,
+            message,
+            since,
+            share,
+        });
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -95,11 +113,19 @@ impl Dial {
                 all || now - first.since > longest_wait || bytes - first.share.amount() > most_bytes
             }
         };
-        while self.small.pop_if(is_over(LONGEST_SMALL_WAIT, MAX_SMALL_BYTES)).is_some() {
+        while self
+            .small
+            .pop_if(is_over(LONGEST_SMALL_WAIT, MAX_SMALL_BYTES))
+            .is_some()
+        {
             control.count_dropped(Dropped::Unreachable);
         }
         // A message of any size may follow a backlog that is not yet full.
-        let newest_bytes = self.large.messages.back().map_or(0, |last| last.share.amount());
+        let newest_bytes = self
+            .large
+            .messages
+            .back()
+            .map_or(0, |last| last.share.amount());
         let is_over = is_over(patience(self.round_trip), MAX_BACKLOG_BYTES + newest_bytes);
         while let Some(waiting) = self.large.pop_if(is_over) {
             control.count_dropped(Dropped::Unreachable);
@@ -109,7 +135,8 @@ impl Dial {
 
     /// Notes that a hello is sent. Returns whether another is to follow even if no further message comes.
     pub fn note_hello(&mut self, now: Instant) -> bool {
-        self.next_hello = now + (FIRST_PAUSE * (1 << self.hellos.min(UNPROMPTED_HELLOS))).min(LONGEST_PAUSE);
+        self.next_hello =
+            now + (FIRST_PAUSE * (1 << self.hellos.min(UNPROMPTED_HELLOS))).min(LONGEST_PAUSE);
         self.hellos = self.hellos.saturating_add(1);
         self.hellos < UNPROMPTED_HELLOS
     }

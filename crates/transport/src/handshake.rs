@@ -62,26 +62,55 @@ pub(crate) struct Agreement {
 
 impl Identity {
     /// `None` if the names are too long for a handshake.
-    pub fn new(card: Card, key: NodeKey, admission: AdmissionPublicKey, wire: WireVersion) -> Option<Self> {
-        let identity =
-            Self { card, credential: key.credential, private_key: key.private_key, admission, wire };
+    pub fn new(
+        card: Card,
+        key: NodeKey,
+        admission: AdmissionPublicKey,
+        wire: WireVersion,
+    ) -> Option<Self> {
+        let identity = Self {
+            card,
+            credential: key.credential,
+            private_key: key.private_key,
+            admission,
+            wire,
+        };
         identity.payload(Some(u64::MAX)).map(|_| identity)
     }
 
     fn payload(&self, refused_until: Option<u64>) -> Option<[u8; PAYLOAD_BYTES]> {
         let mut payload = [0; PAYLOAD_BYTES];
         let (card, credential) = (self.card.clone(), self.credential.clone());
-        postcard::to_slice(&Introduction { wire: self.wire, card, credential, refused_until }, &mut payload)
-            .ok()?;
+        postcard::to_slice(
+            &Introduction {
+                wire: self.wire,
+                card,
+                credential,
+                refused_until,
+            },
+            &mut payload,
+        )
+        .ok()?;
         Some(payload)
     }
 
     pub fn initiate(&self, cluster_key: ClusterKey) -> Initiation {
         let session = SessionId(random_bytes());
         let mut state = self.begin(session, &cluster_key, true);
-        let noise = self.write(&mut state, None).expect("the first message depends on no input");
-        let hello = HandshakePacket { kind: Kind::Hello, session, stamp: Duration::ZERO, noise, cluster_key };
-        Initiation { state: Box::new(state), hello }
+        let noise = self
+            .write(&mut state, None)
+            .expect("the first message depends on no input");
+        let hello = HandshakePacket {
+            kind: Kind::Hello,
+            session,
+            stamp: Duration::ZERO,
+            noise,
+            cluster_key,
+        };
+        Initiation {
+            state: Box::new(state),
+            hello,
+        }
     }
 
     /// Returns the welcome to send. `revocation_of` gives what the welcome is to say of the initiator's credential.
@@ -93,7 +122,11 @@ impl Identity {
         let mut state = self.begin(hello.session, &hello.cluster_key, false);
         let peer = self.read(&mut state, hello)?;
         let noise = self.write(&mut state, revocation_of(&peer.credential))?;
-        let welcome = HandshakePacket { kind: Kind::Welcome, noise, ..*hello };
+        let welcome = HandshakePacket {
+            kind: Kind::Welcome,
+            noise,
+            ..*hello
+        };
         Ok((welcome, agree(&mut state, hello, peer)))
     }
 
@@ -106,30 +139,59 @@ impl Identity {
         Ok(agree(&mut initiation.state, &initiation.hello, peer))
     }
 
-    fn begin(&self, session: SessionId, cluster_key: &ClusterKey, is_initiator: bool) -> HandshakeState {
+    fn begin(
+        &self,
+        session: SessionId,
+        cluster_key: &ClusterKey,
+        is_initiator: bool,
+    ) -> HandshakeState {
         let build = || {
             let builder = Builder::new(PROTOCOL.parse()?).prologue(&session.0)?;
-            let builder = builder.psk(0, &cluster_key.psk)?.local_private_key(&self.private_key)?;
-            if is_initiator { builder.build_initiator() } else { builder.build_responder() }
+            let builder = builder
+                .psk(0, &cluster_key.psk)?
+                .local_private_key(&self.private_key)?;
+            if is_initiator {
+                builder.build_initiator()
+            } else {
+                builder.build_responder()
+            }
         };
         build().expect("the protocol's name and the keys' lengths are fixed")
     }
 
-    fn write(&self, state: &mut HandshakeState, refused_until: Option<u64>) -> Result<Vec<u8>, Refusal> {
-        let payload = self.payload(refused_until).expect("the longest payload was tried at the start");
+    fn write(
+        &self,
+        state: &mut HandshakeState,
+        refused_until: Option<u64>,
+    ) -> Result<Vec<u8>, Refusal> {
+        let payload = self
+            .payload(refused_until)
+            .expect("the longest payload was tried at the start");
         let mut noise = vec![0; NOISE_MESSAGE_BYTES];
-        state.write_message(&payload, &mut noise).map_err(|_| Refusal::NotOurs)?;
+        state
+            .write_message(&payload, &mut noise)
+            .map_err(|_| Refusal::NotOurs)?;
         Ok(noise)
     }
 
-    fn read(&self, state: &mut HandshakeState, packet: &HandshakePacket) -> Result<Introduction, Refusal> {
+    fn read(
+        &self,
+        state: &mut HandshakeState,
+        packet: &HandshakePacket,
+    ) -> Result<Introduction, Refusal> {
         let mut payload = [0; PAYLOAD_BYTES];
-        state.read_message(&packet.noise, &mut payload).map_err(|_| Refusal::NotOurs)?;
+        state
+            .read_message(&packet.noise, &mut payload)
+            .map_err(|_| Refusal::NotOurs)?;
         let peer: Introduction = postcard::from_bytes(&payload).map_err(|_| Refusal::NotOurs)?;
         let public_key = state.get_remote_static().unwrap_or_default();
-        peer.credential.check(self.admission, public_key, &peer.card.name, &peer.card.dc)?;
+        peer.credential
+            .check(self.admission, public_key, &peer.card.name, &peer.card.dc)?;
         if !self.wire.works_with(peer.wire) {
-            return Err(Refusal::OtherVersion { theirs: peer.wire, ours: self.wire });
+            return Err(Refusal::OtherVersion {
+                theirs: peer.wire,
+                ours: self.wire,
+            });
         }
         Ok(peer)
     }
@@ -143,7 +205,12 @@ fn agree(state: &mut HandshakeState, hello: &HandshakePacket, peer: Introduction
         true => SessionKeys::new(initiators, responders),
         false => SessionKeys::new(responders, initiators),
     };
-    let Introduction { card: peer, credential, refused_until, .. } = peer;
+    let Introduction {
+        card: peer,
+        credential,
+        refused_until,
+        ..
+    } = peer;
     Agreement {
         id: hello.session,
         peer,
@@ -166,7 +233,10 @@ mod tests {
     fn opens(sender: &Agreement, receiver: &Agreement) -> bool {
         let mut sealed = b"two mugs".to_vec();
         sender.keys.seal(Channel::Datagrams, 0, &mut sealed, 0);
-        receiver.keys.open(Channel::Datagrams, 0, &mut sealed).is_some()
+        receiver
+            .keys
+            .open(Channel::Datagrams, 0, &mut sealed)
+            .is_some()
     }
 
     /// The thief has the recorded handshake, the cluster's secret, and the private keys of both ends.
@@ -178,37 +248,63 @@ mod tests {
         let (_, thief_as_b) = b.respond(&initiation.hello, |_| None).unwrap();
         let at_a = a.finish(initiation, &welcome).unwrap();
         assert!(opens(&at_a, &at_b) && opens(&at_b, &at_a));
-        assert!(!opens(&at_a, &at_a), "a packet that is sent back must not open");
+        assert!(
+            !opens(&at_a, &at_a),
+            "a packet that is sent back must not open"
+        );
         assert!(!opens(&at_a, &thief_as_b));
 
         let mut state = a.begin(welcome.session, &cluster_key(), true);
         a.write(&mut state, None).unwrap();
-        assert!(a.read(&mut state, &welcome).is_err(), "the thief, as a, could read the welcome");
+        assert!(
+            a.read(&mut state, &welcome).is_err(),
+            "the thief, as a, could read the welcome"
+        );
     }
 
     /// A credential is no secret: every peer is shown it.
     #[test]
     fn a_copied_credential_is_refused_at_either_end() {
-        let (honest, thief) = (identity("a"), Identity { private_key: random_bytes(), ..identity("b") });
+        let (honest, thief) = (
+            identity("a"),
+            Identity {
+                private_key: random_bytes(),
+                ..identity("b")
+            },
+        );
         assert_eq!(
-            honest.respond(&thief.initiate(cluster_key()).hello, |_| None).err(),
+            honest
+                .respond(&thief.initiate(cluster_key()).hello, |_| None)
+                .err(),
             Some(Refusal::OtherKey)
         );
         let initiation = honest.initiate(cluster_key());
         let (welcome, _) = thief.respond(&initiation.hello, |_| None).unwrap();
-        assert_eq!(honest.finish(initiation, &welcome).err(), Some(Refusal::OtherKey));
+        assert_eq!(
+            honest.finish(initiation, &welcome).err(),
+            Some(Refusal::OtherKey)
+        );
     }
 
     #[test]
     fn two_builds_shake_hands_only_if_the_newer_can_work_with_the_older() {
-        let build =
-            |name, own, oldest_peer| Identity { wire: WireVersion { own, oldest_peer }, ..identity(name) };
+        let build = |name, own, oldest_peer| Identity {
+            wire: WireVersion { own, oldest_peer },
+            ..identity(name)
+        };
         let old = build("old", 4, 4);
-        for (own, oldest_peer, is_accepted) in [(4, 3, true), (5, 4, true), (5, 5, false), (6, 5, false)] {
+        for (own, oldest_peer, is_accepted) in
+            [(4, 3, true), (5, 4, true), (5, 5, false), (6, 5, false)]
+        {
             let new = build("new", own, oldest_peer);
             for (caller, called) in [(&old, &new), (&new, &old)] {
-                let refusal = called.respond(&caller.initiate(cluster_key()).hello, |_| None).err();
-                let expected = Refusal::OtherVersion { theirs: caller.wire, ours: called.wire };
+                let refusal = called
+                    .respond(&caller.initiate(cluster_key()).hello, |_| None)
+                    .err();
+                let expected = Refusal::OtherVersion {
+                    theirs: caller.wire,
+                    ours: called.wire,
+                };
                 assert_eq!(refusal, (!is_accepted).then_some(expected));
             }
         }
@@ -217,8 +313,11 @@ mod tests {
     #[test]
     fn the_longest_names_fit_a_handshake() {
         let (name, operator) = ("n".repeat(63), AdmissionKey::generate());
-        let card =
-            Card { name: format!("{name}~0badcafe"), dc: name.clone(), addr: "[::1]:65535".parse().unwrap() };
+        let card = Card {
+            name: format!("{name}~0badcafe"),
+            dc: name.clone(),
+            addr: "[::1]:65535".parse().unwrap(),
+        };
         assert!(
             Identity::new(
                 card,

@@ -38,7 +38,10 @@ impl ClusterKey {
     }
 
     pub fn mac(&self, bytes: &[u8]) -> [u8; TAG_BYTES] {
-        *blake3::keyed_hash(&self.mac, bytes).as_bytes().first_chunk().expect("a hash is longer than a tag")
+        *blake3::keyed_hash(&self.mac, bytes)
+            .as_bytes()
+            .first_chunk()
+            .expect("a hash is longer than a tag")
     }
 
     pub fn verifies(&self, bytes: &[u8], mac: &[u8]) -> bool {
@@ -61,8 +64,11 @@ pub(crate) enum Channel {
 }
 
 impl Channel {
-    pub const CONNECTIONS: [Self; 3] =
-        [Self::Foreground, Self::BackgroundFromInitiator, Self::BackgroundFromResponder];
+    pub const CONNECTIONS: [Self; 3] = [
+        Self::Foreground,
+        Self::BackgroundFromInitiator,
+        Self::BackgroundFromResponder,
+    ];
 }
 
 /// The two keys that a Noise handshake ends with, used with AES-256-GCM-SIV (RFC 8452).
@@ -78,14 +84,24 @@ pub(crate) struct SessionKeys {
 
 impl SessionKeys {
     pub fn new(sending: [u8; 32], receiving: [u8; 32]) -> Self {
-        let key = |bytes: [u8; 32]| UnboundKey::new(&AES_256_GCM_SIV, &bytes).expect("a key is 32 bytes");
-        Self { sending: LessSafeKey::new(key(sending)), receiving: LessSafeKey::new(key(receiving)) }
+        let key =
+            |bytes: [u8; 32]| UnboundKey::new(&AES_256_GCM_SIV, &bytes).expect("a key is 32 bytes");
+        Self {
+            sending: LessSafeKey::new(key(sending)),
+            receiving: LessSafeKey::new(key(receiving)),
+        }
     }
 
     /// Encrypts `bytes[from..]` in place, and appends the tag and the salt.
     pub fn seal(&self, channel: Channel, number: u64, bytes: &mut Vec<u8>, from: usize) {
         let nanoseconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
-        self.seal_with((nanoseconds as u32).to_le_bytes(), channel, number, bytes, from);
+        self.seal_with(
+            (nanoseconds as u32).to_le_bytes(),
+            channel,
+            number,
+            bytes,
+            from,
+        );
     }
 
     fn seal_with(
@@ -101,12 +117,20 @@ impl SessionKeys {
             Aad::empty(),
             &mut bytes[from..],
         );
-        bytes.extend_from_slice(tag.expect("a record is far below the cipher's limit").as_ref());
+        bytes.extend_from_slice(
+            tag.expect("a record is far below the cipher's limit")
+                .as_ref(),
+        );
         bytes.extend(salt);
     }
 
     /// Decrypts in place. A failure garbles `sealed`.
-    pub fn open<'a>(&self, channel: Channel, number: u64, sealed: &'a mut [u8]) -> Option<&'a [u8]> {
+    pub fn open<'a>(
+        &self,
+        channel: Channel,
+        number: u64,
+        sealed: &'a mut [u8],
+    ) -> Option<&'a [u8]> {
         let (sealed, salt) = sealed.split_last_chunk_mut()?;
         self.receiving
             .open_in_place(nonce(*salt, channel, number), Aad::empty(), sealed)
@@ -129,16 +153,26 @@ mod tests {
 
     #[test]
     fn a_number_that_is_used_again_after_a_revert_has_another_nonce() {
-        let (near, far) = (SessionKeys::new([1; 32], [2; 32]), SessionKeys::new([2; 32], [1; 32]));
+        let (near, far) = (
+            SessionKeys::new([1; 32], [2; 32]),
+            SessionKeys::new([2; 32], [1; 32]),
+        );
         let [first, second] = [(); 2].map(|()| {
             std::thread::sleep(std::time::Duration::from_millis(20));
             let mut sealed = b"two mugs".to_vec();
             near.seal(Channel::Datagrams, 7, &mut sealed, 0);
             sealed
         });
-        assert_ne!(first[..8], second[..8], "one plaintext has one ciphertext under one nonce");
+        assert_ne!(
+            first[..8],
+            second[..8],
+            "one plaintext has one ciphertext under one nonce"
+        );
         for mut sealed in [first, second] {
-            assert_eq!(far.open(Channel::Datagrams, 7, &mut sealed), Some(&b"two mugs"[..]));
+            assert_eq!(
+                far.open(Channel::Datagrams, 7, &mut sealed),
+                Some(&b"two mugs"[..])
+            );
         }
     }
 
@@ -150,6 +184,10 @@ mod tests {
             keys.seal_with([0; SALT_BYTES], Channel::Datagrams, 7, &mut sealed, 0);
             sealed
         });
-        assert_ne!(first[..8], second[..8], "the same key stream was used twice");
+        assert_ne!(
+            first[..8],
+            second[..8],
+            "the same key stream was used twice"
+        );
     }
 }

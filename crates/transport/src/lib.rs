@@ -36,7 +36,9 @@ mod stream;
 mod version;
 
 pub use control::{Control, Dropped, Sent};
-pub use credential::{AdmissionKey, AdmissionPublicKey, Card, Credential, NodeKey, Refusal, Revocation};
+pub use credential::{
+    AdmissionKey, AdmissionPublicKey, Card, Credential, NodeKey, Refusal, Revocation,
+};
 pub use parcel::{MAX_MESSAGE_BYTES, Traffic};
 pub use peers::{Event, Peers, Settings, To};
 pub use shaping::{Link, WrongLink};

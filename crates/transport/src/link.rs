@@ -86,7 +86,13 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub fn new(agreement: Agreement, peer: u64, route: Route, round_trip: Duration, outlet: &Outlet) -> Self {
+    pub fn new(
+        agreement: Agreement,
+        peer: u64,
+        route: Route,
+        round_trip: Duration,
+        outlet: &Outlet,
+    ) -> Self {
         let now = Instant::now();
         let mut link = Self {
             peer,
@@ -124,7 +130,11 @@ impl Link {
     }
 
     pub fn queued_bytes(&self) -> usize {
-        self.connections.iter().flatten().map(|connection| connection.queues().bytes()).sum()
+        self.connections
+            .iter()
+            .flatten()
+            .map(|connection| connection.queues().bytes())
+            .sum()
     }
 
     /// Has the next flush send a datagram, which a peer that has lost the session will complain of.
@@ -132,14 +142,26 @@ impl Link {
         self.owes_datagram = true;
     }
 
-    pub fn send(&mut self, traffic: Traffic, message: &[u8], outlet: &mut Outlet) -> Result<(), Failure> {
-        let (bytes, room) = (MAX_PREFIX_BYTES + message.len(), self.path.limit() - OVERHEAD_BYTES);
+    pub fn send(
+        &mut self,
+        traffic: Traffic,
+        message: &[u8],
+        outlet: &mut Outlet,
+    ) -> Result<(), Failure> {
+        let (bytes, room) = (
+            MAX_PREFIX_BYTES + message.len(),
+            self.path.limit() - OVERHEAD_BYTES,
+        );
         if traffic.needs_stream() || bytes > room {
             return self.send_by_stream(traffic, message, outlet);
         }
         if self.parcel.len() + bytes > room {
-            let joins_a_train = self.path.limit() == MAX_PACKET_BYTES && outlet.socket.sends_trains();
-            if joins_a_train && self.route.shape.is_none() && room - self.parcel.len() <= MAX_PADDING_BYTES {
+            let joins_a_train =
+                self.path.limit() == MAX_PACKET_BYTES && outlet.socket.sends_trains();
+            if joins_a_train
+                && self.route.shape.is_none()
+                && room - self.parcel.len() <= MAX_PADDING_BYTES
+            {
                 self.parcel.resize(room, PADDING);
             }
             self.send_datagram(Instant::now(), false, outlet);
@@ -150,7 +172,12 @@ impl Link {
             self.parcel_traffic = traffic;
         } else if traffic != self.parcel_traffic {
             self.others_bytes += self.parcel.len() - before;
-            outlet.control().count_sent(self.route.destination, traffic, self.parcel.len() - before, 0);
+            outlet.control().count_sent(
+                self.route.destination,
+                traffic,
+                self.parcel.len() - before,
+                0,
+            );
         }
         Ok(())
     }
@@ -162,7 +189,11 @@ impl Link {
         outlet: &mut Outlet,
     ) -> Result<(), Failure> {
         if traffic == Traffic::Hedge
-            && self.connection(Channel::Foreground, outlet).queues().delay(traffic) >= LONGEST_HEDGE_DELAY
+            && self
+                .connection(Channel::Foreground, outlet)
+                .queues()
+                .delay(traffic)
+                >= LONGEST_HEDGE_DELAY
         {
             outlet.control().count_dropped(Dropped::QueueFull);
             return Ok(());
@@ -204,24 +235,36 @@ impl Link {
             self.send_datagram(now, false, outlet);
         }
         // A knock has its own datagram, in case it is their size that the others are lost for.
-        if verdict == Verdict::Knock || check.is_some() || (has_messages && self.path.is_in_doubt()) {
+        if verdict == Verdict::Knock || check.is_some() || (has_messages && self.path.is_in_doubt())
+        {
             self.send_datagram(now, true, outlet);
         }
-        CLASSES.into_iter().try_for_each(|traffic| self.send_frame(now, traffic, outlet))
+        CLASSES
+            .into_iter()
+            .try_for_each(|traffic| self.send_frame(now, traffic, outlet))
     }
 
     fn send_datagram(&mut self, now: Instant, is_knock: bool, outlet: &mut Outlet) {
-        let report = self.path.sending(self.session.next_serial(), OVERHEAD_BYTES + self.parcel.len());
+        let report = self.path.sending(
+            self.session.next_serial(),
+            OVERHEAD_BYTES + self.parcel.len(),
+        );
         let traffic = mem::replace(&mut self.parcel_traffic, Traffic::Gossip);
         let label = self.route.label(traffic, mem::take(&mut self.others_bytes));
         outlet.send_datagram(now, self.route, label, |out, again| {
-            self.session.seal(Remarks { is_knock, report }, &self.parcel, out, again)
+            self.session
+                .seal(Remarks { is_knock, report }, &self.parcel, out, again)
         });
         self.parcel.clear();
         (self.owes_datagram, self.last_sent) = (false, now);
     }
 
-    fn send_frame(&mut self, now: Instant, traffic: Traffic, outlet: &mut Outlet) -> Result<(), Failure> {
+    fn send_frame(
+        &mut self,
+        now: Instant,
+        traffic: Traffic,
+        outlet: &mut Outlet,
+    ) -> Result<(), Failure> {
         if self.frames[traffic as usize].is_empty() {
             return Ok(());
         }
@@ -248,8 +291,13 @@ impl Link {
     /// Puts a frame on its stream, once link shaping has let it go. A full stream drops it, and the protocols find
     /// that out as they would any loss. A reset would also lose all that is waiting, in every class.
     pub fn push_frame(&mut self, frame: HeldFrame, outlet: &Outlet) {
-        let (HeldFrame { traffic, parcel, .. }, route, patience) =
-            (frame, self.route, patience(self.round_trip()));
+        let (
+            HeldFrame {
+                traffic, parcel, ..
+            },
+            route,
+            patience,
+        ) = (frame, self.route, patience(self.round_trip()));
         let connection = self.connection(self.channel_for(traffic), outlet);
         if connection.queues().backlog(traffic) > MAX_BACKLOG_BYTES {
             outlet.control().count_dropped(Dropped::QueueFull);
@@ -264,7 +312,10 @@ impl Link {
         if traffic != Traffic::Background {
             return Channel::Foreground;
         }
-        let mut channels = [Channel::BackgroundFromInitiator, Channel::BackgroundFromResponder];
+        let mut channels = [
+            Channel::BackgroundFromInitiator,
+            Channel::BackgroundFromResponder,
+        ];
         channels.sort_by_key(|channel| !self.dials(*channel));
         channels
             .into_iter()
@@ -277,7 +328,10 @@ impl Link {
     }
 
     fn connection(&mut self, channel: Channel, outlet: &Outlet) -> &mut Connection {
-        let (peer, patience) = (self.dials(channel).then_some(self.route.addr), patience(self.round_trip()));
+        let (peer, patience) = (
+            self.dials(channel).then_some(self.route.addr),
+            patience(self.round_trip()),
+        );
         self.connections[channel as usize].get_or_insert_with(|| {
             let records = Records::new(self.agreement.id, self.agreement.keys.clone(), channel);
             Connection::start(&outlet.surroundings, records, peer, patience)
@@ -287,7 +341,11 @@ impl Link {
     /// Takes a connection that the peer has dialled. Each channel is taken once, so a replay of one is refused.
     pub fn accept(&mut self, channel: Channel, socket: TcpStream, outlet: &Outlet) -> bool {
         !self.dials(channel)
-            && self.connection(channel, outlet).awaited.take().is_some_and(|it| it.send(socket).is_ok())
+            && self
+                .connection(channel, outlet)
+                .awaited
+                .take()
+                .is_some_and(|it| it.send(socket).is_ok())
     }
 
     /// A record has come on one of the connections.
@@ -328,9 +386,12 @@ impl Link {
             outlet.losses[self.route.destination].add(now, opened.count);
         }
         let limit = self.path.limit();
-        self.path.received(now, bytes, opened.acknowledged, opened.remarks.report);
+        self.path
+            .received(now, bytes, opened.acknowledged, opened.remarks.report);
         if self.path.limit() < limit {
-            outlet.control().count_narrowing(self.route.addr, self.path.limit());
+            outlet
+                .control()
+                .count_narrowing(self.route.addr, self.path.limit());
         }
         Ok(Ok(opened.parcel))
     }

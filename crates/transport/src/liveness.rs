@@ -56,7 +56,15 @@ pub(crate) fn patience(round_trip: Duration) -> Duration {
 impl Liveness {
     pub fn new(now: Instant, round_trip: Duration) -> Self {
         let (timed, due, silence) = (None, None, None);
-        Self { round_trip, timed, timed_at: now, acknowledged: 0, due, times_overdue: 0, silence }
+        Self {
+            round_trip,
+            timed,
+            timed_at: now,
+            acknowledged: 0,
+            due,
+            times_overdue: 0,
+            silence,
+        }
     }
 
     pub fn round_trip(&self) -> Duration {
@@ -68,8 +76,9 @@ impl Liveness {
         if self.timed.is_none() && now >= self.timed_at + SAMPLE_INTERVAL {
             (self.timed, self.timed_at) = (Some(serial), now);
         }
-        let wait =
-            |doublings: u32| (SOONEST_OVERDUE * (1 << doublings.min(MAX_DOUBLINGS))).max(2 * self.round_trip);
+        let wait = |doublings: u32| {
+            (SOONEST_OVERDUE * (1 << doublings.min(MAX_DOUBLINGS))).max(2 * self.round_trip)
+        };
         if now < *self.due.get_or_insert(now + wait(0)) {
             return Verdict::CarryOn;
         }
@@ -79,9 +88,13 @@ impl Liveness {
         if self.times_overdue == 1 {
             return Verdict::CarryOn;
         }
-        let silence = self.silence.get_or_insert(Silence { since: now, knocks: 0 });
+        let silence = self.silence.get_or_insert(Silence {
+            since: now,
+            knocks: 0,
+        });
         silence.knocks += 1;
-        match silence.knocks > KNOCKS_TO_GIVE_UP && now >= silence.since + patience(self.round_trip) {
+        match silence.knocks > KNOCKS_TO_GIVE_UP && now >= silence.since + patience(self.round_trip)
+        {
             true => Verdict::GiveUp,
             false => Verdict::Knock,
         }
@@ -113,8 +126,13 @@ mod tests {
     /// Sends a datagram every 10 ms into silence. Returns how long the link lasted, and how many knocks it took.
     fn cut(liveness: &mut Liveness, start: Instant) -> (Duration, usize) {
         let verdicts = (0..).map(|tick| liveness.sent(start + 10 * tick * MS, u32::MAX));
-        let verdicts: Vec<_> = verdicts.take_while(|verdict| *verdict != Verdict::GiveUp).collect();
-        (10 * verdicts.len() as u32 * MS, verdicts.iter().filter(|it| **it == Verdict::Knock).count())
+        let verdicts: Vec<_> = verdicts
+            .take_while(|verdict| *verdict != Verdict::GiveUp)
+            .collect();
+        (
+            10 * verdicts.len() as u32 * MS,
+            verdicts.iter().filter(|it| **it == Verdict::Knock).count(),
+        )
     }
 
     #[test]
@@ -129,6 +147,9 @@ mod tests {
             mended.acknowledged(now + 20 * MS, second + 1);
         }
         let (lasted, knocks) = cut(&mut mended, start + 60_000 * MS);
-        assert!((PATIENCE..PATIENCE + 700 * MS).contains(&lasted) && knocks <= 12, "{lasted:?}, {knocks}");
+        assert!(
+            (PATIENCE..PATIENCE + 700 * MS).contains(&lasted) && knocks <= 12,
+            "{lasted:?}, {knocks}"
+        );
     }
 }

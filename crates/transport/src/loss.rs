@@ -48,7 +48,11 @@ impl Loss {
         if lost >= CONGESTED_FROM {
             self.resting_until = Some(now + REST);
         }
-        let is_lossy = if self.doubles { lost > DOUBLE_UNTIL } else { lost >= DOUBLE_FROM };
+        let is_lossy = if self.doubles {
+            lost > DOUBLE_UNTIL
+        } else {
+            lost >= DOUBLE_FROM
+        };
         self.doubles = is_lossy && self.resting_until.is_none_or(|until| now >= until);
     }
 }
@@ -60,12 +64,30 @@ mod tests {
     #[test]
     fn only_a_lossy_link_that_is_not_full_gets_second_copies() {
         let (start, mut loss) = (Instant::now(), Loss::default());
-        let seconds_and_losses =
-            [(0, 1), (1, 4), (2, 10), (3, 4), (4, 1), (5, 10), (6, 90), (7, 10), (66, 10)];
+        let seconds_and_losses = [
+            (0, 1),
+            (1, 4),
+            (2, 10),
+            (3, 4),
+            (4, 1),
+            (5, 10),
+            (6, 90),
+            (7, 10),
+            (66, 10),
+        ];
         let doubles = seconds_and_losses.map(|(second, lost)| {
-            loss.add(start + Duration::from_secs(second), Count { sent: SAMPLE, arrived: SAMPLE - lost });
+            loss.add(
+                start + Duration::from_secs(second),
+                Count {
+                    sent: SAMPLE,
+                    arrived: SAMPLE - lost,
+                },
+            );
             loss.doubles()
         });
-        assert_eq!(doubles, [false, false, true, true, false, true, false, false, true]);
+        assert_eq!(
+            doubles,
+            [false, false, true, true, false, true, false, false, true]
+        );
     }
 }

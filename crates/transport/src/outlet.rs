@@ -56,7 +56,11 @@ pub(crate) struct Label {
 }
 
 enum Held {
-    Packet { to: SocketAddr, label: Label, packet: Vec<u8> },
+    Packet {
+        to: SocketAddr,
+        label: Label,
+        packet: Vec<u8>,
+    },
     Frame(HeldFrame),
 }
 
@@ -69,13 +73,18 @@ pub(crate) struct HeldFrame {
 
 impl Route {
     pub fn label(&self, traffic: Traffic, others_bytes: usize) -> Label {
-        Label { destination: self.destination, traffic, others_bytes }
+        Label {
+            destination: self.destination,
+            traffic,
+            others_bytes,
+        }
     }
 }
 
 impl Held {
     fn memory(&self) -> usize {
-        let (Self::Packet { packet: bytes, .. } | Self::Frame(HeldFrame { parcel: bytes, .. })) = self;
+        let (Self::Packet { packet: bytes, .. } | Self::Frame(HeldFrame { parcel: bytes, .. })) =
+            self;
         bytes.capacity()
     }
 }
@@ -84,7 +93,15 @@ impl Outlet {
     pub fn new(socket: DatagramSocket<Label>, surroundings: Surroundings) -> Self {
         let losses = vec![Loss::default(); surroundings.control.destinations()];
         let (held, random) = (BTreeMap::new(), SmallRng::from_os_rng());
-        Self { socket, surroundings, losses, held, held_bytes: 0, held_count: 0, random }
+        Self {
+            socket,
+            surroundings,
+            losses,
+            held,
+            held_bytes: 0,
+            held_count: 0,
+            random,
+        }
     }
 
     pub fn control(&self) -> &Control {
@@ -107,7 +124,15 @@ impl Outlet {
         seal(&mut first, second.as_mut());
         self.send_packet(now, route, label, first);
         if let Some(second) = second {
-            self.send_packet(now + SECOND_COPY_AFTER, route, Label { others_bytes: 0, ..label }, second);
+            self.send_packet(
+                now + SECOND_COPY_AFTER,
+                route,
+                Label {
+                    others_bytes: 0,
+                    ..label
+                },
+                second,
+            );
         }
     }
 
@@ -117,12 +142,27 @@ impl Outlet {
     }
 
     fn send_packet(&mut self, leaves: Instant, route: Route, label: Label, packet: Vec<u8>) {
-        let due = route.shape.map_or(Some(leaves), |shape| shape.datagram(leaves, &mut self.random));
-        self.hold(due, Held::Packet { to: route.addr, label, packet });
+        let due = route.shape.map_or(Some(leaves), |shape| {
+            shape.datagram(leaves, &mut self.random)
+        });
+        self.hold(
+            due,
+            Held::Packet {
+                to: route.addr,
+                label,
+                packet,
+            },
+        );
     }
 
     /// Returns false if the frame is lost instead.
-    pub fn delay_frame(&mut self, now: Instant, shape: Shape, flow: &mut Flow, frame: HeldFrame) -> bool {
+    pub fn delay_frame(
+        &mut self,
+        now: Instant,
+        shape: Shape,
+        flow: &mut Flow,
+        frame: HeldFrame,
+    ) -> bool {
         let due = shape.frame(now, packets_of(&frame.parcel), flow, &mut self.random);
         self.hold(due, Held::Frame(frame))
     }
@@ -135,7 +175,8 @@ impl Outlet {
     pub fn count_frame(&self, route: Route, traffic: Traffic, parcel: &[u8]) {
         let packets = packets_of(parcel);
         let bytes = parcel.len() + RECORD_OVERHEAD_BYTES + packets * TCP_HEADER_BYTES;
-        self.control().count_sent(route.destination, traffic, bytes, packets);
+        self.control()
+            .count_sent(route.destination, traffic, bytes, packets);
     }
 
     fn hold(&mut self, due: Option<Instant>, held: Held) -> bool {
@@ -159,7 +200,9 @@ impl Outlet {
             let held = entry.remove();
             self.held_bytes -= held.memory();
             match held {
-                Held::Packet { to, label, packet } => self.socket.queue(to, label, |out| out.extend(packet)),
+                Held::Packet { to, label, packet } => {
+                    self.socket.queue(to, label, |out| out.extend(packet))
+                }
                 Held::Frame(frame) => return Some(frame),
             }
         }
@@ -168,11 +211,23 @@ impl Outlet {
 
     pub fn flush(&mut self) {
         let control = &self.surroundings.control;
-        self.socket.flush(|Label { destination, traffic, others_bytes }, sent| match sent {
-            Ok(bytes) => control.count_sent(destination, traffic, UDP_HEADER_BYTES + bytes - others_bytes, 1),
-            Err(Errno::EAGAIN) => control.count_dropped(Dropped::QueueFull),
-            Err(_) => control.count_dropped(Dropped::Unreachable),
-        });
+        self.socket.flush(
+            |Label {
+                 destination,
+                 traffic,
+                 others_bytes,
+             },
+             sent| match sent {
+                Ok(bytes) => control.count_sent(
+                    destination,
+                    traffic,
+                    UDP_HEADER_BYTES + bytes - others_bytes,
+                    1,
+                ),
+                Err(Errno::EAGAIN) => control.count_dropped(Dropped::QueueFull),
+                Err(_) => control.count_dropped(Dropped::Unreachable),
+            },
+        );
     }
 }
 

@@ -65,18 +65,30 @@ impl<'a> Packet<'a> {
     /// Takes the first packet off a train, unless it makes no sense.
     pub fn take(train: &mut &'a mut [u8]) -> Option<Self> {
         let [kind, low, high, session @ ..] = *train.first_chunk::<HEADER_BYTES>()?;
-        let kinds = [Kind::Datagram, Kind::Hello, Kind::Welcome, Kind::Unknown, Kind::Revoked];
+        let kinds = [
+            Kind::Datagram,
+            Kind::Hello,
+            Kind::Welcome,
+            Kind::Unknown,
+            Kind::Revoked,
+        ];
         let kind = kinds.into_iter().find(|known| *known as u8 == kind)?;
         let length = usize::from(u16::from_le_bytes([low, high]));
         if !(HEADER_BYTES + TAG_BYTES..=MAX_PACKET_BYTES).contains(&length) {
             return None;
         }
-        Some(Self { kind, session: SessionId(session), bytes: train.split_off_mut(..length)? })
+        Some(Self {
+            kind,
+            session: SessionId(session),
+            bytes: train.split_off_mut(..length)?,
+        })
     }
 
     /// Reads a hello or a welcome, if its MAC is by one of `cluster_keys`.
     pub fn as_handshake(&self, cluster_keys: &[ClusterKey]) -> Option<HandshakePacket> {
-        let (signed, mac) = self.bytes.split_at_checked(HANDSHAKE_PACKET_BYTES - TAG_BYTES)?;
+        let (signed, mac) = self
+            .bytes
+            .split_at_checked(HANDSHAKE_PACKET_BYTES - TAG_BYTES)?;
         let cluster_key = *cluster_keys.iter().find(|key| key.verifies(signed, mac))?;
         let (stamp, noise) = signed[HEADER_BYTES..].split_first_chunk()?;
         let stamp = Duration::from_micros(u64::from_le_bytes(*stamp));
@@ -92,7 +104,9 @@ impl<'a> Packet<'a> {
     /// Whether this [`Kind::Unknown`] was written by the node at `sender`.
     pub fn is_unknown_from(&self, sender: SocketAddr, cluster_keys: &[ClusterKey]) -> bool {
         let (header, mac) = self.bytes.split_at(HEADER_BYTES);
-        cluster_keys.iter().any(|key| key.verifies(&with_sender(header, sender), mac))
+        cluster_keys
+            .iter()
+            .any(|key| key.verifies(&with_sender(header, sender), mac))
     }
 
     /// The time that this [`Kind::Revoked`] states, if it is genuine.
@@ -115,7 +129,11 @@ impl HandshakePacket {
 
 /// The MAC covers the sender's advertised address. Otherwise an eavesdropper could have any third node declare a
 /// session unknown, and pass that on.
-pub(crate) fn encode_unknown(session: SessionId, sender: SocketAddr, cluster_key: &ClusterKey) -> Vec<u8> {
+pub(crate) fn encode_unknown(
+    session: SessionId,
+    sender: SocketAddr,
+    cluster_key: &ClusterKey,
+) -> Vec<u8> {
     let mut out = Vec::new();
     write_header(&mut out, Kind::Unknown, HEADER_BYTES + TAG_BYTES, session);
     out.extend(cluster_key.mac(&with_sender(&out, sender)));
@@ -124,9 +142,16 @@ pub(crate) fn encode_unknown(session: SessionId, sender: SocketAddr, cluster_key
 
 pub(crate) fn encode_revoked(agreement: &Agreement, until: u64) -> Vec<u8> {
     let mut out = Vec::new();
-    write_header(&mut out, Kind::Revoked, HEADER_BYTES + size_of::<u64>() + SEAL_BYTES, agreement.id);
+    write_header(
+        &mut out,
+        Kind::Revoked,
+        HEADER_BYTES + size_of::<u64>() + SEAL_BYTES,
+        agreement.id,
+    );
     out.extend(until.to_le_bytes());
-    agreement.keys.seal(Channel::Notice, 0, &mut out, HEADER_BYTES);
+    agreement
+        .keys
+        .seal(Channel::Notice, 0, &mut out, HEADER_BYTES);
     out
 }
 

@@ -28,7 +28,15 @@ pub enum Traffic {
 
 impl Traffic {
     pub fn name(self) -> &'static str {
-        ["gossip", "request", "hedge", "background", "admin", "ordered", "bulk"][self as usize]
+        [
+            "gossip",
+            "request",
+            "hedge",
+            "background",
+            "admin",
+            "ordered",
+            "bulk",
+        ][self as usize]
     }
 
     /// Whether even its small messages go by stream, for the order or for the congestion control.
@@ -78,9 +86,13 @@ mod tests {
     #[test]
     fn a_parcel_cut_anywhere_yields_only_whole_messages() {
         let contents = [0, 1, 127, 128, 20_000].map(|length| vec![length as u8; length]);
-        let sent: Vec<_> = CLASSES.into_iter().zip(contents.iter().map(Vec::as_slice)).collect();
+        let sent: Vec<_> = CLASSES
+            .into_iter()
+            .zip(contents.iter().map(Vec::as_slice))
+            .collect();
         let mut parcel = Vec::new();
-        sent.iter().for_each(|(traffic, message)| append(&mut parcel, *traffic, message));
+        sent.iter()
+            .for_each(|(traffic, message)| append(&mut parcel, *traffic, message));
 
         for cut in 0..parcel.len() {
             let read: Vec<_> = messages(&parcel[..cut]).collect();

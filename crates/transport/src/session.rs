@@ -50,7 +50,12 @@ pub(crate) struct Opened<'a> {
 
 impl Session {
     pub fn new(id: SessionId, keys: Arc<SessionKeys>) -> Self {
-        Self { id, keys, next_serial: 0, window: Window::default() }
+        Self {
+            id,
+            keys,
+            next_serial: 0,
+            window: Window::default(),
+        }
     }
 
     pub fn next_serial(&self) -> u32 {
@@ -67,7 +72,13 @@ impl Session {
     }
 
     /// Appends one datagram to `out`, and perhaps its second copy to `again`.
-    pub fn seal(&mut self, remarks: Remarks, parcel: &[u8], out: &mut Vec<u8>, again: Option<&mut Vec<u8>>) {
+    pub fn seal(
+        &mut self,
+        remarks: Remarks,
+        parcel: &[u8],
+        out: &mut Vec<u8>,
+        again: Option<&mut Vec<u8>>,
+    ) {
         for (number, out) in (2 * self.next_serial..).zip([out].into_iter().chain(again)) {
             out.reserve(OVERHEAD_BYTES + parcel.len());
             packet::write_header(out, Kind::Datagram, OVERHEAD_BYTES + parcel.len(), self.id);
@@ -84,23 +95,36 @@ impl Session {
 
     /// Takes a whole packet. A replay is refused before any work is spent on decrypting it.
     pub fn open<'a>(&mut self, packet: &'a mut [u8]) -> Result<Opened<'a>, Dropped> {
-        let body = packet.get_mut(HEADER_BYTES..).and_then(|body| body.split_first_chunk_mut());
+        let body = packet
+            .get_mut(HEADER_BYTES..)
+            .and_then(|body| body.split_first_chunk_mut());
         let (number, sealed) = body.ok_or(Dropped::Stranger)?;
         let number = u32::from_le_bytes(*number);
         let (serial, is_first_copy) = (number / 2, number.is_multiple_of(2));
         let [has_first, has_second] = self.window.copies_of(serial);
         if has_first || (has_second && !is_first_copy) {
-            return Err(if is_first_copy { Dropped::Replayed } else { Dropped::Repeated });
+            return Err(if is_first_copy {
+                Dropped::Replayed
+            } else {
+                Dropped::Repeated
+            });
         }
         let plain = self.keys.open(Channel::Datagrams, number.into(), sealed);
-        let (&[is_knock, acknowledged @ .., low, high], parcel) =
-            plain.and_then(<[u8]>::split_first_chunk::<REMARKS_BYTES>).ok_or(Dropped::Stranger)?;
+        let (&[is_knock, acknowledged @ .., low, high], parcel) = plain
+            .and_then(<[u8]>::split_first_chunk::<REMARKS_BYTES>)
+            .ok_or(Dropped::Stranger)?;
         let news = (serial + 1).saturating_sub(self.window.end);
         self.window.insert(serial, usize::from(!is_first_copy));
         Ok(Opened {
-            remarks: Remarks { is_knock: is_knock != 0, report: u16::from_le_bytes([low, high]).into() },
+            remarks: Remarks {
+                is_knock: is_knock != 0,
+                report: u16::from_le_bytes([low, high]).into(),
+            },
             acknowledged: u32::from_le_bytes(acknowledged),
-            count: Count { sent: if news > LONGEST_GAP { 1 } else { news }, arrived: is_first_copy.into() },
+            count: Count {
+                sent: if news > LONGEST_GAP { 1 } else { news },
+                arrived: is_first_copy.into(),
+            },
             parcel: if has_second { &[] } else { parcel },
         })
     }
@@ -108,10 +132,18 @@ impl Session {
 
 /// Whether a datagram is genuine. It is left as it is.
 pub(crate) fn is_sealed_with(keys: &SessionKeys, packet: &[u8]) -> bool {
-    let Some((number, sealed)) = packet.get(HEADER_BYTES..).and_then(<[u8]>::split_first_chunk) else {
+    let Some((number, sealed)) = packet
+        .get(HEADER_BYTES..)
+        .and_then(<[u8]>::split_first_chunk)
+    else {
         return false;
     };
-    keys.open(Channel::Datagrams, u32::from_le_bytes(*number).into(), &mut sealed.to_vec()).is_some()
+    keys.open(
+        Channel::Datagrams,
+        u32::from_le_bytes(*number).into(),
+        &mut sealed.to_vec(),
+    )
+    .is_some()
 }
 
 /// Which first copies and which second copies have come, of the 128 serials before `end`. Anything older counts as
@@ -124,12 +156,16 @@ struct Window {
 
 impl Window {
     fn copies_of(&self, serial: u32) -> [bool; 2] {
-        self.seen.map(|seen| serial < self.end && 1_u128.unbounded_shl(self.end - 1 - serial) & !seen == 0)
+        self.seen.map(|seen| {
+            serial < self.end && 1_u128.unbounded_shl(self.end - 1 - serial) & !seen == 0
+        })
     }
 
     fn insert(&mut self, serial: u32, copy: usize) {
         if serial >= self.end {
-            self.seen = self.seen.map(|seen| seen.unbounded_shl(serial + 1 - self.end));
+            self.seen = self
+                .seen
+                .map(|seen| seen.unbounded_shl(serial + 1 - self.end));
             self.end = serial + 1;
         }
         self.seen[copy] |= 1 << (self.end - 1 - serial);
@@ -157,7 +193,10 @@ mod tests {
             let mut flipped = datagram.clone();
             flipped[bit / 8] ^= 1 << (bit % 8);
             assert_eq!(far.open(&mut flipped), Err(Dropped::Stranger));
-            assert_eq!(far.open(&mut datagram[..bit / 8].to_vec()), Err(Dropped::Stranger));
+            assert_eq!(
+                far.open(&mut datagram[..bit / 8].to_vec()),
+                Err(Dropped::Stranger)
+            );
         }
         assert_eq!(far.open(&mut datagram).unwrap().parcel, b"two mugs");
     }
@@ -166,7 +205,8 @@ mod tests {
     fn datagrams_may_overtake_each_other_but_open_once() {
         let [mut near, mut far] = sessions();
         let datagrams: Vec<_> = (0..200).map(|_| seal(&mut near)).collect();
-        let opened = [5, 0, 5, 0, 199, 72, 72, 71].map(|n| far.open(&mut datagrams[n].clone()).is_ok());
+        let opened =
+            [5, 0, 5, 0, 199, 72, 72, 71].map(|n| far.open(&mut datagrams[n].clone()).is_ok());
         assert_eq!(opened, [true, true, false, false, true, true, false, false]);
     }
 
@@ -175,22 +215,48 @@ mod tests {
         let [mut near, mut far] = sessions();
         for is_lost in [false, true, false, true] {
             let (mut first, mut second) = (Vec::new(), Vec::new());
-            near.seal(Remarks::default(), b"two mugs", &mut first, Some(&mut second));
+            near.seal(
+                Remarks::default(),
+                b"two mugs",
+                &mut first,
+                Some(&mut second),
+            );
             let arrivals = [first, second].into_iter().skip(is_lost.into());
-            let counts: Vec<_> =
-                arrivals.filter_map(|mut copy| Some(far.open(&mut copy).ok()?.count)).collect();
-            assert_eq!(counts, [Count { sent: 1, arrived: (!is_lost).into() }]);
+            let counts: Vec<_> = arrivals
+                .filter_map(|mut copy| Some(far.open(&mut copy).ok()?.count))
+                .collect();
+            assert_eq!(
+                counts,
+                [Count {
+                    sent: 1,
+                    arrived: (!is_lost).into()
+                }]
+            );
         }
     }
 
     #[test]
     fn a_first_copy_that_was_overtaken_is_no_loss_and_is_not_delivered_again() {
         let ([mut near, mut far], mut first, mut second) = (sessions(), Vec::new(), Vec::new());
-        near.seal(Remarks::default(), b"two mugs", &mut first, Some(&mut second));
+        near.seal(
+            Remarks::default(),
+            b"two mugs",
+            &mut first,
+            Some(&mut second),
+        );
         assert_eq!(far.open(&mut second.clone()).unwrap().parcel, b"two mugs");
         let mut copy = first.clone();
         let late = far.open(&mut copy).unwrap();
-        assert_eq!((late.parcel, late.count), (&[][..], Count { sent: 0, arrived: 1 }));
+        assert_eq!(
+            (late.parcel, late.count),
+            (
+                &[][..],
+                Count {
+                    sent: 0,
+                    arrived: 1
+                }
+            )
+        );
         assert!(far.open(&mut first).is_err() && far.open(&mut second).is_err());
     }
 }

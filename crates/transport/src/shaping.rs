@@ -33,13 +33,21 @@ pub struct Link {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("the link to {0:?} needs delay_ms and jitter_ms from 0 to {MAX_DELAY_MS}, and a loss from 0 to 1")]
+#[error(
+    "the link to {0:?} needs delay_ms and jitter_ms from 0 to {MAX_DELAY_MS}, and a loss from 0 to 1"
+)]
 pub struct WrongLink(String);
 
 impl Link {
     pub fn check(&self) -> Result<(), WrongLink> {
-        let is_sane = [self.delay_ms, self.jitter_ms].iter().all(|ms| (0.0..=MAX_DELAY_MS).contains(ms));
-        if is_sane && (0.0..=1.0).contains(&self.loss) { Ok(()) } else { Err(WrongLink(self.to.clone())) }
+        let is_sane = [self.delay_ms, self.jitter_ms]
+            .iter()
+            .all(|ms| (0.0..=MAX_DELAY_MS).contains(ms));
+        if is_sane && (0.0..=1.0).contains(&self.loss) {
+            Ok(())
+        } else {
+            Err(WrongLink(self.to.clone()))
+        }
     }
 }
 
@@ -62,7 +70,10 @@ pub(crate) struct Flow {
 impl Flow {
     /// A connection that is dialled now, which takes a round trip.
     pub fn dialled(now: Instant, shape: Option<Shape>) -> Self {
-        Self { last_sent: now, last_due: shape.map(|shape| now + 3 * shape.delay + shape.jitter) }
+        Self {
+            last_sent: now,
+            last_due: shape.map(|shape| now + 3 * shape.delay + shape.jitter),
+        }
     }
 
     pub fn held_until(&self) -> Option<Instant> {
@@ -72,9 +83,16 @@ impl Flow {
 
 impl Shape {
     pub fn find(links: &[Link], name: &str, dc: &str) -> Option<Self> {
-        let link = [name, dc].iter().find_map(|to| links.iter().find(|link| link.to == *to))?;
-        let [delay, jitter] = [link.delay_ms, link.jitter_ms].map(|ms| Duration::from_secs_f64(ms / 1e3));
-        Some(Self { delay, jitter, loss: if link.cut { 1.0 } else { link.loss } })
+        let link = [name, dc]
+            .iter()
+            .find_map(|to| links.iter().find(|link| link.to == *to))?;
+        let [delay, jitter] =
+            [link.delay_ms, link.jitter_ms].map(|ms| Duration::from_secs_f64(ms / 1e3));
+        Some(Self {
+            delay,
+            jitter,
+            loss: if link.cut { 1.0 } else { link.loss },
+        })
     }
 
     /// When a datagram arrives, if it does.
@@ -98,13 +116,20 @@ impl Shape {
         if random.random_bool(1.0 - (1.0 - self.loss).powf(packets as f64)) {
             // The next packet shows the gap a round trip later, and TCP allows a quarter more for
             // reordering. We cannot know when that packet comes, so we go by the one before.
-            let until_next = if packets > 1 { Duration::ZERO } else { now - flow.last_sent };
+            let until_next = if packets > 1 {
+                Duration::ZERO
+            } else {
+                now - flow.last_sent
+            };
             due += round_trip + (until_next + round_trip / 4).min(RETRANSMISSION_TIMEOUT);
             if random.random_bool(self.loss) {
                 due += round_trip + RETRANSMISSION_TIMEOUT;
             }
         }
-        *flow = Flow { last_sent: now, last_due: flow.last_due.max(Some(due)) };
+        *flow = Flow {
+            last_sent: now,
+            last_due: flow.last_due.max(Some(due)),
+        };
         flow.last_due
     }
 
@@ -124,7 +149,12 @@ mod tests {
 
     #[test]
     fn loss_drops_a_datagram_but_stalls_a_stream() {
-        let links = [Link { to: "west".into(), delay_ms: 10.0, loss: 0.01, ..Link::default() }];
+        let links = [Link {
+            to: "west".into(),
+            delay_ms: 10.0,
+            loss: 0.01,
+            ..Link::default()
+        }];
         let shape = Shape::find(&links, "west-1", "west").unwrap();
         let (start, mut random) = (Instant::now(), SmallRng::seed_from_u64(1));
         let mut flow = Flow::dialled(start, Some(shape));
@@ -133,21 +163,39 @@ mod tests {
         let arrived = sends().filter_map(|now| Some(shape.datagram(now, &mut random)? - now));
         assert!((9850..9950).contains(&arrived.inspect(|took| assert_eq!(*took, 10 * MS)).count()));
 
-        let dues: Vec<_> = sends().map(|now| shape.frame(now, 1, &mut flow, &mut random).unwrap()).collect();
+        let dues: Vec<_> = sends()
+            .map(|now| shape.frame(now, 1, &mut flow, &mut random).unwrap())
+            .collect();
         assert!(dues.is_sorted());
         assert_eq!(dues[0] - start, 30 * MS, "a round trip to dial");
-        let held_up = sends().zip(dues).filter(|(now, due)| *due - *now > 10 * MS).count();
-        assert!((1500..3500).contains(&held_up), "each loss holds up some 26 frames, not {held_up} in all");
+        let held_up = sends()
+            .zip(dues)
+            .filter(|(now, due)| *due - *now > 10 * MS)
+            .count();
+        assert!(
+            (1500..3500).contains(&held_up),
+            "each loss holds up some 26 frames, not {held_up} in all"
+        );
     }
 
     #[test]
     fn a_link_to_a_node_overrides_the_one_to_its_data_center() {
         let links = [
-            Link { to: "west".into(), cut: true, ..Link::default() },
-            Link { to: "west-1".into(), ..Link::default() },
+            Link {
+                to: "west".into(),
+                cut: true,
+                ..Link::default()
+            },
+            Link {
+                to: "west-1".into(),
+                ..Link::default()
+            },
         ];
         let loss = |name, dc| Shape::find(&links, name, dc).map(|shape| shape.loss);
-        assert_eq!([loss("west-1", "west"), loss("west-2", "west")], [Some(0.0), Some(1.0)]);
+        assert_eq!(
+            [loss("west-1", "west"), loss("west-2", "west")],
+            [Some(0.0), Some(1.0)]
+        );
         assert_eq!(loss("east-1", "east"), None);
     }
 }

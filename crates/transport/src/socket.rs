@@ -13,8 +13,8 @@ use std::task::{Context, Poll, ready};
 
 use nix::errno::Errno;
 use nix::sys::socket::{
-    Backlog, MsgFlags, MultiHeaders, SockaddrStorage, getsockopt, listen, recvmmsg, sendmmsg, sendto,
-    setsockopt, sockopt,
+    Backlog, MsgFlags, MultiHeaders, SockaddrStorage, getsockopt, listen, recvmmsg, sendmmsg,
+    sendto, setsockopt, sockopt,
 };
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -38,7 +38,9 @@ impl Sockets {
     /// Port 0 takes any that is free for both.
     pub fn bind(addr: SocketAddr) -> io::Result<Self> {
         let retries = if addr.port() == 0 { 16 } else { 0 };
-        (0..retries).find_map(|_| Self::bind_once(addr).ok()).map_or_else(|| Self::bind_once(addr), Ok)
+        (0..retries)
+            .find_map(|_| Self::bind_once(addr).ok())
+            .map_or_else(|| Self::bind_once(addr), Ok)
     }
 
     pub fn addr(&self) -> SocketAddr {
@@ -86,12 +88,19 @@ pub(crate) struct Inbox {
 impl Inbox {
     pub fn new() -> Self {
         let headers = MultiHeaders::preallocate(BATCH, None);
-        Self { buffers: vec![0; BATCH * MAX_TRAIN_BYTES], headers, arrived: Vec::new() }
+        Self {
+            buffers: vec![0; BATCH * MAX_TRAIN_BYTES],
+            headers,
+            arrived: Vec::new(),
+        }
     }
 
     /// Takes each train, with its sender.
     pub fn trains(&mut self) -> impl Iterator<Item = (SocketAddr, &mut [u8])> {
-        let trains = self.arrived.drain(..).zip(self.buffers.chunks_mut(MAX_TRAIN_BYTES));
+        let trains = self
+            .arrived
+            .drain(..)
+            .zip(self.buffers.chunks_mut(MAX_TRAIN_BYTES));
         trains.filter_map(|((from, length), buffer)| Some((from?, &mut buffer[..length])))
     }
 }
@@ -104,7 +113,8 @@ struct Queued<Label> {
 
 impl<Label: Copy> DatagramSocket<Label> {
     pub fn new(udp: UdpSocket) -> io::Result<Self> {
-        let sends_trains = setsockopt(&udp, sockopt::UdpGsoSegment, &(MAX_PACKET_BYTES as i32)).is_ok();
+        let sends_trains =
+            setsockopt(&udp, sockopt::UdpGsoSegment, &(MAX_PACKET_BYTES as i32)).is_ok();
         // Without this the kernel uncouples trains for us, which is only slower.
         _ = setsockopt(&udp, sockopt::UdpGroSegment, &true);
         // SAFETY: a `UdpSocket` owns its descriptor, and we never swap it for another.
@@ -132,8 +142,13 @@ impl<Label: Copy> DatagramSocket<Label> {
         let mut slices: [_; BATCH] =
             array::from_fn(|_| [IoSliceMut::new(buffers.next().unwrap_or_default())]);
         let (fd, flags) = (self.udp.as_raw_fd(), MsgFlags::empty());
-        for train in recvmmsg(fd, &mut inbox.headers, &mut slices, flags, None).into_iter().flatten() {
-            inbox.arrived.push((train.address.as_ref().and_then(to_std), train.bytes));
+        for train in recvmmsg(fd, &mut inbox.headers, &mut slices, flags, None)
+            .into_iter()
+            .flatten()
+        {
+            inbox
+                .arrived
+                .push((train.address.as_ref().and_then(to_std), train.bytes));
         }
         if inbox.arrived.len() < BATCH {
             readiness.clear_ready();
@@ -144,14 +159,20 @@ impl<Label: Copy> DatagramSocket<Label> {
     /// Empties the kernel's queue, without copying from it, unless it is refilled as fast.
     pub fn discard(&mut self, mut each: impl FnMut()) {
         const MOST: usize = 1 << 16;
-        (0..MOST).take_while(|_| self.udp.get_ref().recv(&mut []).is_ok()).for_each(|_| each());
+        (0..MOST)
+            .take_while(|_| self.udp.get_ref().recv(&mut []).is_ok())
+            .for_each(|_| each());
     }
 
     /// Queues the datagram that `write` appends.
     pub fn queue(&mut self, to: SocketAddr, label: Label, write: impl FnOnce(&mut Vec<u8>)) {
         let start = self.outbox.len();
         write(&mut self.outbox);
-        self.queued.push(Queued { to, span: start..self.outbox.len(), label });
+        self.queued.push(Queued {
+            to,
+            span: start..self.outbox.len(),
+            label,
+        });
     }
 
     /// Sends what is queued, and reports each datagram's length on the wire, or why it was not sent.
@@ -183,7 +204,8 @@ impl<Label: Copy> DatagramSocket<Label> {
             tracing::info!("the network cannot segment datagrams, so they will be sent one by one");
             self.sends_trains = false;
         } else {
-            self.sends_trains = setsockopt(udp, sockopt::UdpGsoSegment, &(MAX_PACKET_BYTES as i32)).is_ok();
+            self.sends_trains =
+                setsockopt(udp, sockopt::UdpGsoSegment, &(MAX_PACKET_BYTES as i32)).is_ok();
         }
         sent
     }
@@ -198,20 +220,38 @@ impl<Label: Copy> DatagramSocket<Label> {
             self.sends_trains && front.to == back.to && front.span.len() == MAX_PACKET_BYTES
         };
         let runs = self.queued[from..].chunk_by(can_couple);
-        let trains: Vec<_> = runs.flat_map(|run| run.chunks(MAX_TRAIN_BYTES / MAX_PACKET_BYTES)).collect();
-        let addrs: Vec<_> = trains.iter().map(|train| Some(train[0].to.into())).collect();
-        let slices = self.queued[from..].iter().map(|queued| IoSlice::new(&self.outbox[queued.span.clone()]));
+        let trains: Vec<_> = runs
+            .flat_map(|run| run.chunks(MAX_TRAIN_BYTES / MAX_PACKET_BYTES))
+            .collect();
+        let addrs: Vec<_> = trains
+            .iter()
+            .map(|train| Some(train[0].to.into()))
+            .collect();
+        let slices = self.queued[from..]
+            .iter()
+            .map(|queued| IoSlice::new(&self.outbox[queued.span.clone()]));
         let slices: Vec<_> = slices.collect();
         let mut rest = &slices[..];
-        let slices: Vec<_> = trains.iter().filter_map(|train| rest.split_off(..train.len())).collect();
+        let slices: Vec<_> = trains
+            .iter()
+            .filter_map(|train| rest.split_off(..train.len()))
+            .collect();
 
         let (fd, mut done) = (self.udp.as_raw_fd(), 0);
         while done < trains.len() {
             let (headers, flags) = (&mut self.outbox_headers, MsgFlags::empty());
-            let sent = sendmmsg(fd, headers, &slices[done..], &addrs[done..], [], flags).map(Iterator::count);
+            let sent = sendmmsg(fd, headers, &slices[done..], &addrs[done..], [], flags)
+                .map(Iterator::count);
             // A driver with no offload says EIO. A route with a small MTU says EMSGSIZE, or on older kernels EINVAL.
-            if self.sends_trains && matches!(sent, Err(Errno::EIO | Errno::EMSGSIZE | Errno::EINVAL)) {
-                return Some(from + trains[..done].iter().map(|train| train.len()).sum::<usize>());
+            if self.sends_trains
+                && matches!(sent, Err(Errno::EIO | Errno::EMSGSIZE | Errno::EINVAL))
+            {
+                return Some(
+                    from + trains[..done]
+                        .iter()
+                        .map(|train| train.len())
+                        .sum::<usize>(),
+                );
             }
             // A firewall or a missing route refuses one train. Those behind it may still go.
             let count = sent.unwrap_or(0).max(1);
@@ -225,7 +265,9 @@ impl<Label: Copy> DatagramSocket<Label> {
 }
 
 fn to_std(addr: &SockaddrStorage) -> Option<SocketAddr> {
-    addr.as_sockaddr_in().map(|&v4| v4.into()).or_else(|| addr.as_sockaddr_in6().map(|&v6| v6.into()))
+    addr.as_sockaddr_in()
+        .map(|&v4| v4.into())
+        .or_else(|| addr.as_sockaddr_in6().map(|&v6| v6.into()))
 }
 
 #[cfg(test)]
@@ -246,7 +288,10 @@ mod tests {
     async fn a_kernel_that_refuses_trains_loses_no_datagram_and_a_bad_address_ends_no_offload() {
         let bind = || UdpSocket::bind("127.0.0.1:0").unwrap();
         let (mut socket, receiver) = (DatagramSocket::new(bind()).unwrap(), bind());
-        let (good, bad) = (receiver.local_addr().unwrap(), "127.0.0.1:0".parse().unwrap());
+        let (good, bad) = (
+            receiver.local_addr().unwrap(),
+            "127.0.0.1:0".parse().unwrap(),
+        );
         let has_offload = socket.sends_trains;
         assert_eq!(send(&mut socket, &[bad, good]), 3);
         assert_eq!(socket.sends_trains, has_offload);

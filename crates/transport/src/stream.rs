@@ -53,10 +53,7 @@ pub(crate) enum Arrival {
         preamble: Preamble,
     },
     /// The frame is empty for a record that is only part of one.
-    Record {
-        session: SessionId,
-        frame: Frame,
-    },
+    Record { session: SessionId, frame: Frame },
     Closed {
         session: SessionId,
         error: io::Error,
@@ -82,13 +79,19 @@ impl Preamble {
     }
 
     pub fn session(&self) -> SessionId {
-        SessionId(*self.0.first_chunk().expect("a preamble begins with its session"))
+        SessionId(
+            *self
+                .0
+                .first_chunk()
+                .expect("a preamble begins with its session"),
+        )
     }
 
     /// The connection's channel, if the preamble is genuine.
     pub fn verify(&self, keys: &SessionKeys) -> Option<Channel> {
         let channel = *Channel::CONNECTIONS.get(usize::from(self.0[8]))?;
-        keys.open(channel, 0, &mut self.0[9..].to_vec()).map(|_| channel)
+        keys.open(channel, 0, &mut self.0[9..].to_vec())
+            .map(|_| channel)
     }
 }
 
@@ -146,8 +149,14 @@ impl Connection {
         peer: Option<SocketAddr>,
         patience: Duration,
     ) -> Self {
-        let queues = Mutex::new(Queues { patience, ..Queues::default() });
-        let outbox = Arc::new(Outbox { queues, is_filled: Notify::new() });
+        let queues = Mutex::new(Queues {
+            patience,
+            ..Queues::default()
+        });
+        let outbox = Arc::new(Outbox {
+            queues,
+            is_filled: Notify::new(),
+        });
         let (awaited, accepted) = oneshot::channel();
         let (surroundings, its_outbox) = (surroundings.clone(), outbox.clone());
         let task = tokio::spawn(async move {
@@ -157,12 +166,26 @@ impl Connection {
                     None => accepted.await.map_err(io::Error::other),
                 }
             };
-            let socket = timeout(patience, connect).await.unwrap_or_else(|late| Err(late.into()));
+            let socket = timeout(patience, connect)
+                .await
+                .unwrap_or_else(|late| Err(late.into()));
             let (was_connected, session) = (socket.is_ok(), records.session);
-            let Err(error) = async { serve(socket?, records, &its_outbox, &surroundings).await }.await;
-            _ = surroundings.arrivals.send(Arrival::Closed { session, error, was_connected }).await;
+            let Err(error) =
+                async { serve(socket?, records, &its_outbox, &surroundings).await }.await;
+            _ = surroundings
+                .arrivals
+                .send(Arrival::Closed {
+                    session,
+                    error,
+                    was_connected,
+                })
+                .await;
         });
-        Self { outbox, task: task.abort_handle(), awaited: peer.is_none().then_some(awaited) }
+        Self {
+            outbox,
+            task: task.abort_handle(),
+            awaited: peer.is_none().then_some(awaited),
+        }
     }
 
     pub fn queues(&self) -> MutexGuard<'_, Queues> {
@@ -186,7 +209,9 @@ impl Drop for Connection {
 
 impl Outbox {
     fn queues(&self) -> MutexGuard<'_, Queues> {
-        self.queues.lock().expect("nothing panics while it holds the queues")
+        self.queues
+            .lock()
+            .expect("nothing panics while it holds the queues")
     }
 }
 
@@ -195,7 +220,11 @@ impl Queues {
         let queue = &mut self.by_class[traffic as usize];
         queue.bytes += parcel.capacity();
         let _share = control.share(Gauge::QueuedBytes, parcel.capacity());
-        queue.frames.push_back(Queued { parcel, since: Instant::now(), _share });
+        queue.frames.push_back(Queued {
+            parcel,
+            since: Instant::now(),
+            _share,
+        });
     }
 
     pub fn bytes(&self) -> usize {
@@ -205,19 +234,28 @@ impl Queues {
     /// The bytes of a class that wait behind its first frame, which may be of any size.
     pub fn backlog(&self, traffic: Traffic) -> usize {
         let queue = &self.by_class[traffic as usize];
-        queue.bytes - queue.frames.front().map_or(0, |first| first.parcel.capacity())
+        queue.bytes
+            - queue
+                .frames
+                .front()
+                .map_or(0, |first| first.parcel.capacity())
     }
 
     /// How long a class's first frame has been waiting.
     pub fn delay(&self, traffic: Traffic) -> Duration {
-        self.by_class[traffic as usize].frames.front().map_or(Duration::ZERO, |first| first.since.elapsed())
+        self.by_class[traffic as usize]
+            .frames
+            .front()
+            .map_or(Duration::ZERO, |first| first.since.elapsed())
     }
 
     /// Appends the next record to `out`, if there is anything to send.
     pub fn write_record(&mut self, records: &mut Records, out: &mut Vec<u8>) -> bool {
         for class in (self.turn..CLASSES.len()).chain(0..self.turn) {
             let queue = &mut self.by_class[class];
-            let Some(Queued { parcel, .. }) = queue.frames.front() else { continue };
+            let Some(Queued { parcel, .. }) = queue.frames.front() else {
+                continue;
+            };
             if parcel.len() <= LARGEST_SMALL_FRAME_BYTES {
                 records.seal(parcel, 0, out);
             } else {
@@ -226,10 +264,17 @@ impl Queues {
                     continue;
                 }
                 let end = parcel.len().min(*sent + PIECE_BYTES);
-                records.seal(&parcel[std::mem::replace(sent, end)..end], parcel.len(), out);
+                records.seal(
+                    &parcel[std::mem::replace(sent, end)..end],
+                    parcel.len(),
+                    out,
+                );
                 self.large.take_if(|_| end == parcel.len());
             }
-            if self.large.is_none_or(|(large_class, _)| large_class != class) {
+            if self
+                .large
+                .is_none_or(|(large_class, _)| large_class != class)
+            {
                 queue.bytes -= parcel.capacity();
                 queue.frames.pop_front();
             }
@@ -252,7 +297,12 @@ pub(crate) struct Records {
 
 impl Records {
     pub fn new(session: SessionId, keys: Arc<SessionKeys>, channel: Channel) -> Self {
-        Self { session, keys, channel, number: 0 }
+        Self {
+            session,
+            keys,
+            channel,
+            number: 0,
+        }
     }
 
     fn seal(&mut self, bytes: &[u8], frame_length: usize, out: &mut Vec<u8>) {
@@ -281,7 +331,9 @@ impl Records {
         fill(socket, &mut record, longest_stall).await?;
         self.number += 1;
         let plain = self.keys.open(self.channel, self.number, &mut record);
-        let (bytes, frame_length) = plain.and_then(<[u8]>::split_last_chunk).ok_or(ErrorKind::InvalidData)?;
+        let (bytes, frame_length) = plain
+            .and_then(<[u8]>::split_last_chunk)
+            .ok_or(ErrorKind::InvalidData)?;
         let (length, frame_length) = (bytes.len(), u32::from_le_bytes(*frame_length) as usize);
         record.truncate(length);
         Ok((record, frame_length))
@@ -317,7 +369,11 @@ pub(crate) struct Reader {
 
 impl Reader {
     pub fn new(records: Records, memory: Arc<Semaphore>) -> Self {
-        Self { records, memory, large: None }
+        Self {
+            records,
+            memory,
+            large: None,
+        }
     }
 
     /// Reads one record. The frame is empty unless that record completes one.
@@ -325,14 +381,28 @@ impl Reader {
         let longest_stall = self.large.is_some().then_some(LONGEST_STALL);
         let (bytes, frame_length) = self.records.read(socket, longest_stall).await?;
         if frame_length == 0 {
-            return Ok(Frame { parcel: bytes, _memory: None });
+            return Ok(Frame {
+                parcel: bytes,
+                _memory: None,
+            });
         }
         let (mut frame, length) = match self.large.take() {
             Some(under_way) => under_way,
             None if frame_length > MAX_FRAME_BYTES => return Err(ErrorKind::InvalidData.into()),
             None => {
-                let _memory = self.memory.clone().acquire_many_owned(frame_length as u32).await.ok();
-                (Frame { parcel: Vec::with_capacity(frame_length), _memory }, frame_length)
+                let _memory = self
+                    .memory
+                    .clone()
+                    .acquire_many_owned(frame_length as u32)
+                    .await
+                    .ok();
+                (
+                    Frame {
+                        parcel: Vec::with_capacity(frame_length),
+                        _memory,
+                    },
+                    frame_length,
+                )
             }
         };
         frame.parcel.extend(bytes);
@@ -345,7 +415,11 @@ impl Reader {
 }
 
 async fn dial(from: IpAddr, to: SocketAddr, records: &Records) -> io::Result<TcpStream> {
-    let socket = if to.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    let socket = if to.is_ipv4() {
+        TcpSocket::new_v4()?
+    } else {
+        TcpSocket::new_v6()?
+    };
     if !from.is_unspecified() {
         // Otherwise binding would reserve a port for this one connection, and a machine has few.
         setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
@@ -357,7 +431,13 @@ async fn dial(from: IpAddr, to: SocketAddr, records: &Records) -> io::Result<Tcp
         socket.set_zero_linger()?;
         return Err(ErrorKind::ConnectionRefused.into());
     }
-    socket.write_all(&Preamble::encode(records.session, records.channel, &records.keys)).await?;
+    socket
+        .write_all(&Preamble::encode(
+            records.session,
+            records.channel,
+            &records.keys,
+        ))
+        .await?;
     Ok(socket)
 }
 
@@ -374,13 +454,20 @@ async fn serve(
         SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES)?;
     }
     let (reading, writing) = socket.split();
-    let (session, mut reader) = (records.session, Reader::new(records.clone(), surroundings.memory.clone()));
+    let (session, mut reader) = (
+        records.session,
+        Reader::new(records.clone(), surroundings.memory.clone()),
+    );
     let read = async {
         let mut reading = BufReader::with_capacity(4 << 10, reading);
         loop {
             let frame = reader.next(&mut reading).await?;
             let arrival = Arrival::Record { session, frame };
-            surroundings.arrivals.send(arrival).await.map_err(|_| ErrorKind::BrokenPipe)?;
+            surroundings
+                .arrivals
+                .send(arrival)
+                .await
+                .map_err(|_| ErrorKind::BrokenPipe)?;
         }
     };
     tokio::select! {
@@ -422,8 +509,11 @@ mod tests {
 
     /// Sends the frames at 1,000 bytes every 20 seconds, and returns the length of each in the order of arrival.
     async fn arrivals(frames: &[(Traffic, usize)]) -> Vec<usize> {
-        let ([mut sealing, opening], mut queues, mut wire) = (records(), Queues::default(), Vec::new());
-        frames.iter().for_each(|(traffic, length)| queues.push(*traffic, vec![0; *length], &control()));
+        let ([mut sealing, opening], mut queues, mut wire) =
+            (records(), Queues::default(), Vec::new());
+        frames
+            .iter()
+            .for_each(|(traffic, length)| queues.push(*traffic, vec![0; *length], &control()));
         while queues.write_record(&mut sealing, &mut wire) {}
         assert_eq!(queues.bytes(), 0);
         let (mut near, mut far) = duplex(1024);
@@ -450,23 +540,37 @@ mod tests {
     async fn a_large_frame_times_out_wherever_its_bytes_stop() {
         let first_record = RECORD_OVERHEAD_BYTES + PIECE_BYTES;
         for sent in [first_record, first_record + 2, first_record + 1000] {
-            let ([mut sealing, opening], mut queues, mut wire) = (records(), Queues::default(), Vec::new());
+            let ([mut sealing, opening], mut queues, mut wire) =
+                (records(), Queues::default(), Vec::new());
             queues.push(Traffic::Bulk, vec![0; 200_000], &control());
             while queues.write_record(&mut sealing, &mut wire) {}
             let (mut near, mut far) = duplex(sent);
             near.write_all(&wire[..sent]).await.unwrap();
             let mut reader = Reader::new(opening, Arc::new(Semaphore::new(LARGE_FRAMES_BYTES)));
             assert!(reader.next(&mut far).await.unwrap().parcel.is_empty());
-            let ended = timeout(LONGEST_STALL + Duration::from_secs(1), reader.next(&mut far)).await;
-            assert_eq!(ended.unwrap().err().map(|error| error.kind()), Some(ErrorKind::TimedOut));
+            let ended = timeout(
+                LONGEST_STALL + Duration::from_secs(1),
+                reader.next(&mut far),
+            )
+            .await;
+            assert_eq!(
+                ended.unwrap().err().map(|error| error.kind()),
+                Some(ErrorKind::TimedOut)
+            );
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn small_frames_pass_a_large_one_of_another_class_and_never_of_their_own() {
         let (request, ordered, bulk) = (Traffic::Request, Traffic::Ordered, Traffic::Bulk);
-        let frames =
-            [(request, 900_000), (request, 1), (bulk, 200_000), (bulk, 2), (ordered, 3), (ordered, 4)];
+        let frames = [
+            (request, 900_000),
+            (request, 1),
+            (bulk, 200_000),
+            (bulk, 2),
+            (ordered, 3),
+            (ordered, 4),
+        ];
         assert_eq!(arrivals(&frames).await, [3, 4, 900_000, 1, 200_000, 2]);
     }
 }

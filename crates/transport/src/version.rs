@@ -16,7 +16,10 @@ pub struct WireVersion {
 impl WireVersion {
     /// For a build that works with no older version.
     pub const fn only(own: u8) -> Self {
-        Self { own, oldest_peer: own }
+        Self {
+            own,
+            oldest_peer: own,
+        }
     }
 
     pub(crate) fn works_with(self, other: Self) -> bool {
@@ -26,6 +29,10 @@ impl WireVersion {
 
 impl fmt::Display for WireVersion {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "wire version {} and needs at least {}", self.own, self.oldest_peer)
+        write!(
+            f,
+            "wire version {} and needs at least {}",
+            self.own, self.oldest_peer
+        )
     }
 }

@@ -76,28 +76,44 @@ pub(crate) struct NetChange {
 
 impl NetChange {
     pub fn set(&mut self, value: Value) {
-        *self = Self { replaces: true, removes: self.removes, assigns: Some(value), ..Self::default() };
+        *self = Self {
+            replaces: true,
+            removes: self.removes,
+            assigns: Some(value),
+            ..Self::default()
+        };
     }
 }
 
 impl Context {
     pub fn net_changes(&self, steps: &[Step]) -> BTreeMap<LineId, NetChange> {
         let mut changes: BTreeMap<LineId, NetChange> = BTreeMap::new();
-        let removal = || NetChange { replaces: true, removes: true, ..NetChange::default() };
+        let removal = || NetChange {
+            replaces: true,
+            removes: true,
+            ..NetChange::default()
+        };
         let mut is_cleared = false;
         for &step in steps {
             match step {
                 Step::Add(line, units) => changes.entry(line).or_default().adds += units,
                 Step::Set(line, value) => changes.entry(line).or_default().set(value),
                 Step::Lower(line, by) => {
-                    let basis = self.lines.get(&line).and_then(|sight| sight.basis).filter(|_| !is_cleared);
+                    let basis = self
+                        .lines
+                        .get(&line)
+                        .and_then(|sight| sight.basis)
+                        .filter(|_| !is_cleared);
                     changes.entry(line).or_default().lower(by, basis);
                 }
                 Step::Remove(line) => _ = changes.insert(line, removal()),
                 Step::Clear => {
                     is_cleared = true;
                     changes.values_mut().for_each(|change| *change = removal());
-                    let held = self.lines.iter().filter(|(_, sight)| sight.may_hold_anything());
+                    let held = self
+                        .lines
+                        .iter()
+                        .filter(|(_, sight)| sight.may_hold_anything());
                     changes.extend(held.map(|(&line, _)| (line, removal())));
                 }
             }

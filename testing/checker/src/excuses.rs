@@ -28,7 +28,11 @@ impl<'h> Excuses<'h> {
     pub fn new(history: &'h History) -> Self {
         let mut losses: Vec<_> = (history.faults.iter())
             .filter_map(|fault| match &fault.kind {
-                FaultKind::DiskLost { node, since } => Some(Loss { at: fault.start, node, since: *since }),
+                FaultKind::DiskLost { node, since } => Some(Loss {
+                    at: fault.start,
+                    node,
+                    since: *since,
+                }),
                 _ => None,
             })
             .collect();
@@ -37,12 +41,28 @@ impl<'h> Excuses<'h> {
         repaired.sort_unstable();
         let starts = || history.operations.iter().map(|operation| operation.start);
         let (first_start, last_start) = (starts().min().unwrap_or(0), starts().max().unwrap_or(0));
-        let History { setup, faults, settled, .. } = history;
-        Self { setup, faults, losses, repaired, settled, first_start, last_start }
+        let History {
+            setup,
+            faults,
+            settled,
+            ..
+        } = history;
+        Self {
+            setup,
+            faults,
+            losses,
+            repaired,
+            settled,
+            first_start,
+            last_start,
+        }
     }
 
     pub fn first_loss_from(&self, start: Time) -> Option<Time> {
-        self.losses.iter().map(|loss| loss.at).find(|&at| at >= start)
+        self.losses
+            .iter()
+            .map(|loss| loss.at)
+            .find(|&at| at >= start)
     }
 
     /// The latest time at which a write that reads first may make its read. A command that got no answer may run
@@ -61,7 +81,11 @@ impl<'h> Excuses<'h> {
         if self.faults.iter().any(drops_it) {
             return until;
         }
-        let mut delays: Vec<_> = self.faults.iter().filter(|fault| fault.kind.can_hold_up_a_read()).collect();
+        let mut delays: Vec<_> = self
+            .faults
+            .iter()
+            .filter(|fault| fault.kind.can_hold_up_a_read())
+            .collect();
         delays.sort_by_key(|fault| fault.start);
         for fault in delays {
             if fault.start <= until {
@@ -75,7 +99,12 @@ impl<'h> Excuses<'h> {
     /// last copy. We cannot know which nodes held it, so we assume the worst.
     pub fn may_be_lost_at(&self, start: Time, end: Time, w: u8) -> Option<Time> {
         // Catching up only looks far enough to find writes saved at the configured W.
-        self.disks_lost_at(start, end, if w < self.setup.w { 1 } else { w }, &self.repaired)
+        self.disks_lost_at(
+            start,
+            end,
+            if w < self.setup.w { 1 } else { w },
+            &self.repaired,
+        )
     }
 
     /// The same for what repair does not spread, and catching up does not look for.
@@ -107,9 +136,15 @@ impl<'h> Excuses<'h> {
     /// P2: the nodes that a coordinator could reach and that could write, however slowly, all the while.
     pub fn reachable(&self, coordinator: &String, start: Time, end: Time) -> Vec<&'h str> {
         let is_break = |kind: &FaultKind| !kind.is_slowness();
-        let known = self.unhindered(coordinator, start.saturating_sub(SLOWEST_NEWS), end, is_break);
-        let near =
-            self.unhindered(coordinator, start, end, |kind| matches!(kind, FaultKind::SlowLink { .. }));
+        let known = self.unhindered(
+            coordinator,
+            start.saturating_sub(SLOWEST_NEWS),
+            end,
+            is_break,
+        );
+        let near = self.unhindered(coordinator, start, end, |kind| {
+            matches!(kind, FaultKind::SlowLink { .. })
+        });
         let mut nodes = self.unhindered(coordinator, start, end, is_break);
         nodes.retain(|node| known.contains(node) || near.contains(node));
         nodes
@@ -183,20 +218,33 @@ impl<'h> Excuses<'h> {
                     || self.may_have_left_copies(fault, since))
         });
         let mut losses = self.losses.iter().filter(|loss| loss.at >= since);
-        let second_loss = losses.next().and_then(|first| losses.find(|loss| loss.node != first.node));
-        ring_changes.map(|fault| fault.start).chain(second_loss.map(|loss| loss.at)).min()
+        let second_loss = losses
+            .next()
+            .and_then(|first| losses.find(|loss| loss.node != first.node));
+        ring_changes
+            .map(|fault| fault.start)
+            .chain(second_loss.map(|loss| loss.at))
+            .min()
     }
 
     fn may_have_left_copies(&self, ring_change: &Fault, at: Time) -> bool {
-        let mut handed_off =
-            self.settled.iter().map(|settled| settled.from).chain(self.repaired.iter().copied());
-        ring_change.end >= self.first_start && !handed_off.any(|time| (ring_change.end..=at).contains(&time))
+        let mut handed_off = self
+            .settled
+            .iter()
+            .map(|settled| settled.from)
+            .chain(self.repaired.iter().copied());
+        ring_change.end >= self.first_start
+            && !handed_off.any(|time| (ring_change.end..=at).contains(&time))
     }
 
     /// Whether anything was slow, down or cut off. A fault with no end lasts as long as the history.
     pub fn is_troubled_at(&self, at: Time) -> bool {
         self.faults.iter().any(|fault| {
-            let end = if fault.end == Time::MAX { self.last_start } else { fault.end };
+            let end = if fault.end == Time::MAX {
+                self.last_start
+            } else {
+                fault.end
+            };
             (fault.start..=end).contains(&at)
         })
     }

@@ -10,7 +10,9 @@ use crate::excuses::Excuses;
 use crate::*;
 
 pub(crate) fn has_deadlines(operations: &[&Operation]) -> bool {
-    operations.iter().any(|operation| lifetime_of(operation).is_some())
+    operations
+        .iter()
+        .any(|operation| lifetime_of(operation).is_some())
 }
 
 /// One cart's history.
@@ -56,7 +58,12 @@ pub(crate) fn check_cart(
 ) {
     let cart = Cart::new(operations, history, excuses);
     let mut report = |kind, operation, detail: String| {
-        verdict.anomalies.push(Anomaly { kind, key: key.clone(), operation, detail });
+        verdict.anomalies.push(Anomaly {
+            kind,
+            key: key.clone(),
+            operation,
+            detail,
+        });
     };
     for Deadline { write, latest, .. } in &cart.deadlines {
         if lifetime_of(write).flatten().is_some() && *latest < cart.asked_for(write) {
@@ -67,8 +74,15 @@ pub(crate) fn check_cart(
             );
         }
     }
-    if copies.iter().any(|copy| copy.contents != copies[0].contents) {
-        report(AnomalyKind::Diverged, None, "the owners' copies differ".into());
+    if copies
+        .iter()
+        .any(|copy| copy.contents != copies[0].contents)
+    {
+        report(
+            AnomalyKind::Diverged,
+            None,
+            "the owners' copies differ".into(),
+        );
     }
 
     let final_view = |contents| View {
@@ -78,7 +92,10 @@ pub(crate) fn check_cart(
         r: history.setup.n,
         contents,
     };
-    let mut views: Vec<View> = operations.iter().filter_map(|operation| view_of(operation)).collect();
+    let mut views: Vec<View> = operations
+        .iter()
+        .filter_map(|operation| view_of(operation))
+        .collect();
     views.extend(copies.first().map(|copy| final_view(&copy.contents)));
     views.sort_by_key(|view| view.end);
 
@@ -87,14 +104,21 @@ pub(crate) fn check_cart(
         for view in &views {
             let is_majority = view.r > history.setup.n / 2;
             if view.shows(item) {
-                let may_be_lost = excuses.first_loss_from(add.start).is_some_and(|loss| loss <= view.end);
+                let may_be_lost = excuses
+                    .first_loss_from(add.start)
+                    .is_some_and(|loss| loss <= view.end);
                 if let Some(earlier) = shown_expired.filter(|earlier| earlier.end <= view.start)
                     && is_majority
                     && !may_be_lost
                 {
-                    let detail = format!("{item} is back, though read {:?} showed it expired", earlier.read);
+                    let detail = format!(
+                        "{item} is back, though read {:?} showed it expired",
+                        earlier.read
+                    );
                     report(AnomalyKind::Revived, view.read, detail);
-                } else if let Some(deadline) = cart.deadline_outlived(item, add, view).filter(|_| is_majority)
+                } else if let Some(deadline) = cart
+                    .deadline_outlived(item, add, view)
+                    .filter(|_| is_majority)
                 {
                     report(
                         AnomalyKind::OutlivedDeadline,
@@ -109,7 +133,11 @@ pub(crate) fn check_cart(
                         shown_expired = Some(view);
                     }
                     Ok(()) => {}
-                    Err(kind) => report(kind, view.read, format!("{item}, from write {}, is gone", add.id)),
+                    Err(kind) => report(
+                        kind,
+                        view.read,
+                        format!("{item}, from write {}, is gone", add.id),
+                    ),
                 }
             }
         }
@@ -120,18 +148,34 @@ impl<'h> Cart<'h> {
     fn new(operations: &[&'h Operation], history: &'h History, excuses: &'h Excuses<'h>) -> Self {
         let may_be_stored = |operation: &&Operation| {
             matches!(operation.request, Request::Write(_))
-                && matches!(operation.outcome, Outcome::Saved { .. } | Outcome::Refused | Outcome::Unanswered)
+                && matches!(
+                    operation.outcome,
+                    Outcome::Saved { .. } | Outcome::Refused | Outcome::Unanswered
+                )
         };
-        let by_id = operations.iter().map(|operation| (operation.id, *operation)).collect();
+        let by_id = operations
+            .iter()
+            .map(|operation| (operation.id, *operation))
+            .collect();
         let writes = operations.iter().copied().filter(may_be_stored).collect();
-        let mut cart = Self { history, excuses, by_id, writes, deadlines: Vec::new() };
+        let mut cart = Self {
+            history,
+            excuses,
+            by_id,
+            writes,
+            deadlines: Vec::new(),
+        };
         let deadline = |write: &&'h Operation| {
             let (earliest, latest) = match (lifetime_of(write)?, write.reported) {
                 (None, _) => (Time::MAX, Time::MAX),
                 (Some(_), Some(given)) => (given, given),
                 (Some(_), None) => (cart.asked_for(write), Time::MAX),
             };
-            Some(Deadline { write, earliest, latest })
+            Some(Deadline {
+                write,
+                earliest,
+                latest,
+            })
         };
         cart.deadlines = cart.writes.iter().filter_map(deadline).collect();
         cart
@@ -140,7 +184,10 @@ impl<'h> Cart<'h> {
     /// The earliest deadline that the write's client can have meant.
     fn asked_for(&self, write: &Operation) -> Time {
         let lifetime = lifetime_of(write).flatten().unwrap_or(Time::MAX);
-        self.context_of(write).unwrap_or(write).start.saturating_add(lifetime)
+        self.context_of(write)
+            .unwrap_or(write)
+            .start
+            .saturating_add(lifetime)
     }
 
     fn items_added_once(&self) -> Vec<(&'h str, &'h Operation)> {
@@ -157,17 +204,21 @@ impl<'h> Cart<'h> {
             }
         }
         let is_only_added = |item: &str, write: &Operation| {
-            let mut from_the_add =
-                changes_of(write).iter().skip_while(|it| !matches!(it, Change::Add(name, _) if name == item));
+            let mut from_the_add = changes_of(write)
+                .iter()
+                .skip_while(|it| !matches!(it, Change::Add(name, _) if name == item));
             from_the_add.next().is_some() && !from_the_add.any(|change| removes(change, item))
         };
-        let once =
-            writers.into_iter().filter(|(item, writes)| writes.len() == 1 && is_only_added(item, writes[0]));
+        let once = writers
+            .into_iter()
+            .filter(|(item, writes)| writes.len() == 1 && is_only_added(item, writes[0]));
         once.map(|(item, writes)| (item, writes[0])).collect()
     }
 
     fn context_of(&self, write: &Operation) -> Option<&'h Operation> {
-        let Request::Write(Write { context, .. }) = &write.request else { return None };
+        let Request::Write(Write { context, .. }) = &write.request else {
+            return None;
+        };
         self.by_id.get(context.as_ref()?).copied()
     }
 
@@ -179,7 +230,10 @@ impl<'h> Cart<'h> {
             return false;
         };
         w + r > self.history.setup.n
-            && self.excuses.may_be_lost_at(write.start, write.end, *w).is_none_or(|lost| lost > end)
+            && self
+                .excuses
+                .may_be_lost_at(write.start, write.end, *w)
+                .is_none_or(|lost| lost > end)
     }
 
     fn must_reflect(&self, view: &View, write: &Operation) -> bool {
@@ -188,13 +242,24 @@ impl<'h> Cart<'h> {
 
     /// Whether `later`'s context may hold what `earlier` wrote.
     fn may_have_seen(&self, later: &Operation, earlier: &Operation) -> bool {
-        let reads_first = matches!(later.request, Request::Write(Write { reads_first: true, .. }));
+        let reads_first = matches!(
+            later.request,
+            Request::Write(Write {
+                reads_first: true,
+                ..
+            })
+        );
         later.id != earlier.id
-            && (reads_first || self.context_of(later).is_some_and(|context| context.end >= earlier.start))
+            && (reads_first
+                || self
+                    .context_of(later)
+                    .is_some_and(|context| context.end >= earlier.start))
     }
 
     fn has_seen(&self, later: &Operation, earlier: &Operation) -> bool {
-        self.context_of(later).and_then(view_of).is_some_and(|context| self.must_reflect(&context, earlier))
+        self.context_of(later)
+            .and_then(view_of)
+            .is_some_and(|context| self.must_reflect(&context, earlier))
     }
 
     /// A removal passes on what its context knew to be gone, unless a majority knew that already.
@@ -204,7 +269,9 @@ impl<'h> Cart<'h> {
             write.start <= view.end
                 && changes_of(write).iter().any(|change| removes(change, item))
                 && self.may_have_seen(write, add)
-                && context.is_none_or(|context| context.shows(item) || context.r <= self.history.setup.n / 2)
+                && context.is_none_or(|context| {
+                    context.shows(item) || context.r <= self.history.setup.n / 2
+                })
         })
     }
 
@@ -217,8 +284,10 @@ impl<'h> Cart<'h> {
                 && !self.is_moved_in_time(deadline, add, view)
         };
         let may_take = |Deadline { write, latest, .. }: &Deadline| {
-            let was_shown =
-                self.context_of(write).and_then(view_of).is_none_or(|context| context.shows(item));
+            let was_shown = self
+                .context_of(write)
+                .and_then(view_of)
+                .is_none_or(|context| context.shows(item));
             add.start <= latest.saturating_add(error)
                 || write.id == add.id
                 || (was_shown && self.may_have_seen(write, add))
@@ -226,7 +295,10 @@ impl<'h> Cart<'h> {
         let mut passed = self.deadlines.iter().filter(may_have_passed).peekable();
         match passed.peek() {
             None => Err(AnomalyKind::ExpiredEarly),
-            Some(_) => passed.any(may_take).then_some(()).ok_or(AnomalyKind::ExpiredLateWrite),
+            Some(_) => passed
+                .any(may_take)
+                .then_some(())
+                .ok_or(AnomalyKind::ExpiredLateWrite),
         }
     }
 
@@ -235,10 +307,13 @@ impl<'h> Cart<'h> {
         let error = self.history.setup.clock_error.unwrap_or(0);
         let majority = self.history.setup.n / 2 + 1;
         let is_in_time = |write: &Operation| {
-            write.end.saturating_add(error) < deadline.earliest && self.binds(write, majority, view.end)
+            write.end.saturating_add(error) < deadline.earliest
+                && self.binds(write, majority, view.end)
         };
         let replaces = |write: &&Operation| {
-            changes_of(write).iter().any(|change| matches!(change, Change::Expire(_) | Change::Clear))
+            changes_of(write)
+                .iter()
+                .any(|change| matches!(change, Change::Expire(_) | Change::Clear))
                 && is_in_time(write)
                 && self.has_seen(write, deadline.write)
         };
@@ -254,7 +329,10 @@ impl<'h> Cart<'h> {
 
     fn may_be_replaced(&self, deadline: &Operation, view: &View) -> bool {
         let replaces = |change: &Change| {
-            matches!(change, Change::Expire(_) | Change::Clear | Change::Remove(_) | Change::Set(_, 0))
+            matches!(
+                change,
+                Change::Expire(_) | Change::Clear | Change::Remove(_) | Change::Set(_, 0)
+            )
         };
         self.writes.iter().any(|write| {
             write.start <= view.end
@@ -274,14 +352,21 @@ impl<'h> Cart<'h> {
         let is_past = |deadline: &Deadline| deadline.latest.saturating_add(error) < view.start;
         if view.read.is_none()
             || self.history.faults.iter().any(is_wrong_clock)
-            || !self.deadlines.iter().filter(|deadline| deadline.write.start <= view.end).all(is_past)
+            || !self
+                .deadlines
+                .iter()
+                .filter(|deadline| deadline.write.start <= view.end)
+                .all(is_past)
         {
             return None;
         }
         let mut writes = self.deadlines.iter().map(|deadline| deadline.write);
         let knew_item = |write: &Operation| {
             write.id == add.id
-                || self.context_of(write).and_then(view_of).is_some_and(|context| context.shows(item))
+                || self
+                    .context_of(write)
+                    .and_then(view_of)
+                    .is_some_and(|context| context.shows(item))
         };
         let found = writes.find(|write| {
             knew_item(write) && self.must_reflect(view, write) && !self.may_be_replaced(write, view)
@@ -299,10 +384,12 @@ fn changes_of(operation: &Operation) -> &[Change] {
 
 /// `None` unless the operation sets a deadline, and `Some(None)` if that is never. It must be the last of the changes.
 fn lifetime_of(operation: &Operation) -> Option<Option<Time>> {
-    changes_of(operation).iter().fold(None, |lifetime, change| match change {
-        Change::Expire(lifetime) => Some(*lifetime),
-        _ => lifetime,
-    })
+    changes_of(operation)
+        .iter()
+        .fold(None, |lifetime, change| match change {
+            Change::Expire(lifetime) => Some(*lifetime),
+            _ => lifetime,
+        })
 }
 
 fn removes(change: &Change, item: &str) -> bool {
@@ -311,11 +398,21 @@ fn removes(change: &Change, item: &str) -> bool {
 }
 
 fn view_of(operation: &Operation) -> Option<View<'_>> {
-    let (Request::Read(read), Outcome::Shown { contents, degraded, .. }) =
-        (&operation.request, &operation.outcome)
+    let (
+        Request::Read(read),
+        Outcome::Shown {
+            contents, degraded, ..
+        },
+    ) = (&operation.request, &operation.outcome)
     else {
         return None;
     };
     let r = if *degraded { 0 } else { read.r };
-    Some(View { read: Some(operation.id), start: operation.start, end: operation.end, r, contents })
+    Some(View {
+        read: Some(operation.id),
+        start: operation.start,
+        end: operation.end,
+        r,
+        contents,
+    })
 }

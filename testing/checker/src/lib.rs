@@ -81,18 +81,32 @@ fn check_outcome(operation: &Operation, setup: &Setup, excuses: &Excuses, verdic
     let (kind, detail) = match (&operation.request, &operation.outcome) {
         (_, Outcome::NotSent) | (Request::Write(_), Outcome::CartFull) => return,
         (_, Outcome::Rejected) => (AnomalyKind::WronglyRefused, "called a bad request".into()),
-        (Request::Read(_), Outcome::Shown { contents, more: true, .. }) if contents.is_empty() => {
-            (AnomalyKind::EmptyPage, "it looks like a deleted object".into())
-        }
-        (Request::Read(_), Outcome::Shown { degraded: false, .. }) => {
+        (
+            Request::Read(_),
+            Outcome::Shown {
+                contents,
+                more: true,
+                ..
+            },
+        ) if contents.is_empty() => (
+            AnomalyKind::EmptyPage,
+            "it looks like a deleted object".into(),
+        ),
+        (
+            Request::Read(_),
+            Outcome::Shown {
+                degraded: false, ..
+            },
+        ) => {
             return coverage.fresh_reads += 1;
         }
         (Request::Read(Read { strict: false, .. }), Outcome::Shown { .. }) => {
             return coverage.degraded_reads += 1;
         }
-        (Request::Read(_), Outcome::Shown { .. }) => {
-            (AnomalyKind::StrictButDegraded, "it should have been refused".into())
-        }
+        (Request::Read(_), Outcome::Shown { .. }) => (
+            AnomalyKind::StrictButDegraded,
+            "it should have been refused".into(),
+        ),
         (Request::Read(_), Outcome::Refused | Outcome::Unanswered) => {
             return coverage.failed_reads += 1;
         }
@@ -102,12 +116,17 @@ fn check_outcome(operation: &Operation, setup: &Setup, excuses: &Excuses, verdic
             let waited = operation.end.saturating_sub(operation.start);
             // A set may wait for its read, but is saved even if that fails. A removal means nothing without one.
             let removes = |change: &Change| !matches!(change, Change::Assign(..) | Change::Add(..));
-            let is_up_to_its_read =
-                write.reads_first && (*outcome == Outcome::Unanswered || write.changes.iter().any(removes));
+            let is_up_to_its_read = write.reads_first
+                && (*outcome == Outcome::Unanswered || write.changes.iter().any(removes));
             if is_up_to_its_read || *outcome == Outcome::Unanswered && waited < setup.patience {
                 return;
             }
-            let Operation { coordinator, start, end, .. } = operation;
+            let Operation {
+                coordinator,
+                start,
+                end,
+                ..
+            } = operation;
             let reachable = match outcome {
                 Outcome::Refused => excuses.reachable(coordinator, *start, *end),
                 _ => excuses.prompt(coordinator, *start, *end),
@@ -123,10 +142,18 @@ fn check_outcome(operation: &Operation, setup: &Setup, excuses: &Excuses, verdic
             );
             (AnomalyKind::WronglyRefused, detail)
         }
-        _ => (AnomalyKind::BadRecord, "the answer does not fit the request".into()),
+        _ => (
+            AnomalyKind::BadRecord,
+            "the answer does not fit the request".into(),
+        ),
     };
     let key = operation.key.clone();
-    verdict.anomalies.push(Anomaly { kind, key, operation: Some(operation.id), detail });
+    verdict.anomalies.push(Anomaly {
+        kind,
+        key,
+        operation: Some(operation.id),
+        detail,
+    });
 }
 
 /// A saved write stays due until enough disks are lost, which differs from read to read. Most
@@ -140,9 +167,15 @@ fn check_story(story: &Story, verdict: &mut Verdict) {
         return verdict.anomalies.extend(strict.anomalies);
     }
     let mut from = 0;
-    for until in excuse_times.into_iter().map(|at| at.saturating_sub(1)).chain([Time::MAX]) {
+    for until in excuse_times
+        .into_iter()
+        .map(|at| at.saturating_sub(1))
+        .chain([Time::MAX])
+    {
         if from <= until {
-            verdict.anomalies.extend(Replay::run(story, from..=until).anomalies);
+            verdict
+                .anomalies
+                .extend(Replay::run(story, from..=until).anomalies);
             from = until.saturating_add(1);
         }
     }

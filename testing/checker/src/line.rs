@@ -87,23 +87,38 @@ impl Owed {
     /// a write with its context can bury them there too.
     pub fn note_replaced(&mut self, own: &Level, other: &Level) {
         let latest = other.standing.iter().rev().take(CANDIDATES);
-        self.replaced.extend(latest.filter(|id| !own.standing.contains(id)));
+        self.replaced
+            .extend(latest.filter(|id| !own.standing.contains(id)));
     }
 }
 
 impl Line {
     /// Counts a write in, and leaves in `sight` the line as its updated context has it.
-    pub fn start(&mut self, write: WriteId, at: Time, change: &NetChange, sight: &mut Sight) -> Effect {
-        let mut effect = Effect { adds: change.adds, may_be_passed_on: change.removes, ..Effect::default() };
+    pub fn start(
+        &mut self,
+        write: WriteId,
+        at: Time,
+        change: &NetChange,
+        sight: &mut Sight,
+    ) -> Effect {
+        let mut effect = Effect {
+            adds: change.adds,
+            may_be_passed_on: change.removes,
+            ..Effect::default()
+        };
         if change.replaces {
             (effect.removes, effect.reaches) = (std::mem::take(&mut sight.live), sight.reaches);
             (effect.buries, effect.version) = (sight.seen, sight.version);
             effect.replaces = sight.has_seen.clone();
-            sight.has_seen.drain(..sight.has_seen.len().saturating_sub(CANDIDATES));
+            sight
+                .has_seen
+                .drain(..sight.has_seen.len().saturating_sub(CANDIDATES));
             for id in sight.may_hold.drain(..) {
                 self.assignments[id].threats.push(write);
             }
-            self.threatened_before = self.threatened_before.max(std::mem::take(&mut sight.may_hold_before));
+            self.threatened_before = self
+                .threatened_before
+                .max(std::mem::take(&mut sight.may_hold_before));
         }
         if let Some(basis) = sight.basis.take().filter(|_| change.takes > 0) {
             let (taken, dead_so_far) = change.surely_taken(basis);
@@ -113,7 +128,10 @@ impl Line {
         }
         if change.doubt == Doubt::MayBeASet {
             effect.removes = sight.live;
-            sight.may_hold.iter().for_each(|&id| self.assignments[id].threats.push(write));
+            sight
+                .may_hold
+                .iter()
+                .for_each(|&id| self.assignments[id].threats.push(write));
             self.threatened_before = self.threatened_before.max(sight.may_hold_before);
         }
         let may_be_seen = at < self.units.open_until;
@@ -124,7 +142,13 @@ impl Line {
                 self.threatened_before = original + 1;
             }
             let is_in_doubt = change.doubt != Doubt::None;
-            self.assignments.push(Assignment { write, value, original, is_in_doubt, threats: Vec::new() });
+            self.assignments.push(Assignment {
+                write,
+                value,
+                original,
+                is_in_doubt,
+                threats: Vec::new(),
+            });
             self.values.insert(value);
             self.largest_value = self.largest_value.max(value.number().unwrap_or(0));
             self.has_other_values |= !value.is_quantity();
@@ -151,7 +175,10 @@ impl Line {
 
     /// Counts in the copy of an assignment that a retry may make.
     pub fn copy(&mut self, original: AssignmentId) -> AssignmentId {
-        self.assignments.push(Assignment { threats: Vec::new(), ..self.assignments[original] });
+        self.assignments.push(Assignment {
+            threats: Vec::new(),
+            ..self.assignments[original]
+        });
         self.assignments.len() - 1
     }
 
@@ -159,13 +186,23 @@ impl Line {
         let mut latest = level.standing.iter().rev().copied();
         let standing = latest.by_ref().take(CANDIDATES).collect();
         let unlisted_before = latest.next().map_or(0, |id| id + 1);
-        Owed { due: level.due, standing, unlisted_before, next: self.assignments.len(), replaced: Vec::new() }
+        Owed {
+            due: level.due,
+            standing,
+            unlisted_before,
+            next: self.assignments.len(),
+            replaced: Vec::new(),
+        }
     }
 
     /// For a read that has started with nothing noted: any assignment may be live.
     pub fn nothing_owed(&self) -> Owed {
         let next = self.assignments.len().saturating_sub(CANDIDATES);
-        Owed { unlisted_before: next, next, ..Owed::default() }
+        Owed {
+            unlisted_before: next,
+            next,
+            ..Owed::default()
+        }
     }
 
     /// The line in the context of a read that the store makes for itself, at some time up to `until`. By then
@@ -205,8 +242,14 @@ impl Line {
 
     /// The assignments that may be live in a read that ends now, but for the unlisted ones.
     pub fn candidates(&self, owed: &Owed) -> Vec<AssignmentId> {
-        let standing = owed.standing.iter().copied().chain(owed.next..self.assignments.len());
-        standing.filter(|id| self.is_copy(*id) || !owed.replaced.contains(id)).collect()
+        let standing = owed
+            .standing
+            .iter()
+            .copied()
+            .chain(owed.next..self.assignments.len());
+        standing
+            .filter(|id| self.is_copy(*id) || !owed.replaced.contains(id))
+            .collect()
     }
 
     /// Learns from a whole read which of the due writes replaced which assignments. Returns those
@@ -220,14 +263,21 @@ impl Line {
         let candidates = self.candidates(owed);
         for &live in &reading.live {
             // A copy may be what was shown, and that says nothing of the original.
-            if !candidates.iter().any(|&id| id != live && self.assignments[id].original == live) {
-                self.assignments[live].threats.retain(|&threat| !is_due(threat));
+            if !candidates
+                .iter()
+                .any(|&id| id != live && self.assignments[id].original == live)
+            {
+                self.assignments[live]
+                    .threats
+                    .retain(|&threat| !is_due(threat));
             }
         }
         let is_dead = |&id: &AssignmentId| {
             !reading.sight.may_hold.contains(&id)
                 && is_due(self.assignments[id].write)
-                && self.threats(id).is_some_and(|threats| threats.iter().all(|&threat| is_due(threat)))
+                && self
+                    .threats(id)
+                    .is_some_and(|threats| threats.iter().all(|&threat| is_due(threat)))
         };
         owed.standing.iter().copied().filter(is_dead).collect()
     }
@@ -237,7 +287,13 @@ impl Line {
         let stays = |(id, it): (AssignmentId, &Assignment)| {
             it.original == id && !it.is_in_doubt && it.threats.is_empty() && is_ever_saved(it.write)
         };
-        !self.assignments.iter().enumerate().rev().take(CANDIDATES).any(stays)
+        !self
+            .assignments
+            .iter()
+            .enumerate()
+            .rev()
+            .take(CANDIDATES)
+            .any(stays)
             && self.units.fewest(eventual, &is_ever_saved, |_| false) == 0
     }
 }

@@ -63,9 +63,14 @@ impl Basis {
 impl NetChange {
     /// Works out a lowering, after the request's earlier changes to the line.
     pub fn lower(&mut self, by: u64, read: Option<Basis>) {
-        let basis = if self.replaces { Basis::replaced_by(self.assigns) } else { read };
+        let basis = if self.replaces {
+            Basis::replaced_by(self.assigns)
+        } else {
+            read
+        };
         let result = |basis: Basis| (basis.quantity + self.adds).checked_sub(self.takes + by);
-        let (Some(basis), Some(result), Doubt::None) = (basis, basis.and_then(result), self.doubt) else {
+        let (Some(basis), Some(result), Doubt::None) = (basis, basis.and_then(result), self.doubt)
+        else {
             return self.doubt = Doubt::MaySetAnything;
         };
         // Beside a value that is no number, the request's own adds may or may not count toward the result.
@@ -86,9 +91,19 @@ impl NetChange {
 
     /// The fewest different units that its lowerings end, alone and with the writes that were due for their read.
     pub fn surely_taken(&self, basis: Basis) -> (u64, DeadSoFar) {
-        let taken = if self.doubt == Doubt::None { self.takes } else { self.takes.min(basis.fewest_units) };
+        let taken = if self.doubt == Doubt::None {
+            self.takes
+        } else {
+            self.takes.min(basis.fewest_units)
+        };
         // Some may be copies of each other, or of units that had ended already.
         let new = taken.saturating_sub(basis.spare);
-        (new.max(taken.min(1)), DeadSoFar { units: basis.dead + new, needs: basis.needs })
+        (
+            new.max(taken.min(1)),
+            DeadSoFar {
+                units: basis.dead + new,
+                needs: basis.needs,
+            },
+        )
     }
 }

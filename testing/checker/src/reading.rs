@@ -29,8 +29,9 @@ pub(crate) enum Shown<'a> {
 impl Shown<'_> {
     /// The number to be compared with its bounds.
     pub fn number(self) -> u64 {
-        let (Self::Quantity(number) | Self::OnlyQuantity(number) | Self::Everything { added: number, .. }) =
-            self;
+        let (Self::Quantity(number)
+        | Self::OnlyQuantity(number)
+        | Self::Everything { added: number, .. }) = self;
         number
     }
 
@@ -64,11 +65,19 @@ pub(crate) struct Reading {
 
 impl Reading {
     pub fn least(&self) -> u64 {
-        self.allowed.iter().map(|range| *range.start()).min().unwrap_or(u64::MAX)
+        self.allowed
+            .iter()
+            .map(|range| *range.start())
+            .min()
+            .unwrap_or(u64::MAX)
     }
 
     pub fn greatest(&self) -> u64 {
-        self.allowed.iter().map(|range| *range.end()).max().unwrap_or(0)
+        self.allowed
+            .iter()
+            .map(|range| *range.end())
+            .max()
+            .unwrap_or(0)
     }
 
     pub fn allows(&self, number: u64) -> bool {
@@ -100,7 +109,14 @@ struct Judge<'a, E> {
 
 pub(crate) fn read(line: &Line, owed: &Owed, shown: Shown, evidence: &impl Evidence) -> Reading {
     let (candidates, spare) = (line.candidates(owed), line.units.spare - owed.due.merged);
-    let judge = Judge { line, owed, shown, evidence, candidates, spare };
+    let judge = Judge {
+        line,
+        owed,
+        shown,
+        evidence,
+        candidates,
+        spare,
+    };
     let mut reading = if judge.may_hide_anything() || owed.unlisted_before > 0 {
         judge.read_loosely()
     } else {
@@ -123,7 +139,12 @@ impl<E: Evidence> Judge<'_, E> {
         let hypotheses = match self.shown {
             Shown::Everything { values, .. } => match self.identify(values) {
                 Ok(live) => Vec::from_iter(self.suppose(live, 0)),
-                Err(value) => return Reading { unexpected: Some(value), ..self.conclude_little() },
+                Err(value) => {
+                    return Reading {
+                        unexpected: Some(value),
+                        ..self.conclude_little()
+                    };
+                }
             },
             Shown::Quantity(shown) | Shown::OnlyQuantity(shown) => {
                 let as_the_largest = |&id: &AssignmentId| match self.line.assignment(id).value {
@@ -133,32 +154,53 @@ impl<E: Evidence> Judge<'_, E> {
                     }
                     _ => None,
                 };
-                self.candidates.iter().filter_map(as_the_largest).chain(self.suppose(Vec::new(), 0)).collect()
+                self.candidates
+                    .iter()
+                    .filter_map(as_the_largest)
+                    .chain(self.suppose(Vec::new(), 0))
+                    .collect()
             }
         };
         let extras = self.line.units.extras(&self.owed.due);
         let numbers = |it: &Hypothesis| {
             let (least, greatest) = (it.value + it.units.start(), it.value + it.units.end());
-            extras.iter().map(move |extra| least + extra.start()..=greatest + extra.end())
+            extras
+                .iter()
+                .map(move |extra| least + extra.start()..=greatest + extra.end())
         };
         let fits = |it: &&Hypothesis| numbers(it).any(|range| range.contains(&self.shown.number()));
         let fitting = Vec::from_iter(hypotheses.iter().filter(fits));
-        let reading = if fitting.is_empty() { self.conclude_little() } else { self.conclude(&fitting) };
-        Reading { allowed: hypotheses.iter().flat_map(numbers).collect(), ..reading }
+        let reading = if fitting.is_empty() {
+            self.conclude_little()
+        } else {
+            self.conclude(&fitting)
+        };
+        Reading {
+            allowed: hypotheses.iter().flat_map(numbers).collect(),
+            ..reading
+        }
     }
 
     /// Not every assignment that may be live can be tried.
     fn read_loosely(&self) -> Reading {
         if let Shown::Everything { values, .. } = self.shown
             && !self.line.may_hold_any_number
-            && let Some(&value) = values.iter().find(|value| !self.line.was_ever_set_to(**value))
+            && let Some(&value) = values
+                .iter()
+                .find(|value| !self.line.was_ever_set_to(**value))
         {
-            return Reading { unexpected: Some(value), ..self.conclude_little() };
+            return Reading {
+                unexpected: Some(value),
+                ..self.conclude_little()
+            };
         }
         let (units, due) = (&self.line.units, &self.owed.due);
         let fewest = units.fewest(due, |write| self.evidence.is_reflected(write), |_| false);
         let most = units.most(due) + self.spare;
-        let certain = self.candidates.iter().filter(|&&id| self.is_certain(id, |_| false));
+        let certain = self
+            .candidates
+            .iter()
+            .filter(|&&id| self.is_certain(id, |_| false));
         let certain = Vec::from_iter(certain.map(|&id| self.line.assignment(id).value));
         let allowed = match self.shown {
             // The number that a lowering sets may include units that have since ended.
@@ -166,15 +208,21 @@ impl<E: Evidence> Judge<'_, E> {
                 Some(0..=self.line.largest_value + units.added + units.spare)
             }
             _ if self.may_hide_anything() => Some(0..=self.line.largest_value + most),
-            Shown::Everything { values, .. } => {
-                certain.iter().all(|value| values.contains(value)).then_some(fewest..=most)
-            }
+            Shown::Everything { values, .. } => certain
+                .iter()
+                .all(|value| values.contains(value))
+                .then_some(fewest..=most),
             Shown::Quantity(_) | Shown::OnlyQuantity(_) => {
-                let largest = certain.iter().try_fold(0, |largest, value| Some(value.number()?.max(largest)));
+                let largest = certain
+                    .iter()
+                    .try_fold(0, |largest, value| Some(value.number()?.max(largest)));
                 largest.map(|largest| largest + fewest..=self.line.largest_value + most)
             }
         };
-        Reading { allowed: Vec::from_iter(allowed), ..self.conclude_little() }
+        Reading {
+            allowed: Vec::from_iter(allowed),
+            ..self.conclude_little()
+        }
     }
 
     /// The assignments that these values give away, or else a value that none accounts for.
@@ -182,8 +230,11 @@ impl<E: Evidence> Judge<'_, E> {
         let mut live = Vec::new();
         for listed in values.chunk_by(Value::eq) {
             let assignments = self.candidates.iter().map(|&id| self.line.assignment(id));
-            let originals =
-                Vec::from_iter(assignments.filter(|it| it.value == listed[0]).map(|it| it.original));
+            let originals = Vec::from_iter(
+                assignments
+                    .filter(|it| it.value == listed[0])
+                    .map(|it| it.original),
+            );
             if originals.len() < listed.len() {
                 return Err(listed[0]);
             }
@@ -211,9 +262,13 @@ impl<E: Evidence> Judge<'_, E> {
         // A set arrives whole. Unless something may have replaced it, it shows or has removed nothing.
         let is_absent = |write| {
             let effect = evidence.effect(write);
-            effect.assignment.filter(|_| !effect.may_be_passed_on).is_some_and(|id| {
-                !self.admits(self.line.assignment(id).value, value) && self.line.threats(id) == Some(&[])
-            })
+            effect
+                .assignment
+                .filter(|_| !effect.may_be_passed_on)
+                .is_some_and(|id| {
+                    !self.admits(self.line.assignment(id).value, value)
+                        && self.line.threats(id) == Some(&[])
+                })
         };
         let is_missed = |&id: &AssignmentId| {
             !self.admits(self.line.assignment(id).value, value) && self.is_certain(id, is_absent)
@@ -229,19 +284,30 @@ impl<E: Evidence> Judge<'_, E> {
         due.dead = due.dead.max(evidence.buried(due.dead));
         let is_due = |write| evidence.is_reflected(write) || arrived().any(|other| other == write);
         let units = self.line.units.fewest(&due, is_due, is_absent)..=self.line.units.most(&due);
-        Some(Hypothesis { live, value, due, units })
+        Some(Hypothesis {
+            live,
+            value,
+            due,
+            units,
+        })
     }
 
     /// Whether an assignment must be live.
     fn is_certain(&self, id: AssignmentId, is_absent: impl Fn(WriteId) -> bool) -> bool {
         self.evidence.is_reflected(self.line.assignment(id).write)
-            && self.line.threats(id).is_some_and(|threats| threats.iter().all(|&threat| is_absent(threat)))
+            && self
+                .line
+                .threats(id)
+                .is_some_and(|threats| threats.iter().all(|&threat| is_absent(threat)))
     }
 
     /// What holds whichever of the fitting hypotheses is the true one.
     fn conclude(&self, fitting: &[&Hypothesis]) -> Reading {
-        let mut reading =
-            Reading { fewest_live: u64::MAX, live: fitting[0].live.clone(), ..Reading::default() };
+        let mut reading = Reading {
+            fewest_live: u64::MAX,
+            live: fitting[0].live.clone(),
+            ..Reading::default()
+        };
         reading.sight.seen = u64::MAX;
         for it in fitting {
             let units = self.shown.number() - it.value;
@@ -249,7 +315,10 @@ impl<E: Evidence> Judge<'_, E> {
             reading.fewest_live = reading.fewest_live.min(fewest);
             reading.live.retain(|id| it.live.contains(id));
             reading.sight.live = reading.sight.live.max(units.min(*it.units.end()));
-            reading.sight.seen = reading.sight.seen.min(it.due.added.max(fewest + it.due.dead));
+            reading.sight.seen = reading
+                .sight
+                .seen
+                .min(it.due.added.max(fewest + it.due.dead));
         }
         reading.sight.may_hold =
             self.originals(|value| fitting.iter().any(|it| self.admits(value, it.value)));
@@ -260,13 +329,21 @@ impl<E: Evidence> Judge<'_, E> {
     fn conclude_little(&self) -> Reading {
         let (shown, due) = (self.shown.number(), &self.owed.due);
         let (most_live, fewest_live, may_hold) = match self.shown {
-            _ if self.may_hide_anything() => (self.line.units.most(due), 0, self.originals(|_| true)),
-            Shown::Everything { values, .. } => {
-                (shown, shown, self.originals(|value| values.contains(&value)))
+            _ if self.may_hide_anything() => {
+                (self.line.units.most(due), 0, self.originals(|_| true))
             }
+            Shown::Everything { values, .. } => (
+                shown,
+                shown,
+                self.originals(|value| values.contains(&value)),
+            ),
             Shown::Quantity(_) | Shown::OnlyQuantity(_) => {
                 let is_small = |value: Value| value.number().is_some_and(|number| number <= shown);
-                (shown, shown.saturating_sub(self.line.largest_value), self.originals(is_small))
+                (
+                    shown,
+                    shown.saturating_sub(self.line.largest_value),
+                    self.originals(is_small),
+                )
             }
         };
         let fewest_live = fewest_live.saturating_sub(self.spare);
@@ -277,25 +354,44 @@ impl<E: Evidence> Judge<'_, E> {
             may_hold_before: self.owed.unlisted_before,
             ..Sight::default()
         };
-        Reading { fewest_live, sight, ..Reading::default() }
+        Reading {
+            fewest_live,
+            sight,
+            ..Reading::default()
+        }
     }
 
     fn originals(&self, is_wanted: impl Fn(Value) -> bool) -> Vec<AssignmentId> {
         let assignments = self.candidates.iter().map(|&id| self.line.assignment(id));
-        assignments.filter(|it| is_wanted(it.value)).map(|it| it.original).collect()
+        assignments
+            .filter(|it| is_wanted(it.value))
+            .map(|it| it.original)
+            .collect()
     }
 
     /// The assignments that the read's context has seen, live or dead.
     fn surely_seen(&self, live: &[AssignmentId]) -> Vec<AssignmentId> {
         let candidates = self.candidates.iter().map(|&id| self.line.assignment(id));
         let mut seen = Vec::from_iter(
-            candidates.filter(|it| self.evidence.is_reflected(it.write)).map(|it| it.original),
+            candidates
+                .filter(|it| self.evidence.is_reflected(it.write))
+                .map(|it| it.original),
         );
-        seen.extend(self.owed.replaced.iter().filter(|&&id| !self.line.is_copy(id)));
+        seen.extend(
+            self.owed
+                .replaced
+                .iter()
+                .filter(|&&id| !self.line.is_copy(id)),
+        );
         for &id in live {
             seen.push(id);
             seen.extend(
-                self.evidence.effect(self.line.assignment(id).write).replaces.iter().rev().take(CANDIDATES),
+                self.evidence
+                    .effect(self.line.assignment(id).write)
+                    .replaces
+                    .iter()
+                    .rev()
+                    .take(CANDIDATES),
             );
         }
         seen.sort_unstable();

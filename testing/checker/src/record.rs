@@ -185,7 +185,12 @@ pub struct Concurrent {
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     /// A read's answer. `more` says that another page follows. There is no listing if the read gives none.
-    Shown { contents: Contents, listing: Option<Listing>, degraded: bool, more: bool },
+    Shown {
+        contents: Contents,
+        listing: Option<Listing>,
+        degraded: bool,
+        more: bool,
+    },
     /// A write's answer.
     Saved { degraded: bool },
     /// 503. A write may still appear.
@@ -254,16 +259,29 @@ pub enum FaultKind {
 
 impl FaultKind {
     pub(crate) fn can_hold_up_a_read(&self) -> bool {
-        let is_slowness = matches!(self, Self::Slow(_) | Self::SlowDisk(_) | Self::SlowLink { .. });
-        is_slowness || matches!(self, Self::Paused(_) | Self::DiskFailing(_) | Self::Cut { .. })
+        let is_slowness = matches!(
+            self,
+            Self::Slow(_) | Self::SlowDisk(_) | Self::SlowLink { .. }
+        );
+        is_slowness
+            || matches!(
+                self,
+                Self::Paused(_) | Self::DiskFailing(_) | Self::Cut { .. }
+            )
     }
 
     pub(crate) fn changes_owners(&self) -> bool {
-        matches!(self, Self::Joining(_) | Self::Leaving(_) | Self::Replaced(_) | Self::RevertedUnwitnessed(_))
+        matches!(
+            self,
+            Self::Joining(_) | Self::Leaving(_) | Self::Replaced(_) | Self::RevertedUnwitnessed(_)
+        )
     }
 
     pub(crate) fn is_slowness(&self) -> bool {
-        matches!(self, Self::Slow(_) | Self::SlowDisk(_) | Self::SlowLink { .. })
+        matches!(
+            self,
+            Self::Slow(_) | Self::SlowDisk(_) | Self::SlowLink { .. }
+        )
     }
 }
 

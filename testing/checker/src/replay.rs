@@ -12,7 +12,8 @@ use crate::line::{AssignmentId, Level, Line, Origin, Owed};
 use crate::lowering::Basis;
 use crate::reading::{Evidence, Reading, Shown, read};
 use crate::story::{
-    ALL_OWNERS, Extent, LineId, Save, Source, Step, Story, Strength, Value, View, ViewId, Viewer, WriteId,
+    ALL_OWNERS, Extent, LineId, Save, Source, Step, Story, Strength, Value, View, ViewId, Viewer,
+    WriteId,
 };
 use crate::units::Due;
 use crate::{Anomaly, AnomalyKind, Key, Time};
@@ -52,7 +53,9 @@ struct Progress {
 
 impl Progress {
     fn is_due(&self, view: &View) -> bool {
-        self.saves.iter().any(|&(at, strength)| at <= view.start && strength >= view.needs)
+        self.saves
+            .iter()
+            .any(|&(at, strength)| at <= view.start && strength >= view.needs)
     }
 }
 
@@ -136,7 +139,10 @@ impl<'s> Replay<'s> {
         let mut events = Vec::new();
         for (id, write) in self.story.writes.iter().enumerate() {
             events.push((write.start, Event::WriteStarts(id)));
-            events.extend(self.binding(&write.saves).map(|it| (it.at, Event::Saved(id, it.strength))));
+            events.extend(
+                self.binding(&write.saves)
+                    .map(|it| (it.at, Event::Saved(id, it.strength))),
+            );
             for (number, retry) in write.retries.iter().enumerate() {
                 events.push((retry.start, Event::RetryStarts(id, number)));
                 let merges = self.binding(&retry.merges);
@@ -144,7 +150,10 @@ impl<'s> Replay<'s> {
             }
         }
         for (id, view) in self.story.views.iter().enumerate() {
-            events.extend([(view.start, Event::ViewStarts(id)), (view.end, Event::ViewEnds(id))]);
+            events.extend([
+                (view.start, Event::ViewStarts(id)),
+                (view.end, Event::ViewEnds(id)),
+            ]);
         }
         events.sort_unstable();
         events
@@ -153,16 +162,22 @@ impl<'s> Replay<'s> {
     /// The confirmations that still bind the store.
     fn binding<'a>(&self, saves: &'a [Save]) -> impl Iterator<Item = &'a Save> + use<'a> {
         let from = *self.stretch.start();
-        saves.iter().filter(move |save| save.excused.is_none_or(|at| at > from))
+        saves
+            .iter()
+            .filter(move |save| save.excused.is_none_or(|at| at > from))
     }
 
     fn is_ever_saved(&self, write: WriteId) -> bool {
-        self.binding(&self.story.writes[write].saves).next().is_some()
+        self.binding(&self.story.writes[write].saves)
+            .next()
+            .is_some()
     }
 
     fn start_write(&mut self, write: WriteId) {
         let edit = &self.story.writes[write];
-        let mut context = edit.context.map_or_else(Context::default, |s| self.take(s, write));
+        let mut context = edit
+            .context
+            .map_or_else(Context::default, |s| self.take(s, write));
         if let Some(until) = edit.reads_until {
             context = self.unknown_context(until);
             if let (&[Step::Lower(line, by)], Some(result)) = (&edit.steps[..], edit.reported) {
@@ -171,10 +186,16 @@ impl<'s> Replay<'s> {
             }
         }
         for (line, change) in context.net_changes(&edit.steps) {
-            let effect =
-                self.lines[line].start(write, edit.start, &change, context.lines.entry(line).or_default());
+            let effect = self.lines[line].start(
+                write,
+                edit.start,
+                &change,
+                context.lines.entry(line).or_default(),
+            );
             if let Some(assignment) = effect.assignment {
-                self.levels.iter_mut().for_each(|level| _ = level[line].standing.insert(assignment));
+                self.levels
+                    .iter_mut()
+                    .for_each(|level| _ = level[line].standing.insert(assignment));
             }
             if self.is_ever_saved(write) {
                 self.eventual[line].include(&effect);
@@ -186,7 +207,11 @@ impl<'s> Replay<'s> {
             if let Some(wanted) = self.wanted.get_mut(&Source::Updated(write, save.at)) {
                 wanted.context = context.clone();
                 // An updated context knows of other people's removals, so what it would show is not known.
-                wanted.context.lines.values_mut().for_each(|sight| sight.basis = None);
+                wanted
+                    .context
+                    .lines
+                    .values_mut()
+                    .for_each(|sight| sight.basis = None);
                 wanted.parents = vec![write];
             }
         }
@@ -195,15 +220,24 @@ impl<'s> Replay<'s> {
     /// A context that the store reads for itself may cover anything that is written before `until`.
     fn unknown_context(&self, until: Time) -> Context {
         let mut added: BTreeMap<LineId, u64> = BTreeMap::new();
-        for step in self.story.writes.iter().take_while(|it| it.start < until).flat_map(|it| &it.steps) {
+        for step in self
+            .story
+            .writes
+            .iter()
+            .take_while(|it| it.start < until)
+            .flat_map(|it| &it.steps)
+        {
             match *step {
                 Step::Add(line, units) => *added.entry(line).or_default() += units,
                 Step::Set(line, _) | Step::Lower(line, _) => _ = added.entry(line).or_default(),
                 Step::Remove(_) | Step::Clear => {}
             }
         }
-        let sight = |(line, added): (LineId, u64)| (line, self.lines[line].unknown_sight(until, added));
-        Context { lines: added.into_iter().map(sight).collect() }
+        let sight =
+            |(line, added): (LineId, u64)| (line, self.lines[line].unknown_sight(until, added));
+        Context {
+            lines: added.into_iter().map(sight).collect(),
+        }
     }
 
     /// A line that showed `quantity` in a read that the store made for itself, at some time up to `until`.
@@ -212,38 +246,68 @@ impl<'s> Replay<'s> {
         for write in self.story.writes.iter().take_while(|it| it.start < until) {
             for step in &write.steps {
                 match *step {
-                    Step::Add(other, units) if other == line => spare += units * write.retries.len() as u64,
+                    Step::Add(other, units) if other == line => {
+                        spare += units * write.retries.len() as u64
+                    }
                     Step::Set(other, _) if other == line => may_be_assigned = true,
                     // One that leaves a quantity is a set only if the line had been assigned already.
-                    Step::Lower(other, _) if other == line => may_be_assigned |= write.reported < Some(1),
+                    Step::Lower(other, _) if other == line => {
+                        may_be_assigned |= write.reported < Some(1)
+                    }
                     _ => {}
                 }
             }
         }
         let (fewest_units, most_units, may_hold_text) = (0, u64::MAX, may_be_assigned);
-        Basis { quantity, fewest_units, most_units, may_be_assigned, may_hold_text, spare, dead: 0, needs: 0 }
+        Basis {
+            quantity,
+            fewest_units,
+            most_units,
+            may_be_assigned,
+            may_hold_text,
+            spare,
+            dead: 0,
+            needs: 0,
+        }
     }
 
     fn start_retry(&mut self, write: WriteId) {
         let progress = &mut self.writes[write];
         let mut retry = RetryProgress::default();
-        for &(line, Effect { adds, assignment, .. }) in &progress.effects {
+        for &(
+            line,
+            Effect {
+                adds, assignment, ..
+            },
+        ) in &progress.effects
+        {
             self.lines[line].units.start_retry(adds);
             let Some(original) = assignment else { continue };
             let copy = self.lines[line].copy(original);
-            self.levels.iter_mut().for_each(|level| _ = level[line].standing.insert(copy));
+            self.levels
+                .iter_mut()
+                .for_each(|level| _ = level[line].standing.insert(copy));
             retry.assignments.push((line, copy));
         }
         progress.retries.push(retry);
     }
 
     fn merge(&mut self, write: WriteId, retry: usize, strength: Strength) {
-        let Progress { effects, retries, .. } = &mut self.writes[write];
-        let RetryProgress { assignments, merged } = &mut retries[retry];
+        let Progress {
+            effects, retries, ..
+        } = &mut self.writes[write];
+        let RetryProgress {
+            assignments,
+            merged,
+        } = &mut retries[retry];
         for (&need, level) in self.needs.iter().zip(&mut self.levels) {
             if need <= strength && *merged < Some(need) {
-                effects.iter().for_each(|(line, effect)| level[*line].due.merged += effect.adds);
-                assignments.iter().for_each(|(line, copy)| _ = level[*line].standing.remove(copy));
+                effects
+                    .iter()
+                    .for_each(|(line, effect)| level[*line].due.merged += effect.adds);
+                assignments
+                    .iter()
+                    .for_each(|(line, copy)| _ = level[*line].standing.remove(copy));
             }
         }
         *merged = (*merged).max(Some(strength));
@@ -251,16 +315,24 @@ impl<'s> Replay<'s> {
 
     /// The context that `write` carries.
     fn take(&mut self, source: Source, write: WriteId) -> Context {
-        let Some(wanted) = self.wanted.get_mut(&source) else { return Context::default() };
+        let Some(wanted) = self.wanted.get_mut(&source) else {
+            return Context::default();
+        };
         if matches!(self.story.key, Key::Object(_)) {
-            wanted.parents.iter().for_each(|&parent| self.writes[parent].children.push(write));
+            wanted
+                .parents
+                .iter()
+                .for_each(|&parent| self.writes[parent].children.push(write));
         }
         wanted.uses -= 1;
         let mut context = match wanted.uses {
             0 => std::mem::take(&mut wanted.context),
             _ => wanted.context.clone(),
         };
-        if matches!((source, self.story.key), (Source::Updated(..), Key::Object(_))) {
+        if matches!(
+            (source, self.story.key),
+            (Source::Updated(..), Key::Object(_))
+        ) {
             context.lines.retain(|_, sight| sight.live > 0);
         }
         context
@@ -281,7 +353,10 @@ impl<'s> Replay<'s> {
                     if let Some(dead) = effect.dead_so_far.filter(|dead| need <= dead.needs) {
                         due.dead = due.dead.max(dead.units);
                     }
-                    effect.replaces.iter().for_each(|assignment| _ = standing.remove(assignment));
+                    effect
+                        .replaces
+                        .iter()
+                        .for_each(|assignment| _ = standing.remove(assignment));
                 }
             }
         }
@@ -297,7 +372,11 @@ impl<'s> Replay<'s> {
         let wanted = self.wanted.get(&Source::View(id));
         let mut lines: Vec<LineId> = view.lines().collect();
         if matches!(view.extent, Extent::Whole | Extent::AllPages) {
-            lines.extend(self.open.iter().chain(wanted.iter().flat_map(|wanted| &wanted.named)));
+            lines.extend(
+                self.open
+                    .iter()
+                    .chain(wanted.iter().flat_map(|wanted| &wanted.named)),
+            );
             lines.extend(self.hideable.iter().filter(|_| view.listed.is_none()));
         }
         let owed = |line: LineId| {
@@ -314,11 +393,15 @@ impl<'s> Replay<'s> {
     fn end_view(&mut self, id: ViewId) {
         let view = &self.story.views[id];
         let mut lines = self.started_views.remove(&id).unwrap_or_default();
-        let timely: HashMap<LineId, Due> = lines.iter().map(|(&line, owed)| (line, owed.due)).collect();
+        let timely: HashMap<LineId, Due> =
+            lines.iter().map(|(&line, owed)| (line, owed.due)).collect();
         let witnessed = self.witnessed(view);
         for &write in witnessed.iter().filter(|&&write| !self.is_due(write, view)) {
             for (line, effect) in &self.writes[write].effects {
-                lines.entry(*line).or_insert_with(|| self.lines[*line].nothing_owed()).include(effect);
+                lines
+                    .entry(*line)
+                    .or_insert_with(|| self.lines[*line].nothing_owed())
+                    .include(effect);
             }
         }
 
@@ -327,7 +410,12 @@ impl<'s> Replay<'s> {
             if matches!(view.extent, Extent::Report(only) if only != line) {
                 continue;
             }
-            let evidence = ViewEvidence { replay: self, view, witnessed: &witnessed, line };
+            let evidence = ViewEvidence {
+                replay: self,
+                view,
+                witnessed: &witnessed,
+                line,
+            };
             let mut reading = read(&self.lines[line], &owed, view.of(line), &evidence);
             if matches!(view.extent, Extent::Page | Extent::Report(_)) {
                 reading.allowed = vec![0..=reading.greatest()];
@@ -335,18 +423,38 @@ impl<'s> Replay<'s> {
             if self.stretch.contains(&view.end) {
                 self.judge(view, line, &reading);
             }
-            let Some(due) = timely.get(&line) else { continue };
-            if let (Extent::Whole, ..ALL_OWNERS, Viewer::Read(_)) = (view.extent, view.needs, view.by) {
+            let Some(due) = timely.get(&line) else {
+                continue;
+            };
+            if let (Extent::Whole, ..ALL_OWNERS, Viewer::Read(_)) =
+                (view.extent, view.needs, view.by)
+            {
                 self.learn(view, line, due, &owed, &reading);
             }
             let sight = match view.extent {
-                Extent::Whole => Sight { basis: self.basis(view, line, due, &reading), ..reading.sight },
+                Extent::Whole => Sight {
+                    basis: self.basis(view, line, due, &reading),
+                    ..reading.sight
+                },
                 _ => {
-                    let (shown, spare) = (view.quantity(line), self.lines[line].units.spare - due.merged);
-                    Sight { live: shown, seen: shown.saturating_sub(spare), ..Sight::default() }
+                    let (shown, spare) = (
+                        view.quantity(line),
+                        self.lines[line].units.spare - due.merged,
+                    );
+                    Sight {
+                        live: shown,
+                        seen: shown.saturating_sub(spare),
+                        ..Sight::default()
+                    }
                 }
             };
-            sights.insert(line, Sight { reaches: view.end, ..sight });
+            sights.insert(
+                line,
+                Sight {
+                    reaches: view.end,
+                    ..sight
+                },
+            );
         }
 
         if let Some(wanted) = self.wanted.get_mut(&Source::View(id)) {
@@ -378,10 +486,13 @@ impl<'s> Replay<'s> {
     fn witnessed(&self, view: &View) -> Vec<WriteId> {
         let mut writes = view.after.clone();
         if view.extent != Extent::AllPages {
-            writes.extend(view.lines().filter_map(|line| match self.lines[line].origin {
-                Origin::Only(write) => Some(write),
-                _ => None,
-            }));
+            writes.extend(
+                view.lines()
+                    .filter_map(|line| match self.lines[line].origin {
+                        Origin::Only(write) => Some(write),
+                        _ => None,
+                    }),
+            );
         }
         writes.sort_unstable();
         writes.dedup();
@@ -392,17 +503,28 @@ impl<'s> Replay<'s> {
         if self.reported.contains(&(line, true)) || self.reported.contains(&(line, false)) {
             return; // Believing a wrong answer would make the right ones look wrong.
         }
-        let dead = self.lines[line].units.learn(due, reading.fewest_live, reading.sight.live);
+        let dead = self.lines[line]
+            .units
+            .learn(due, reading.fewest_live, reading.sight.live);
         let is_due = |write: WriteId| self.writes[write].is_due(view);
         let replaced = self.lines[line].learn(owed, reading, is_due);
-        for (_, level) in self.needs.iter().zip(&mut self.levels).filter(|(other, _)| **other <= view.needs) {
+        for (_, level) in self
+            .needs
+            .iter()
+            .zip(&mut self.levels)
+            .filter(|(other, _)| **other <= view.needs)
+        {
             let Level { due, standing } = &mut level[line];
             due.dead = due.dead.max(dead);
-            replaced.iter().for_each(|assignment| _ = standing.remove(assignment));
+            replaced
+                .iter()
+                .for_each(|assignment| _ = standing.remove(assignment));
         }
         if view.of(line).is_anything() || self.hideable.contains(&line) {
             self.open.insert(line);
-        } else if self.lines[line].may_end_empty(&self.eventual[line], |write| self.is_ever_saved(write)) {
+        } else if self.lines[line]
+            .may_end_empty(&self.eventual[line], |write| self.is_ever_saved(write))
+        {
             self.open.remove(&line);
         }
     }
@@ -451,11 +573,19 @@ impl<'s> Replay<'s> {
         let name = self.story.names[id];
         let mut detail = match (view.of(id), reading.unexpected) {
             (_, Some(value)) => format!("{who} lists {} for {name:?}", self.story.text(value)),
-            _ if reading.allowed.is_empty() => format!("{who} lacks a value that {name:?} must hold"),
-            (Shown::Everything { .. }, _) => {
-                format!("{who} lists {shown} added to {name:?}, outside {:?}", reading.allowed)
+            _ if reading.allowed.is_empty() => {
+                format!("{who} lacks a value that {name:?} must hold")
             }
-            _ => format!("{who} shows {shown} of {name:?}, outside {:?}", reading.allowed),
+            (Shown::Everything { .. }, _) => {
+                format!(
+                    "{who} lists {shown} added to {name:?}, outside {:?}",
+                    reading.allowed
+                )
+            }
+            _ => format!(
+                "{who} shows {shown} of {name:?}, outside {:?}",
+                reading.allowed
+            ),
         };
         if let Origin::Only(write) = line.origin {
             detail += &format!("; operation {} added it", self.story.writes[write].id);
@@ -463,7 +593,11 @@ impl<'s> Replay<'s> {
         let kind = if short {
             self.name_the_shortfall(view, id, &mut detail)
         } else if let Some(value) = reading.unexpected {
-            if line.was_ever_set_to(value) { AnomalyKind::Revived } else { AnomalyKind::NeverWritten }
+            if line.was_ever_set_to(value) {
+                AnomalyKind::Revived
+            } else {
+                AnomalyKind::NeverWritten
+            }
         } else if matches!(line.origin, Origin::Nobody) {
             AnomalyKind::NeverWritten
         } else if shown > line.units.added + line.largest_value {
@@ -477,11 +611,20 @@ impl<'s> Replay<'s> {
             AnomalyKind::Revived
         };
         let key = self.story.key.clone();
-        self.findings.anomalies.push(Anomaly { kind, key, operation, detail });
+        self.findings.anomalies.push(Anomaly {
+            kind,
+            key,
+            operation,
+            detail,
+        });
     }
 
     fn name_the_shortfall(&self, view: &View, line: LineId, detail: &mut String) -> AnomalyKind {
-        let mut later = self.story.views.iter().filter(|other| other.start >= view.end);
+        let mut later = self
+            .story
+            .views
+            .iter()
+            .filter(|other| other.start >= view.end);
         let comes_back = later.any(|other| other.quantity(line) > view.quantity(line));
         if comes_back && matches!(view.by, Viewer::Read(_)) {
             return AnomalyKind::StaleRead;
@@ -501,7 +644,9 @@ impl<'s> Replay<'s> {
                 && write.start < view.end
                 && write.steps.iter().any(reaches)
         });
-        let Some(suspect) = suspect else { return AnomalyKind::LostWrite };
+        let Some(suspect) = suspect else {
+            return AnomalyKind::LostWrite;
+        };
         *detail += &format!("; operation {} may have taken it", suspect.id);
         AnomalyKind::ReplacedUnseen
     }
@@ -526,10 +671,17 @@ impl Evidence for ViewEvidence<'_> {
     }
 
     fn buried(&self, mut beyond: u64) -> u64 {
-        let (units, shown) = (&self.replay.lines[self.line].units, self.view.of(self.line).number());
+        let (units, shown) = (
+            &self.replay.lines[self.line].units,
+            self.view.of(self.line).number(),
+        );
         for &(write, buried) in units.burials.iter().rev().take(BURIALS) {
             let matters = buried > beyond && units.added.saturating_sub(buried) < shown;
-            if matters && self.replay.has_descendant(write, |write| self.is_reflected(write)) {
+            if matters
+                && self
+                    .replay
+                    .has_descendant(write, |write| self.is_reflected(write))
+            {
                 beyond = buried;
             }
         }
@@ -542,7 +694,12 @@ fn hideable_lines(story: &Story) -> BTreeSet<LineId> {
         Step::Set(line, Value::Number(0) | Value::Text(_)) | Step::Lower(line, _) => Some(line),
         _ => None,
     };
-    story.writes.iter().flat_map(|write| &write.steps).filter_map(hideable).collect()
+    story
+        .writes
+        .iter()
+        .flat_map(|write| &write.steps)
+        .filter_map(hideable)
+        .collect()
 }
 
 fn wanted_contexts(story: &Story) -> HashMap<Source, Wanted> {
@@ -560,9 +717,10 @@ fn wanted_contexts(story: &Story) -> HashMap<Source, Wanted> {
         }
         if let (Some(root), Key::Cart(_)) = (root, story.key) {
             let named = write.steps.iter().filter_map(|step| match *step {
-                Step::Add(line, _) | Step::Set(line, _) | Step::Lower(line, _) | Step::Remove(line) => {
-                    Some(line)
-                }
+                Step::Add(line, _)
+                | Step::Set(line, _)
+                | Step::Lower(line, _)
+                | Step::Remove(line) => Some(line),
                 Step::Clear => None,
             });
             wanted.entry(root).or_default().named.extend(named);

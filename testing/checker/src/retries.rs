@@ -24,8 +24,19 @@ pub(crate) fn retries(attempts: &[&Operation], history: &History, excuses: &Excu
     let retry = |(index, &retry): (usize, &&Operation)| {
         let is_in_time = retry.start - attempts[0].start <= RETRY_WINDOW;
         let earlier = attempts[..index].iter().filter(|_| is_in_time);
-        let merges = earlier.flat_map(|&earlier| Pair { earlier, retry, history, excuses }.merges());
-        Retry { start: retry.start, merges: merges.collect() }
+        let merges = earlier.flat_map(|&earlier| {
+            Pair {
+                earlier,
+                retry,
+                history,
+                excuses,
+            }
+            .merges()
+        });
+        Retry {
+            start: retry.start,
+            merges: merges.collect(),
+        }
     };
     attempts.iter().enumerate().skip(1).map(retry).collect()
 }
@@ -41,7 +52,11 @@ struct Pair<'a> {
 impl Pair<'_> {
     fn merges(&self) -> Vec<Save> {
         let may_never_meet = self.may_never_meet();
-        let mut merges = vec![Save { at: FINAL_COPIES, strength: 0, excused: may_never_meet }];
+        let mut merges = vec![Save {
+            at: FINAL_COPIES,
+            strength: 0,
+            excused: may_never_meet,
+        }];
         merges.extend(self.met_on_a_quorum());
 
         let has_met = |settled: &Settled| {
@@ -51,11 +66,21 @@ impl Pair<'_> {
         };
         let setup = &self.history.setup;
         let majority = setup.n / 2 + 1;
-        if let Some(Settled { from, by }) = self.history.settled.iter().copied().filter(has_met).min() {
+        if let Some(Settled { from, by }) =
+            self.history.settled.iter().copied().filter(has_met).min()
+        {
             let excused = self.excuses.may_be_lost_at(from, by, majority.min(setup.w));
-            merges.push(Save { at: by, strength: majority, excused });
+            merges.push(Save {
+                at: by,
+                strength: majority,
+                excused,
+            });
         }
-        let repairs = self.history.repaired.iter().map(|&at| Settled { from: at, by: at });
+        let repairs = self
+            .history
+            .repaired
+            .iter()
+            .map(|&at| Settled { from: at, by: at });
         if let Some(Settled { by: at, .. }) = repairs.filter(has_met).min() {
             merges.push(Save {
                 at,
@@ -63,7 +88,11 @@ impl Pair<'_> {
                 excused: self.excuses.may_be_lost_at(at, at, setup.w),
             });
             // A node with an old disk answers, degraded, before it has heard from enough others.
-            merges.push(Save { at, strength: EVERYWHERE, excused: self.excuses.first_loss_from(at) });
+            merges.push(Save {
+                at,
+                strength: EVERYWHERE,
+                excused: self.excuses.first_loss_from(at),
+            });
         }
         merges
     }
@@ -71,18 +100,26 @@ impl Pair<'_> {
     /// From when the promise no longer holds.
     fn may_never_meet(&self) -> Option<Time> {
         let an_hour_on = self.earlier.start.saturating_add(LONGEST_TROUBLE);
-        let outlasted = self.excuses.is_troubled_at(an_hour_on).then_some(an_hour_on);
-        [self.record_lost_at(self.earlier), self.record_lost_at(self.retry), outlasted]
-            .into_iter()
-            .flatten()
-            .min()
+        let outlasted = self
+            .excuses
+            .is_troubled_at(an_hour_on)
+            .then_some(an_hour_on);
+        [
+            self.record_lost_at(self.earlier),
+            self.record_lost_at(self.retry),
+            outlasted,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// An attempt that was never confirmed may be recorded on one disk alone, at any time.
     fn record_lost_at(&self, attempt: &Operation) -> Option<Time> {
         match (&attempt.request, &attempt.outcome) {
             (Request::Write(write), Outcome::Saved { .. }) => {
-                self.excuses.all_disks_lost_at(attempt.start, attempt.end, write.w)
+                self.excuses
+                    .all_disks_lost_at(attempt.start, attempt.end, write.w)
             }
             _ => self.excuses.first_loss_from(attempt.start),
         }
@@ -96,8 +133,16 @@ impl Pair<'_> {
         if first + second <= self.history.setup.n || self.excuses.may_owners_change(start, at) {
             return None;
         }
-        let strength = if self.earlier.end <= self.retry.start { second } else { first.min(second) };
-        Some(Save { at, strength, excused: self.excuses.may_be_lost_at(start, at, strength) })
+        let strength = if self.earlier.end <= self.retry.start {
+            second
+        } else {
+            first.min(second)
+        };
+        Some(Save {
+            at,
+            strength,
+            excused: self.excuses.may_be_lost_at(start, at, strength),
+        })
     }
 
     /// An attempt that its client gave up on goes on inside its coordinator, until it could be saved.
@@ -107,7 +152,8 @@ impl Pair<'_> {
             (Request::Write(write), _) => {
                 let from = by.saturating_sub(self.history.setup.patience);
                 attempt.end <= from
-                    && self.excuses.prompt(&attempt.coordinator, from, by).len() >= usize::from(write.w)
+                    && self.excuses.prompt(&attempt.coordinator, from, by).len()
+                        >= usize::from(write.w)
             }
             (Request::Read(_), _) => false,
         }

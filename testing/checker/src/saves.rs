@@ -6,25 +6,60 @@ use crate::{History, Operation, Outcome, Request, Time};
 
 /// What one attempt's confirmation binds the store to, the confirmation itself first. The write was first
 /// sent at `start`.
-pub(crate) fn saves(attempt: &Operation, start: Time, history: &History, excuses: &Excuses) -> Vec<Save> {
-    let (Request::Write(write), &Outcome::Saved { degraded }) = (&attempt.request, &attempt.outcome) else {
+pub(crate) fn saves(
+    attempt: &Operation,
+    start: Time,
+    history: &History,
+    excuses: &Excuses,
+) -> Vec<Save> {
+    let (Request::Write(write), &Outcome::Saved { degraded }) =
+        (&attempt.request, &attempt.outcome)
+    else {
         return Vec::new();
     };
     let (n, end) = (history.setup.n, attempt.end);
     let lost = excuses.may_be_lost_at(start, end, write.w);
-    let mut saves = vec![Save { at: end, strength: if degraded { 0 } else { write.w }, excused: lost }];
+    let mut saves = vec![Save {
+        at: end,
+        strength: if degraded { 0 } else { write.w },
+        excused: lost,
+    }];
     // A node with an old or empty disk catches up with another owner before it answers at all.
     let on_all_owners = |at, strength, since| {
-        let excused = lost.into_iter().chain(excuses.may_mislead_catching_up_at(since)).min();
-        Save { at, strength, excused }
+        let excused = lost
+            .into_iter()
+            .chain(excuses.may_mislead_catching_up_at(since))
+            .min();
+        Save {
+            at,
+            strength,
+            excused,
+        }
     };
     if write.w == n && !degraded {
         saves.push(on_all_owners(end, ALL_OWNERS, start));
-        let settled = history.settled.iter().filter(|settled| settled.from >= end).min();
+        let settled = history
+            .settled
+            .iter()
+            .filter(|settled| settled.from >= end)
+            .min();
         saves.extend(settled.map(|settled| on_all_owners(settled.by, EVERYWHERE, start)));
     }
-    if let Some(at) = history.repaired.iter().copied().filter(|&at| at >= end).min() {
-        saves.extend([Save { at, strength: n, excused: lost }, on_all_owners(at, EVERYWHERE, at)]);
+    if let Some(at) = history
+        .repaired
+        .iter()
+        .copied()
+        .filter(|&at| at >= end)
+        .min()
+    {
+        saves.extend([
+            Save {
+                at,
+                strength: n,
+                excused: lost,
+            },
+            on_all_owners(at, EVERYWHERE, at),
+        ]);
     }
     saves
 }

@@ -11,8 +11,8 @@ use crate::reading::Shown;
 use crate::retries::retries;
 use crate::saves::saves;
 use crate::{
-    Anomaly, AnomalyKind, Change, Contents, FinalCopy, History, Key, Listing, Operation, OperationId,
-    Outcome, Request, Setup, Time, Verdict,
+    Anomaly, AnomalyKind, Change, Contents, FinalCopy, History, Key, Listing, Operation,
+    OperationId, Outcome, Request, Setup, Time, Verdict,
 };
 
 pub(crate) type LineId = usize;
@@ -149,20 +149,33 @@ pub(crate) enum Extent {
 
 impl View<'_> {
     pub fn quantity(&self, line: LineId) -> u64 {
-        self.shown.binary_search_by_key(&line, |&(line, _)| line).map_or(0, |i| self.shown[i].1)
+        self.shown
+            .binary_search_by_key(&line, |&(line, _)| line)
+            .map_or(0, |i| self.shown[i].1)
     }
 
     pub fn of(&self, line: LineId) -> Shown<'_> {
-        let Some(listed) = &self.listed else { return Shown::Quantity(self.quantity(line)) };
-        match listed.binary_search_by_key(&line, |it| it.line).map(|index| &listed[index]) {
-            Ok(Listed { values, added, .. }) => Shown::Everything { values, added: *added },
+        let Some(listed) = &self.listed else {
+            return Shown::Quantity(self.quantity(line));
+        };
+        match listed
+            .binary_search_by_key(&line, |it| it.line)
+            .map(|index| &listed[index])
+        {
+            Ok(Listed { values, added, .. }) => Shown::Everything {
+                values,
+                added: *added,
+            },
             Err(_) => Shown::OnlyQuantity(self.quantity(line)),
         }
     }
 
     /// The lines on which it shows anything.
     pub fn lines(&self) -> impl Iterator<Item = LineId> {
-        self.shown.iter().map(|&(line, _)| line).chain(self.listed.iter().flatten().map(|it| it.line))
+        self.shown
+            .iter()
+            .map(|&(line, _)| line)
+            .chain(self.listed.iter().flatten().map(|it| it.line))
     }
 }
 
@@ -176,13 +189,27 @@ impl<'h> Story<'h> {
         verdict: &mut Verdict,
     ) -> Self {
         let (names, writes, views, numbers) = Default::default();
-        let mut story = Self { key, names, writes, views, numbers };
+        let mut story = Self {
+            key,
+            names,
+            writes,
+            views,
+            numbers,
+        };
         operations.sort_by_key(|operation| (operation.start, operation.id));
         let mut links = Links::default();
         for operation in operations {
-            if story.add(operation, &history.setup, excuses, &mut links).is_none() {
+            if story
+                .add(operation, &history.setup, excuses, &mut links)
+                .is_none()
+            {
                 let detail = "it ends too soon, or uses what no earlier answer on this key gave";
-                story.report(verdict, AnomalyKind::BadRecord, Some(operation.id), detail.into());
+                story.report(
+                    verdict,
+                    AnomalyKind::BadRecord,
+                    Some(operation.id),
+                    detail.into(),
+                );
             }
         }
         for (write, attempts) in story.writes.iter_mut().zip(&links.attempts) {
@@ -208,7 +235,11 @@ impl<'h> Story<'h> {
 
     /// The moments from which one promise or another no longer binds.
     pub fn excuse_times(&self) -> BTreeSet<Time> {
-        let merges = self.writes.iter().flat_map(|write| &write.retries).flat_map(|retry| &retry.merges);
+        let merges = self
+            .writes
+            .iter()
+            .flat_map(|write| &write.retries)
+            .flat_map(|retry| &retry.merges);
         self.writes
             .iter()
             .flat_map(|write| &write.saves)
@@ -228,7 +259,15 @@ impl<'h> Story<'h> {
         (start < end).then_some(())?;
         match (&operation.request, &operation.outcome) {
             (_, Outcome::Rejected | Outcome::CartFull | Outcome::NotSent) => {}
-            (Request::Read(read), Outcome::Shown { contents, listing, degraded, more }) => {
+            (
+                Request::Read(read),
+                Outcome::Shown {
+                    contents,
+                    listing,
+                    degraded,
+                    more,
+                },
+            ) => {
                 let mut after = Vec::new();
                 for &token in read.after.iter().filter(|_| !degraded) {
                     let Source::Updated(write, _) = links.answer(token, start)? else {
@@ -241,7 +280,11 @@ impl<'h> Story<'h> {
                     by: Viewer::Read(id),
                     start,
                     end,
-                    needs: if *degraded { ALL_OWNERS } else { setup.n.saturating_sub(read.r) + 1 },
+                    needs: if *degraded {
+                        ALL_OWNERS
+                    } else {
+                        setup.n.saturating_sub(read.r) + 1
+                    },
                     extent: if paged { Extent::Page } else { Extent::Whole },
                     shown: self.number_all(contents),
                     listed: listing.as_ref().map(|listing| self.number_listed(listing)),
@@ -251,7 +294,9 @@ impl<'h> Story<'h> {
                     Some(page) => Some(links.answer(page, start)?),
                     None => None,
                 };
-                links.answers.insert(id, (Source::View(self.views.len()), end));
+                links
+                    .answers
+                    .insert(id, (Source::View(self.views.len()), end));
                 if let Some(Source::View(previous)) = previous {
                     links.previous_page.insert(self.views.len(), previous);
                 }
@@ -262,7 +307,9 @@ impl<'h> Story<'h> {
             }
             (Request::Read(_), _) => {}
             (Request::Write(request), outcome) => {
-                let retried = request.idempotency_key.and_then(|key| links.retried.get(&key));
+                let retried = request
+                    .idempotency_key
+                    .and_then(|key| links.retried.get(&key));
                 let write = retried.copied().unwrap_or(self.writes.len());
                 if retried.is_none() {
                     let context = match request.context {
@@ -270,7 +317,9 @@ impl<'h> Story<'h> {
                         None => None,
                     };
                     let steps = self.steps(&request.changes);
-                    let reads_until = request.reads_first.then(|| excuses.may_read_until(operation));
+                    let reads_until = request
+                        .reads_first
+                        .then(|| excuses.may_read_until(operation));
                     let (reported, (saves, retries)) = (operation.reported, Default::default());
                     self.writes.push(Edit {
                         id,
@@ -283,7 +332,9 @@ impl<'h> Story<'h> {
                         retries,
                     });
                     links.attempts.push(Vec::new());
-                    links.retried.extend(request.idempotency_key.map(|key| (key, write)));
+                    links
+                        .retried
+                        .extend(request.idempotency_key.map(|key| (key, write)));
                 }
                 links.attempts[write].push(operation);
                 if matches!(outcome, Outcome::Saved { .. }) {
@@ -298,7 +349,9 @@ impl<'h> Story<'h> {
     }
 
     fn add_report(&mut self, operation: &Operation, write: WriteId, quantity: u64) -> Option<()> {
-        let Outcome::Saved { degraded } = operation.outcome else { return None };
+        let Outcome::Saved { degraded } = operation.outcome else {
+            return None;
+        };
         let (line, quantity) = match self.writes[write].steps[..] {
             [Step::Add(line, _)] => (line, quantity),
             [Step::Lower(line, by)] => (line, quantity + by),
@@ -320,7 +373,10 @@ impl<'h> Story<'h> {
     /// Adds one view for the last page and all those before it.
     fn join_pages(&mut self, links: &Links) {
         let mut page = self.views.len() - 1;
-        let mut all = View { extent: Extent::AllPages, ..self.views[page].clone() };
+        let mut all = View {
+            extent: Extent::AllPages,
+            ..self.views[page].clone()
+        };
         while let Some(&previous) = links.previous_page.get(&page) {
             let view = &self.views[previous];
             all.start = view.start;
@@ -337,8 +393,14 @@ impl<'h> Story<'h> {
         let first = self.views.len();
         for copy in copies {
             let shown = self.number_all(&copy.contents);
-            let listed = copy.listing.as_ref().map(|listing| self.number_listed(listing));
-            if self.views[first..].iter().any(|view| view.shown == shown && view.listed == listed) {
+            let listed = copy
+                .listing
+                .as_ref()
+                .map(|listing| self.number_listed(listing));
+            if self.views[first..]
+                .iter()
+                .any(|view| view.shown == shown && view.listed == listed)
+            {
                 continue;
             }
             if let Some(other) = self.views.get(first) {
@@ -367,9 +429,15 @@ impl<'h> Story<'h> {
             match change {
                 Change::Add(item, units) => steps.push(Step::Add(self.number(item), *units)),
                 Change::Lower(item, by) => steps.push(Step::Lower(self.number(item), *by)),
-                Change::Set(item, 0) | Change::Remove(item) => steps.push(Step::Remove(self.number(item))),
-                Change::Set(item, units) => steps.push(Step::Set(self.number(item), Value::Number(*units))),
-                Change::Assign(field, value) => steps.push(Step::Set(self.number(field), self.value(value))),
+                Change::Set(item, 0) | Change::Remove(item) => {
+                    steps.push(Step::Remove(self.number(item)))
+                }
+                Change::Set(item, units) => {
+                    steps.push(Step::Set(self.number(item), Value::Number(*units)))
+                }
+                Change::Assign(field, value) => {
+                    steps.push(Step::Set(self.number(field), self.value(value)))
+                }
                 Change::Clear | Change::Delete => steps.push(Step::Clear),
                 Change::Expire(_) => unreachable!("a cart with deadlines has no story"),
                 Change::Put(value) => steps.extend([Step::Clear, Step::Add(self.number(value), 1)]),
@@ -390,13 +458,23 @@ impl<'h> Story<'h> {
     }
 
     fn number_listed(&mut self, listing: &'h Listing) -> Vec<Listed> {
-        let concurrent = listing.concurrent.iter().map(|it| (&it.field, &it.values[..], it.added));
-        let alone = listing.values.iter().map(|(field, value)| (field, std::slice::from_ref(value), 0));
+        let concurrent = listing
+            .concurrent
+            .iter()
+            .map(|it| (&it.field, &it.values[..], it.added));
+        let alone = listing
+            .values
+            .iter()
+            .map(|(field, value)| (field, std::slice::from_ref(value), 0));
         let mut listed = Vec::new();
         for (field, values, added) in concurrent.chain(alone) {
             let mut values = Vec::from_iter(values.iter().map(|value| self.value(value)));
             values.sort_unstable();
-            listed.push(Listed { line: self.number(field), values, added });
+            listed.push(Listed {
+                line: self.number(field),
+                values,
+                added,
+            });
         }
         // The sort is stable, so a field's whole listing is kept rather than the value that it shows.
         listed.sort_by_key(|it| it.line);
@@ -406,7 +484,9 @@ impl<'h> Story<'h> {
 
     fn number_all(&mut self, contents: &'h Contents) -> Vec<(LineId, u64)> {
         let present = contents.iter().filter(|(_, units)| *units > 0);
-        let mut shown = present.map(|(name, units)| (self.number(name), *units)).collect();
+        let mut shown = present
+            .map(|(name, units)| (self.number(name), *units))
+            .collect();
         sum_repeats(&mut shown);
         shown
     }
@@ -418,7 +498,12 @@ impl<'h> Story<'h> {
         operation: Option<OperationId>,
         detail: String,
     ) {
-        verdict.anomalies.push(Anomaly { kind, key: self.key.clone(), operation, detail });
+        verdict.anomalies.push(Anomaly {
+            kind,
+            key: self.key.clone(),
+            operation,
+            detail,
+        });
     }
 }
 
@@ -444,7 +529,10 @@ struct Links<'h> {
 
 impl Links<'_> {
     fn answer(&self, id: OperationId, by: Time) -> Option<Source> {
-        self.answers.get(&id).filter(|(_, end)| *end <= by).map(|&(source, _)| source)
+        self.answers
+            .get(&id)
+            .filter(|(_, end)| *end <= by)
+            .map(|&(source, _)| source)
     }
 }
 

@@ -104,17 +104,27 @@ impl Units {
         self.writes += 1;
         self.added += effect.adds;
         self.removed += effect.removes;
-        effect.floor = if at < self.open_until { 0 } else { effect.adds + self.removed };
+        effect.floor = if at < self.open_until {
+            0
+        } else {
+            effect.adds + self.removed
+        };
         self.open_until = self.open_until.max(effect.reaches);
     }
 
     fn insert(&mut self, at: Time, step: Move) {
-        self.moves.insert(self.moves.partition_point(|(other, _)| *other <= at), (at, step));
+        self.moves.insert(
+            self.moves.partition_point(|(other, _)| *other <= at),
+            (at, step),
+        );
     }
 
     /// Two devices that saw the very same line take the same units, which count as removed once.
     fn share_removal(&mut self, write: WriteId, version: u32, effect: &mut Effect) {
-        let counted = self.last_removal.filter(|(last, _)| *last == version).map_or(0, |(_, units)| units);
+        let counted = self
+            .last_removal
+            .filter(|(last, _)| *last == version)
+            .map_or(0, |(_, units)| units);
         self.last_removal = Some((version, counted.max(effect.removes)));
         effect.removes = effect.removes.saturating_sub(counted);
         for (_, step) in self.moves.iter_mut().rev().take(LOOK_BACK) {
@@ -140,9 +150,10 @@ impl Units {
     pub fn extras(&self, due: &Due) -> Vec<RangeInclusive<u64>> {
         let spare = self.spare - due.merged;
         match spare.checked_div(self.spare_step) {
-            Some(copies @ ..=MOST_COPIES) => {
-                (0..=copies).map(|it| it * self.spare_step).map(|it| it..=it).collect()
-            }
+            Some(copies @ ..=MOST_COPIES) => (0..=copies)
+                .map(|it| it * self.spare_step)
+                .map(|it| it..=it)
+                .collect(),
             _ => vec![0..=spare],
         }
     }
@@ -169,23 +180,34 @@ impl Units {
                 Move::Add(..) => {}
                 Move::Remove(removal) if removal.writes.iter().all(|&write| is_absent(write)) => {
                     // An older one may be part of `overlap`, and so discounted already.
-                    absent += if removal.rank >= self.overlap_among { removal.units } else { 0 };
+                    absent += if removal.rank >= self.overlap_among {
+                        removal.units
+                    } else {
+                        0
+                    };
                 }
                 Move::Remove(removal) => removed += removal.units,
             }
             fewest = fewest.max(added.saturating_sub(removed));
         }
-        fewest.max((due.added + self.overlap + absent).max(due.floor).saturating_sub(self.removed))
+        fewest.max(
+            (due.added + self.overlap + absent)
+                .max(due.floor)
+                .saturating_sub(self.removed),
+        )
     }
 
     /// Learns how far the due removals overlap, from a whole read with so many live units.
     /// Returns how many units those removals must have left dead.
     pub fn learn(&mut self, due: &Due, fewest_live: u64, most_live: u64) -> u64 {
-        let overlap = due.removed.saturating_sub(self.added.saturating_sub(fewest_live));
+        let overlap = due
+            .removed
+            .saturating_sub(self.added.saturating_sub(fewest_live));
         if overlap > self.overlap {
             (self.overlap, self.overlap_among) = (overlap, self.writes);
         }
-        due.added.saturating_sub(most_live + (self.removed - due.removed))
+        due.added
+            .saturating_sub(most_live + (self.removed - due.removed))
     }
 
     /// The count of writes to the line, if a read reflects exactly those.
@@ -195,5 +217,9 @@ impl Units {
 }
 
 fn greatest_common_divisor(a: u64, b: u64) -> u64 {
-    if b == 0 { a } else { greatest_common_divisor(b, a % b) }
+    if b == 0 {
+        a
+    } else {
+        greatest_common_divisor(b, a % b)
+    }
 }

@@ -92,7 +92,9 @@ pub struct Coverage {
 
 impl fmt::Display for Anomaly {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { kind, key, detail, .. } = self;
+        let Self {
+            kind, key, detail, ..
+        } = self;
         match self.operation {
             Some(id) => write!(f, "{kind:?} on {key}, operation {id}: {detail}"),
             None => write!(f, "{kind:?} on {key}, at the end: {detail}"),

@@ -21,7 +21,14 @@ fn one_lost_add_is_found_among_a_million_operations() {
         });
         id
     };
-    let write = |context, changes| Request::Write(Write { w: 2, context, changes, ..Write::default() });
+    let write = |context, changes| {
+        Request::Write(Write {
+            w: 2,
+            context,
+            changes,
+            ..Write::default()
+        })
+    };
     for round in 1..=ROUNDS {
         let item = format!("u{round}");
         let adds = vec![Change::Add("mug".into(), 2), Change::Add(item.clone(), 1)];
@@ -29,13 +36,25 @@ fn one_lost_add_is_found_among_a_million_operations() {
         let mugs = if round == ROUNDS { round } else { round + 1 };
         let contents = vec![("mug".into(), mugs), (item.clone(), 1)];
         let read = push(
-            Request::Read(Read { r: 2, ..Read::default() }),
-            Outcome::Shown { contents, listing: None, degraded: false, more: false },
+            Request::Read(Read {
+                r: 2,
+                ..Read::default()
+            }),
+            Outcome::Shown {
+                contents,
+                listing: None,
+                degraded: false,
+                more: false,
+            },
         );
         let edits = vec![Change::Set("mug".into(), round), Change::Remove(item)];
         push(write(Some(read), edits), Outcome::Saved { degraded: false });
     }
     let verdict = check(&history);
-    let found: Vec<_> = verdict.anomalies.iter().map(|anomaly| anomaly.operation).collect();
+    let found: Vec<_> = verdict
+        .anomalies
+        .iter()
+        .map(|anomaly| anomaly.operation)
+        .collect();
     assert_eq!(found, [Some(3 * ROUNDS - 2)], "{verdict}");
 }

@@ -26,14 +26,26 @@ impl Answer {
     /// The body of a successful answer, or null if it has none.
     pub fn json(&self) -> Result<Value> {
         let Self { status, body } = self;
-        ensure!((200..300).contains(status), "{status}: {}", String::from_utf8_lossy(body));
-        Ok(if body.is_empty() { Value::Null } else { serde_json::from_slice(body)? })
+        ensure!(
+            (200..300).contains(status),
+            "{status}: {}",
+            String::from_utf8_lossy(body)
+        );
+        Ok(if body.is_empty() {
+            Value::Null
+        } else {
+            serde_json::from_slice(body)?
+        })
     }
 }
 
 impl Client {
     pub fn new(addr: SocketAddr) -> Self {
-        Self { addr, connection: None, timeout: Duration::from_secs(10) }
+        Self {
+            addr,
+            connection: None,
+            timeout: Duration::from_secs(10),
+        }
     }
 
     /// Sends one request, once.
@@ -45,7 +57,8 @@ impl Client {
         body: &[u8],
     ) -> Result<Answer, Failure> {
         let (addr, length) = (self.addr, body.len());
-        let mut head = format!("{method} {path} HTTP/1.1\r\nhost: {addr}\r\ncontent-length: {length}\r\n");
+        let mut head =
+            format!("{method} {path} HTTP/1.1\r\nhost: {addr}\r\ncontent-length: {length}\r\n");
         for (name, value) in headers {
             head += &format!("{name}: {value}\r\n");
         }
@@ -89,7 +102,11 @@ impl Client {
     }
 
     pub fn add(&mut self, key: &str, item: &str, quantity: u64) -> Result<Answer, Failure> {
-        self.change(key, &Value::Null, json!({"op": "add", "item": item, "quantity": quantity}))
+        self.change(
+            key,
+            &Value::Null,
+            json!({"op": "add", "item": item, "quantity": quantity}),
+        )
     }
 
     /// `context` is null, or as an answer gave it.
@@ -106,13 +123,27 @@ impl Client {
     }
 
     pub fn put(&mut self, key: &str, context: &Value, value: &[u8]) -> Result<Answer, Failure> {
-        let header = context.as_str().map(|context| ("cartwheel-context", context));
-        self.send("PUT", &format!("/v1/objects/{key}"), header.as_slice(), value)
+        let header = context
+            .as_str()
+            .map(|context| ("cartwheel-context", context));
+        self.send(
+            "PUT",
+            &format!("/v1/objects/{key}"),
+            header.as_slice(),
+            value,
+        )
     }
 
     pub fn delete(&mut self, key: &str, context: &Value) -> Result<Answer, Failure> {
-        let header = context.as_str().map(|context| ("cartwheel-context", context));
-        self.send("DELETE", &format!("/v1/objects/{key}"), header.as_slice(), b"")
+        let header = context
+            .as_str()
+            .map(|context| ("cartwheel-context", context));
+        self.send(
+            "DELETE",
+            &format!("/v1/objects/{key}"),
+            header.as_slice(),
+            b"",
+        )
     }
 
     pub fn status(&mut self) -> Result<Value> {
@@ -122,9 +153,20 @@ impl Client {
     /// Each owner's own copy of `carts/KEY` or `objects/KEY`, by node. Asking repairs nothing.
     pub fn replicas(&mut self, path: &str) -> Result<Vec<(String, Value)>> {
         let answer = self.get(&format!("/v1/admin/replicas/{path}"))?.json()?;
-        let field = if path.starts_with("carts/") { "items" } else { "versions" };
-        let replicas = answer["replicas"].as_array().context("no replicas are listed")?;
-        let copy = |r: &Value| Ok((r["node"].as_str().context("no node")?.into(), r[field].clone()));
+        let field = if path.starts_with("carts/") {
+            "items"
+        } else {
+            "versions"
+        };
+        let replicas = answer["replicas"]
+            .as_array()
+            .context("no replicas are listed")?;
+        let copy = |r: &Value| {
+            Ok((
+                r["node"].as_str().context("no node")?.into(),
+                r[field].clone(),
+            ))
+        };
         replicas.iter().map(copy).collect()
     }
 
@@ -132,13 +174,16 @@ impl Client {
     /// `traffic="gossip"`.
     pub fn metric(&mut self, name: &str, labels: &[&str]) -> Result<f64> {
         let metrics = Metrics::from(String::from_utf8(self.get("/metrics")?.body)?);
-        metrics.sum(name, labels).with_context(|| format!("no metric {name} with {labels:?}"))
+        metrics
+            .sum(name, labels)
+            .with_context(|| format!("no metric {name} with {labels:?}"))
     }
 
     /// The values in a list of versions, sorted.
     pub fn values(versions: &Value) -> Result<Vec<Vec<u8>>> {
-        let decode =
-            |version: &Value| Ok(BASE64_STANDARD.decode(version["value"].as_str().context("no value")?)?);
+        let decode = |version: &Value| {
+            Ok(BASE64_STANDARD.decode(version["value"].as_str().context("no value")?)?)
+        };
         let versions = versions.as_array().context("no versions are listed")?;
         let mut values = versions.iter().map(decode).collect::<Result<Vec<_>>>()?;
         values.sort();

@@ -67,11 +67,18 @@ pub struct Replaced {
 
 impl Replaced {
     pub fn resume(&self) -> Result<()> {
-        self.process.as_ref().context("it was not running")?.signal(Signal::CONT)
+        self.process
+            .as_ref()
+            .context("it was not running")?
+            .signal(Signal::CONT)
     }
 
     pub fn exit_status(&mut self) -> Result<ExitStatus> {
-        self.process.as_mut().context("it was not running")?.exit_status().context("it is still running")
+        self.process
+            .as_mut()
+            .context("it was not running")?
+            .exit_status()
+            .context("it is still running")
     }
 }
 
@@ -113,7 +120,10 @@ impl Cluster {
         let subnet = wait_for("a free loopback subnet", Duration::from_secs(5), || {
             let ip = Ipv4Addr::new(127, rand::random_range(64..=250), rand::random(), 1);
             // Below the ports that the kernel hands out.
-            Ok(TcpListener::bind((ip, 21_000 + 10 * u16::from(ip.octets()[2])))?)
+            Ok(TcpListener::bind((
+                ip,
+                21_000 + 10 * u16::from(ip.octets()[2]),
+            ))?)
         })?;
         let dir = tempfile::Builder::new().prefix("cartwheel-").tempdir()?;
         let launcher = Launcher::new(Settings {
@@ -128,7 +138,15 @@ impl Cluster {
             ..Settings::default()
         })?;
         let (small_disks, faults, settled) = Default::default();
-        let mut cluster = Self { spec: spec.clone(), launcher, small_disks, faults, settled, subnet, dir };
+        let mut cluster = Self {
+            spec: spec.clone(),
+            launcher,
+            small_disks,
+            faults,
+            settled,
+            subnet,
+            dir,
+        };
         cluster.set_links(spec.links)?;
         let init = Command::new(&spec.binary)
             .args(["init", "--datacenters", &spec.datacenters.join(",")])
@@ -137,7 +155,11 @@ impl Cluster {
             .arg(cluster.cluster_file())
             .output()
             .with_context(|| format!("cannot run {}", spec.binary.display()))?;
-        ensure!(init.status.success(), "init failed: {}", String::from_utf8_lossy(&init.stderr));
+        ensure!(
+            init.status.success(),
+            "init failed: {}",
+            String::from_utf8_lossy(&init.stderr)
+        );
         for dc in &spec.datacenters {
             for _ in 0..spec.nodes_per_dc {
                 cluster.plan_node(dc)?;
@@ -149,14 +171,24 @@ impl Cluster {
     fn plan_node(&mut self, dc: &str) -> Result<String> {
         let number = self.all_nodes().iter().filter(|node| node.dc == dc).count() + 1;
         let name = format!("{dc}-{number}");
-        let SocketAddr::V4(first) = self.subnet.local_addr()? else { bail!("not IPv4") };
+        let SocketAddr::V4(first) = self.subnet.local_addr()? else {
+            bail!("not IPv4")
+        };
         // Each 250 nodes share the subnet's addresses, on further ports.
         let (round, host) = (self.all_nodes().len() / 250, self.all_nodes().len() % 250);
         let ip = Ipv4Addr::from_bits(first.ip().to_bits() + 1 + host as u32);
         let addr = |offset: u16| SocketAddr::from((ip, first.port() + 3 * round as u16 + offset));
-        let addresses = Addresses { peer: addr(1), http: addr(2), redis: addr(3) };
-        let (data_dir, log) = (self.dir().join(&name), self.dir().join(format!("{name}.log")));
-        self.launcher.add(Node::new(name.clone(), dc, addresses, data_dir, log));
+        let addresses = Addresses {
+            peer: addr(1),
+            http: addr(2),
+            redis: addr(3),
+        };
+        let (data_dir, log) = (
+            self.dir().join(&name),
+            self.dir().join(format!("{name}.log")),
+        );
+        self.launcher
+            .add(Node::new(name.clone(), dc, addresses, data_dir, log));
         self.begin(FaultKind::Down(name.clone()));
         Ok(name)
     }
@@ -179,13 +211,20 @@ impl Cluster {
     }
 
     fn any_client(&self) -> Result<Client> {
-        let node = self.nodes().find(|node| node.is_running()).context("no node is running")?;
+        let node = self
+            .nodes()
+            .find(|node| node.is_running())
+            .context("no node is running")?;
         Ok(Client::new(node.http_addr))
     }
 
     pub fn target(&self, name: &str) -> Target {
         let node = self.node(name);
-        Target { name: name.into(), addr: node.http_addr, redis_addr: Some(node.redis_addr) }
+        Target {
+            name: name.into(),
+            addr: node.http_addr,
+            redis_addr: Some(node.redis_addr),
+        }
     }
 
     pub fn targets(&self) -> Vec<Target> {
@@ -194,7 +233,12 @@ impl Cluster {
 
     /// The owners of `carts/KEY` or `objects/KEY`.
     pub fn owners(&self, path: &str) -> Result<Vec<String>> {
-        Ok(self.any_client()?.replicas(path)?.into_iter().map(|(node, _)| node).collect())
+        Ok(self
+            .any_client()?
+            .replicas(path)?
+            .into_iter()
+            .map(|(node, _)| node)
+            .collect())
     }
 
     /// `kill -9`.
@@ -205,11 +249,15 @@ impl Cluster {
     /// Kills them all before waiting for any, so that none has time to react to another's death.
     pub fn kill_all(&mut self, names: &[impl AsRef<str>]) -> Result<()> {
         self.check_alive()?;
-        names.iter().for_each(|name| self.begin(FaultKind::Down(name.as_ref().into())));
+        names
+            .iter()
+            .for_each(|name| self.begin(FaultKind::Down(name.as_ref().into())));
         for name in names {
             self.node(name.as_ref()).process()?.signal(Signal::KILL)?;
         }
-        names.iter().for_each(|name| self.forget_process(name.as_ref()));
+        names
+            .iter()
+            .for_each(|name| self.forget_process(name.as_ref()));
         Ok(())
     }
 
@@ -224,8 +272,9 @@ impl Cluster {
         let patience = self.spec.patience;
         let node = self.launcher.node_mut(name);
         node.process()?;
-        let status =
-            wait_for(&format!("{name} to exit"), patience, || node.exit_status().context("it runs"))?;
+        let status = wait_for(&format!("{name} to exit"), patience, || {
+            node.exit_status().context("it runs")
+        })?;
         self.forget_process(name);
         Ok(status)
     }
@@ -253,7 +302,8 @@ impl Cluster {
 
     /// Runs another program until the result is dropped. It and its children end with the cluster.
     pub fn run_beside(&self, program: &[String]) -> Result<impl Send + use<>> {
-        self.launcher.spawn_program(program, &self.dir().join("beside.log"))
+        self.launcher
+            .spawn_program(program, &self.dir().join("beside.log"))
     }
 
     /// Gives a node's name to a new machine, with new addresses and an empty disk, and starts it. The old process
@@ -269,13 +319,22 @@ impl Cluster {
         node.log.add_extension("new");
         self.move_node(name);
         self.restart(name)?;
-        Ok(Replaced { process, command, client, log })
+        Ok(Replaced {
+            process,
+            command,
+            client,
+            log,
+        })
     }
 
     /// Gives a node that is stopped new addresses, as Kubernetes does.
     pub fn move_node(&mut self, name: &str) {
         let node = self.launcher.node_mut(name);
-        for addr in [&mut node.peer_addr, &mut node.http_addr, &mut node.redis_addr] {
+        for addr in [
+            &mut node.peer_addr,
+            &mut node.http_addr,
+            &mut node.redis_addr,
+        ] {
             addr.set_port(addr.port() + 3);
         }
     }
@@ -346,20 +405,30 @@ impl Cluster {
     fn dismiss(&mut self, name: &str, verb: &str) -> Result<()> {
         self.begin(FaultKind::Leaving(name.into()));
         self.launcher.node_mut(name).is_member = false;
-        let mut client = if self.node(name).is_running() { self.client(name) } else { self.any_client()? };
+        let mut client = if self.node(name).is_running() {
+            self.client(name)
+        } else {
+            self.any_client()?
+        };
         let path = format!("/v1/admin/members/{name}/{verb}");
         // A removal may be refused until the node asked has noticed the death.
-        self.wait_for(&path, |_| client.send("POST", &path, &[], b"")?.json().map(drop))
+        self.wait_for(&path, |_| {
+            client.send("POST", &path, &[], b"")?.json().map(drop)
+        })
     }
 
     /// Waits until every running member lists exactly the members and calls itself settled.
     pub fn settle(&mut self) -> Result<()> {
-        let leavers = self.all_nodes().iter().filter(|node| !node.is_member && node.has_process());
+        let leavers = self
+            .all_nodes()
+            .iter()
+            .filter(|node| !node.is_member && node.has_process());
         for name in leavers.map(|node| node.name.clone()).collect::<Vec<_>>() {
             let status = self.wait_for_exit(&name)?;
             ensure!(status.success(), "{name} left with {status}");
         }
-        self.launcher.wait_for("the cluster to settle", Launcher::is_settled)?;
+        self.launcher
+            .wait_for("the cluster to settle", Launcher::is_settled)?;
         self.end(|kind| matches!(kind, FaultKind::Joining(_) | FaultKind::Leaving(_)));
         Ok(())
     }
@@ -370,14 +439,21 @@ impl Cluster {
         let is_healed = self.network.cuts.is_empty()
             && self.network.between_nodes.is_empty()
             && self.nodes().all(Node::is_running);
-        let has_leavers = self.all_nodes().iter().any(|node| !node.is_member && node.has_process());
+        let has_leavers = self
+            .all_nodes()
+            .iter()
+            .any(|node| !node.is_member && node.has_process());
         if is_healed && !has_leavers && self.is_settled().is_ok() {
             self.settled.push(Settled { from, by: now() });
         }
     }
 
     /// Tries until it succeeds, patience runs out or a node dies by itself.
-    pub fn wait_for<T>(&mut self, what: &str, mut attempt: impl FnMut(&Self) -> Result<T>) -> Result<T> {
+    pub fn wait_for<T>(
+        &mut self,
+        what: &str,
+        mut attempt: impl FnMut(&Self) -> Result<T>,
+    ) -> Result<T> {
         wait_for(what, self.spec.patience, || match self.check_alive() {
             Ok(()) => attempt(self).map(Ok),
             Err(death) => Ok(Err(death)),
@@ -393,32 +469,65 @@ impl Cluster {
     pub fn conclude(&mut self, operations: Vec<Operation>) -> Result<History> {
         self.settle()?;
         let copies = final_copies(&self.any_client()?, &operations, self.spec.patience)?;
-        Ok(History { copies, ..self.history(operations) })
+        Ok(History {
+            copies,
+            ..self.history(operations)
+        })
     }
 
     /// The history so far, without final copies.
     pub fn history(&self, operations: Vec<Operation>) -> History {
-        let nodes = self.all_nodes().iter().map(|node| node.name.clone()).collect();
+        let nodes = self
+            .all_nodes()
+            .iter()
+            .map(|node| node.name.clone())
+            .collect();
         // The nodes share this machine's clock, and stamp writes in whole milliseconds.
         let clock_error = Some(SECOND / 100);
-        let setup = Setup { nodes, n: self.n() as u8, clock_error, ..Setup::default() };
+        let setup = Setup {
+            nodes,
+            n: self.n() as u8,
+            clock_error,
+            ..Setup::default()
+        };
         let (faults, settled) = (self.faults.clone(), self.settled.clone());
-        History { setup, operations, faults, settled, ..History::default() }
+        History {
+            setup,
+            operations,
+            faults,
+            settled,
+            ..History::default()
+        }
     }
 
     pub(crate) fn begin(&mut self, kind: FaultKind) {
-        self.faults.push(Fault { start: now(), end: Time::MAX, kind });
+        self.faults.push(Fault {
+            start: now(),
+            end: Time::MAX,
+            kind,
+        });
     }
 
     pub(crate) fn end(&mut self, which: impl Fn(&FaultKind) -> bool) {
-        for fault in self.faults.iter_mut().filter(|fault| fault.end == Time::MAX && which(&fault.kind)) {
+        for fault in self
+            .faults
+            .iter_mut()
+            .filter(|fault| fault.end == Time::MAX && which(&fault.kind))
+        {
             fault.end = now();
         }
     }
 
     pub(crate) fn note_disk_lost(&mut self, name: &str, since: Time) {
-        let kind = FaultKind::DiskLost { node: name.into(), since };
-        self.faults.push(Fault { start: now(), end: now(), kind });
+        let kind = FaultKind::DiskLost {
+            node: name.into(),
+            since,
+        };
+        self.faults.push(Fault {
+            start: now(),
+            end: now(),
+            kind,
+        });
     }
 
     /// Copies each node's log into a directory.
@@ -434,13 +543,20 @@ impl Cluster {
 impl Drop for Cluster {
     /// A test's output is shown only if it fails, and then the logs are wanted.
     fn drop(&mut self) {
-        if std::thread::current().name().is_none_or(|name| name == "main") {
+        if std::thread::current()
+            .name()
+            .is_none_or(|name| name == "main")
+        {
             return;
         }
         for node in self.all_nodes() {
             let log = std::fs::read_to_string(&node.log).unwrap_or_default();
             let lines: Vec<_> = log.lines().collect();
-            println!("--- {}\n{}", node.name, lines[lines.len().saturating_sub(10)..].join("\n"));
+            println!(
+                "--- {}\n{}",
+                node.name,
+                lines[lines.len().saturating_sub(10)..].join("\n")
+            );
         }
     }
 }

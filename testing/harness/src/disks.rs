@@ -41,7 +41,11 @@ impl Cluster {
         let taken = now();
         let dir = self.dir().join(format!("{name}.{taken}"));
         copy(&self.idle_disk(name)?, &dir)?;
-        Ok(OldDisk { node: name.into(), dir, taken })
+        Ok(OldDisk {
+            node: name.into(),
+            dir,
+            taken,
+        })
     }
 
     /// Puts an old disk back in its node, which must be down.
@@ -58,25 +62,38 @@ impl Cluster {
         let mut files = self.files(name)?;
         // The engine's diary is large, and nothing reads it.
         files.retain(|(path, _)| {
-            path.file_name().is_some_and(|name| !name.as_encoded_bytes().starts_with(b"LOG"))
+            path.file_name()
+                .is_some_and(|name| !name.as_encoded_bytes().starts_with(b"LOG"))
         });
         let (path, _) = files.choose_weighted(rng, |(path, _)| used_bytes(path))?;
         self.damage_file(name, path, damage, rng)?;
         Ok(path.clone())
     }
 
-    pub fn damage_file(&mut self, name: &str, path: &Path, damage: Damage, rng: &mut impl Rng) -> Result<()> {
+    pub fn damage_file(
+        &mut self,
+        name: &str,
+        path: &Path,
+        damage: Damage,
+        rng: &mut impl Rng,
+    ) -> Result<()> {
         self.note_disk_lost(name, 0);
         let file = File::options().write(true).open(path)?;
         let bytes = fs::read(path)?;
         // Damage to padding would test nothing.
-        let used: Vec<_> = (0..bytes.len()).step_by(7).filter(|&offset| bytes[offset] != 0).collect();
+        let used: Vec<_> = (0..bytes.len())
+            .step_by(7)
+            .filter(|&offset| bytes[offset] != 0)
+            .collect();
         ensure!(!used.is_empty(), "{} is empty", path.display());
         let offsets: Vec<_> = used.choose_multiple(rng, 7).copied().collect();
         match damage {
             Damage::FlipBits => {
                 for offset in offsets {
-                    file.write_all_at(&[bytes[offset] ^ (1 << rng.random_range(0..8))], offset as u64)?;
+                    file.write_all_at(
+                        &[bytes[offset] ^ (1 << rng.random_range(0..8))],
+                        offset as u64,
+                    )?;
                 }
             }
             Damage::Truncate => file.set_len(offsets[0] as u64)?,
@@ -108,7 +125,10 @@ impl Cluster {
         fs::create_dir(&dir)?;
         self.launcher.unmount_at_the_end(&dir)?;
         let mut mount = Command::new("mount");
-        mount.args(["-t", "tmpfs", "-o", "size=512m,mode=700", "tmpfs"]).arg(dir).stderr(Stdio::null());
+        mount
+            .args(["-t", "tmpfs", "-o", "size=512m,mode=700", "tmpfs"])
+            .arg(dir)
+            .stderr(Stdio::null());
         let mounted = mount.status().is_ok_and(|status| status.success());
         if mounted {
             self.small_disks.insert(name.into());
@@ -123,7 +143,9 @@ impl Cluster {
         ensure!(self.small_disks.contains(name), "{name} has no small disk");
         self.begin(FaultKind::DiskFailing(name.into()));
         let mut filler = File::create(self.node(name).data_dir.join(FILLER))?;
-        let error = std::io::copy(&mut std::io::repeat(1), &mut filler).err().context("it never filled")?;
+        let error = std::io::copy(&mut std::io::repeat(1), &mut filler)
+            .err()
+            .context("it never filled")?;
         ensure!(error.kind() == std::io::ErrorKind::StorageFull, error);
         Ok(())
     }
@@ -136,9 +158,15 @@ impl Cluster {
 
     /// Allows [`Self::hang_reads`] from a node's next start.
     pub fn rig_reads(&mut self, name: &str) -> Result<()> {
-        let (source, library) = (self.dir().join("hanging_reads.c"), self.dir().join("hanging_reads.so"));
+        let (source, library) = (
+            self.dir().join("hanging_reads.c"),
+            self.dir().join("hanging_reads.so"),
+        );
         fs::write(&source, include_str!("hanging_reads.c"))?;
-        let built = Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status()?;
+        let built = Command::new("cc")
+            .args(["-shared", "-fPIC", "-o"])
+            .args([&library, &source])
+            .status()?;
         ensure!(built.success(), "cc failed");
         let switch = self.hang_switch(name);
         self.launcher.node_mut(name).environment.extend([
@@ -160,7 +188,10 @@ impl Cluster {
 
     /// Undoes `fill_disk`, `fail_disk` and `hang_reads`.
     pub fn mend_disk(&mut self, name: &str) -> Result<()> {
-        for file in [self.node(name).data_dir.join(FILLER), self.hang_switch(name)] {
+        for file in [
+            self.node(name).data_dir.join(FILLER),
+            self.hang_switch(name),
+        ] {
             if file.exists() {
                 fs::remove_file(file)?;
             }
@@ -173,7 +204,10 @@ impl Cluster {
     }
 
     fn idle_disk(&self, name: &str) -> Result<PathBuf> {
-        ensure!(!self.node(name).has_process(), "kill {name} before touching its disk");
+        ensure!(
+            !self.node(name).has_process(),
+            "kill {name} before touching its disk"
+        );
         Ok(self.node(name).data_dir.clone())
     }
 }
@@ -186,12 +220,23 @@ fn used_bytes(path: &Path) -> usize {
 fn empty(dir: &Path) -> Result<()> {
     for entry in fs::read_dir(dir)? {
         let path = entry?.path();
-        if path.is_dir() { fs::remove_dir_all(path)? } else { fs::remove_file(path)? }
+        if path.is_dir() {
+            fs::remove_dir_all(path)?
+        } else {
+            fs::remove_file(path)?
+        }
     }
     Ok(())
 }
 
 fn copy(from: &Path, to: &Path) -> Result<()> {
-    ensure!(Command::new("cp").arg("-aT").args([from, to]).status()?.success(), "cp failed");
+    ensure!(
+        Command::new("cp")
+            .arg("-aT")
+            .args([from, to])
+            .status()?
+            .success(),
+        "cp failed"
+    );
     Ok(())
 }

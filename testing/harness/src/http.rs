@@ -35,7 +35,10 @@ impl Connection {
 
     /// False if the server closed it while it was idle.
     pub fn is_open(&self) -> bool {
-        let idle = self.stream.set_nonblocking(true).and_then(|()| self.stream.peek(&mut [0]));
+        let idle = self
+            .stream
+            .set_nonblocking(true)
+            .and_then(|()| self.stream.peek(&mut [0]));
         idle.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
             && self.stream.set_nonblocking(false).is_ok()
     }
@@ -43,7 +46,9 @@ impl Connection {
     /// Sends a whole request, and returns the answer's status and body.
     pub fn exchange(&mut self, request: &[u8], timeout: Duration) -> io::Result<(u16, Vec<u8>)> {
         let (status, head, body) = self.exchange_until(request, timeout, |received| {
-            let Some((status, head, length)) = parse_head(received)? else { return Ok(None) };
+            let Some((status, head, length)) = parse_head(received)? else {
+                return Ok(None);
+            };
             let (head, body) = received.split_at(head);
             Ok((body.len() >= length).then(|| (status, head.to_vec(), body.to_vec())))
         })?;
@@ -75,7 +80,8 @@ impl Connection {
 
     fn receive(&mut self, received: &mut Vec<u8>, deadline: Instant) -> io::Result<()> {
         let left = deadline.saturating_duration_since(Instant::now());
-        self.stream.set_read_timeout(Some(left.max(Duration::from_micros(1))))?;
+        self.stream
+            .set_read_timeout(Some(left.max(Duration::from_micros(1))))?;
         let mut buffer = [0; 16 * 1024];
         match self.stream.read(&mut buffer) {
             Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
@@ -91,13 +97,25 @@ impl Connection {
 fn parse_head(received: &[u8]) -> io::Result<Option<(u16, usize, usize)>> {
     let mut headers = [httparse::EMPTY_HEADER; 32];
     let mut response = httparse::Response::new(&mut headers);
-    let httparse::Status::Complete(head) = response.parse(received).map_err(io::Error::other)? else {
+    let httparse::Status::Complete(head) = response.parse(received).map_err(io::Error::other)?
+    else {
         return Ok(None);
     };
-    let header = |name| response.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name));
+    let header = |name| {
+        response
+            .headers
+            .iter()
+            .find(|header| header.name.eq_ignore_ascii_case(name))
+    };
     if header("transfer-encoding").is_some() {
-        return Err(io::Error::other("this client does not read chunked answers"));
+        return Err(io::Error::other(
+            "this client does not read chunked answers",
+        ));
     }
     let length = header("content-length").and_then(|h| str::from_utf8(h.value).ok()?.parse().ok());
-    Ok(Some((response.code.unwrap_or(0), head, length.unwrap_or(0))))
+    Ok(Some((
+        response.code.unwrap_or(0),
+        head,
+        length.unwrap_or(0),
+    )))
 }

@@ -19,8 +19,16 @@ pub struct Links {
 }
 
 impl Links {
-    pub const REGIONAL: Self = Self { round_trips_ms: [12, 20, 28], jitter_ms: 2, loss: 0.001 };
-    pub const CONTINENTAL: Self = Self { round_trips_ms: [40, 60, 80], jitter_ms: 2, loss: 0.001 };
+    pub const REGIONAL: Self = Self {
+        round_trips_ms: [12, 20, 28],
+        jitter_ms: 2,
+        loss: 0.001,
+    };
+    pub const CONTINENTAL: Self = Self {
+        round_trips_ms: [40, 60, 80],
+        jitter_ms: 2,
+        loss: 0.001,
+    };
 
     /// The shaping of each direction between two data centers, leaving out those with no delay and no loss.
     fn routes(&self, datacenters: &[String]) -> BTreeMap<Route, Shaping> {
@@ -29,8 +37,11 @@ impl Links {
             for (b, to) in datacenters.iter().enumerate().filter(|&(b, _)| b != a) {
                 let delay_ms = (self.round_trip_ms(a, b) / 2) as f64;
                 if delay_ms > 0.0 || self.loss > 0.0 {
-                    let shaping =
-                        Shaping { delay_ms, jitter_ms: (self.jitter_ms / 2) as f64, loss: self.loss };
+                    let shaping = Shaping {
+                        delay_ms,
+                        jitter_ms: (self.jitter_ms / 2) as f64,
+                        loss: self.loss,
+                    };
                     routes.insert(Route::new(from, to), shaping);
                 }
             }
@@ -72,8 +83,14 @@ impl Cluster {
     pub fn slow_down(&mut self, names: &[impl AsRef<str>], delay: Duration) -> Result<()> {
         let (near, far) = (owned(names), self.names_except(names));
         for (from, to) in [(near.clone(), far.clone()), (far, near)] {
-            let shaping = Shaping { delay_ms: delay.as_millis() as f64, ..Shaping::default() };
-            self.launcher.network.between_nodes.extend(routes(&from, &to).map(|route| (route, shaping)));
+            let shaping = Shaping {
+                delay_ms: delay.as_millis() as f64,
+                ..Shaping::default()
+            };
+            self.launcher
+                .network
+                .between_nodes
+                .extend(routes(&from, &to).map(|route| (route, shaping)));
             self.begin(FaultKind::SlowLink { from, to });
         }
         self.shape_all()
@@ -91,8 +108,14 @@ impl Cluster {
     /// Cuts a new node off from whatever an old one is cut off from.
     pub(crate) fn share_cuts(&mut self, old: &str, new: &str) -> Result<()> {
         let cuts = || self.network.cuts.iter();
-        let to: Vec<_> = cuts().filter(|cut| cut.from == old).map(|cut| cut.to.clone()).collect();
-        let from: Vec<_> = cuts().filter(|cut| cut.to == old).map(|cut| cut.from.clone()).collect();
+        let to: Vec<_> = cuts()
+            .filter(|cut| cut.from == old)
+            .map(|cut| cut.to.clone())
+            .collect();
+        let from: Vec<_> = cuts()
+            .filter(|cut| cut.to == old)
+            .map(|cut| cut.from.clone())
+            .collect();
         if to.is_empty() && from.is_empty() {
             return Ok(());
         }
@@ -109,7 +132,8 @@ impl Cluster {
 
 /// The route from each of these nodes to each of those.
 fn routes(from: &[String], to: &[String]) -> impl Iterator<Item = Route> {
-    from.iter().flat_map(move |from| to.iter().map(move |to| Route::new(from, to)))
+    from.iter()
+        .flat_map(move |from| to.iter().map(move |to| Route::new(from, to)))
 }
 
 fn owned(names: &[impl AsRef<str>]) -> Vec<String> {

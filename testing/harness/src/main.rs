@@ -9,8 +9,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use cartwheel_checker::{Fault, FaultKind, History, SECOND, Time, Verdict, check};
 use cartwheel_harness::{
-    Client, Links, Overload, Recorder, Run, Spec, Stretch, Target, Trouble, Workload, final_copies, wait_for,
-    write_report,
+    Client, Links, Overload, Recorder, Run, Spec, Stretch, Target, Trouble, Workload, final_copies,
+    wait_for, write_report,
 };
 use clap::{Parser, ValueEnum};
 
@@ -59,7 +59,12 @@ struct RunArgs {
 #[derive(clap::Args)]
 struct RecordArgs {
     /// Every member, with its HTTP address
-    #[arg(long, value_name = "NAME=HOST:PORT,...", value_delimiter = ',', required = true)]
+    #[arg(
+        long,
+        value_name = "NAME=HOST:PORT,...",
+        value_delimiter = ',',
+        required = true
+    )]
     nodes: Vec<Target>,
     #[arg(long)]
     seconds: u64,
@@ -106,15 +111,37 @@ fn main() -> Result<ExitCode> {
         Command::Check(args) => (check_record(&args)?, args.dir),
     };
     println!("{verdict}\nreport: {}", dir.join("report.md").display());
-    Ok(if verdict.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if verdict.passed() {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
 }
 
 fn run(args: &RunArgs) -> Result<Verdict> {
-    let &RunArgs { nodes_per_dc, replicas_per_dc, rounds, .. } = args;
-    let links = if args.no_delay { Links::default() } else { Links::REGIONAL };
-    let troubles = if args.troubles.is_empty() { Trouble::value_variants() } else { &args.troubles };
+    let &RunArgs {
+        nodes_per_dc,
+        replicas_per_dc,
+        rounds,
+        ..
+    } = args;
+    let links = if args.no_delay {
+        Links::default()
+    } else {
+        Links::REGIONAL
+    };
+    let troubles = if args.troubles.is_empty() {
+        Trouble::value_variants()
+    } else {
+        &args.troubles
+    };
     let run = Run {
-        spec: Spec { nodes_per_dc, replicas_per_dc, links, ..Spec::new(&args.binary) },
+        spec: Spec {
+            nodes_per_dc,
+            replicas_per_dc,
+            links,
+            ..Spec::new(&args.binary)
+        },
         workload: args.workload.clone(),
         troubles: troubles.to_vec(),
         rounds,
@@ -124,11 +151,28 @@ fn run(args: &RunArgs) -> Result<Verdict> {
     run.run(&args.out)
 }
 
-fn overload(OverloadArgs { binary, seconds, cpus }: OverloadArgs) -> Result<ExitCode> {
-    let overload = Overload::measure(Spec { nodes_per_dc: 2, cpus, ..Spec::new(binary) }, seconds)?;
+fn overload(
+    OverloadArgs {
+        binary,
+        seconds,
+        cpus,
+    }: OverloadArgs,
+) -> Result<ExitCode> {
+    let overload = Overload::measure(
+        Spec {
+            nodes_per_dc: 2,
+            cpus,
+            ..Spec::new(binary)
+        },
+        seconds,
+    )?;
     println!("{overload}");
     let passed = overload.held_up() && overload.goodput_kept() >= 0.8;
-    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if passed {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
 }
 
 fn record(mut args: RecordArgs) -> Result<()> {
@@ -138,7 +182,8 @@ fn record(mut args: RecordArgs) -> Result<()> {
             let mut members = status["members"].as_array().into_iter().flatten();
             let member = members.find(|member| member["name"] == *node.name);
             let addr = member.and_then(|member| member["redis_addr"].as_str()?.parse().ok());
-            node.redis_addr = Some(addr.with_context(|| format!("{} has no Redis address", node.name))?);
+            node.redis_addr =
+                Some(addr.with_context(|| format!("{} has no Redis address", node.name))?);
         }
     }
     let mut history = History::default();
@@ -180,9 +225,17 @@ fn check_record(args: &CheckArgs) -> Result<Verdict> {
 
 fn read_faults(path: &Path, known: &[String]) -> Result<(Vec<Fault>, Vec<Stretch>)> {
     let (mut faults, mut stretches) = (Vec::new(), Vec::new());
-    for line in fs::read_to_string(path)?.lines().filter(|line| !line.trim().is_empty()) {
-        let (stretch, kinds) = parse_fault(line, known).with_context(|| format!("in the line {line:?}"))?;
-        faults.extend(kinds.into_iter().map(|kind| Fault { start: stretch.start, end: stretch.end, kind }));
+    for line in fs::read_to_string(path)?
+        .lines()
+        .filter(|line| !line.trim().is_empty())
+    {
+        let (stretch, kinds) =
+            parse_fault(line, known).with_context(|| format!("in the line {line:?}"))?;
+        faults.extend(kinds.into_iter().map(|kind| Fault {
+            start: stretch.start,
+            end: stretch.end,
+            kind,
+        }));
         stretches.push(stretch);
     }
     stretches.sort_by_key(|stretch| stretch.start);
@@ -191,11 +244,21 @@ fn read_faults(path: &Path, known: &[String]) -> Result<(Vec<Fault>, Vec<Stretch
 
 fn parse_fault(line: &str, known: &[String]) -> Result<(Stretch, Vec<FaultKind>)> {
     let mut words = line.split_whitespace();
-    let mut word = || words.next().context("write START END KIND NODE,... [NODE,...]");
-    let time = |word: &str| word.parse::<f64>().map(|seconds| (seconds * SECOND as f64) as Time);
+    let mut word = || {
+        words
+            .next()
+            .context("write START END KIND NODE,... [NODE,...]")
+    };
+    let time = |word: &str| {
+        word.parse::<f64>()
+            .map(|seconds| (seconds * SECOND as f64) as Time)
+    };
     let list = |word: &str| {
         let names: Vec<String> = word.split(',').map(String::from).collect();
-        ensure!(names.iter().all(|name| known.contains(name)), "the record knows only {known:?}");
+        ensure!(
+            names.iter().all(|name| known.contains(name)),
+            "the record knows only {known:?}"
+        );
         Ok(names)
     };
     let (start, end, name, nodes) = (time(word()?)?, time(word()?)?, word()?, list(word()?)?);
@@ -206,15 +269,31 @@ fn parse_fault(line: &str, known: &[String]) -> Result<(Stretch, Vec<FaultKind>)
         "disk-failing" => each(FaultKind::DiskFailing),
         "slow" => each(FaultKind::Slow),
         "slow-disk" => each(FaultKind::SlowDisk),
-        "slow-link" => vec![FaultKind::SlowLink { from: nodes.clone(), to: list(word()?)? }],
+        "slow-link" => vec![FaultKind::SlowLink {
+            from: nodes.clone(),
+            to: list(word()?)?,
+        }],
         "disk-lost" => each(|node| FaultKind::DiskLost { node, since: 0 }),
-        "replaced" => {
-            [each(FaultKind::Replaced), each(|node| FaultKind::DiskLost { node, since: 0 })].concat()
-        }
+        "replaced" => [
+            each(FaultKind::Replaced),
+            each(|node| FaultKind::DiskLost { node, since: 0 }),
+        ]
+        .concat(),
         "joining" => each(FaultKind::Joining),
         "leaving" => each(FaultKind::Leaving),
-        "cut" => vec![FaultKind::Cut { from: nodes.clone(), to: list(word()?)? }],
+        "cut" => vec![FaultKind::Cut {
+            from: nodes.clone(),
+            to: list(word()?)?,
+        }],
         _ => anyhow::bail!("no such kind of fault; see --help"),
     };
-    Ok((Stretch { start, end, name: name.into(), detail: nodes.join(" ") }, kinds))
+    Ok((
+        Stretch {
+            start,
+            end,
+            name: name.into(),
+            detail: nodes.join(" "),
+        },
+        kinds,
+    ))
 }

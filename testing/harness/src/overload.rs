@@ -37,23 +37,39 @@ impl Overload {
     pub fn measure(spec: Spec, seconds: u64) -> Result<Self> {
         let mut cluster = Cluster::start(spec)?;
         let dead = cluster.names().pop().context("no nodes")?;
-        let recorder = Recorder::start(cluster.targets(), Workload { rate: 100, ..Workload::default() });
+        let recorder = Recorder::start(
+            cluster.targets(),
+            Workload {
+                rate: 100,
+                ..Workload::default()
+            },
+        );
         cluster.kill(&dead)?;
         let saturated = Phase::run(&mut cluster, seconds, "--in-flight=2048")?;
-        let overloaded =
-            Phase::run(&mut cluster, seconds, &format!("--rate={:.0}", 2.0 * saturated.goodput))?;
+        let overloaded = Phase::run(
+            &mut cluster,
+            seconds,
+            &format!("--rate={:.0}", 2.0 * saturated.goodput),
+        )?;
         cluster.restart(&dead)?;
         let mut history = cluster.conclude(recorder.stop())?;
         // Overload may slow a write down without limit. It may not refuse one.
         history.setup.patience = Time::MAX;
-        Ok(Self { saturated, overloaded, verdict: check(&history) })
+        Ok(Self {
+            saturated,
+            overloaded,
+            verdict: check(&history),
+        })
     }
 
     /// Everything that does not depend on the machine's speed.
     pub fn held_up(&self) -> bool {
         let sound = |phase: &Phase| {
             phase.refused + phase.wrong == 0
-                && phase.memory_mib.iter().all(|&mib| mib <= Self::MEMORY_LIMIT_MIB)
+                && phase
+                    .memory_mib
+                    .iter()
+                    .all(|&mib| mib <= Self::MEMORY_LIMIT_MIB)
         };
         sound(&self.saturated) && sound(&self.overloaded) && self.verdict.passed()
     }
@@ -65,7 +81,11 @@ impl Overload {
 
 impl Phase {
     fn run(cluster: &mut Cluster, seconds: u64, load: &str) -> Result<Self> {
-        let addr = cluster.nodes().find(|node| node.is_running()).context("no node runs")?.http_addr;
+        let addr = cluster
+            .nodes()
+            .find(|node| node.is_running())
+            .context("no node runs")?
+            .http_addr;
         let report = cluster.dir().join("bench.json");
         let words = format!(
             "bench --json --addr={addr} --driver=pipelined --seconds={seconds} --warm-up=1 --carts=20000 {load}"
@@ -79,35 +99,71 @@ impl Phase {
             .spawn()?;
         let mut memory_mib = Vec::new();
         while bench.try_wait()?.is_none() {
-            memory_mib.extend(cluster.nodes().filter_map(|node| resident_mib(node.pid()?)).max());
+            memory_mib.extend(
+                cluster
+                    .nodes()
+                    .filter_map(|node| resident_mib(node.pid()?))
+                    .max(),
+            );
             std::thread::sleep(Duration::from_secs(1));
         }
         cluster.check_alive()?;
         let report: Value =
             serde_json::from_slice(&std::fs::read(report)?).context("bench left no report")?;
-        let count = |name| report["tally"]["counts"][name].as_u64().context("a count is missing");
+        let count = |name| {
+            report["tally"]["counts"][name]
+                .as_u64()
+                .context("a count is missing")
+        };
         ensure!(count("audited_carts")? > 0, "bench audited nothing");
         let goodput = report["ops_per_second"].as_f64().context("no rate")?;
         let per_cpu_second = report["ops_per_server_cpu_second"].as_f64().unwrap_or(0.0);
-        Ok(Self { goodput, per_cpu_second, refused: count("refused")?, wrong: count("wrong")?, memory_mib })
+        Ok(Self {
+            goodput,
+            per_cpu_second,
+            refused: count("refused")?,
+            wrong: count("wrong")?,
+            memory_mib,
+        })
     }
 }
 
 /// From the kernel, because an overloaded node is in no state to be asked.
 fn resident_mib(pid: u32) -> Option<u64> {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-    let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?.split_whitespace().next()?;
+    let kib = status
+        .lines()
+        .find_map(|line| line.strip_prefix("VmRSS:"))?
+        .split_whitespace()
+        .next()?;
     Some(kib.parse::<u64>().ok()? / 1024)
 }
 
 impl fmt::Display for Overload {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (name, phase) in [("at saturation", &self.saturated), ("at twice that", &self.overloaded)] {
-            let Phase { goodput, per_cpu_second, refused, wrong, memory_mib } = phase;
-            write!(f, "{name}: {goodput:.0} right answers/s ({per_cpu_second:.0} per CPU-second), ")?;
+        for (name, phase) in [
+            ("at saturation", &self.saturated),
+            ("at twice that", &self.overloaded),
+        ] {
+            let Phase {
+                goodput,
+                per_cpu_second,
+                refused,
+                wrong,
+                memory_mib,
+            } = phase;
+            write!(
+                f,
+                "{name}: {goodput:.0} right answers/s ({per_cpu_second:.0} per CPU-second), "
+            )?;
             writeln!(f, "{refused} refused, {wrong} wrong")?;
             writeln!(f, "  the largest node's MiB, each second: {memory_mib:?}")?;
         }
-        write!(f, "{}\ngoodput kept: {:.0}%", self.verdict, 100.0 * self.goodput_kept())
+        write!(
+            f,
+            "{}\ngoodput kept: {:.0}%",
+            self.verdict,
+            100.0 * self.goodput_kept()
+        )
     }
 }

@@ -15,8 +15,12 @@ const FONT: (&str, u32) = ("sans-serif", 14);
 /// A generous estimate of the width of one letter of [`FONT`].
 const LETTER_WIDTH: u32 = 6;
 /// Okabe and Ito's colours, which colour-blind readers can tell apart.
-const COLOURS: [RGBColor; 4] =
-    [RGBColor(0, 114, 178), RGBColor(213, 94, 0), RGBColor(0, 158, 115), RGBColor(204, 121, 167)];
+const COLOURS: [RGBColor; 4] = [
+    RGBColor(0, 114, 178),
+    RGBColor(213, 94, 0),
+    RGBColor(0, 158, 115),
+    RGBColor(204, 121, 167),
+];
 const EVENT_COLOUR: RGBColor = RGBColor(215, 215, 215);
 
 /// A line's seconds and values. A value that is not finite leaves a gap.
@@ -54,7 +58,10 @@ type Area<'a> = DrawingArea<SVGBackend<'a>, Shift>;
 impl Plot {
     /// Names a stretch of time, or a moment if the range is empty.
     pub fn event(&mut self, seconds: Range<f64>, name: &str) {
-        self.events.push(Event { seconds, name: name.into() });
+        self.events.push(Event {
+            seconds,
+            name: name.into(),
+        });
     }
 
     /// Adds a panel of named lines. Each limit is drawn dashed, in the colour of the line at the same index.
@@ -64,16 +71,38 @@ impl Plot {
         lines: Vec<(impl Into<String>, Points)>,
         limits: &[f64],
     ) -> &mut Panel {
-        let lines = lines.into_iter().map(|(name, points)| Line { name: name.into(), points }).collect();
+        let lines = lines
+            .into_iter()
+            .map(|(name, points)| Line {
+                name: name.into(),
+                points,
+            })
+            .collect();
         let (title, limits) = (title.into(), limits.to_vec());
-        self.panels.push_mut(Panel { title, lines, limits, is_logarithmic: false, crosses: Vec::new() })
+        self.panels.push_mut(Panel {
+            title,
+            lines,
+            limits,
+            is_logarithmic: false,
+            crosses: Vec::new(),
+        })
     }
 
     pub fn to_svg(&self) -> Result<String> {
-        let longest_name = self.events.iter().map(|event| event.name.len() as u32).max().unwrap_or(0);
+        let longest_name = self
+            .events
+            .iter()
+            .map(|event| event.name.len() as u32)
+            .max()
+            .unwrap_or(0);
         let names_height = 10 + LETTER_WIDTH * longest_name;
         let height = names_height + PANEL_HEIGHT * self.panels.len() as u32;
-        let end = self.panels.iter().flat_map(Panel::points).map(|&(seconds, _)| seconds).fold(1.0, f64::max);
+        let end = self
+            .panels
+            .iter()
+            .flat_map(Panel::points)
+            .map(|&(seconds, _)| seconds)
+            .fold(1.0, f64::max);
 
         let mut svg = String::new();
         {
@@ -81,12 +110,22 @@ impl Plot {
             root.fill(&WHITE)?;
             let (names, charts) = root.split_vertically(names_height);
             self.draw_event_names(&names, end)?;
-            for (panel, area) in self.panels.iter().zip(charts.split_evenly((self.panels.len().max(1), 1))) {
-                let values = || panel.points().map(|&(_, value)| value).chain(panel.limits.iter().copied());
+            for (panel, area) in self
+                .panels
+                .iter()
+                .zip(charts.split_evenly((self.panels.len().max(1), 1)))
+            {
+                let values = || {
+                    panel
+                        .points()
+                        .map(|&(_, value)| value)
+                        .chain(panel.limits.iter().copied())
+                };
                 let top = 1.05 * values().fold(1e-3, f64::max);
                 if panel.is_logarithmic {
                     let least = values().filter(|&value| value > 0.0).fold(top, f64::min);
-                    let decades = 10f64.powf(least.log10().floor())..10f64.powf(top.log10().floor() + 1.0);
+                    let decades =
+                        10f64.powf(least.log10().floor())..10f64.powf(top.log10().floor() + 1.0);
                     panel.draw(&area, end, decades.log_scale(), &self.events)?;
                 } else {
                     panel.draw(&area, end, 0.0..top, &self.events)?;
@@ -104,7 +143,13 @@ impl Plot {
             .margin_right(LEGEND_WIDTH)
             .build_cartesian_2d(0.0..end, 0.0..1.0)?;
         let upwards = FONT.into_font().transform(FontTransform::Rotate270);
-        let name = |event: &Event| Text::new(event.name.clone(), (event.seconds.start, 0.0), upwards.clone());
+        let name = |event: &Event| {
+            Text::new(
+                event.name.clone(),
+                (event.seconds.start, 0.0),
+                upwards.clone(),
+            )
+        };
         chart.draw_series(self.events.iter().map(name))?;
         Ok(())
     }
@@ -122,7 +167,10 @@ impl Panel {
     }
 
     fn points(&self) -> impl Iterator<Item = &(f64, f64)> {
-        self.lines.iter().flat_map(|line| &line.points).filter(|(_, value)| value.is_finite())
+        self.lines
+            .iter()
+            .flat_map(|line| &line.points)
+            .filter(|(_, value)| value.is_finite())
     }
 
     fn draw<Y>(&self, area: &Area, end: f64, y_axis: Y, events: &[Event]) -> Result<()>
@@ -136,10 +184,18 @@ impl Panel {
             .x_label_area_size(35)
             .y_label_area_size(Y_AXIS_WIDTH)
             .build_cartesian_2d(0.0..end, y_axis)?;
-        let Range { start: bottom, end: top } = chart.y_range();
+        let Range {
+            start: bottom,
+            end: top,
+        } = chart.y_range();
         for Event { seconds, .. } in events {
-            let corners = [(seconds.start, top), (seconds.end.max(seconds.start + end / 500.0), bottom)];
-            chart.plotting_area().draw(&Rectangle::new(corners, EVENT_COLOUR.filled()))?;
+            let corners = [
+                (seconds.start, top),
+                (seconds.end.max(seconds.start + end / 500.0), bottom),
+            ];
+            chart
+                .plotting_area()
+                .draw(&Rectangle::new(corners, EVENT_COLOUR.filled()))?;
         }
         chart
             .configure_mesh()
@@ -152,16 +208,31 @@ impl Panel {
             .draw()?;
 
         for (&limit, colour) in self.limits.iter().zip(COLOURS) {
-            chart.draw_series(DashedLineSeries::new([(0.0, limit), (end, limit)], 8, 8, colour.into()))?;
+            chart.draw_series(DashedLineSeries::new(
+                [(0.0, limit), (end, limit)],
+                8,
+                8,
+                colour.into(),
+            ))?;
         }
         for ((line, colour), row) in self.lines.iter().zip(COLOURS.iter().cycle()).zip(0..) {
             for unbroken in line.points.split(|(_, value)| !value.is_finite()) {
-                let points = unbroken.iter().map(|&(seconds, value)| (seconds, value.max(bottom)));
+                let points = unbroken
+                    .iter()
+                    .map(|&(seconds, value)| (seconds, value.max(bottom)));
                 chart.draw_series(LineSeries::new(points, colour))?;
             }
-            legend.draw_text(&line.name, &FONT.into_font().color(colour), (15, 25 + 18 * row))?;
+            legend.draw_text(
+                &line.name,
+                &FONT.into_font().color(colour),
+                (15, 25 + 18 * row),
+            )?;
         }
-        chart.draw_series(self.crosses.iter().map(|&seconds| Cross::new((seconds, top), 5, RED)))?;
+        chart.draw_series(
+            self.crosses
+                .iter()
+                .map(|&seconds| Cross::new((seconds, top), 5, RED)),
+        )?;
         Ok(())
     }
 }

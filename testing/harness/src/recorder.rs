@@ -28,8 +28,14 @@ impl std::str::FromStr for Target {
 
     fn from_str(text: &str) -> Result<Self> {
         let (name, addr) = text.split_once('=').context("write it as NAME=IP:PORT")?;
-        let addr = std::net::ToSocketAddrs::to_socket_addrs(addr)?.next().context("no such host")?;
-        Ok(Self { name: name.into(), addr, redis_addr: None })
+        let addr = std::net::ToSocketAddrs::to_socket_addrs(addr)?
+            .next()
+            .context("no such host")?;
+        Ok(Self {
+            name: name.into(),
+            addr,
+            redis_addr: None,
+        })
     }
 }
 
@@ -57,7 +63,14 @@ pub struct Workload {
 
 impl Default for Workload {
     fn default() -> Self {
-        Self { shoppers: 27, rate: 400, seed: 1, rush: false, redis: 0.0, patient: false }
+        Self {
+            shoppers: 27,
+            rate: 400,
+            seed: 1,
+            rush: false,
+            redis: 0.0,
+            patient: false,
+        }
     }
 }
 
@@ -89,7 +102,13 @@ impl Shop {
     pub fn count(&self, outcome: &Outcome) {
         let mut progress = self.progress.lock().expect("a shopper panicked");
         progress.saved_writes += u64::from(matches!(outcome, Outcome::Saved { .. }));
-        progress.fresh_reads += u64::from(matches!(outcome, Outcome::Shown { degraded: false, .. }));
+        progress.fresh_reads += u64::from(matches!(
+            outcome,
+            Outcome::Shown {
+                degraded: false,
+                ..
+            }
+        ));
     }
 }
 
@@ -103,9 +122,20 @@ impl Recorder {
     /// The cluster must be up, with N at least 2.
     pub fn start(targets: Vec<Target>, workload: Workload) -> Self {
         let owners = |target: &Target| Client::new(target.addr).replicas("carts/any").ok();
-        let n = targets.iter().find_map(owners).map_or(2, |owners| owners.len().max(2) as u8);
+        let n = targets
+            .iter()
+            .find_map(owners)
+            .map_or(2, |owners| owners.len().max(2) as u8);
         let (targets, (closed, progress, next_id)) = (Mutex::new(targets), Default::default());
-        let shop = Arc::new(Shop { workload, opened: now(), n, targets, closed, progress, next_id });
+        let shop = Arc::new(Shop {
+            workload,
+            opened: now(),
+            n,
+            targets,
+            closed,
+            progress,
+            next_id,
+        });
         let spawn = |number| {
             let shopper = Shopper::new(shop.clone(), number);
             std::thread::spawn(move || shopper.run())
@@ -126,7 +156,10 @@ impl Recorder {
     /// Lets the requests in flight end, and returns the record in order of time.
     pub fn stop(mut self) -> Vec<Operation> {
         self.shop.closed.store(true, Ordering::Relaxed);
-        let records = self.shoppers.drain(..).map(|shopper| shopper.join().expect("a shopper panicked"));
+        let records = self
+            .shoppers
+            .drain(..)
+            .map(|shopper| shopper.join().expect("a shopper panicked"));
         let mut operations: Vec<_> = records.flatten().collect();
         operations.sort_by_key(|operation| operation.start);
         operations
@@ -141,7 +174,11 @@ impl Drop for Recorder {
 
 /// Each owner's copy of each key in a record, taken without repairing anything. Owners get until the
 /// limit to agree; after that their differences are left for the checker to report.
-pub fn final_copies(client: &Client, operations: &[Operation], limit: Duration) -> Result<Vec<FinalCopy>> {
+pub fn final_copies(
+    client: &Client,
+    operations: &[Operation],
+    limit: Duration,
+) -> Result<Vec<FinalCopy>> {
     // Each key costs a round trip between data centers, and a long record has thousands.
     const COPIERS: usize = 32;
     let addr = client.addr;
@@ -151,7 +188,9 @@ pub fn final_copies(client: &Client, operations: &[Operation], limit: Duration) 
         let shares = keys.chunks(keys.len().div_ceil(COPIERS).max(1));
         let copy = |share| scope.spawn(move || agreed_copies(&mut Client::new(addr), share, limit));
         let copiers: Vec<_> = shares.map(copy).collect();
-        let copies = copiers.into_iter().map(|copier| copier.join().expect("a copier panicked"));
+        let copies = copiers
+            .into_iter()
+            .map(|copier| copier.join().expect("a copier panicked"));
         Ok(copies.collect::<Result<Vec<_>>>()?.concat())
     })
 }
@@ -159,22 +198,38 @@ pub fn final_copies(client: &Client, operations: &[Operation], limit: Duration) 
 fn agreed_copies(client: &mut Client, keys: &[&Key], limit: Duration) -> Result<Vec<FinalCopy>> {
     let mut differing = keys.to_vec();
     _ = wait_for("owners to agree", limit, || {
-        let agree = |copies: Vec<FinalCopy>| copies.iter().all(|copy| copy.contents == copies[0].contents);
+        let agree = |copies: Vec<FinalCopy>| {
+            copies
+                .iter()
+                .all(|copy| copy.contents == copies[0].contents)
+        };
         differing.retain(|key| !copies_of(client, key).is_ok_and(agree));
         ensure!(differing.is_empty());
         Ok(())
     });
     let mut copies = Vec::new();
     for key in keys {
-        copies.extend(wait_for("every owner to answer", limit, || copies_of(client, key))?);
+        copies.extend(wait_for("every owner to answer", limit, || {
+            copies_of(client, key)
+        })?);
     }
     Ok(copies)
 }
 
 fn copies_of(client: &mut Client, key: &Key) -> Result<Vec<FinalCopy>> {
     let copy = |(node, copy)| {
-        let contents = contents(key, &copy).with_context(|| format!("{node} shows no copy of {key}"))?;
-        Ok(FinalCopy { key: key.clone(), node, contents, listing: None })
+        let contents =
+            contents(key, &copy).with_context(|| format!("{node} shows no copy of {key}"))?;
+        Ok(FinalCopy {
+            key: key.clone(),
+            node,
+            contents,
+            listing: None,
+        })
     };
-    client.replicas(&key.to_string())?.into_iter().map(copy).collect()
+    client
+        .replicas(&key.to_string())?
+        .into_iter()
+        .map(copy)
+        .collect()
 }

@@ -29,12 +29,21 @@ pub(crate) fn read(
         let (degraded, context) = (reply[0].as_u64()? == 1, &reply[1]);
         Some(if let Key::Cart(_) = key {
             let line = |line: &[Value]| Some((line[0].as_str()?.into(), line.get(1)?.clone()));
-            let mut items: Map<_, _> = reply[2].as_array()?.chunks(2).map(line).collect::<Option<_>>()?;
+            let mut items: Map<_, _> = reply[2]
+                .as_array()?
+                .chunks(2)
+                .map(line)
+                .collect::<Option<_>>()?;
             items.retain(|_, value| value.as_u64() > Some(0));
             json!({"degraded": degraded, "context": context, "items": items})
         } else {
-            let version = |value: &Value| Some(json!({"value": BASE64_STANDARD.encode(value.as_str()?)}));
-            let versions: Vec<_> = reply[3].as_array()?.iter().map(version).collect::<Option<_>>()?;
+            let version =
+                |value: &Value| Some(json!({"value": BASE64_STANDARD.encode(value.as_str()?)}));
+            let versions: Vec<_> = reply[3]
+                .as_array()?
+                .iter()
+                .map(version)
+                .collect::<Option<_>>()?;
             json!({"degraded": degraded, "context": context, "next": reply[2], "versions": versions})
         })
     })
@@ -48,7 +57,9 @@ pub(crate) fn write(
     idempotency_key: Option<&str>,
 ) -> Result<Answer, Failure> {
     let (Key::Cart(name) | Key::Object(name)) = key;
-    let with_context = context.map(|context| format!(" CONTEXT {context}")).unwrap_or_default();
+    let with_context = context
+        .map(|context| format!(" CONTEXT {context}"))
+        .unwrap_or_default();
     let mut words = match &write.changes[..] {
         [Change::Put(version)] => format!("OBJ.PUT {name} {}{with_context}", value(version)),
         [Change::Delete] => format!("OBJ.DEL {name} {}", context.unwrap_or_default()),
@@ -80,9 +91,13 @@ pub(crate) fn stock(client: &mut Client, key: &Key, change: &Change) -> Result<A
         Change::Assign(field, value) => format!("HSET {name} {field} {value}"),
         Change::Remove(field) => format!("HDEL {name} {field}"),
         Change::Clear => format!("DEL {name}"),
-        Change::Expire(Some(lifetime)) => format!("PEXPIRE {name} {}", lifetime.div_ceil(1_000_000)),
+        Change::Expire(Some(lifetime)) => {
+            format!("PEXPIRE {name} {}", lifetime.div_ceil(1_000_000))
+        }
         Change::Expire(None) => format!("PERSIST {name}"),
-        Change::Set(..) | Change::Put(_) | Change::Delete => unreachable!("Redis has no such command"),
+        Change::Set(..) | Change::Put(_) | Change::Delete => {
+            unreachable!("Redis has no such command")
+        }
     };
     ask(client, &words, |reply| {
         let quantity = u64::try_from(reply.as_i64()?).ok();
@@ -98,17 +113,30 @@ fn ask(
     to_body: impl Fn(&Value) -> Option<Value>,
 ) -> Result<Answer, Failure> {
     let mut request = format!("*{}\r\n", words.split(' ').count());
-    request.extend(words.split(' ').map(|word| format!("${}\r\n{word}\r\n", word.len())));
+    request.extend(
+        words
+            .split(' ')
+            .map(|word| format!("${}\r\n{word}\r\n", word.len())),
+    );
     let reply = client.on_connection(|connection, timeout| {
-        connection.exchange_until(request.as_bytes(), timeout, |mut received| Ok(take_reply(&mut received)))
+        connection.exchange_until(request.as_bytes(), timeout, |mut received| {
+            Ok(take_reply(&mut received))
+        })
     })?;
-    let is_refusal = |error: &str| ["UNCONFIRMED", "UNAVAILABLE"].iter().any(|code| error.starts_with(code));
+    let is_refusal = |error: &str| {
+        ["UNCONFIRMED", "UNAVAILABLE"]
+            .iter()
+            .any(|code| error.starts_with(code))
+    };
     let (status, body) = match to_body(&reply) {
         Some(body) => (200, body),
         None if reply["error"].as_str().is_some_and(is_refusal) => (503, reply),
         None => (400, reply),
     };
-    Ok(Answer { status, body: body.to_string().into() })
+    Ok(Answer {
+        status,
+        body: body.to_string().into(),
+    })
 }
 
 /// `None` until all of it has come. What is no reply at all comes out as an error.
@@ -117,10 +145,16 @@ fn take_reply(bytes: &mut &[u8]) -> Option<Value> {
     io::BufRead::read_line(bytes, &mut line).ok()?;
     let (kind, rest) = line.strip_suffix("\r\n")?.split_at_checked(1)?;
     Some(match (kind, rest.parse::<usize>()) {
-        (":", _) => rest.parse::<i64>().map_or_else(|_| json!({"error": rest}), Value::from),
-        ("$", Ok(length)) => String::from_utf8_lossy(&bytes.split_off(..length + 2)?[..length]).into(),
+        (":", _) => rest
+            .parse::<i64>()
+            .map_or_else(|_| json!({"error": rest}), Value::from),
+        ("$", Ok(length)) => {
+            String::from_utf8_lossy(&bytes.split_off(..length + 2)?[..length]).into()
+        }
         ("$", _) => Value::Null,
-        ("*", Ok(count)) => (0..count).map(|_| take_reply(bytes)).collect::<Option<_>>()?,
+        ("*", Ok(count)) => (0..count)
+            .map(|_| take_reply(bytes))
+            .collect::<Option<_>>()?,
         _ => json!({"error": rest}),
     })
 }

@@ -26,30 +26,63 @@ pub fn write_report(
     breakdown: Option<&anyhow::Error>,
 ) -> Result<()> {
     let (operations, setup) = (&history.operations, &history.setup);
-    let origin = operations.iter().map(|operation| operation.start).min().unwrap_or(0);
-    let result = if verdict.passed() && breakdown.is_none() { "every promise held" } else { "FAILED" };
+    let origin = operations
+        .iter()
+        .map(|operation| operation.start)
+        .min()
+        .unwrap_or(0);
+    let result = if verdict.passed() && breakdown.is_none() {
+        "every promise held"
+    } else {
+        "FAILED"
+    };
     let mut text = format!("# Fault run: {result}\n\n");
-    writeln!(text, "{} operations through {} nodes, N={}.\n", operations.len(), setup.nodes.len(), setup.n)?;
+    writeln!(
+        text,
+        "{} operations through {} nodes, N={}.\n",
+        operations.len(),
+        setup.nodes.len(),
+        setup.n
+    )?;
     if let Some(error) = breakdown {
         writeln!(text, "The run broke down:\n\n```\n{error:#}\n```\n")?;
     }
-    writeln!(text, "```\n{verdict}\n```\n\n![Latency and faults over time](plot.svg)\n")?;
+    writeln!(
+        text,
+        "```\n{verdict}\n```\n\n![Latency and faults over time](plot.svg)\n"
+    )?;
     text += "Each row counts the requests sent from its trouble's start until the next one's. Shoppers keep \
              trying dead nodes, ask for up to N confirmations, and abandon some writes on purpose. A refusal is \
              an anomaly only if W nodes were reachable. Times are those of successes.\n\n\
              | At (s) | Trouble | Whom | Writes saved | Degraded | Refused | Unanswered \
              | Write p99 (ms) | Reads | Degraded | Failed | Read p99 (ms) |\n";
     writeln!(text, "|{}", "---|".repeat(12))?;
-    let calm = Stretch { start: origin, end: origin, name: "None".into(), detail: String::new() };
+    let calm = Stretch {
+        start: origin,
+        end: origin,
+        name: "None".into(),
+        detail: String::new(),
+    };
     let ends = stretches.iter().map(|next| next.start).chain([Time::MAX]);
     for (stretch, end) in [&calm].into_iter().chain(stretches).zip(ends) {
-        let during = operations.iter().filter(|operation| (stretch.start..end).contains(&operation.start));
+        let during = operations
+            .iter()
+            .filter(|operation| (stretch.start..end).contains(&operation.start));
         let at = stretch.start.saturating_sub(origin) as f64 / SECOND as f64;
-        writeln!(text, "| {at:.1} | {} | {} | {} |", stretch.name, stretch.detail, figures(during))?;
+        writeln!(
+            text,
+            "| {at:.1} | {} | {} | {} |",
+            stretch.name,
+            stretch.detail,
+            figures(during)
+        )?;
     }
     fs::create_dir_all(out)?;
     fs::write(out.join("report.md"), text)?;
-    fs::write(out.join("plot.svg"), plot(operations, stretches, verdict).to_svg()?)?;
+    fs::write(
+        out.join("plot.svg"),
+        plot(operations, stretches, verdict).to_svg()?,
+    )?;
     let mut file = BufWriter::new(File::create(out.join("history.json"))?);
     serde_json::to_writer(&mut file, history)?;
     Ok(file.flush()?)
@@ -57,7 +90,13 @@ pub fn write_report(
 
 fn figures<'h>(operations: impl Iterator<Item = &'h Operation>) -> String {
     let (mut writes, mut reads) = (Vec::new(), Vec::new());
-    let [mut degraded_writes, mut refused, mut unanswered, mut degraded_reads, mut failed] = [0; 5];
+    let [
+        mut degraded_writes,
+        mut refused,
+        mut unanswered,
+        mut degraded_reads,
+        mut failed,
+    ] = [0; 5];
     for operation in operations {
         match (&operation.request, &operation.outcome) {
             (_, Outcome::NotSent) => {}
@@ -74,7 +113,8 @@ fn figures<'h>(operations: impl Iterator<Item = &'h Operation>) -> String {
             (Request::Write(_), _) => refused += 1,
         }
     }
-    let p99 = |times: &mut [Time]| percentile_ms(times, 0.99).map_or("-".into(), |ms| format!("{ms:.0}"));
+    let p99 =
+        |times: &mut [Time]| percentile_ms(times, 0.99).map_or("-".into(), |ms| format!("{ms:.0}"));
     let (write_p99, read_p99) = (p99(&mut writes), p99(&mut reads));
     let (saved, shown) = (writes.len(), reads.len());
     format!(

@@ -54,15 +54,31 @@ pub(crate) fn plot(operations: &[Operation], stretches: &[Stretch], verdict: &Ve
     let seconds = |at: Time| at.saturating_sub(origin) as f64 / SECOND as f64;
     let step_seconds = seconds(origin + step);
     let mut line = |value: &dyn Fn(&mut Window) -> Option<f64>| -> Points {
-        let point =
-            |(index, window)| ((index as f64 + 0.5) * step_seconds, value(window).unwrap_or(f64::NAN));
+        let point = |(index, window)| {
+            (
+                (index as f64 + 0.5) * step_seconds,
+                value(window).unwrap_or(f64::NAN),
+            )
+        };
         windows.iter_mut().enumerate().map(point).collect()
     };
     let latencies = vec![
-        ("read p99", line(&|window| percentile_ms(&mut window.read_times, 0.99))),
-        ("write p99", line(&|window| percentile_ms(&mut window.write_times, 0.99))),
-        ("read p50", line(&|window| percentile_ms(&mut window.read_times, 0.5))),
-        ("write p50", line(&|window| percentile_ms(&mut window.write_times, 0.5))),
+        (
+            "read p99",
+            line(&|window| percentile_ms(&mut window.read_times, 0.99)),
+        ),
+        (
+            "write p99",
+            line(&|window| percentile_ms(&mut window.write_times, 0.99)),
+        ),
+        (
+            "read p50",
+            line(&|window| percentile_ms(&mut window.read_times, 0.5)),
+        ),
+        (
+            "write p50",
+            line(&|window| percentile_ms(&mut window.write_times, 0.5)),
+        ),
     ];
     let rate = |count: u32| Some(f64::from(count) / step_seconds);
     let outcomes = vec![
@@ -71,16 +87,24 @@ pub(crate) fn plot(operations: &[Operation], stretches: &[Stretch], verdict: &Ve
         ("degraded", line(&|window| rate(window.degraded))),
         ("unanswered", line(&|window| rate(window.unanswered))),
     ];
-    let anomalies = verdict.anomalies.iter().take(MOST_ANOMALIES_SHOWN).filter_map(|anomaly| {
-        let operation = operations.iter().find(|operation| Some(operation.id) == anomaly.operation)?;
-        Some(seconds(operation.start))
-    });
+    let anomalies = verdict
+        .anomalies
+        .iter()
+        .take(MOST_ANOMALIES_SHOWN)
+        .filter_map(|anomaly| {
+            let operation = operations
+                .iter()
+                .find(|operation| Some(operation.id) == anomaly.operation)?;
+            Some(seconds(operation.start))
+        });
 
     let mut plot = Plot::default();
     for stretch in stretches {
         plot.event(seconds(stretch.start)..seconds(stretch.end), &stretch.name);
     }
-    plot.panel("Latency, ms (a cross marks an anomaly)", latencies, &[]).logarithmic().crosses(anomalies);
+    plot.panel("Latency, ms (a cross marks an anomaly)", latencies, &[])
+        .logarithmic()
+        .crosses(anomalies);
     plot.panel("Operations a second", outcomes, &[]);
     plot
 }

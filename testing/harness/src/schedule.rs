@@ -85,20 +85,38 @@ impl Run {
         Ok(verdict)
     }
 
-    fn each_trouble(&self, nemesis: &mut Nemesis, recorder: &Recorder, log: &mut Vec<Stretch>) -> Result<()> {
+    fn each_trouble(
+        &self,
+        nemesis: &mut Nemesis,
+        recorder: &Recorder,
+        log: &mut Vec<Stretch>,
+    ) -> Result<()> {
         let mut schedule = Vec::new();
         for _ in 0..self.rounds {
             let mut round = self.troubles.clone();
             round.shuffle(&mut nemesis.rng);
-            schedule.extend(round.into_iter().filter(|&trouble| trouble != Trouble::Replace));
+            schedule.extend(
+                round
+                    .into_iter()
+                    .filter(|&trouble| trouble != Trouble::Replace),
+            );
         }
-        schedule.extend(self.troubles.iter().find(|&&trouble| trouble == Trouble::Replace));
+        schedule.extend(
+            self.troubles
+                .iter()
+                .find(|&&trouble| trouble == Trouble::Replace),
+        );
         for trouble in schedule {
             nemesis.rest(self.rest);
             let start = now();
             let caused = nemesis.cause(trouble, recorder);
             let detail = caused.as_deref().unwrap_or("broke down").into();
-            log.push(Stretch { start, end: now(), name: format!("{trouble:?}"), detail });
+            log.push(Stretch {
+                start,
+                end: now(),
+                name: format!("{trouble:?}"),
+                detail,
+            });
             caused.with_context(|| format!("during {trouble:?}"))?;
         }
         nemesis.rest(self.rest);
@@ -122,10 +140,19 @@ impl Nemesis {
         let mut rng = StdRng::seed_from_u64(run.workload.seed);
         let mut names = cluster.names();
         names.shuffle(&mut rng);
-        let small_disk = cluster.mount_small_disk(&names[1])?.then(|| names[1].clone());
+        let small_disk = cluster
+            .mount_small_disk(&names[1])?
+            .then(|| names[1].clone());
         cluster.restart_all(&names)?;
         cluster.settle()?;
-        Ok(Self { cluster, rng, hold: run.hold, unlucky: names[0].clone(), old_disk: None, small_disk })
+        Ok(Self {
+            cluster,
+            rng,
+            hold: run.hold,
+            unlucky: names[0].clone(),
+            old_disk: None,
+            small_disk,
+        })
     }
 
     /// Does no harm for a while, and notes when the cluster has settled: by then retries must count once.
@@ -145,7 +172,10 @@ impl Nemesis {
         datacenters.shuffle(&mut self.rng);
         let near = self.cluster.names_in(&datacenters[0]);
         let far = self.cluster.names_in(&datacenters[datacenters.len() - 1]);
-        let (one, some) = (&nodes[0], &nodes[..self.rng.random_range(1..=nodes.len() / 2)]);
+        let (one, some) = (
+            &nodes[0],
+            &nodes[..self.rng.random_range(1..=nodes.len() / 2)],
+        );
         match trouble {
             Trouble::Kill => self.outage(&nodes[..1]),
             Trouble::KillDatacenter => self.outage(&near),
@@ -157,18 +187,30 @@ impl Nemesis {
                     let most = &nodes[2..];
                     move |cluster: &mut Cluster| most.iter().try_for_each(|name| act(cluster, name))
                 };
-                self.for_a_while(&nodes[2..].join(" "), each(Cluster::pause), each(Cluster::resume))
+                self.for_a_while(
+                    &nodes[2..].join(" "),
+                    each(Cluster::pause),
+                    each(Cluster::resume),
+                )
             }
-            Trouble::CutDatacenter => self.for_a_while(&datacenters[0], |c| c.cut_off(&near), Cluster::heal),
+            Trouble::CutDatacenter => {
+                self.for_a_while(&datacenters[0], |c| c.cut_off(&near), Cluster::heal)
+            }
             Trouble::Split => self.for_a_while(&some.join(" "), |c| c.cut_off(some), Cluster::heal),
             Trouble::CutPartly => {
-                let cut =
-                    |c: &mut Cluster| c.cut_one_way(&near, &far).and_then(|()| c.cut_one_way(&far, &near));
+                let cut = |c: &mut Cluster| {
+                    c.cut_one_way(&near, &far)
+                        .and_then(|()| c.cut_one_way(&far, &near))
+                };
                 self.for_a_while(&[&near[..], &far].concat().join(" "), cut, Cluster::heal)
             }
             Trouble::CutOneWay => {
                 let others = self.cluster.names_except(some);
-                self.for_a_while(&some.join(" "), |c| c.cut_one_way(some, &others), Cluster::heal)
+                self.for_a_while(
+                    &some.join(" "),
+                    |c| c.cut_one_way(some, &others),
+                    Cluster::heal,
+                )
             }
             Trouble::Flap => self.flap(&near),
             Trouble::SlowLinks => self.slow_down(some),
@@ -192,7 +234,10 @@ impl Nemesis {
             }
             Trouble::ChurnInSplit => {
                 self.cluster.cut_off(&near)?;
-                let swaps = [self.swap_node(&near, recorder)?, self.swap_node(&far, recorder)?];
+                let swaps = [
+                    self.swap_node(&near, recorder)?,
+                    self.swap_node(&far, recorder)?,
+                ];
                 sleep(self.hold);
                 self.cluster.heal()?;
                 self.finish_moves(recorder).map(|()| swaps.join("; "))
@@ -209,7 +254,8 @@ impl Nemesis {
                 sleep(self.hold);
                 self.cluster.remove(&dead)?;
                 let joiner = self.cluster.join(&self.cluster.node(&dead).dc.clone())?;
-                self.finish_moves(recorder).map(|()| format!("{dead} is removed, {joiner} joins"))
+                self.finish_moves(recorder)
+                    .map(|()| format!("{dead} is removed, {joiner} joins"))
             }
         }
     }
@@ -227,7 +273,11 @@ impl Nemesis {
     }
 
     fn outage(&mut self, names: &[String]) -> Result<String> {
-        self.for_a_while(&names.join(" "), |c| c.kill_all(names), |c| c.restart_all(names))
+        self.for_a_while(
+            &names.join(" "),
+            |c| c.kill_all(names),
+            |c| c.restart_all(names),
+        )
     }
 
     fn slow_down(&mut self, names: &[String]) -> Result<String> {
@@ -249,7 +299,9 @@ impl Nemesis {
     fn damage(&mut self, damage: Damage) -> Result<String> {
         let mut file = String::new();
         let node = self.swap_disk(|nemesis| {
-            let path = nemesis.cluster.damage(&nemesis.unlucky, damage, &mut nemesis.rng)?;
+            let path = nemesis
+                .cluster
+                .damage(&nemesis.unlucky, damage, &mut nemesis.rng)?;
             file = path.file_name().unwrap_or_default().display().to_string();
             Ok(())
         })?;
@@ -265,7 +317,10 @@ impl Nemesis {
             let dc = self.cluster.node(&self.unlucky).dc.clone();
             self.cluster.cut_off(&self.cluster.names_in(&dc))?;
         }
-        let node = self.swap_disk(|n| n.cluster.roll_back(n.old_disk.as_ref().context("no old disk")?))?;
+        let node = self.swap_disk(|n| {
+            n.cluster
+                .roll_back(n.old_disk.as_ref().context("no old disk")?)
+        })?;
         if cut_off {
             sleep(self.hold);
             self.cluster.heal()?;
@@ -286,11 +341,14 @@ impl Nemesis {
 
     /// Starts a new node in a data center, and asks one of the old ones to leave.
     fn swap_node(&mut self, dc: &[String], recorder: &Recorder) -> Result<String> {
-        let needed = |name: &String| *name == self.unlucky || Some(name) == self.small_disk.as_ref();
+        let needed =
+            |name: &String| *name == self.unlucky || Some(name) == self.small_disk.as_ref();
         let leaver = dc.iter().find(|name| !needed(name));
         let joiner = self.cluster.join(&self.cluster.node(&dc[0]).dc.clone())?;
         recorder.retarget(self.cluster.targets());
-        let Some(leaver) = leaver else { return Ok(format!("{joiner} joins")) };
+        let Some(leaver) = leaver else {
+            return Ok(format!("{joiner} joins"));
+        };
         self.cluster.leave(leaver)?;
         Ok(format!("{joiner} joins, {leaver} leaves"))
     }

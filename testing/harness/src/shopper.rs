@@ -51,8 +51,14 @@ enum Habit {
     Hash,
 }
 
-const HABITS: [Habit; 6] =
-    [Habit::Unique, Habit::Shared, Habit::Counter, Habit::Register, Habit::Pile, Habit::Hash];
+const HABITS: [Habit; 6] = [
+    Habit::Unique,
+    Habit::Shared,
+    Habit::Counter,
+    Habit::Register,
+    Habit::Pile,
+    Habit::Hash,
+];
 
 /// How a request travels.
 #[derive(Clone, Copy, PartialEq)]
@@ -100,7 +106,17 @@ impl Shopper {
         let (refuge, clients, memory, orders, record) = Default::default();
         let uses_redis = (number as f64) < shop.workload.redis * shop.workload.shoppers as f64;
         let door = if uses_redis { Door::Redis } else { Door::Http };
-        Self { shop, number, rng, door, refuge, clients, memory, orders, record }
+        Self {
+            shop,
+            number,
+            rng,
+            door,
+            refuge,
+            clients,
+            memory,
+            orders,
+            record,
+        }
     }
 
     pub fn run(mut self) -> Vec<Operation> {
@@ -156,18 +172,29 @@ impl Shopper {
     /// Mostly quorums that meet, so that reads are held to the writes before them.
     fn pick_quorums(&mut self) -> (u8, u8) {
         let n = self.shop.n;
-        let r = *[1, 2, n - 1, n - 1, n - 1, n - 1, n - 1, n].choose(&mut self.rng).unwrap_or(&2);
-        let w = *[1, 2, 2, 2, 2, 2, 2, 2, 2, 2, n / 2 + 1, n].choose(&mut self.rng).unwrap_or(&2);
+        let r = *[1, 2, n - 1, n - 1, n - 1, n - 1, n - 1, n]
+            .choose(&mut self.rng)
+            .unwrap_or(&2);
+        let w = *[1, 2, 2, 2, 2, 2, 2, 2, 2, 2, n / 2 + 1, n]
+            .choose(&mut self.rng)
+            .unwrap_or(&2);
         (r, w)
     }
 
     fn read(&mut self, key: &Key) {
-        let mut read =
-            Read { r: self.pick_quorums().0, strict: self.rng.random_bool(0.15), ..Read::default() };
+        let mut read = Read {
+            r: self.pick_quorums().0,
+            strict: self.rng.random_bool(0.15),
+            ..Read::default()
+        };
         let mut path = format!("/v1/{key}?r={}&strict={}", read.r, read.strict);
         let mut tokens = Vec::new();
         if self.rng.random_bool(0.3) {
-            for (id, token) in self.memory.get(key).map_or(&[][..], |memory| &memory.tokens) {
+            for (id, token) in self
+                .memory
+                .get(key)
+                .map_or(&[][..], |memory| &memory.tokens)
+            {
                 read.after.push(*id);
                 path += &format!("&after={token}");
                 tokens.push(token.clone());
@@ -176,7 +203,9 @@ impl Shopper {
         let (mut page, door) = (None::<String>, self.door);
         loop {
             let send = |client: &mut Client| match &page {
-                _ if door == Door::Redis => redis::read(client, key, &read, &tokens, page.as_deref()),
+                _ if door == Door::Redis => {
+                    redis::read(client, key, &read, &tokens, page.as_deref())
+                }
                 Some(page) => client.get(&format!("{path}&page={page}")),
                 None => client.get(&path),
             };
@@ -185,17 +214,25 @@ impl Shopper {
             let Some(answer) = answer else { return };
             let memory = self.memory.entry(key.clone()).or_default();
             if memory.context.is_none() || self.rng.random_bool(0.8) {
-                memory.context = answer["context"].as_str().map(|context| (id, context.into()));
-                memory.items =
-                    answer["items"].as_object().into_iter().flat_map(|items| items.keys().cloned()).collect();
+                memory.context = answer["context"]
+                    .as_str()
+                    .map(|context| (id, context.into()));
+                memory.items = answer["items"]
+                    .as_object()
+                    .into_iter()
+                    .flat_map(|items| items.keys().cloned())
+                    .collect();
             }
-            let Some(next) = answer["next"].as_str() else { return };
+            let Some(next) = answer["next"].as_str() else {
+                return;
+            };
             (read.page, page) = (Some(id), Some(next.into()));
         }
     }
 
     fn write(&mut self, key: &Key, habit: Habit) {
-        if habit == Habit::Hash && self.target(0).redis_addr.is_some() && self.rng.random_bool(0.5) {
+        if habit == Habit::Hash && self.target(0).redis_addr.is_some() && self.rng.random_bool(0.5)
+        {
             return self.use_as_a_hash(key);
         }
         let memory = self.memory.entry(key.clone()).or_default();
@@ -205,10 +242,19 @@ impl Shopper {
             Habit::Unique | Habit::Shared | Habit::Hash => 0.5,
             Habit::Register => 0.9,
         };
-        let context = memory.context.clone().filter(|_| self.rng.random_bool(carries));
+        let context = memory
+            .context
+            .clone()
+            .filter(|_| self.rng.random_bool(carries));
         let seen = context.as_ref().map(|_| memory.items.clone());
-        let count = if matches!(key, Key::Cart(_)) && self.rng.random_bool(0.25) { 3 } else { 1 };
-        let changes = (0..count).map(|_| self.pick_change(habit, seen.as_deref())).collect();
+        let count = if matches!(key, Key::Cart(_)) && self.rng.random_bool(0.25) {
+            3
+        } else {
+            1
+        };
+        let changes = (0..count)
+            .map(|_| self.pick_change(habit, seen.as_deref()))
+            .collect();
         let retries = habit == Habit::Counter || self.rng.random_bool(0.5);
         let write = Write {
             w: self.pick_quorums().1,
@@ -218,7 +264,12 @@ impl Shopper {
             changes,
         };
         let context = context.map(|(_, context)| context);
-        let order = Order { key: key.clone(), write, context, first_sent: now() };
+        let order = Order {
+            key: key.clone(),
+            write,
+            context,
+            first_sent: now(),
+        };
         for attempt in 0..if retries { ATTEMPTS } else { 1 } {
             // An answer can be lost on its way back, so even a saved write is sometimes sent again.
             if self.attempt(&order, attempt > 0) && self.rng.random_bool(0.9) {
@@ -249,9 +300,16 @@ impl Shopper {
     /// Lowers a line that this shopper's last read showed, whoever added it, or else one that it adds for the purpose.
     /// Those are lines of their own, since the checker holds a line to little after a lowering that got no answer.
     fn take_some_off(&mut self, key: &Key) {
-        let seen = self.memory.get(key).into_iter().flat_map(|memory| &memory.items);
+        let seen = self
+            .memory
+            .get(key)
+            .into_iter()
+            .flat_map(|memory| &memory.items);
         let stocked = Vec::from_iter(seen.filter(|item| item.starts_with(LOWERED_ITEMS)).cloned());
-        let item = stocked.choose(&mut self.rng).cloned().filter(|_| self.rng.random_bool(0.6));
+        let item = stocked
+            .choose(&mut self.rng)
+            .cloned()
+            .filter(|_| self.rng.random_bool(0.6));
         let item = item.unwrap_or_else(|| {
             let item = format!("{LOWERED_ITEMS}{}", self.shop.next_id());
             self.send_stock(key, Change::Add(item.clone(), 9));
@@ -265,8 +323,12 @@ impl Shopper {
     /// Sends one of Redis's own commands.
     fn send_stock(&mut self, key: &Key, change: Change) {
         let reads_first = !matches!(change, Change::Add(..));
-        let write =
-            Write { w: Setup::default().w, reads_first, changes: vec![change.clone()], ..Write::default() };
+        let write = Write {
+            w: Setup::default().w,
+            reads_first,
+            changes: vec![change.clone()],
+            ..Write::default()
+        };
         let target = self.pick_target();
         self.send(target, Door::Redis, key, Request::Write(write), |client| {
             redis::stock(client, key, &change)
@@ -275,8 +337,16 @@ impl Shopper {
 
     /// Usually one of the last few.
     fn retry_an_old_write(&mut self) {
-        while self.orders.pop_front_if(|order| order.first_sent + RETRY_FOR < now()).is_some() {}
-        let reach = self.orders.len().min(if self.rng.random_bool(0.2) { usize::MAX } else { 10 });
+        while self
+            .orders
+            .pop_front_if(|order| order.first_sent + RETRY_FOR < now())
+            .is_some()
+        {}
+        let reach = self.orders.len().min(if self.rng.random_bool(0.2) {
+            usize::MAX
+        } else {
+            10
+        });
         if reach > 0 {
             let order = self.orders[self.orders.len() - self.rng.random_range(1..=reach)].clone();
             self.attempt(&order, true);
@@ -285,19 +355,41 @@ impl Shopper {
     }
 
     /// Returns whether the write was saved.
-    fn attempt(&mut self, Order { key, write, context, .. }: &Order, is_retry: bool) -> bool {
-        let name = write.idempotency_key.map(|number| format!("{:x}-{number}", self.shop.opened));
-        let send_write = if self.door == Door::Redis { redis::write } else { send_write };
-        let send = |client: &mut Client| send_write(client, key, write, context.as_deref(), name.as_deref());
-        let target =
-            if is_retry && self.rng.random_bool(0.7) { self.any_target() } else { self.pick_target() };
+    fn attempt(
+        &mut self,
+        Order {
+            key,
+            write,
+            context,
+            ..
+        }: &Order,
+        is_retry: bool,
+    ) -> bool {
+        let name = write
+            .idempotency_key
+            .map(|number| format!("{:x}-{number}", self.shop.opened));
+        let send_write = if self.door == Door::Redis {
+            redis::write
+        } else {
+            send_write
+        };
+        let send = |client: &mut Client| {
+            send_write(client, key, write, context.as_deref(), name.as_deref())
+        };
+        let target = if is_retry && self.rng.random_bool(0.7) {
+            self.any_target()
+        } else {
+            self.pick_target()
+        };
         let (id, answer) = self.send(target, self.door, key, Request::Write(write.clone()), send);
         let Some(answer) = answer else { return false };
         let memory = self.memory.entry(key.clone()).or_default();
         if let Some(updated) = answer["context"].as_str().filter(|_| context.is_some()) {
             memory.context = Some((id, updated.into()));
         }
-        memory.tokens.extend(answer["token"].as_str().map(|token| (id, token.into())));
+        memory
+            .tokens
+            .extend(answer["token"].as_str().map(|token| (id, token.into())));
         memory.tokens.drain(..memory.tokens.len().saturating_sub(2));
         true
     }
@@ -314,7 +406,11 @@ impl Shopper {
             (_, Some(_), 0) => Change::Clear,
             (Habit::Unique, Some(items @ [_, ..]), 1..9) => {
                 let item = items[rng.random_range(0..items.len())].clone();
-                if roll < 7 { Change::Remove(item) } else { Change::Set(item, 1) }
+                if roll < 7 {
+                    Change::Remove(item)
+                } else {
+                    Change::Set(item, 1)
+                }
             }
             (Habit::Unique, ..) => Change::Add(fresh, units),
             (_, Some(_), 1..4) => Change::Remove(shared),
@@ -339,13 +435,21 @@ impl Shopper {
             Request::Write(write) => write.idempotency_key.is_some(),
             Request::Read(_) => false,
         };
-        let addr =
-            if door == Door::Redis { target.redis_addr.expect("a Redis address") } else { target.addr };
-        let client = self.clients.entry(addr).or_insert_with(|| Client::new(addr));
+        let addr = if door == Door::Redis {
+            target.redis_addr.expect("a Redis address")
+        } else {
+            target.addr
+        };
+        let client = self
+            .clients
+            .entry(addr)
+            .or_insert_with(|| Client::new(addr));
         // Only a write that is waited for can prove a refusal. Only one that is not, a race with its retry,
         // or a read made long after its client has gone.
         client.timeout = match (&request, is_impatient) {
-            (Request::Write(_), false) => Duration::from_nanos(Setup::default().patience + SECOND / 10),
+            (Request::Write(_), false) => {
+                Duration::from_nanos(Setup::default().patience + SECOND / 10)
+            }
             (Request::Write(_), true) if self.rng.random_bool(0.05) => Duration::from_millis(1),
             (Request::Write(_), true) => Duration::from_millis(700),
             (Request::Read(_), _) => Duration::from_secs(2),
@@ -358,7 +462,11 @@ impl Shopper {
             (_, Some(body)) => success(key, &request, body, door == Door::Http),
             (Ok(answer), _) if answer.status == 503 => Outcome::Refused,
             (Ok(answer), _) => {
-                eprintln!("operation {id}: {}: {}", answer.status, String::from_utf8_lossy(&answer.body));
+                eprintln!(
+                    "operation {id}: {}: {}",
+                    answer.status,
+                    String::from_utf8_lossy(&answer.body)
+                );
                 Outcome::Rejected
             }
             (Err(Failure::NotSent(_)), _) => Outcome::NotSent,

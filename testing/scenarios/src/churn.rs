@@ -32,7 +32,10 @@ enum Change {
 const ROUNDS: [(&str, [Change; 2]); 3] = [
     ("join and leave", [Join("east"), Leave("central")]),
     ("join and crash", [Join("central"), Crash("west")]),
-    ("leave and interrupted join", [Leave("east"), InterruptedJoin("west")]),
+    (
+        "leave and interrupted join",
+        [Leave("east"), InterruptedJoin("west")],
+    ),
 ];
 const BURST: [Change; 10] = [
     Join("east"),
@@ -76,7 +79,13 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<Findings> {
-    let &Args { rounds, gap, rate, carts, .. } = args;
+    let &Args {
+        rounds,
+        gap,
+        rate,
+        carts,
+        ..
+    } = args;
     let seconds = LEAD_IN_SECONDS + rounds as u64 * gap + args.after;
     let load = Load::from_flags(&format!(
         "--rate {rate} --carts {carts} --warm-up {WARM_UP} --seconds {seconds} --threads 3"
@@ -86,15 +95,22 @@ pub fn run(args: &Args) -> Result<Findings> {
     let cold = Load::from_flags(&format!("--carts {} --threads 3", args.cold_carts))?;
     let cold_bench = Bench::preload(&addresses(&cluster), &cold)?;
     let carts = [copies::carts_of(&cold), copies::carts_of(&load)].concat();
-    let mut findings =
-        Findings::new(format!("Churn: {} changes an hour, then ten at once", 7200 / gap.max(1)));
+    let mut findings = Findings::new(format!(
+        "Churn: {} changes an hour, then ten at once",
+        7200 / gap.max(1)
+    ));
     let mut show = Show::new(cluster)?;
     let running = show.play(bench);
 
-    let rounds = ROUNDS.iter().cycle().take(rounds).map(|(name, changes)| (*name, &changes[..]));
+    let rounds = ROUNDS
+        .iter()
+        .cycle()
+        .take(rounds)
+        .map(|(name, changes)| (*name, &changes[..]));
     let (mut all_moved, first) = (0.0, show.sample());
-    for ((name, changes), number) in
-        rounds.chain((!args.no_burst).then_some(("ten at once", &BURST[..]))).zip(0..)
+    for ((name, changes), number) in rounds
+        .chain((!args.no_burst).then_some(("ten at once", &BURST[..])))
+        .zip(0..)
     {
         show.wait_until(LEAD_IN_SECONDS + number * gap)?;
         let slot_bytes = copies::stored_bytes(&show.cluster, &carts)? / SLOTS;
@@ -108,10 +124,16 @@ pub fn run(args: &Args) -> Result<Findings> {
 
         // Only the first ring and the last count: a partition that moved twice on the way was sent once too often.
         let new_owners = owners(&mut show.cluster)?;
-        let owners: Vec<_> =
-            new_owners.iter().zip(&old_owners).filter(|(new, old)| new != old).map(|pair| pair.0).collect();
-        let (moved, sent) =
-            (owners.len() as f64 * slot_bytes, after.since(&before, SENT_BYTES, &[BACKGROUND]));
+        let owners: Vec<_> = new_owners
+            .iter()
+            .zip(&old_owners)
+            .filter(|(new, old)| new != old)
+            .map(|pair| pair.0)
+            .collect();
+        let (moved, sent) = (
+            owners.len() as f64 * slot_bytes,
+            after.since(&before, SENT_BYTES, &[BACKGROUND]),
+        );
         all_moved += moved;
         let took = after.seconds - before.seconds;
         let what = format!("Bytes sent over bytes that changed owner: {name} ({took:.0} s)");
@@ -119,9 +141,14 @@ pub fn run(args: &Args) -> Result<Findings> {
 
         // Repair goes on meanwhile, so they fetch the odd row.
         let gainers: BTreeSet<_> = owners.iter().copied().collect();
-        let others = show.cluster.names().into_iter().filter(|name| !gainers.contains(name));
-        let fetched: f64 =
-            others.map(|name| after.since(&before, ROWS_FETCHED, &[&format!("node=\"{name}\"")])).sum();
+        let others = show
+            .cluster
+            .names()
+            .into_iter()
+            .filter(|name| !gainers.contains(name));
+        let fetched: f64 = others
+            .map(|name| after.since(&before, ROWS_FETCHED, &[&format!("node=\"{name}\"")]))
+            .sum();
         let rows = owners.len() as f64 / SLOTS * carts.len() as f64;
         let measured = format!("{:.0}, beside {rows:.0} moved", fetched.abs());
         findings.count(
@@ -133,8 +160,16 @@ pub fn run(args: &Args) -> Result<Findings> {
     }
     show.wait_until(seconds)?;
     let sent = show.sample().since(&first, SENT_BYTES, &[BACKGROUND]);
-    let measured = format!("{} / {} = {:.2}", megabytes(sent), megabytes(all_moved), sent / all_moved);
-    findings.note("The same over the whole run, with the repair between rounds", measured);
+    let measured = format!(
+        "{} / {} = {:.2}",
+        megabytes(sent),
+        megabytes(all_moved),
+        sent / all_moved
+    );
+    findings.note(
+        "The same over the whole run, with the repair between rounds",
+        measured,
+    );
 
     let report = running.finish()?.audit()?;
     findings.answers("Shoppers", &report);
@@ -149,8 +184,14 @@ pub fn run(args: &Args) -> Result<Findings> {
     findings.latency("in the rounds", &report, 0..seconds - args.after);
     findings.latency("in the burst", &report, seconds - args.after..seconds);
     let mut plot = show.plot(&report);
-    let background = show.watch.rate(2.0, |at| at.sum(SENT_BYTES, &[BACKGROUND]) / 1e6);
-    plot.panel("Background traffic, MB/s", vec![("all nodes", background)], &[]);
+    let background = show
+        .watch
+        .rate(2.0, |at| at.sum(SENT_BYTES, &[BACKGROUND]) / 1e6);
+    plot.panel(
+        "Background traffic, MB/s",
+        vec![("all nodes", background)],
+        &[],
+    );
     findings.plot = Some(plot);
     show.conclude(&args.stage, &mut findings)?;
     Ok(findings)
@@ -160,7 +201,10 @@ pub fn run(args: &Args) -> Result<Findings> {
 fn owners(cluster: &mut Cluster) -> Result<Vec<String>> {
     cluster.wait_for("slots that name every member", |cluster| {
         let owners = cartwheel_bench::owners(&addresses(cluster))?;
-        ensure!(cluster.names().iter().all(|name| owners.contains(name)), "a member has no slot");
+        ensure!(
+            cluster.names().iter().all(|name| owners.contains(name)),
+            "a member has no slot"
+        );
         Ok(owners)
     })
 }
@@ -171,9 +215,15 @@ fn make(change: Change, show: &mut Show, carts: usize) -> Result<()> {
         Join(dc) => _ = show.cluster.join(dc)?,
         InterruptedJoin(dc) => {
             let name = show.cluster.join(dc)?;
-            let (label, share) = (format!("node=\"{name}\""), carts / show.cluster.names_in(dc).len());
+            let (label, share) = (
+                format!("node=\"{name}\""),
+                carts / show.cluster.names_in(dc).len(),
+            );
             show.wait_for(|_, sample| {
-                ensure!(sample.sum(ROWS_FETCHED, &[&label]) > share as f64 / 3.0, "{name} does not move in");
+                ensure!(
+                    sample.sum(ROWS_FETCHED, &[&label]) > share as f64 / 3.0,
+                    "{name} does not move in"
+                );
                 Ok(())
             })?;
             show.cluster.kill(&name)?;

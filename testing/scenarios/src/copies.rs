@@ -17,18 +17,26 @@ const LOOKS: usize = 5;
 
 /// Carts evenly spaced over a list.
 pub fn sample(carts: &[CartId]) -> Vec<CartId> {
-    carts.iter().step_by(carts.len().div_ceil(SAMPLE).max(1)).copied().collect()
+    carts
+        .iter()
+        .step_by(carts.len().div_ceil(SAMPLE).max(1))
+        .copied()
+        .collect()
 }
 
 /// All of a load's carts, hottest first.
 pub fn carts_of(load: &Load) -> Vec<CartId> {
-    (0..load.carts).map(|rank| CartId::new(load.seed, rank)).collect()
+    (0..load.carts)
+        .map(|rank| CartId::new(load.seed, rank))
+        .collect()
 }
 
 /// The carts whose owners do not all hold the same.
 pub fn differing(cluster: &Cluster, carts: &[CartId]) -> Result<Vec<CartId>> {
     let agree = |copies: Vec<Value>| {
-        copies.iter().all(|copy| !copy["items"].is_null() && copy["items"] == copies[0]["items"])
+        copies
+            .iter()
+            .all(|copy| !copy["items"].is_null() && copy["items"] == copies[0]["items"])
     };
     let differs = |client: &mut Client, cart| {
         for _ in 0..LOOKS {
@@ -39,15 +47,25 @@ pub fn differing(cluster: &Cluster, carts: &[CartId]) -> Result<Vec<CartId>> {
         }
         Ok(Some(cart))
     };
-    Ok(for_each(cluster, carts, differs)?.into_iter().flatten().collect())
+    Ok(for_each(cluster, carts, differs)?
+        .into_iter()
+        .flatten()
+        .collect())
 }
 
 /// The size of one copy of all these carts, keys and rows, estimated from a sample.
 pub fn stored_bytes(cluster: &Cluster, carts: &[CartId]) -> Result<f64> {
     let size = |client: &mut Client, cart: CartId| {
-        let largest = copies(client, cart)?.iter().filter_map(|copy| copy["bytes"].as_u64()).max();
+        let largest = copies(client, cart)?
+            .iter()
+            .filter_map(|copy| copy["bytes"].as_u64())
+            .max();
         let row = largest.context("no copy has a size")?;
-        Ok(if row == 0 { 0 } else { row + cart.key().len() as u64 })
+        Ok(if row == 0 {
+            0
+        } else {
+            row + cart.key().len() as u64
+        })
     };
     let sizes = for_each(cluster, &sample(carts), size)?;
     ensure!(!sizes.is_empty(), "there are no carts to measure");
@@ -55,7 +73,9 @@ pub fn stored_bytes(cluster: &Cluster, carts: &[CartId]) -> Result<f64> {
 }
 
 fn copies(client: &mut Client, cart: CartId) -> Result<Vec<Value>> {
-    let mut answer = client.get(&format!("/v1/admin/replicas/carts/{cart}"))?.json()?;
+    let mut answer = client
+        .get(&format!("/v1/admin/replicas/carts/{cart}"))?
+        .json()?;
     Ok(serde_json::from_value(answer["replicas"].take())?)
 }
 
@@ -64,12 +84,16 @@ fn for_each<T: Send>(
     carts: &[CartId],
     look: impl Fn(&mut Client, CartId) -> Result<T> + Sync,
 ) -> Result<Vec<T>> {
-    let shares =
-        carts.chunks(carts.len().div_ceil(THREADS).max(1)).zip(addresses(cluster).into_iter().cycle());
+    let shares = carts
+        .chunks(carts.len().div_ceil(THREADS).max(1))
+        .zip(addresses(cluster).into_iter().cycle());
     let look = &look;
     let found = in_parallel(shares, |(carts, address)| {
         let mut client = Client::new(address);
-        carts.iter().map(|&cart| look(&mut client, cart)).collect::<Result<Vec<T>>>()
+        carts
+            .iter()
+            .map(|&cart| look(&mut client, cart))
+            .collect::<Result<Vec<T>>>()
     })?;
     Ok(found.into_iter().flatten().collect())
 }
@@ -81,6 +105,9 @@ pub fn in_parallel<I: Send, T: Send>(
 ) -> Result<Vec<T>> {
     thread::scope(|scope| {
         let threads: Vec<_> = inputs.map(|input| scope.spawn(|| work(input))).collect();
-        threads.into_iter().map(|thread| thread.join().expect("the work does not panic")).collect()
+        threads
+            .into_iter()
+            .map(|thread| thread.join().expect("the work does not panic"))
+            .collect()
     })
 }

@@ -23,7 +23,13 @@ pub struct Findings {
 
 impl Findings {
     pub fn new(title: String) -> Self {
-        Self { title, rows: Vec::new(), quotes: Vec::new(), missed_counts: Vec::new(), plot: None }
+        Self {
+            title,
+            rows: Vec::new(),
+            quotes: Vec::new(),
+            missed_counts: Vec::new(),
+            plot: None,
+        }
     }
 
     /// A figure with no target.
@@ -34,13 +40,15 @@ impl Findings {
     /// A figure that depends on the machine's speed.
     pub fn time(&mut self, what: &str, measured: String, target: &str, met: bool) {
         let verdict = if met { "met" } else { "**missed**" };
-        self.rows.push(format!("| {what} | {measured} | {target} | {verdict} |"));
+        self.rows
+            .push(format!("| {what} | {measured} | {target} | {verdict} |"));
     }
 
     /// A figure that any machine must meet.
     pub fn count(&mut self, what: &str, measured: String, target: &str, met: bool) {
         if !met {
-            self.missed_counts.push(format!("{what}: {measured}, not {target}"));
+            self.missed_counts
+                .push(format!("{what}: {measured}, not {target}"));
         }
         self.time(what, measured, target, met);
     }
@@ -50,7 +58,8 @@ impl Findings {
         let ratio = sent / needed;
         let measured = format!("{} / {} = {ratio:.2}", megabytes(sent), megabytes(needed));
         if !(f64::MIN_POSITIVE..=target * stage.leeway).contains(&ratio) {
-            self.missed_counts.push(format!("{what}: {measured}, not {target}"));
+            self.missed_counts
+                .push(format!("{what}: {measured}, not {target}"));
         }
         self.time(what, measured, &target.to_string(), ratio <= target);
     }
@@ -76,7 +85,10 @@ impl Findings {
         let answers = counts.reads + counts.writes;
         self.count(
             &format!("{whose}: wrong / refused / unanswered"),
-            format!("{} / {} / {} of {answers}", counts.wrong, counts.refused, counts.unanswered),
+            format!(
+                "{} / {} / {} of {answers}",
+                counts.wrong, counts.refused, counts.unanswered
+            ),
             "0 / 0 / 0",
             counts.wrong + counts.refused + counts.unanswered == 0 && answers > 0,
         );
@@ -84,26 +96,44 @@ impl Findings {
     }
 
     pub fn quote(&mut self, text: impl Display) {
-        self.quotes.push(format!("```text\n{}\n```\n", text.to_string().trim_end()));
+        self.quotes
+            .push(format!("```text\n{}\n```\n", text.to_string().trim_end()));
     }
 
     pub fn publish(self, stage: &Stage) -> Result<()> {
         let command: Vec<String> = std::env::args().skip(1).collect();
-        let mut text = format!("# {}\n\n    bench/scenario {}\n\n", self.title, command.join(" "));
-        text += &format!("| | Measured | Target | |\n|---|---|---|---|\n{}\n\n", self.rows.join("\n"));
+        let mut text = format!(
+            "# {}\n\n    bench/scenario {}\n\n",
+            self.title,
+            command.join(" ")
+        );
+        text += &format!(
+            "| | Measured | Target | |\n|---|---|---|---|\n{}\n\n",
+            self.rows.join("\n")
+        );
         if let Some((path, plot)) = stage.save.as_ref().zip(self.plot) {
             let path = path.with_extension("svg");
             fs::create_dir_all(path.parent().unwrap_or(&path))?;
             fs::write(&path, plot.to_svg()?)?;
-            text += &format!("![The run over time]({})\n\n", path.file_name().unwrap_or_default().display());
+            text += &format!(
+                "![The run over time]({})\n\n",
+                path.file_name().unwrap_or_default().display()
+            );
         }
         text += &self.quotes.join("\n");
         println!("{text}");
         if let Some(path) = &stage.save {
             fs::create_dir_all(path.parent().unwrap_or(path))?;
-            fs::write(path.with_extension("md"), text.trim_end().to_string() + "\n")?;
+            fs::write(
+                path.with_extension("md"),
+                text.trim_end().to_string() + "\n",
+            )?;
         }
-        ensure!(self.missed_counts.is_empty(), "{}", self.missed_counts.join("; "));
+        ensure!(
+            self.missed_counts.is_empty(),
+            "{}",
+            self.missed_counts.join("; ")
+        );
         Ok(())
     }
 }

@@ -66,7 +66,8 @@ pub fn run(Args { fault, load, stage }: &Args) -> Result<()> {
     cluster.settle()?;
 
     let start = Instant::now() + Duration::from_secs(load.warm_up);
-    let wait_for_thirds = |thirds: u32| sleep_until(start + Duration::from_secs(load.seconds) * thirds / 3);
+    let wait_for_thirds =
+        |thirds: u32| sleep_until(start + Duration::from_secs(load.seconds) * thirds / 3);
     let mut watch = Watch::default();
     let (first, last) = thread::scope(|scope| {
         scope.spawn(|| bench.run(start));
@@ -93,11 +94,27 @@ pub fn run(Args { fault, load, stage }: &Args) -> Result<()> {
     }
     let per_operation = |traffic: &str| {
         let label = format!("traffic=\"{traffic}\"");
-        let sent = |sample: &Sample| LINKS.iter().map(|link| sample.sent_between(*link, &label)).sum::<f64>();
-        format!("{:.1} {traffic}", (sent(&last) - sent(&first)) / report.tally.counts.measured as f64)
+        let sent = |sample: &Sample| {
+            LINKS
+                .iter()
+                .map(|link| sample.sent_between(*link, &label))
+                .sum::<f64>()
+        };
+        format!(
+            "{:.1} {traffic}",
+            (sent(&last) - sent(&first)) / report.tally.counts.measured as f64
+        )
     };
-    let traffic =
-        ["request", "hedge", "ordered", "bulk", "background", "gossip"].map(per_operation).join(", ");
+    let traffic = [
+        "request",
+        "hedge",
+        "ordered",
+        "bulk",
+        "background",
+        "gossip",
+    ]
+    .map(per_operation)
+    .join(", ");
     println!("bytes between data centers for each operation: {traffic}");
     println!(
         "largest node: {:.0} MiB resident\n\n{report}",
@@ -111,8 +128,17 @@ pub fn run(Args { fault, load, stage }: &Args) -> Result<()> {
 fn print_windows(tally: &Tally) {
     println!("p99 of reads / writes, in ms, in {}", tally.dcs.join(", "));
     for (index, dcs) in tally.windows.iter().enumerate() {
-        let p99s =
-            dcs.iter().map(|dc| format!("{:6.0} /{:4.0}", dc.reads.millis(0.99), dc.writes.millis(0.99)));
-        println!("{:4} s{}", index as u64 * tally.window_seconds, p99s.collect::<String>());
+        let p99s = dcs.iter().map(|dc| {
+            format!(
+                "{:6.0} /{:4.0}",
+                dc.reads.millis(0.99),
+                dc.writes.millis(0.99)
+            )
+        });
+        println!(
+            "{:4} s{}",
+            index as u64 * tally.window_seconds,
+            p99s.collect::<String>()
+        );
     }
 }

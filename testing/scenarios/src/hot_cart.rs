@@ -45,23 +45,47 @@ struct Metadata {
 }
 
 pub fn run(args: &Args) -> Result<Findings> {
-    let &Args { writes, reads, others, seconds, .. } = args;
-    let timing = format!("--warm-up {WARM_UP} --seconds {seconds} --window {}", (seconds / 10).clamp(1, 10));
+    let &Args {
+        writes,
+        reads,
+        others,
+        seconds,
+        ..
+    } = args;
+    let timing = format!(
+        "--warm-up {WARM_UP} --seconds {seconds} --window {}",
+        (seconds / 10).clamp(1, 10)
+    );
     let hot = Load::from_flags(&format!(
         "{timing} --workload {} --rate {} --reads-per-write {} --threads 1 {}",
-        if args.new_items { "hot-cart-new-items" } else { "hot-cart" },
+        if args.new_items {
+            "hot-cart-new-items"
+        } else {
+            "hot-cart"
+        },
         writes + reads,
         reads as f64 / writes as f64,
-        if args.idempotency_keys { "--idempotency-keys" } else { "" }
+        if args.idempotency_keys {
+            "--idempotency-keys"
+        } else {
+            ""
+        }
     ))?;
-    let beside = Load::from_flags(&format!("{timing} --rate {others} --carts {} --threads 1", 5 * others))?;
+    let beside = Load::from_flags(&format!(
+        "{timing} --rate {others} --carts {} --threads 1",
+        5 * others
+    ))?;
     let cluster = args.stage.start(10, 0)?;
     let cart = CartId::new(hot.seed, 0);
     let owners = cluster.owners(&format!("carts/{cart}"))?;
-    let issuer =
-        owners.iter().find(|owner| cluster.node(owner).dc == "east").context("no owner in the east")?;
-    let benches =
-        [Bench::preload(&addresses(&cluster), &hot)?, Bench::preload(&addresses(&cluster), &beside)?];
+    let issuer = owners
+        .iter()
+        .find(|owner| cluster.node(owner).dc == "east")
+        .context("no owner in the east")?;
+    let benches = [
+        Bench::preload(&addresses(&cluster), &hot)?,
+        Bench::preload(&addresses(&cluster), &beside)?,
+    ];
     let (nodes, west) = (cluster.names().len(), cluster.names_in("west"));
     let mut show = Show::new(cluster)?;
     let [hot, beside] = benches.map(|bench| show.play(bench));
@@ -94,10 +118,21 @@ pub fn run(args: &Args) -> Result<Findings> {
     let bounds = hot.hottest_bounds();
     let (hot, beside) = (hot.audit()?, beside.audit()?);
 
-    let items = if args.new_items { "ever-new items" } else { "20 items" };
-    let mut findings = Findings::new(format!("A hot cart: {items}, {nodes} coordinators, {seconds} s"));
+    let items = if args.new_items {
+        "ever-new items"
+    } else {
+        "20 items"
+    };
+    let mut findings = Findings::new(format!(
+        "A hot cart: {items}, {nodes} coordinators, {seconds} s"
+    ));
     let rate = hot.tally.counts.writes as f64 / (WARM_UP + seconds) as f64;
-    findings.time("Writes a second", format!("{rate:.0}"), "5,000", rate > 4_950.0);
+    findings.time(
+        "Writes a second",
+        format!("{rate:.0}"),
+        "5,000",
+        rate > 4_950.0,
+    );
     findings.answers("The hot cart", &hot);
     findings.note(
         "Its requests that were sent again when the issuer died",
@@ -105,28 +140,45 @@ pub fn run(args: &Args) -> Result<Findings> {
     );
     if !args.new_items {
         let only_added_to = bounds[bounds.len() / 2..].iter();
-        let (least, most) =
-            only_added_to.fold((0, 0), |sum, line| (sum.0 + line.start(), sum.1 + line.end()));
+        let (least, most) = only_added_to.fold((0, 0), |sum, line| {
+            (sum.0 + line.start(), sum.1 + line.end())
+        });
         let what = "Units the audit accepted in the ten lines that are only added to";
         let accepted = format!("{least} to {most}");
         match args.idempotency_keys {
             true => findings.count(what, accepted, "one number", least == most),
-            false => findings.note(&format!("{what} (a resent add with no key may double)"), accepted),
+            false => findings.note(
+                &format!("{what} (a resent add with no key may double)"),
+                accepted,
+            ),
         }
     }
-    findings.count("Its owners hold the same at the end", agree.to_string(), "true", agree);
+    findings.count(
+        "Its owners hold the same at the end",
+        agree.to_string(),
+        "true",
+        agree,
+    );
     findings.latency("of the hot cart", &hot, 0..seconds);
     findings.answers("Other carts", &beside);
     findings.latency("of other carts", &beside, 0..seconds);
 
     let context = by_window(&hot, |window| window.largest_context_bytes as f64);
     let largest = |points: &Points, from: f64, to: f64| {
-        let within = points.iter().filter(|point| (from..=to).contains(&(point.0 / seconds as f64)));
+        let within = points
+            .iter()
+            .filter(|point| (from..=to).contains(&(point.0 / seconds as f64)));
         within.map(|point| point.1).fold(f64::NAN, f64::max)
     };
-    let lines =
-        vec![("context", context), ("on owners", metadata.owners), ("on fallbacks", metadata.fallbacks)];
-    for ((_, points), what) in lines.iter().zip(["context", "metadata on an owner", "metadata on a fallback"])
+    let lines = vec![
+        ("context", context),
+        ("on owners", metadata.owners),
+        ("on fallbacks", metadata.fallbacks),
+    ];
+    for ((_, points), what) in
+        lines
+            .iter()
+            .zip(["context", "metadata on an owner", "metadata on a fallback"])
     {
         let bytes = largest(points, 0.0, 1.0);
         findings.count(
@@ -148,14 +200,24 @@ pub fn run(args: &Args) -> Result<Findings> {
 
     let mut plot = show.plot(&hot);
     add_latency_panel(&mut plot, "The same for other carts", &beside);
-    plot.panel("Largest context and metadata, bytes", lines, &[MOST_METADATA_BYTES]);
+    plot.panel(
+        "Largest context and metadata, bytes",
+        lines,
+        &[MOST_METADATA_BYTES],
+    );
     findings.plot = Some(plot);
     show.conclude(&args.stage, &mut findings)?;
     Ok(findings)
 }
 
 impl Metadata {
-    fn measure(&mut self, cluster: &Cluster, cart: CartId, owners: &[String], seconds: f64) -> Result<()> {
+    fn measure(
+        &mut self,
+        cluster: &Cluster,
+        cart: CartId,
+        owners: &[String],
+        seconds: f64,
+    ) -> Result<()> {
         let (mut on_owners, mut on_fallbacks) = (0f64, 0f64);
         for node in cluster.nodes().filter(|node| node.is_running()) {
             let path = format!("/v1/admin/replicas/carts/{cart}?local=true");
@@ -164,8 +226,14 @@ impl Metadata {
                 .get(&path)
                 .with_context(|| format!("{} is stuck", node.name))?
                 .json()?;
-            let bytes = copy["replicas"][0]["context_bytes"].as_f64().context("a copy has no size")?;
-            let largest = if owners.contains(&node.name) { &mut on_owners } else { &mut on_fallbacks };
+            let bytes = copy["replicas"][0]["context_bytes"]
+                .as_f64()
+                .context("a copy has no size")?;
+            let largest = if owners.contains(&node.name) {
+                &mut on_owners
+            } else {
+                &mut on_fallbacks
+            };
             *largest = largest.max(bytes);
         }
         self.owners.push((seconds, on_owners));

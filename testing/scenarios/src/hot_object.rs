@@ -39,21 +39,42 @@ pub fn run(args: &Args) -> Result<Findings> {
         for round in 0..args.rounds {
             let read = client.object("careful")?.json()?;
             most = most.max(Client::values(&read["versions"])?.len());
-            client.put("careful", &read["context"], format!("{number}.{round}").as_bytes())?.json()?;
+            client
+                .put(
+                    "careful",
+                    &read["context"],
+                    format!("{number}.{round}").as_bytes(),
+                )?
+                .json()?;
         }
         Ok(most)
     })?;
     let most = siblings.into_iter().max().unwrap_or(0);
-    let what = format!("Most siblings that {} read-then-write clients saw", args.clients);
-    findings.count(&what, most.to_string(), &args.clients.to_string(), (1..=args.clients).contains(&most));
+    let what = format!(
+        "Most siblings that {} read-then-write clients saw",
+        args.clients
+    );
+    findings.count(
+        &what,
+        most.to_string(),
+        &args.clients.to_string(),
+        (1..=args.clients).contains(&most),
+    );
 
-    let (each, mut watch) = (args.blind_puts.div_ceil(PARTS * BLIND_CLIENTS), Watch::default());
+    let (each, mut watch) = (
+        args.blind_puts.div_ceil(PARTS * BLIND_CLIENTS),
+        Watch::default(),
+    );
     let (mut put, mut micros) = (BTreeSet::new(), Vec::new());
     for part in 0..PARTS {
         let before = watch.sample(&cluster, 0.0);
         let values = with_clients(&cluster, BLIND_CLIENTS, |client, number| {
-            let values: Vec<_> = (0..each).map(|n| format!("{part}.{number}.{n}").into_bytes()).collect();
-            values.iter().try_for_each(|value| client.put("blind", &Value::Null, value)?.json().map(drop))?;
+            let values: Vec<_> = (0..each)
+                .map(|n| format!("{part}.{number}.{n}").into_bytes())
+                .collect();
+            values
+                .iter()
+                .try_for_each(|value| client.put("blind", &Value::Null, value)?.json().map(drop))?;
             Ok(values)
         })?;
         put.extend(values.into_iter().flatten());
@@ -61,14 +82,24 @@ pub fn run(args: &Args) -> Result<Findings> {
         micros.push((1e6 * seconds / (each * BLIND_CLIENTS) as f64).round());
     }
     let what = "Server CPU for a blind put in each tenth of them, µs";
-    findings.time(what, format!("{micros:.0?}"), "last ≤ 2 × first", micros[PARTS - 1] <= 2.0 * micros[0]);
+    findings.time(
+        what,
+        format!("{micros:.0?}"),
+        "last ≤ 2 × first",
+        micros[PARTS - 1] <= 2.0 * micros[0],
+    );
 
-    let (mut client, mut key, mut kept) =
-        (Client::new(addresses(&cluster)[0]), "blind".to_string(), Vec::new());
+    let (mut client, mut key, mut kept) = (
+        Client::new(addresses(&cluster)[0]),
+        "blind".to_string(),
+        Vec::new(),
+    );
     loop {
         let page = client.object(&key)?.json()?;
         kept.extend(Client::values(&page["versions"])?);
-        let Some(next) = page["next"].as_str() else { break };
+        let Some(next) = page["next"].as_str() else {
+            break;
+        };
         key = format!("blind?page={next}");
     }
     kept.sort();
@@ -88,5 +119,7 @@ fn with_clients<T: Send>(
     work: impl Fn(&mut Client, usize) -> Result<T> + Sync,
 ) -> Result<Vec<T>> {
     let clients = addresses(cluster).into_iter().cycle().zip(0..count);
-    in_parallel(clients, |(address, number)| work(&mut Client::new(address), number))
+    in_parallel(clients, |(address, number)| {
+        work(&mut Client::new(address), number)
+    })
 }

@@ -32,10 +32,16 @@ pub fn run(args: &Args) -> Result<Findings> {
     let mut cluster = Cluster::plan(spec)?;
     let mut findings = Findings::new(format!("{} nodes on one machine", cluster.nodes().count()));
 
-    time_change(&mut cluster, &mut findings, "Founding", |cluster| cluster.restart_all(&cluster.names()))?;
+    time_change(&mut cluster, &mut findings, "Founding", |cluster| {
+        cluster.restart_all(&cluster.names())
+    })?;
     watch_idle(&cluster, &mut findings, args.idle)?;
-    let newcomer = time_change(&mut cluster, &mut findings, "A join", |cluster| cluster.join("east"))?;
-    time_change(&mut cluster, &mut findings, "A leave", |cluster| cluster.leave(&newcomer))?;
+    let newcomer = time_change(&mut cluster, &mut findings, "A join", |cluster| {
+        cluster.join("east")
+    })?;
+    time_change(&mut cluster, &mut findings, "A leave", |cluster| {
+        cluster.leave(&newcomer)
+    })?;
 
     let unreachable_before = found_unreachable(&cluster)?;
     let load = &args.load;
@@ -43,7 +49,12 @@ pub fn run(args: &Args) -> Result<Findings> {
     bench.run(Instant::now() + Duration::from_secs(load.warm_up));
     let report = bench.audit()?;
     let unreachable = found_unreachable(&cluster)? - unreachable_before;
-    findings.time("Nodes found unreachable under load", format!("{unreachable}"), "0", unreachable == 0.0);
+    findings.time(
+        "Nodes found unreachable under load",
+        format!("{unreachable}"),
+        "0",
+        unreachable == 0.0,
+    );
     findings.latency("under load", &report, 0..load.seconds);
     findings.answers("The load", &report);
     if let Some(logs) = &args.stage.logs {
@@ -64,15 +75,27 @@ fn time_change<T>(
     let members: Vec<_> = cluster.nodes().collect();
     // A status lists every member, so at this size the metrics are cheaper to ask for.
     let seconds_until = |metric: &str, wanted: f64| {
-        wait_for_each(&format!("{metric} to be {wanted}"), PATIENCE, &members, |node| {
-            ensure!(node.admin().metrics()?.sum(metric, &[]) == Some(wanted), "it is not, on {}", node.name);
-            Ok(())
-        })?;
+        wait_for_each(
+            &format!("{metric} to be {wanted}"),
+            PATIENCE,
+            &members,
+            |node| {
+                ensure!(
+                    node.admin().metrics()?.sum(metric, &[]) == Some(wanted),
+                    "it is not, on {}",
+                    node.name
+                );
+                Ok(())
+            },
+        )?;
         anyhow::Ok(start.elapsed().as_secs_f64())
     };
     let known = seconds_until("cartwheel_members", members.len() as f64)?;
     let settled = seconds_until("cartwheel_settled", 1.0)?;
-    findings.note(&format!("{what}: known to all, and settled"), format!("{known:.1} s, {settled:.1} s"));
+    findings.note(
+        &format!("{what}: known to all, and settled"),
+        format!("{known:.1} s, {settled:.1} s"),
+    );
     Ok(outcome)
 }
 
@@ -85,7 +108,10 @@ struct Reading {
 impl Reading {
     fn of(node: &Node) -> Result<Self> {
         let metrics = node.admin().metrics().with_context(|| node.name.clone())?;
-        Ok(Self { at: Instant::now(), metrics })
+        Ok(Self {
+            at: Instant::now(),
+            metrics,
+        })
     }
 
     fn get(&self, metric: &str) -> f64 {
@@ -102,7 +128,10 @@ fn read_all(cluster: &Cluster) -> Result<Vec<Reading>> {
 }
 
 fn found_unreachable(cluster: &Cluster) -> Result<f64> {
-    Ok(read_all(cluster)?.iter().map(|reading| reading.get(FOUND_UNREACHABLE)).sum())
+    Ok(read_all(cluster)?
+        .iter()
+        .map(|reading| reading.get(FOUND_UNREACHABLE))
+        .sum())
 }
 
 fn watch_idle(cluster: &Cluster, findings: &mut Findings, seconds: u64) -> Result<()> {
@@ -110,14 +139,27 @@ fn watch_idle(cluster: &Cluster, findings: &mut Findings, seconds: u64) -> Resul
     sleep(Duration::from_secs(seconds));
     let after = read_all(cluster)?;
     let mut note = |what: &str, of: fn(&Reading, &Reading) -> f64| {
-        let mut values: Vec<_> = after.iter().zip(&before).map(|(late, early)| of(late, early)).collect();
+        let mut values: Vec<_> = after
+            .iter()
+            .zip(&before)
+            .map(|(late, early)| of(late, early))
+            .collect();
         values.sort_by(f64::total_cmp);
         let (median, most) = (values[values.len() / 2], values[values.len() - 1]);
         findings.note(what, format!("median {median:.2}, most {most:.2}"));
     };
-    note("An idle node's memory, MiB", |late, _| late.get(RESIDENT_BYTES) / f64::from(1 << 20));
-    note("Its CPU, % of a core", |late, early| 100.0 * late.rate_since(early, CPU_SECONDS));
-    note("Its traffic, kB/s", |late, early| late.rate_since(early, SENT_BYTES) / 1e3);
-    findings.note("Nodes found unreachable while founding", format!("{}", found_unreachable(cluster)?));
+    note("An idle node's memory, MiB", |late, _| {
+        late.get(RESIDENT_BYTES) / f64::from(1 << 20)
+    });
+    note("Its CPU, % of a core", |late, early| {
+        100.0 * late.rate_since(early, CPU_SECONDS)
+    });
+    note("Its traffic, kB/s", |late, early| {
+        late.rate_since(early, SENT_BYTES) / 1e3
+    });
+    findings.note(
+        "Nodes found unreachable while founding",
+        format!("{}", found_unreachable(cluster)?),
+    );
     Ok(())
 }

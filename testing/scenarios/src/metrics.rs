@@ -14,8 +14,15 @@ pub const HINTS: &str = "cartwheel_hints";
 pub const ROWS_FETCHED: &str = "cartwheel_rows_fetched_total";
 pub const COMPACTION_BACKLOG: &str = "cartwheel_disk_pending_compaction_bytes";
 pub const STALLED_COMMITS: &str = "cartwheel_disk_stalled_commits_total";
-const KEPT: [&str; 7] =
-    [CPU_SECONDS, RESIDENT_BYTES, SENT_BYTES, HINTS, ROWS_FETCHED, COMPACTION_BACKLOG, STALLED_COMMITS];
+const KEPT: [&str; 7] = [
+    CPU_SECONDS,
+    RESIDENT_BYTES,
+    SENT_BYTES,
+    HINTS,
+    ROWS_FETCHED,
+    COMPACTION_BACKLOG,
+    STALLED_COMMITS,
+];
 
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -33,9 +40,13 @@ pub struct Sample {
 
 impl Sample {
     fn matching(&self, metric: &str, labels: &[&str]) -> impl Iterator<Item = f64> {
-        let matches =
-            move |series: &Series| series.0 == metric && labels.iter().all(|label| series.1.contains(label));
-        self.values.iter().filter(move |(series, _)| matches(series)).map(|(_, value)| *value)
+        let matches = move |series: &Series| {
+            series.0 == metric && labels.iter().all(|label| series.1.contains(label))
+        };
+        self.values
+            .iter()
+            .filter(move |(series, _)| matches(series))
+            .map(|(_, value)| *value)
     }
 
     /// Not a number if no node has the metric, so that no target is met by a misspelling.
@@ -57,8 +68,16 @@ impl Sample {
 
     /// Bytes of one kind of traffic sent both ways between two data centers.
     pub fn sent_between(&self, [a, b]: [&str; 2], traffic: &str) -> f64 {
-        let one_way =
-            |from, to| self.sum(SENT_BYTES, &[traffic, &format!("from=\"{from}\""), &format!("dc=\"{to}\"")]);
+        let one_way = |from, to| {
+            self.sum(
+                SENT_BYTES,
+                &[
+                    traffic,
+                    &format!("from=\"{from}\""),
+                    &format!("dc=\"{to}\""),
+                ],
+            )
+        };
         one_way(a, b) + one_way(b, a)
     }
 }
@@ -77,20 +96,28 @@ impl Watch {
     pub fn sample(&mut self, cluster: &Cluster, seconds: f64) -> Sample {
         for node in cluster.nodes() {
             let labels = format!("node=\"{}\",from=\"{}\"", node.name, node.dc);
-            let known = self.nodes.insert(node.http_addr, (labels.clone(), node.pid()));
+            let known = self
+                .nodes
+                .insert(node.http_addr, (labels.clone(), node.pid()));
             if known.is_some_and(|(_, pid)| pid != node.pid()) {
-                self.last_counted.retain(|series, _| !series.1.starts_with(&labels));
+                self.last_counted
+                    .retain(|series, _| !series.1.starts_with(&labels));
             }
         }
         let mut values = self.samples.last().cloned().unwrap_or_default().values;
         values.retain(|series, _| series.0.ends_with("_total"));
         for (&address, (node, _)) in &self.nodes {
-            let metrics = Client::new(address, SCRAPE_TIMEOUT).metrics().unwrap_or_default();
+            let metrics = Client::new(address, SCRAPE_TIMEOUT)
+                .metrics()
+                .unwrap_or_default();
             for sample in metrics.samples() {
-                let Some(&metric) = KEPT.iter().find(|kept| **kept == sample.name) else { continue };
+                let Some(&metric) = KEPT.iter().find(|kept| **kept == sample.name) else {
+                    continue;
+                };
                 let (series, value) = ((metric, format!("{node},{}", sample.labels)), sample.value);
-                let counted =
-                    metric.ends_with("_total").then(|| self.last_counted.insert(series.clone(), value));
+                let counted = metric
+                    .ends_with("_total")
+                    .then(|| self.last_counted.insert(series.clone(), value));
                 *values.entry(series).or_default() += value - counted.flatten().unwrap_or(0.0);
             }
         }
@@ -99,13 +126,19 @@ impl Watch {
     }
 
     pub fn over_time(&self, value: impl Fn(&Sample) -> f64) -> Vec<(f64, f64)> {
-        self.samples.iter().map(|sample| (sample.seconds, value(sample))).collect()
+        self.samples
+            .iter()
+            .map(|sample| (sample.seconds, value(sample)))
+            .collect()
     }
 
     /// How fast a total grows, over stretches of at least `seconds`.
     pub fn rate(&self, seconds: f64, total: impl Fn(&Sample) -> f64) -> Vec<(f64, f64)> {
         let mut totals = self.over_time(total);
         totals.dedup_by(|later, earlier| later.0 - earlier.0 < seconds);
-        totals.windows(2).map(|pair| (pair[1].0, (pair[1].1 - pair[0].1) / (pair[1].0 - pair[0].0))).collect()
+        totals
+            .windows(2)
+            .map(|pair| (pair[1].0, (pair[1].1 - pair[0].1) / (pair[1].0 - pair[0].0)))
+            .collect()
     }
 }

@@ -51,15 +51,28 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<Findings> {
-    let &Args { rate, before, outage, after, .. } = args;
+    let &Args {
+        rate,
+        before,
+        outage,
+        after,
+        ..
+    } = args;
     let (healing, seconds) = (before + outage, before + outage + after);
-    let carts = if args.new_keys { rate * (WARM_UP + seconds) * 3 / 10 } else { args.carts };
+    let carts = if args.new_keys {
+        rate * (WARM_UP + seconds) * 3 / 10
+    } else {
+        args.carts
+    };
     let workload = if args.new_keys { "new-keys" } else { "holiday" };
     let load = Load::from_flags(&format!(
         "--workload {workload} --rate {rate} --carts {carts} --warm-up {WARM_UP} --seconds {seconds} --threads 3"
     ))?;
-    let pacing =
-        if args.no_pacing { "--no-pacing".into() } else { format!("--link-cap={:.0}", args.link_cap * 1e6) };
+    let pacing = if args.no_pacing {
+        "--no-pacing".into()
+    } else {
+        format!("--link-cap={:.0}", args.link_cap * 1e6)
+    };
     let cluster = args.stage.start_with(&[pacing], 3, 0)?;
     let mut bench = Bench::preload(&addresses(&cluster), &load)?;
     bench.note_writes(before..healing);
@@ -68,7 +81,11 @@ pub fn run(args: &Args) -> Result<Findings> {
     let running = show.play(bench);
 
     show.wait_until(before)?;
-    show.mark(if args.cut { "central is cut off" } else { "central is powered off" });
+    show.mark(if args.cut {
+        "central is cut off"
+    } else {
+        "central is powered off"
+    });
     if args.cut {
         show.cluster.cut_off(&out)?
     } else {
@@ -87,7 +104,12 @@ pub fn run(args: &Args) -> Result<Findings> {
     // Under load some node may always hold a fresh hint, so each need only have been settled once.
     let mut unsettled: BTreeSet<String> = show.cluster.names().into_iter().collect();
     show.wait_for(|cluster, _| {
-        unsettled.retain(|name| !cluster.client(name).status().is_ok_and(|status| status["settled"] == true));
+        unsettled.retain(|name| {
+            !cluster
+                .client(name)
+                .status()
+                .is_ok_and(|status| status["settled"] == true)
+        });
         ensure!(unsettled.is_empty(), "{unsettled:?} never settled");
         Ok(())
     })?;
@@ -95,7 +117,11 @@ pub fn run(args: &Args) -> Result<Findings> {
     let mut differing = copies::sample(&copies::carts_of(&load)[carts as usize / 50..]);
     show.wait_for(|cluster, _| {
         differing = copies::differing(cluster, &differing)?;
-        ensure!(differing.is_empty(), "{} carts still differ", differing.len());
+        ensure!(
+            differing.is_empty(),
+            "{} carts still differ",
+            differing.len()
+        );
         Ok(())
     })?;
     let agreed = show.mark("replicas agree");
@@ -104,7 +130,11 @@ pub fn run(args: &Args) -> Result<Findings> {
     let bench = running.finish()?;
     let changed = bench.written();
     let changed_bytes = copies::stored_bytes(&show.cluster, &changed)?;
-    let compared: Vec<_> = changed.iter().step_by(changed.len().div_ceil(MOST_COMPARED)).copied().collect();
+    let compared: Vec<_> = changed
+        .iter()
+        .step_by(changed.len().div_ceil(MOST_COMPARED))
+        .copied()
+        .collect();
     show.cluster.settle()?;
     let differing = copies::differing(&show.cluster, &compared)?.len();
     let report = bench.audit()?;
@@ -112,7 +142,11 @@ pub fn run(args: &Args) -> Result<Findings> {
     let mut findings = Findings::new(format!(
         "Rejoin: {} for {outage} s{}{}",
         if args.cut { "cut off" } else { "powered off" },
-        if args.new_keys { ", every write to a new key" } else { "" },
+        if args.new_keys {
+            ", every write to a new key"
+        } else {
+            ""
+        },
         if args.no_pacing { ", pacing off" } else { "" },
     ));
     let per_node = report.ops_per_second / nodes as f64;
@@ -128,10 +162,24 @@ pub fn run(args: &Args) -> Result<Findings> {
     findings.latency("after it", &report, healing..seconds);
 
     let replay = agreed.seconds - healed.seconds;
-    let traffic = if agreed.seconds < seconds as f64 { "" } else { " (the traffic had ended)" };
-    findings.time("Replicas agree after", format!("{replay:.0} s{traffic}"), "600 s", replay <= 600.0);
+    let traffic = if agreed.seconds < seconds as f64 {
+        ""
+    } else {
+        " (the traffic had ended)"
+    };
+    findings.time(
+        "Replicas agree after",
+        format!("{replay:.0} s{traffic}"),
+        "600 s",
+        replay <= 600.0,
+    );
     let measured = format!("{differing} of {}", compared.len());
-    findings.count("Carts of the outage whose copies differ at the end", measured, "0", differing == 0);
+    findings.count(
+        "Carts of the outage whose copies differ at the end",
+        measured,
+        "0",
+        differing == 0,
+    );
     let (hints, writes) = (healed.sum(HINTS, &[]), rate * outage * 2 / 7);
     findings.note(
         "Writes in the outage / carts they changed / hints",
@@ -155,36 +203,71 @@ pub fn run(args: &Args) -> Result<Findings> {
     }
 
     let links = LINKS.map(|link| {
-        (link.join("-"), show.watch.rate(CAP_SECONDS, |at| at.sent_between(link, BACKGROUND) / 1e6))
+        (
+            link.join("-"),
+            show.watch
+                .rate(CAP_SECONDS, |at| at.sent_between(link, BACKGROUND) / 1e6),
+        )
     });
-    let busiest = links.iter().flat_map(|(_, rates)| rates).map(|rate| rate.1).fold(f64::NAN, f64::max);
-    let (what, measured) = ("Background traffic on the busiest link", format!("{busiest:.1} MB/s"));
+    let busiest = links
+        .iter()
+        .flat_map(|(_, rates)| rates)
+        .map(|rate| rate.1)
+        .fold(f64::NAN, f64::max);
+    let (what, measured) = (
+        "Background traffic on the busiest link",
+        format!("{busiest:.1} MB/s"),
+    );
     if args.no_pacing {
         findings.note(what, measured);
     } else {
-        findings.count(what, measured, &format!("{} MB/s", args.link_cap), busiest <= args.link_cap);
+        findings.count(
+            what,
+            measured,
+            &format!("{} MB/s", args.link_cap),
+            busiest <= args.link_cap,
+        );
     }
     let resident = [&halfway, &healed].map(|at| {
-        format!("{} with {} hints in all", megabytes(at.largest(RESIDENT_BYTES)), at.sum(HINTS, &[]))
+        format!(
+            "{} with {} hints in all",
+            megabytes(at.largest(RESIDENT_BYTES)),
+            at.sum(HINTS, &[])
+        )
     });
-    findings
-        .note("The largest node's memory, halfway through the outage and at its end", resident.join("; "));
+    findings.note(
+        "The largest node's memory, halfway through the outage and at its end",
+        resident.join("; "),
+    );
 
     let mut plot = show.plot(&report);
     plot.panel(
         "Hints, thousands",
-        vec![("all nodes", show.watch.over_time(|at| at.sum(HINTS, &[]) / 1e3))],
+        vec![(
+            "all nodes",
+            show.watch.over_time(|at| at.sum(HINTS, &[]) / 1e3),
+        )],
         &[],
     );
-    plot.panel("Background traffic, MB/s", links.into(), &[args.link_cap][usize::from(args.no_pacing)..]);
+    plot.panel(
+        "Background traffic, MB/s",
+        links.into(),
+        &[args.link_cap][usize::from(args.no_pacing)..],
+    );
     plot.panel(
         "Cores busy",
-        vec![("all nodes", show.watch.rate(CAP_SECONDS, |at| at.sum(CPU_SECONDS, &[])))],
+        vec![(
+            "all nodes",
+            show.watch.rate(CAP_SECONDS, |at| at.sum(CPU_SECONDS, &[])),
+        )],
         &[],
     );
     plot.panel(
         "Memory, MB",
-        vec![("largest node", show.watch.over_time(|at| at.largest(RESIDENT_BYTES) / 1e6))],
+        vec![(
+            "largest node",
+            show.watch.over_time(|at| at.largest(RESIDENT_BYTES) / 1e6),
+        )],
         &[],
     );
     findings.plot = Some(plot);

@@ -37,32 +37,59 @@ pub fn run(args: &Args) -> Result<Findings> {
     let carts = copies::carts_of(&load);
     Bench::preload(&addresses(&cluster), &load)?;
     cluster.settle()?;
-    let mut findings = Findings::new(format!("Repair: one in a thousand of {} carts differs", args.carts));
-    let (start, mut watch, nodes) = (Instant::now(), Watch::default(), cluster.names().len() as f64);
+    let mut findings = Findings::new(format!(
+        "Repair: one in a thousand of {} carts differs",
+        args.carts
+    ));
+    let (start, mut watch, nodes) = (
+        Instant::now(),
+        Watch::default(),
+        cluster.names().len() as f64,
+    );
     let mut sample = |cluster: &_| watch.sample(cluster, start.elapsed().as_secs_f64());
 
     // The first third lets the storage engine finish its work on the preload.
-    let idle: Vec<_> = (0..=args.idle).map(|_| (sleep(Duration::from_secs(1)), sample(&cluster)).1).collect();
+    let idle: Vec<_> = (0..=args.idle)
+        .map(|_| (sleep(Duration::from_secs(1)), sample(&cluster)).1)
+        .collect();
     let (first, last) = (&idle[idle.len() / 3], &idle[idle.len() - 1]);
     let each_second =
         |metric, labels| last.since(first, metric, labels) / (last.seconds - first.seconds) / nodes;
-    let (all, background) = (each_second(SENT_BYTES, &[]), each_second(SENT_BYTES, &[BACKGROUND]));
-    findings.note("An idle node sends", format!("{all:.0} bytes/s, {background:.0} of them for repair"));
-    let (cpu, resident) = (100.0 * each_second(CPU_SECONDS, &[]), megabytes(last.largest(RESIDENT_BYTES)));
-    findings.note("It uses, scraped each second", format!("{cpu:.2}% of a core and {resident}"));
+    let (all, background) = (
+        each_second(SENT_BYTES, &[]),
+        each_second(SENT_BYTES, &[BACKGROUND]),
+    );
+    findings.note(
+        "An idle node sends",
+        format!("{all:.0} bytes/s, {background:.0} of them for repair"),
+    );
+    let (cpu, resident) = (
+        100.0 * each_second(CPU_SECONDS, &[]),
+        megabytes(last.largest(RESIDENT_BYTES)),
+    );
+    findings.note(
+        "It uses, scraped each second",
+        format!("{cpu:.2}% of a core and {resident}"),
+    );
 
     let stale: Vec<_> = carts.iter().step_by(1000).copied().collect();
     cluster.cut_off(&cluster.names_in("west"))?;
     let east = addresses(&cluster)[0];
     copies::in_parallel(stale.chunks(stale.len().div_ceil(32)), |carts| {
         let mut client = cartwheel_harness::Client::new(east);
-        carts
-            .iter()
-            .try_for_each(|cart| client.add(&cart.to_string(), "0123456789abcdef", 1)?.json().map(drop))
+        carts.iter().try_for_each(|cart| {
+            client
+                .add(&cart.to_string(), "0123456789abcdef", 1)?
+                .json()
+                .map(drop)
+        })
     })?;
     sleep(CUT_TIME);
     let healed = sample(&cluster);
-    ensure!(healed.sum(HINTS, &[]) == 0.0, "hints would do repair's work; use one node in each data center");
+    ensure!(
+        healed.sum(HINTS, &[]) == 0.0,
+        "hints would do repair's work; use one node in each data center"
+    );
     cluster.heal()?;
 
     // Looking at copies costs only gossip traffic, but look at a few until those are mended.
@@ -72,21 +99,38 @@ pub fn run(args: &Args) -> Result<Findings> {
         if copies::differing(cluster, &differing[..differing.len().min(8)])?.is_empty() {
             differing = copies::differing(cluster, &differing)?;
         }
-        ensure!(differing.is_empty(), "{} carts still differ", differing.len());
+        ensure!(
+            differing.is_empty(),
+            "{} carts still differ",
+            differing.len()
+        );
         Ok(())
     })?;
     cluster.settle()?;
     let mended = sample(&cluster);
-    let (sent, size) =
-        (mended.since(&healed, SENT_BYTES, &[BACKGROUND]), copies::stored_bytes(&cluster, &stale)?);
-    findings.note("Mended in", format!("{:.0} s", mended.seconds - healed.seconds));
-    let what = format!("Repair's bytes, hashes included, over the stored size of the {} carts", stale.len());
+    let (sent, size) = (
+        mended.since(&healed, SENT_BYTES, &[BACKGROUND]),
+        copies::stored_bytes(&cluster, &stale)?,
+    );
+    findings.note(
+        "Mended in",
+        format!("{:.0} s", mended.seconds - healed.seconds),
+    );
+    let what = format!(
+        "Repair's bytes, hashes included, over the stored size of the {} carts",
+        stale.len()
+    );
     findings.overhead(&what, [sent, size], 3.0, &args.stage);
 
     let mut plot = Plot::default();
     plot.event(last.seconds..healed.seconds, "west is cut off");
-    let kilobytes = |traffic| watch.over_time(|at| at.since(&idle[0], SENT_BYTES, &[traffic]) / 1e3);
-    plot.panel("Sent so far by all nodes, kB", vec![("repair", kilobytes(BACKGROUND))], &[]);
+    let kilobytes =
+        |traffic| watch.over_time(|at| at.since(&idle[0], SENT_BYTES, &[traffic]) / 1e3);
+    plot.panel(
+        "Sent so far by all nodes, kB",
+        vec![("repair", kilobytes(BACKGROUND))],
+        &[],
+    );
     findings.plot = Some(plot);
     Ok(findings)
 }

@@ -32,16 +32,30 @@ pub struct Running(JoinHandle<Bench>);
 
 impl Running {
     pub fn finish(self) -> Result<Bench> {
-        self.0.join().map_err(|_| anyhow!("the load generator panicked"))
+        self.0
+            .join()
+            .map_err(|_| anyhow!("the load generator panicked"))
     }
 }
 
 impl Show {
     pub fn new(mut cluster: Cluster) -> Result<Self> {
         cluster.settle()?;
-        let recorder = Recorder::start(cluster.targets(), Workload { rate: 200, ..Workload::default() });
+        let recorder = Recorder::start(
+            cluster.targets(),
+            Workload {
+                rate: 200,
+                ..Workload::default()
+            },
+        );
         let start = Instant::now() + Duration::from_secs(WARM_UP);
-        Ok(Self { cluster, watch: Watch::default(), start, recorder, marks: Vec::new() })
+        Ok(Self {
+            cluster,
+            watch: Watch::default(),
+            start,
+            recorder,
+            marks: Vec::new(),
+        })
     }
 
     pub fn play(&self, mut bench: Bench) -> Running {
@@ -57,7 +71,8 @@ impl Show {
     }
 
     pub fn sample(&mut self) -> Sample {
-        self.watch.sample(&self.cluster, self.start.elapsed().as_secs_f64())
+        self.watch
+            .sample(&self.cluster, self.start.elapsed().as_secs_f64())
     }
 
     /// Notes an event for the plot, and takes the metrics at that moment.
@@ -78,7 +93,10 @@ impl Show {
     }
 
     /// Samples often, so that a node that leaves takes few uncounted bytes with it.
-    pub fn wait_for(&mut self, mut done: impl FnMut(&Cluster, &Sample) -> Result<()>) -> Result<Sample> {
+    pub fn wait_for(
+        &mut self,
+        mut done: impl FnMut(&Cluster, &Sample) -> Result<()>,
+    ) -> Result<Sample> {
         let began = Instant::now();
         loop {
             self.cluster.check_alive()?;
@@ -86,7 +104,9 @@ impl Show {
             match done(&self.cluster, &sample) {
                 Ok(()) => return Ok(sample),
                 Err(error) if began.elapsed() > PATIENCE => return Err(error),
-                Err(_) => thread::sleep((began.elapsed() / 50).clamp(POLL_INTERVAL, SAMPLE_INTERVAL)),
+                Err(_) => {
+                    thread::sleep((began.elapsed() / 50).clamp(POLL_INTERVAL, SAMPLE_INTERVAL))
+                }
             }
         }
     }
@@ -117,8 +137,17 @@ impl Show {
         }
         let history = history?;
         let verdict = cartwheel_checker::check(&history);
-        let measured = format!("{} in {} operations", verdict.anomalies.len(), history.operations.len());
-        findings.count("Anomalies that the history checker found", measured, "0", verdict.passed());
+        let measured = format!(
+            "{} in {} operations",
+            verdict.anomalies.len(),
+            history.operations.len()
+        );
+        findings.count(
+            "Anomalies that the history checker found",
+            measured,
+            "0",
+            verdict.passed(),
+        );
         if !verdict.passed() {
             findings.quote(&verdict);
         }

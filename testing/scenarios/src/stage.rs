@@ -95,7 +95,12 @@ impl Stage {
     }
 
     /// What `start_with` would start. It too moves this thread.
-    pub fn spec(&self, flags: &[String], default_nodes_per_dc: usize, joiners: usize) -> Result<Spec> {
+    pub fn spec(
+        &self,
+        flags: &[String],
+        default_nodes_per_dc: usize,
+        joiners: usize,
+    ) -> Result<Spec> {
         let nodes_per_dc = self.nodes_per_dc.unwrap_or(default_nodes_per_dc);
         let mut links = match self.links {
             Distance::Regional => Links::REGIONAL,
@@ -104,9 +109,10 @@ impl Stage {
         };
         links.loss = self.loss.unwrap_or(links.loss);
         let (cpus, load_cores) = match (&self.node_cores, &self.load_cores) {
-            (Some(nodes), Some(load)) => {
-                (nodes.split_whitespace().map(String::from).collect(), parse_cores(load)?)
-            }
+            (Some(nodes), Some(load)) => (
+                nodes.split_whitespace().map(String::from).collect(),
+                parse_cores(load)?,
+            ),
             _ if self.unpinned => (Vec::new(), allowed_cores()?),
             _ => share_cores(3 * nodes_per_dc + joiners)?,
         };
@@ -119,7 +125,11 @@ impl Stage {
             replicas_per_dc: self.replicas_per_dc,
             links,
             init_args: once(format!("--partitions={}", self.partitions))
-                .chain(self.cluster_reads.iter().map(|how| format!("--reads={how}")))
+                .chain(
+                    self.cluster_reads
+                        .iter()
+                        .map(|how| format!("--reads={how}")),
+                )
                 .collect(),
             node_args: [flags, &self.node_arg].concat(),
             cpus,
@@ -145,16 +155,23 @@ fn share_cores(nodes: usize) -> Result<(Vec<String>, Vec<usize>)> {
 
 fn allowed_cores() -> Result<Vec<usize>> {
     let allowed = sched_getaffinity(None)?;
-    Ok((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect())
+    Ok((0..CpuSet::MAX_CPU)
+        .filter(|&core| allowed.is_set(core))
+        .collect())
 }
 
 fn parse_cores(list: &str) -> Result<Vec<usize>> {
     let mut cores = Vec::new();
     for part in list.split(',') {
         let (first, last) = part.split_once('-').unwrap_or((part, part));
-        let core = |text: &str| text.parse::<usize>().ok().filter(|&core| core < CpuSet::MAX_CPU);
-        let (first, last) =
-            core(first).zip(core(last)).context("write cores as for taskset, such as 4-7,12")?;
+        let core = |text: &str| {
+            text.parse::<usize>()
+                .ok()
+                .filter(|&core| core < CpuSet::MAX_CPU)
+        };
+        let (first, last) = core(first)
+            .zip(core(last))
+            .context("write cores as for taskset, such as 4-7,12")?;
         cores.extend(first..=last);
     }
     Ok(cores)
@@ -162,5 +179,9 @@ fn parse_cores(list: &str) -> Result<Vec<usize>> {
 
 /// The HTTP addresses of the members that are running.
 pub fn addresses(cluster: &Cluster) -> Vec<SocketAddr> {
-    cluster.nodes().filter(|node| node.is_running()).map(|node| node.http_addr).collect()
+    cluster
+        .nodes()
+        .filter(|node| node.is_running())
+        .map(|node| node.http_addr)
+        .collect()
 }

@@ -16,7 +16,12 @@ pub fn object(name: &str) -> Key {
 }
 
 fn write(context: Option<OperationId>, change: Change) -> Write {
-    Write { w: 2, context, changes: vec![change], ..Write::default() }
+    Write {
+        w: 2,
+        context,
+        changes: vec![change],
+        ..Write::default()
+    }
 }
 
 pub fn add(item: &str, units: u64) -> Write {
@@ -39,7 +44,10 @@ pub fn remove(seen: OperationId, item: &str) -> Write {
 
 /// `read` is a [timed read](Cluster::read_time), whose context this one carries. With no lifetime it is a `PERSIST`.
 pub fn expire(read: OperationId, lifetime: Option<Duration>) -> Write {
-    write(Some(read), Change::Expire(lifetime.map(|lifetime| lifetime.as_nanos() as u64)))
+    write(
+        Some(read),
+        Change::Expire(lifetime.map(|lifetime| lifetime.as_nanos() as u64)),
+    )
 }
 
 pub fn put(seen: Option<OperationId>, value: &str) -> Write {
@@ -57,17 +65,34 @@ impl Cluster {
     pub fn save(&mut self, host: Host, key: &Key, write: Write) -> OperationId {
         let id = self.begin(host, key, write);
         let outcome = self.wait(id);
-        assert!(matches!(outcome, Outcome::Saved { .. }), "write #{id} was {outcome:?}");
+        assert!(
+            matches!(outcome, Outcome::Saved { .. }),
+            "write #{id} was {outcome:?}"
+        );
         id
     }
 
     pub fn read(&mut self, host: Host, key: &Key) -> OperationId {
-        self.read_with(host, key, Read { r: self.shape().r as u8, ..Read::default() })
+        self.read_with(
+            host,
+            key,
+            Read {
+                r: self.shape().r as u8,
+                ..Read::default()
+            },
+        )
     }
 
     /// A read that asks for the time too.
     pub fn read_time(&mut self, host: Host, key: &Key) -> OperationId {
-        let id = self.submit_timed_read(host, key, Read { r: self.shape().r as u8, ..Read::default() });
+        let id = self.submit_timed_read(
+            host,
+            key,
+            Read {
+                r: self.shape().r as u8,
+                ..Read::default()
+            },
+        );
         self.wait(id);
         id
     }
@@ -83,18 +108,27 @@ impl Cluster {
         let (words, degraded) = match self.outcome(id) {
             None => return "waiting".into(),
             Some(Outcome::Saved { degraded }) => ("saved".into(), *degraded),
-            Some(Outcome::Shown { contents, degraded, .. }) if contents.is_empty() => {
-                ("nothing".into(), *degraded)
-            }
-            Some(Outcome::Shown { contents, degraded, .. }) => {
+            Some(Outcome::Shown {
+                contents, degraded, ..
+            }) if contents.is_empty() => ("nothing".into(), *degraded),
+            Some(Outcome::Shown {
+                contents, degraded, ..
+            }) => {
                 let mut contents = contents.clone();
                 contents.sort();
-                let lines: Vec<_> = contents.iter().map(|(name, units)| format!("{units} {name}")).collect();
+                let lines: Vec<_> = contents
+                    .iter()
+                    .map(|(name, units)| format!("{units} {name}"))
+                    .collect();
                 (lines.join(", "), *degraded)
             }
             Some(other) => return format!("{other:?}").to_lowercase(),
         };
-        if degraded { words + " (degraded)" } else { words }
+        if degraded {
+            words + " (degraded)"
+        } else {
+            words
+        }
     }
 
     /// What a read through `host` says.
@@ -111,6 +145,8 @@ impl Cluster {
 
     /// The machines that have synced something of a key.
     pub fn holders(&self, key: &Key) -> Vec<Host> {
-        self.hosts().filter(|host| !self.stored(*host, key).is_empty()).collect()
+        self.hosts()
+            .filter(|host| !self.stored(*host, key).is_empty())
+            .collect()
     }
 }

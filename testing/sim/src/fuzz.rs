@@ -4,7 +4,9 @@
 //! Bytes made up from nothing rarely get past a reply's id or a row's checks, so the last two take
 //! their input as *edits* to the messages and disks of a real cluster.
 
-use cartwheel_causal::{Actor, Allocation, Change, Context, Dot, Field, Need, Outlines, Plan, Row, Signer};
+use cartwheel_causal::{
+    Actor, Allocation, Change, Context, Dot, Field, Need, Outlines, Plan, Row, Signer,
+};
 use cartwheel_checker::{Read, Request, Write};
 use cartwheel_protocol::{Message, Traffic};
 use cartwheel_ring::NodeId;
@@ -16,22 +18,42 @@ pub fn rows(input: &[u8]) {
     for row in Outlines::decode(input).unwrap_or_default().0 {
         assert_eq!(Row::decode(&row.encode()), Ok(row));
     }
-    let Some((split, rest)) = input.split_first() else { return };
+    let Some((split, rest)) = input.split_first() else {
+        return;
+    };
     let (first, second) = rest.split_at(rest.len().min((*split).into()));
-    let (Ok(a), Ok(b)) = (Row::decode(first), Row::decode(second)) else { return };
+    let (Ok(a), Ok(b)) = (Row::decode(first), Row::decode(second)) else {
+        return;
+    };
     assert_eq!(a.encode(), first);
 
     let merged = a.merge(&b);
     assert_eq!(merged, b.merge(&a));
     assert!(merged.covers(&a) && merged.covers(&b));
-    let field = a.lines().next().map_or(Field::new(), |line| line.field.into());
+    let field = a
+        .lines()
+        .next()
+        .map_or(Field::new(), |line| line.field.into());
     a.lines().for_each(|line| _ = line.value());
-    let actor = a.live_spans().next().map_or(Actor::from_random(0), |span| span.lane.actor());
-    let needs = [Need { field: field.clone(), dots: 1, value_bytes: 0 }];
-    let Some(spans) = a.next_dots(actor, &[&needs[0]]) else { return };
-    let allocation = Allocation { spans, ..Allocation::default() };
+    let actor = a
+        .live_spans()
+        .next()
+        .map_or(Actor::from_random(0), |span| span.lane.actor());
+    let needs = [Need {
+        field: field.clone(),
+        dots: 1,
+        value_bytes: 0,
+    }];
+    let Some(spans) = a.next_dots(actor, &[&needs[0]]) else {
+        return;
+    };
+    let allocation = Allocation {
+        spans,
+        ..Allocation::default()
+    };
     assert!(allocation.meets(&needs));
-    let set = Plan::of([Change::assigning_number(field, 1)]).delta(Some(&Context::of(&a)), &allocation);
+    let set =
+        Plan::of([Change::assigning_number(field, 1)]).delta(Some(&Context::of(&a)), &allocation);
     let until = b.live_dots(Dot::FIRST).next();
     for row in [
         merged,
@@ -49,7 +71,10 @@ pub fn rows(input: &[u8]) {
 /// As a context from a client, and as a row whose context must verify only as it was signed.
 pub fn context(input: &[u8]) {
     let signer = Signer::new([1; 32]);
-    assert!(signer.verify_context(b"key", input).is_err(), "a context was forged");
+    assert!(
+        signer.verify_context(b"key", input).is_err(),
+        "a context was forged"
+    );
     let context = Context::of(&Row::decode(input).unwrap_or_default());
     let signed = signer.sign_context(b"key", &context).into_bytes();
     assert_eq!(signer.verify_context(b"key", &signed), Ok(context));
@@ -59,7 +84,9 @@ pub fn context(input: &[u8]) {
 
 /// One message, which a voting node is then sent.
 pub fn message(input: &[u8]) {
-    let Ok(message) = Message::decode(input) else { return };
+    let Ok(message) = Message::decode(input) else {
+        return;
+    };
     let mut cluster = small_cluster();
     let (kind, bytes) = (message.kind(), input.to_vec());
     cluster.deliver(Packet {
@@ -81,14 +108,18 @@ pub fn conversation(input: &[u8]) {
     let (edits, mut sent) = (Edit::all(input), Vec::new());
     cluster.tamper(move |packet| {
         // Counted by kind, so that the rare kinds are as easy to hit as pings.
-        let kind = sent.iter().position(|(kind, _)| *kind == packet.kind).unwrap_or_else(|| {
-            sent.push((packet.kind, 0_u8));
-            sent.len() - 1
-        });
+        let kind = sent
+            .iter()
+            .position(|(kind, _)| *kind == packet.kind)
+            .unwrap_or_else(|| {
+                sent.push((packet.kind, 0_u8));
+                sent.len() - 1
+            });
         let number = sent[kind].1;
         sent[kind].1 = number.wrapping_add(1);
-        let hits =
-            edits.iter().filter(|edit| usize::from(edit.group % 32) == kind && edit.number % 4 == number % 4);
+        let hits = edits
+            .iter()
+            .filter(|edit| usize::from(edit.group % 32) == kind && edit.number % 4 == number % 4);
         hits.for_each(|edit| edit.apply(&mut packet.bytes));
     });
     tell_story(&mut cluster);
@@ -101,8 +132,14 @@ pub fn disk(input: &[u8]) {
     let mut snapshot = cluster.snapshot(0);
     snapshot.is_salvaged = input.len() % 2 == 1;
     for edit in Edit::all(input) {
-        let chosen = snapshot.entries.keys().nth(usize::from(edit.number) % snapshot.entries.len().max(1));
-        let Some((key, value)) = chosen.cloned().and_then(|key| snapshot.entries.remove_entry(&key)) else {
+        let chosen = snapshot
+            .entries
+            .keys()
+            .nth(usize::from(edit.number) % snapshot.entries.len().max(1));
+        let Some((key, value)) = chosen
+            .cloned()
+            .and_then(|key| snapshot.entries.remove_entry(&key))
+        else {
             break;
         };
         let (mut key, mut value) = (key.to_vec(), value.to_vec());
@@ -134,14 +171,34 @@ fn small_cluster() -> Cluster {
 fn shop(cluster: &mut Cluster, host: usize) {
     let (cart, object) = (cart("c"), object("o"));
     for _ in 0..2 {
-        cluster.begin(host, &cart, Write { idempotency_key: Some(host as u64), ..add("mug", 3) });
+        cluster.begin(
+            host,
+            &cart,
+            Write {
+                idempotency_key: Some(host as u64),
+                ..add("mug", 3)
+            },
+        );
         cluster.begin(host, &object, put(None, "v"));
         cluster.run_for(millis(100));
     }
-    let reads = [&cart, &object]
-        .map(|key| cluster.submit(host, key, Request::Read(Read { r: 3, ..Read::default() })));
+    let reads = [&cart, &object].map(|key| {
+        cluster.submit(
+            host,
+            key,
+            Request::Read(Read {
+                r: 3,
+                ..Read::default()
+            }),
+        )
+    });
     cluster.run_for(millis(400));
-    let shown = |id: &u64| matches!(cluster.outcome(*id), Some(cartwheel_checker::Outcome::Shown { .. }));
+    let shown = |id: &u64| {
+        matches!(
+            cluster.outcome(*id),
+            Some(cartwheel_checker::Outcome::Shown { .. })
+        )
+    };
     if reads.iter().all(shown) {
         cluster.begin(host, &cart, set(reads[0], "mug", 1));
         cluster.begin(host, &object, put(Some(reads[1]), "w"));
@@ -175,16 +232,29 @@ impl Edit {
         let mut edits = Vec::new();
         while let [group, number, at, shape, ref rest @ ..] = *input {
             // Mostly one byte for one, which leaves the rest where it was.
-            let (removed, length) = if shape < 128 { (1, 1) } else { (shape >> 4 & 7, shape & 15) };
+            let (removed, length) = if shape < 128 {
+                (1, 1)
+            } else {
+                (shape >> 4 & 7, shape & 15)
+            };
             let inserted;
             (inserted, input) = rest.split_at(rest.len().min(length.into()));
-            edits.push(Self { group, number, at, removed, inserted: inserted.to_vec() });
+            edits.push(Self {
+                group,
+                number,
+                at,
+                removed,
+                inserted: inserted.to_vec(),
+            });
         }
         edits
     }
 
     fn apply(&self, bytes: &mut Vec<u8>) {
         let at = usize::from(self.at) % bytes.len().max(1);
-        bytes.splice(at..bytes.len().min(at + usize::from(self.removed)), self.inserted.iter().copied());
+        bytes.splice(
+            at..bytes.len().min(at + usize::from(self.removed)),
+            self.inserted.iter().copied(),
+        );
     }
 }

@@ -88,7 +88,12 @@ impl Asked {
 
 impl Ledger {
     pub fn new(layout: Layout, w: usize, audits: bool) -> Self {
-        Self { layout, w, audits, accounts: BTreeMap::new() }
+        Self {
+            layout,
+            w,
+            audits,
+            accounts: BTreeMap::new(),
+        }
     }
 
     pub fn keys(&self) -> Vec<Key> {
@@ -96,29 +101,52 @@ impl Ledger {
     }
 
     pub fn row(&self, host: Host, key: &Key) -> Row {
-        self.accounts.get(key).and_then(|account| account.rows.get(&host)).cloned().unwrap_or_default()
+        self.accounts
+            .get(key)
+            .and_then(|account| account.rows.get(&host))
+            .cloned()
+            .unwrap_or_default()
     }
 
     pub fn read(&self, disk: &dyn Disk, key: &Key) -> StoredCopy {
         let copy = StoredCopy::read(disk, &self.layout, key);
-        assert!(copy.is_ok() || !self.audits, "a node stored what cannot be read");
+        assert!(
+            copy.is_ok() || !self.audits,
+            "a node stored what cannot be read"
+        );
         copy.unwrap_or_default()
     }
 
     /// The rows on a disk that are not as they were. Only the `touched` entries can have changed, if those are known.
-    pub fn changes(&self, host: Host, disk: &dyn Disk, touched: Option<&[Bytes]>) -> Vec<(Key, Row)> {
+    pub fn changes(
+        &self,
+        host: Host,
+        disk: &dyn Disk,
+        touched: Option<&[Bytes]>,
+    ) -> Vec<(Key, Row)> {
         let change = |(key, account): (&Key, &Account)| {
             let row = self.read(disk, key).row;
-            account.rows.get(&host).map_or(!row.is_empty(), |old| *old != row).then(|| (key.clone(), row))
+            account
+                .rows
+                .get(&host)
+                .map_or(!row.is_empty(), |old| *old != row)
+                .then(|| (key.clone(), row))
         };
         // Every entry that holds a part of a row has the hash of the row's key in its own.
-        let names =
-            |entry: &Bytes, key: &[u8]| entry.windows(key.len()).any(|part| part[0] == key[0] && part == key);
+        let names = |entry: &Bytes, key: &[u8]| {
+            entry
+                .windows(key.len())
+                .any(|part| part[0] == key[0] && part == key)
+        };
         let is_touched = |key: &Key| {
             let hash = self.layout.hash_of(key);
             touched.is_none_or(|entries| entries.iter().any(|entry| names(entry, &hash)))
         };
-        self.accounts.iter().filter(|(key, _)| is_touched(key)).filter_map(change).collect()
+        self.accounts
+            .iter()
+            .filter(|(key, _)| is_touched(key))
+            .filter_map(change)
+            .collect()
     }
 
     /// A node has changed a row on its disk. If it let rows go, `owners` is how many it had handed them to.
@@ -128,8 +156,14 @@ impl Ledger {
             return drop(account.rows.insert(host, row));
         }
         account.check_endings(key, &row);
-        let (theirs, ours) = (live_in_both(&row, &account.anywhere), live_in_both(&account.anywhere, &row));
-        assert!(theirs == ours, "a dot of {key:?} was issued twice: {theirs:?} and {ours:?}");
+        let (theirs, ours) = (
+            live_in_both(&row, &account.anywhere),
+            live_in_both(&account.anywhere, &row),
+        );
+        assert!(
+            theirs == ours,
+            "a dot of {key:?} was issued twice: {theirs:?} and {ours:?}"
+        );
         account.anywhere = account.anywhere.merge(&row);
         let ever = account.ever.entry(host).or_default();
         *ever = ever.merge(&row);
@@ -137,7 +171,11 @@ impl Ledger {
         let old = account.rows.insert(host, row.clone()).unwrap_or_default();
         if !row.covers(&old) {
             account.fewest_owners = account.fewest_owners.into_iter().chain(owners).min();
-            for write in account.confirmed.iter().filter(|write| old.covers(&write.token)) {
+            for write in account
+                .confirmed
+                .iter()
+                .filter(|write| old.covers(&write.token))
+            {
                 account.check_copies(key, write);
             }
         }
@@ -147,7 +185,10 @@ impl Ledger {
     pub fn disk_given_up(&mut self, host: Host) {
         for account in self.accounts.values_mut() {
             let row = account.ever.get(&host).cloned().unwrap_or_default();
-            let counted = account.given_up.insert(host, row.clone()).unwrap_or_default();
+            let counted = account
+                .given_up
+                .insert(host, row.clone())
+                .unwrap_or_default();
             if row != counted {
                 account.losses.push((row, counted));
             }
@@ -171,7 +212,10 @@ impl Ledger {
         {
             account.note_write(write);
         }
-        Asked { request: request.clone(), confirmed: account.confirmed.len() }
+        Asked {
+            request: request.clone(),
+            confirmed: account.confirmed.len(),
+        }
     }
 
     pub fn answered(&mut self, id: OperationId, asked: Asked, reply: &Reply) {
@@ -180,11 +224,17 @@ impl Ledger {
             (Request::Write(write), Reply::Saved(saved)) => self.confirm(id, write, saved),
             (Request::Read(read), Reply::Found(found)) => {
                 let is_hollow = found.values.is_empty() && found.next.is_some();
-                assert!(!is_hollow, "read #{id} shows no version, though it knows of a live one");
+                assert!(
+                    !is_hollow,
+                    "read #{id} shows no version, though it knows of a live one"
+                );
                 if !found.degraded {
                     self.check_fresh(id, &read, asked.confirmed, found);
                 }
-                self.accounts.get_mut(&read.key).expect("it was asked for").note_page(found);
+                self.accounts
+                    .get_mut(&read.key)
+                    .expect("it was asked for")
+                    .note_page(found);
             }
             _ => {}
         }
@@ -193,7 +243,11 @@ impl Ledger {
     /// `owner` has the row that all the owners agree on.
     pub fn check_end(&self, key: &Key, owner: Host) {
         let (account, row) = (&self.accounts[key], self.row(owner, key));
-        for write in account.confirmed.iter().filter(|write| !row.covers(&write.token)) {
+        for write in account
+            .confirmed
+            .iter()
+            .filter(|write| !row.covers(&write.token))
+        {
             assert!(
                 account.destroyed(write) >= account.copies_due(write),
                 "write #{} to {key:?} is lost",
@@ -203,17 +257,30 @@ impl Ledger {
     }
 
     fn confirm(&mut self, id: OperationId, write: Write, saved: &Saved) {
-        let Write { key, context, w, idempotency_key, .. } = write;
+        let Write {
+            key,
+            context,
+            w,
+            idempotency_key,
+            ..
+        } = write;
         let account = self.accounts.get_mut(&key).expect("it was asked for");
         let (w, token) = (w.unwrap_or(self.w), saved.token.clone());
-        let synced = account.ever.values().filter(|row| row.covers(&token)).count();
+        let synced = account
+            .ever
+            .values()
+            .filter(|row| row.covers(&token))
+            .count();
         assert!(
             token.is_empty() || synced >= w,
             "write #{id} was confirmed with w={w} when {synced} disks had it"
         );
 
         assert!(
-            saved.known.as_ref().is_none_or(|known| known.covers(&token)),
+            saved
+                .known
+                .as_ref()
+                .is_none_or(|known| known.covers(&token)),
             "write #{id} does not report itself"
         );
 
@@ -221,11 +288,26 @@ impl Ledger {
         for other in &account.confirmed {
             let is_retry = idempotency_key.is_some() && idempotency_key == other.idempotency_key;
             let is_apart = || fresh.without(&other.fresh) == fresh;
-            assert!(is_retry || is_apart(), "a dot was issued twice, to writes #{} and #{id}", other.id);
+            assert!(
+                is_retry || is_apart(),
+                "a dot was issued twice, to writes #{} and #{id}",
+                other.id
+            );
         }
-        let write = Confirmed { id, token, fresh, idempotency_key, w, degraded: saved.degraded };
+        let write = Confirmed {
+            id,
+            token,
+            fresh,
+            idempotency_key,
+            w,
+            degraded: saved.degraded,
+        };
         account.check_copies(&key, &write);
-        account.check_spared(&key, &write, &account.anywhere.ended().without(&account.contexts));
+        account.check_spared(
+            &key,
+            &write,
+            &account.anywhere.ended().without(&account.contexts),
+        );
         account.confirmed.push(write);
     }
 
@@ -239,27 +321,45 @@ impl Ledger {
             Space::Object => {
                 // A page leaves out the duplicates among twins. Its replicas may not have the alias that an earlier
                 // page had, and then only the cursor knows of it.
-                let shown = read.page.shown_twins.iter().filter(|dot| account.twins_of_shown.contains(dot));
-                let shown =
-                    shown.map(|dot| Span { lane: dot.lane, start: dot.counter, end: dot.counter + 1 });
+                let shown = read
+                    .page
+                    .shown_twins
+                    .iter()
+                    .filter(|dot| account.twins_of_shown.contains(dot));
+                let shown = shown.map(|dot| Span {
+                    lane: dot.lane,
+                    start: dot.counter,
+                    end: dot.counter + 1,
+                });
                 let left_out = Row::killing(row.aliased_spans().chain(shown)).without(&row);
                 let token = if is_whole {
                     token.clone()
                 } else {
                     token.page(read.page.from, found.next.as_ref().map(|next| next.from))
                 };
-                row.merge(&token.without(&token.without(&left_out))).covers(&token)
+                row.merge(&token.without(&token.without(&left_out)))
+                    .covers(&token)
             }
         };
-        assert!(shows(&read.after), "read #{id} is not degraded, yet lacks a write whose token it sent");
+        assert!(
+            shows(&read.after),
+            "read #{id} is not degraded, yet lacks a write whose token it sent"
+        );
 
-        let must_meet =
-            |write: &&Confirmed| !write.degraded && write.w + read.r.unwrap_or(0) > self.layout.replicas();
-        for write in
-            account.confirmed[..confirmed].iter().filter(must_meet).filter(|write| !shows(&write.token))
+        let must_meet = |write: &&Confirmed| {
+            !write.degraded && write.w + read.r.unwrap_or(0) > self.layout.replicas()
+        };
+        for write in account.confirmed[..confirmed]
+            .iter()
+            .filter(must_meet)
+            .filter(|write| !shows(&write.token))
         {
             // Catching up looks only as far as it must to find a write saved at the cluster's W.
-            let copies = if write.w < self.w { 1 } else { account.copies_due(write) };
+            let copies = if write.w < self.w {
+                1
+            } else {
+                account.copies_due(write)
+            };
             assert!(
                 account.destroyed(write) >= copies,
                 "read #{id} is not degraded, yet lacks write #{}",
@@ -274,8 +374,13 @@ impl Account {
         if found.next.is_none() {
             return;
         }
-        let is_shown = |span: &Span| found.decoded.live_dots(span.first()).next() == Some(span.first());
-        let twins = found.decoded.aliases().filter(|alias| alias.iter().any(is_shown)).flatten();
+        let is_shown =
+            |span: &Span| found.decoded.live_dots(span.first()).next() == Some(span.first());
+        let twins = found
+            .decoded
+            .aliases()
+            .filter(|alias| alias.iter().any(is_shown))
+            .flatten();
         self.twins_of_shown.extend(twins.map(|span| span.first()));
     }
 
@@ -289,9 +394,9 @@ impl Account {
         {
             self.retried_keys.insert(key.clone());
             match &write.edit {
-                Edit::Cart(changes) => {
-                    self.retried_fields.extend(Plan::of(changes.clone()).needs().map(|need| need.field))
-                }
+                Edit::Cart(changes) => self
+                    .retried_fields
+                    .extend(Plan::of(changes.clone()).needs().map(|need| need.field)),
                 Edit::Put(_) => _ = self.retried_fields.insert(Field::new()),
                 Edit::Delete => {}
             }
@@ -301,26 +406,36 @@ impl Account {
     /// A dot that no write ever used may be declared dead, and a twin ends when its alias does.
     fn check_endings(&mut self, key: &Key, row: &Row) {
         // A dot may have been ended on one disk before it was live on any.
-        if self.may_expire || (self.anywhere.covers(row) && self.ever_live.covers(&row.without(&row.ended())))
+        if self.may_expire
+            || (self.anywhere.covers(row) && self.ever_live.covers(&row.without(&row.ended())))
         {
             return;
         }
         self.ever_live = self.ever_live.merge(&row.without(&row.ended()));
         let unexplained = self.anywhere.merge(row).ended().without(&self.contexts);
-        let killed = self.ever_live.without(&self.ever_live.without(&unexplained));
+        let killed = self
+            .ever_live
+            .without(&self.ever_live.without(&unexplained));
         assert!(
-            killed.lines().all(|line| self.retried_fields.contains(line.field)),
+            killed
+                .lines()
+                .all(|line| self.retried_fields.contains(line.field)),
             "dots of {key:?} have ended that no context held: {killed:?}"
         );
         if !killed.is_empty() {
-            self.confirmed.iter().for_each(|write| self.check_spared(key, write, &killed));
+            self.confirmed
+                .iter()
+                .for_each(|write| self.check_spared(key, write, &killed));
         }
     }
 
     /// A write that was sent once has no twin, whatever else was retried in its field. `unexplained` are dots that
     /// have ended though no context held them.
     fn check_spared(&self, key: &Key, write: &Confirmed, unexplained: &Row) {
-        let may_have_twin = write.idempotency_key.as_ref().is_some_and(|key| self.retried_keys.contains(key));
+        let may_have_twin = write
+            .idempotency_key
+            .as_ref()
+            .is_some_and(|key| self.retried_keys.contains(key));
         assert!(
             self.may_expire || may_have_twin || write.fresh.without(unexplained) == write.fresh,
             "dots of {key:?} have ended that no context held, and write #{} has no twin",
@@ -329,7 +444,8 @@ impl Account {
     }
 
     fn copies_due(&self, write: &Confirmed) -> usize {
-        self.fewest_owners.map_or(write.w, |owners| owners.min(write.w))
+        self.fewest_owners
+            .map_or(write.w, |owners| owners.min(write.w))
     }
 
     /// How many copies of a write faults have destroyed.
@@ -341,7 +457,11 @@ impl Account {
     }
 
     fn check_copies(&self, key: &Key, write: &Confirmed) {
-        let copies = self.rows.values().filter(|row| row.covers(&write.token)).count();
+        let copies = self
+            .rows
+            .values()
+            .filter(|row| row.covers(&write.token))
+            .count();
         assert!(
             write.token.is_empty()
                 || copies >= write.w
@@ -366,7 +486,11 @@ mod tests {
     use super::*;
     use crate::cart;
 
-    const MUG: Span = Span { lane: Lane(1), start: 0, end: 1 };
+    const MUG: Span = Span {
+        lane: Lane(1),
+        start: 0,
+        end: 1,
+    };
 
     fn store(account: &mut Account, row: &Row) {
         account.check_endings(&cart("k"), row);

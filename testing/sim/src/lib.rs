@@ -27,8 +27,8 @@ use std::time::Duration;
 
 pub use by_hand::{add, cart, expire, lower, object, put, remove, set};
 pub use cluster::{
-    Bottleneck, Cluster, Cpu, DiskSpeed, Host, Packet, Revert, Shape, SlowLink, Snapshot, Uplink, Weather,
-    WireCounts,
+    Bottleneck, Cluster, Cpu, DiskSpeed, Host, Packet, Revert, Shape, SlowLink, Snapshot, Uplink,
+    Weather, WireCounts,
 };
 pub use tally::Tally;
 
@@ -52,5 +52,9 @@ fn any_number(rng: &mut fastrand::Rng, least: u64, most: u64) -> u64 {
 
 /// As [`any_number`].
 fn any_duration(rng: &mut fastrand::Rng, least: Duration, most: Duration) -> Duration {
-    Duration::from_micros(any_number(rng, least.as_micros() as u64, most.as_micros() as u64))
+    Duration::from_micros(any_number(
+        rng,
+        least.as_micros() as u64,
+        most.as_micros() as u64,
+    ))
 }

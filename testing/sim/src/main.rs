@@ -13,7 +13,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const SEEDS_PER_LARGE_SEED: u64 = 1000;
 
 #[derive(Parser)]
-#[command(name = "scripts/simulate", about = "Runs Cartwheel's nodes in simulated clusters")]
+#[command(
+    name = "scripts/simulate",
+    about = "Runs Cartwheel's nodes in simulated clusters"
+)]
 enum Command {
     /// Try many seeds, and report what they reached
     Search {
@@ -71,26 +74,39 @@ enum Command {
 
 fn main() -> ExitCode {
     match Command::parse() {
-        Command::Search { seeds, from, large, threads, minutes, failures } => {
-            let deadline = minutes.map(|minutes| Instant::now() + Duration::from_secs(60 * minutes));
+        Command::Search {
+            seeds,
+            from,
+            large,
+            threads,
+            minutes,
+            failures,
+        } => {
+            let deadline =
+                minutes.map(|minutes| Instant::now() + Duration::from_secs(60 * minutes));
             // Each failure is printed below, with its seed.
             std::panic::set_hook(Box::new(|_| ()));
             let stop = |report: &search::Report| {
                 if report.seeds.is_multiple_of(10_000) {
-                    let failed: Vec<u64> = report.failures.iter().map(|failure| failure.seed).collect();
+                    let failed: Vec<u64> =
+                        report.failures.iter().map(|failure| failure.seed).collect();
                     eprintln!("{} seeds run; failed: {failed:?}", report.seeds);
                 }
                 report.failures.len() >= failures
                     || deadline.is_some_and(|deadline| Instant::now() > deadline)
             };
             let first_large = search::FIRST_LARGE_SEED + from / SEEDS_PER_LARGE_SEED;
-            let large_seeds = first_large..first_large + large.unwrap_or(seeds / SEEDS_PER_LARGE_SEED);
+            let large_seeds =
+                first_large..first_large + large.unwrap_or(seeds / SEEDS_PER_LARGE_SEED);
             let mut has_failed = false;
             for (clusters, seeds) in [("Large", large_seeds), ("Small", from..from + seeds)] {
                 if !seeds.is_empty() {
                     let report = search::search(seeds, threads, stop);
                     println!("{clusters} clusters: {report}");
-                    report.failures.iter().for_each(|failure| println!("{failure}"));
+                    report
+                        .failures
+                        .iter()
+                        .for_each(|failure| println!("{failure}"));
                     has_failed |= !report.failures.is_empty();
                 }
             }
@@ -102,14 +118,29 @@ fn main() -> ExitCode {
             search::run(seed, true);
             println!("seed {seed} passed");
         }
-        Command::Fingerprint { seeds, from, threads } => {
+        Command::Fingerprint {
+            seeds,
+            from,
+            threads,
+        } => {
             std::panic::set_hook(Box::new(|_| ()));
             let report = search::search(from..from + seeds, threads, |_| false);
             let failed: Vec<u64> = report.failures.iter().map(|failure| failure.seed).collect();
-            println!("{:016x} for seeds {from}..{}; failed: {failed:?}", report.fingerprint, from + seeds);
+            println!(
+                "{:016x} for seeds {from}..{}; failed: {failed:?}",
+                report.fingerprint,
+                from + seeds
+            );
         }
-        Command::Explore { departures, only, threads } => {
-            for story in explore::STORIES.iter().filter(|story| story.name.contains(&only)) {
+        Command::Explore {
+            departures,
+            only,
+            threads,
+        } => {
+            for story in explore::STORIES
+                .iter()
+                .filter(|story| story.name.contains(&only))
+            {
                 match story.explore(departures, threads) {
                     Ok(runs) => println!("{}: all {runs} runs passed", story.name),
                     Err(failure) => {
@@ -128,11 +159,15 @@ fn main() -> ExitCode {
         }
         Command::Scale { nodes } => {
             println!("{}", measure::Gossip::HEADING);
-            nodes.into_iter().for_each(|nodes| println!("{}", measure::gossip(nodes)));
+            nodes
+                .into_iter()
+                .for_each(|nodes| println!("{}", measure::gossip(nodes)));
         }
         Command::Growth => {
             println!("{}", measure::Growth::HEADING);
-            measure::YEARS.iter().for_each(|year| println!("{}", measure::growth(year)));
+            measure::YEARS
+                .iter()
+                .for_each(|year| println!("{}", measure::growth(year)));
         }
     }
     ExitCode::SUCCESS

@@ -6,7 +6,13 @@ use cartwheel_sim::explore::STORIES;
 #[test]
 fn allocations_and_handoffs_survive_any_two_mishaps() {
     for story in STORIES {
-        let runs = story.explore(2, cores()).unwrap_or_else(|failure| panic!("{failure}"));
-        assert!(runs > 2000, "the story has been cut short: {}, in {runs} runs", story.name);
+        let runs = story
+            .explore(2, cores())
+            .unwrap_or_else(|failure| panic!("{failure}"));
+        assert!(
+            runs > 2000,
+            "the story has been cut short: {}, in {runs} runs",
+            story.name
+        );
     }
 }

@@ -9,7 +9,10 @@ fn try_inputs(count: u64, longest: usize, target: fn(&[u8])) {
         let mut rng = Rng::with_seed(seed);
         let (length, most) = (rng.usize(..=longest), u8::MAX >> rng.u8(..7));
         let input: Vec<u8> = (0..length).map(|_| rng.u8(..=most)).collect();
-        assert!(std::panic::catch_unwind(|| target(&input)).is_ok(), "seed {seed} gave {input:?}");
+        assert!(
+            std::panic::catch_unwind(|| target(&input)).is_ok(),
+            "seed {seed} gave {input:?}"
+        );
     }
 }
 

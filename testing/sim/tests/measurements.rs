@@ -7,8 +7,16 @@ use cartwheel_sim::seconds;
 #[test]
 fn news_reaches_sixty_nodes_quickly_and_cheaply_and_nobody_is_taken_for_dead() {
     let found = gossip(60);
-    assert!([found.join, found.leave, found.removal].iter().all(|took| *took < seconds(2)), "{found}");
-    assert!(found.bytes_per_second < 1000 && found.false_deaths == 0, "{found}");
+    assert!(
+        [found.join, found.leave, found.removal]
+            .iter()
+            .all(|took| *took < seconds(2)),
+        "{found}"
+    );
+    assert!(
+        found.bytes_per_second < 1000 && found.false_deaths == 0,
+        "{found}"
+    );
 }
 
 #[test]

@@ -1,10 +1,14 @@
 //! Random search, as CI runs it.
 
-use cartwheel_sim::search::{FIRST_EXPIRY_SEED, FIRST_FULL_CART_SEED, FIRST_LARGE_SEED, run, search};
+use cartwheel_sim::search::{
+    FIRST_EXPIRY_SEED, FIRST_FULL_CART_SEED, FIRST_LARGE_SEED, run, search,
+};
 
 #[test]
 fn two_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
-    let report = search(0..2000, cartwheel_sim::cores(), |report| report.failures.len() >= 3);
+    let report = search(0..2000, cartwheel_sim::cores(), |report| {
+        report.failures.len() >= 3
+    });
     let failures: Vec<String> = report.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 
@@ -40,41 +44,75 @@ fn two_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
         "settled with slowness unhealed",
         "write saved after over 2 s, for want of healthy nodes",
     ] {
-        assert!(report.runs_reaching(rare) >= 10, "the search no longer reaches {rare}\n{report}");
+        assert!(
+            report.runs_reaching(rare) >= 10,
+            "the search no longer reaches {rare}\n{report}"
+        );
     }
 }
 
 #[test]
 fn clusters_of_over_a_hundred_nodes_keep_the_promises() {
-    let report = search(FIRST_LARGE_SEED..FIRST_LARGE_SEED + 8, cartwheel_sim::cores(), |_| false);
+    let report = search(
+        FIRST_LARGE_SEED..FIRST_LARGE_SEED + 8,
+        cartwheel_sim::cores(),
+        |_| false,
+    );
     let failures: Vec<String> = report.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 #[test]
 fn clusters_whose_carts_are_often_full_keep_the_promises() {
-    let report = search(FIRST_FULL_CART_SEED..FIRST_FULL_CART_SEED + 400, cartwheel_sim::cores(), |_| false);
+    let report = search(
+        FIRST_FULL_CART_SEED..FIRST_FULL_CART_SEED + 400,
+        cartwheel_sim::cores(),
+        |_| false,
+    );
     let failures: Vec<String> = report.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     for path in ["full_cart_refusals", "size_checks_undecided"] {
-        assert!(report.runs_reaching(path) >= 50, "the search no longer reaches {path}\n{report}");
+        assert!(
+            report.runs_reaching(path) >= 50,
+            "the search no longer reaches {path}\n{report}"
+        );
     }
 }
 
 #[test]
 fn carts_with_deadlines_keep_the_promises_while_one_clock_is_wrong() {
-    let report = search(FIRST_EXPIRY_SEED..FIRST_EXPIRY_SEED + 400, cartwheel_sim::cores(), |_| false);
+    let report = search(
+        FIRST_EXPIRY_SEED..FIRST_EXPIRY_SEED + 400,
+        cartwheel_sim::cores(),
+        |_| false,
+    );
     let failures: Vec<String> = report.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    for path in ["expiries", "partial_expiries", "carts_swept", "wall clock ahead", "wall clock behind"] {
-        assert!(report.runs_reaching(path) >= 50, "the search no longer reaches {path}\n{report}");
+    for path in [
+        "expiries",
+        "partial_expiries",
+        "carts_swept",
+        "wall clock ahead",
+        "wall clock behind",
+    ] {
+        assert!(
+            report.runs_reaching(path) >= 50,
+            "the search no longer reaches {path}\n{report}"
+        );
     }
 }
 
 #[test]
 fn a_seed_always_gives_the_same_run() {
-    let fingerprints = || (0..20).map(|seed| run(seed, false).fingerprint).collect::<Vec<_>>();
-    let (first, second) = (fingerprints(), std::thread::spawn(fingerprints).join().unwrap());
+    let fingerprints = || {
+        (0..20)
+            .map(|seed| run(seed, false).fingerprint)
+            .collect::<Vec<_>>()
+    };
+    let (first, second) = (
+        fingerprints(),
+        std::thread::spawn(fingerprints).join().unwrap(),
+    );
     assert_eq!(first, second);
     assert_ne!(first[0], first[1]);
 }

@@ -54,9 +54,18 @@ struct Faults {
 
 impl World {
     fn saved_on(holders: [usize; 2]) -> Self {
-        let mut nodes = [Node { caught_up_with: ALL_OWNERS, ..Node::default() }; 4];
-        holders.into_iter().for_each(|node| nodes[node].has_dot = true);
-        Self { nodes, handed_to: 0, disk_changes: 0 }
+        let mut nodes = [Node {
+            caught_up_with: ALL_OWNERS,
+            ..Node::default()
+        }; 4];
+        holders
+            .into_iter()
+            .for_each(|node| nodes[node].has_dot = true);
+        Self {
+            nodes,
+            handed_to: 0,
+            disk_changes: 0,
+        }
     }
 
     fn all_have_vouched(&self) -> bool {
@@ -81,7 +90,9 @@ impl World {
         };
         for (n, name) in NAMES.into_iter().enumerate() {
             if n != FALLBACK || !self.nodes[n].has_dot {
-                step(format!("{name} vouches"), &|world| world.nodes[n].has_vouched = true);
+                step(format!("{name} vouches"), &|world| {
+                    world.nodes[n].has_vouched = true
+                });
             }
             if self.disk_changes < faults.disk_changes {
                 step(format!("{name} restarts on another disk"), &|world| {
@@ -98,7 +109,9 @@ impl World {
                 });
             }
             for source in (0..OWNERS).filter(|source| *source != n) {
-                step(format!("{name} syncs with {}", NAMES[source]), &|world| world.sync(n, source, guard));
+                step(format!("{name} syncs with {}", NAMES[source]), &|world| {
+                    world.sync(n, source, guard)
+                });
             }
         }
         steps
@@ -116,7 +129,8 @@ impl World {
 
     fn change_disk(&mut self, n: usize, guard: Guard, faults: &Faults) {
         let node = &mut self.nodes[n];
-        (node.has_dot, node.spare_has_dot) = (node.spare_has_dot, node.has_dot && faults.disks_return);
+        (node.has_dot, node.spare_has_dot) =
+            (node.spare_has_dot, node.has_dot && faults.disks_return);
         node.caught_up_with = 0;
         node.cleared_with *= u8::from(guard < Guard::InThisRun);
         self.handed_to *= u8::from(n != FALLBACK);
@@ -126,15 +140,30 @@ impl World {
 
 /// The shortest story in which a saved write is killed, if there is one.
 fn loss(guard: Guard, disk_changes: u8, disks_return: bool) -> Option<String> {
-    let starts =
-        [[0, 1], [0, FALLBACK]].map(|on| (format!("saved on a and {}", NAMES[on[1]]), World::saved_on(on)));
+    let starts = [[0, 1], [0, FALLBACK]].map(|on| {
+        (
+            format!("saved on a and {}", NAMES[on[1]]),
+            World::saved_on(on),
+        )
+    });
     let (mut queue, mut met) = (VecDeque::from(starts), HashSet::new());
     while let Some((story, world)) = queue.pop_front() {
         if let Some(owner) = world.killer(guard) {
-            println!("{guard:?}, {disk_changes} disk changes: {story}; {} stamps", NAMES[owner]);
+            println!(
+                "{guard:?}, {disk_changes} disk changes: {story}; {} stamps",
+                NAMES[owner]
+            );
             return Some(story);
         }
-        let steps = world.steps(guard, &Faults { disk_changes, disks_return }).into_iter();
+        let steps = world
+            .steps(
+                guard,
+                &Faults {
+                    disk_changes,
+                    disks_return,
+                },
+            )
+            .into_iter();
         queue.extend(
             steps
                 .filter(|(_, next)| met.insert(*next))

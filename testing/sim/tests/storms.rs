@@ -24,7 +24,11 @@ fn a_whole_cluster_restarts_under_load_within_thirty_seconds() {
 
 /// With the load that each node had in the storms on real machines.
 fn under_real_load(scenario: Scenario) -> Storm {
-    Storm { scale: 100.0, after: 20, ..Storm::new(scenario, 60) }
+    Storm {
+        scale: 100.0,
+        after: 20,
+        ..Storm::new(scenario, 60)
+    }
 }
 
 #[test]
@@ -40,15 +44,31 @@ fn slow_disks_everywhere_start_no_storm() {
 /// The burst at a rejoin grows with the number of pairs of nodes, and hardly shows with 150 nodes or fewer.
 #[test]
 fn a_data_centers_rejoin_starts_no_storm() {
-    assert_passes(&Storm { scale: 30.0, ..Storm::new(Scenario::DatacenterCut, 210) });
+    assert_passes(&Storm {
+        scale: 30.0,
+        ..Storm::new(Scenario::DatacenterCut, 210)
+    });
 }
 
 /// No protocol could serve this load through these links, so this shows that the verdict can fail.
 #[test]
 fn links_that_are_too_thin_for_the_load_break_the_limits_but_cause_no_wrong_answer() {
-    let storm = Storm { link_scale: Some(1.0), after: 0, ..Storm::new(Scenario::PowerCut, 30) };
+    let storm = Storm {
+        link_scale: Some(1.0),
+        after: 0,
+        ..Storm::new(Scenario::PowerCut, 30)
+    };
     let limits = storm.run(|line| println!("{line}")).limits();
-    let is_kept = |name| limits.iter().find(|limit| limit.name == name).expect("it is a limit").is_kept;
-    assert!(!is_kept("calm before the fault") && !is_kept("read p99 under 100 ms"), "{limits:?}");
+    let is_kept = |name| {
+        limits
+            .iter()
+            .find(|limit| limit.name == name)
+            .expect("it is a limit")
+            .is_kept
+    };
+    assert!(
+        !is_kept("calm before the fault") && !is_kept("read p99 under 100 ms"),
+        "{limits:?}"
+    );
     assert!(is_kept("right answers"), "{limits:?}");
 }

@@ -61,19 +61,33 @@ pub struct Retune {
 
 impl Retune {
     pub(crate) fn check(&self) -> Result<(), &'static str> {
-        let rates =
-            [self.floor_bytes_per_second, self.ceiling_bytes_per_second, self.link_cap_bytes_per_second];
-        if rates.iter().flatten().any(|rate| !(1024..=1_000_000_000_000).contains(rate)) {
-            return Err("a rate must be from 1 KiB to 1 TB a second, so that background work always ends");
+        let rates = [
+            self.floor_bytes_per_second,
+            self.ceiling_bytes_per_second,
+            self.link_cap_bytes_per_second,
+        ];
+        if rates
+            .iter()
+            .flatten()
+            .any(|rate| !(1024..=1_000_000_000_000).contains(rate))
+        {
+            return Err(
+                "a rate must be from 1 KiB to 1 TB a second, so that background work always ends",
+            );
         }
-        if self.tolerance_ms.is_some_and(|ms| !(1..=60_000).contains(&ms)) {
+        if self
+            .tolerance_ms
+            .is_some_and(|ms| !(1..=60_000).contains(&ms))
+        {
             return Err("the tolerance must be from 1 to 60,000 ms");
         }
         Ok(())
     }
 
     pub(crate) fn applied_to(&self, old: cartwheel_protocol::Pacing) -> cartwheel_protocol::Pacing {
-        let ceiling = self.ceiling_bytes_per_second.unwrap_or(old.ceiling_bytes_per_second);
+        let ceiling = self
+            .ceiling_bytes_per_second
+            .unwrap_or(old.ceiling_bytes_per_second);
         cartwheel_protocol::Pacing {
             enabled: self.enabled.unwrap_or(old.enabled),
             floor_bytes_per_second: self
@@ -84,7 +98,9 @@ impl Retune {
             link_cap_bytes_per_second: self
                 .link_cap_bytes_per_second
                 .unwrap_or(old.link_cap_bytes_per_second),
-            tolerance: self.tolerance_ms.map_or(old.tolerance, Duration::from_millis),
+            tolerance: self
+                .tolerance_ms
+                .map_or(old.tolerance, Duration::from_millis),
         }
     }
 }

@@ -64,7 +64,10 @@ impl Datacenter {
     pub fn machines(&self) -> Vec<Vec<&Node>> {
         let mut machines: Vec<Vec<&Node>> = Vec::new();
         for node in &self.nodes {
-            match machines.iter_mut().find(|nodes| nodes[0].machine == node.machine) {
+            match machines
+                .iter_mut()
+                .find(|nodes| nodes[0].machine == node.machine)
+            {
                 Some(nodes) => nodes.push(node),
                 None => machines.push(vec![node]),
             }

@@ -53,7 +53,13 @@ impl Proof {
 
     /// Tells apart tokens that are known to work. It is too short to prove anything.
     pub fn fingerprint(self) -> u64 {
-        u64::from_le_bytes(*self.0.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+        u64::from_le_bytes(
+            *self
+                .0
+                .as_bytes()
+                .first_chunk()
+                .expect("a hash has 32 bytes"),
+        )
     }
 }
 
@@ -78,19 +84,32 @@ impl ApiTokens {
     pub fn read(path: &Path) -> Self {
         let file = match SecretFile::read(path) {
             Ok(file) => file,
-            Err(error) => return Self { fault: Some(format!("{error:#}")), ..Self::default() },
+            Err(error) => {
+                return Self {
+                    fault: Some(format!("{error:#}")),
+                    ..Self::default()
+                };
+            }
         };
         let tokens = Self::parse(&String::from_utf8_lossy(&file.bytes));
         let describe = |fault| format!("the tokens file {} is wrong: {fault}", path.display());
-        let exposure = file.ensure_private(path).err().map(|error| error.to_string());
-        Self { is_exposed: exposure.is_some(), fault: exposure.or(tokens.fault.map(describe)), ..tokens }
+        let exposure = file
+            .ensure_private(path)
+            .err()
+            .map(|error| error.to_string());
+        Self {
+            is_exposed: exposure.is_some(),
+            fault: exposure.or(tokens.fault.map(describe)),
+            ..tokens
+        }
     }
 
     /// The tokens in force once this file has taken the place of `previous`. Others may have read or written
     /// an exposed file, so it can take tokens away but cannot add any.
     pub fn after(mut self, previous: &Self) -> Self {
         if self.is_exposed {
-            self.grants.retain(|grant| previous.role_of(grant.proof) >= Some(grant.role));
+            self.grants
+                .retain(|grant| previous.role_of(grant.proof) >= Some(grant.role));
         }
         self
     }
@@ -100,7 +119,10 @@ impl ApiTokens {
     }
 
     pub fn role_of(&self, proof: Proof) -> Option<Role> {
-        self.grants.iter().find(|grant| grant.proof == proof).map(|grant| grant.role)
+        self.grants
+            .iter()
+            .find(|grant| grant.proof == proof)
+            .map(|grant| grant.role)
     }
 
     fn parse(text: &str) -> Self {
@@ -112,7 +134,9 @@ impl ApiTokens {
             }
         }
         if tokens.grants.is_empty() {
-            tokens.fault.get_or_insert("it has no tokens; add one with `cartwheel token`".into());
+            tokens
+                .fault
+                .get_or_insert("it has no tokens; add one with `cartwheel token`".into());
         }
         tokens
     }
@@ -121,28 +145,58 @@ impl ApiTokens {
 impl Grant {
     /// None for a blank line or a comment.
     fn parse(line: &str, number: usize) -> anyhow::Result<Option<Self>> {
-        let words: Vec<_> = line.split_whitespace().take_while(|word| !word.starts_with('#')).collect();
+        let words: Vec<_> = line
+            .split_whitespace()
+            .take_while(|word| !word.starts_with('#'))
+            .collect();
         let (role, secret) = match words[..] {
             [] => return Ok(None),
             [role, secret] => (Role::from_str(role, false), secret),
             _ => bail!("line {number} must have a role, then a secret"),
         };
-        let Ok(role) = role else { bail!("line {number} must start with read, write, admin or metrics") };
+        let Ok(role) = role else {
+            bail!("line {number} must start with read, write, admin or metrics")
+        };
         let is_long = secret.len() >= MIN_SECRET_BYTES;
-        ensure!(is_long, "the secret on line {number} must have at least {MIN_SECRET_BYTES} characters");
-        Ok(Some(Self { proof: Proof::of(secret.as_bytes()), role }))
+        ensure!(
+            is_long,
+            "the secret on line {number} must have at least {MIN_SECRET_BYTES} characters"
+        );
+        Ok(Some(Self {
+            proof: Proof::of(secret.as_bytes()),
+            role,
+        }))
     }
 }
 
 /// Adds a new token to a tokens file, which it creates if need be, and returns the secret.
 pub fn add_token(path: &Path, role: Role, note: &str) -> anyhow::Result<String> {
-    let old = if path.exists() { read_private(path)? } else { Vec::new() };
+    let old = if path.exists() {
+        read_private(path)?
+    } else {
+        Vec::new()
+    };
     let secret = format!("{:032x}", rand::random::<u128>());
-    let separator = if old.last().is_some_and(|byte| *byte != b'\n') { "\n" } else { "" };
-    let note = if note.is_empty() { String::new() } else { format!("  # {}", note.escape_debug()) };
+    let separator = if old.last().is_some_and(|byte| *byte != b'\n') {
+        "\n"
+    } else {
+        ""
+    };
+    let note = if note.is_empty() {
+        String::new()
+    } else {
+        format!("  # {}", note.escape_debug())
+    };
     let line = format!("{separator}{} {secret}{note}\n", role.name());
-    let file = OpenOptions::new().append(true).create(true).mode(0o600).open(path);
-    let written = file.and_then(|mut file| file.write_all(line.as_bytes()).and_then(|()| file.sync_all()));
+    let file = OpenOptions::new()
+        .append(true)
+        .create(true)
+        .mode(0o600)
+        .open(path);
+    let written = file.and_then(|mut file| {
+        file.write_all(line.as_bytes())
+            .and_then(|()| file.sync_all())
+    });
     written.with_context(|| format!("cannot write {}", path.display()))?;
     Ok(secret)
 }
@@ -184,10 +238,26 @@ mod tests {
         assert_eq!(roles(), [None; 3], "there is no file");
         for (text, mode, expected) in [
             (String::new(), 0o600, [None; 3]),
-            (format!("oops\nread {kept}\nwrite {new}"), 0o600, [Some(Role::Read), None, Some(Role::Write)]),
-            (format!("read {kept}\nadmn {revoked}"), 0o600, [Some(Role::Read), None, None]),
-            (format!("read {kept}\nwrite {new}"), 0o644, [Some(Role::Read), None, None]),
-            (format!("admin {kept}\nread {kept}"), 0o606, [Some(Role::Read), None, None]),
+            (
+                format!("oops\nread {kept}\nwrite {new}"),
+                0o600,
+                [Some(Role::Read), None, Some(Role::Write)],
+            ),
+            (
+                format!("read {kept}\nadmn {revoked}"),
+                0o600,
+                [Some(Role::Read), None, None],
+            ),
+            (
+                format!("read {kept}\nwrite {new}"),
+                0o644,
+                [Some(Role::Read), None, None],
+            ),
+            (
+                format!("admin {kept}\nread {kept}"),
+                0o606,
+                [Some(Role::Read), None, None],
+            ),
         ] {
             fs::write(&path, &text).unwrap();
             fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
@@ -204,7 +274,10 @@ mod tests {
             ("read hunter2", "at least 16"),
         ] {
             let error = ApiTokens::parse(text).fault.unwrap();
-            assert!(error.contains(complaint) && !error.contains("hunter2"), "{error}");
+            assert!(
+                error.contains(complaint) && !error.contains("hunter2"),
+                "{error}"
+            );
         }
     }
 }

@@ -23,12 +23,17 @@ impl Certificate {
     pub fn load(chain_path: &Path, key_path: &Path) -> anyhow::Result<Self> {
         let (chain_name, key_name) = (chain_path.display(), key_path.display());
         let pem = fs::read(chain_path).with_context(|| format!("cannot read {chain_name}"))?;
-        let chain: Vec<_> =
-            CertificateDer::pem_slice_iter(&pem).collect::<Result<_, _>>().unwrap_or_default();
-        ensure!(!chain.is_empty(), "{chain_name} must hold a certificate chain in PEM");
+        let chain: Vec<_> = CertificateDer::pem_slice_iter(&pem)
+            .collect::<Result<_, _>>()
+            .unwrap_or_default();
+        ensure!(
+            !chain.is_empty(),
+            "{chain_name} must hold a certificate chain in PEM"
+        );
         // The parser's own complaint may quote the key.
-        let key = PrivateKeyDer::from_pem_slice(&read_private(key_path)?)
-            .map_err(|_| anyhow!("{key_name} must hold a private key in PEM, with no passphrase"))?;
+        let key = PrivateKeyDer::from_pem_slice(&read_private(key_path)?).map_err(|_| {
+            anyhow!("{key_name} must hold a private key in PEM, with no passphrase")
+        })?;
         let config = ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
@@ -36,7 +41,10 @@ impl Certificate {
             .with_context(|| {
                 format!("{key_name} must be the key of the first certificate in {chain_name}")
             })?;
-        Ok(Self { chain, acceptor: Arc::new(config).into() })
+        Ok(Self {
+            chain,
+            acceptor: Arc::new(config).into(),
+        })
     }
 }
 

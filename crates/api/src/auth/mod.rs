@@ -38,7 +38,10 @@ impl Credentials {
         let tokens = options.tokens_file.clone().map(follow_tokens);
         let paths = options.tls_cert.clone().zip(options.tls_key.clone());
         let certificate = paths.map(|(chain, key)| follow_certificate(chain, key));
-        Ok(Self { tokens: tokens.transpose()?, certificate: certificate.transpose()? })
+        Ok(Self {
+            tokens: tokens.transpose()?,
+            certificate: certificate.transpose()?,
+        })
     }
 
     /// Whether tokens are required. That is settled at the start, so no state of the file can open a node.
@@ -60,7 +63,9 @@ impl Credentials {
     }
 
     pub fn tls(&self) -> Option<TlsAcceptor> {
-        self.certificate.as_ref().map(|certificate| certificate.borrow().acceptor.clone())
+        self.certificate
+            .as_ref()
+            .map(|certificate| certificate.borrow().acceptor.clone())
     }
 }
 
@@ -90,21 +95,33 @@ fn read_settled(path: &Path) -> ApiTokens {
         sleep(SETTLING_INTERVAL);
         ApiTokens::read(path)
     };
-    (0..SETTLING_READS).map(read).max_by_key(ApiTokens::count).unwrap_or_default()
+    (0..SETTLING_READS)
+        .map(read)
+        .max_by_key(ApiTokens::count)
+        .unwrap_or_default()
 }
 
-fn follow_certificate(chain: PathBuf, key: PathBuf) -> anyhow::Result<watch::Receiver<Certificate>> {
+fn follow_certificate(
+    chain: PathBuf,
+    key: PathBuf,
+) -> anyhow::Result<watch::Receiver<Certificate>> {
     let mut has_complained = false;
-    follow("certificate", Certificate::load(&chain, &key)?, move |in_force| {
-        let loaded = Certificate::load(&chain, &key);
-        match &loaded {
-            Ok(next) if next != in_force => tracing::info!("reloaded the certificate"),
-            Err(error) if !has_complained => tracing::warn!("keeping the old certificate: {error:#}"),
-            _ => {}
-        }
-        has_complained = loaded.is_err();
-        loaded.ok().filter(|next| next != in_force)
-    })
+    follow(
+        "certificate",
+        Certificate::load(&chain, &key)?,
+        move |in_force| {
+            let loaded = Certificate::load(&chain, &key);
+            match &loaded {
+                Ok(next) if next != in_force => tracing::info!("reloaded the certificate"),
+                Err(error) if !has_complained => {
+                    tracing::warn!("keeping the old certificate: {error:#}")
+                }
+                _ => {}
+            }
+            has_complained = loaded.is_err();
+            loaded.ok().filter(|next| next != in_force)
+        },
+    )
 }
 
 /// Calls `reload` with the value in force, on a thread of its own, for as long as anyone wants the value.

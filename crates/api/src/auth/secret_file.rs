@@ -17,12 +17,18 @@ impl SecretFile {
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let read = || {
             // A pipe in the file's place would block for ever, and no later change would be seen.
-            let mut file = OpenOptions::new().read(true).custom_flags(libc::O_NONBLOCK).open(path)?;
+            let mut file = OpenOptions::new()
+                .read(true)
+                .custom_flags(libc::O_NONBLOCK)
+                .open(path)?;
             let metadata = file.metadata()?;
             ensure!(metadata.is_file(), "it is no regular file");
             let mut bytes = Vec::new();
             file.read_to_end(&mut bytes)?;
-            Ok(Self { bytes, mode: metadata.permissions().mode() })
+            Ok(Self {
+                bytes,
+                mode: metadata.permissions().mode(),
+            })
         };
         read().with_context(|| format!("cannot read {}", path.display()))
     }

@@ -34,7 +34,10 @@ pub async fn read_body(
     limit: usize,
     mut body: Incoming,
 ) -> Result<(Bytes, Option<MemoryPermit>), Problem> {
-    let declared = body.size_hint().exact().map(|length| usize::try_from(length).unwrap_or(usize::MAX));
+    let declared = body
+        .size_hint()
+        .exact()
+        .map(|length| usize::try_from(length).unwrap_or(usize::MAX));
     let mut bytes = Vec::new();
     let mut permit = None;
 
@@ -46,7 +49,8 @@ pub async fn read_body(
         if most > limit {
             return Err(too_large(client, limit));
         }
-        let permit = permit.insert(MemoryPermit::reserve(client, Pool::Requests, COPIES * most).await);
+        let permit =
+            permit.insert(MemoryPermit::reserve(client, Pool::Requests, COPIES * most).await);
         bytes.reserve_exact(declared.unwrap_or_default());
         if !read_at_most(client, &mut body, most, &mut bytes).await? {
             return Err(too_large(client, limit));
@@ -65,8 +69,9 @@ async fn read_at_most(
 ) -> Result<bool, Problem> {
     let read = async {
         while let Some(frame) = body.frame().await {
-            let frame = frame
-                .map_err(|error| Wrong::Syntax(format!("the body is broken ({error}); send it again")))?;
+            let frame = frame.map_err(|error| {
+                Wrong::Syntax(format!("the body is broken ({error}); send it again"))
+            })?;
             bytes.extend_from_slice(&frame.into_data().unwrap_or_default());
             if bytes.len() > most {
                 return Ok(false);
@@ -88,6 +93,7 @@ async fn read_at_most(
 
 fn too_large(client: &Client, limit: usize) -> Problem {
     client.limits.count(Rejection::TooLarge);
-    let detail = format!("this body may have at most {limit} bytes; split it over several keys or requests");
+    let detail =
+        format!("this body may have at most {limit} bytes; split it over several keys or requests");
     Problem::new(StatusCode::PAYLOAD_TOO_LARGE, detail)
 }

@@ -109,7 +109,11 @@ impl<'a> Cart<'a> {
             }
             match line.value() {
                 Value::Number(quantity @ 1..) => cart.items.push((name, quantity.unsigned_abs())),
-                Value::Number(number) => _ = cart.values.insert(name, FieldValue::Text(number.to_string())),
+                Value::Number(number) => {
+                    _ = cart
+                        .values
+                        .insert(name, FieldValue::Text(number.to_string()))
+                }
                 Value::Bytes(bytes) => _ = cart.values.insert(name, FieldValue::of(bytes)),
             }
         }
@@ -123,11 +127,17 @@ impl<'a> Cart<'a> {
             let strings = versions.filter_map(|stored| fields::string_in(Value::Bytes(stored)));
             self.strings = strings.map(FieldValue::of).collect();
         } else if let Some(item) = fields::item_detailed_by(line.field).map(String::from_utf8_lossy)
-            && (self.items.binary_search_by(|(name, _)| name.cmp(&item)).is_ok()
+            && (self
+                .items
+                .binary_search_by(|(name, _)| name.cmp(&item))
+                .is_ok()
                 || self.values.contains_key(&item))
         {
-            let all: Vec<&RawValue> = versions.filter_map(|json| serde_json::from_slice(json).ok()).collect();
-            self.details.extend(all.last().map(|latest| (item.clone(), *latest)));
+            let all: Vec<&RawValue> = versions
+                .filter_map(|json| serde_json::from_slice(json).ok())
+                .collect();
+            self.details
+                .extend(all.last().map(|latest| (item.clone(), *latest)));
             if all.len() > 1 {
                 self.concurrent_details.insert(item, all);
             }
@@ -137,16 +147,18 @@ impl<'a> Cart<'a> {
 
 impl FieldValue {
     fn of(bytes: &[u8]) -> Self {
-        str::from_utf8(bytes)
-            .map_or_else(|_| Self::Base64(BASE64.encode(bytes)), |text| Self::Text(text.into()))
+        str::from_utf8(bytes).map_or_else(
+            |_| Self::Base64(BASE64.encode(bytes)),
+            |text| Self::Text(text.into()),
+        )
     }
 
     fn check(self) -> Result<Vec<u8>, Wrong> {
         let bytes = match self {
             Self::Text(text) => text.into_bytes(),
-            Self::Base64(base64) => {
-                BASE64.decode(base64).or(Err(Wrong::Syntax("a value is not in base64".into())))?
-            }
+            Self::Base64(base64) => BASE64
+                .decode(base64)
+                .or(Err(Wrong::Syntax("a value is not in base64".into())))?,
         };
         check::value(&bytes)?;
         Ok(bytes)
@@ -158,13 +170,19 @@ impl Concurrent {
         let mut assignments = line.assignments.clone();
         assignments.sort_unstable();
         Self {
-            values: assignments.iter().map(|assignment| FieldValue::of(assignment.value)).collect(),
+            values: assignments
+                .iter()
+                .map(|assignment| FieldValue::of(assignment.value))
+                .collect(),
             added: line.added,
         }
     }
 }
 
-fn serialize_items<S: Serializer>(items: &[(Cow<str>, u64)], serializer: S) -> Result<S::Ok, S::Error> {
+fn serialize_items<S: Serializer>(
+    items: &[(Cow<str>, u64)],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
     serializer.collect_map(items.iter().map(|(item, quantity)| (item, quantity)))
 }
 
@@ -188,7 +206,9 @@ pub async fn read_cart(
     reservation: Reservation,
 ) -> Result<Response, Problem> {
     let store = &shared.store;
-    let found = reservation.read(store, query.read(&store.checker, key.clone())?).await?;
+    let found = reservation
+        .read(store, query.read(&store.checker, key.clone())?)
+        .await?;
     Ok(Json(Cart::new(store, &key, &found)).into_response())
 }
 
@@ -211,8 +231,12 @@ pub async fn write_cart(
     let (head, body) = request.into_parts();
     let idempotency_key = extract::header(&head.headers, IDEMPOTENCY_KEY)?;
     let body = extract::body(body).await;
-    save(&shared, &reservation, decode_write(&shared.store.checker, key, &body, query.w, idempotency_key)?)
-        .await
+    save(
+        &shared,
+        &reservation,
+        decode_write(&shared.store.checker, key, &body, query.w, idempotency_key)?,
+    )
+    .await
 }
 
 pub fn decode_write(
@@ -224,18 +248,29 @@ pub fn decode_write(
 ) -> Result<Write, Wrong> {
     let CartWrite { context, changes } = serde_json::from_slice(body).map_err(|error| {
         let example = r#"{"changes": [{"op": "add", "item": "mug", "quantity": 1}]}"#;
-        Wrong::Syntax(format!("{:.300}; a body looks like {example}", error.to_string()))
+        Wrong::Syntax(format!(
+            "{:.300}; a body looks like {example}",
+            error.to_string()
+        ))
     })?;
     check::change_count(changes.len())?;
     let mut checked = Vec::with_capacity(changes.len());
     for mut fields in changes {
         let details = fields.details.take();
         let change = fields.check()?;
-        let details = details.map(|details| assigning_details(&change, &details)).transpose()?;
+        let details = details
+            .map(|details| assigning_details(&change, &details))
+            .transpose()?;
         checked.push(change);
         checked.extend(details);
     }
-    checker.write(key, Edit::Cart(checked), context.as_deref().map(str::as_bytes), w, idempotency_key)
+    checker.write(
+        key,
+        Edit::Cart(checked),
+        context.as_deref().map(str::as_bytes),
+        w,
+        idempotency_key,
+    )
 }
 
 /// The change that stores the details which came with `change`. They are kept as the client wrote them.
@@ -243,7 +278,9 @@ fn assigning_details(change: &Change, details: &RawValue) -> Result<Change, Wron
     let json = details.get();
     match change {
         Change::Add { field, .. } | Change::Set { field, .. }
-            if fields::is_item(field) && json.starts_with('{') && json.len() <= MAX_DETAILS_BYTES =>
+            if fields::is_item(field)
+                && json.starts_with('{')
+                && json.len() <= MAX_DETAILS_BYTES =>
         {
             Ok(Change::Set {
                 field: fields::details_of(field),
@@ -279,7 +316,10 @@ struct Fields {
 impl Fields {
     fn check(self) -> Result<Change, Wrong> {
         let whole = |number: Number| {
-            number.as_f64().filter(|number| number.fract() == 0.0).map(|number| number as i64)
+            number
+                .as_f64()
+                .filter(|number| number.fract() == 0.0)
+                .map(|number| number as i64)
         };
         // A client with one type for all changes sends every field. But a clear that names an item may
         // have meant only that one.

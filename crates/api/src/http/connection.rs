@@ -45,8 +45,13 @@ pub async fn serve_connection(
     stop: &Stop,
 ) {
     if let Ok(Some(unread)) = fast_path::serve_connection(stream, shared, client, stop).await {
-        let stream =
-            Watched { unread: unread.into(), stream, client, head_bytes: 0, long_head: LongHead::No };
+        let stream = Watched {
+            unread: unread.into(),
+            stream,
+            client,
+            head_bytes: 0,
+            long_head: LongHead::No,
+        };
         // Boxed, so that connections which never need it stay small.
         Box::pin(serve_with_hyper(stream, router, shared, stop)).await;
     }
@@ -67,7 +72,10 @@ async fn serve_with_hyper(stream: Watched<'_>, router: Router, shared: &Shared, 
     });
     let mut builder = http1::Builder::new();
     // Without `writev`, every connection would keep a buffer the size of its largest response.
-    builder.max_buf_size(MAX_HEAD_BYTES).half_close(true).writev(true);
+    builder
+        .max_buf_size(MAX_HEAD_BYTES)
+        .half_close(true)
+        .writev(true);
     let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
     let outcome = tokio::select! {
         biased;
@@ -103,14 +111,24 @@ async fn respond(
     let is_last = outcome.is_err() || is_anonymous || has_long_head;
     let mut response = outcome.into_response();
     if is_last {
-        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        response
+            .headers_mut()
+            .insert(CONNECTION, HeaderValue::from_static("close"));
     }
     response
 }
 
 fn head_bytes<B>(request: &Request<B>) -> usize {
-    let target = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
-    target + request.headers().iter().map(|(name, value)| name.as_str().len() + value.len()).sum::<usize>()
+    let target = request
+        .uri()
+        .path_and_query()
+        .map_or(0, |target| target.as_str().len());
+    target
+        + request
+            .headers()
+            .iter()
+            .map(|(name, value)| name.as_str().len() + value.len())
+            .sum::<usize>()
 }
 
 async fn reserve_for_head(client: &Arc<Client>) -> MemoryPermit {
@@ -128,13 +146,18 @@ async fn route(
 ) -> Result<Response, Problem> {
     let role = admit(shared, &request, proof)?;
     if let Some(role) = role {
-        client.authenticate(proof, role).map_err(|_| too_many_connections())?;
+        client
+            .authenticate(proof, role)
+            .map_err(|_| too_many_connections())?;
     }
     let (head, body) = request.into_parts();
     let mut request = Request::from_parts(head, Body::empty());
     let mut _body_permit = None;
     if role.is_some() && !body.is_end_stream() {
-        let limit = body_limit(request.uri().path(), shared.store.handle.cluster().max_cart_bytes);
+        let limit = body_limit(
+            request.uri().path(),
+            shared.store.handle.cluster().max_cart_bytes,
+        );
         let bytes;
         (bytes, _body_permit) = read_body(client, limit, body).await?;
         *request.body_mut() = bytes.into();
@@ -151,12 +174,19 @@ async fn route(
 }
 
 /// Gives the caller's role, if it has one. Some routes need none.
-fn admit<B>(shared: &Shared, request: &Request<B>, proof: Option<Proof>) -> Result<Option<Role>, Problem> {
+fn admit<B>(
+    shared: &Shared,
+    request: &Request<B>,
+    proof: Option<Proof>,
+) -> Result<Option<Role>, Problem> {
     let role = shared.credentials.role_of(proof);
-    Caller::of(request).admit(shared, role).map(|()| role).map_err(|(rejection, problem)| {
-        shared.limits.count(rejection);
-        problem
-    })
+    Caller::of(request)
+        .admit(shared, role)
+        .map(|()| role)
+        .map_err(|(rejection, problem)| {
+            shared.limits.count(rejection);
+            problem
+        })
 }
 
 fn too_many_connections() -> Problem {
@@ -203,21 +233,31 @@ impl Watched<'_> {
             self.long_head = LongHead::Waiting(Box::pin(reserve_for_head(self.client)));
         }
         if let LongHead::Waiting(permit) = &mut self.long_head {
-            self.long_head = LongHead::Reserved { _permit: ready!(permit.poll_unpin(cx)) };
+            self.long_head = LongHead::Reserved {
+                _permit: ready!(permit.poll_unpin(cx)),
+            };
         }
         Poll::Ready(())
     }
 }
 
 impl AsyncRead for Watched<'_> {
-    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        into: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
         let this = &mut *self;
         let before = into.filled().len();
         ready!(this.poll_room_for_head(cx));
         if this.unread.is_empty() {
             ready!(Pin::new(&mut (&mut *this.stream).take(READ_BYTES)).poll_read(cx, into))?;
         } else {
-            into.put_slice(&this.unread.split_to(this.unread.len().min(into.remaining())));
+            into.put_slice(
+                &this
+                    .unread
+                    .split_to(this.unread.len().min(into.remaining())),
+            );
             if this.unread.is_empty() {
                 // Even empty, it keeps its buffer.
                 this.unread = Bytes::new();
@@ -246,7 +286,9 @@ impl AsyncWrite for Watched<'_> {
         if !self.is_in_handler() {
             let bytes: usize = parts.iter().map(|part| part.len()).sum();
             match poll {
-                Poll::Ready(Ok(written)) if written == bytes => self.client.timer.set(WaitingOn::Nobody),
+                Poll::Ready(Ok(written)) if written == bytes => {
+                    self.client.timer.set(WaitingOn::Nobody)
+                }
                 Poll::Ready(_) => self.client.timer.restart(),
                 Poll::Pending => self.client.timer.set(WaitingOn::Client),
             }

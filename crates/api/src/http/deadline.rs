@@ -103,18 +103,35 @@ async fn replace_deadline(
     query: Query,
     when: Option<When>,
 ) -> Result<Json<DeadlineReceipt>, Problem> {
-    let (store, key) =
-        (&shared.store, key_in(Space::Cart, uri.path().rsplit('/').nth(1).unwrap_or_default())?);
-    let read =
-        Read { evidence: Evidence::Clocks, strict: query.strict == Some(true), ..Read::of(key.clone()) };
+    let (store, key) = (
+        &shared.store,
+        key_in(
+            Space::Cart,
+            uri.path().rsplit('/').nth(1).unwrap_or_default(),
+        )?,
+    );
+    let read = Read {
+        evidence: Evidence::Clocks,
+        strict: query.strict == Some(true),
+        ..Read::of(key.clone())
+    };
     let found = reservation.read(store, read).await?;
     let (row, now) = (&*found.decoded, Now(found.clocks));
     let empty = row.key_type().is_none();
-    let mut receipt = DeadlineReceipt { empty, expires_at: None, token: None, degraded: found.degraded };
+    let mut receipt = DeadlineReceipt {
+        empty,
+        expires_at: None,
+        token: None,
+        degraded: found.degraded,
+    };
     if !empty {
         let deadline = when.map_or(Some(Deadline::Never), |when| now.deadline(when));
         let edit = Edit::Cart(vec![deadline.map_or(Change::Clear, Deadline::assigning)]);
-        let write = Write { context: Some(Context::of(row)), w: query.w, ..Write::of(key.clone(), edit) };
+        let write = Write {
+            context: Some(Context::of(row)),
+            w: query.w,
+            ..Write::of(key.clone(), edit)
+        };
         let saved = store.write(reservation.client(), write).await?;
         receipt.expires_at = now.expiry_of(deadline);
         receipt.token = Some(store.receipt(&key, &saved).0);

@@ -39,7 +39,9 @@ pub fn key_in(space: Space, path: &str) -> Result<Key, Wrong> {
     let encoded = path.rsplit_once('/').map_or(path, |(_, last)| last);
     let is_escape = |rest: &str| rest.bytes().take(2).filter(u8::is_ascii_hexdigit).count() == 2;
     if !encoded.split('%').skip(1).all(is_escape) {
-        return Err(Wrong::Syntax("the key is not percent-encoded; write a percent sign as %25".into()));
+        return Err(Wrong::Syntax(
+            "the key is not percent-encoded; write a percent sign as %25".into(),
+        ));
     }
     let name = std::borrow::Cow::from(percent_encoding::percent_decode_str(encoded));
     Ok(Key::new(space, &name)?)
@@ -60,13 +62,23 @@ impl Query {
         let mut query = Self::default();
         for (name, value) in form_urlencoded::parse(text.as_bytes()) {
             let is_repeated = match &*name {
-                "r" => query.r.replace(checker.quorum('r', value.as_bytes())?).is_some(),
-                "w" => query.w.replace(checker.quorum('w', value.as_bytes())?).is_some(),
+                "r" => query
+                    .r
+                    .replace(checker.quorum('r', value.as_bytes())?)
+                    .is_some(),
+                "w" => query
+                    .w
+                    .replace(checker.quorum('w', value.as_bytes())?)
+                    .is_some(),
                 "page" if value.is_empty() => false,
-                "page" => query.page.replace(check::decode_page(value.as_bytes())?).is_some(),
+                "page" => query
+                    .page
+                    .replace(check::decode_page(value.as_bytes())?)
+                    .is_some(),
                 "strict" => {
                     let strict = value.to_ascii_lowercase().parse();
-                    let strict = strict.map_err(|_| Wrong::Syntax("strict must be true or false".into()));
+                    let strict =
+                        strict.map_err(|_| Wrong::Syntax("strict must be true or false".into()));
                     query.strict.replace(strict?).is_some()
                 }
                 "after" => {
@@ -91,8 +103,17 @@ impl Query {
         if self.page.is_some() && key.space() == Space::Cart {
             return Err(Wrong::Syntax("a cart has no pages; leave out page".into()));
         }
-        let (after, page) = (checker.after(&key, &self.after)?, self.page.unwrap_or(PageCursor::FIRST));
-        Ok(Read { r: self.r, strict: self.strict == Some(true), after, page, ..Read::of(key) })
+        let (after, page) = (
+            checker.after(&key, &self.after)?,
+            self.page.unwrap_or(PageCursor::FIRST),
+        );
+        Ok(Read {
+            r: self.r,
+            strict: self.strict == Some(true),
+            after,
+            page,
+            ..Read::of(key)
+        })
     }
 }
 
@@ -100,7 +121,10 @@ impl FromRequestParts<Arc<Shared>> for Query {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, shared: &Arc<Shared>) -> Result<Self, Problem> {
-        Ok(Self::parse(&shared.store.checker, parts.uri.query().unwrap_or_default())?)
+        Ok(Self::parse(
+            &shared.store.checker,
+            parts.uri.query().unwrap_or_default(),
+        )?)
     }
 }
 
@@ -116,5 +140,7 @@ pub fn header<'a>(headers: &'a HeaderMap, name: &'static str) -> Result<Option<&
 
 /// The body, whatever its Content-Type. By now it is in memory, and no larger than it may be.
 pub async fn body(body: Body) -> Bytes {
-    axum::body::to_bytes(body, usize::MAX).await.expect("a body in memory cannot fail")
+    axum::body::to_bytes(body, usize::MAX)
+        .await
+        .expect("a body in memory cannot fail")
 }

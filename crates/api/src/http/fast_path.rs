@@ -49,7 +49,10 @@ pub async fn serve_connection(
             Err(NotPlain::Yet) => {
                 client.timer.set(WaitingOn::Client);
                 client.count_buffers(input.capacity());
-                match timeout(PATIENCE, stream.read_buf(&mut input)).await.unwrap_or(Ok(0))? {
+                match timeout(PATIENCE, stream.read_buf(&mut input))
+                    .await
+                    .unwrap_or(Ok(0))?
+                {
                     0 => return Ok(Some(input)),
                     _ => continue,
                 }
@@ -64,7 +67,9 @@ pub async fn serve_connection(
         let is_last = stop.has_come() || client.is_stranger_near_deadline();
         put_head(status, is_last, &mut output);
         if permit.is_some() || output.len() > ALLOWANCE_BYTES {
-            permit.get_or_insert_with(|| MemoryPermit::empty(client)).resize(output.len());
+            permit
+                .get_or_insert_with(|| MemoryPermit::empty(client))
+                .resize(output.len());
         }
         client.timer.set(WaitingOn::Client);
         client.count_buffers(input.capacity() + output.len().min(ALLOWANCE_BYTES));
@@ -84,7 +89,11 @@ pub async fn serve_connection(
 }
 
 /// Gives the request, unless it is the health check, and its length.
-fn check(shared: &Shared, client: &Client, input: &[u8]) -> Result<(Option<Request>, usize), NotPlain> {
+fn check(
+    shared: &Shared,
+    client: &Client,
+    input: &[u8],
+) -> Result<(Option<Request>, usize), NotPlain> {
     let plain = Plain::parse(input)?;
     let proof = plain.caller.proof();
     let role = shared.credentials.role_of(proof);
@@ -93,7 +102,12 @@ fn check(shared: &Shared, client: &Client, input: &[u8]) -> Result<(Option<Reque
         client.authenticate(proof, role).or(Err(NotPlain::Ever))?;
     }
     let request = || plain.request(&shared.store.checker).ok_or(NotPlain::Ever);
-    Ok(((plain.caller.path != READY_PATH).then(request).transpose()?, plain.length))
+    Ok((
+        (plain.caller.path != READY_PATH)
+            .then(request)
+            .transpose()?,
+        plain.length,
+    ))
 }
 
 /// Writes the body. A large one comes with the permit that was reserved for it.
@@ -109,10 +123,16 @@ async fn answer(
             Ok(ready) => put_json(ready, output),
             Err(problem) => put_json(problem, output),
         }
-        return (ready.map_or_else(|problem| problem.status(), |_| StatusCode::OK), None);
+        return (
+            ready.map_or_else(|problem| problem.status(), |_| StatusCode::OK),
+            None,
+        );
     };
     let store = &shared.store;
-    let key = request.key().expect("a plain request reads or writes one cart").clone();
+    let key = request
+        .key()
+        .expect("a plain request reads or writes one cart")
+        .clone();
     let mut permit = None;
     let written: Result<_, Failure> = match request {
         Request::Read(read) => {
@@ -120,12 +140,15 @@ async fn answer(
             (outcome, permit) = read_within_budget(&store.handle, client, read, None).await;
             store::found(outcome).map(|found| put_json(&Cart::new(store, &key, &found), output))
         }
-        Request::Write(write) => {
-            store.write(client, write).await.map(|saved| put_json(&Receipt::new(store, &key, &saved), output))
-        }
+        Request::Write(write) => store
+            .write(client, write)
+            .await
+            .map(|saved| put_json(&Receipt::new(store, &key, &saved), output)),
         _ => unreachable!("a plain request reads or writes one cart"),
     };
-    let Err(failure) = written else { return (StatusCode::OK, permit) };
+    let Err(failure) = written else {
+        return (StatusCode::OK, permit);
+    };
     let problem = Problem::from(failure);
     put_json(&problem, output);
     (problem.status(), None)
@@ -144,13 +167,23 @@ fn put_head(status: StatusCode, is_last: bool, output: &mut Vec<u8>) {
         " ",
         status.canonical_reason().unwrap_or_default(),
         "\r\ncontent-type: ",
-        if status.is_success() { "application/json" } else { problem::MEDIA_TYPE },
-        if status == StatusCode::SERVICE_UNAVAILABLE { "\r\nretry-after: 1" } else { "" },
+        if status.is_success() {
+            "application/json"
+        } else {
+            problem::MEDIA_TYPE
+        },
+        if status == StatusCode::SERVICE_UNAVAILABLE {
+            "\r\nretry-after: 1"
+        } else {
+            ""
+        },
         if is_last { "\r\nconnection: close" } else { "" },
         "\r\ncontent-length: ",
         digits.format(body_bytes),
     ];
-    parts.iter().for_each(|part| output.extend_from_slice(part.as_bytes()));
+    parts
+        .iter()
+        .for_each(|part| output.extend_from_slice(part.as_bytes()));
     put_date_and_end(output);
     output.rotate_left(body_bytes);
 }
@@ -158,7 +191,10 @@ fn put_head(status: StatusCode, is_last: bool, output: &mut Vec<u8>) {
 fn put_date_and_end(output: &mut Vec<u8>) {
     thread_local!(static LATEST: RefCell<(u64, Vec<u8>)> = RefCell::default());
     let now = SystemTime::now();
-    let second = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+    let second = now
+        .duration_since(SystemTime::UNIX_EPOCH)
+        .unwrap_or_default()
+        .as_secs();
     LATEST.with_borrow_mut(|(of, line)| {
         if std::mem::replace(of, second) != second || line.is_empty() {
             line.clear();

@@ -28,28 +28,45 @@ pub struct Caller<'a> {
 
 impl<'a> Caller<'a> {
     pub fn of<B>(request: &'a Request<B>) -> Self {
-        let [host, origin, authorization] =
-            [HOST, ORIGIN, AUTHORIZATION].map(|name| request.headers().get(name).map(HeaderValue::as_bytes));
-        Self { method: request.method().clone(), path: request.uri().path(), host, origin, authorization }
+        let [host, origin, authorization] = [HOST, ORIGIN, AUTHORIZATION]
+            .map(|name| request.headers().get(name).map(HeaderValue::as_bytes));
+        Self {
+            method: request.method().clone(),
+            path: request.uri().path(),
+            host,
+            origin,
+            authorization,
+        }
     }
 
     pub fn proof(&self) -> Option<Proof> {
         let (scheme, secret) = text(self.authorization?).split_once(' ')?;
-        scheme.eq_ignore_ascii_case("bearer").then(|| Proof::of(secret.trim().as_bytes()))
+        scheme
+            .eq_ignore_ascii_case("bearer")
+            .then(|| Proof::of(secret.trim().as_bytes()))
     }
 
     pub fn admit(&self, shared: &Shared, role: Option<Role>) -> Result<(), (Rejection, Problem)> {
-        let Some(needed) = role_for(&self.method, self.path) else { return Ok(()) };
-        let reject = |rejection, status, detail: &str| Err((rejection, Problem::new(status, detail)));
+        let Some(needed) = role_for(&self.method, self.path) else {
+            return Ok(());
+        };
+        let reject =
+            |rejection, status, detail: &str| Err((rejection, Problem::new(status, detail)));
 
         let host = self.host.map(text);
-        let is_foreign =
-            |origin: &str| origin.split_once("://").is_none_or(|(_, authority)| Some(authority) != host);
+        let is_foreign = |origin: &str| {
+            origin
+                .split_once("://")
+                .is_none_or(|(_, authority)| Some(authority) != host)
+        };
         if self.origin.map(text).is_some_and(is_foreign) {
-            let detail = "a web page on another origin may not use this API; call it from your server";
+            let detail =
+                "a web page on another origin may not use this API; call it from your server";
             return reject(Rejection::ForeignOrigin, StatusCode::FORBIDDEN, detail);
         }
-        if !shared.credentials.has_tokens() && host.is_some_and(|host| !is_ours(host, &shared.options)) {
+        if !shared.credentials.has_tokens()
+            && host.is_some_and(|host| !is_ours(host, &shared.options))
+        {
             let detail = "a node with no tokens does not answer to this host name; use its IP address, \
                           or start it with --allowed-host";
             return reject(Rejection::ForeignOrigin, StatusCode::FORBIDDEN, detail);
@@ -58,12 +75,16 @@ impl<'a> Caller<'a> {
         match role {
             Some(role) if role >= needed => Ok(()),
             Some(role) => {
-                let detail =
-                    format!("this needs the {} role, and the token has {}", needed.name(), role.name());
+                let detail = format!(
+                    "this needs the {} role, and the token has {}",
+                    needed.name(),
+                    role.name()
+                );
                 reject(Rejection::Forbidden, StatusCode::FORBIDDEN, &detail)
             }
             None => {
-                let detail = "send one of this node's tokens in the header `Authorization: Bearer TOKEN`";
+                let detail =
+                    "send one of this node's tokens in the header `Authorization: Bearer TOKEN`";
                 reject(Rejection::Unauthenticated, StatusCode::UNAUTHORIZED, detail)
             }
         }
@@ -71,7 +92,10 @@ impl<'a> Caller<'a> {
 }
 
 fn text(value: &[u8]) -> &str {
-    str::from_utf8(value).ok().filter(|text| text.is_ascii()).unwrap_or_default()
+    str::from_utf8(value)
+        .ok()
+        .filter(|text| text.is_ascii())
+        .unwrap_or_default()
 }
 
 /// Whatever is not known to be harmless needs a role, so that a new route cannot be left open by mistake.
@@ -82,7 +106,9 @@ fn role_for(method: &Method, path: &str) -> Option<Role> {
         Method::GET | Method::HEAD if is_open => None,
         Method::GET | Method::HEAD if path == "/metrics" => Some(Role::Metrics),
         Method::GET | Method::HEAD => Some(Role::Read),
-        _ if path.starts_with("/v1/carts/") || path.starts_with("/v1/objects/") => Some(Role::Write),
+        _ if path.starts_with("/v1/carts/") || path.starts_with("/v1/objects/") => {
+            Some(Role::Write)
+        }
         _ => Some(Role::Admin),
     }
 }
@@ -93,10 +119,20 @@ fn is_ours(host: &str, options: &Options) -> bool {
     if host.parse::<SocketAddr>().is_ok() {
         return true;
     }
-    let Ok(authority) = host.parse::<Authority>() else { return false };
+    let Ok(authority) = host.parse::<Authority>() else {
+        return false;
+    };
     let host = authority.host();
-    let advertised = options.advertise_http.as_deref().and_then(split).map(|(host, _)| host);
-    let mut allowed = options.allowed_host.iter().map(String::as_str).chain(advertised);
+    let advertised = options
+        .advertise_http
+        .as_deref()
+        .and_then(split)
+        .map(|(host, _)| host);
+    let mut allowed = options
+        .allowed_host
+        .iter()
+        .map(String::as_str)
+        .chain(advertised);
     host.eq_ignore_ascii_case("localhost")
         || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
         || allowed.any(|name| name.eq_ignore_ascii_case(host))

@@ -90,12 +90,20 @@ async fn list(
         space,
         strict: query.strict == Some(true),
     };
-    let (partitions, count) =
-        (lister.all_partitions(), query.count.map_or(DEFAULT_COUNT, |count| count as usize));
+    let (partitions, count) = (
+        lister.all_partitions(),
+        query.count.map_or(DEFAULT_COUNT, |count| count as usize),
+    );
     let places = (u64::from(partitions.end) << 32) as f64;
-    let page = lister.page(partitions, Place(query.cursor.unwrap_or_default()), count).await?;
+    let page = lister
+        .page(partitions, Place(query.cursor.unwrap_or_default()), count)
+        .await?;
     Ok(Json(Keys {
-        keys: page.keys.iter().map(|(key, _)| percent_encode(key.name(), ESCAPED).to_string()).collect(),
+        keys: page
+            .keys
+            .iter()
+            .map(|(key, _)| percent_encode(key.name(), ESCAPED).to_string())
+            .collect(),
         next: page.next.map(|next| next.0),
         progress: page.next.map_or(1.0, |next| next.0 as f64 / places),
         degraded: page.degraded,
@@ -104,15 +112,20 @@ async fn list(
 
 impl ListQuery {
     fn parse(text: &str) -> Result<Self, Wrong> {
-        let mut query = Self { cursor: None, count: None, strict: None };
+        let mut query = Self {
+            cursor: None,
+            count: None,
+            strict: None,
+        };
         for (name, value) in form_urlencoded::parse(text.as_bytes()) {
             let (parameter, allowed) = match &*name {
                 "cursor" => (&mut query.cursor, 0..1 << 53),
                 "count" => (&mut query.count, 1..MAX_COUNT as u64 + 1),
                 "strict" if query.strict.is_none() => {
                     let strict = value.to_ascii_lowercase().parse();
-                    query.strict =
-                        Some(strict.map_err(|_| Wrong::Syntax("strict must be true or false".into()))?);
+                    query.strict = Some(
+                        strict.map_err(|_| Wrong::Syntax("strict must be true or false".into()))?,
+                    );
                     continue;
                 }
                 _ => {

@@ -47,7 +47,10 @@ pub async fn merge_carts(
     query: Query,
     reservation: Reservation,
 ) -> Result<Json<MergeReceipt>, Problem> {
-    let cart = key_in(Space::Cart, uri.path().rsplit('/').nth(2).unwrap_or_default())?;
+    let cart = key_in(
+        Space::Cart,
+        uri.path().rsplit('/').nth(2).unwrap_or_default(),
+    )?;
     let merge = Merge::new(cart, guest, query.w, query.strict == Some(true))?;
     let Merged { token, degraded } = merge.run(&shared.store, reservation.client()).await?;
     Ok(Json(MergeReceipt { token, degraded }))

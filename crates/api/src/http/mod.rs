@@ -46,7 +46,10 @@ use crate::store::Store;
 
 #[derive(OpenApi)]
 #[openapi(
-    info(title = "Cartwheel", description = "A leaderless, always-writable store for shopping carts."),
+    info(
+        title = "Cartwheel",
+        description = "A leaderless, always-writable store for shopping carts."
+    ),
     components(schemas(Problem))
 )]
 struct Api;
@@ -58,15 +61,24 @@ pub(crate) fn router(shared: &Arc<Shared>, admin: OpenApiRouter) -> Router {
         .routes(routes!(merge::merge_carts))
         .routes(routes!(listing::list_carts))
         .routes(routes!(listing::list_objects))
-        .routes(routes!(objects::read_object, objects::put_object, objects::delete_object))
+        .routes(routes!(
+            objects::read_object,
+            objects::put_object,
+            objects::delete_object
+        ))
         .routes(routes!(ready))
         .with_state(shared.clone())
         .merge(admin)
         .split_for_parts();
 
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    api.components.get_or_insert_default().add_security_scheme("token", bearer);
-    api.security = Some(vec![SecurityRequirement::default(), SecurityRequirement::new("token", [""; 0])]);
+    api.components
+        .get_or_insert_default()
+        .add_security_scheme("token", bearer);
+    api.security = Some(vec![
+        SecurityRequirement::default(),
+        SecurityRequirement::new("token", [""; 0]),
+    ]);
     let document = Bytes::from(api.to_json().expect("a document is plain data"));
 
     router
@@ -100,10 +112,16 @@ impl Ready {
             return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail));
         }
         if shared.store.handle.is_rejected() {
-            return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, cartwheel_runtime::REJECTED));
+            return Err(Problem::new(
+                StatusCode::SERVICE_UNAVAILABLE,
+                cartwheel_runtime::REJECTED,
+            ));
         }
         let fault = shared.credentials.tokens_file_fault();
-        Ok(Self { ready: true, warning: fault.map(|_| "the tokens file is wrong; see the node's log") })
+        Ok(Self {
+            ready: true,
+            warning: fault.map(|_| "the tokens file is wrong; see the node's log"),
+        })
     }
 }
 
@@ -132,11 +150,19 @@ struct Receipt {
 impl Receipt {
     fn new(store: &Store, key: &Key, saved: &Saved) -> Self {
         let (token, context) = store.receipt(key, saved);
-        Self { token, context, degraded: saved.degraded }
+        Self {
+            token,
+            context,
+            degraded: saved.degraded,
+        }
     }
 }
 
-async fn save(shared: &Shared, reservation: &Reservation, write: Write) -> Result<Json<Receipt>, Problem> {
+async fn save(
+    shared: &Shared,
+    reservation: &Reservation,
+    write: Write,
+) -> Result<Json<Receipt>, Problem> {
     let key = write.key.clone();
     let saved = shared.store.write(reservation.client(), write).await?;
     Ok(Json(Receipt::new(&shared.store, &key, &saved)))

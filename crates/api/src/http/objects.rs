@@ -44,7 +44,13 @@ pub struct Version {
 struct Value(Vec<u8>);
 
 pub fn versions(found: &Found) -> Vec<Version> {
-    found.values.iter().map(|value| Version { value: BASE64.encode(value) }).collect()
+    found
+        .values
+        .iter()
+        .map(|value| Version {
+            value: BASE64.encode(value),
+        })
+        .collect()
 }
 
 /// Read an object's versions
@@ -63,7 +69,9 @@ pub async fn read_object(
     reservation: Reservation,
 ) -> Result<Json<Page>, Problem> {
     let store = &shared.store;
-    let found = reservation.read(store, query.read(&store.checker, key.clone())?).await?;
+    let found = reservation
+        .read(store, query.read(&store.checker, key.clone())?)
+        .await?;
     let page = Page {
         versions: versions(&found),
         context: store.context(&key, &found),
@@ -91,7 +99,15 @@ pub async fn put_object(
     request: Request,
 ) -> Result<Json<Receipt>, Problem> {
     let (head, body) = request.into_parts();
-    write(&shared, &reservation, key, Edit::Put(extract::body(body).await), query, &head.headers).await
+    write(
+        &shared,
+        &reservation,
+        key,
+        Edit::Put(extract::body(body).await),
+        query,
+        &head.headers,
+    )
+    .await
 }
 
 /// Delete versions
@@ -123,5 +139,13 @@ async fn write(
 ) -> Result<Json<Receipt>, Problem> {
     let context = extract::header(headers, "cartwheel-context")?;
     let idempotency_key = extract::header(headers, IDEMPOTENCY_KEY)?;
-    save(shared, reservation, shared.store.checker.write(key, edit, context, query.w, idempotency_key)?).await
+    save(
+        shared,
+        reservation,
+        shared
+            .store
+            .checker
+            .write(key, edit, context, query.w, idempotency_key)?,
+    )
+    .await
 }

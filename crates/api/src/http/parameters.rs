@@ -36,6 +36,11 @@ pub struct WriteQuery {
 #[into_params(parameter_in = Header)]
 pub struct WriteHeaders {
     /// A retry that repeats this within two minutes applies once.
-    #[param(rename = "Idempotency-Key", min_length = 1, max_length = 255, nullable = false)]
+    #[param(
+        rename = "Idempotency-Key",
+        min_length = 1,
+        max_length = 255,
+        nullable = false
+    )]
     idempotency_key: Option<String>,
 }

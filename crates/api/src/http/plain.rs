@@ -41,16 +41,22 @@ impl<'a> Plain<'a> {
             _ => return Err(NotPlain::Ever),
         };
         let (mut plain, body_bytes) = Self::from_head(&head).ok_or(NotPlain::Ever)?;
-        plain.length = Some(head_bytes + body_bytes).filter(|all| *all <= MAX_BYTES).ok_or(NotPlain::Ever)?;
+        plain.length = Some(head_bytes + body_bytes)
+            .filter(|all| *all <= MAX_BYTES)
+            .ok_or(NotPlain::Ever)?;
         plain.body = bytes.get(head_bytes..plain.length).ok_or(NotPlain::Yet)?;
         Ok(plain)
     }
 
     /// With the length of its body.
     fn from_head(head: &httparse::Request<'_, 'a>) -> Option<(Self, usize)> {
-        let target = head.path.filter(|target| head.version == Some(1) && target.bytes().all(is_url_byte))?;
+        let target = head
+            .path
+            .filter(|target| head.version == Some(1) && target.bytes().all(is_url_byte))?;
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
-        let is_cart = path.strip_prefix(carts::PREFIX).is_some_and(|key| !key.contains('/'));
+        let is_cart = path
+            .strip_prefix(carts::PREFIX)
+            .is_some_and(|key| !key.contains('/'));
         (is_cart || (head.method, target) == (Some("GET"), READY_PATH)).then_some(())?;
 
         let [mut host, mut authorization, mut idempotency_key, mut length] = [None; 4];
@@ -61,8 +67,13 @@ impl<'a> Plain<'a> {
                 _ if is("content-length") => &mut length,
                 _ if is("authorization") => &mut authorization,
                 _ if is(IDEMPOTENCY_KEY) => &mut idempotency_key,
-                _ if is("connection") && header.value.eq_ignore_ascii_case(b"keep-alive") => continue,
-                _ if ["connection", "transfer-encoding", "expect", "origin"].into_iter().any(is) => {
+                _ if is("connection") && header.value.eq_ignore_ascii_case(b"keep-alive") => {
+                    continue;
+                }
+                _ if ["connection", "transfer-encoding", "expect", "origin"]
+                    .into_iter()
+                    .any(is) =>
+                {
                     return None;
                 }
                 _ => continue,
@@ -71,26 +82,46 @@ impl<'a> Plain<'a> {
         }
 
         let digits = length.unwrap_or(b"0");
-        let body_bytes: u16 =
-            str::from_utf8(digits).ok().filter(|text| !text.starts_with('+'))?.parse().ok()?;
+        let body_bytes: u16 = str::from_utf8(digits)
+            .ok()
+            .filter(|text| !text.starts_with('+'))?
+            .parse()
+            .ok()?;
         let method = match head.method? {
             "GET" if body_bytes == 0 => Method::GET,
             "POST" => Method::POST,
             _ => return None,
         };
-        let caller = Caller { method, path, host, origin: None, authorization };
-        Some((Self { caller, query, idempotency_key, body: &[], length: 0 }, body_bytes.into()))
+        let caller = Caller {
+            method,
+            path,
+            host,
+            origin: None,
+            authorization,
+        };
+        Some((
+            Self {
+                caller,
+                query,
+                idempotency_key,
+                body: &[],
+                length: 0,
+            },
+            body_bytes.into(),
+        ))
     }
 
     /// For a cart. `None` if anything is wrong with it.
     pub fn request(&self, checker: &Checker) -> Option<Request> {
-        let (key, query) =
-            (key_in(Space::Cart, self.caller.path).ok()?, Query::parse(checker, self.query).ok()?);
+        let (key, query) = (
+            key_in(Space::Cart, self.caller.path).ok()?,
+            Query::parse(checker, self.query).ok()?,
+        );
         match self.caller.method {
             Method::GET => query.read(checker, key).ok().map(Request::Read),
-            _ => {
-                decode_write(checker, key, self.body, query.w, self.idempotency_key).ok().map(Request::Write)
-            }
+            _ => decode_write(checker, key, self.body, query.w, self.idempotency_key)
+                .ok()
+                .map(Request::Write),
         }
     }
 }
@@ -138,7 +169,11 @@ mod tests {
             ("carts/a", "carts/a#b"),
             ("carts/a", "objects/a"),
         ] {
-            assert_eq!(length(&WRITE.replace(usual, odd)), Err(NotPlain::Ever), "{odd}");
+            assert_eq!(
+                length(&WRITE.replace(usual, odd)),
+                Err(NotPlain::Ever),
+                "{odd}"
+            );
         }
     }
 }

@@ -29,7 +29,12 @@ pub struct Problem {
 impl Problem {
     pub fn new(status: StatusCode, detail: impl ToString) -> Self {
         let title = status.canonical_reason().unwrap_or("Error");
-        Self { r#type: "about:blank", title, status: status.as_u16(), detail: detail.to_string() }
+        Self {
+            r#type: "about:blank",
+            title,
+            status: status.as_u16(),
+            detail: detail.to_string(),
+        }
     }
 
     pub(super) fn status(&self) -> StatusCode {
@@ -61,9 +66,10 @@ impl From<Failure> for Problem {
             }
             Failure::Wrong(_) => StatusCode::BAD_REQUEST,
             Failure::Refused(Refusal::IdempotencyKeyReused) => StatusCode::UNPROCESSABLE_ENTITY,
-            Failure::Refused(_) | Failure::CannotList | Failure::ReadStopped | Failure::WriteStopped => {
-                StatusCode::SERVICE_UNAVAILABLE
-            }
+            Failure::Refused(_)
+            | Failure::CannotList
+            | Failure::ReadStopped
+            | Failure::WriteStopped => StatusCode::SERVICE_UNAVAILABLE,
         };
         Self::new(status, failure)
     }
@@ -87,11 +93,17 @@ impl IntoResponses for Problem {
             let content = Content::new(Some(Ref::from_schema_name("Problem")));
             (
                 status.to_owned(),
-                ResponseBuilder::new().description(meaning).content(MEDIA_TYPE, content).into(),
+                ResponseBuilder::new()
+                    .description(meaning)
+                    .content(MEDIA_TYPE, content)
+                    .into(),
             )
         };
         let meanings = [
-            ("4XX", "The request is wrong or not allowed, and nothing was written"),
+            (
+                "4XX",
+                "The request is wrong or not allowed, and nothing was written",
+            ),
             ("503", "Too few nodes answered. A write may still appear"),
         ];
         meanings.map(describe).into()
@@ -101,13 +113,19 @@ impl IntoResponses for Problem {
 /// Turns the plain-text errors of the framework's own extractors into problem documents.
 pub async fn ensure(response: Response) -> Response {
     let is_error = response.status().is_client_error() || response.status().is_server_error();
-    if !is_error || response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == MEDIA_TYPE) {
+    if !is_error
+        || response
+            .headers()
+            .get(CONTENT_TYPE)
+            .is_some_and(|kind| kind == MEDIA_TYPE)
+    {
         return response;
     }
     let (mut head, body) = response.into_parts();
     let detail = axum::body::to_bytes(body, 4096).await.unwrap_or_default();
     head.headers.remove(CONTENT_LENGTH);
-    head.headers.insert(CONTENT_TYPE, HeaderValue::from_static(MEDIA_TYPE));
+    head.headers
+        .insert(CONTENT_TYPE, HeaderValue::from_static(MEDIA_TYPE));
     let problem = Problem::new(head.status, String::from_utf8_lossy(&detail));
     Response::from_parts(head, problem.to_json().into())
 }

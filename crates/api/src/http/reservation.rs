@@ -10,7 +10,9 @@ use axum::response::Response;
 use cartwheel_protocol::{Found, Read};
 
 use super::extract;
-use crate::limits::{ALLOWANCE_BYTES, Client, MemoryPermit, ReplyMemory, memory_to_read, read_within_budget};
+use crate::limits::{
+    ALLOWANCE_BYTES, Client, MemoryPermit, ReplyMemory, memory_to_read, read_within_budget,
+};
 use crate::store::{self, Failure, Store};
 
 /// A handler whose answer may be large takes one of these, and reserves before it fetches anything. The memory
@@ -23,7 +25,10 @@ pub struct Reservation {
 
 impl Reservation {
     pub(super) fn new(client: &Arc<Client>) -> Self {
-        Self { client: client.clone(), permit: Arc::default() }
+        Self {
+            client: client.clone(),
+            permit: Arc::default(),
+        }
     }
 
     pub(super) fn client(&self) -> &Arc<Client> {
@@ -63,6 +68,9 @@ impl<S: Sync> FromRequestParts<S> for Reservation {
     type Rejection = Infallible;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
-        Ok(parts.extensions.remove().expect("the connection gives every request one"))
+        Ok(parts
+            .extensions
+            .remove()
+            .expect("the connection gives every request one"))
     }
 }

@@ -65,12 +65,15 @@ impl Client {
 
     /// Whether this is a stranger that has used half of its time.
     pub fn is_stranger_near_deadline(&self) -> bool {
-        self.is_stranger() && 2 * self.looks_as_stranger.load(Relaxed) >= looks_in(self.limits.timeout)
+        self.is_stranger()
+            && 2 * self.looks_as_stranger.load(Relaxed) >= looks_in(self.limits.timeout)
     }
 
     /// The client has shown a token that has this role, so its connection now uses that token's share.
     pub fn authenticate(&self, proof: Option<Proof>, role: Role) -> Result<(), TooManyConnections> {
-        let Some(proof) = proof.filter(|_| self.credential() != Credential::ANYONE) else { return Ok(()) };
+        let Some(proof) = proof.filter(|_| self.credential() != Credential::ANYONE) else {
+            return Ok(());
+        };
         let credential = Credential::of_token(proof, role);
         if credential == self.credential() {
             Ok(())
@@ -120,7 +123,12 @@ pub struct Metered {
 
 impl Metered {
     pub fn new(socket: TcpStream, client: Arc<Client>) -> Self {
-        Self { socket, client, read_as_stranger: 0, calls: 0 }
+        Self {
+            socket,
+            client,
+            read_as_stranger: 0,
+            calls: 0,
+        }
     }
 
     /// Makes a call that gives the number of bytes that it moved.
@@ -142,10 +150,16 @@ impl Metered {
 }
 
 impl AsyncRead for Metered {
-    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        into: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
         let before = into.filled().len();
         let length = ready!(self.transfer(cx, |socket, cx| {
-            socket.poll_read(cx, into).map_ok(|()| into.filled().len() - before)
+            socket
+                .poll_read(cx, into)
+                .map_ok(|()| into.filled().len() - before)
         }))?;
         if self.client.is_stranger() {
             self.read_as_stranger += length;
@@ -158,7 +172,11 @@ impl AsyncRead for Metered {
 }
 
 impl AsyncWrite for Metered {
-    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
         self.transfer(cx, |socket, cx| socket.poll_write(cx, bytes))
     }
 

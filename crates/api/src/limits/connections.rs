@@ -51,7 +51,10 @@ pub struct Capacity {
 impl Capacity {
     pub fn new(for_each_listener: usize, descriptor_limit: usize) -> Self {
         let reserved = RESERVED_DESCRIPTORS.min(descriptor_limit / 2);
-        Self { for_each_listener, descriptors: descriptor_limit - reserved }
+        Self {
+            for_each_listener,
+            descriptors: descriptor_limit - reserved,
+        }
     }
 
     /// For both listeners together. Some descriptors are left over, so that a health check can always get in.
@@ -69,7 +72,10 @@ pub struct Connections {
 
 impl Connections {
     pub fn new(capacity: Capacity) -> Self {
-        Self { capacity, table: Mutex::default() }
+        Self {
+            capacity,
+            table: Mutex::default(),
+        }
     }
 }
 
@@ -102,11 +108,18 @@ struct Entry {
 
 impl Table {
     fn count(&self, group: Group) -> usize {
-        self.groups.get(&group).map_or(0, |members| members.values().map(BTreeSet::len).sum())
+        self.groups
+            .get(&group)
+            .map_or(0, |members| members.values().map(BTreeSet::len).sum())
     }
 
     fn join(&mut self, group: Group, credential: Credential, id: u64) {
-        self.groups.entry(group).or_default().entry(credential).or_default().insert(id);
+        self.groups
+            .entry(group)
+            .or_default()
+            .entry(credential)
+            .or_default()
+            .insert(id);
     }
 
     fn insert(&mut self, entry: Entry, credential: Credential) {
@@ -125,7 +138,10 @@ impl Table {
         let entry = self.entries.remove(&id)?;
         let credential = entry.client.credential();
         for members in self.groups.values_mut() {
-            if members.get_mut(&credential).is_some_and(|ids| ids.remove(&id) && ids.is_empty()) {
+            if members
+                .get_mut(&credential)
+                .is_some_and(|ids| ids.remove(&id) && ids.is_empty())
+            {
                 members.remove(&credential);
             }
         }
@@ -133,10 +149,19 @@ impl Table {
     }
 
     /// The connection that must leave a full group so that one of `newcomer`'s can join it.
-    fn displaced_by(&self, newcomer: Credential, group: Group, kept_for_operators: usize) -> Option<u64> {
+    fn displaced_by(
+        &self,
+        newcomer: Credential,
+        group: Group,
+        kept_for_operators: usize,
+    ) -> Option<u64> {
         let members = self.groups.get(&group)?;
         let weight = |credential: &Credential| {
-            let handicap = if credential.is_operator() { 0 } else { kept_for_operators };
+            let handicap = if credential.is_operator() {
+                0
+            } else {
+                kept_for_operators
+            };
             members.get(credential).map_or(0, BTreeSet::len) + handicap
         };
         let most = members.keys().max_by_key(|credential| weight(credential))?;
@@ -160,14 +185,28 @@ impl Limits {
         self.make_place(&mut table, protocol, credential)?;
         table.ids_issued += 1;
         let client = Arc::new(Client::new(self.clone(), table.ids_issued));
-        table.insert(Entry { client: client.clone(), protocol, proof: None, task: None }, credential);
+        table.insert(
+            Entry {
+                client: client.clone(),
+                protocol,
+                proof: None,
+                task: None,
+            },
+            credential,
+        );
         Ok(Slot { client })
     }
 
     /// Runs a connection's task, in its credential's turns, until it ends or the connection must be closed.
-    pub fn spawn(&self, client: Arc<Client>, connection: impl Future<Output = ()> + Send + 'static) {
+    pub fn spawn(
+        &self,
+        client: Arc<Client>,
+        connection: impl Future<Output = ()> + Send + 'static,
+    ) {
         let id = client.id;
-        let task = self.scheduler.spawn(move || client.credential(), connection);
+        let task = self
+            .scheduler
+            .spawn(move || client.credential(), connection);
         if let Some(entry) = self.table().entries.get_mut(&id) {
             entry.task = Some(task);
         }
@@ -197,12 +236,22 @@ impl Limits {
         credential: Credential,
     ) -> Result<(), TooManyConnections> {
         let mut table = self.table();
-        let protocol = table.entries.get(&client.id).ok_or(TooManyConnections)?.protocol;
+        let protocol = table
+            .entries
+            .get(&client.id)
+            .ok_or(TooManyConnections)?
+            .protocol;
         if client.is_stranger() {
             self.make_place(&mut table, protocol, credential)?;
         }
         let entry = table.remove(client.id).ok_or(TooManyConnections)?;
-        table.insert(Entry { proof: Some(proof), ..entry }, credential);
+        table.insert(
+            Entry {
+                proof: Some(proof),
+                ..entry
+            },
+            credential,
+        );
         Ok(())
     }
 
@@ -210,7 +259,12 @@ impl Limits {
         let mut table = self.table();
         if table.entries.contains_key(&id) {
             table.join(Group::HeavyStrangers, Credential::STRANGERS, id);
-            _ = self.trim(&mut table, Group::HeavyStrangers, MAX_HEAVY_STRANGERS, Credential::STRANGERS);
+            _ = self.trim(
+                &mut table,
+                Group::HeavyStrangers,
+                MAX_HEAVY_STRANGERS,
+                Credential::STRANGERS,
+            );
         }
     }
 
@@ -221,11 +275,22 @@ impl Limits {
         let (mut overdue, mut revoked) = (Vec::new(), Vec::new());
         for (id, Entry { client, proof, .. }) in &table.entries {
             let has_most = Some(client.credential());
-            let short_pools = Pool::ALL.into_iter().filter(|pool| shortages[*pool as usize] == has_most);
+            let short_pools = Pool::ALL
+                .into_iter()
+                .filter(|pool| shortages[*pool as usize] == has_most);
             let wanted_bytes = short_pools.map(|pool| client.held(pool)).sum::<usize>()
-                + if most_buffered == has_most { client.buffered() } else { 0 };
-            let mut reason =
-                client.timer.advance(Look { bytes_moved: client.bytes_moved(), wanted_bytes }, self.timeout);
+                + if most_buffered == has_most {
+                    client.buffered()
+                } else {
+                    0
+                };
+            let mut reason = client.timer.advance(
+                Look {
+                    bytes_moved: client.bytes_moved(),
+                    wanted_bytes,
+                },
+                self.timeout,
+            );
             if !client.is_stranger() {
                 revoked.extend(credentials.role_of(*proof).is_none().then_some(*id));
             } else if client.looks_as_stranger.fetch_add(1, Relaxed) >= looks_in(self.timeout) {
@@ -238,9 +303,17 @@ impl Limits {
             self.count(reason);
         }
         for id in revoked {
-            table.remove(id).into_iter().for_each(|entry| table.insert(entry, Credential::STRANGERS));
+            table
+                .remove(id)
+                .into_iter()
+                .for_each(|entry| table.insert(entry, Credential::STRANGERS));
         }
-        _ = self.trim(&mut table, Group::Strangers, MAX_STRANGERS, Credential::STRANGERS);
+        _ = self.trim(
+            &mut table,
+            Group::Strangers,
+            MAX_STRANGERS,
+            Credential::STRANGERS,
+        );
     }
 
     /// Adds up the connections' own buffers. If they take more than the pools have left of the budget, gives the
@@ -250,11 +323,15 @@ impl Limits {
         for Entry { client, .. } in table.entries.values() {
             *buffered.entry(client.credential()).or_default() += client.buffered();
         }
-        self.buffers.strangers.store(buffered.remove(&Credential::STRANGERS).unwrap_or(0), Relaxed);
+        self.buffers.strangers.store(
+            buffered.remove(&Credential::STRANGERS).unwrap_or(0),
+            Relaxed,
+        );
         let total = buffered.values().sum();
         self.buffers.clients.store(total, Relaxed);
         let most = buffered.into_iter().max_by_key(|(_, bytes)| *bytes);
-        most.map(|(credential, _)| credential).filter(|_| total > self.budget.free_bytes())
+        most.map(|(credential, _)| credential)
+            .filter(|_| total > self.budget.free_bytes())
     }
 
     fn make_place(
@@ -265,11 +342,27 @@ impl Limits {
     ) -> Result<(), TooManyConnections> {
         let capacity = self.connections.capacity;
         if credential == Credential::STRANGERS {
-            let places = MAX_STRANGERS.min(capacity.descriptors - table.count(Group::Authenticated));
-            return self.trim(table, Group::Strangers, places.saturating_sub(1), credential);
+            let places =
+                MAX_STRANGERS.min(capacity.descriptors - table.count(Group::Authenticated));
+            return self.trim(
+                table,
+                Group::Strangers,
+                places.saturating_sub(1),
+                credential,
+            );
         }
-        self.trim(table, Group::Listener(protocol), capacity.for_each_listener - 1, credential)?;
-        self.trim(table, Group::Authenticated, capacity.authenticated() - 1, credential)
+        self.trim(
+            table,
+            Group::Listener(protocol),
+            capacity.for_each_listener - 1,
+            credential,
+        )?;
+        self.trim(
+            table,
+            Group::Authenticated,
+            capacity.authenticated() - 1,
+            credential,
+        )
     }
 
     /// Closes connections, for the sake of one of `newcomer`'s, until the group has at most so many.
@@ -318,16 +411,29 @@ pub(super) mod tests {
 
     pub fn accept(limits: &Arc<Limits>, is_stranger: bool) -> Slot {
         limits
-            .accept(Protocol::Http, if is_stranger { Credential::STRANGERS } else { Credential::ANYONE })
+            .accept(
+                Protocol::Http,
+                if is_stranger {
+                    Credential::STRANGERS
+                } else {
+                    Credential::ANYONE
+                },
+            )
             .unwrap()
     }
 
     fn show(slot: &Slot, token: &str, role: Role) -> bool {
-        slot.client.authenticate(Some(Proof::of(token.as_bytes())), role).is_ok()
+        slot.client
+            .authenticate(Some(Proof::of(token.as_bytes())), role)
+            .is_ok()
     }
 
     fn is_open(slot: &Slot) -> bool {
-        slot.client.limits.table().entries.contains_key(&slot.client.id)
+        slot.client
+            .limits
+            .table()
+            .entries
+            .contains_key(&slot.client.id)
     }
 
     #[test]
@@ -336,7 +442,9 @@ pub(super) mod tests {
         let [client, light] = [(); 2].map(|()| accept(&limits, true));
         assert!(show(&client, "till", Role::Write));
         let heavy = [(); 100].map(|()| accept(&limits, true));
-        heavy.iter().for_each(|slot| limits.note_heavy_stranger(slot.client.id));
+        heavy
+            .iter()
+            .for_each(|slot| limits.note_heavy_stranger(slot.client.id));
         assert_eq!(heavy.iter().position(is_open), Some(100 - 64));
         assert!(is_open(&light));
 
@@ -349,7 +457,13 @@ pub(super) mod tests {
     fn clients_and_strangers_together_leave_the_reserved_descriptors() {
         let limits = limits_with(Capacity::new(10_000, 1024));
         let slots: Vec<_> = (0..2000).map(|_| accept(&limits, true)).collect();
-        assert_eq!(slots.iter().filter(|slot| show(slot, "till", Role::Write)).count(), 448);
+        assert_eq!(
+            slots
+                .iter()
+                .filter(|slot| show(slot, "till", Role::Write))
+                .count(),
+            448
+        );
         let health_check = accept(&limits, true);
         assert!(is_open(&health_check));
         assert_eq!(limits.table().entries.len(), 512);
@@ -359,18 +473,30 @@ pub(super) mod tests {
     fn tokens_that_all_want_more_end_with_equal_shares_and_an_operator_always_gets_in() {
         let limits = limits_with(Capacity::new(90, 1 << 20));
         let connect = |token: &str, role, count| -> Vec<_> {
-            (0..count).map(|_| accept(&limits, true)).filter(|slot| show(slot, token, role)).collect()
+            (0..count)
+                .map(|_| accept(&limits, true))
+                .filter(|slot| show(slot, token, role))
+                .collect()
         };
         let open = |slots: &Vec<Slot>| slots.iter().filter(|slot| is_open(slot)).count();
         let first = connect("a", Role::Read, 200);
         first[5].client.timer.set(WaitingOn::Nobody);
         let one = connect("b", Role::Write, 1);
-        assert!(is_open(&first[0]) && !is_open(&first[5]), "an idle connection goes before a busy one");
+        assert!(
+            is_open(&first[0]) && !is_open(&first[5]),
+            "an idle connection goes before a busy one"
+        );
         drop(one);
-        let all = [first, connect("b", Role::Write, 200), connect("c", Role::Read, 200)];
+        let all = [
+            first,
+            connect("b", Role::Write, 200),
+            connect("c", Role::Read, 200),
+        ];
         assert_eq!(all.each_ref().map(open), [30; 3]);
 
-        let _one_each: Vec<_> = (0..200).map(|token| connect(&token.to_string(), Role::Read, 1)).collect();
+        let _one_each: Vec<_> = (0..200)
+            .map(|token| connect(&token.to_string(), Role::Read, 1))
+            .collect();
         assert_eq!(open(&connect("late", Role::Write, 1)), 0);
         assert_eq!(open(&connect("operator", Role::Admin, 200)), 90 / 8);
     }

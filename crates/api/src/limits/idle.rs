@@ -68,12 +68,19 @@ impl IdleTimer {
 
     /// Takes a look, and gives the reason to close the connection if there is one.
     pub fn advance(&self, look: Look, timeout: Duration) -> Option<Rejection> {
-        let moved = look.bytes_moved - self.bytes_moved_at_last_look.swap(look.bytes_moved, Relaxed);
+        let moved = look.bytes_moved
+            - self
+                .bytes_moved_at_last_look
+                .swap(look.bytes_moved, Relaxed);
         if !self.is(WaitingOn::Client) && !self.is(WaitingOn::RequestBody) {
             return None;
         }
         let is_slow = moved * LOOKS_TO_FINISH < look.wanted_bytes as u64;
-        let slow_looks = if is_slow { self.slow_looks.load(Relaxed) + 1 } else { 0 };
+        let slow_looks = if is_slow {
+            self.slow_looks.load(Relaxed) + 1
+        } else {
+            0
+        };
         self.slow_looks.store(slow_looks, Relaxed);
         if slow_looks > SLOW_LOOKS_TOLERATED {
             return Some(Rejection::HoldingMemory);
@@ -94,8 +101,18 @@ mod tests {
             (WaitingOn::Node, MIB, 0, None),
             (WaitingOn::Client, 0, 0, Some((62, Rejection::SlowClient))),
             (WaitingOn::Client, 0, 1, None),
-            (WaitingOn::Client, MIB, 0, Some((5, Rejection::HoldingMemory))),
-            (WaitingOn::RequestBody, MIB, 50_000, Some((5, Rejection::HoldingMemory))),
+            (
+                WaitingOn::Client,
+                MIB,
+                0,
+                Some((5, Rejection::HoldingMemory)),
+            ),
+            (
+                WaitingOn::RequestBody,
+                MIB,
+                50_000,
+                Some((5, Rejection::HoldingMemory)),
+            ),
             (WaitingOn::Client, MIB, 60_000, None),
         ] {
             let timer = IdleTimer::default();
@@ -104,10 +121,16 @@ mod tests {
                 if bytes_a_look > 0 {
                     timer.restart();
                 }
-                let look = Look { bytes_moved: number * bytes_a_look, wanted_bytes };
+                let look = Look {
+                    bytes_moved: number * bytes_a_look,
+                    wanted_bytes,
+                };
                 Some((number, timer.advance(look, Duration::from_secs(30))?))
             });
-            assert_eq!(end, expected, "{waiting_on:?} {wanted_bytes} {bytes_a_look}");
+            assert_eq!(
+                end, expected,
+                "{waiting_on:?} {wanted_bytes} {bytes_a_look}"
+            );
         }
     }
 }

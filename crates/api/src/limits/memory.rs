@@ -51,8 +51,12 @@ pub struct Budget {
 
 impl Budget {
     pub fn new(bytes: usize) -> Self {
-        let pools = [bytes / 2, bytes / 4, bytes / 4].map(|capacity| Accounts::new(capacity).into());
-        Self { pools, second_chance: Notify::new() }
+        let pools =
+            [bytes / 2, bytes / 4, bytes / 4].map(|capacity| Accounts::new(capacity).into());
+        Self {
+            pools,
+            second_chance: Notify::new(),
+        }
     }
 
     fn pool(&self, pool: Pool) -> MutexGuard<'_, Accounts> {
@@ -71,12 +75,23 @@ impl Budget {
     /// What the pools leave of the budget.
     pub fn free_bytes(&self) -> usize {
         let readings = Pool::ALL.map(|pool| self.read(pool));
-        readings.iter().map(|pool| pool.capacity_bytes.saturating_sub(pool.used_bytes)).sum()
+        readings
+            .iter()
+            .map(|pool| pool.capacity_bytes.saturating_sub(pool.used_bytes))
+            .sum()
     }
 
     pub fn read(&self, pool: Pool) -> PoolReading {
-        let (name, pool) = (["common", "requests", "replies"][pool as usize], self.pool(pool));
-        PoolReading { name, capacity_bytes: pool.capacity, used_bytes: pool.used, waiting: pool.wakers.len() }
+        let (name, pool) = (
+            ["common", "requests", "replies"][pool as usize],
+            self.pool(pool),
+        );
+        PoolReading {
+            name,
+            capacity_bytes: pool.capacity,
+            used_bytes: pool.used,
+            waiting: pool.wakers.len(),
+        }
     }
 }
 
@@ -88,9 +103,15 @@ struct Waiter<'a> {
 
 impl<'a> Waiter<'a> {
     fn new(client: &'a Client, pool: Pool, bytes: usize) -> Self {
-        let (accounts, first) =
-            (&client.limits.budget.pools[pool as usize], &client.first_tickets[pool as usize]);
-        let ticket = accounts.lock().unwrap().join(client.credential(), first.get().copied(), bytes);
+        let (accounts, first) = (
+            &client.limits.budget.pools[pool as usize],
+            &client.first_tickets[pool as usize],
+        );
+        let ticket =
+            accounts
+                .lock()
+                .unwrap()
+                .join(client.credential(), first.get().copied(), bytes);
         _ = first.set(ticket.first_number);
         Self { accounts, ticket }
     }
@@ -98,7 +119,11 @@ impl<'a> Waiter<'a> {
     fn poll_turn(&self, cx: &mut Context) -> Poll<()> {
         let mut accounts = self.accounts.lock().unwrap();
         accounts.wakers.insert(self.ticket, cx.waker().clone());
-        if accounts.try_serve(self.ticket) { Poll::Ready(()) } else { Poll::Pending }
+        if accounts.try_serve(self.ticket) {
+            Poll::Ready(())
+        } else {
+            Poll::Pending
+        }
     }
 }
 
@@ -120,7 +145,12 @@ pub struct MemoryPermit {
 impl MemoryPermit {
     /// No bytes yet, of the common pool.
     pub fn empty(client: &Arc<Client>) -> Self {
-        Self { client: client.clone(), credential: client.credential(), pool: Pool::Common, bytes: 0 }
+        Self {
+            client: client.clone(),
+            credential: client.credential(),
+            pool: Pool::Common,
+            bytes: 0,
+        }
     }
 
     /// Memory for one large thing, if the common pool has plenty.
@@ -188,8 +218,11 @@ impl MemoryPermit {
     /// `ceiling` is for all that the credential holds of the pool.
     fn try_grow_within(&mut self, bytes: usize, ceiling: usize) -> bool {
         debug_assert_eq!(self.pool, Pool::Common);
-        let (more, credential, accounts) =
-            (bytes.saturating_sub(self.bytes), self.client.credential(), self.accounts());
+        let (more, credential, accounts) = (
+            bytes.saturating_sub(self.bytes),
+            self.client.credential(),
+            self.accounts(),
+        );
         // It is generous, since some clients send a whole pipeline before they read any of its replies.
         let connection_limit = (accounts.capacity / 4).max(12 << 20);
         let fits = accounts.can_grant(credential, more)
@@ -227,7 +260,10 @@ impl MemoryPermit {
             }
         }
         self.resize(bytes.len());
-        Bytes::from_owner(Covered { bytes, _permit: self })
+        Bytes::from_owner(Covered {
+            bytes,
+            _permit: self,
+        })
     }
 
     fn accounts(&self) -> MutexGuard<'_, Accounts> {
@@ -252,7 +288,10 @@ mod tests {
 
     fn shortages(limits: &crate::limits::Limits) -> Vec<Pool> {
         let taken = limits.budget.take_shortages();
-        Pool::ALL.into_iter().filter(|pool| taken[*pool as usize].is_some()).collect()
+        Pool::ALL
+            .into_iter()
+            .filter(|pool| taken[*pool as usize].is_some())
+            .collect()
     }
 
     #[test]
@@ -262,14 +301,24 @@ mod tests {
         let reserve = |bytes| Box::pin(MemoryPermit::reserve(&slot.client, Pool::Replies, bytes));
         let mut holder = reserve(40 * MIB).now_or_never();
         let mut waiters = [1000, 40, 40, 40, 40].map(|mib| Some(reserve(mib * MIB)));
-        assert!(waiters.iter_mut().flatten().all(|waiter| waiter.now_or_never().is_none()));
+        assert!(
+            waiters
+                .iter_mut()
+                .flatten()
+                .all(|waiter| waiter.now_or_never().is_none())
+        );
         assert_eq!(shortages(&limits), [Pool::Replies]);
         waiters[1] = None;
 
         for expected in [0, 4, 2, 3] {
             drop(holder.take().expect("one is served at a time"));
             holder = waiters[expected].take().and_then(FutureExt::now_or_never);
-            assert!(waiters.iter_mut().flatten().all(|waiter| waiter.now_or_never().is_none()));
+            assert!(
+                waiters
+                    .iter_mut()
+                    .flatten()
+                    .all(|waiter| waiter.now_or_never().is_none())
+            );
         }
         drop(holder.unwrap());
         assert_eq!(limits.budget.read(Pool::Replies).used_bytes, 0);
@@ -277,14 +326,21 @@ mod tests {
     }
 
     #[test]
-    fn one_of_middling_size_does_not_wait_for_large_ones_while_slow_clients_keep_the_spare_memory() {
+    fn one_of_middling_size_does_not_wait_for_large_ones_while_slow_clients_keep_the_spare_memory()
+    {
         let limits = limits();
         let slots = [(); 3].map(|()| accept(&limits, false));
         let fill = |index: usize| {
             std::iter::from_fn(|| MemoryPermit::try_spare(&slots[index].client, MIB)).collect()
         };
         let spare: [Vec<_>; 2] = [0, 1].map(fill);
-        let reserve = |bytes| Box::pin(MemoryPermit::reserve(&slots[2].client, Pool::Replies, bytes));
+        let reserve = |bytes| {
+            Box::pin(MemoryPermit::reserve(
+                &slots[2].client,
+                Pool::Replies,
+                bytes,
+            ))
+        };
         let _large = [(); 2].map(|()| reserve(28 * MIB).now_or_never().unwrap());
         let mut middling = reserve(MIB);
         for _ in 0..2 {
@@ -293,7 +349,10 @@ mod tests {
         }
         assert_eq!(shortages(&limits), [Pool::Common, Pool::Replies]);
         drop(spare);
-        assert_eq!(middling.now_or_never().map(|permit| permit.pool()), Some(Pool::Common));
+        assert_eq!(
+            middling.now_or_never().map(|permit| permit.pool()),
+            Some(Pool::Common)
+        );
     }
 
     #[test]

@@ -97,7 +97,12 @@ pub struct PoolReading {
 
 impl Meters {
     pub fn read(&self) -> Reading {
-        let rejected = self.limits.rejections.0.iter().map(|count| count.load(Relaxed));
+        let rejected = self
+            .limits
+            .rejections
+            .0
+            .iter()
+            .map(|count| count.load(Relaxed));
         Reading {
             http_connections: self.limits.connections_to(Protocol::Http),
             redis_connections: self.limits.connections_to(Protocol::Redis),

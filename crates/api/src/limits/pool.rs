@@ -31,7 +31,11 @@ pub struct Ticket {
 impl Ticket {
     /// Its rank among the oldest, the newest and the smallest.
     fn ranks(self) -> [Rank; 3] {
-        [[self.number, 0], [!self.first_number, !self.number], [self.bytes as u64, self.number]]
+        [
+            [self.number, 0],
+            [!self.first_number, !self.number],
+            [self.bytes as u64, self.number],
+        ]
     }
 }
 
@@ -60,7 +64,10 @@ struct Share {
 
 impl Accounts {
     pub fn new(capacity: usize) -> Self {
-        Self { capacity, ..Self::default() }
+        Self {
+            capacity,
+            ..Self::default()
+        }
     }
 
     pub fn held_by(&self, credential: Credential) -> usize {
@@ -69,7 +76,9 @@ impl Accounts {
 
     /// Whether a request that is not waiting may have so much now. It may not pass its own credential's that wait.
     pub fn can_grant(&self, credential: Credential, bytes: usize) -> bool {
-        self.shares.get(&credential).is_none_or(|share| share.orders[0].is_empty())
+        self.shares
+            .get(&credential)
+            .is_none_or(|share| share.orders[0].is_empty())
             && self.has_room(credential, bytes)
     }
 
@@ -90,11 +99,27 @@ impl Accounts {
         self.wake_next();
     }
 
-    pub fn join(&mut self, credential: Credential, first_number: Option<u64>, bytes: usize) -> Ticket {
+    pub fn join(
+        &mut self,
+        credential: Credential,
+        first_number: Option<u64>,
+        bytes: usize,
+    ) -> Ticket {
         self.tickets_issued += 1;
         let number = self.tickets_issued;
-        let ticket = Ticket { number, first_number: first_number.unwrap_or(number), credential, bytes };
-        for (order, rank) in self.shares.entry(credential).or_default().orders.iter_mut().zip(ticket.ranks())
+        let ticket = Ticket {
+            number,
+            first_number: first_number.unwrap_or(number),
+            credential,
+            bytes,
+        };
+        for (order, rank) in self
+            .shares
+            .entry(credential)
+            .or_default()
+            .orders
+            .iter_mut()
+            .zip(ticket.ranks())
         {
             order.insert((rank, ticket));
         }
@@ -103,8 +128,13 @@ impl Accounts {
     }
 
     pub fn leave(&mut self, ticket: Ticket) {
-        for (order, rank) in
-            self.shares.entry(ticket.credential).or_default().orders.iter_mut().zip(ticket.ranks())
+        for (order, rank) in self
+            .shares
+            .entry(ticket.credential)
+            .or_default()
+            .orders
+            .iter_mut()
+            .zip(ticket.ranks())
         {
             order.remove(&(rank, ticket));
         }
@@ -128,24 +158,39 @@ impl Accounts {
 
     /// If anyone has been short of this pool since the last call, gives the credential that holds most of it.
     pub fn take_shortage(&mut self) -> Option<Credential> {
-        self.shares.retain(|_, share| share.held > 0 || !share.orders[0].is_empty());
+        self.shares
+            .retain(|_, share| share.held > 0 || !share.orders[0].is_empty());
         let is_short = std::mem::take(&mut self.was_short) || !self.wakers.is_empty();
-        self.shares.iter().max_by_key(|(_, share)| share.held).filter(|_| is_short).map(|(most, _)| *most)
+        self.shares
+            .iter()
+            .max_by_key(|(_, share)| share.held)
+            .filter(|_| is_short)
+            .map(|(most, _)| *most)
     }
 
     /// The ticket whose turn it is, once there is room for it. No other ticket passes it meanwhile.
     fn next(&self) -> Option<Ticket> {
-        let heads =
-            self.shares.values().filter_map(|share| Some((share, share.orders[share.next_order].first()?.1)));
+        let heads = self
+            .shares
+            .values()
+            .filter_map(|share| Some((share, share.orders[share.next_order].first()?.1)));
         let (_, ticket) = heads.min_by_key(|(share, ticket)| {
-            (share.held, !ticket.credential.is_operator(), share.last_served)
+            (
+                share.held,
+                !ticket.credential.is_operator(),
+                share.last_served,
+            )
         })?;
-        self.has_room(ticket.credential, ticket.bytes).then_some(ticket)
+        self.has_room(ticket.credential, ticket.bytes)
+            .then_some(ticket)
     }
 
     fn wake_next(&self) {
         if !self.wakers.is_empty() {
-            self.next().and_then(|ticket| self.wakers.get(&ticket)).into_iter().for_each(Waker::wake_by_ref);
+            self.next()
+                .and_then(|ticket| self.wakers.get(&ticket))
+                .into_iter()
+                .for_each(Waker::wake_by_ref);
         }
     }
 }
@@ -161,8 +206,15 @@ mod tests {
     #[test]
     fn credentials_take_turns_and_so_do_the_oldest_newest_and_smallest_of_each() {
         let mut pool = Accounts::new(10);
-        let requests =
-            [(READER, 9), (READER, 9), (READER, 1), (READER, 9), (WRITER, 9), (WRITER, 9), (READER, 9)];
+        let requests = [
+            (READER, 9),
+            (READER, 9),
+            (READER, 1),
+            (READER, 9),
+            (WRITER, 9),
+            (WRITER, 9),
+            (READER, 9),
+        ];
         let tickets = requests.map(|(credential, bytes)| pool.join(credential, None, bytes));
         let mut order = String::new();
         while let Some(at) = tickets.iter().position(|ticket| pool.try_serve(*ticket)) {
@@ -190,12 +242,18 @@ mod tests {
                 pool.exchange(credential, 0, 1);
             }
         }
-        assert_eq!([READER, WRITER].map(|credential| pool.held_by(credential)), [560, 70]);
+        assert_eq!(
+            [READER, WRITER].map(|credential| pool.held_by(credential)),
+            [560, 70]
+        );
         assert_eq!(pool.take_shortage(), None);
 
         let [_, writer, operator] =
             [READER, WRITER, OPERATOR].map(|credential| pool.join(credential, None, 50));
-        assert_eq!((pool.next(), pool.take_shortage()), (Some(operator), Some(READER)));
+        assert_eq!(
+            (pool.next(), pool.take_shortage()),
+            (Some(operator), Some(READER))
+        );
         pool.leave(operator);
         pool.exchange(READER, 560, 300);
         assert_eq!(pool.next(), Some(writer));

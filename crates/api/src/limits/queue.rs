@@ -21,11 +21,19 @@ pub struct Lines(Mutex<BTreeMap<Credential, Arc<Semaphore>>>);
 
 impl Lines {
     /// Runs `wait` while it holds so many of the credential's places.
-    async fn stand<T>(&self, credential: Credential, places: usize, wait: impl Future<Output = T>) -> T {
+    async fn stand<T>(
+        &self,
+        credential: Credential,
+        places: usize,
+        wait: impl Future<Output = T>,
+    ) -> T {
         let line = {
             let mut lines = self.0.lock().unwrap();
             lines.retain(|_, line| Arc::strong_count(line) > 1);
-            lines.entry(credential).or_insert_with(|| Semaphore::new(PLACES_IN_LINE).into()).clone()
+            lines
+                .entry(credential)
+                .or_insert_with(|| Semaphore::new(PLACES_IN_LINE).into())
+                .clone()
         };
         let _places = line.acquire_many(places as u32).await;
         wait.await
@@ -38,7 +46,10 @@ impl Client {
         let since = clock::now();
         let room = match handle.room() {
             Some(room) => room,
-            None => Box::pin(self.wait_for_rooms(handle, 1)).await.pop().ok_or(Stopped)?,
+            None => Box::pin(self.wait_for_rooms(handle, 1))
+                .await
+                .pop()
+                .ok_or(Stopped)?,
         };
         room.submit_as_of(since, request).await
     }
@@ -49,6 +60,9 @@ impl Client {
     }
 
     async fn wait_for_rooms<'a>(&self, handle: &'a Handle, count: usize) -> Vec<Room<'a>> {
-        self.limits.lines.stand(self.credential(), count, handle.rooms(count)).await
+        self.limits
+            .lines
+            .stand(self.credential(), count, handle.rooms(count))
+            .await
     }
 }

@@ -51,7 +51,10 @@ impl SizeHints {
 
     fn set(&self, key: &Key, bytes: usize) {
         if bytes > SMALL_ROW_BYTES || self.get(key).is_some() {
-            self.slot(key).store((key.table_hash() & !Self::SIZE) | Self::SIZE.min(bytes as u64), Relaxed);
+            self.slot(key).store(
+                (key.table_hash() & !Self::SIZE) | Self::SIZE.min(bytes as u64),
+                Relaxed,
+            );
         }
     }
 
@@ -111,7 +114,11 @@ pub async fn read_within_budget(
             permit = Some(Box::pin(memory.reserve(memory_to_read(read.max_bytes))).await);
         } else if read.key.space() == Space::Object {
             permit = MemoryPermit::try_spare(memory.client(), memory_to_read(OBJECT_GUESS_BYTES));
-            read.max_bytes = if permit.is_some() { OBJECT_GUESS_BYTES } else { SMALL_ROW_BYTES };
+            read.max_bytes = if permit.is_some() {
+                OBJECT_GUESS_BYTES
+            } else {
+                SMALL_ROW_BYTES
+            };
         }
         let key = permit.as_ref().map(|_| read.key.clone());
         match memory.client().call(handle, Request::Read(read)).await {

@@ -45,7 +45,13 @@ impl Scheduler {
         future: impl Future<Output = T> + Send + 'static,
     ) -> Task<T> {
         let scheduler = self.clone();
-        let schedule = move |runnable| scheduler.queues.lock().unwrap().push(credential(), runnable);
+        let schedule = move |runnable| {
+            scheduler
+                .queues
+                .lock()
+                .unwrap()
+                .push(credential(), runnable)
+        };
         let (runnable, task) = async_task::spawn(future, schedule);
         runnable.schedule();
         task
@@ -85,7 +91,9 @@ impl Scheduler {
         let mut now = clock::now().as_micros();
         let (slice_ends, mut last_turn) = (now + SLICE, 0);
         while now < slice_ends {
-            let Some(task) = self.queues.lock().unwrap().pop(last_turn, waker) else { return Poll::Pending };
+            let Some(task) = self.queues.lock().unwrap().pop(last_turn, waker) else {
+                return Poll::Pending;
+            };
             self.turn_began.store(now, Relaxed);
             task.run();
             let began = std::mem::replace(&mut now, clock::now().as_micros());
@@ -115,27 +123,48 @@ struct Queue<T> {
 
 impl<T> Default for FairQueues<T> {
     fn default() -> Self {
-        Self { queues: Vec::new(), running: Credential::STRANGERS, floor: 0, sleeper: None }
+        Self {
+            queues: Vec::new(),
+            running: Credential::STRANGERS,
+            floor: 0,
+            sleeper: None,
+        }
     }
 }
 
 impl<T> FairQueues<T> {
     fn push(&mut self, credential: Credential, task: T) {
-        let Self { queues, running, floor, sleeper } = self;
-        if let Some(queue) = queues.iter_mut().find(|queue| queue.credential == credential) {
+        let Self {
+            queues,
+            running,
+            floor,
+            sleeper,
+        } = self;
+        if let Some(queue) = queues
+            .iter_mut()
+            .find(|queue| queue.credential == credential)
+        {
             queue.used = queue.used.max(*floor);
             queue.ready.push_back(task);
         } else {
             queues.retain(|queue| {
                 !queue.ready.is_empty() || queue.used > *floor || queue.credential == *running
             });
-            queues.push(Queue { credential, used: *floor, ready: VecDeque::from([task]) });
+            queues.push(Queue {
+                credential,
+                used: *floor,
+                ready: VecDeque::from([task]),
+            });
         }
         sleeper.take().into_iter().for_each(Waker::wake);
     }
 
     fn charge(&mut self, turn: Micros) {
-        if let Some(queue) = self.queues.iter_mut().find(|queue| queue.credential == self.running) {
+        if let Some(queue) = self
+            .queues
+            .iter_mut()
+            .find(|queue| queue.credential == self.running)
+        {
             queue.used += turn.min(LONGEST_CHARGE);
         }
     }
@@ -143,7 +172,10 @@ impl<T> FairQueues<T> {
     /// Charges for the last turn, and gives the task whose turn is next. If there is none, `waker` hears of the first.
     fn pop(&mut self, last_turn: Micros, waker: &Waker) -> Option<T> {
         self.charge(last_turn);
-        let waiting = self.queues.iter_mut().filter(|queue| !queue.ready.is_empty());
+        let waiting = self
+            .queues
+            .iter_mut()
+            .filter(|queue| !queue.ready.is_empty());
         let Some(next) = waiting.min_by_key(|queue| queue.used) else {
             self.sleeper = Some(waker.clone());
             return None;
@@ -159,7 +191,9 @@ mod tests {
 
     /// Each task is its credential's letter, and is always ready again. A capital's turn costs three of the others'.
     fn turns(queues: &mut FairQueues<char>, newcomers: &str, count: usize) -> String {
-        newcomers.chars().for_each(|task| queues.push(Credential(task.into()), task));
+        newcomers
+            .chars()
+            .for_each(|task| queues.push(Credential(task.into()), task));
         let take_turn = |_| {
             let task = queues.pop(0, Waker::noop()).unwrap();
             queues.push(Credential(task.into()), task);

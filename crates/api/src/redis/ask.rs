@@ -36,7 +36,9 @@ impl Shape {
         outcome: &'a Result<node::Reply, Stopped>,
     ) -> Option<(&'a Key, &'a Saved)> {
         match (self, outcome) {
-            (Self::Increment { key, field }, Ok(node::Reply::Saved(saved))) if overflows(saved, field) => {
+            (Self::Increment { key, field }, Ok(node::Reply::Saved(saved)))
+                if overflows(saved, field) =>
+            {
                 Some((key, saved))
             }
             _ => None,
@@ -46,9 +48,10 @@ impl Shape {
     /// The key, if this is the outcome of an add to a cart whose deadline seems to have passed.
     pub fn expiry_in(&self, outcome: &Result<node::Reply, Stopped>) -> Option<&Key> {
         match (self, outcome) {
-            (Self::Increment { key, .. } | Self::Quantity { key, .. }, Ok(node::Reply::Saved(saved))) => {
-                may_have_expired(saved).then_some(key)
-            }
+            (
+                Self::Increment { key, .. } | Self::Quantity { key, .. },
+                Ok(node::Reply::Saved(saved)),
+            ) => may_have_expired(saved).then_some(key),
             _ => None,
         }
     }
@@ -70,7 +73,11 @@ impl Shape {
             Self::Receipt(key) => {
                 let saved = store::saved(outcome)?;
                 let (token, context) = store.receipt(key, &saved);
-                reply.array(3).flag(saved.degraded).bulk(token).optional(context);
+                reply
+                    .array(3)
+                    .flag(saved.degraded)
+                    .bulk(token)
+                    .optional(context);
             }
             Self::Quantity { field, .. } | Self::Increment { field, .. } => {
                 _ = reply.integer(quantity_after_add(&store::saved(outcome)?, field))
@@ -86,7 +93,11 @@ pub fn quantity_after_add(saved: &Saved, field: &[u8]) -> i64 {
         Value::Number(number) => number,
         Value::Bytes(_) => line.added.try_into().unwrap_or(i64::MAX),
     };
-    saved.known.as_ref().and_then(|known| known.line(field)).map_or(0, number)
+    saved
+        .known
+        .as_ref()
+        .and_then(|known| known.line(field))
+        .map_or(0, number)
 }
 
 /// Whether the quantities that an add was told of belong to a cart that is past its deadline, by this node's clock.
@@ -96,10 +107,21 @@ pub fn may_have_expired(saved: &Saved) -> bool {
 
 /// Whether the field's value and the units added to it come to more than a number can show.
 pub fn overflows(saved: &Saved, field: &[u8]) -> bool {
-    saved.known.as_ref().and_then(|known| known.line(field)).is_some_and(|line| {
-        let assigned = line.assignments.iter().filter_map(|assignment| whole_number(assignment.value)).max();
-        assigned.unwrap_or(0).checked_add_unsigned(line.added).is_none()
-    })
+    saved
+        .known
+        .as_ref()
+        .and_then(|known| known.line(field))
+        .is_some_and(|line| {
+            let assigned = line
+                .assignments
+                .iter()
+                .filter_map(|assignment| whole_number(assignment.value))
+                .max();
+            assigned
+                .unwrap_or(0)
+                .checked_add_unsigned(line.added)
+                .is_none()
+        })
 }
 
 fn contents(key: &Key, found: &Found, store: &Store, reply: &mut Reply) {
@@ -110,7 +132,11 @@ fn contents(key: &Key, found: &Found, store: &Store, reply: &mut Reply) {
                 reply.wrong_type();
                 return;
             };
-            reply.array(3).flag(found.degraded).bulk(context).array(2 * lines.len());
+            reply
+                .array(3)
+                .flag(found.degraded)
+                .bulk(context)
+                .array(2 * lines.len());
             for &(field, value) in &lines {
                 match value {
                     Value::Number(number) => reply.bulk(field).integer(number),
@@ -119,7 +145,11 @@ fn contents(key: &Key, found: &Found, store: &Store, reply: &mut Reply) {
             }
         }
         Space::Object => {
-            reply.array(4).flag(found.degraded).bulk(context).optional(found.next.as_ref().map(encode_page));
+            reply
+                .array(4)
+                .flag(found.degraded)
+                .bulk(context)
+                .optional(found.next.as_ref().map(encode_page));
             reply.array(found.values.len());
             found.values.iter().for_each(|value| _ = reply.bulk(value));
         }

@@ -76,7 +76,12 @@ impl Master {
     fn of(member: &Member) -> Option<Self> {
         let (host, port) = split(member.redis_addr.as_deref()?)?;
         let id = blake3::hash(member.name.as_bytes()).to_hex()[..40].to_owned();
-        Some(Self { id, host: host.to_owned(), port, ranges: Vec::new() })
+        Some(Self {
+            id,
+            host: host.to_owned(),
+            port,
+            ranges: Vec::new(),
+        })
     }
 }
 
@@ -84,7 +89,8 @@ impl Master {
 async fn masters(handle: &Handle) -> Result<Vec<Master>, Stopped> {
     let call = handle.with_node(Node::call_roll).await?;
     loop {
-        let look = move |node: &mut Node, _| node.present_at(call).map(|live| deal_slots(node, live));
+        let look =
+            move |node: &mut Node, _| node.present_at(call).map(|live| deal_slots(node, live));
         match handle.with_node(look).await? {
             Some(masters) => return Ok(masters),
             None => tokio::time::sleep(ROLL_CALL_LOOK).await,
@@ -97,13 +103,20 @@ fn deal_slots(node: &Node, live: Vec<NodeId>) -> Vec<Master> {
     let (ids, mut masters): (Vec<_>, Vec<_>) = live.into_iter().filter_map(master).unzip();
     let places: foldhash::HashMap<_, _> = ids.into_iter().zip(0..).collect();
 
-    let dc = node.members().get(node.id()).and_then(|me| node.layout().dc_index(&me.dc));
-    let Some(dc) = dc.filter(|_| !masters.is_empty()) else { return masters };
+    let dc = node
+        .members()
+        .get(node.id())
+        .and_then(|me| node.layout().dc_index(&me.dc));
+    let Some(dc) = dc.filter(|_| !masters.is_empty()) else {
+        return masters;
+    };
     for slot in 0..SLOTS {
         let partition = node.layout().partition_of_slot(slot);
         let place = |id| places.get(&id).copied();
         let owner = node.ring().owners_in(dc, partition).find_map(place);
-        let place = owner.or_else(|| node.ring().preference_list(dc, partition).find_map(place)).unwrap_or(0);
+        let place = owner
+            .or_else(|| node.ring().preference_list(dc, partition).find_map(place))
+            .unwrap_or(0);
         let ranges = &mut masters[place].ranges;
         match ranges.last_mut() {
             Some((_, last)) if *last + 1 == slot => *last = slot,
@@ -114,33 +127,83 @@ fn deal_slots(node: &Node, live: Vec<NodeId>) -> Vec<Master> {
 }
 
 fn slots(masters: &[Master], reply: &mut Reply) {
-    let mut ranges: Vec<_> =
-        masters.iter().flat_map(|master| master.ranges.iter().map(move |range| (*range, master))).collect();
+    let mut ranges: Vec<_> = masters
+        .iter()
+        .flat_map(|master| master.ranges.iter().map(move |range| (*range, master)))
+        .collect();
     ranges.sort_unstable_by_key(|(range, _)| *range);
     reply.array(ranges.len());
     for ((first, last), Master { id, host, port, .. }) in ranges {
-        reply.array(3).integer(first).integer(last).array(3).bulk(host).integer(*port).bulk(id);
+        reply
+            .array(3)
+            .integer(first)
+            .integer(last)
+            .array(3)
+            .bulk(host)
+            .integer(*port)
+            .bulk(id);
     }
 }
 
 fn shards(masters: &[Master], reply: &mut Reply) {
     reply.array(masters.len());
-    for Master { id, host, port, ranges } in masters {
+    for Master {
+        id,
+        host,
+        port,
+        ranges,
+    } in masters
+    {
         reply.map(2).bulk("slots").array(2 * ranges.len());
-        ranges.iter().for_each(|(first, last)| _ = reply.integer(*first).integer(*last));
-        reply.bulk("nodes").array(1).map(7).bulk("id").bulk(id).bulk("port").integer(*port);
-        reply.bulk("ip").bulk(host).bulk("endpoint").bulk(host).bulk("role").bulk("master");
-        reply.bulk("replication-offset").integer(0).bulk("health").bulk("online");
+        ranges
+            .iter()
+            .for_each(|(first, last)| _ = reply.integer(*first).integer(*last));
+        reply
+            .bulk("nodes")
+            .array(1)
+            .map(7)
+            .bulk("id")
+            .bulk(id)
+            .bulk("port")
+            .integer(*port);
+        reply
+            .bulk("ip")
+            .bulk(host)
+            .bulk("endpoint")
+            .bulk(host)
+            .bulk("role")
+            .bulk("master");
+        reply
+            .bulk("replication-offset")
+            .integer(0)
+            .bulk("health")
+            .bulk("online");
     }
 }
 
 fn nodes(masters: &[Master]) -> String {
     let mut text = String::new();
-    for (place, Master { id, host, port, ranges }) in masters.iter().enumerate() {
+    for (
+        place,
+        Master {
+            id,
+            host,
+            port,
+            ranges,
+        },
+    ) in masters.iter().enumerate()
+    {
         let myself = if place == 0 { "myself," } else { "" };
-        let _ = write!(text, "{id} {host}:{port}@0 {myself}master - 0 0 1 connected");
+        let _ = write!(
+            text,
+            "{id} {host}:{port}@0 {myself}master - 0 0 1 connected"
+        );
         for (first, last) in ranges {
-            let _ = if first == last { write!(text, " {first}") } else { write!(text, " {first}-{last}") };
+            let _ = if first == last {
+                write!(text, " {first}")
+            } else {
+                write!(text, " {first}-{last}")
+            };
         }
         text.push('\n');
     }

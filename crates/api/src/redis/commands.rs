@@ -19,7 +19,10 @@ use crate::merge::Merge;
 /// The words after a command's name.
 pub type Args<'a> = &'a [&'a [u8]];
 
-#[expect(clippy::large_enum_variant, reason = "nearly every command is the large one")]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "nearly every command is the large one"
+)]
 pub enum Command {
     Node(Work),
     /// It needs nothing of the node, so the session answers it from its words.
@@ -97,7 +100,10 @@ static SPECS: &[Spec] = &[
     keyed("cart.add", -4, Role::Write, own::cart_add),
     keyed("hset", -4, Role::Write, hashes::hset),
     keyed("hdel", -3, Role::Write, hashes::hdel),
-    Spec { keys: Keys::All, ..keyed("del", -2, Role::Write, keys::del) },
+    Spec {
+        keys: Keys::All,
+        ..keyed("del", -2, Role::Write, keys::del)
+    },
     keyed("hget", 3, Role::Read, hashes::hget),
     keyed("get", 2, Role::Read, strings::get),
     keyed("set", -3, Role::Write, strings::set),
@@ -108,14 +114,23 @@ static SPECS: &[Spec] = &[
     keyed("hvals", 2, Role::Read, hashes::hvals),
     keyed("hlen", 2, Role::Read, hashes::hlen),
     keyed("hexists", 3, Role::Read, hashes::hexists),
-    Spec { keys: Keys::All, ..keyed("exists", -2, Role::Read, keys::exists) },
+    Spec {
+        keys: Keys::All,
+        ..keyed("exists", -2, Role::Read, keys::exists)
+    },
     keyed("hmset", -4, Role::Write, hashes::hmset),
-    Spec { keys: Keys::All, ..keyed("unlink", -2, Role::Write, keys::del) },
+    Spec {
+        keys: Keys::All,
+        ..keyed("unlink", -2, Role::Write, keys::del)
+    },
     keyed("hsetnx", 4, Role::Write, hashes::hsetnx),
     keyed("hstrlen", 3, Role::Read, hashes::hstrlen),
     keyed("hscan", -3, Role::Read, hashes::hscan),
     keyed("hrandfield", -2, Role::Read, hashes::hrandfield),
-    Spec { keys: Keys::All, ..keyed("mget", -2, Role::Read, strings::mget) },
+    Spec {
+        keys: Keys::All,
+        ..keyed("mget", -2, Role::Read, strings::mget)
+    },
     keyed("getdel", 2, Role::Write, strings::getdel),
     keyed("type", 2, Role::Read, keys::type_of),
     keyed("psetex", 4, Role::Write, strings::psetex),
@@ -133,12 +148,30 @@ static SPECS: &[Spec] = &[
     keyed("obj.get", -2, Role::Read, own::obj_get),
     keyed("obj.put", -3, Role::Write, own::obj_put),
     keyed("obj.del", -3, Role::Write, own::obj_del),
-    Spec { keys: Keys::None, ..keyed("scan", -2, Role::Read, scan::scan) },
-    Spec { keys: Keys::None, ..keyed("dbsize", 1, Role::Read, scan::dbsize) },
-    Spec { keys: Keys::None, ..keyed("cluster", -2, Role::Read, Question::parse) },
-    Spec { role: None, ..chore("auth", -2, Chore::Auth) },
-    Spec { role: None, ..chore("hello", -1, Chore::Hello) },
-    Spec { role: None, ..chore("quit", -1, Chore::Quit) },
+    Spec {
+        keys: Keys::None,
+        ..keyed("scan", -2, Role::Read, scan::scan)
+    },
+    Spec {
+        keys: Keys::None,
+        ..keyed("dbsize", 1, Role::Read, scan::dbsize)
+    },
+    Spec {
+        keys: Keys::None,
+        ..keyed("cluster", -2, Role::Read, Question::parse)
+    },
+    Spec {
+        role: None,
+        ..chore("auth", -2, Chore::Auth)
+    },
+    Spec {
+        role: None,
+        ..chore("hello", -1, Chore::Hello)
+    },
+    Spec {
+        role: None,
+        ..chore("quit", -1, Chore::Quit)
+    },
     chore("multi", 1, Chore::Multi),
     chore("exec", 1, Chore::Exec),
     chore("discard", 1, Chore::Discard),
@@ -155,12 +188,29 @@ static SPECS: &[Spec] = &[
     chore("asking", 1, Chore::Ok),
 ];
 
-const fn keyed(name: &'static str, arity: i8, role: Role, parse: fn(&Checker, Args) -> Parsed) -> Spec {
-    Spec { name, arity, role: Some(role), keys: Keys::First, parser: Parser::Node(parse) }
+const fn keyed(
+    name: &'static str,
+    arity: i8,
+    role: Role,
+    parse: fn(&Checker, Args) -> Parsed,
+) -> Spec {
+    Spec {
+        name,
+        arity,
+        role: Some(role),
+        keys: Keys::First,
+        parser: Parser::Node(parse),
+    }
 }
 
 const fn chore(name: &'static str, arity: i8, chore: Chore) -> Spec {
-    Spec { name, arity, role: Some(Role::Read), keys: Keys::None, parser: Parser::Session(chore) }
+    Spec {
+        name,
+        arity,
+        role: Some(Role::Read),
+        keys: Keys::None,
+        parser: Parser::Session(chore),
+    }
 }
 
 impl Spec {
@@ -191,8 +241,18 @@ impl Spec {
             Keys::First => (1, 1, 1),
             Keys::All => (1, -1, 1),
         };
-        reply.array(10).bulk(self.name).integer(self.arity).array(1).status(flag);
-        reply.integer(first).integer(last).integer(step).array(1).status(category);
+        reply
+            .array(10)
+            .bulk(self.name)
+            .integer(self.arity)
+            .array(1)
+            .status(flag);
+        reply
+            .integer(first)
+            .integer(last)
+            .integer(step)
+            .array(1)
+            .status(category);
         reply.array(0).array(0).array(0);
     }
 }
@@ -225,17 +285,25 @@ pub fn describe(args: Args, reply: &mut Reply) -> Result<(), Wrong> {
 /// A command that is one read, whose reply is about as large as the row at most.
 pub fn show(key: &[u8], view: View) -> Parsed {
     let request = Request::Read(Read::of(Key::new(Space::Cart, key)?));
-    Ok(Work::Hash(Ask { request, shape: Shape::View(view) }))
+    Ok(Work::Hash(Ask {
+        request,
+        shape: Shape::View(view),
+    }))
 }
 
 /// A command that is worked out against a read, and may then write.
 pub fn step(key: &[u8], step: Step) -> Parsed {
-    Ok(Work::Batch(Batch::of_one(Key::new(Space::Cart, key)?, step)))
+    Ok(Work::Batch(Batch::of_one(
+        Key::new(Space::Cart, key)?,
+        step,
+    )))
 }
 
 pub fn each<T>(words: Args, parse: impl Fn(&[u8]) -> Result<T, Wrong>) -> Result<Vec<T>, Wrong> {
     if words.len() > MAX_CHANGES {
-        return syntax(format!("a command may name at most {MAX_CHANGES} keys or items; send several"));
+        return syntax(format!(
+            "a command may name at most {MAX_CHANGES} keys or items; send several"
+        ));
     }
     words.iter().map(|word| parse(word)).collect()
 }

@@ -86,7 +86,10 @@ impl Connection<'_> {
         let read = self.read(cx);
         // After the read, so that whatever was sent during a pause is covered by the look that follows it.
         if self.pauses.finds_client_gone(cx) {
-            self.environment.client.limits.count(Rejection::ClosedDuringPause);
+            self.environment
+                .client
+                .limits
+                .count(Rejection::ClosedDuringPause);
             return Poll::Ready(Ok(()));
         }
         let is_waiting = read?.is_pending();
@@ -105,7 +108,8 @@ impl Connection<'_> {
         if is_quiet && (self.session.is_over || (self.has_ended && lacks_input)) {
             return Poll::Ready(Ok(()));
         }
-        self.permit.resize(self.held().saturating_sub(ALLOWANCE_BYTES));
+        self.permit
+            .resize(self.held().saturating_sub(ALLOWANCE_BYTES));
         self.count_buffers();
 
         let has_begun_a_request = !self.input.is_empty() || self.request_memory.is_held();
@@ -137,7 +141,9 @@ impl Connection<'_> {
             self.input = BytesMut::new();
         }
         let request = (self.input.len() + self.session.queued_bytes()).min(2 * READ_BYTES);
-        self.environment.client.count_buffers(request + self.held().min(ALLOWANCE_BYTES));
+        self.environment
+            .client
+            .count_buffers(request + self.held().min(ALLOWANCE_BYTES));
     }
 
     fn held(&self) -> usize {
@@ -154,17 +160,23 @@ impl Connection<'_> {
         }
         if self.needed > READ_BYTES {
             ready!(
-                self.request_memory.poll_reserve(cx, self.session.queued_bytes() + self.needed + READ_BYTES)
+                self.request_memory
+                    .poll_reserve(cx, self.session.queued_bytes() + self.needed + READ_BYTES)
             );
         }
         // The buffer grows beyond one read only for a command that has a permit.
-        let room = if self.needed > READ_BYTES { READ_BYTES } else { READ_BYTES - self.input.len() };
+        let room = if self.needed > READ_BYTES {
+            READ_BYTES
+        } else {
+            READ_BYTES - self.input.len()
+        };
         // Reading onto the stack lets a connection that sends little keep a small buffer.
         let mut chunk = [const { MaybeUninit::uninit() }; READ_BYTES];
         let mut chunk = ReadBuf::uninit(&mut chunk[..room]);
         ready!(Pin::new(&mut *self.stream).poll_read(cx, &mut chunk))?;
         self.has_ended = chunk.filled().is_empty();
-        self.input.reserve(self.needed.saturating_sub(self.input.len()));
+        self.input
+            .reserve(self.needed.saturating_sub(self.input.len()));
         self.input.extend_from_slice(chunk.filled());
         Poll::Ready(Ok(()))
     }
@@ -187,12 +199,25 @@ impl Connection<'_> {
                 }
             };
             let (length, bytes) = (frame.length, frame.memory());
-            if self.request_memory.poll_reserve(cx, self.session.queued_bytes() + bytes).is_pending() {
+            if self
+                .request_memory
+                .poll_reserve(cx, self.session.queued_bytes() + bytes)
+                .is_pending()
+            {
                 break;
             }
             if let [name, args @ ..] = &frame.words[..] {
-                let envelope = Envelope { bytes, permit: None };
-                self.session.start(name, args, envelope, &mut self.request_memory, &mut self.pipeline);
+                let envelope = Envelope {
+                    bytes,
+                    permit: None,
+                };
+                self.session.start(
+                    name,
+                    args,
+                    envelope,
+                    &mut self.request_memory,
+                    &mut self.pipeline,
+                );
             }
             drop(frame);
             self.input.advance(length);

@@ -16,10 +16,22 @@ pub struct Scale {
     pub is_absolute: bool,
 }
 
-pub const SECONDS: Scale = Scale { unit: 1000, is_absolute: false };
-pub const MILLIS: Scale = Scale { unit: 1, is_absolute: false };
-const UNIX_SECONDS: Scale = Scale { is_absolute: true, ..SECONDS };
-const UNIX_MILLIS: Scale = Scale { is_absolute: true, ..MILLIS };
+pub const SECONDS: Scale = Scale {
+    unit: 1000,
+    is_absolute: false,
+};
+pub const MILLIS: Scale = Scale {
+    unit: 1,
+    is_absolute: false,
+};
+const UNIX_SECONDS: Scale = Scale {
+    is_absolute: true,
+    ..SECONDS
+};
+const UNIX_MILLIS: Scale = Scale {
+    is_absolute: true,
+    ..MILLIS
+};
 
 /// `NX`, `XX`, `GT` and `LT`.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -35,7 +47,9 @@ impl Conditions {
     pub fn allow(self, old: Option<i64>, new: i64) -> bool {
         match old {
             None => !self.has_one && !self.is_later,
-            Some(old) => !self.has_none && (!self.is_later || new > old) && (!self.is_earlier || new < old),
+            Some(old) => {
+                !self.has_none && (!self.is_later || new > old) && (!self.is_earlier || new < old)
+            }
         }
     }
 }
@@ -43,8 +57,16 @@ impl Conditions {
 impl Scale {
     /// The scale that an option of `SET` or `GETEX` names.
     pub fn of_option(word: &[u8]) -> Option<Self> {
-        let options = [("ex", SECONDS), ("px", MILLIS), ("exat", UNIX_SECONDS), ("pxat", UNIX_MILLIS)];
-        options.into_iter().find(|(name, _)| is(word, name)).map(|(_, scale)| scale)
+        let options = [
+            ("ex", SECONDS),
+            ("px", MILLIS),
+            ("exat", UNIX_SECONDS),
+            ("pxat", UNIX_MILLIS),
+        ];
+        options
+            .into_iter()
+            .find(|(name, _)| is(word, name))
+            .map(|(_, scale)| scale)
     }
 
     /// For the string commands, which take no time below 1.
@@ -89,14 +111,25 @@ fn setting(command: &str, scale: Scale, args: Args) -> Parsed {
             }
         } = true;
     }
-    let Conditions { has_none, has_one, is_later, is_earlier } = conditions;
+    let Conditions {
+        has_none,
+        has_one,
+        is_later,
+        is_earlier,
+    } = conditions;
     if has_none && (has_one || is_later || is_earlier) {
         return bad_argument("NX and XX, GT or LT options at the same time are not compatible");
     }
     if is_later && is_earlier {
         return bad_argument("GT and LT options at the same time are not compatible");
     }
-    step(args[0], Step::Expire { when: scale.any(command, args[1])?, conditions })
+    step(
+        args[0],
+        Step::Expire {
+            when: scale.any(command, args[1])?,
+            conditions,
+        },
+    )
 }
 
 pub fn expire(_: &Checker, args: Args) -> Parsed {

@@ -93,7 +93,11 @@ impl Step {
             Self::Fail(_)
                 | Self::Add { .. }
                 | Self::Set { .. }
-                | Self::SetString(SetString { only_if_exists: None, shows_old_value: false, .. })
+                | Self::SetString(SetString {
+                    only_if_exists: None,
+                    shows_old_value: false,
+                    ..
+                })
         )
     }
 
@@ -108,7 +112,10 @@ impl Step {
             Self::Expire { .. }
                 | Self::ShowDeadline(_)
                 | Self::TouchString(Ok(NewDeadline::Is(_)))
-                | Self::SetString(SetString { deadline: NewDeadline::Is(_), .. })
+                | Self::SetString(SetString {
+                    deadline: NewDeadline::Is(_),
+                    ..
+                })
         )
     }
 
@@ -177,7 +184,9 @@ impl<'a> Draft<'a> {
                 View::String.show(self, reply, self.max_reply_bytes)?;
                 if !self.is_only_a_hash() {
                     self.put(&fields::STRING.into(), None);
-                    self.record(Change::Remove { field: fields::STRING.into() });
+                    self.record(Change::Remove {
+                        field: fields::STRING.into(),
+                    });
                 }
             }
             Step::TouchString(Err(wrong)) if self.string().is_some() => {
@@ -192,7 +201,8 @@ impl<'a> Draft<'a> {
                 }
             }
             Step::Expire { when, conditions } => {
-                let goes_ahead = self.exists() && conditions.allow(self.expiry(), self.now.time_of(*when));
+                let goes_ahead =
+                    self.exists() && conditions.allow(self.expiry(), self.now.time_of(*when));
                 reply.flag(goes_ahead);
                 if goes_ahead {
                     self.expire(*when);
@@ -207,8 +217,14 @@ impl<'a> Draft<'a> {
             Step::Add { field, quantity } => self.add(field, *quantity, reply),
             Step::Lower { field, by } => self.lower(field, *by, reply),
             Step::Set { pairs, says_ok } => {
-                pairs.iter().for_each(|(field, value)| self.assign(field, value));
-                _ = if *says_ok { reply.status("OK") } else { reply.integer(self.line_count - lines_before) };
+                pairs
+                    .iter()
+                    .for_each(|(field, value)| self.assign(field, value));
+                _ = if *says_ok {
+                    reply.status("OK")
+                } else {
+                    reply.integer(self.line_count - lines_before)
+                };
             }
             Step::SetIfAbsent { field, value } => {
                 if self.value(field).is_none() {
@@ -219,7 +235,9 @@ impl<'a> Draft<'a> {
             Step::Remove(items) => {
                 for item in items {
                     self.put(item, None);
-                    fields::removing(item.clone()).into_iter().for_each(|change| self.record(change));
+                    fields::removing(item.clone())
+                        .into_iter()
+                        .for_each(|change| self.record(change));
                 }
                 reply.integer(lines_before - self.line_count);
             }
@@ -228,7 +246,9 @@ impl<'a> Draft<'a> {
     }
 
     fn set_string(&mut self, set: &SetString, reply: &mut Reply) -> Result<(), ReplyTooLarge> {
-        let goes_ahead = set.only_if_exists.is_none_or(|wanted| wanted == self.exists());
+        let goes_ahead = set
+            .only_if_exists
+            .is_none_or(|wanted| wanted == self.exists());
         if set.shows_old_value {
             View::String.show(self, reply, self.max_reply_bytes)?;
         } else if goes_ahead {
@@ -264,7 +284,11 @@ impl<'a> Draft<'a> {
             _ if !self.exists() => -2,
             None => -1,
             Some(expiry) => {
-                let millis = if is_absolute { expiry } else { (expiry - self.now.millis()).max(0) };
+                let millis = if is_absolute {
+                    expiry
+                } else {
+                    (expiry - self.now.millis()).max(0)
+                };
                 millis.saturating_add(unit / 2) / unit
             }
         }
@@ -292,12 +316,18 @@ impl<'a> Draft<'a> {
     fn drop_deadline_if_empty(&mut self, step: &Step) {
         if self.deadline.is_some() && step.changes() > 0 && !self.exists() {
             self.deadline = None;
-            self.record(Change::Remove { field: DEADLINE.into() });
+            self.record(Change::Remove {
+                field: DEADLINE.into(),
+            });
         }
     }
 
     fn clear_all_but_deadline(&mut self) {
-        let read = self.row().into_iter().flat_map(|row| row.lines()).map(|line| Field::from(line.field));
+        let read = self
+            .row()
+            .into_iter()
+            .flat_map(|row| row.lines())
+            .map(|line| Field::from(line.field));
         let fields: Vec<Field> = read.chain(self.plan.fields().cloned()).collect();
         for field in fields.into_iter().filter(|field| **field != *DEADLINE) {
             self.put(&field, None);
@@ -306,8 +336,19 @@ impl<'a> Draft<'a> {
     }
 
     fn add(&mut self, field: &Field, quantity: u32, reply: &mut Reply) {
-        match self.number(field).and_then(|number| number.checked_add(quantity.into()).ok_or(OVERFLOW)) {
-            Ok(sum) => self.increment(field, Change::Add { field: field.clone(), quantity }, sum, reply),
+        match self
+            .number(field)
+            .and_then(|number| number.checked_add(quantity.into()).ok_or(OVERFLOW))
+        {
+            Ok(sum) => self.increment(
+                field,
+                Change::Add {
+                    field: field.clone(),
+                    quantity,
+                },
+                sum,
+                reply,
+            ),
             Err(error) => _ = reply.error("ERR", error),
         }
     }
@@ -332,7 +373,10 @@ impl<'a> Draft<'a> {
 
     fn assign(&mut self, field: &Field, value: &Bytes) {
         self.put(field, Some(value.clone()));
-        self.record(Change::Set { field: field.clone(), value: value.clone() });
+        self.record(Change::Set {
+            field: field.clone(),
+            value: value.clone(),
+        });
     }
 
     fn clear(&mut self) {
@@ -380,9 +424,15 @@ impl Contents for Draft<'_> {
     /// Those that the commands have written come last.
     fn lines(&self) -> impl Iterator<Item = (&[u8], Value<'_>)> {
         let read = self.row().into_iter().flat_map(Contents::lines);
-        let written = self.overlay.iter().filter(|(field, _)| fields::is_item(field));
+        let written = self
+            .overlay
+            .iter()
+            .filter(|(field, _)| fields::is_item(field));
         read.filter(|(field, _)| !self.overlay.contains_key(*field))
-            .chain(written.filter_map(|(field, value)| Some((&field[..], Value::Bytes(value.as_ref()?)))))
+            .chain(
+                written
+                    .filter_map(|(field, value)| Some((&field[..], Value::Bytes(value.as_ref()?)))),
+            )
     }
 
     fn line_count(&self) -> usize {

@@ -29,7 +29,11 @@ struct Front {
 
 impl<'a> Environment<'a> {
     pub fn new(store: &'a Store, client: &'a Arc<Client>) -> Self {
-        Self { store, client, front: Mutex::default() }
+        Self {
+            store,
+            client,
+            front: Mutex::default(),
+        }
     }
 
     pub fn announce_first(&self, command: Sequence) {
@@ -67,25 +71,44 @@ impl Execution<'_> {
     }
 
     /// Reserves for a row of so many bytes, whatever its size.
-    pub async fn read_expecting(&self, read: Read, bytes: Option<usize>) -> Result<Snapshot, Failure> {
+    pub async fn read_expecting(
+        &self,
+        read: Read,
+        bytes: Option<usize>,
+    ) -> Result<Snapshot, Failure> {
         let (outcome, permit) = self.fetch(read, bytes).await;
-        Ok(Snapshot { found: store::found(outcome)?, permit })
+        Ok(Snapshot {
+            found: store::found(outcome)?,
+            permit,
+        })
     }
 
     pub async fn write(&self, write: Write) -> Result<Saved, Failure> {
-        self.environment.store.write(self.environment.client, write).await
+        self.environment
+            .store
+            .write(self.environment.client, write)
+            .await
     }
 
     /// Writes changes with the context of the row that they were worked out against.
     ///
     /// It writes a removal even if the read shows nothing to remove: the read may have seen an earlier removal that
     /// was never saved, and the client is about to be told that it is. Only a key that was never written is spared.
-    pub async fn write_over(&self, key: Key, read: &Row, changes: Vec<Change>) -> Result<(), Failure> {
-        let makes_a_row =
-            changes.iter().any(|change| matches!(change, Change::Set { .. } | Change::Add { .. }));
+    pub async fn write_over(
+        &self,
+        key: Key,
+        read: &Row,
+        changes: Vec<Change>,
+    ) -> Result<(), Failure> {
+        let makes_a_row = changes
+            .iter()
+            .any(|change| matches!(change, Change::Set { .. } | Change::Add { .. }));
         if makes_a_row || !(changes.is_empty() || read.is_empty()) {
-            self.write(Write { context: Some(Context::of(read)), ..Write::of(key, Edit::Cart(changes)) })
-                .await?;
+            self.write(Write {
+                context: Some(Context::of(read)),
+                ..Write::of(key, Edit::Cart(changes))
+            })
+            .await?;
         }
         Ok(())
     }

@@ -21,9 +21,15 @@ pub struct Limits {
 }
 
 impl Limits {
-    pub const AUTHENTICATED: Self = Self { bytes: MAX_REQUEST_BYTES, words: 16 * MAX_CHANGES };
+    pub const AUTHENTICATED: Self = Self {
+        bytes: MAX_REQUEST_BYTES,
+        words: 16 * MAX_CHANGES,
+    };
     /// Too little to draw on the budget.
-    pub const STRANGER: Self = Self { bytes: MAX_INLINE_BYTES, words: 64 };
+    pub const STRANGER: Self = Self {
+        bytes: MAX_INLINE_BYTES,
+        words: 64,
+    };
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -59,32 +65,53 @@ impl<'a> Frame<'a> {
         let mut words = SmallVec::new();
         for _ in 0..count {
             if *bytes.get(at).ok_or(NoFrame::Incomplete(at + 1))? != b'$' {
-                return Err(NoFrame::Malformed("each word of a command must be a bulk string"));
+                return Err(NoFrame::Malformed(
+                    "each word of a command must be a bulk string",
+                ));
             }
             at += 1;
             let end = length(bytes, &mut at)?.saturating_add(at + 2);
             if end > limits.bytes {
                 return Err(NoFrame::TooLarge);
             }
-            let word = bytes.get(at..end).ok_or(NoFrame::Incomplete(end))?.strip_suffix(b"\r\n");
-            words.push(word.ok_or(NoFrame::Malformed("a bulk string must be as long as it says"))?);
+            let word = bytes
+                .get(at..end)
+                .ok_or(NoFrame::Incomplete(end))?
+                .strip_suffix(b"\r\n");
+            words.push(word.ok_or(NoFrame::Malformed(
+                "a bulk string must be as long as it says",
+            ))?);
             at = end;
         }
         Ok(Self { words, length: at })
     }
 
     fn parse_inline(bytes: &'a [u8]) -> Result<Self, NoFrame> {
-        let line = match bytes.iter().take(MAX_INLINE_BYTES).position(|byte| *byte == b'\n') {
+        let line = match bytes
+            .iter()
+            .take(MAX_INLINE_BYTES)
+            .position(|byte| *byte == b'\n')
+        {
             Some(end) => &bytes[..=end],
-            None if bytes.len() < MAX_INLINE_BYTES => return Err(NoFrame::Incomplete(bytes.len() + 1)),
+            None if bytes.len() < MAX_INLINE_BYTES => {
+                return Err(NoFrame::Incomplete(bytes.len() + 1));
+            }
             None => return Err(NoFrame::TooLarge),
         };
         // Redis would take the quotes off. To keep them would quietly write to some other key.
         if line.iter().any(|byte| b"\"'".contains(byte)) {
-            return Err(NoFrame::Malformed("an inline command cannot have quotes; use redis-cli"));
+            return Err(NoFrame::Malformed(
+                "an inline command cannot have quotes; use redis-cli",
+            ));
         }
-        let words = line.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty()).collect();
-        Ok(Self { words, length: line.len() })
+        let words = line
+            .split(u8::is_ascii_whitespace)
+            .filter(|word| !word.is_empty())
+            .collect();
+        Ok(Self {
+            words,
+            length: line.len(),
+        })
     }
 }
 
@@ -130,7 +157,10 @@ mod tests {
             "*1\r\n$1\r\nab\r",
             "GET 'a'\n",
         ] {
-            assert!(matches!(parse(malformed.as_bytes()), Err(NoFrame::Malformed(_))), "{malformed:?}");
+            assert!(
+                matches!(parse(malformed.as_bytes()), Err(NoFrame::Malformed(_))),
+                "{malformed:?}"
+            );
         }
         for large in [
             "*16001\r\n",
@@ -140,13 +170,19 @@ mod tests {
         ] {
             assert_eq!(parse(large.as_bytes()), Err(NoFrame::TooLarge));
         }
-        assert_eq!(Frame::parse(b"*1\r\n$20000\r\n", Limits::STRANGER), Err(NoFrame::TooLarge));
+        assert_eq!(
+            Frame::parse(b"*1\r\n$20000\r\n", Limits::STRANGER),
+            Err(NoFrame::TooLarge)
+        );
     }
 
     #[test]
     fn a_typed_line_is_a_command() {
         let frame = parse(b" HLEN \talice\r\nPING").unwrap();
-        assert_eq!((&frame.words[..], frame.length), (&[&b"HLEN"[..], b"alice"][..], 14));
+        assert_eq!(
+            (&frame.words[..], frame.length),
+            (&[&b"HLEN"[..], b"alice"][..], 14)
+        );
     }
 
     proptest! {

@@ -50,7 +50,11 @@ pub fn hstrlen(_: &Checker, args: Args) -> Parsed {
 }
 
 pub fn hscan(_: &Checker, args: Args) -> Parsed {
-    if str::from_utf8(args[1]).ok().and_then(|cursor| cursor.parse::<u64>().ok()).is_none() {
+    if str::from_utf8(args[1])
+        .ok()
+        .and_then(|cursor| cursor.parse::<u64>().ok())
+        .is_none()
+    {
         return bad_argument("invalid cursor");
     }
     let (mut options, mut pattern, mut with_values) = (&args[2..], None, true);
@@ -72,23 +76,38 @@ pub fn hscan(_: &Checker, args: Args) -> Parsed {
             _ => return bad_argument("syntax error"),
         };
     }
-    show(args[0], View::Scan { pattern, with_values })
+    show(
+        args[0],
+        View::Scan {
+            pattern,
+            with_values,
+        },
+    )
 }
 
 pub fn hrandfield(_: &Checker, args: Args) -> Parsed {
-    let [count, options @ ..] = &args[1..] else { return show(args[0], View::RandomField) };
-    let Some(count) = check::integer(count) else { return bad_argument(BAD_INTEGER) };
+    let [count, options @ ..] = &args[1..] else {
+        return show(args[0], View::RandomField);
+    };
+    let Some(count) = check::integer(count) else {
+        return bad_argument(BAD_INTEGER);
+    };
     let with_values = match options {
         [] => false,
         [word] if is(word, "withvalues") => true,
         _ => return bad_argument("syntax error"),
     };
     if count < -MAX_PICKS {
-        return syntax(format!("value is out of range; pick at most {MAX_PICKS} fields with repeats"));
+        return syntax(format!(
+            "value is out of range; pick at most {MAX_PICKS} fields with repeats"
+        ));
     }
     // The reply may be far larger than the row, and only a draft makes room for that.
     let count = count.try_into().unwrap_or(i32::MAX);
-    step(args[0], Step::Show(View::RandomFields { count, with_values }))
+    step(
+        args[0],
+        Step::Show(View::RandomFields { count, with_values }),
+    )
 }
 
 pub fn hdel(_: &Checker, args: Args) -> Parsed {
@@ -97,25 +116,59 @@ pub fn hdel(_: &Checker, args: Args) -> Parsed {
 
 pub fn hincrby(_: &Checker, args: Args) -> Parsed {
     let (key, field) = (args[0], check::item(args[1])?);
-    let Some(amount) = check::integer(args[2]) else { return bad_argument(BAD_INTEGER) };
-    let Some(size) = u32::try_from(amount.unsigned_abs()).ok().filter(|size| *size <= MAX_QUANTITY) else {
-        return syntax(format!("{BAD_INTEGER}; use -{MAX_QUANTITY} to {MAX_QUANTITY}"));
+    let Some(amount) = check::integer(args[2]) else {
+        return bad_argument(BAD_INTEGER);
+    };
+    let Some(size) = u32::try_from(amount.unsigned_abs())
+        .ok()
+        .filter(|size| *size <= MAX_QUANTITY)
+    else {
+        return syntax(format!(
+            "{BAD_INTEGER}; use -{MAX_QUANTITY} to {MAX_QUANTITY}"
+        ));
     };
     if amount <= 0 {
         return step(key, Step::Lower { field, by: size });
     }
     let key = Key::new(Space::Cart, key)?;
-    let shape = Shape::Increment { key: key.clone(), field: field.clone() };
-    let write = Write::of(key, Edit::Cart(vec![Change::Add { field, quantity: size }]));
-    Ok(Work::Hash(Ask { request: Request::Write(Write { report: true, ..write }), shape }))
+    let shape = Shape::Increment {
+        key: key.clone(),
+        field: field.clone(),
+    };
+    let write = Write::of(
+        key,
+        Edit::Cart(vec![Change::Add {
+            field,
+            quantity: size,
+        }]),
+    );
+    Ok(Work::Hash(Ask {
+        request: Request::Write(Write {
+            report: true,
+            ..write
+        }),
+        shape,
+    }))
 }
 
 pub fn hset(_: &Checker, args: Args) -> Parsed {
-    step(args[0], Step::Set { pairs: pairs("hset", &args[1..])?, says_ok: false })
+    step(
+        args[0],
+        Step::Set {
+            pairs: pairs("hset", &args[1..])?,
+            says_ok: false,
+        },
+    )
 }
 
 pub fn hmset(_: &Checker, args: Args) -> Parsed {
-    step(args[0], Step::Set { pairs: pairs("hmset", &args[1..])?, says_ok: true })
+    step(
+        args[0],
+        Step::Set {
+            pairs: pairs("hmset", &args[1..])?,
+            says_ok: true,
+        },
+    )
 }
 
 pub fn hsetnx(_: &Checker, args: Args) -> Parsed {
@@ -132,5 +185,8 @@ fn pairs(command: &str, words: Args) -> Result<Vec<(Field, Bytes)>, Wrong> {
 }
 
 fn pair([field, value]: &[&[u8]; 2]) -> Result<(Field, Bytes), Wrong> {
-    Ok((check::item(field)?, Bytes::copy_from_slice(check::value(value)?)))
+    Ok((
+        check::item(field)?,
+        Bytes::copy_from_slice(check::value(value)?),
+    ))
 }

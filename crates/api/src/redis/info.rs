@@ -15,15 +15,25 @@ pub const REDIS_VERSION: &str = "7.0.0";
 const MAX_PATTERNS: usize = 64;
 
 pub fn info(shared: &Shared, wanted: Args) -> String {
-    let (version, uptime) = (env!("CARGO_PKG_VERSION"), shared.started.elapsed().as_secs());
-    let port = shared.options.redis_addr.map_or(0, |address| address.port());
+    let (version, uptime) = (
+        env!("CARGO_PKG_VERSION"),
+        shared.started.elapsed().as_secs(),
+    );
+    let port = shared
+        .options
+        .redis_addr
+        .map_or(0, |address| address.port());
     let server = format!(
         "redis_version:{REDIS_VERSION}\r\nredis_mode:cluster\r\nserver_name:cartwheel\r\n\
          cartwheel_version:{version}\r\nprocess_id:{}\r\ntcp_port:{port}\r\nuptime_in_seconds:{uptime}",
         std::process::id()
     );
-    let (connected, most) = (shared.limits.connections_to(Listener::Redis), shared.options.max_connections);
-    let clients = format!("connected_clients:{connected}\r\nmaxclients:{most}\r\nblocked_clients:0");
+    let (connected, most) = (
+        shared.limits.connections_to(Listener::Redis),
+        shared.options.max_connections,
+    );
+    let clients =
+        format!("connected_clients:{connected}\r\nmaxclients:{most}\r\nblocked_clients:0");
     let resident = resident_bytes().unwrap_or_default();
     let memory = format!(
         "used_memory:{resident}\r\nused_memory_rss:{resident}\r\nmaxmemory:0\r\nmaxmemory_policy:noeviction"
@@ -35,36 +45,57 @@ pub fn info(shared: &Shared, wanted: Args) -> String {
         ("Memory", &memory),
         ("Persistence", "loading:0\r\naof_enabled:1"),
         ("Stats", &stats),
-        ("Replication", "role:master\r\nconnected_slaves:0\r\nmaster_repl_offset:0"),
+        (
+            "Replication",
+            "role:master\r\nconnected_slaves:0\r\nmaster_repl_offset:0",
+        ),
         ("Cluster", "cluster_enabled:1"),
     ];
     let is_named = |name: &str| wanted.iter().any(|word| is(word, name));
     let wants_all = wanted.is_empty() || ["all", "default", "everything"].into_iter().any(is_named);
-    let sections = sections.into_iter().filter(|(title, _)| wants_all || is_named(title));
-    sections.map(|(title, lines)| format!("# {title}\r\n{lines}\r\n")).collect::<Vec<_>>().join("\r\n")
+    let sections = sections
+        .into_iter()
+        .filter(|(title, _)| wants_all || is_named(title));
+    sections
+        .map(|(title, lines)| format!("# {title}\r\n{lines}\r\n"))
+        .collect::<Vec<_>>()
+        .join("\r\n")
 }
 
 /// A command here is a read or a write that this node coordinated, through either listener. `HSET` makes one of each.
 fn stats(shared: &Shared) -> String {
-    let Tallies { reads, writes } = shared.store.handle.with_meter(|meter, _| meter.since_start());
+    let Tallies { reads, writes } = shared
+        .store
+        .handle
+        .with_meter(|meter, _| meter.since_start());
     let commands: u64 = reads.latencies.iter().chain(&writes.latencies).sum();
     let refused = reads.refused + writes.refused;
-    format!("total_commands_processed:{commands}\r\ntotal_error_replies:{refused}\r\nevicted_keys:0")
+    format!(
+        "total_commands_processed:{commands}\r\ntotal_error_replies:{refused}\r\nevicted_keys:0"
+    )
 }
 
 fn resident_bytes() -> Option<u64> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.split_whitespace().next())?;
+    let kib = status
+        .lines()
+        .find_map(|line| line.strip_prefix("VmRSS:")?.split_whitespace().next())?;
     Some(kib.parse::<u64>().ok()? << 10)
 }
 
 /// The settings are those with which Redis would behave most like Cartwheel.
 pub fn config(shared: &Shared, args: Args, reply: &mut Reply) -> Result<(), Wrong> {
     let patterns = match args {
-        [what, patterns @ ..] if is(what, "get") && (1..=MAX_PATTERNS).contains(&patterns.len()) => patterns,
+        [what, patterns @ ..]
+            if is(what, "get") && (1..=MAX_PATTERNS).contains(&patterns.len()) =>
+        {
+            patterns
+        }
         _ => return unknown_subcommand(args[0], "CONFIG", "only GET"),
     };
-    let patterns = patterns.iter().map(|pattern| Pattern::new(&pattern.to_ascii_lowercase()));
+    let patterns = patterns
+        .iter()
+        .map(|pattern| Pattern::new(&pattern.to_ascii_lowercase()));
     let patterns = patterns.collect::<Result<Vec<_>, _>>()?;
     let max_clients = shared.options.max_connections.to_string();
     let mut settings = vec![
@@ -78,8 +109,14 @@ pub fn config(shared: &Shared, args: Args, reply: &mut Reply) -> Result<(), Wron
         ("notify-keyspace-events", ""),
         ("save", ""),
     ];
-    settings.retain(|(name, _)| patterns.iter().any(|pattern| pattern.matches(name.as_bytes())));
+    settings.retain(|(name, _)| {
+        patterns
+            .iter()
+            .any(|pattern| pattern.matches(name.as_bytes()))
+    });
     reply.map(settings.len());
-    settings.iter().for_each(|(name, value)| _ = reply.bulk(name).bulk(value));
+    settings
+        .iter()
+        .for_each(|(name, value)| _ = reply.bulk(name).bulk(value));
     Ok(())
 }

@@ -45,11 +45,16 @@ pub struct Turn {
 impl KeyOrder {
     pub fn take(&mut self, key: &Key, access: Access) -> Turn {
         if self.groups.len() >= self.sweep_at {
-            self.groups.retain(|_, group| group.members.available_permits() < PERMITS as usize);
+            self.groups
+                .retain(|_, group| group.members.available_permits() < PERMITS as usize);
             self.sweep_at = 2 * self.groups.len() + 16;
             self.groups.shrink_to(self.sweep_at);
         }
-        let fresh = |before| Group { access, members: Arc::new(Semaphore::new(PERMITS as usize)), before };
+        let fresh = |before| Group {
+            access,
+            members: Arc::new(Semaphore::new(PERMITS as usize)),
+            before,
+        };
         let group = self
             .groups
             .entry(key.table_hash())
@@ -59,15 +64,23 @@ impl KeyOrder {
                 }
             })
             .or_insert_with(|| fresh(None));
-        let membership =
-            group.members.clone().try_acquire_owned().expect("nobody waits for the latest group");
-        Turn { _membership: membership, before: group.before.clone() }
+        let membership = group
+            .members
+            .clone()
+            .try_acquire_owned()
+            .expect("nobody waits for the latest group");
+        Turn {
+            _membership: membership,
+            before: group.before.clone(),
+        }
     }
 }
 
 impl Turn {
     pub fn has_come(&self) -> bool {
-        self.before.as_ref().is_none_or(|before| before.available_permits() == PERMITS as usize)
+        self.before
+            .as_ref()
+            .is_none_or(|before| before.available_permits() == PERMITS as usize)
     }
 
     pub async fn come(&self) {
@@ -87,8 +100,9 @@ mod tests {
     #[test]
     fn a_group_waits_for_all_of_the_one_before_and_for_no_other_key() {
         let mut turns = KeyOrder::default();
-        let mut take =
-            |name: &str, access| turns.take(&Key::new(Space::Cart, name.as_bytes()).unwrap(), access);
+        let mut take = |name: &str, access| {
+            turns.take(&Key::new(Space::Cart, name.as_bytes()).unwrap(), access)
+        };
         let has_come = |turn: &Turn| {
             assert_eq!(turn.come().now_or_never().is_some(), turn.has_come());
             turn.has_come()

@@ -42,16 +42,27 @@ impl Counting {
     }
 
     fn of_each(self, keys: Args) -> Parsed {
-        Ok(Work::Count { counting: self, keys: each(keys, |key| Ok(Key::new(Space::Cart, key)?))? })
+        Ok(Work::Count {
+            counting: self,
+            keys: each(keys, |key| Ok(Key::new(Space::Cart, key)?))?,
+        })
     }
 }
 
 pub fn exists(_: &Checker, keys: Args) -> Parsed {
-    if let [key] = keys { show(key, View::Exists) } else { Counting::Exists.of_each(keys) }
+    if let [key] = keys {
+        show(key, View::Exists)
+    } else {
+        Counting::Exists.of_each(keys)
+    }
 }
 
 pub fn del(_: &Checker, keys: Args) -> Parsed {
-    if let [key] = keys { step(key, Step::Delete) } else { Counting::Delete.of_each(keys) }
+    if let [key] = keys {
+        step(key, Step::Delete)
+    } else {
+        Counting::Delete.of_each(keys)
+    }
 }
 
 pub fn type_of(_: &Checker, args: Args) -> Parsed {

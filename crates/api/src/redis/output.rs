@@ -37,7 +37,11 @@ pub struct Sent {
 
 impl Output {
     pub fn new() -> Self {
-        Self { buffer: Reply::new(Protocol::Resp2), sent: 0, covers: VecDeque::new() }
+        Self {
+            buffer: Reply::new(Protocol::Resp2),
+            sent: 0,
+            covers: VecDeque::new(),
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -50,7 +54,8 @@ impl Output {
 
     /// The bytes that have no permit of their own.
     pub fn uncovered_bytes(&self) -> usize {
-        self.len().saturating_sub(self.covers.iter().map(|cover| cover.permit.bytes()).sum())
+        self.len()
+            .saturating_sub(self.covers.iter().map(|cover| cover.permit.bytes()).sum())
     }
 
     pub fn holds(&self, pool: Pool) -> bool {
@@ -61,7 +66,10 @@ impl Output {
     pub fn cover_last(&mut self, bytes: usize, mut permit: MemoryPermit) {
         if bytes > SMALL_REPLY_BYTES {
             permit.resize(bytes);
-            self.covers.push_back(Cover { permit, end: self.len() });
+            self.covers.push_back(Cover {
+                permit,
+                end: self.len(),
+            });
         }
     }
 
@@ -78,7 +86,10 @@ impl Output {
         if any && self.sent >= self.len() / 2 {
             self.remove_sent();
         }
-        Ok(Sent { any, all: self.is_empty() && Pin::new(stream).poll_flush(cx)?.is_ready() })
+        Ok(Sent {
+            any,
+            all: self.is_empty() && Pin::new(stream).poll_flush(cx)?.is_ready(),
+        })
     }
 
     fn remove_sent(&mut self) {

@@ -21,11 +21,21 @@ const OBJ_PUT: &str = "OBJ.PUT key value [CONTEXT c] [W n] [ID k]";
 const OBJ_DEL: &str = "OBJ.DEL key context [W n] [ID k]";
 
 pub fn cart_get(checker: &Checker, args: Args) -> Parsed {
-    get(checker, Key::new(Space::Cart, args[0])?, &args[1..], CART_GET)
+    get(
+        checker,
+        Key::new(Space::Cart, args[0])?,
+        &args[1..],
+        CART_GET,
+    )
 }
 
 pub fn obj_get(checker: &Checker, args: Args) -> Parsed {
-    get(checker, Key::new(Space::Object, args[0])?, &args[1..], OBJ_GET)
+    get(
+        checker,
+        Key::new(Space::Object, args[0])?,
+        &args[1..],
+        OBJ_GET,
+    )
 }
 
 fn get(checker: &Checker, key: Key, mut args: Args, usage: &str) -> Parsed {
@@ -52,7 +62,10 @@ fn get(checker: &Checker, key: Key, mut args: Args, usage: &str) -> Parsed {
         };
     }
     read.after = checker.after(&read.key, &tokens)?;
-    Ok(Work::Own(Ask { shape: Shape::Contents(read.key.clone()), request: Request::Read(read) }))
+    Ok(Work::Own(Ask {
+        shape: Shape::Contents(read.key.clone()),
+        request: Request::Read(read),
+    }))
 }
 
 pub fn cart_write(checker: &Checker, args: Args) -> Parsed {
@@ -62,26 +75,48 @@ pub fn cart_write(checker: &Checker, args: Args) -> Parsed {
         let (change, rest) = match rest {
             [item, n, rest @ ..] if is(word, "add") => (check::add(item, check::integer(n))?, rest),
             [item, n, rest @ ..] if is(word, "set") => (check::set(item, check::integer(n))?, rest),
-            [item, rest @ ..] if is(word, "remove") => (Change::Remove { field: check::item(item)? }, rest),
+            [item, rest @ ..] if is(word, "remove") => (
+                Change::Remove {
+                    field: check::item(item)?,
+                },
+                rest,
+            ),
             rest if is(word, "clear") => (Change::Clear, rest),
             _ => return out_of_place(word, CART_WRITE),
         };
         changes.push(change);
         args = rest;
     }
-    options.write(checker, key, Edit::Cart(changes)).map(with_receipt)
+    options
+        .write(checker, key, Edit::Cart(changes))
+        .map(with_receipt)
 }
 
 pub fn cart_add(checker: &Checker, args: Args) -> Parsed {
-    let (key, change) = (Key::new(Space::Cart, args[0])?, check::add(args[1], check::integer(args[2]))?);
+    let (key, change) = (
+        Key::new(Space::Cart, args[0])?,
+        check::add(args[1], check::integer(args[2]))?,
+    );
     let options = Options::default().and(checker, &args[3..], CART_ADD)?;
-    let write = Write { report: true, ..options.write(checker, key, Edit::Cart(vec![change]))? };
-    let shape = Shape::Quantity { key: write.key.clone(), field: args[1].into() };
-    Ok(Work::Own(Ask { request: Request::Write(write), shape }))
+    let write = Write {
+        report: true,
+        ..options.write(checker, key, Edit::Cart(vec![change]))?
+    };
+    let shape = Shape::Quantity {
+        key: write.key.clone(),
+        field: args[1].into(),
+    };
+    Ok(Work::Own(Ask {
+        request: Request::Write(write),
+        shape,
+    }))
 }
 
 pub fn cart_merge(checker: &Checker, args: Args) -> Parsed {
-    let (cart, guest) = (Key::new(Space::Cart, args[0])?, Key::new(Space::Cart, args[1])?);
+    let (cart, guest) = (
+        Key::new(Space::Cart, args[0])?,
+        Key::new(Space::Cart, args[1])?,
+    );
     let (mut options, mut rest, mut strict) = (Options::default(), &args[2..], false);
     while let [word, later @ ..] = options.take(checker, rest)? {
         if !is(word, "strict") {
@@ -97,20 +132,29 @@ pub fn cart_merge(checker: &Checker, args: Args) -> Parsed {
 }
 
 pub fn obj_put(checker: &Checker, args: Args) -> Parsed {
-    let (key, edit) = (Key::new(Space::Object, args[0])?, Edit::Put(Bytes::copy_from_slice(args[1])));
+    let (key, edit) = (
+        Key::new(Space::Object, args[0])?,
+        Edit::Put(Bytes::copy_from_slice(args[1])),
+    );
     let options = Options::default().and(checker, &args[2..], OBJ_PUT)?;
     options.write(checker, key, edit).map(with_receipt)
 }
 
 pub fn obj_del(checker: &Checker, args: Args) -> Parsed {
     let key = Key::new(Space::Object, args[0])?;
-    let options =
-        Options { context: Some(args[1]), ..Options::default() }.and(checker, &args[2..], OBJ_DEL)?;
+    let options = Options {
+        context: Some(args[1]),
+        ..Options::default()
+    }
+    .and(checker, &args[2..], OBJ_DEL)?;
     options.write(checker, key, Edit::Delete).map(with_receipt)
 }
 
 fn with_receipt(write: Write) -> Work {
-    Work::Own(Ask { shape: Shape::Receipt(write.key.clone()), request: Request::Write(write) })
+    Work::Own(Ask {
+        shape: Shape::Receipt(write.key.clone()),
+        request: Request::Write(write),
+    })
 }
 
 /// What any write may be given, once each.
@@ -126,7 +170,10 @@ impl<'a> Options<'a> {
     fn take(&mut self, checker: &Checker, mut args: Args<'a>) -> Result<Args<'a>, Wrong> {
         while let [word, value, rest @ ..] = args {
             match self {
-                Self { context: context @ None, .. } if is(word, "context") => *context = Some(value),
+                Self {
+                    context: context @ None,
+                    ..
+                } if is(word, "context") => *context = Some(value),
                 Self { id: id @ None, .. } if is(word, "id") => *id = Some(value),
                 Self { w: w @ None, .. } if is(word, "w") => *w = Some(checker.quorum('W', value)?),
                 _ => break,
@@ -137,7 +184,9 @@ impl<'a> Options<'a> {
     }
 
     fn and(mut self, checker: &Checker, args: Args<'a>, usage: &str) -> Result<Self, Wrong> {
-        self.take(checker, args)?.first().map_or(Ok(self), |word| out_of_place(word, usage))
+        self.take(checker, args)?
+            .first()
+            .map_or(Ok(self), |word| out_of_place(word, usage))
     }
 
     fn write(self, checker: &Checker, key: Key, edit: Edit) -> Result<Write, Wrong> {

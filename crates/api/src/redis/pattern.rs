@@ -12,7 +12,9 @@ pub struct Pattern(Box<[u8]>);
 impl Pattern {
     pub fn new(pattern: &[u8]) -> Result<Self, Wrong> {
         if pattern.len() > MAX_PATTERN_BYTES {
-            return syntax(format!("a pattern may have at most {MAX_PATTERN_BYTES} bytes"));
+            return syntax(format!(
+                "a pattern may have at most {MAX_PATTERN_BYTES} bytes"
+            ));
         }
         Ok(Self(pattern.into()))
     }
@@ -27,7 +29,9 @@ impl Pattern {
                 retry = text.get(1..).map(|shorter| (rest, shorter));
                 continue;
             }
-            let Some((byte, later)) = text.split_first() else { return pattern.is_empty() };
+            let Some((byte, later)) = text.split_first() else {
+                return pattern.is_empty();
+            };
             if let Some(rest) = after_matching(pattern, *byte) {
                 (pattern, text) = (rest, later);
             } else if let Some(again) = retry {

@@ -29,7 +29,12 @@ pub struct PauseWatch<'a> {
 impl<'a> PauseWatch<'a> {
     /// `arrived` is from before the client connected. `socket` must stay open for as long as the watch is used.
     pub fn new(handle: &'a Handle, socket: RawFd, arrived: PauseEpoch) -> Self {
-        Self { handle, socket, seen: arrived, next_pause: handle.pause_after(arrived).fuse().boxed() }
+        Self {
+            handle,
+            socket,
+            seen: arrived,
+            next_pause: handle.pause_after(arrived).fuse().boxed(),
+        }
     }
 
     /// Whether the node has been paused since the last call, and the client has closed or half closed the connection.
@@ -60,7 +65,13 @@ pub struct Backlog<'a> {
 
 impl<'a> Backlog<'a> {
     pub fn new(handle: &'a Handle, listener: BorrowedFd<'a>, capacity: usize) -> Self {
-        Self { handle, listener, capacity, seen: handle.pause_epoch(), from_before: 0 }
+        Self {
+            handle,
+            listener,
+            capacity,
+            seen: handle.pause_epoch(),
+            from_before: 0,
+        }
     }
 
     /// Waits for the next pause to end, and takes note of it.
@@ -99,6 +110,11 @@ impl<'a> Backlog<'a> {
 /// Whether a socket has this event, or an error. It asks the kernel, since what the runtime last heard is out of
 /// date after a pause.
 fn shows(socket: BorrowedFd, event: PollFlags) -> bool {
-    let look = || poll(&mut [PollFd::new(&socket, event)], Some(&Timespec::default()));
+    let look = || {
+        poll(
+            &mut [PollFd::new(&socket, event)],
+            Some(&Timespec::default()),
+        )
+    };
     rustix::io::retry_on_intr(look) != Ok(0)
 }

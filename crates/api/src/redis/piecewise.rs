@@ -25,8 +25,13 @@ impl Piecewise {
             return None;
         }
         output.array(fields.len());
-        let mut rest = Self { found, fields: fields.into_iter() };
-        rest.fill(output, output.bytes.len() + rest.piece_bytes()).is_pending().then_some(rest)
+        let mut rest = Self {
+            found,
+            fields: fields.into_iter(),
+        };
+        rest.fill(output, output.bytes.len() + rest.piece_bytes())
+            .is_pending()
+            .then_some(rest)
     }
 
     /// Writes more, if the client has taken most of what it was sent.
@@ -44,6 +49,10 @@ impl Piecewise {
         {
             output.value(self.found.decoded.value(&field));
         }
-        if self.fields.len() == 0 { Poll::Ready(()) } else { Poll::Pending }
+        if self.fields.len() == 0 {
+            Poll::Ready(())
+        } else {
+            Poll::Pending
+        }
     }
 }

@@ -143,8 +143,9 @@ impl<'a> Pipeline<'a> {
     pub fn poll_room(&mut self, cx: &mut Context) -> Poll<()> {
         if self.is_held_back {
             let Environment { store, client, .. } = self.environment;
-            let next =
-                self.next_rooms.get_or_insert_with(|| Box::pin(client.rooms_for_pipeline(&store.handle)));
+            let next = self
+                .next_rooms
+                .get_or_insert_with(|| Box::pin(client.rooms_for_pipeline(&store.handle)));
             self.rooms = ready!(next.poll_unpin(cx));
             (self.is_held_back, self.next_rooms) = (false, None);
         }
@@ -159,24 +160,39 @@ impl<'a> Pipeline<'a> {
 
     /// Takes a reply that needs no work. `permit` is that of a large command, whose reply may be large too.
     pub fn answer(&mut self, reply: Reply, permit: Option<MemoryPermit>) {
-        let bytes = if permit.is_some() { 0 } else { reply.bytes.len() };
+        let bytes = if permit.is_some() {
+            0
+        } else {
+            reply.bytes.len()
+        };
         let protocol = reply.protocol;
         self.queue(Place::Answered(reply), protocol, bytes, permit);
     }
 
     pub fn start(&mut self, work: Work, protocol: Protocol, envelope: Envelope) {
-        let execution = Execution { environment: self.environment, sequence: self.next_sequence };
+        let execution = Execution {
+            environment: self.environment,
+            sequence: self.next_sequence,
+        };
         let reads = !matches!(
             work,
-            Work::Own(Ask { request: Request::Write(_), .. })
-                | Work::Hash(Ask { request: Request::Write(_), .. })
+            Work::Own(Ask {
+                request: Request::Write(_),
+                ..
+            }) | Work::Hash(Ask {
+                request: Request::Write(_),
+                ..
+            })
         );
         let mut reply = Reply::new(protocol);
         let place = match work {
             Work::Own(ask) => self.ask(execution, ask, None, protocol),
             Work::Hash(ask) => {
                 let access = if reads { Access::Read } else { Access::Add };
-                let turn = ask.request.key().map(|key| self.key_order.take(key, access));
+                let turn = ask
+                    .request
+                    .key()
+                    .map(|key| self.key_order.take(key, access));
                 self.ask(execution, ask, turn, protocol)
             }
             Work::Count { counting, keys } => {
@@ -187,7 +203,10 @@ impl<'a> Pipeline<'a> {
                 })
             }
             Work::Strings(keys) => {
-                let turns: Vec<_> = keys.iter().map(|key| self.key_order.take(key, Access::Read)).collect();
+                let turns: Vec<_> = keys
+                    .iter()
+                    .map(|key| self.key_order.take(key, Access::Read))
+                    .collect();
                 self.run(execution, async move {
                     for turn in &turns {
                         turn.come().await;
@@ -200,8 +219,8 @@ impl<'a> Pipeline<'a> {
             }
             Work::Merge(merge) => self.run(execution, async move {
                 let outcome = merge.run(execution.environment.store, &execution).await;
-                let outcome =
-                    outcome.map(|merged| _ = reply.array(2).flag(merged.degraded).optional(merged.token));
+                let outcome = outcome
+                    .map(|merged| _ = reply.array(2).flag(merged.degraded).optional(merged.token));
                 (answered(outcome, reply), None)
             }),
             Work::Batch(batch) => {
@@ -225,7 +244,12 @@ impl<'a> Pipeline<'a> {
                 (answered(outcome, reply), Some(permit))
             }),
         };
-        self.queue(place, protocol, envelope.bytes + if reads { READ_BYTES } else { 0 }, envelope.permit);
+        self.queue(
+            place,
+            protocol,
+            envelope.bytes + if reads { READ_BYTES } else { 0 },
+            envelope.permit,
+        );
     }
 
     /// Writes out the replies that are next and ready, and says whether there were any.
@@ -251,15 +275,26 @@ impl<'a> Pipeline<'a> {
 
     /// Lets the head wait for the pool of replies, unless an earlier reply still holds some of that.
     pub fn announce_first(&self, output: &Output) {
-        if let Some(head) =
-            self.places.front().filter(|_| !self.is_mid_reply() && !output.holds(Pool::Replies))
+        if let Some(head) = self
+            .places
+            .front()
+            .filter(|_| !self.is_mid_reply() && !output.holds(Pool::Replies))
         {
             self.environment.announce_first(head.sequence);
         }
     }
 
-    fn take_finished(&mut self, Finished { sequence, place, permit }: Finished) {
-        let at = self.places.binary_search_by_key(&sequence, |queued| queued.sequence);
+    fn take_finished(
+        &mut self,
+        Finished {
+            sequence,
+            place,
+            permit,
+        }: Finished,
+    ) {
+        let at = self
+            .places
+            .binary_search_by_key(&sequence, |queued| queued.sequence);
         let queued = &mut self.places[at.expect("a command keeps its place while it runs")];
         queued.place = place;
         if permit.is_some() {
@@ -270,7 +305,12 @@ impl<'a> Pipeline<'a> {
     /// Ready if it has written the reply of the first command.
     fn poll_head(&mut self, cx: &mut Context, output: &mut Output) -> Poll<()> {
         let store = self.environment.store;
-        let Some(Queued { place, protocol, .. }) = self.places.front_mut() else { return Poll::Pending };
+        let Some(Queued {
+            place, protocol, ..
+        }) = self.places.front_mut()
+        else {
+            return Poll::Pending;
+        };
         let start = output.len();
         let reply = &mut output.buffer;
         reply.protocol = *protocol;
@@ -307,7 +347,12 @@ impl<'a> Pipeline<'a> {
         };
         let mut queued = self.places.pop_front().expect("it was just polled");
         match rest {
-            Some(rest) => self.begun = Some(Box::new(Begun { rest: *rest, queued })),
+            Some(rest) => {
+                self.begun = Some(Box::new(Begun {
+                    rest: *rest,
+                    queued,
+                }))
+            }
             None => self.release(&mut queued, output.len() - start, output),
         }
         Poll::Ready(())
@@ -315,7 +360,9 @@ impl<'a> Pipeline<'a> {
 
     /// Ready once no reply is partly made.
     fn continue_piecewise(&mut self, output: &mut Output) -> Poll<()> {
-        let Some(begun) = &mut self.begun else { return Poll::Ready(()) };
+        let Some(begun) = &mut self.begun else {
+            return Poll::Ready(());
+        };
         ready!(begun.rest.advance(&mut output.buffer));
         // The row's permit is kept until the last piece has gone too.
         if let Some(mut begun) = self.begun.take() {
@@ -327,7 +374,11 @@ impl<'a> Pipeline<'a> {
     /// A command's reply is in the output, and takes so many bytes there.
     fn release(&mut self, queued: &mut Queued, reply_bytes: usize, output: &mut Output) {
         self.bytes -= queued.bytes;
-        if let Some(permit) = queued.permits.take().and_then(|permits| permits.reply.or(permits.request)) {
+        if let Some(permit) = queued
+            .permits
+            .take()
+            .and_then(|permits| permits.reply.or(permits.request))
+        {
             output.cover_last(reply_bytes, permit);
         }
     }
@@ -348,8 +399,12 @@ impl<'a> Pipeline<'a> {
     /// Moves on a command that the node has answered, without writing its reply.
     fn take_outcome(&mut self, at: usize, outcome: Result<node::Reply, Stopped>) {
         let queued = &mut self.places[at];
-        let execution = Execution { environment: self.environment, sequence: queued.sequence };
-        let Place::Asked { shape, turn, .. } = std::mem::replace(&mut queued.place, Place::Running) else {
+        let execution = Execution {
+            environment: self.environment,
+            sequence: queued.sequence,
+        };
+        let Place::Asked { shape, turn, .. } = std::mem::replace(&mut queued.place, Place::Running)
+        else {
             unreachable!("only such a command has an outcome");
         };
         let protocol = queued.protocol;
@@ -368,10 +423,27 @@ impl<'a> Pipeline<'a> {
         };
     }
 
-    fn queue(&mut self, place: Place, protocol: Protocol, bytes: usize, permit: Option<MemoryPermit>) {
-        let permits = permit.map(|permit| Box::new(Permits { request: Some(permit), reply: None }));
+    fn queue(
+        &mut self,
+        place: Place,
+        protocol: Protocol,
+        bytes: usize,
+        permit: Option<MemoryPermit>,
+    ) {
+        let permits = permit.map(|permit| {
+            Box::new(Permits {
+                request: Some(permit),
+                reply: None,
+            })
+        });
         let bytes = COMMAND_BYTES + bytes;
-        self.places.push_back(Queued { sequence: self.next_sequence, place, protocol, bytes, permits });
+        self.places.push_back(Queued {
+            sequence: self.next_sequence,
+            place,
+            protocol,
+            bytes,
+            permits,
+        });
         self.next_sequence += 1;
         self.bytes += bytes;
     }
@@ -391,7 +463,11 @@ impl<'a> Pipeline<'a> {
         }
         if is_small && turn.as_ref().is_none_or(Turn::has_come) {
             if let Some(room) = self.rooms.pop().or_else(|| store.handle.room()) {
-                return Place::Asked { pending: room.submit(request), shape, turn };
+                return Place::Asked {
+                    pending: room.submit(request),
+                    shape,
+                    turn,
+                };
             }
             self.is_held_back = true;
         }
@@ -403,7 +479,10 @@ impl<'a> Pipeline<'a> {
                 Request::Read(read) => execution.fetch(read, None).await,
                 request => (client.call(&store.handle, request).await, None),
             };
-            (conclude(execution, Fetched { outcome, shape }, protocol).await, permit)
+            (
+                conclude(execution, Fetched { outcome, shape }, protocol).await,
+                permit,
+            )
         })
     }
 
@@ -420,10 +499,13 @@ impl<'a> Pipeline<'a> {
         let permit = MemoryPermit::try_spare(self.environment.client, wanted * READ_BYTES);
         let at_once = if permit.is_some() { wanted } else { 1 };
         let counts = stream::iter(keys).map(move |(turn, key)| counting.run(key, execution, turn));
-        counts.buffer_unordered(at_once).collect::<Vec<_>>().map(move |counts| {
-            drop(permit);
-            counts.into_iter().sum()
-        })
+        counts
+            .buffer_unordered(at_once)
+            .collect::<Vec<_>>()
+            .map(move |counts| {
+                drop(permit);
+                counts.into_iter().sum()
+            })
     }
 
     fn run(
@@ -431,7 +513,12 @@ impl<'a> Pipeline<'a> {
         Execution { sequence, .. }: Execution,
         work: impl Future<Output = (Place, Option<MemoryPermit>)> + Send + 'a,
     ) -> Place {
-        self.running.push(Box::pin(work.map(move |(place, permit)| Finished { sequence, place, permit })));
+        self.running
+            .push(Box::pin(work.map(move |(place, permit)| Finished {
+                sequence,
+                place,
+                permit,
+            })));
         Place::Running
     }
 }

@@ -20,7 +20,10 @@ pub struct Reply {
 
 impl Reply {
     pub fn new(protocol: Protocol) -> Self {
-        Self { bytes: Vec::new(), protocol }
+        Self {
+            bytes: Vec::new(),
+            protocol,
+        }
     }
 
     pub fn status(&mut self, text: &str) -> &mut Self {
@@ -66,7 +69,9 @@ impl Reply {
     pub fn text(&mut self, text: &str) -> &mut Self {
         match self.protocol {
             Protocol::Resp2 => self.bulk(text),
-            Protocol::Resp3 => self.number(b'=', text.len() + 4).line(b't', format!("xt:{text}").as_bytes()),
+            Protocol::Resp3 => self
+                .number(b'=', text.len() + 4)
+                .line(b't', format!("xt:{text}").as_bytes()),
         }
     }
 
@@ -82,11 +87,19 @@ impl Reply {
     }
 
     pub fn error(&mut self, code: &str, detail: impl Display) -> &mut Self {
-        self.line(b'-', format!("{code} {detail}").replace(['\r', '\n'], " ").as_bytes())
+        self.line(
+            b'-',
+            format!("{code} {detail}")
+                .replace(['\r', '\n'], " ")
+                .as_bytes(),
+        )
     }
 
     pub fn wrong_type(&mut self) -> &mut Self {
-        self.error("WRONGTYPE", "Operation against a key holding the wrong kind of value")
+        self.error(
+            "WRONGTYPE",
+            "Operation against a key holding the wrong kind of value",
+        )
     }
 
     /// The codes are our own: on `TRYAGAIN` or `CLUSTERDOWN`, stock clients would quietly resend the write.

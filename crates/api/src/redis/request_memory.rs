@@ -21,7 +21,11 @@ pub struct RequestMemory<'a> {
 
 impl<'a> RequestMemory<'a> {
     pub fn new(client: &'a Arc<Client>) -> Self {
-        Self { client, permit: None, waiting: None }
+        Self {
+            client,
+            permit: None,
+            waiting: None,
+        }
     }
 
     pub fn is_held(&self) -> bool {
@@ -43,20 +47,27 @@ impl<'a> RequestMemory<'a> {
     /// Ready once the request may take so many bytes.
     #[inline]
     pub fn poll_reserve(&mut self, cx: &mut Context, bytes: usize) -> Poll<()> {
-        if bytes <= SMALL_BYTES && !self.is_waiting() { Poll::Ready(()) } else { self.poll_grow(cx, bytes) }
+        if bytes <= SMALL_BYTES && !self.is_waiting() {
+            Poll::Ready(())
+        } else {
+            self.poll_grow(cx, bytes)
+        }
     }
 
     /// A request does not say how long it is. It grows while there is spare memory, and then waits for room for
     /// the largest that there can be: requests that each held some and waited for more could wait for ever.
     fn poll_grow(&mut self, cx: &mut Context, bytes: usize) -> Poll<()> {
-        let permit = self.permit.get_or_insert_with(|| MemoryPermit::empty(self.client));
+        let permit = self
+            .permit
+            .get_or_insert_with(|| MemoryPermit::empty(self.client));
         if self.waiting.is_none()
             && (permit.bytes() >= MAX_REQUEST_BYTES || permit.try_grow_into_spare(bytes))
         {
             permit.resize(permit.bytes().max(bytes));
             return Poll::Ready(());
         }
-        let reserve = || MemoryPermit::reserve(self.client, Pool::Requests, MAX_REQUEST_BYTES).boxed();
+        let reserve =
+            || MemoryPermit::reserve(self.client, Pool::Requests, MAX_REQUEST_BYTES).boxed();
         *permit = ready!(self.waiting.get_or_insert_with(reserve).poll_unpin(cx));
         self.waiting = None;
         Poll::Ready(())

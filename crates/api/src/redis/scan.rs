@@ -36,7 +36,10 @@ pub struct Scan {
 }
 
 pub fn scan(_: &Checker, args: Args) -> Parsed {
-    let Some(cursor) = str::from_utf8(args[0]).ok().and_then(|cursor| cursor.parse().ok()) else {
+    let Some(cursor) = str::from_utf8(args[0])
+        .ok()
+        .and_then(|cursor| cursor.parse().ok())
+    else {
         return syntax("invalid cursor");
     };
     let mut scan = Scan {
@@ -86,12 +89,24 @@ impl Survey {
             reply.integer(lister.count().await?);
             return Ok(None);
         };
-        let mut page = lister.page(lister.all_partitions(), scan.cursor, scan.count).await?;
-        page.keys.retain(|(key, key_type)| scan.wants(key.name(), *key_type));
-        reply.array(2).bulk(page.next.unwrap_or_default().0.to_string()).array(page.keys.len());
-        page.keys.into_iter().for_each(|(key, _)| _ = reply.bulk(key.name()));
+        let mut page = lister
+            .page(lister.all_partitions(), scan.cursor, scan.count)
+            .await?;
+        page.keys
+            .retain(|(key, key_type)| scan.wants(key.name(), *key_type));
+        reply
+            .array(2)
+            .bulk(page.next.unwrap_or_default().0.to_string())
+            .array(page.keys.len());
+        page.keys
+            .into_iter()
+            .for_each(|(key, _)| _ = reply.bulk(key.name()));
         let bytes = reply.bytes.len();
-        Ok(if bytes > SMALL_ROW_BYTES { Some(execution.reserve(bytes).await) } else { None })
+        Ok(if bytes > SMALL_ROW_BYTES {
+            Some(execution.reserve(bytes).await)
+        } else {
+            None
+        })
     }
 }
 
@@ -101,6 +116,10 @@ impl Scan {
             KeyType::Hash => self.lists_hashes,
             KeyType::String => self.lists_strings,
         };
-        is_wanted_type && self.pattern.as_ref().is_none_or(|pattern| pattern.matches(name))
+        is_wanted_type
+            && self
+                .pattern
+                .as_ref()
+                .is_none_or(|pattern| pattern.matches(name))
     }
 }

@@ -1,6 +1,8 @@
 //! What a connection remembers from one command to the next, and the commands that concern only that.
 
-use super::commands::{self, Args, Chore, Command, Spec, Work, is, unknown_subcommand, wrong_arity};
+use super::commands::{
+    self, Args, Chore, Command, Spec, Work, is, unknown_subcommand, wrong_arity,
+};
 use super::draft::Step;
 use super::frame::{Limits, NoFrame};
 use super::info::{self, REDIS_VERSION};
@@ -48,7 +50,11 @@ impl<'a> Session<'a> {
     }
 
     pub fn limits(&self) -> Limits {
-        if self.client.is_stranger() { Limits::STRANGER } else { Limits::AUTHENTICATED }
+        if self.client.is_stranger() {
+            Limits::STRANGER
+        } else {
+            Limits::AUTHENTICATED
+        }
     }
 
     /// The memory that an open transaction takes.
@@ -66,10 +72,12 @@ impl<'a> Session<'a> {
     ) {
         let mut reply = Reply::new(self.protocol);
         let queued_bytes = self.queued_bytes();
-        let work = self.admit(name, args, envelope.bytes, &mut reply).unwrap_or_else(|wrong| {
-            reply.error("ERR", wrong);
-            None
-        });
+        let work = self
+            .admit(name, args, envelope.bytes, &mut reply)
+            .unwrap_or_else(|wrong| {
+                reply.error("ERR", wrong);
+                None
+            });
         if self.queued_bytes() == 0 {
             envelope.bytes += queued_bytes;
             envelope.permit = memory.finish(envelope.bytes);
@@ -88,9 +96,12 @@ impl<'a> Session<'a> {
         self.is_over = true;
         let mut reply = Reply::new(self.protocol);
         match why {
-            NoFrame::Malformed(rule) => {
-                self.reject(Rejection::BadFrame, "ERR", &format!("Protocol error: {rule}"), &mut reply)
-            }
+            NoFrame::Malformed(rule) => self.reject(
+                Rejection::BadFrame,
+                "ERR",
+                &format!("Protocol error: {rule}"),
+                &mut reply,
+            ),
             _ if self.role().is_none() => self.reject_stranger(&mut reply),
             _ => {
                 let detail = format!(
@@ -145,9 +156,9 @@ impl<'a> Session<'a> {
             Ok(None) if is(name, "exec") || is(name, "discard") => return Ok(None),
             Ok(Some(command)) => transaction.queue(command, bytes).map(|()| true),
             Ok(None) => Ok(false),
-            Err(Wrong::RedisArgument(error)) => {
-                transaction.queue_step(Step::Fail(error), bytes).map(|()| true)
-            }
+            Err(Wrong::RedisArgument(error)) => transaction
+                .queue_step(Step::Fail(error), bytes)
+                .map(|()| true),
             Err(wrong) => Err(wrong),
         };
         if queued == Ok(true) {
@@ -161,15 +172,25 @@ impl<'a> Session<'a> {
 
     /// Parses a command. If the client may not give it, writes the reply instead.
     #[inline(always)] // A command is large, and would be copied out.
-    fn check(&mut self, name: &[u8], args: Args, reply: &mut Reply) -> Result<Option<Command>, Wrong> {
-        let Some(spec) = Spec::find(name) else { return self.unknown(name) };
+    fn check(
+        &mut self,
+        name: &[u8],
+        args: Args,
+        reply: &mut Reply,
+    ) -> Result<Option<Command>, Wrong> {
+        let Some(spec) = Spec::find(name) else {
+            return self.unknown(name);
+        };
         let role = self.role();
         if role < spec.role {
             match role {
                 None => self.reject_stranger(reply),
-                Some(Role::Metrics) => {
-                    self.reject(Rejection::Forbidden, "NOPERM", "this token may only read /metrics", reply)
-                }
+                Some(Role::Metrics) => self.reject(
+                    Rejection::Forbidden,
+                    "NOPERM",
+                    "this token may only read /metrics",
+                    reply,
+                ),
                 Some(_) => self.reject(
                     Rejection::Forbidden,
                     "NOPERM",
@@ -203,7 +224,9 @@ impl<'a> Session<'a> {
         if is(name, "post") || is(name, "host:") {
             self.shared.limits.count(Rejection::ForeignOrigin);
             self.is_over = true;
-            return syntax("this port speaks the Redis protocol; send HTTP to the node's --http-addr");
+            return syntax(
+                "this port speaks the Redis protocol; send HTTP to the node's --http-addr",
+            );
         }
         syntax(unsupported::complaint(name))
     }
@@ -211,7 +234,9 @@ impl<'a> Session<'a> {
     fn answer(&mut self, chore: Chore, args: Args, reply: &mut Reply) -> Result<(), Wrong> {
         match (chore, args) {
             (Chore::Ok, _) | (Chore::Select, [b"0"]) => _ = reply.status("OK"),
-            (Chore::Select, _) => return syntax("SELECT is not allowed in cluster mode; use database 0"),
+            (Chore::Select, _) => {
+                return syntax("SELECT is not allowed in cluster mode; use database 0");
+            }
             (Chore::Ping, []) => _ = reply.status("PONG"),
             (Chore::Ping | Chore::Echo, [message]) => _ = reply.bulk(message),
             (Chore::Ping | Chore::Echo, _) => return wrong_arity("ping"),
@@ -274,12 +299,20 @@ impl<'a> Session<'a> {
         };
         while !options.is_empty() {
             options = match options {
-                [word, _, secret, rest @ ..] if is(word, "auth") => match self.authenticate(secret, reply) {
-                    true => rest,
-                    false => return Ok(()),
-                },
-                [word, name, rest @ ..] if is(word, "setname") => self.set_name(name).map(|()| rest)?,
-                _ => return syntax("syntax error; use HELLO [2|3 [AUTH user token] [SETNAME name]]"),
+                [word, _, secret, rest @ ..] if is(word, "auth") => {
+                    match self.authenticate(secret, reply) {
+                        true => rest,
+                        false => return Ok(()),
+                    }
+                }
+                [word, name, rest @ ..] if is(word, "setname") => {
+                    self.set_name(name).map(|()| rest)?
+                }
+                _ => {
+                    return syntax(
+                        "syntax error; use HELLO [2|3 [AUTH user token] [SETNAME name]]",
+                    );
+                }
             };
         }
         if self.role().is_none() {
@@ -287,9 +320,24 @@ impl<'a> Session<'a> {
             return Ok(());
         }
         (self.protocol, *reply) = (protocol, Reply::new(protocol));
-        reply.map(7).bulk("server").bulk("cartwheel").bulk("version").bulk(REDIS_VERSION);
-        reply.bulk("proto").integer(protocol as u8).bulk("id").integer(self.id);
-        reply.bulk("mode").bulk("cluster").bulk("role").bulk("master").bulk("modules").array(0);
+        reply
+            .map(7)
+            .bulk("server")
+            .bulk("cartwheel")
+            .bulk("version")
+            .bulk(REDIS_VERSION);
+        reply
+            .bulk("proto")
+            .integer(protocol as u8)
+            .bulk("id")
+            .integer(self.id);
+        reply
+            .bulk("mode")
+            .bulk("cluster")
+            .bulk("role")
+            .bulk("master")
+            .bulk("modules")
+            .array(0);
         Ok(())
     }
 
@@ -297,7 +345,9 @@ impl<'a> Session<'a> {
         match args {
             [what] if is(what, "id") => reply.integer(self.id),
             [what] if is(what, "getname") => reply.optional(self.name.as_ref()),
-            [what, name] if is(what, "setname") => self.set_name(name).map(|()| reply.status("OK"))?,
+            [what, name] if is(what, "setname") => {
+                self.set_name(name).map(|()| reply.status("OK"))?
+            }
             [what, _, _] if is(what, "setinfo") => reply.status("OK"),
             _ => return unknown_subcommand(args[0], "CLIENT", "ID, GETNAME, SETNAME and SETINFO"),
         };
@@ -306,7 +356,9 @@ impl<'a> Session<'a> {
 
     fn set_name(&mut self, name: &[u8]) -> Result<(), Wrong> {
         if name.len() > MAX_NAME_BYTES {
-            return syntax(format!("a client's name may have at most {MAX_NAME_BYTES} bytes"));
+            return syntax(format!(
+                "a client's name may have at most {MAX_NAME_BYTES} bytes"
+            ));
         }
         self.name = (!name.is_empty()).then(|| name.to_vec());
         Ok(())

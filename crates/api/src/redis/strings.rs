@@ -35,8 +35,12 @@ pub fn mget(_: &Checker, keys: Args) -> Parsed {
 
 pub fn set(_: &Checker, args: Args) -> Parsed {
     let stored = fields::stored_string(check::value(args[1])?);
-    let mut set =
-        SetString { stored, only_if_exists: None, shows_old_value: false, deadline: NewDeadline::None };
+    let mut set = SetString {
+        stored,
+        only_if_exists: None,
+        shows_old_value: false,
+        deadline: NewDeadline::None,
+    };
     let (mut options, mut deadline) = (&args[2..], DeadlineOptions::default());
     while let [word, rest @ ..] = deadline.take(options, "keepttl") {
         match set.only_if_exists {
@@ -64,8 +68,19 @@ pub fn psetex(_: &Checker, args: Args) -> Parsed {
 }
 
 fn set_for(when: When, key: &[u8], value: &[u8]) -> Parsed {
-    let (stored, deadline) = (fields::stored_string(check::value(value)?), NewDeadline::Is(when));
-    step(key, Step::SetString(SetString { stored, only_if_exists: None, shows_old_value: false, deadline }))
+    let (stored, deadline) = (
+        fields::stored_string(check::value(value)?),
+        NewDeadline::Is(when),
+    );
+    step(
+        key,
+        Step::SetString(SetString {
+            stored,
+            only_if_exists: None,
+            shows_old_value: false,
+            deadline,
+        }),
+    )
 }
 
 pub fn getex(_: &Checker, args: Args) -> Parsed {
@@ -120,16 +135,28 @@ pub async fn read_strings(
     keys: Vec<Key>,
     reply: &mut Reply,
 ) -> Result<MemoryPermit, Failure> {
-    let (client, handle) = (execution.environment.client, &execution.environment.store.handle);
-    let mut reads: Vec<_> =
-        keys.into_iter().map(|key| Read { max_bytes: GUESSED_ROW_BYTES, ..Read::of(key) }).collect();
+    let (client, handle) = (
+        execution.environment.client,
+        &execution.environment.store.handle,
+    );
+    let mut reads: Vec<_> = keys
+        .into_iter()
+        .map(|key| Read {
+            max_bytes: GUESSED_ROW_BYTES,
+            ..Read::of(key)
+        })
+        .collect();
     loop {
         let bytes: usize = reads.iter().map(|read| read.max_bytes).sum();
         if bytes > MAX_REPLY_BYTES / 2 {
-            return Err(Wrong::Syntax("these strings are too large for one MGET; send several".into()).into());
+            return Err(Wrong::Syntax(
+                "these strings are too large for one MGET; send several".into(),
+            )
+            .into());
         }
         let permit = execution.reserve(memory_to_read(bytes)).await;
-        let calls = stream::iter(reads.clone()).map(|read| client.call(handle, Request::Read(read)));
+        let calls =
+            stream::iter(reads.clone()).map(|read| client.call(handle, Request::Read(read)));
         let outcomes: Vec<_> = calls.buffered(KEYS_AT_ONCE).collect().await;
         let mut rows = Vec::new();
         for (read, outcome) in reads.iter_mut().zip(outcomes) {

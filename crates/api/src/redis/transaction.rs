@@ -46,7 +46,10 @@ pub struct Batch {
 
 impl Transaction {
     pub fn doomed() -> Self {
-        Self { is_doomed: true, ..Self::default() }
+        Self {
+            is_doomed: true,
+            ..Self::default()
+        }
     }
 
     /// The memory that the commands take.
@@ -90,32 +93,49 @@ impl Transaction {
     pub fn commit(self, role: Option<Role>, reply: &mut Reply) -> Option<Work> {
         let writes = self.steps.iter().any(|step| step.changes() > 0);
         if self.is_doomed || (writes && role < Some(Role::Write)) {
-            reply.error("EXECABORT", "Transaction discarded because of previous errors.");
+            reply.error(
+                "EXECABORT",
+                "Transaction discarded because of previous errors.",
+            );
             return None;
         }
         let Some(key) = self.key else {
             reply.array(self.steps.len());
             for step in &self.steps {
-                let Step::Fail(error) = step else { unreachable!("any other step names a key") };
+                let Step::Fail(error) = step else {
+                    unreachable!("any other step names a key")
+                };
                 reply.error("ERR", error);
             }
             return None;
         };
-        Some(Work::Batch(Batch { key, steps: self.steps, is_transaction: true }))
+        Some(Work::Batch(Batch {
+            key,
+            steps: self.steps,
+            is_transaction: true,
+        }))
     }
 }
 
 fn step_of(command: Command) -> Option<(Key, Step)> {
     match command {
         Command::Node(Work::Batch(Batch { key, mut steps, .. })) => Some((key, steps.pop()?)),
-        Command::Node(Work::Hash(Ask { request: Request::Read(read), shape: Shape::View(view) })) => {
-            Some((read.key, Step::Show(view)))
-        }
         Command::Node(Work::Hash(Ask {
-            request: Request::Write(Write { key, edit: Edit::Cart(mut adds), .. }),
+            request: Request::Read(read),
+            shape: Shape::View(view),
+        })) => Some((read.key, Step::Show(view))),
+        Command::Node(Work::Hash(Ask {
+            request:
+                Request::Write(Write {
+                    key,
+                    edit: Edit::Cart(mut adds),
+                    ..
+                }),
             ..
         })) => {
-            let Some(Change::Add { field, quantity }) = adds.pop() else { return None };
+            let Some(Change::Add { field, quantity }) = adds.pop() else {
+                return None;
+            };
             Some((key, Step::Add { field, quantity }))
         }
         _ => None,
@@ -124,7 +144,11 @@ fn step_of(command: Command) -> Option<(Key, Step)> {
 
 impl Batch {
     pub fn of_one(key: Key, step: Step) -> Self {
-        Self { key, steps: vec![step], is_transaction: false }
+        Self {
+            key,
+            steps: vec![step],
+            is_transaction: false,
+        }
     }
 
     pub fn access(&self) -> Access {
@@ -140,7 +164,10 @@ impl Batch {
     /// Whether it means something without a read, and so must not be refused for want of one.
     fn is_blind(&self) -> bool {
         self.steps.first().is_none_or(Step::is_blind)
-            && self.steps.iter().all(|step| step.is_blind() || step.is_plain_expire())
+            && self
+                .steps
+                .iter()
+                .all(|step| step.is_blind() || step.is_plain_expire())
     }
 
     /// Writes the reply, and gives the permit for it if it is large.
@@ -155,25 +182,40 @@ impl Batch {
             return Ok(None);
         }
         let limits = &execution.environment.client.limits;
-        let evidence =
-            if self.steps.iter().any(Step::needs_the_time) { Evidence::Clocks } else { Evidence::None };
-        let read = Read { or_any_copy: self.is_blind(), evidence, ..Read::of(self.key.clone()) };
+        let evidence = if self.steps.iter().any(Step::needs_the_time) {
+            Evidence::Clocks
+        } else {
+            Evidence::None
+        };
+        let read = Read {
+            or_any_copy: self.is_blind(),
+            evidence,
+            ..Read::of(self.key.clone())
+        };
         // The read's memory is for the reply too, so a reply that is larger asks for a larger read.
         let mut room = None;
         loop {
             let snapshot = execution.read_expecting(read.clone(), room).await?;
             let row = &*snapshot.found.decoded;
             let max_bytes = 2 * room.unwrap_or(SMALL_ROW_BYTES).max(snapshot.found.bytes());
-            let (mut draft, mut replies) =
-                (Draft::new(&snapshot.found, max_bytes), Reply::new(reply.protocol));
+            let (mut draft, mut replies) = (
+                Draft::new(&snapshot.found, max_bytes),
+                Reply::new(reply.protocol),
+            );
             match self.work_out(&mut draft, &mut replies, execution).await {
                 Ok(()) => {
-                    let Draft { changes, replaced_versions, .. } = draft;
+                    let Draft {
+                        changes,
+                        replaced_versions,
+                        ..
+                    } = draft;
                     execution.write_over(self.key, row, changes).await?;
                     limits.count_replaced_versions(replaced_versions);
                     *reply = replies;
                     // A short reply must not keep a large row's memory while it waits for earlier replies.
-                    return Ok(snapshot.permit.filter(|_| reply.bytes.len() > SMALL_ROW_BYTES));
+                    return Ok(snapshot
+                        .permit
+                        .filter(|_| reply.bytes.len() > SMALL_ROW_BYTES));
                 }
                 Err(ReplyTooLarge) if max_bytes < MAX_REPLY_BYTES => {
                     room = Some((2 * max_bytes).min(MAX_REPLY_BYTES / 2));
@@ -205,7 +247,13 @@ impl Batch {
         replies.array(self.steps.len());
         for step in &self.steps {
             draft.take(step, replies)?;
-            execution.environment.client.limits.scheduler.take_break().await;
+            execution
+                .environment
+                .client
+                .limits
+                .scheduler
+                .take_break()
+                .await;
         }
         Ok(())
     }
@@ -218,11 +266,19 @@ impl Batch {
         reply: &mut Reply,
     ) -> Result<bool, Failure> {
         let adds: Vec<(&Field, u32)> = self.steps.iter().filter_map(Step::as_add).collect();
-        let changes = adds.iter().map(|&(field, quantity)| Change::Add { field: field.clone(), quantity });
-        let write = Write { report: true, ..Write::of(self.key.clone(), Edit::Cart(changes.collect())) };
+        let changes = adds.iter().map(|&(field, quantity)| Change::Add {
+            field: field.clone(),
+            quantity,
+        });
+        let write = Write {
+            report: true,
+            ..Write::of(self.key.clone(), Edit::Cart(changes.collect()))
+        };
         let mut saved = execution.write(write).await?;
         if may_have_expired(&saved) {
-            execution.learn_what_is_left(self.key.clone(), &mut saved).await;
+            execution
+                .learn_what_is_left(self.key.clone(), &mut saved)
+                .await;
         }
         if adds.iter().any(|(field, _)| overflows(&saved, field)) {
             execution.take_back(self.key.clone(), &saved).await?;

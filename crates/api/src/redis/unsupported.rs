@@ -5,22 +5,43 @@ use super::quote;
 
 /// Commands, separated by spaces, and what to do instead of them.
 const ADVICE: &[(&str, &str)] = &[
-    ("hexpire hpexpire hexpireat hpexpireat httl hpttl hpersist", "only whole keys expire; use EXPIRE"),
-    ("eval eval_ro evalsha evalsha_ro script fcall fcall_ro", "there are no scripts; use MULTI on one key"),
-    ("watch", "there is no compare-and-set, but a CART.WRITE replaces only what its context saw"),
-    ("hincrbyfloat incrbyfloat", "only whole numbers add up across replicas, so count cents with HINCRBY"),
-    ("incr incrby decr decrby", "concurrent changes to a string do not add up; use HINCRBY"),
+    (
+        "hexpire hpexpire hexpireat hpexpireat httl hpttl hpersist",
+        "only whole keys expire; use EXPIRE",
+    ),
+    (
+        "eval eval_ro evalsha evalsha_ro script fcall fcall_ro",
+        "there are no scripts; use MULTI on one key",
+    ),
+    (
+        "watch",
+        "there is no compare-and-set, but a CART.WRITE replaces only what its context saw",
+    ),
+    (
+        "hincrbyfloat incrbyfloat",
+        "only whole numbers add up across replicas, so count cents with HINCRBY",
+    ),
+    (
+        "incr incrby decr decrby",
+        "concurrent changes to a string do not add up; use HINCRBY",
+    ),
     ("setnx", "use SET key value NX, which is no lock"),
     ("getset", "use SET key value GET"),
     ("mset", "send a SET for each key"),
-    ("rename renamenx", "no write spans two keys; write the new key and DEL the old, or use CART.MERGE"),
+    (
+        "rename renamenx",
+        "no write spans two keys; write the new key and DEL the old, or use CART.MERGE",
+    ),
     ("keys randomkey", "use SCAN"),
 ];
 
 /// The commands that have advice are not called unknown. Redisson takes "unknown command" in reply to a script for
 /// the answer of an old Redis, and tries again for ever.
 pub fn complaint(name: &[u8]) -> String {
-    match ADVICE.iter().find(|(names, _)| names.split(' ').any(|known| is(name, known))) {
+    match ADVICE
+        .iter()
+        .find(|(names, _)| names.split(' ').any(|known| is(name, known)))
+    {
         Some((_, advice)) => format!("{} is not supported; {advice}", quote(name)),
         None => format!(
             "unknown command {}; Cartwheel has hashes, strings and objects, and COMMAND lists the commands",

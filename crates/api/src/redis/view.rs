@@ -112,17 +112,28 @@ impl View {
         }
         let lines = || key.hash().unwrap_or_default();
         let put = |reply: &mut Reply, value: Option<Value>| {
-            if reply.value(value).bytes.len() > max_bytes { Err(ReplyTooLarge) } else { Ok(()) }
+            if reply.value(value).bytes.len() > max_bytes {
+                Err(ReplyTooLarge)
+            } else {
+                Ok(())
+            }
         };
-        let put_line = |reply: &mut Reply, (field, value): (&[u8], Value), with_value: bool| match with_value
-        {
-            true => put(reply.bulk(field), Some(value)),
-            false => put(reply, Some(Value::Bytes(field))),
+        let put_line = |reply: &mut Reply, (field, value): (&[u8], Value), with_value: bool| {
+            match with_value {
+                true => put(reply.bulk(field), Some(value)),
+                false => put(reply, Some(Value::Bytes(field))),
+            }
         };
         match self {
             Self::Exists => _ = reply.flag(key.exists()),
             Self::Type if key.has_lines() => _ = reply.status("hash"),
-            Self::Type => _ = reply.status(if key.string().is_some() { "string" } else { "none" }),
+            Self::Type => {
+                _ = reply.status(if key.string().is_some() {
+                    "string"
+                } else {
+                    "none"
+                })
+            }
             Self::String => put(reply, key.string().map(Value::Bytes))?,
             Self::All => {
                 let Some(lines) = key.hash() else {
@@ -130,24 +141,32 @@ impl View {
                     return Ok(());
                 };
                 reply.map(lines.len());
-                lines.iter().try_for_each(|line| put_line(reply, *line, true))?;
+                lines
+                    .iter()
+                    .try_for_each(|line| put_line(reply, *line, true))?;
             }
             Self::Fields => {
                 let lines = lines();
                 reply.array(lines.len());
-                lines.iter().try_for_each(|line| put_line(reply, *line, false))?;
+                lines
+                    .iter()
+                    .try_for_each(|line| put_line(reply, *line, false))?;
             }
             Self::Values => {
                 let lines = lines();
                 reply.array(lines.len());
-                lines.iter().try_for_each(|(_, value)| put(reply, Some(*value)))?;
+                lines
+                    .iter()
+                    .try_for_each(|(_, value)| put(reply, Some(*value)))?;
             }
             Self::Length => _ = reply.integer(key.line_count()),
             Self::Has(field) => _ = reply.flag(key.value(field).is_some()),
             Self::One(field) => put(reply, key.value(field))?,
             Self::Some(fields) => {
                 reply.array(fields.len());
-                fields.iter().try_for_each(|field| put(reply, key.value(field)))?;
+                fields
+                    .iter()
+                    .try_for_each(|field| put(reply, key.value(field)))?;
             }
             Self::ValueLength(field) => {
                 reply.integer(key.value(field).map_or(0, |value| match value {
@@ -155,17 +174,35 @@ impl View {
                     Value::Bytes(bytes) => bytes.len(),
                 }));
             }
-            Self::Scan { pattern, with_values } => {
+            Self::Scan {
+                pattern,
+                with_values,
+            } => {
                 let mut lines = lines();
-                lines.retain(|(field, _)| pattern.as_ref().is_none_or(|pattern| pattern.matches(field)));
-                reply.array(2).bulk("0").array(lines.len() * if *with_values { 2 } else { 1 });
-                lines.iter().try_for_each(|line| put_line(reply, *line, *with_values))?;
+                lines.retain(|(field, _)| {
+                    pattern
+                        .as_ref()
+                        .is_none_or(|pattern| pattern.matches(field))
+                });
+                reply
+                    .array(2)
+                    .bulk("0")
+                    .array(lines.len() * if *with_values { 2 } else { 1 });
+                lines
+                    .iter()
+                    .try_for_each(|line| put_line(reply, *line, *with_values))?;
             }
             Self::RandomField => {
-                put(reply, lines().choose(&mut rand::rng()).map(|(field, _)| Value::Bytes(field)))?;
+                put(
+                    reply,
+                    lines()
+                        .choose(&mut rand::rng())
+                        .map(|(field, _)| Value::Bytes(field)),
+                )?;
             }
             Self::RandomFields { count, with_values } => {
-                let (lines, wanted, random) = (lines(), count.unsigned_abs() as usize, &mut rand::rng());
+                let (lines, wanted, random) =
+                    (lines(), count.unsigned_abs() as usize, &mut rand::rng());
                 let chosen: Vec<_> = match count {
                     0.. => lines.choose_multiple(random, wanted).collect(),
                     _ => (0..wanted).map_while(|_| lines.choose(random)).collect(),

@@ -21,6 +21,10 @@ impl Waiters {
     }
 
     pub fn wake(&mut self, command: Sequence) {
-        self.0.remove(&command).into_iter().flatten().for_each(Waker::wake);
+        self.0
+            .remove(&command)
+            .into_iter()
+            .flatten()
+            .for_each(Waker::wake);
     }
 }

@@ -23,7 +23,8 @@ impl Confirmation {
     }
 
     fn binds(self, owed: &Owed) -> bool {
-        owed.began.map_or(self.is_saved, |began| self.is_firm_by(began))
+        owed.began
+            .map_or(self.is_saved, |began| self.is_firm_by(began))
     }
 }
 
@@ -48,7 +49,16 @@ pub struct Assignment {
 impl Assignment {
     pub fn new(item: Item, value: u32, sent: Tick, leaves_dead: u32) -> Self {
         let (made, threatened, replaced) = Default::default();
-        Self { item, value, sent, leaves_dead, is_copy: false, made, threatened, replaced }
+        Self {
+            item,
+            value,
+            sent,
+            leaves_dead,
+            is_copy: false,
+            made,
+            threatened,
+            replaced,
+        }
     }
 
     /// Whether it must be live, if no edit sent from `absent_from` on has arrived.
@@ -115,7 +125,9 @@ impl Assignments {
 
     /// Those that a complete read may show.
     pub fn candidates<'a>(&'a self, owed: &'a Owed) -> impl Iterator<Item = &'a Assignment> {
-        self.standing.iter().filter(|it| !(it.replaced.binds(owed) || it.is_copy && owed.is_audit()))
+        self.standing
+            .iter()
+            .filter(|it| !(it.replaced.binds(owed) || it.is_copy && owed.is_audit()))
     }
 
     pub fn is_any_unthreatened(&self) -> bool {
@@ -123,24 +135,34 @@ impl Assignments {
     }
 
     pub fn confirm(&mut self, sent: Tick, firm: Option<Tick>) {
-        self.standing.iter_mut().filter(|it| it.sent == sent).for_each(|it| it.made.confirm(firm));
+        self.standing
+            .iter_mut()
+            .filter(|it| it.sent == sent)
+            .for_each(|it| it.made.confirm(firm));
     }
 
     pub fn threaten(&mut self, seen: &Seen, now: Tick) {
-        for it in self.of(seen.item).filter(|it| it.sent <= seen.ended && it.value <= seen.largest) {
+        for it in self
+            .of(seen.item)
+            .filter(|it| it.sent <= seen.ended && it.value <= seen.largest)
+        {
             it.threatened.get_or_insert(now);
         }
     }
 
     pub fn replace(&mut self, seen: &Seen, firm: Option<Tick>) {
         for it in self.of(seen.item) {
-            if seen.shown == Some(it.sent) || seen.began.is_some_and(|began| it.made.is_firm_by(began)) {
+            if seen.shown == Some(it.sent)
+                || seen.began.is_some_and(|began| it.made.is_firm_by(began))
+            {
                 it.replaced.confirm(firm);
             }
         }
     }
 
     fn of(&mut self, item: Option<Item>) -> impl Iterator<Item = &mut Assignment> {
-        self.standing.iter_mut().filter(move |it| item.is_none_or(|item| item == it.item))
+        self.standing
+            .iter_mut()
+            .filter(move |it| item.is_none_or(|item| item == it.item))
     }
 }

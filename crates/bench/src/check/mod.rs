@@ -95,16 +95,27 @@ impl View {
         match change {
             Change::Add(item, quantity) => smallvec![Effect::add(item, quantity)],
             Change::Set(item, value) => {
-                smallvec![Effect { sets: Some((item, value)), ..self.removal(item.slot, Some(item)) }]
+                smallvec![Effect {
+                    sets: Some((item, value)),
+                    ..self.removal(item.slot, Some(item))
+                }]
             }
             Change::Remove(item) => smallvec![self.removal(item.slot, Some(item))],
-            Change::Clear => (0..self.slots.len()).map(|slot| self.removal(slot as u8, None)).collect(),
+            Change::Clear => (0..self.slots.len())
+                .map(|slot| self.removal(slot as u8, None))
+                .collect(),
         }
     }
 
     /// Takes out one item of a slot, or all of them.
     fn removal(&self, slot: u8, item: Option<Item>) -> Effect {
-        let mut seen = Seen { item, began: self.began, ended: self.ended, largest: 0, shown: None };
+        let mut seen = Seen {
+            item,
+            began: self.began,
+            ended: self.ended,
+            largest: 0,
+            shown: None,
+        };
         let (mut kills_at_least, mut kills_at_most, mut keeps_at_most) = (0_u32, 0, 0);
         for line in self.lines.iter().filter(|line| line.item.slot == slot) {
             if item.is_some_and(|item| item != line.item) {
@@ -113,16 +124,25 @@ impl View {
             }
             kills_at_least += line.fewest_units();
             kills_at_most += line.most_units();
-            (seen.largest, seen.shown) =
-                (seen.largest.max(line.greatest_value), seen.shown.or(line.shown_set));
+            (seen.largest, seen.shown) = (
+                seen.largest.max(line.greatest_value),
+                seen.shown.or(line.shown_set),
+            );
         }
-        let SlotView { at_least, at_most, spare } = self.slots[usize::from(slot)];
+        let SlotView {
+            at_least,
+            at_most,
+            spare,
+        } = self.slots[usize::from(slot)];
         let kills_at_least = kills_at_least.saturating_sub(spare);
         Effect {
             slot,
             kills_at_most,
             exposes: if kills_at_most > 0 { at_most } else { 0 },
-            leaves_dead: at_least.units.saturating_sub(keeps_at_most).max(at_least.dead + kills_at_least),
+            leaves_dead: at_least
+                .units
+                .saturating_sub(keeps_at_most)
+                .max(at_least.dead + kills_at_least),
             replaces: Some(seen),
             ..Effect::default()
         }
@@ -144,10 +164,23 @@ impl Reads {
     }
 
     fn end(&mut self, began: Tick, now: Tick) {
-        *(if began < self.newer_from { &mut self.older } else { &mut self.newer }) -= 1;
+        *(if began < self.newer_from {
+            &mut self.older
+        } else {
+            &mut self.newer
+        }) -= 1;
         if self.older == 0 {
-            let older_from = if self.newer == 0 { now } else { self.newer_from };
-            *self = Self { older: self.newer, newer: 0, older_from, newer_from: now };
+            let older_from = if self.newer == 0 {
+                now
+            } else {
+                self.newer_from
+            };
+            *self = Self {
+                older: self.newer,
+                newer: 0,
+                older_from,
+                newer_from: now,
+            };
         }
     }
 }
@@ -173,7 +206,10 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn new(slots: u8) -> Self {
-        Self { slots: vec![Slot::default(); slots.into()].into(), ..Self::default() }
+        Self {
+            slots: vec![Slot::default(); slots.into()].into(),
+            ..Self::default()
+        }
     }
 
     pub fn slots(&self) -> u8 {
@@ -193,7 +229,10 @@ impl Ledger {
     pub fn item(&mut self, slot: u8, fresh: bool) -> Item {
         let generation = &mut self.slots[usize::from(slot)].generation;
         *generation += u32::from(fresh);
-        Item { generation: *generation, slot }
+        Item {
+            generation: *generation,
+            slot,
+        }
     }
 
     fn tick(&mut self) -> Tick {
@@ -213,13 +252,18 @@ impl Ledger {
     /// The same for a retry that must count once.
     pub fn send_again(&mut self, effects: &[Effect]) {
         let now = self.tick();
-        effects.iter().for_each(|effect| self.slots[usize::from(effect.slot)].send_again(effect, now));
+        effects
+            .iter()
+            .for_each(|effect| self.slots[usize::from(effect.slot)].send_again(effect, now));
     }
 
     /// `sent` is what `send` returned for the first attempt.
     pub fn confirm(&mut self, effects: &[Effect], sent: Tick, degraded: bool) {
         let now = self.tick();
-        let (firm, oldest_read) = ((!degraded).then_some(now), self.reads.oldest().unwrap_or(now));
+        let (firm, oldest_read) = (
+            (!degraded).then_some(now),
+            self.reads.oldest().unwrap_or(now),
+        );
         for effect in effects {
             self.slots[usize::from(effect.slot)].confirm(effect, sent, firm, oldest_read);
         }
@@ -228,22 +272,35 @@ impl Ledger {
     pub fn begin_read(&mut self) -> Owed {
         self.reads.newer += 1;
         let slots = self.slots.iter().map(|slot| slot.firm).collect();
-        Owed { slots, began: Some(self.now), own_add: self.own_add.clone() }
+        Owed {
+            slots,
+            began: Some(self.now),
+            own_add: self.own_add.clone(),
+        }
     }
 
     /// Call for every read that is answered, even with a refusal.
     pub fn end_read(&mut self, owed: &Owed) {
         let now = self.tick();
-        owed.began.into_iter().for_each(|began| self.reads.end(began, now));
+        owed.began
+            .into_iter()
+            .for_each(|began| self.reads.end(began, now));
     }
 
     pub fn owed_to_audit(&self) -> Owed {
-        Owed { slots: self.slots.iter().map(|slot| slot.saved).collect(), began: None, own_add: None }
+        Owed {
+            slots: self.slots.iter().map(|slot| slot.saved).collect(),
+            began: None,
+            own_add: None,
+        }
     }
 
     /// The added units that an audit accepts in each slot.
     pub fn final_units(&self) -> Vec<RangeInclusive<u32>> {
-        self.slots.iter().map(|slot| slot.units(slot.saved)).collect()
+        self.slots
+            .iter()
+            .map(|slot| slot.units(slot.saved))
+            .collect()
     }
 
     /// Judges a read. It is `complete` if it had to reflect all that it was owed.
@@ -258,14 +315,31 @@ impl Ledger {
         let mut lines = self.lines(cart, answer)?;
         let (mut exact, mut views, mut rest) = (true, Vec::new(), &mut lines[..]);
         for (index, slot) in self.slots.iter().enumerate() {
-            let count = rest.iter().take_while(|line| usize::from(line.item.slot) == index).count();
+            let count = rest
+                .iter()
+                .take_while(|line| usize::from(line.item.slot) == index)
+                .count();
             let in_slot = rest.split_off_mut(..count).unwrap_or_default();
-            let proven = if complete { owed.slots[index] } else { Proven::default() };
+            let proven = if complete {
+                owed.slots[index]
+            } else {
+                Proven::default()
+            };
             let spare = if owed.is_audit() { 0 } else { slot.spare };
-            let question = Question { owed: complete.then_some(owed), proven, spare };
-            exact &= slot.judge(in_slot, &question).map_err(|why| format!("{cart}, slot {index}: {why}"))?;
+            let question = Question {
+                owed: complete.then_some(owed),
+                proven,
+                spare,
+            };
+            exact &= slot
+                .judge(in_slot, &question)
+                .map_err(|why| format!("{cart}, slot {index}: {why}"))?;
             if keep_view {
-                views.push(SlotView { at_least: proven, at_most: slot.sent, spare });
+                views.push(SlotView {
+                    at_least: proven,
+                    at_most: slot.sent,
+                    spare,
+                });
             }
         }
 
@@ -274,27 +348,48 @@ impl Ledger {
             && self.slots[usize::from(add.item.slot)].exposed <= add.position
             && !answer.degraded
         {
-            let missed = !lines.iter().any(|line| line.item == add.item && line.quantity >= add.quantity);
+            let missed = !lines
+                .iter()
+                .any(|line| line.item == add.item && line.quantity >= add.quantity);
             if missed && (complete || add.token.is_some()) {
-                return Err(format!("{cart}: the shopper's own add of {:?} is missing", add.item));
+                return Err(format!(
+                    "{cart}: the shopper's own add of {:?} is missing",
+                    add.item
+                ));
             }
             missed_own_add = Some(missed);
         }
         let (began, ended) = (owed.began.filter(|_| complete), self.now);
-        let view = keep_view.then(|| View { lines: lines.to_vec(), slots: views, began, ended });
-        Ok(Verdict { exact, missed_own_add, view })
+        let view = keep_view.then(|| View {
+            lines: lines.to_vec(),
+            slots: views,
+            began,
+            ended,
+        });
+        Ok(Verdict {
+            exact,
+            missed_own_add,
+            view,
+        })
     }
 
     /// An answer's lines, slot by slot, if each is one that was put in this cart.
     fn lines(&self, cart: CartId, answer: &Answer) -> Result<SmallVec<[Line; 16]>, String> {
         let was_added = |item: &Item| {
-            self.slots.get(usize::from(item.slot)).is_some_and(|slot| item.generation <= slot.generation)
+            self.slots
+                .get(usize::from(item.slot))
+                .is_some_and(|slot| item.generation <= slot.generation)
         };
         let mut lines = SmallVec::<[_; 16]>::with_capacity(answer.lines.len());
         for (name, quantity) in &answer.lines {
             match (cart.item(name).filter(was_added), u32::try_from(*quantity)) {
                 (Some(item), Ok(quantity @ 1..)) => lines.push(Line::new(item, quantity)),
-                _ => return Err(format!("{cart}: nobody added {quantity} of {}", name.escape_ascii())),
+                _ => {
+                    return Err(format!(
+                        "{cart}: nobody added {quantity} of {}",
+                        name.escape_ascii()
+                    ));
+                }
             }
         }
         lines.sort_unstable_by_key(|line| (line.item.slot, line.item.generation));

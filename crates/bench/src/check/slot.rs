@@ -39,7 +39,11 @@ pub struct Effect {
 
 impl Effect {
     pub fn add(item: Item, quantity: u32) -> Self {
-        Self { slot: item.slot, adds: quantity, ..Self::default() }
+        Self {
+            slot: item.slot,
+            adds: quantity,
+            ..Self::default()
+        }
     }
 }
 
@@ -56,7 +60,13 @@ pub struct Line {
 
 impl Line {
     pub fn new(item: Item, quantity: u32) -> Self {
-        Self { item, quantity, least_value: 0, greatest_value: 0, shown_set: None }
+        Self {
+            item,
+            quantity,
+            least_value: 0,
+            greatest_value: 0,
+            shown_set: None,
+        }
     }
 
     pub fn fewest_units(&self) -> u32 {
@@ -120,7 +130,10 @@ impl Slot {
 
     /// A guess, for choosing what to add. No check rests on it.
     pub fn looks_empty(&self) -> bool {
-        let is_set = self.assignments.as_ref().is_some_and(|it| it.is_any_unthreatened());
+        let is_set = self
+            .assignments
+            .as_ref()
+            .is_some_and(|it| it.is_any_unthreatened());
         self.sent <= self.dead_at_most && !is_set
     }
 
@@ -137,7 +150,12 @@ impl Slot {
             self.largest_value = self.largest_value.max(value);
             let assignments = self.assignments.get_or_insert_default();
             assignments.insert(Assignment::new(item, value, now, effect.leaves_dead));
-            assignments.last_set = Some(LastSet { item, value, sent: now, dead_before });
+            assignments.last_set = Some(LastSet {
+                item,
+                value,
+                sent: now,
+                dead_before,
+            });
         }
     }
 
@@ -173,9 +191,16 @@ impl Slot {
             (Some(assignments), Some(owed)) if !assignments.has_forgotten => {
                 let items = item_values(assignments, owed);
                 if !items.is_empty() {
-                    let sets = Sets { assignments, owed, items: &items };
+                    let sets = Sets {
+                        assignments,
+                        owed,
+                        items: &items,
+                    };
                     let judge = |values| self.judge_item(values, &sets, total, lines, question);
-                    return items.iter().map(judge).try_fold(true, |all, exact| Ok(all & exact?));
+                    return items
+                        .iter()
+                        .map(judge)
+                        .try_fold(true, |all, exact| Ok(all & exact?));
                 }
             }
             (None, Some(_)) => {}
@@ -189,7 +214,10 @@ impl Slot {
             }
         }
         let units = self.units(question.proven);
-        let (floor, ceiling) = (*units.start(), units.end() + question.spare + unlisted_values);
+        let (floor, ceiling) = (
+            *units.start(),
+            units.end() + question.spare + unlisted_values,
+        );
         match (floor.into()..=ceiling.into()).contains(&total) {
             true => Ok(is_listed && floor == ceiling),
             false => Err(breach(total, floor, ceiling)),
@@ -200,7 +228,11 @@ impl Slot {
     fn judge_item(
         &self,
         values: &ItemValues,
-        &Sets { assignments, owed, items }: &Sets,
+        &Sets {
+            assignments,
+            owed,
+            items,
+        }: &Sets,
         total: u64,
         lines: &mut [Line],
         question: &Question,
@@ -208,10 +240,18 @@ impl Slot {
         let others = || items.iter().filter(|other| other.item != values.item);
         let others_least: u32 = others().map(|other| other.least).sum();
         let others_greatest: u32 = others().map(|other| other.greatest).sum();
-        let candidates = || assignments.candidates(owed).filter(|it| it.item == values.item);
+        let candidates = || {
+            assignments
+                .candidates(owed)
+                .filter(|it| it.item == values.item)
+        };
         let last_set = assignments.last_set.filter(|set| set.item == values.item);
         let least_without_it = last_set.map_or(0, |set| {
-            candidates().filter(|it| it.is_certain(owed, set.sent)).map(|it| it.value).max().unwrap_or(0)
+            candidates()
+                .filter(|it| it.is_certain(owed, set.sent))
+                .map(|it| it.value)
+                .max()
+                .unwrap_or(0)
         });
 
         let line = lines.iter_mut().find(|line| line.item == values.item);
@@ -231,7 +271,9 @@ impl Slot {
             let high = value
                 + others_greatest
                 + question.spare
-                + self.sent.saturating_sub(question.proven.dead.max(leaves_dead));
+                + self
+                    .sent
+                    .saturating_sub(question.proven.dead.max(leaves_dead));
             (floor, ceiling) = (floor.min(low), ceiling.max(high));
             if value <= quantity && (low.into()..=high.into()).contains(&total) {
                 divided = Some(Line {
@@ -252,12 +294,21 @@ impl Slot {
 fn item_values(assignments: &Assignments, owed: &Owed) -> SmallVec<[ItemValues; 4]> {
     let mut items = SmallVec::<[ItemValues; 4]>::new();
     for it in assignments.candidates(owed) {
-        let least = if it.is_certain(owed, Tick::MAX) { it.value } else { 0 };
+        let least = if it.is_certain(owed, Tick::MAX) {
+            it.value
+        } else {
+            0
+        };
         match items.iter_mut().find(|values| values.item == it.item) {
             Some(values) => {
-                (values.least, values.greatest) = (values.least.max(least), values.greatest.max(it.value))
+                (values.least, values.greatest) =
+                    (values.least.max(least), values.greatest.max(it.value))
             }
-            None => items.push(ItemValues { item: it.item, least, greatest: it.value }),
+            None => items.push(ItemValues {
+                item: it.item,
+                least,
+                greatest: it.value,
+            }),
         }
     }
     items
@@ -266,7 +317,9 @@ fn item_values(assignments: &Assignments, owed: &Owed) -> SmallVec<[ItemValues; 
 fn breach(total: u64, floor: u32, ceiling: u32) -> String {
     match total {
         _ if total < floor.into() => format!("lost: holds {total}, not {floor} to {ceiling}"),
-        _ if total > ceiling.into() => format!("doubled or revived: holds {total}, not {floor} to {ceiling}"),
+        _ if total > ceiling.into() => {
+            format!("doubled or revived: holds {total}, not {floor} to {ceiling}")
+        }
         _ => format!("miscounted: holds {total}, which no choice among its sets gives"),
     }
 }

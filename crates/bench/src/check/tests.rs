@@ -76,7 +76,12 @@ impl Store {
 
     fn serve(&mut self, Operation { cart, request, .. }: &Operation) -> Answer {
         let degraded = self.rng.random_bool(self.trouble);
-        let Request::Write { context, changes, idempotency_key } = request else {
+        let Request::Write {
+            context,
+            changes,
+            idempotency_key,
+        } = request
+        else {
             return self.read(*cart, degraded);
         };
         let refused = self.rng.random_bool(self.trouble);
@@ -84,10 +89,16 @@ impl Store {
             || self.slips(Flaw::LosesAWrite)
             || (degraded && self.flaw == Some(Flaw::LosesADegradedWrite));
         for _ in 0..usize::from(!dropped) + usize::from(self.slips(Flaw::AppliesAWriteTwice)) {
-            let context = context.as_deref().map(|text| usize::from_le_bytes(text.try_into().unwrap()));
+            let context = context
+                .as_deref()
+                .map(|text| usize::from_le_bytes(text.try_into().unwrap()));
             self.write(*cart, context, changes, *idempotency_key);
         }
-        Answer { kind: if refused { Kind::Refused } else { Kind::Saved }, degraded, ..Answer::default() }
+        Answer {
+            kind: if refused { Kind::Refused } else { Kind::Saved },
+            degraded,
+            ..Answer::default()
+        }
     }
 
     fn read(&mut self, mut cart: CartId, degraded: bool) -> Answer {
@@ -95,14 +106,26 @@ impl Store {
             cart = *self.carts.keys().next().unwrap();
         }
         let is_old = degraded || self.slips(Flaw::ReadsAnOldCopy);
-        let units = if is_old { &self.before_last_write } else { &self.carts }.get(&cart);
+        let units = if is_old {
+            &self.before_last_write
+        } else {
+            &self.carts
+        }
+        .get(&cart);
         let units = units.cloned().unwrap_or_default();
         let entries = Vec::from_iter(units.iter().copied());
         let items = entries.chunk_by(|a, b| a.item == b.item);
-        let lines = items.map(|entries| (cart.name(entries[0].item), self.quantity(entries))).collect();
+        let lines = items
+            .map(|entries| (cart.name(entries[0].item), self.quantity(entries)))
+            .collect();
         self.contexts.push(units);
         let text = (self.contexts.len() - 1).to_le_bytes().to_vec();
-        Answer { kind: Kind::Cart, degraded, text, lines }
+        Answer {
+            kind: Kind::Cart,
+            degraded,
+            text,
+            lines,
+        }
     }
 
     fn quantity(&self, entries: &[Entry]) -> u64 {
@@ -117,24 +140,41 @@ impl Store {
         value.unwrap_or(0) + added
     }
 
-    fn write(&mut self, cart: CartId, context: Option<usize>, changes: &[Change], key: Option<u64>) {
+    fn write(
+        &mut self,
+        cart: CartId,
+        context: Option<usize>,
+        changes: &[Change],
+        key: Option<u64>,
+    ) {
         let mut live = self.carts.get(&cart).cloned().unwrap_or_default();
         self.before_last_write.insert(cart, live.clone());
-        let mut seen = context.map(|context| self.contexts[context].clone()).unwrap_or_default();
+        let mut seen = context
+            .map(|context| self.contexts[context].clone())
+            .unwrap_or_default();
         if context.is_some() && self.flaw == Some(Flaw::RemovesUnitsItsContextNeverSaw) {
             seen = live.clone();
         }
         let mut origins = (0..).map(|place| key.map(|key| (key, place)));
         for &change in changes {
             self.changes.push(change);
-            let of = |units: &Units, item| Vec::from_iter(units.iter().filter(|it| it.item == item).copied());
+            let of = |units: &Units, item| {
+                Vec::from_iter(units.iter().filter(|it| it.item == item).copied())
+            };
             let (dead, added) = match change {
                 Change::Add(item, quantity) => (Vec::new(), vec![(item, None); quantity as usize]),
-                Change::Set(item, _) if self.slips(Flaw::SetOnlyRemoves) => (of(&seen, item), Vec::new()),
+                Change::Set(item, _) if self.slips(Flaw::SetOnlyRemoves) => {
+                    (of(&seen, item), Vec::new())
+                }
                 Change::Set(item, value) => {
                     let swallows = self.flaw == Some(Flaw::SetSwallowsConcurrentAdds);
-                    let unseen_adds = of(&live, item).into_iter().filter(|it| swallows && it.value.is_none());
-                    (unseen_adds.chain(of(&seen, item)).collect(), vec![(item, Some(value.into()))])
+                    let unseen_adds = of(&live, item)
+                        .into_iter()
+                        .filter(|it| swallows && it.value.is_none());
+                    (
+                        unseen_adds.chain(of(&seen, item)).collect(),
+                        vec![(item, Some(value.into()))],
+                    )
                 }
                 Change::Remove(item) => (of(&seen, item), Vec::new()),
                 Change::Clear => (seen.iter().copied().collect(), Vec::new()),
@@ -145,7 +185,12 @@ impl Store {
             }
             for (item, value) in added {
                 self.units += 1;
-                live.insert(Entry { item, number: self.units, value, origin: origins.next().flatten() });
+                live.insert(Entry {
+                    item,
+                    number: self.units,
+                    value,
+                    origin: origins.next().flatten(),
+                });
             }
         }
         self.carts.insert(cart, live);
@@ -154,9 +199,11 @@ impl Store {
     /// The attempts at each keyed write meet: they count once, and die together.
     fn settle(&mut self) {
         let (flaw, mut met) = (self.flaw, BTreeSet::new());
-        let is_removed = |origin| self.removed.contains(&origin) && flaw != Some(Flaw::TwinSurvivesRemoval);
-        let mut stays =
-            |origin| !is_removed(origin) && (met.insert(origin) || flaw == Some(Flaw::RetriesDouble));
+        let is_removed =
+            |origin| self.removed.contains(&origin) && flaw != Some(Flaw::TwinSurvivesRemoval);
+        let mut stays = |origin| {
+            !is_removed(origin) && (met.insert(origin) || flaw == Some(Flaw::RetriesDouble))
+        };
         for units in self.carts.values_mut() {
             units.retain(|entry| entry.origin.is_none_or(&mut stays));
         }
@@ -177,7 +224,15 @@ struct Findings {
 /// Keeps up to 40 requests in flight. Each is served, and later answered, at a random moment.
 fn run(flags: &str, overlap: bool, store: &mut Store, operations: usize) -> Findings {
     let load = Load::from_flags(&format!("--seed 1 {flags}")).unwrap();
-    let mut shoppers = Shoppers::new(&load, Ranks { first: 0, step: 1, end: load.carts() }, overlap);
+    let mut shoppers = Shoppers::new(
+        &load,
+        Ranks {
+            first: 0,
+            step: 1,
+            end: load.carts(),
+        },
+        overlap,
+    );
     let (flaw, mut findings) = (store.flaw.take(), Findings::default());
     for index in 0..shoppers.carts_in_use() {
         if let Some(operation) = shoppers.preload(index) {
@@ -241,11 +296,21 @@ fn run(flags: &str, overlap: bool, store: &mut Store, operations: usize) -> Find
 
 #[test]
 fn a_store_that_keeps_the_promises_always_passes() {
-    for workload in ["holiday", "hot-cart", "hot-cart-new-items", "new-keys", "cassandra"] {
+    for workload in [
+        "holiday",
+        "hot-cart",
+        "hot-cart-new-items",
+        "new-keys",
+        "cassandra",
+    ] {
         for (trouble, keys) in [(0.0, ""), (0.05, ""), (0.05, "--idempotency-keys")] {
             let flags = format!("--workload {workload} --carts 2000 --after {keys}");
             let findings = run(&flags, true, &mut Store::new(None, trouble), 10_000);
-            assert_eq!((findings.wrong, findings.wrong_in_audit), (0, 0), "{flags}, trouble {trouble}");
+            assert_eq!(
+                (findings.wrong, findings.wrong_in_audit),
+                (0, 0),
+                "{flags}, trouble {trouble}"
+            );
         }
     }
 }
@@ -266,8 +331,16 @@ fn each_flaw_is_caught_as_it_happens() {
         SetSwallowsConcurrentAdds,
         SetOnlyRemoves,
     ] {
-        let findings = run("--carts 2000", true, &mut Store::new(Some(flaw), 0.0), 40_000);
-        println!("{flaw:?}: {} wrong reads, {} wrong in the audit", findings.wrong, findings.wrong_in_audit);
+        let findings = run(
+            "--carts 2000",
+            true,
+            &mut Store::new(Some(flaw), 0.0),
+            40_000,
+        );
+        println!(
+            "{flaw:?}: {} wrong reads, {} wrong in the audit",
+            findings.wrong, findings.wrong_in_audit
+        );
         assert!(findings.wrong > 0, "{flaw:?} went unnoticed");
     }
 }
@@ -283,45 +356,81 @@ fn the_audit_catches_a_lost_write_that_no_read_was_owed() {
 #[test]
 fn the_audit_catches_a_keyed_write_that_counts_twice() {
     for flaw in [Flaw::RetriesDouble, Flaw::TwinSurvivesRemoval] {
-        let findings =
-            run("--carts 2000 --idempotency-keys", true, &mut Store::new(Some(flaw), 0.05), 100_000);
+        let findings = run(
+            "--carts 2000 --idempotency-keys",
+            true,
+            &mut Store::new(Some(flaw), 0.05),
+            100_000,
+        );
         println!("{flaw:?}: {} wrong in the audit", findings.wrong_in_audit);
-        assert!(findings.wrong == 0 && findings.wrong_in_audit > 0, "{flaw:?}: {findings:?}");
+        assert!(
+            findings.wrong == 0 && findings.wrong_in_audit > 0,
+            "{flaw:?}: {findings:?}"
+        );
     }
 }
 
 #[test]
 fn where_quorums_need_not_meet_a_missed_add_is_wrong_only_after_its_token() {
-    let stale = |flags| run(flags, false, &mut Store::new(Some(Flaw::ReadsAnOldCopy), 0.0), 20_000);
+    let stale = |flags| {
+        run(
+            flags,
+            false,
+            &mut Store::new(Some(Flaw::ReadsAnOldCopy), 0.0),
+            20_000,
+        )
+    };
     let without = stale("--carts 2000");
-    assert!(without.missed_own_adds > 0 && without.wrong == 0, "{without:?}");
+    assert!(
+        without.missed_own_adds > 0 && without.wrong == 0,
+        "{without:?}"
+    );
     assert!(stale("--carts 2000 --after").wrong > 0);
 }
 
 #[test]
 fn the_holiday_workload_keeps_its_shape_and_is_mostly_checked_exactly() {
     let shape = |store: &Store| {
-        let lines = |units: &Units| units.iter().map(|unit| unit.item).collect::<BTreeSet<_>>().len();
+        let lines = |units: &Units| {
+            units
+                .iter()
+                .map(|unit| unit.item)
+                .collect::<BTreeSet<_>>()
+                .len()
+        };
         let sizes: Vec<usize> = store.carts.values().map(lines).collect();
-        (sizes.iter().sum::<usize>() as f64 / 5_000.0, sizes.into_iter().max().unwrap())
+        (
+            sizes.iter().sum::<usize>() as f64 / 5_000.0,
+            sizes.into_iter().max().unwrap(),
+        )
     };
     let (mut fresh, mut store) = (Store::new(None, 0.0), Store::new(None, 0.0));
     run("--carts 5000", true, &mut fresh, 0);
     let findings = run("--carts 5000", true, &mut store, 400_000);
     for (mean, largest) in [shape(&fresh), shape(&store)] {
-        assert!((4.8..5.3).contains(&mean) && (195..=205).contains(&largest), "{mean}, {largest}");
+        assert!(
+            (4.8..5.3).contains(&mean) && (195..=205).contains(&largest),
+            "{mean}, {largest}"
+        );
     }
-    assert!((4.8..6.5).contains(&(findings.lines_read as f64 / findings.reads as f64)), "{findings:?}");
+    assert!(
+        (4.8..6.5).contains(&(findings.lines_read as f64 / findings.reads as f64)),
+        "{findings:?}"
+    );
 
     let writes = store.changes.len() as f64;
     assert!((findings.reads as f64 / writes - 2.5).abs() < 0.05);
-    let share =
-        |is: fn(&&Change) -> bool| (store.changes.iter().filter(is).count() as f64 / writes * 100.0).round();
+    let share = |is: fn(&&Change) -> bool| {
+        (store.changes.iter().filter(is).count() as f64 / writes * 100.0).round()
+    };
     assert_eq!(share(|change| matches!(change, Change::Add(..))), 70.0);
     assert_eq!(share(|change| matches!(change, Change::Set(..))), 15.0);
     assert_eq!(share(|change| matches!(change, Change::Remove(..))), 10.0);
     assert_eq!(share(|change| matches!(change, Change::Clear)), 5.0);
 
     println!("{findings:?}");
-    assert!(findings.exact_reads * 2 > findings.reads && findings.exact_in_audit > 4_500, "{findings:?}");
+    assert!(
+        findings.exact_reads * 2 > findings.reads && findings.exact_in_audit > 4_500,
+        "{findings:?}"
+    );
 }

@@ -17,7 +17,12 @@ pub struct Http {
 impl Http {
     pub fn new(token: Option<&str>) -> Self {
         let authorization = token.map(|token| format!("Authorization: Bearer {token}\r\n"));
-        Self { head: format!(" HTTP/1.1\r\nHost: localhost\r\n{}", authorization.unwrap_or_default()) }
+        Self {
+            head: format!(
+                " HTTP/1.1\r\nHost: localhost\r\n{}",
+                authorization.unwrap_or_default()
+            ),
+        }
     }
 }
 
@@ -44,7 +49,11 @@ impl Wire for Http {
                 }
                 append(out, &[self.head.as_bytes(), b"\r\n"]);
             }
-            Request::Write { context, changes, idempotency_key } => {
+            Request::Write {
+                context,
+                changes,
+                idempotency_key,
+            } => {
                 let name = |item| cart.name(item).escape_ascii().to_string();
                 let changes = changes.iter().map(|change| match *change {
                     Change::Add(item, n) => json!({"op": "add", "item": name(item), "quantity": n}),
@@ -57,12 +66,17 @@ impl Wire for Http {
                     body["context"] = String::from_utf8_lossy(context).into();
                 }
                 let body = body.to_string();
-                append(out, &[b"POST /v1/carts/", &cart.key(), self.head.as_bytes()]);
+                append(
+                    out,
+                    &[b"POST /v1/carts/", &cart.key(), self.head.as_bytes()],
+                );
                 if let Some(key) = idempotency_key {
                     append(out, &[format!("Idempotency-Key: {key}\r\n").as_bytes()]);
                 }
-                let headers =
-                    format!("Content-Type: application/json\r\nContent-Length: {}\r\n\r\n", body.len());
+                let headers = format!(
+                    "Content-Type: application/json\r\nContent-Length: {}\r\n\r\n",
+                    body.len()
+                );
                 append(out, &[headers.as_bytes(), body.as_bytes()]);
             }
         }
@@ -74,21 +88,33 @@ impl Wire for Http {
         let httparse::Status::Complete(head) = response.parse(bytes).or(Err(Garbled))? else {
             return Err(Incomplete);
         };
-        let length =
-            response.headers.iter().find(|header| header.name.eq_ignore_ascii_case("content-length"));
-        let length =
-            length.and_then(|header| str::from_utf8(header.value).ok()?.parse().ok()).ok_or(Garbled)?;
+        let length = response
+            .headers
+            .iter()
+            .find(|header| header.name.eq_ignore_ascii_case("content-length"));
+        let length = length
+            .and_then(|header| str::from_utf8(header.value).ok()?.parse().ok())
+            .ok_or(Garbled)?;
         let body = bytes[head..].get(..length).ok_or(Incomplete)?;
 
         match serde_json::from_slice(body) {
             _ if response.code != Some(200) => answer.refill(Kind::Refused, false, body),
-            Ok(Body { token: Some(token), degraded, .. }) => {
-                answer.refill(Kind::Saved, degraded, token.as_bytes())
-            }
-            Ok(Body { items: Some(items), context: Some(context), degraded, .. }) => {
+            Ok(Body {
+                token: Some(token),
+                degraded,
+                ..
+            }) => answer.refill(Kind::Saved, degraded, token.as_bytes()),
+            Ok(Body {
+                items: Some(items),
+                context: Some(context),
+                degraded,
+                ..
+            }) => {
                 answer.refill(Kind::Cart, degraded, context.as_bytes());
                 for (name, quantity) in items {
-                    answer.lines.push((name.as_bytes().try_into().or(Err(Garbled))?, quantity));
+                    answer
+                        .lines
+                        .push((name.as_bytes().try_into().or(Err(Garbled))?, quantity));
                 }
             }
             _ => answer.refill(Kind::Ready, false, body),

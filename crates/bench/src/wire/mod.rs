@@ -30,14 +30,23 @@ mod tests {
     fn decodes(wire: &dyn Wire, reply: &str) -> Answer {
         let mut answer = Answer::default();
         for end in 0..reply.len() {
-            assert_eq!(wire.decode(&reply.as_bytes()[..end], &mut answer), Err(Undecoded::Incomplete));
+            assert_eq!(
+                wire.decode(&reply.as_bytes()[..end], &mut answer),
+                Err(Undecoded::Incomplete)
+            );
         }
-        assert_eq!(wire.decode(format!("{reply}{reply}").as_bytes(), &mut answer), Ok(reply.len()));
+        assert_eq!(
+            wire.decode(format!("{reply}{reply}").as_bytes(), &mut answer),
+            Ok(reply.len())
+        );
         answer
     }
 
     fn over_http(status: &str, body: &str) -> String {
-        format!("HTTP/1.1 {status}\r\ncontent-length: {}\r\n\r\n{body}", body.len())
+        format!(
+            "HTTP/1.1 {status}\r\ncontent-length: {}\r\n\r\n{body}",
+            body.len()
+        )
     }
 
     #[test]
@@ -45,21 +54,42 @@ mod tests {
         let (redis, http) = (redis::Redis { token: None }, http::Http::new(None));
         let cart = r#"{"items":{"0123456789abcdef":7},"context":"ctx","degraded":true}"#;
         for answer in [
-            decodes(&redis, "*3\r\n:1\r\n$3\r\nctx\r\n*2\r\n$16\r\n0123456789abcdef\r\n:7\r\n"),
+            decodes(
+                &redis,
+                "*3\r\n:1\r\n$3\r\nctx\r\n*2\r\n$16\r\n0123456789abcdef\r\n:7\r\n",
+            ),
             decodes(&http, &over_http("200 OK", cart)),
         ] {
-            assert_eq!((answer.kind, answer.degraded, &*answer.text), (Kind::Cart, true, &b"ctx"[..]));
+            assert_eq!(
+                (answer.kind, answer.degraded, &*answer.text),
+                (Kind::Cart, true, &b"ctx"[..])
+            );
             assert_eq!(answer.lines, [(*b"0123456789abcdef", 7)]);
         }
         for answer in [
             decodes(&redis, "*3\r\n:0\r\n$3\r\ntok\r\n$-1\r\n"),
             decodes(&redis, "*3\r\n:0\r\n$3\r\ntok\r\n$3\r\nctx\r\n"),
-            decodes(&http, &over_http("200 OK", r#"{"token":"tok","degraded":false,"context":"ctx"}"#)),
+            decodes(
+                &http,
+                &over_http(
+                    "200 OK",
+                    r#"{"token":"tok","degraded":false,"context":"ctx"}"#,
+                ),
+            ),
         ] {
-            assert_eq!((answer.kind, answer.degraded, &*answer.text), (Kind::Saved, false, &b"tok"[..]));
+            assert_eq!(
+                (answer.kind, answer.degraded, &*answer.text),
+                (Kind::Saved, false, &b"tok"[..])
+            );
         }
-        assert_eq!(decodes(&redis, "-UNCONFIRMED too few\r\n").kind, Kind::Refused);
-        assert_eq!(decodes(&http, &over_http("503 Service Unavailable", "{}")).kind, Kind::Refused);
+        assert_eq!(
+            decodes(&redis, "-UNCONFIRMED too few\r\n").kind,
+            Kind::Refused
+        );
+        assert_eq!(
+            decodes(&http, &over_http("503 Service Unavailable", "{}")).kind,
+            Kind::Refused
+        );
     }
 
     #[test]

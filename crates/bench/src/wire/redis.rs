@@ -24,7 +24,11 @@ impl Wire for Redis {
             Request::Read { after: Some(token) } => {
                 return command(out, &[b"CART.GET", &cart.key(), b"AFTER", token]);
             }
-            Request::Write { context, changes, idempotency_key } => (context, changes, idempotency_key),
+            Request::Write {
+                context,
+                changes,
+                idempotency_key,
+            } => (context, changes, idempotency_key),
         };
         let words_of = |change: &Change| match change {
             Change::Add(..) | Change::Set(..) => 3,
@@ -32,7 +36,11 @@ impl Wire for Redis {
             Change::Clear => 1,
         };
         let options = usize::from(context.is_some()) + usize::from(idempotency_key.is_some());
-        header(out, b'*', 2 + 2 * options + changes.iter().map(words_of).sum::<usize>());
+        header(
+            out,
+            b'*',
+            2 + 2 * options + changes.iter().map(words_of).sum::<usize>(),
+        );
         words(out, &[b"CART.WRITE", &cart.key()]);
         if let Some(context) = context {
             words(out, &[b"CONTEXT", context]);
@@ -43,8 +51,14 @@ impl Wire for Redis {
         }
         for change in changes {
             match *change {
-                Change::Add(item, n) => words(out, &[b"ADD", &cart.name(item), digits.format(n).as_bytes()]),
-                Change::Set(item, n) => words(out, &[b"SET", &cart.name(item), digits.format(n).as_bytes()]),
+                Change::Add(item, n) => words(
+                    out,
+                    &[b"ADD", &cart.name(item), digits.format(n).as_bytes()],
+                ),
+                Change::Set(item, n) => words(
+                    out,
+                    &[b"SET", &cart.name(item), digits.format(n).as_bytes()],
+                ),
                 Change::Remove(item) => words(out, &[b"REMOVE", &cart.name(item)]),
                 Change::Clear => words(out, &[b"CLEAR"]),
             }
@@ -110,9 +124,15 @@ pub fn decode_slots(bytes: &[u8]) -> Result<Vec<SlotRange>, Undecoded> {
         let (host, port) = (String::from_utf8_lossy(reply.bulk()?), reply.number(b':')?);
         ranges.push((
             slots,
-            if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") },
+            if host.contains(':') {
+                format!("[{host}]:{port}")
+            } else {
+                format!("{host}:{port}")
+            },
         ));
-        (2..details).chain(3..fields).try_for_each(|_| reply.skip())?;
+        (2..details)
+            .chain(3..fields)
+            .try_for_each(|_| reply.skip())?;
     }
     Ok(ranges)
 }
@@ -127,19 +147,28 @@ impl<'a> Reader<'a> {
 
     /// The next `length` bytes, less the line end that follows them.
     fn take(&mut self, length: usize) -> Result<&'a [u8], Undecoded> {
-        let (taken, rest) = self.0.split_at_checked(length.saturating_add(2)).ok_or(Incomplete)?;
+        let (taken, rest) = self
+            .0
+            .split_at_checked(length.saturating_add(2))
+            .ok_or(Incomplete)?;
         self.0 = rest;
         taken.strip_suffix(b"\r\n").ok_or(Garbled)
     }
 
     fn line(&mut self, marker: u8) -> Result<&'a [u8], Undecoded> {
-        let length = self.0.iter().position(|&byte| byte == b'\r').ok_or(Incomplete)?;
+        let length = self
+            .0
+            .iter()
+            .position(|&byte| byte == b'\r')
+            .ok_or(Incomplete)?;
         self.take(length)?.strip_prefix(&[marker]).ok_or(Garbled)
     }
 
     fn number(&mut self, marker: u8) -> Result<u64, Undecoded> {
         let append = |number: u64, digit: &u8| {
-            number.checked_mul(10)?.checked_add(char::from(*digit).to_digit(10)?.into())
+            number
+                .checked_mul(10)?
+                .checked_add(char::from(*digit).to_digit(10)?.into())
         };
         self.line(marker)?.iter().try_fold(0, append).ok_or(Garbled)
     }

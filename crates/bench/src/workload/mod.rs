@@ -45,7 +45,12 @@ impl WriteKind {
 /// What the holiday workload's preload puts in the cart of this rank, one unit of each.
 pub fn starting_items(seed: u64, rank: u64) -> impl Iterator<Item = ItemName> {
     let cart = CartId::new(seed, rank);
-    (0..sizes::starting_lines(rank)).map(move |slot| cart.name(Item { generation: 0, slot }))
+    (0..sizes::starting_lines(rank)).map(move |slot| {
+        cart.name(Item {
+            generation: 0,
+            slot,
+        })
+    })
 }
 
 /// A request, with what is needed to judge its answer.
@@ -62,9 +67,16 @@ pub struct Operation {
 
 #[derive(Debug)]
 enum Expects {
-    Cart { owed: Owed, to_edit: bool },
+    Cart {
+        owed: Owed,
+        to_edit: bool,
+    },
     AuditedCart(Owed),
-    Saved { effects: Effects, sent: Tick, own_add: Option<OwnAdd> },
+    Saved {
+        effects: Effects,
+        sent: Tick,
+        own_add: Option<OwnAdd>,
+    },
 }
 
 pub enum Outcome {
@@ -119,7 +131,9 @@ impl Shoppers {
             quorums_overlap,
             ranks,
             popularity: Popularity::new(ranks, largest_share),
-            ledgers: (0..ranks.count()).map(|index| Ledger::new(slots(index))).collect(),
+            ledgers: (0..ranks.count())
+                .map(|index| Ledger::new(slots(index)))
+                .collect(),
             editors: VecDeque::new(),
             editors_wanted: match load.workload {
                 Workload::Holiday => 1024,
@@ -157,13 +171,24 @@ impl Shoppers {
     }
 
     /// The data center that a request goes to, and the one to try if that is out.
-    pub fn data_centers(&self, &Operation { index, visit, .. }: &Operation, count: usize) -> [usize; 2] {
+    pub fn data_centers(
+        &self,
+        &Operation { index, visit, .. }: &Operation,
+        count: usize,
+    ) -> [usize; 2] {
         let shopper = match self.load.workload {
             Workload::Holiday | Workload::NewKeys => self.ranks.get(index) as usize,
             _ => visit as usize / 10,
         };
-        let (own, other) = (shopper % count, (shopper + 1 + shopper / count % (count - 1).max(1)) % count);
-        if visit.is_multiple_of(10) { [other, own] } else { [own, other] }
+        let (own, other) = (
+            shopper % count,
+            (shopper + 1 + shopper / count % (count - 1).max(1)) % count,
+        );
+        if visit.is_multiple_of(10) {
+            [other, own]
+        } else {
+            [own, other]
+        }
     }
 
     /// The write that fills a cart before the run, unless it starts empty.
@@ -173,7 +198,9 @@ impl Shoppers {
             Workload::Cassandra => 5,
             _ => 0,
         };
-        let items: Vec<_> = (0..lines).map(|slot| self.ledgers[index].item(slot, false)).collect();
+        let items: Vec<_> = (0..lines)
+            .map(|slot| self.ledgers[index].item(slot, false))
+            .collect();
         let changes = items.iter().map(|&item| Change::Add(item, 1)).collect();
         let effects = items.iter().map(|&item| Effect::add(item, 1)).collect();
         (lines > 0).then(|| self.write(index, None, changes, effects, None))
@@ -185,7 +212,10 @@ impl Shoppers {
     }
 
     pub fn next(&mut self) -> Operation {
-        if !self.rng.random_bool(1.0 / (1.0 + self.load.reads_per_write)) {
+        if !self
+            .rng
+            .random_bool(1.0 / (1.0 + self.load.reads_per_write))
+        {
             return self.read();
         }
         match WriteKind::of_percentile(self.rng.random_range(0..100)) {
@@ -206,7 +236,11 @@ impl Shoppers {
         self.editors_wanted -= usize::from(to_edit);
         let owed = self.ledgers[index].begin_read();
         let after = owed.own_add.as_ref().and_then(|add| add.token.clone());
-        self.operation(index, Request::Read { after }, Expects::Cart { owed, to_edit })
+        self.operation(
+            index,
+            Request::Read { after },
+            Expects::Cart { owed, to_edit },
+        )
     }
 
     fn add(&mut self) -> Operation {
@@ -224,34 +258,63 @@ impl Shoppers {
                 Some(empty) => ledger.item(empty, true),
                 None => ledger.item(any, false),
             },
-            Workload::HotCartNewItems => ledger.item(any, self.rng.random_ratio(1, ADDS_PER_NEW_ITEM)),
+            Workload::HotCartNewItems => {
+                ledger.item(any, self.rng.random_ratio(1, ADDS_PER_NEW_ITEM))
+            }
             _ => ledger.item(any, false),
         };
         let quantity = self.rng.random_range(1..=3);
-        let own_add = OwnAdd { item, quantity, position: ledger.units_sent(item.slot), token: None };
+        let own_add = OwnAdd {
+            item,
+            quantity,
+            position: ledger.units_sent(item.slot),
+            token: None,
+        };
         let effects = smallvec![Effect::add(item, quantity)];
-        self.write(index, None, smallvec![Change::Add(item, quantity)], effects, Some(own_add))
+        self.write(
+            index,
+            None,
+            smallvec![Change::Add(item, quantity)],
+            effects,
+            Some(own_add),
+        )
     }
 
-    fn edit(&mut self, Editor { index, visit, context, view }: Editor, mut kind: WriteKind) -> Operation {
+    fn edit(
+        &mut self,
+        Editor {
+            index,
+            visit,
+            context,
+            view,
+        }: Editor,
+        mut kind: WriteKind,
+    ) -> Operation {
         self.editors_wanted += 1;
         let ledger = &mut self.ledgers[index];
-        let checks_out = self.load.workload == Workload::Holiday && !sizes::is_wish_list(ledger.slots());
+        let checks_out =
+            self.load.workload == Workload::Holiday && !sizes::is_wish_list(ledger.slots());
         if kind == WriteKind::Clear && !checks_out {
             (kind, self.clears_owed) = (WriteKind::Remove, self.clears_owed + 1);
         } else if kind == WriteKind::Remove && checks_out && self.clears_owed > 0 {
             (kind, self.clears_owed) = (WriteKind::Clear, self.clears_owed - 1);
         }
 
-        let any = view.lines.get(self.rng.random_range(0..view.lines.len().max(1)));
+        let any = view
+            .lines
+            .get(self.rng.random_range(0..view.lines.len().max(1)));
         let item = match self.load.workload {
             // Half of the hot cart's lines are only added to, so their totals are known exactly.
             Workload::HotCart => ledger.item(self.rng.random_range(0..HOT_CART_SLOTS / 2), false),
             Workload::HotCartNewItems if kind == WriteKind::Remove => {
-                let outdated =
-                    view.lines.iter().filter(|line| line.item != ledger.item(line.item.slot, false));
+                let outdated = view
+                    .lines
+                    .iter()
+                    .filter(|line| line.item != ledger.item(line.item.slot, false));
                 let outdated = rand::seq::IteratorRandom::choose(outdated, &mut self.rng);
-                outdated.or(any).map_or_else(|| ledger.item(0, false), |line| line.item)
+                outdated
+                    .or(any)
+                    .map_or_else(|| ledger.item(0, false), |line| line.item)
             }
             _ => any.map_or_else(|| ledger.item(0, false), |line| line.item),
         };
@@ -260,7 +323,16 @@ impl Shoppers {
             WriteKind::Remove => Change::Remove(item),
             _ => Change::Set(item, self.rng.random_range(1..=5)),
         };
-        Operation { visit, ..self.write(index, Some(context), smallvec![change], view.effects(change), None) }
+        Operation {
+            visit,
+            ..self.write(
+                index,
+                Some(context),
+                smallvec![change],
+                view.effects(change),
+                None,
+            )
+        }
     }
 
     fn write(
@@ -273,8 +345,20 @@ impl Shoppers {
     ) -> Operation {
         let sent = self.ledgers[index].send(&effects);
         let idempotency_key = self.load.idempotency_keys.then(|| self.rng.random());
-        let request = Request::Write { context, changes, idempotency_key };
-        self.operation(index, request, Expects::Saved { effects, sent, own_add })
+        let request = Request::Write {
+            context,
+            changes,
+            idempotency_key,
+        };
+        self.operation(
+            index,
+            request,
+            Expects::Saved {
+                effects,
+                sent,
+                own_add,
+            },
+        )
     }
 
     fn operation(&mut self, index: usize, request: Request, expects: Expects) -> Operation {
@@ -289,7 +373,9 @@ impl Shoppers {
 
     /// Call before sending an operation again, with how long ago it was first due.
     pub fn resend(&mut self, operation: &Operation, age: Duration) {
-        let Expects::Saved { effects, .. } = &operation.expects else { return };
+        let Expects::Saved { effects, .. } = &operation.expects else {
+            return;
+        };
         let ledger = &mut self.ledgers[operation.index];
         match self.load.idempotency_keys && age < RETRY_WINDOW {
             true => ledger.send_again(effects),
@@ -304,24 +390,44 @@ impl Shoppers {
             ledger.end_read(owed);
         }
         let judged = match (&operation.expects, answer.kind) {
-            (Expects::Cart { owed, to_edit }, Kind::Cart) => {
-                ledger.judge(cart, owed, answer, self.quorums_overlap && !answer.degraded, *to_edit)
+            (Expects::Cart { owed, to_edit }, Kind::Cart) => ledger.judge(
+                cart,
+                owed,
+                answer,
+                self.quorums_overlap && !answer.degraded,
+                *to_edit,
+            ),
+            (Expects::AuditedCart(owed), Kind::Cart) => {
+                ledger.judge(cart, owed, answer, true, false)
             }
-            (Expects::AuditedCart(owed), Kind::Cart) => ledger.judge(cart, owed, answer, true, false),
-            (Expects::Saved { effects, sent, own_add }, Kind::Saved) => {
+            (
+                Expects::Saved {
+                    effects,
+                    sent,
+                    own_add,
+                },
+                Kind::Saved,
+            ) => {
                 ledger.confirm(effects, *sent, answer.degraded);
                 let token = self.load.after.then(|| answer.text.as_slice().into());
                 // Without its token, a degraded add is owed to no read.
-                if let Some(add) = own_add.clone().filter(|_| token.is_some() || !answer.degraded) {
+                if let Some(add) = own_add
+                    .clone()
+                    .filter(|_| token.is_some() || !answer.degraded)
+                {
                     ledger.own_add = Some(OwnAdd { token, ..add });
                 }
                 return Outcome::Saved;
             }
             (expects, Kind::Refused) => {
-                self.editors_wanted += usize::from(matches!(expects, Expects::Cart { to_edit: true, .. }));
+                self.editors_wanted +=
+                    usize::from(matches!(expects, Expects::Cart { to_edit: true, .. }));
                 return Outcome::Refused;
             }
-            (_, kind) => Err(format!("{cart}: {kind:?} is no answer to {:?}", operation.request)),
+            (_, kind) => Err(format!(
+                "{cart}: {kind:?} is no answer to {:?}",
+                operation.request
+            )),
         };
         judged.map_or_else(Outcome::Wrong, |mut verdict| {
             if let Some(view) = verdict.view.take() {

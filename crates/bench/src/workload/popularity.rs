@@ -46,9 +46,14 @@ impl Popularity {
             _ if ranks.end as f64 * largest_share <= 1.0 => weight(levelled),
             _ => largest_share * rest / (1.0 - largest_share * levelled as f64),
         };
-        let weights: Vec<f64> = (0..ranks.count()).map(|index| weight(ranks.get(index)).min(cap)).collect();
+        let weights: Vec<f64> = (0..ranks.count())
+            .map(|index| weight(ranks.get(index)).min(cap))
+            .collect();
         let share = weights.iter().sum::<f64>() / (levelled as f64 * cap + rest);
-        Self { table: WeightedAliasIndex::new(weights).expect("a lane has a cart"), share }
+        Self {
+            table: WeightedAliasIndex::new(weights).expect("a lane has a cart"),
+            share,
+        }
     }
 
     pub fn draw(&self, rng: &mut impl Rng) -> usize {
@@ -78,7 +83,11 @@ mod tests {
     fn shares(largest_share: f64) -> Vec<f64> {
         let (mut shares, mut rng) = (vec![0.0; 100_000], SmallRng::seed_from_u64(1));
         for first in 0..3 {
-            let ranks = Ranks { first, step: 3, end: 100_000 };
+            let ranks = Ranks {
+                first,
+                step: 3,
+                end: 100_000,
+            };
             let lane = Popularity::new(ranks, largest_share);
             for _ in 0..(lane.share * 2e6) as usize {
                 shares[ranks.get(lane.draw(&mut rng)) as usize] += 1.0 / 2e6;
@@ -92,14 +101,23 @@ mod tests {
     fn lanes_together_follow_zipf() {
         let shares = shares(1.0);
         for rank in [1, 2, 9, 49] {
-            assert!((shares[rank] / shares[0] / weight(rank as u64) - 1.0).abs() < 0.06, "rank {rank}");
+            assert!(
+                (shares[rank] / shares[0] / weight(rank as u64) - 1.0).abs() < 0.06,
+                "rank {rank}"
+            );
         }
     }
 
     #[test]
     fn the_hottest_carts_get_just_the_cap() {
         let shares = shares(0.01);
-        assert!(shares[..8].iter().all(|share| (share - 0.01).abs() < 0.0003), "{:?}", &shares[..8]);
+        assert!(
+            shares[..8]
+                .iter()
+                .all(|share| (share - 0.01).abs() < 0.0003),
+            "{:?}",
+            &shares[..8]
+        );
         assert!(shares[20] < 0.005);
     }
 }

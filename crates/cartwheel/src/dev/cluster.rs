@@ -38,8 +38,12 @@ pub fn run(dir: &Path, plan: Plan) -> Result<()> {
         signal_hook::flag::register(signal, interrupted.clone())?;
     }
     let _lock = claim(dir)?;
-    let orders = UnixListener::bind(remote::socket_in(dir))
-        .with_context(|| format!("cannot make a socket in {}; try a shorter --dir", dir.display()))?;
+    let orders = UnixListener::bind(remote::socket_in(dir)).with_context(|| {
+        format!(
+            "cannot make a socket in {}; try a shorter --dir",
+            dir.display()
+        )
+    })?;
     orders.set_nonblocking(true)?;
     let mut cluster = Cluster::new(dir, plan, interrupted.clone())?;
 
@@ -52,7 +56,9 @@ pub fn run(dir: &Path, plan: Plan) -> Result<()> {
         println!("\n{}\n\n{}", cluster.list(), cluster.advice());
         while !interrupted.load(Relaxed) {
             cluster.report_exits();
-            remote::take(&orders, |order| cluster.obey(order).inspect(|done| println!("{done}")))?;
+            remote::take(&orders, |order| {
+                cluster.obey(order).inspect(|done| println!("{done}"))
+            })?;
             sleep(POLL);
         }
         Ok(())
@@ -75,9 +81,15 @@ fn claim(dir: &Path) -> Result<File> {
         .with_context(|| format!("cannot make {shown}"))?;
     let is_mine = fs::symlink_metadata(dir)?.uid() == nix::unistd::geteuid().as_raw();
     let is_for_dev = dir.join(LOCK).exists() || fs::read_dir(dir)?.next().is_none();
-    ensure!(is_mine && is_for_dev, "{shown} is somebody else's, or holds other files: choose another --dir");
+    ensure!(
+        is_mine && is_for_dev,
+        "{shown} is somebody else's, or holds other files: choose another --dir"
+    );
     let lock = File::create(dir.join(LOCK))?;
-    ensure!(lock.try_lock().is_ok(), "a cluster already runs in {shown}: stop it, or choose another --dir");
+    ensure!(
+        lock.try_lock().is_ok(),
+        "a cluster already runs in {shown}: stop it, or choose another --dir"
+    );
     _ = fs::remove_dir_all(dir.join("nodes"));
     let cluster_path = dir.join("cluster.toml");
     if let Ok(old) = ClusterFile::load(&cluster_path) {
@@ -94,13 +106,33 @@ fn is_called(node: &Node, name: &str) -> bool {
 
 impl Cluster {
     fn new(dir: &Path, plan: Plan, interrupted: Arc<AtomicBool>) -> Result<Self> {
-        let Plan { delay_ms, jitter_ms, loss, .. } = plan;
-        Link { to: "each data center".into(), delay_ms, jitter_ms, loss, cut: false }.check()?;
-        ensure!(plan.ip.is_loopback(), "--ip must be a loopback address: these nodes ask for no credentials");
-        let (mut file, path) =
-            (plan.shape.cluster(DATACENTERS.map(String::from).into())?, dir.join("cluster.toml"));
+        let Plan {
+            delay_ms,
+            jitter_ms,
+            loss,
+            ..
+        } = plan;
+        Link {
+            to: "each data center".into(),
+            delay_ms,
+            jitter_ms,
+            loss,
+            cut: false,
+        }
+        .check()?;
+        ensure!(
+            plan.ip.is_loopback(),
+            "--ip must be a loopback address: these nodes ask for no credentials"
+        );
+        let (mut file, path) = (
+            plan.shape.cluster(DATACENTERS.map(String::from).into())?,
+            dir.join("cluster.toml"),
+        );
         let (count, replicas) = (usize::from(plan.nodes), file.replicas());
-        ensure!(count >= replicas, "{replicas} replicas need as many nodes: give --nodes {replicas} or more");
+        ensure!(
+            count >= replicas,
+            "{replicas} replicas need as many nodes: give --nodes {replicas} or more"
+        );
         file.create_admission_key(&path)?;
         file.create(&path)?;
 
@@ -129,27 +161,42 @@ impl Cluster {
                 ));
             }
             for other in DATACENTERS.into_iter().filter(|other| *other != dc) {
-                let shaping = Shaping { delay_ms, jitter_ms, loss };
-                launcher.network.between_datacenters.insert(Route::new(dc, other), shaping);
+                let shaping = Shaping {
+                    delay_ms,
+                    jitter_ms,
+                    loss,
+                };
+                launcher
+                    .network
+                    .between_datacenters
+                    .insert(Route::new(dc, other), shaping);
             }
         }
-        Ok(Self { launcher, cut_off: BTreeSet::new() })
+        Ok(Self {
+            launcher,
+            cut_off: BTreeSet::new(),
+        })
     }
 
     fn found(&mut self) -> Result<()> {
         self.restart(&self.launcher.names())?;
-        self.launcher.wait_for("the cluster to settle", Launcher::is_settled)
+        self.launcher
+            .wait_for("the cluster to settle", Launcher::is_settled)
     }
 
     fn obey(&mut self, order: Order) -> Result<String> {
         Ok(match order {
             Order::Kill { name } => {
-                self.called(&name)?.iter().for_each(|name| self.launcher.node_mut(name).kill());
+                self.called(&name)?
+                    .iter()
+                    .for_each(|name| self.launcher.node_mut(name).kill());
                 format!("Killed {name}. Bring it back with `cartwheel dev restart {name}`.")
             }
             Order::Restart { name } => {
                 self.restart(&self.called(&name)?)?;
-                format!("Restarted {name}. It takes writes now, and serves reads once it has caught up.")
+                format!(
+                    "Restarted {name}. It takes writes now, and serves reads once it has caught up."
+                )
             }
             Order::Cut { name } => {
                 self.cut(&name)?;
@@ -185,7 +232,9 @@ impl Cluster {
             self.launcher.node_mut(name).kill();
             self.launcher.spawn(name)?;
         }
-        names.iter().try_for_each(|name| self.launcher.wait_until_listening(name))
+        names
+            .iter()
+            .try_for_each(|name| self.launcher.wait_until_listening(name))
     }
 
     fn cut(&mut self, name: &str) -> Result<()> {
@@ -214,20 +263,31 @@ impl Cluster {
 
     fn list(&self) -> String {
         let row = |node: &Node| {
-            let state = match (node.is_running(), self.cut_off.iter().any(|name| is_called(node, name))) {
+            let state = match (
+                node.is_running(),
+                self.cut_off.iter().any(|name| is_called(node, name)),
+            ) {
                 (false, _) => "down",
                 (true, true) => "cut off",
                 (true, false) => "up",
             };
-            format!("  {:<12} http://{}   redis://{}   {state}", node.name, node.http_addr, node.redis_addr)
+            format!(
+                "  {:<12} http://{}   redis://{}   {state}",
+                node.name, node.http_addr, node.redis_addr
+            )
         };
-        self.launcher.nodes().map(row).collect::<Vec<_>>().join("\n")
+        self.launcher
+            .nodes()
+            .map(row)
+            .collect::<Vec<_>>()
+            .join("\n")
     }
 
     fn advice(&self) -> String {
         let nodes = self.launcher.all_nodes();
         let (east, west) = (nodes[0].http_addr, &nodes[nodes.len() - 1]);
-        let (west, redis_ip, redis_port) = (west.http_addr, west.redis_addr.ip(), west.redis_addr.port());
+        let (west, redis_ip, redis_port) =
+            (west.http_addr, west.redis_addr.ip(), west.redis_addr.port());
         let me = std::env::args().next().unwrap_or_default();
         let add = r#"{"changes": [{"op": "add", "item": "mug", "quantity": 2}]}"#;
         format!(

@@ -16,7 +16,12 @@ pub struct Ports {
 
 impl Ports {
     pub fn on(ip: IpAddr) -> Self {
-        Self { ip, peer: 9080, http: 8080, redis: 6380 }
+        Self {
+            ip,
+            peer: 9080,
+            http: 8080,
+            redis: 6380,
+        }
     }
 
     pub fn take_three(&mut self) -> Result<Addresses> {

@@ -19,8 +19,12 @@ pub fn socket_in(dir: &Path) -> PathBuf {
 }
 
 pub fn give(dir: &Path, order: &Order) -> Result<()> {
-    let stream = UnixStream::connect(socket_in(dir))
-        .with_context(|| format!("no cluster runs in {}; start one with `cartwheel dev`", dir.display()))?;
+    let stream = UnixStream::connect(socket_in(dir)).with_context(|| {
+        format!(
+            "no cluster runs in {}; start one with `cartwheel dev`",
+            dir.display()
+        )
+    })?;
     write(&stream, order)?;
     let outcome: Outcome = read(&stream).context("the cluster stopped before it answered")?;
     println!("{}", outcome.map_err(Error::msg)?);
@@ -34,7 +38,9 @@ pub fn take(listener: &UnixListener, obey: impl FnOnce(Order) -> Result<String>)
         accepted => accepted?.0,
     };
     stream.set_read_timeout(Some(Duration::from_secs(5)))?;
-    let outcome: Outcome = read(&stream).and_then(obey).map_err(|error| format!("{error:#}"));
+    let outcome: Outcome = read(&stream)
+        .and_then(obey)
+        .map_err(|error| format!("{error:#}"));
     // Whoever gave the order may have lost interest.
     _ = write(&stream, &outcome);
     Ok(())

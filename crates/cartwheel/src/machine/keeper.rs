@@ -32,7 +32,12 @@ struct State {
 
 impl Keeper {
     pub fn new(plan: Plan, machine_flags: &[OsString], core: Option<usize>) -> Self {
-        Self { name: plan.name, flags: [machine_flags, &plan.flags].concat(), core, state: Mutex::default() }
+        Self {
+            name: plan.name,
+            flags: [machine_flags, &plan.flags].concat(),
+            core,
+            state: Mutex::default(),
+        }
     }
 
     /// Returns the node's exit code once it has been stopped, has left the cluster, or is no member.
@@ -40,7 +45,9 @@ impl Keeper {
         loop {
             match self.run_once() {
                 Ok(None) => return None,
-                Ok(Some(status)) if status.success() || status.code() == Some(NoMember::EXIT_CODE.into()) => {
+                Ok(Some(status))
+                    if status.success() || status.code() == Some(NoMember::EXIT_CODE.into()) =>
+                {
                     return status.code();
                 }
                 Ok(Some(status)) => self.log(format!("the node ended with {status}").as_bytes()),
@@ -65,14 +72,27 @@ impl Keeper {
         // The path of this very build, which still works after an upgrade has replaced the file.
         let mut command = Command::new("/proc/self/exe");
         std::os::unix::process::CommandExt::arg0(&mut command, "cartwheel");
-        let mut child =
-            command.arg("node").args(&self.flags).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+        let mut child = command
+            .arg("node")
+            .args(&self.flags)
+            .stdin(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn()?;
         let log = child.stderr.take().expect("it is piped");
         state.child = Some(child);
         drop(state);
 
-        BufReader::new(log).split(b'\n').map_while(Result::ok).for_each(|line| self.log(&line));
-        let mut child = self.state.lock().unwrap().child.take().expect("only this thread takes it");
+        BufReader::new(log)
+            .split(b'\n')
+            .map_while(Result::ok)
+            .for_each(|line| self.log(&line));
+        let mut child = self
+            .state
+            .lock()
+            .unwrap()
+            .child
+            .take()
+            .expect("only this thread takes it");
         Ok(Some(child.wait()?))
     }
 

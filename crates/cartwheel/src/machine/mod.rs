@@ -38,7 +38,9 @@ pub fn run(Args { nodes, node_flags }: Args) -> Result<()> {
     };
     let plans = plan::nodes(&settings, wanted)?;
     let allowed = sched_getaffinity(Pid::from_raw(0))?;
-    let mut cores: Vec<_> = (0..CpuSet::count()).filter(|core| allowed.is_set(*core) == Ok(true)).collect();
+    let mut cores: Vec<_> = (0..CpuSet::count())
+        .filter(|core| allowed.is_set(*core) == Ok(true))
+        .collect();
     // With cores to spare, or too few, the kernel places the nodes better than we would.
     if cores.len() != plans.len() {
         cores.clear();
@@ -52,16 +54,28 @@ pub fn run(Args { nodes, node_flags }: Args) -> Result<()> {
     let statuses: Vec<_> = thread::scope(|scope| {
         scope.spawn(|| {
             for signal in &mut signals {
-                keepers.iter().for_each(if signal == SIGHUP { Keeper::reload } else { Keeper::stop });
+                keepers.iter().for_each(if signal == SIGHUP {
+                    Keeper::reload
+                } else {
+                    Keeper::stop
+                });
             }
         });
-        let threads: Vec<_> = keepers.iter().map(|keeper| scope.spawn(|| keeper.keep_running())).collect();
-        let statuses =
-            threads.into_iter().map(|thread| thread.join().expect("a keeper does not panic")).collect();
+        let threads: Vec<_> = keepers
+            .iter()
+            .map(|keeper| scope.spawn(|| keeper.keep_running()))
+            .collect();
+        let statuses = threads
+            .into_iter()
+            .map(|thread| thread.join().expect("a keeper does not panic"))
+            .collect();
         listening.close();
         statuses
     });
-    if statuses.iter().all(|status| *status == Some(NoMember::EXIT_CODE.into())) {
+    if statuses
+        .iter()
+        .all(|status| *status == Some(NoMember::EXIT_CODE.into()))
+    {
         eprintln!("error: none of this machine's nodes is a member any more");
         std::process::exit(NoMember::EXIT_CODE.into());
     }

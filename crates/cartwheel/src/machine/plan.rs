@@ -24,13 +24,26 @@ pub fn nodes(machine: &node::Args, wanted: u16) -> Result<Vec<Plan>> {
         data_dir.display()
     );
     let number_of = |entry: fs::DirEntry| {
-        entry.file_name().to_str()?.strip_prefix(&machine.name)?.strip_prefix('-')?.parse::<u16>().ok()
+        entry
+            .file_name()
+            .to_str()?
+            .strip_prefix(&machine.name)?
+            .strip_prefix('-')?
+            .parse::<u16>()
+            .ok()
     };
-    let existing = fs::read_dir(data_dir).into_iter().flatten().flatten().filter_map(number_of);
+    let existing = fs::read_dir(data_dir)
+        .into_iter()
+        .flatten()
+        .flatten()
+        .filter_map(number_of);
     let mut further: Vec<_> = existing.filter(|number| *number > wanted).collect();
     further.sort_unstable();
     further.dedup();
-    (1..=wanted).chain(further).map(|number| plan(machine, number)).collect()
+    (1..=wanted)
+        .chain(further)
+        .map(|number| plan(machine, number))
+        .collect()
 }
 
 fn plan(machine: &node::Args, number: u16) -> Result<Plan> {
@@ -39,7 +52,10 @@ fn plan(machine: &node::Args, number: u16) -> Result<Plan> {
     let mut flags: Vec<OsString> = vec!["--stop-with-stdin".into()];
     let mut set = |flag: &str, value: OsString| flags.extend([flag.into(), value]);
     set("--name", name.clone().into());
-    set("--machine", machine.machine.as_ref().unwrap_or(&machine.name).into());
+    set(
+        "--machine",
+        machine.machine.as_ref().unwrap_or(&machine.name).into(),
+    );
     set("--data-dir", machine.data_dir.join(&name).into());
     if let Some(folder) = &machine.credential {
         set("--credential", folder.join(format!("{name}.toml")).into());
@@ -48,14 +64,22 @@ fn plan(machine: &node::Args, number: u16) -> Result<Plan> {
     for (flag, address) in [
         ("--peer-addr", Some(machine.peer_addr.to_string())),
         ("--http-addr", Some(clients.http_addr.to_string())),
-        ("--redis-addr", clients.redis_addr.map(|addr| addr.to_string())),
+        (
+            "--redis-addr",
+            clients.redis_addr.map(|addr| addr.to_string()),
+        ),
         ("--advertise-peer", machine.advertise_peer.clone()),
         ("--advertise-http", clients.advertise_http.clone()),
         ("--advertise-redis", clients.advertise_redis.clone()),
     ] {
         let Some(address) = address else { continue };
         let moved = with_later_port(&address, number - 1);
-        set(flag, moved.with_context(|| format!("{flag} {address} leaves no port for {name}"))?.into());
+        set(
+            flag,
+            moved
+                .with_context(|| format!("{flag} {address} leaves no port for {name}"))?
+                .into(),
+        );
     }
     Ok(Plan { name, flags })
 }

@@ -139,7 +139,9 @@ fn rate() -> clap::builder::RangedU64ValueParser {
 
 impl Args {
     pub fn settings(&self, cluster: &ClusterFile, me: Member) -> Settings {
-        let Self { memory, background, .. } = self;
+        let Self {
+            memory, background, ..
+        } = self;
         Settings {
             r: cluster.r,
             w: cluster.w,
@@ -169,15 +171,24 @@ impl Args {
 
     pub fn scrub(&self) -> Scrub {
         let rest_between_passes = Duration::from_secs(self.background.scrub_interval.into());
-        Scrub { bytes_per_second: self.background.scrub_rate, rest_between_passes }
+        Scrub {
+            bytes_per_second: self.background.scrub_rate,
+            rest_between_passes,
+        }
     }
 
     /// Where other nodes find one that listens at `bound`.
     pub fn advertised_peer(&self, bound: SocketAddr) -> Result<SocketAddr> {
-        let is_usable = |addr: &SocketAddr| addr.is_ipv4() == bound.is_ipv4() && !addr.ip().is_unspecified();
+        let is_usable =
+            |addr: &SocketAddr| addr.is_ipv4() == bound.is_ipv4() && !addr.ip().is_unspecified();
         if let Some(given) = &self.advertise_peer {
-            let found = given.to_socket_addrs().into_iter().flatten().find(is_usable);
-            return found.with_context(|| format!("--advertise-peer {given} is no address like {bound}"));
+            let found = given
+                .to_socket_addrs()
+                .into_iter()
+                .flatten()
+                .find(is_usable);
+            return found
+                .with_context(|| format!("--advertise-peer {given} is no address like {bound}"));
         }
         if is_usable(&bound) {
             return Ok(bound);
@@ -185,9 +196,18 @@ impl Args {
         // Connecting a datagram socket sends nothing. It only asks the kernel for the route.
         let ip_towards = |seed| {
             let probe = UdpSocket::bind((bound.ip(), 0)).ok()?;
-            probe.connect(seed).and_then(|()| probe.local_addr()).ok().map(|addr| addr.ip())
+            probe
+                .connect(seed)
+                .and_then(|()| probe.local_addr())
+                .ok()
+                .map(|addr| addr.ip())
         };
-        let ips = self.seed.iter().flat_map(Seed::addresses).filter(is_usable).filter_map(ip_towards);
+        let ips = self
+            .seed
+            .iter()
+            .flat_map(Seed::addresses)
+            .filter(is_usable)
+            .filter_map(ip_towards);
         let ip = ips.min_by_key(|ip| ip.is_loopback()).context(
             "--peer-addr is a wildcard, and no seed shows which IP the other nodes can reach: \
              give --advertise-peer HOST:PORT",

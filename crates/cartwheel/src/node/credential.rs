@@ -32,9 +32,16 @@ pub fn find(args: &Args, cluster: &ClusterFile) -> Result<NodeKey> {
         Ok(key) => return Ok(key),
         Err(error) => format!("{error:#}"),
     };
-    match cluster.admit(&cluster.admission_key_path(&args.cluster), name, dc, clock::timestamp().0) {
+    match cluster.admit(
+        &cluster.admission_key_path(&args.cluster),
+        name,
+        dc,
+        clock::timestamp().0,
+    ) {
         Ok(key) => {
-            tracing::info!("the node has admitted itself, with the admission key beside the cluster file");
+            tracing::info!(
+                "the node has admitted itself, with the admission key beside the cluster file"
+            );
             _ = fs::remove_file(&kept);
             // A node starts even when its disk is full.
             if let Err(error) = create_credential_file(&kept, &key) {

@@ -17,14 +17,21 @@ pub struct Log {
 }
 
 pub fn start(args: &Args) -> Log {
-    let builder = NonBlockingBuilder::default().buffered_lines_limit(MAX_WAITING_LINES).lossy(true);
+    let builder = NonBlockingBuilder::default()
+        .buffered_lines_limit(MAX_WAITING_LINES)
+        .lossy(true);
     let (queue, _writer) = builder.thread_name("log").finish(io::stderr());
     let dropped_lines = queue.error_counter();
-    let log = tracing_subscriber::fmt().with_writer(queue).log_internal_errors(false);
+    let log = tracing_subscriber::fmt()
+        .with_writer(queue)
+        .log_internal_errors(false);
     let log = log.with_max_level(args.log_level).with_target(false);
     match args.log_format {
         LogFormat::Text => log.with_ansi(io::stderr().is_terminal()).init(),
         LogFormat::Json => log.json().flatten_event(true).init(),
     }
-    Log { dropped_lines, _writer }
+    Log {
+        dropped_lines,
+        _writer,
+    }
 }

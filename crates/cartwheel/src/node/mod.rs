@@ -15,7 +15,9 @@ use anyhow::{Context, Result, ensure};
 use cartwheel_admin::BACKUP_ID_FILE;
 use cartwheel_api::Listeners;
 use cartwheel_ring::Member;
-use cartwheel_runtime::{ClusterFile, Departure, Driver, FoundingNote, Handle, Parts, Rhythm, Sockets};
+use cartwheel_runtime::{
+    ClusterFile, Departure, Driver, FoundingNote, Handle, Parts, Rhythm, Sockets,
+};
 use cartwheel_storage::{Identity, Storage, restored_as};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::spawn_blocking;
@@ -44,7 +46,10 @@ pub fn run(args: Args) -> Result<()> {
     _ = rlimit::increase_nofile_limit(u64::MAX);
 
     let sockets = Sockets::bind(args.peer_addr).with_context(|| {
-        format!("cannot listen for peers at {}; choose another --peer-addr", args.peer_addr)
+        format!(
+            "cannot listen for peers at {}; choose another --peer-addr",
+            args.peer_addr
+        )
     })?;
     let peer_addr = args.advertised_peer(sockets.addr())?;
     let listen = || -> Result<(Listeners, Member)> {
@@ -54,14 +59,20 @@ pub fn run(args: Args) -> Result<()> {
             peer_addr: peer_addr.to_string(),
             http_addr,
             redis_addr,
-            machine: args.machine.clone().unwrap_or_else(|| peer_addr.ip().to_string()),
+            machine: args
+                .machine
+                .clone()
+                .unwrap_or_else(|| peer_addr.ip().to_string()),
             rack: args.rack.clone(),
             ..Member::new(name, dc)
         };
         Ok((listeners, me))
     };
     let (listeners, me) = listen()?;
-    let identity = Identity { cluster_id: cluster.identity(), node_name: name.clone() };
+    let identity = Identity {
+        cluster_id: cluster.identity(),
+        node_name: name.clone(),
+    };
     let storage = Storage::open(&args.data_dir, identity, args.storage())?;
     let key = credential::find(&args, &cluster)?;
     tracing::info!(name, dc, cluster = cluster.id, %peer_addr, version = env!("CARGO_PKG_VERSION"), "starting");
@@ -81,8 +92,12 @@ pub fn run(args: Args) -> Result<()> {
         scrub: args.scrub(),
         rhythm: Rhythm::default(),
     };
-    let run =
-        |parts: Parts, listeners| parts.rhythm.runtime()?.block_on(serve(&args, parts, listeners, &log));
+    let run = |parts: Parts, listeners| {
+        parts
+            .rhythm
+            .runtime()?
+            .block_on(serve(&args, parts, listeners, &log))
+    };
     let bind_again = || Sockets::bind(bound_addr).context("cannot listen for peers again");
     let mut ending = run(parts(sockets, &me), Some(listeners))?;
     if ending == Ending::Readmitted {
@@ -95,7 +110,11 @@ pub fn run(args: Args) -> Result<()> {
         ending = run(parts, None)?;
     }
     if let Ending::NoMember(reason) = ending {
-        return Err(NoMember { name: name.clone(), reason }.into());
+        return Err(NoMember {
+            name: name.clone(),
+            reason,
+        }
+        .into());
     }
     tracing::info!("stopped");
     Ok(())
@@ -115,7 +134,8 @@ fn ensure_no_backup(data_dir: &Path) -> Result<()> {
 /// A restored data directory is a new cluster's, even if it is given the file of the cluster that it came from.
 fn load_cluster_file(args: &Args) -> Result<ClusterFile> {
     let given = ClusterFile::load(&args.cluster)?;
-    let Some(name) = restored_as(&args.data_dir).filter(|name| given.restored_as.as_ref() != Some(name))
+    let Some(name) =
+        restored_as(&args.data_dir).filter(|name| given.restored_as.as_ref() != Some(name))
     else {
         return Ok(given);
     };
@@ -142,19 +162,32 @@ enum Ending {
     NoMember(Reason),
 }
 
-async fn serve(args: &Args, parts: Parts, listeners: Option<Listeners>, log: &Log) -> Result<Ending> {
-    let own =
-        OwnAddresses { bound: parts.sockets.addr(), advertised: parts.settings.me.peer_addr.parse().ok() };
+async fn serve(
+    args: &Args,
+    parts: Parts,
+    listeners: Option<Listeners>,
+    log: &Log,
+) -> Result<Ending> {
+    let own = OwnAddresses {
+        bound: parts.sockets.addr(),
+        advertised: parts.settings.me.peer_addr.parse().ok(),
+    };
     let mut driver = Driver::new(parts)?;
     let handle = driver.handle();
     tokio::spawn(rejection::watch(handle.clone(), args.seed.clone(), own));
     if let Some(links) = &args.links {
-        handle.peers().set_links(serde_json::from_str(links).context("--links is not a list of links")?)?;
+        handle
+            .peers()
+            .set_links(serde_json::from_str(links).context("--links is not a list of links")?)?;
     }
     for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
         tokio::spawn(stop_on(signal(kind)?, handle.clone()));
     }
-    tokio::spawn(reload_secrets_on(signal(SignalKind::hangup())?, args.cluster.clone(), handle.clone()));
+    tokio::spawn(reload_secrets_on(
+        signal(SignalKind::hangup())?,
+        args.cluster.clone(),
+        handle.clone(),
+    ));
     tokio::spawn(explain_founding(handle.clone()));
     if args.stop_with_stdin {
         let handle = handle.clone();
@@ -188,7 +221,9 @@ async fn serve(args: &Args, parts: Parts, listeners: Option<Listeners>, log: &Lo
         listeners.meters(),
         log.dropped_lines.clone(),
     );
-    driver.run_until(tokio::spawn(listeners.serve(handle, admin))).await??;
+    driver
+        .run_until(tokio::spawn(listeners.serve(handle, admin)))
+        .await??;
     driver.run_until(sleep(LINGER)).await;
     if let Some(revocation) = driver.revocation() {
         return Ok(Ending::NoMember(Reason::Revoked(revocation)));
@@ -209,7 +244,9 @@ async fn stop_on(mut signal: Signal, handle: Handle) {
 async fn reload_secrets_on(mut signal: Signal, path: PathBuf, handle: Handle) {
     while signal.recv().await.is_some() {
         let path = path.clone();
-        let Ok(loaded) = spawn_blocking(move || ClusterFile::load(&path)).await else { return };
+        let Ok(loaded) = spawn_blocking(move || ClusterFile::load(&path)).await else {
+            return;
+        };
         let as_restored = |file: ClusterFile| match &handle.cluster().restored_as {
             Some(name) => file.into_restored(name),
             None => file,
@@ -218,10 +255,16 @@ async fn reload_secrets_on(mut signal: Signal, path: PathBuf, handle: Handle) {
             Ok(file) if file.identity() == handle.cluster().identity() => {
                 handle.peers().set_secrets(&file.secrets());
                 handle.context_keys().replace(file.signer());
-                tracing::info!(secrets = file.secrets().len(), "read the cluster's secrets again");
+                tracing::info!(
+                    secrets = file.secrets().len(),
+                    "read the cluster's secrets again"
+                );
             }
             Ok(file) => {
-                tracing::error!(found = file.identity(), "the cluster file is another cluster's; ignoring it")
+                tracing::error!(
+                    found = file.identity(),
+                    "the cluster file is another cluster's; ignoring it"
+                )
             }
             Err(error) => tracing::error!(%error, "keeping the secrets as they were"),
         }

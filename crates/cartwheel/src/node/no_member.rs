@@ -36,7 +36,11 @@ impl fmt::Display for NoMember {
         };
         match departure {
             Departure::Left => write!(f, "{} has left the cluster, {JOIN_AGAIN}", self.name),
-            Departure::Removed => write!(f, "{} has been removed from the cluster, {JOIN_AGAIN}", self.name),
+            Departure::Removed => write!(
+                f,
+                "{} has been removed from the cluster, {JOIN_AGAIN}",
+                self.name
+            ),
             Departure::Replaced => write!(
                 f,
                 "{} has been replaced by another process of that name. To serve from this data directory, stop that \
@@ -47,7 +51,11 @@ impl fmt::Display for NoMember {
     }
 }
 
-fn explain_revocation(f: &mut fmt::Formatter<'_>, name: &str, revocation: Revocation) -> fmt::Result {
+fn explain_revocation(
+    f: &mut fmt::Formatter<'_>,
+    name: &str,
+    revocation: Revocation,
+) -> fmt::Result {
     let Revocation { issued, until } = revocation;
     write!(
         f,

@@ -32,7 +32,9 @@ pub async fn watch(handle: Handle, seeds: Vec<Seed>, own: OwnAddresses) {
     let (mut listener, mut silent_checks) = (None, 0u32);
     loop {
         sleep(CHECK_INTERVAL).await;
-        let Ok(suspects) = handle.with_node(|node, _| suspects_if_alone(node)).await else { return };
+        let Ok(suspects) = handle.with_node(|node, _| suspects_if_alone(node)).await else {
+            return;
+        };
         // Link shaping drops messages and leaves the ports open.
         let is_cut_on_purpose = handle.peers().links().iter().any(|link| link.cut);
         listener = match suspects.filter(|_| !is_cut_on_purpose) {
@@ -40,7 +42,11 @@ pub async fn watch(handle: Handle, seeds: Vec<Seed>, own: OwnAddresses) {
             Some(suspects) => first_open(choose(suspects, seeds.clone(), own).await, own).await,
             None => None,
         };
-        silent_checks = if listener.is_some() { silent_checks.saturating_add(1) } else { 0 };
+        silent_checks = if listener.is_some() {
+            silent_checks.saturating_add(1)
+        } else {
+            0
+        };
         handle.show_rejected(silent_checks >= CHECKS_TO_CONCLUDE);
         if let Some(peer) = listener.filter(|_| silent_checks == CHECKS_TO_CONCLUDE) {
             tracing::error!(%peer, "not ready: {}", cartwheel_runtime::REJECTED);
@@ -72,14 +78,17 @@ fn suspects_if_alone(node: &cartwheel_protocol::Node) -> Option<Suspects> {
         return None;
     }
     let reaches_own_machine = reached().next().is_some();
-    let suspects = others().filter(|(_, member)| !reaches_own_machine || member.machine != *machine);
+    let suspects =
+        others().filter(|(_, member)| !reaches_own_machine || member.machine != *machine);
     let seeds = match reaches_own_machine {
         false => SuspectSeeds::All,
         true if node.is_founded() => SuspectSeeds::None,
         true => SuspectSeeds::AtOtherIps,
     };
     Some(Suspects {
-        members: suspects.filter_map(|(_, member)| member.peer_addr.parse().ok()).collect(),
+        members: suspects
+            .filter_map(|(_, member)| member.peer_addr.parse().ok())
+            .collect(),
         seeds,
     })
 }
@@ -91,8 +100,13 @@ async fn choose(suspects: Suspects, seeds: Vec<Seed>, own: OwnAddresses) -> Vec<
         SuspectSeeds::None => false,
     };
     let resolve_and_choose = move || {
-        let all = seeds.iter().flat_map(Seed::addresses).filter(is_suspect).chain(suspects.members);
-        all.filter(|addr| Some(*addr) != own.advertised).choose_multiple(&mut rand::rng(), PORTS_TRIED)
+        let all = seeds
+            .iter()
+            .flat_map(Seed::addresses)
+            .filter(is_suspect)
+            .chain(suspects.members);
+        all.filter(|addr| Some(*addr) != own.advertised)
+            .choose_multiple(&mut rand::rng(), PORTS_TRIED)
     };
     spawn_blocking(resolve_and_choose).await.unwrap_or_default()
 }
@@ -102,7 +116,10 @@ async fn first_open(
     own: OwnAddresses,
 ) -> Option<SocketAddr> {
     for addr in addresses {
-        if is_another_nodes_open_port(addr, own.bound).await.unwrap_or(false) {
+        if is_another_nodes_open_port(addr, own.bound)
+            .await
+            .unwrap_or(false)
+        {
             return Some(addr);
         }
     }
@@ -110,7 +127,11 @@ async fn first_open(
 }
 
 async fn is_another_nodes_open_port(addr: SocketAddr, bound: SocketAddr) -> std::io::Result<bool> {
-    let socket = if bound.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    let socket = if bound.is_ipv4() {
+        TcpSocket::new_v4()?
+    } else {
+        TcpSocket::new_v6()?
+    };
     // From the peer IP, so that a firewall treats this like any other traffic between nodes.
     socket.bind(SocketAddr::new(bound.ip(), 0))?;
     let stream = timeout(CHECK_INTERVAL, socket.connect(addr)).await??;

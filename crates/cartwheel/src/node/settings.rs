@@ -41,25 +41,46 @@ pub fn from_file(node: &Command, args: &[OsString]) -> Result<Vec<OsString>> {
     };
     let read = || -> Result<Vec<_>> {
         let entries: Table = fs::read_to_string(path)?.parse()?;
-        entries.iter().map(|(key, value)| flags_for(node, &given, key, value)).collect()
+        entries
+            .iter()
+            .map(|(key, value)| flags_for(node, &given, key, value))
+            .collect()
     };
-    Ok(read().with_context(|| format!("cannot use the config file {}", path.display()))?.concat())
+    Ok(read()
+        .with_context(|| format!("cannot use the config file {}", path.display()))?
+        .concat())
 }
 
-fn flags_for(node: &Command, given: &ArgMatches, key: &str, value: &Value) -> Result<Vec<OsString>> {
+fn flags_for(
+    node: &Command,
+    given: &ArgMatches,
+    key: &str,
+    value: &Value,
+) -> Result<Vec<OsString>> {
     let flag = key.replace('_', "-");
-    let Some(arg) = node.get_arguments().find(|arg| arg.get_long() == Some(&flag)) else {
+    let Some(arg) = node
+        .get_arguments()
+        .find(|arg| arg.get_long() == Some(&flag))
+    else {
         bail!("there is no setting called `{key}`; `cartwheel node --help` lists them");
     };
-    if given.value_source(arg.get_id().as_str()).is_some_and(|source| source != ValueSource::DefaultValue) {
+    if given
+        .value_source(arg.get_id().as_str())
+        .is_some_and(|source| source != ValueSource::DefaultValue)
+    {
         return Ok(Vec::new());
     }
-    let values = value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice);
-    let flags = values.iter().filter(|value| value.as_bool() != Some(false)).map(|value| match value {
-        Value::Boolean(_) => Ok(format!("--{flag}").into()),
-        Value::String(text) => Ok(format!("--{flag}={text}").into()),
-        Value::Integer(_) | Value::Float(_) => Ok(format!("--{flag}={value}").into()),
-        _ => bail!("`{key}` must be a string, a number, true or false, or a list of those"),
-    });
+    let values = value
+        .as_array()
+        .map_or(std::slice::from_ref(value), Vec::as_slice);
+    let flags = values
+        .iter()
+        .filter(|value| value.as_bool() != Some(false))
+        .map(|value| match value {
+            Value::Boolean(_) => Ok(format!("--{flag}").into()),
+            Value::String(text) => Ok(format!("--{flag}={text}").into()),
+            Value::Integer(_) | Value::Float(_) => Ok(format!("--{flag}={value}").into()),
+            _ => bail!("`{key}` must be a string, a number, true or false, or a list of those"),
+        });
     flags.collect()
 }

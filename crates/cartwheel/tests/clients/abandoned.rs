@@ -16,8 +16,13 @@ use crate::{NODE, one_node, redis, three_nodes};
 const OTHERS: [&str; 2] = ["central-1", "west-1"];
 /// How long the clients here wait before they give up. A node that stops for this long knows that it was paused.
 const TIMEOUT: Duration = Duration::from_millis(700);
-const COMMANDS: [&str; 5] =
-    ["DEL KEY", "HDEL KEY mug", "HSET KEY mug 1", "HINCRBY KEY mug -9", "DEL none KEY"];
+const COMMANDS: [&str; 5] = [
+    "DEL KEY",
+    "HDEL KEY mug",
+    "HSET KEY mug 1",
+    "HINCRBY KEY mug -9",
+    "DEL none KEY",
+];
 
 const TRANSACTION: &str = "MULTI\r\nHDEL KEY mug\r\nHSET KEY pen 1\r\nEXEC";
 
@@ -32,8 +37,10 @@ fn send(redis: &mut Redis, command: &str, key: &str) -> Result<()> {
 /// Waits until the node has ended so many connections that it found closed after a pause.
 fn wait_until_dropped(cluster: &mut Cluster, expected: usize) -> Result<()> {
     cluster.wait_for("connections to be dropped", |cluster| {
-        let count =
-            cluster.client(NODE).metric("cartwheel_client_rejections_total", &["closed_during_pause"])?;
+        let count = cluster.client(NODE).metric(
+            "cartwheel_client_rejections_total",
+            &["closed_during_pause"],
+        )?;
         ensure!(count == expected as f64, "there are {count}");
         Ok(())
     })
@@ -62,9 +69,16 @@ enum Stage {
 fn a_command_that_lay_through_a_pause_spares_what_was_added_since() -> Result<()> {
     let mut cluster = three_nodes()?;
     let mut cases = Vec::new();
-    for stage in [Stage::Reading, Stage::InThePipeline, Stage::InTheSocket, Stage::InTheBacklog] {
-        for (command, closes) in
-            COMMANDS.into_iter().chain([TRANSACTION]).flat_map(|command| [(command, true), (command, false)])
+    for stage in [
+        Stage::Reading,
+        Stage::InThePipeline,
+        Stage::InTheSocket,
+        Stage::InTheBacklog,
+    ] {
+        for (command, closes) in COMMANDS
+            .into_iter()
+            .chain([TRANSACTION])
+            .flat_map(|command| [(command, true), (command, false)])
         {
             let (mut client, key) = (redis(&cluster)?, format!("{stage:?}{}", cases.len()));
             client.call(&format!("HINCRBY {key} mug 1"))?;
@@ -72,7 +86,9 @@ fn a_command_that_lay_through_a_pause_spares_what_was_added_since() -> Result<()
         }
     }
     OTHERS.iter().try_for_each(|name| cluster.pause(name))?;
-    for (stage, command, _, key, client) in cases.iter_mut().filter(|case| case.0 < Stage::InTheSocket) {
+    for (stage, command, _, key, client) in
+        cases.iter_mut().filter(|case| case.0 < Stage::InTheSocket)
+    {
         if *stage == Stage::InThePipeline {
             send(client, "HLEN KEY", key)?;
         }
@@ -83,7 +99,9 @@ fn a_command_that_lay_through_a_pause_spares_what_was_added_since() -> Result<()
     bystanders[0].call("PING")?;
     cluster.pause(NODE)?;
     OTHERS.iter().try_for_each(|name| cluster.resume(name))?;
-    for (stage, command, _, key, client) in cases.iter_mut().filter(|case| case.0 >= Stage::InTheSocket) {
+    for (stage, command, _, key, client) in
+        cases.iter_mut().filter(|case| case.0 >= Stage::InTheSocket)
+    {
         if *stage == Stage::InTheBacklog {
             bystanders.push(std::mem::replace(client, redis(&cluster)?));
         }
@@ -93,7 +111,9 @@ fn a_command_that_lay_through_a_pause_spares_what_was_added_since() -> Result<()
     sleep(TIMEOUT);
     let keys: Vec<_> = cases.iter().map(|case| case.3.clone()).collect();
     cases.retain(|case| !case.2);
-    cases.iter().try_for_each(|case| case.4.0.get_ref().shutdown(Shutdown::Write))?;
+    cases
+        .iter()
+        .try_for_each(|case| case.4.0.get_ref().shutdown(Shutdown::Write))?;
     let mut shopper = elsewhere(&cluster)?;
     for key in &keys {
         shopper.call(&format!("CART.ADD {key} mug 50"))?;
@@ -107,7 +127,11 @@ fn a_command_that_lay_through_a_pause_spares_what_was_added_since() -> Result<()
     }
     cluster.settle()?;
     for key in &keys {
-        assert_eq!(cluster.client(NODE).cart(key)?.json()?["items"], json!({"mug": 51}), "{key}");
+        assert_eq!(
+            cluster.client(NODE).cart(key)?.json()?["items"],
+            json!({"mug": 51}),
+            "{key}"
+        );
     }
     Ok(())
 }
@@ -134,10 +158,19 @@ fn a_client_that_waits_through_a_pause_is_served() -> Result<()> {
     }
     sleep(TIMEOUT);
     cluster.resume(NODE)?;
-    let replies = clients.iter_mut().map(|client| Ok(client.receive()?.to_string()));
-    assert_eq!(replies.collect::<Result<Vec<_>>>()?, [":1", ":1", ":0", ":0", ":1"].repeat(2));
+    let replies = clients
+        .iter_mut()
+        .map(|client| Ok(client.receive()?.to_string()));
+    assert_eq!(
+        replies.collect::<Result<Vec<_>>>()?,
+        [":1", ":1", ":0", ":0", ":1"].repeat(2)
+    );
     for key in 0..clients.len() {
-        let expected = if key % COMMANDS.len() == 2 { json!(1) } else { json!(null) };
+        let expected = if key % COMMANDS.len() == 2 {
+            json!(1)
+        } else {
+            json!(null)
+        };
         let items = &cluster.client(NODE).cart(&key.to_string())?.json()?["items"];
         assert_eq!(items["mug"], expected);
         let keeps_pen = key >= COMMANDS.len() && !COMMANDS[key % COMMANDS.len()].starts_with("DEL");
@@ -149,16 +182,31 @@ fn a_client_that_waits_through_a_pause_is_served() -> Result<()> {
 /// From now on nothing reaches this client, so it neither acknowledges nor resets: it is as good as cut off.
 fn deafen(redis: &Redis) -> Result<()> {
     const RETURN_CONSTANT: u16 = 6;
-    Ok(SockRef::from(redis.0.get_ref()).attach_filter(&[SockFilter::new(RETURN_CONSTANT, 0, 0, 0)])?)
+    Ok(
+        SockRef::from(redis.0.get_ref()).attach_filter(&[SockFilter::new(
+            RETURN_CONSTANT,
+            0,
+            0,
+            0,
+        )])?,
+    )
 }
 
 #[test]
 fn a_command_needs_no_word_from_its_client() -> Result<()> {
     let mut cluster = three_nodes()?;
-    let slow = json!({"links": [{"to": "central", "delay_ms": 400}, {"to": "west", "delay_ms": 400}]});
-    cluster.client(NODE).send_json("PUT", "/v1/admin/links", &[], &slow)?.json()?;
+    let slow =
+        json!({"links": [{"to": "central", "delay_ms": 400}, {"to": "west", "delay_ms": 400}]});
+    cluster
+        .client(NODE)
+        .send_json("PUT", "/v1/admin/links", &[], &slow)?
+        .json()?;
     let (mut client, mut shopper) = (redis(&cluster)?, elsewhere(&cluster)?);
-    send(&mut client, "PING\r\nHSET KEY a 1\r\nHSET KEY b 1\r\nDEL KEY\r\nHSET KEY done 1", "k")?;
+    send(
+        &mut client,
+        "PING\r\nHSET KEY a 1\r\nHSET KEY b 1\r\nDEL KEY\r\nHSET KEY done 1",
+        "k",
+    )?;
     client.receive()?;
     deafen(&client)?;
     cluster.wait_for("the commands to run", |_| {
@@ -200,7 +248,10 @@ fn a_client_that_half_closes_is_served_unless_the_node_was_paused_meanwhile() ->
 fn a_del_of_many_keys_is_answered_however_often_they_change() -> Result<()> {
     let cluster = three_nodes()?;
     let keys: Vec<_> = (0..500).map(|number| format!("old{number}")).collect();
-    let adds: Vec<_> = keys.iter().map(|key| format!("HINCRBY {key} mug 1\r\n")).collect();
+    let adds: Vec<_> = keys
+        .iter()
+        .map(|key| format!("HINCRBY {key} mug 1\r\n"))
+        .collect();
     let (mut cleaner, mut shopper) = (redis(&cluster)?, elsewhere(&cluster)?);
     for _ in 0..10 {
         shopper.pipeline(&adds.iter().map(|add| add.trim()).collect::<Vec<_>>())?;
@@ -215,7 +266,8 @@ fn a_del_of_many_keys_is_answered_however_often_they_change() -> Result<()> {
 fn a_client_that_sends_a_long_pipeline_before_it_reads_is_served() -> Result<()> {
     let cluster = one_node(&[])?;
     let padding = format!("ECHO {}", "x".repeat(4000));
-    let commands = (0..2000).flat_map(|n| [format!("HSET {} mug {}", n % 200, n + 1), padding.clone()]);
+    let commands =
+        (0..2000).flat_map(|n| [format!("HSET {} mug {}", n % 200, n + 1), padding.clone()]);
     let replies = redis(&cluster)?.pipeline(&commands.collect::<Vec<_>>())?;
     assert_eq!(replies[3998].to_string(), ":0");
     assert_eq!(redis(&cluster)?.say("HGET 199 mug")?, "2000");

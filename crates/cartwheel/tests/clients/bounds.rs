@@ -30,11 +30,19 @@ fn a_connection_too_many_is_told_so() -> Result<()> {
     let cluster = one_node(&["--max-connections=4"])?;
     let (node, mut client) = (cluster.node(NODE), cluster.client(NODE));
     client.status()?;
-    let held =
-        [node.http_addr, node.redis_addr].repeat(4).into_iter().map(connect).collect::<Result<Vec<_>>>()?;
-    assert_has(last_words(node.redis_addr, "")?, "-ERR max number of clients");
+    let held = [node.http_addr, node.redis_addr]
+        .repeat(4)
+        .into_iter()
+        .map(connect)
+        .collect::<Result<Vec<_>>>()?;
+    assert_has(
+        last_words(node.redis_addr, "")?,
+        "-ERR max number of clients",
+    );
     assert_has(last_words(node.http_addr, "")?, "503 Service Unavailable");
-    wait_for_metric(&mut client, REJECTED, &["too_many_connections"], |count| count >= 2.0)?;
+    wait_for_metric(&mut client, REJECTED, &["too_many_connections"], |count| {
+        count >= 2.0
+    })?;
     drop(held);
     wait_for("room", PATIENCE, || {
         ensure!(redis(&cluster)?.say("PING")? == "+PONG");
@@ -56,16 +64,27 @@ fn a_slow_client_is_cut_off_and_an_idle_one_is_not() -> Result<()> {
         (node.redis_addr, "OBJ.GET large\r\n".repeat(500)),
         (node.http_addr, String::new()),
         (node.http_addr, "GET /v1/carts/k HTTP/1.1\r\nx: ".into()),
-        (node.http_addr, "PUT /v1/objects/k HTTP/1.1\r\ncontent-length: 500000\r\n\r\nab".into()),
-        (node.http_addr, "PUT /v1/admin/links HTTP/1.1\r\ncontent-length: 50\r\n\r\n{".into()),
-        (node.http_addr, "GET /v1/objects/large HTTP/1.1\r\n\r\n".repeat(100)),
+        (
+            node.http_addr,
+            "PUT /v1/objects/k HTTP/1.1\r\ncontent-length: 500000\r\n\r\nab".into(),
+        ),
+        (
+            node.http_addr,
+            "PUT /v1/admin/links HTTP/1.1\r\ncontent-length: 50\r\n\r\n{".into(),
+        ),
+        (
+            node.http_addr,
+            "GET /v1/objects/large HTTP/1.1\r\n\r\n".repeat(100),
+        ),
     ];
     let mut sockets = Vec::new();
     for (address, bytes) in slow {
         sockets.push(connect(address)?);
         sockets.last().unwrap().write_all(bytes.as_bytes())?;
     }
-    wait_for_metric(&mut client, REJECTED, &["slow_client"], |count| count == 7.0)?;
+    wait_for_metric(&mut client, REJECTED, &["slow_client"], |count| {
+        count == 7.0
+    })?;
     wait_for_metric(&mut client, BUFFERED, &[], |bytes| bytes == 0.0)?;
 
     assert_has(idle.say("OBJ.GET k")?, " []]");
@@ -86,15 +105,25 @@ fn large_requests_wait_for_room_while_small_ones_are_served() -> Result<()> {
     for _ in 0..100 {
         for (address, beginning) in [
             (node.redis_addr, put[..1000].to_vec()),
-            (node.http_addr, b"PUT /v1/objects/k HTTP/1.1\r\ncontent-length: 1000000\r\n\r\nab".into()),
-            (node.http_addr, format!("GET / HTTP/1.1\r\nx: {}", "x".repeat(40_000)).into()),
+            (
+                node.http_addr,
+                b"PUT /v1/objects/k HTTP/1.1\r\ncontent-length: 1000000\r\n\r\nab".into(),
+            ),
+            (
+                node.http_addr,
+                format!("GET / HTTP/1.1\r\nx: {}", "x".repeat(40_000)).into(),
+            ),
         ] {
             stalled.push(connect(address)?);
             stalled.last().unwrap().write_all(&beginning)?;
         }
     }
-    wait_for_metric(&mut client, REJECTED, &["buffers_full"], |count| count > 0.0)?;
-    wait_for_metric(&mut client, BUFFERED, &[], |bytes| bytes > f64::from(20 << 20))?;
+    wait_for_metric(&mut client, REJECTED, &["buffers_full"], |count| {
+        count > 0.0
+    })?;
+    wait_for_metric(&mut client, BUFFERED, &[], |bytes| {
+        bytes > f64::from(20 << 20)
+    })?;
     assert!(
         client.metric(BUFFERED, &[])? <= f64::from(24 << 20),
         "the replies' quarter is not theirs to take"
@@ -115,7 +144,10 @@ fn large_requests_wait_for_room_while_small_ones_are_served() -> Result<()> {
         for _ in 0..20 {
             scope.spawn(|| {
                 let mut sender = redis(&cluster).unwrap();
-                assert_has(sender.send(&put).and_then(|()| sender.receive()).unwrap(), "[:0 ")
+                assert_has(
+                    sender.send(&put).and_then(|()| sender.receive()).unwrap(),
+                    "[:0 ",
+                )
             });
         }
     });
@@ -124,9 +156,14 @@ fn large_requests_wait_for_room_while_small_ones_are_served() -> Result<()> {
 
 /// Gives the cart so many lines of a thousand bytes.
 fn fill_cart(cluster: &Cluster, key: &str, lines: usize) -> Result<()> {
-    let adds: Vec<_> = (0..lines).map(|line| format!("ADD {line:01000} 1")).collect();
+    let adds: Vec<_> = (0..lines)
+        .map(|line| format!("ADD {line:01000} 1"))
+        .collect();
     for adds in adds.chunks(1000) {
-        assert_has(redis(cluster)?.say(&format!("CART.WRITE {key} {}", adds.join(" ")))?, "[:0 ");
+        assert_has(
+            redis(cluster)?.say(&format!("CART.WRITE {key} {}", adds.join(" ")))?,
+            "[:0 ",
+        );
     }
     Ok(())
 }
@@ -142,18 +179,36 @@ fn clients_that_do_not_read_stay_within_the_budget_and_starve_nobody() -> Result
     for key in ["large", "middling"].repeat(20) {
         for (address, request) in [
             (node.redis_addr, format!("CART.GET {key}\r\n")),
-            (node.redis_addr, format!("HLEN k\r\nHGETALL {key}\r\nEXISTS {key} k {key}\r\n")),
-            (node.http_addr, format!("GET /v1/carts/{key} HTTP/1.1\r\n\r\n")),
-            (node.http_addr, format!("GET /v1/admin/replicas/carts/{key} HTTP/1.1\r\n\r\n")),
+            (
+                node.redis_addr,
+                format!("HLEN k\r\nHGETALL {key}\r\nEXISTS {key} k {key}\r\n"),
+            ),
+            (
+                node.http_addr,
+                format!("GET /v1/carts/{key} HTTP/1.1\r\n\r\n"),
+            ),
+            (
+                node.http_addr,
+                format!("GET /v1/admin/replicas/carts/{key} HTTP/1.1\r\n\r\n"),
+            ),
         ] {
             deaf.push(connect(address)?);
-            deaf.last().unwrap().write_all(request.repeat(200).as_bytes())?;
+            deaf.last()
+                .unwrap()
+                .write_all(request.repeat(200).as_bytes())?;
         }
     }
-    wait_for_metric(&mut client, REJECTED, &["holding_memory"], |count| count > 0.0)?;
+    wait_for_metric(&mut client, REJECTED, &["holding_memory"], |count| {
+        count > 0.0
+    })?;
     assert_eq!(redis(&cluster)?.say("HINCRBY k mug 1")?, ":1");
     assert_eq!(redis(&cluster)?.call("HKEYS large")?.parts().len(), 2000);
-    assert_eq!(client.cart("middling")?.json()?["items"].as_object().map(|items| items.len()), Some(60));
+    assert_eq!(
+        client.cart("middling")?.json()?["items"]
+            .as_object()
+            .map(|items| items.len()),
+        Some(60)
+    );
     let growth = peak_memory_mib(node.pid().unwrap())?.saturating_sub(before);
     assert!(growth < 100, "a budget of 32 MiB took {growth}");
     drop(deaf);
@@ -172,15 +227,32 @@ fn replies_larger_than_the_budget_are_served_one_at_a_time_and_in_order() -> Res
             scope.spawn(move || {
                 let add = format!("HINCRBY middling {number} 1");
                 let get = format!("HGET middling {number}");
-                let commands = [&get, &add, "HKEYS enormous", &get, "EXISTS enormous middling"].repeat(2);
+                let commands = [
+                    &get,
+                    &add,
+                    "HKEYS enormous",
+                    &get,
+                    "EXISTS enormous middling",
+                ]
+                .repeat(2);
                 let replies = redis(cluster).unwrap().pipeline(&commands).unwrap();
-                assert_eq!([0, 3, 4, 5, 8].map(|at| replies[at].to_string()), ["$-1", "1", ":2", "1", "2"]);
+                assert_eq!(
+                    [0, 3, 4, 5, 8].map(|at| replies[at].to_string()),
+                    ["$-1", "1", ":2", "1", "2"]
+                );
                 assert_eq!([2, 7].map(|at| replies[at].parts().len()), [8000; 2]);
-                cluster.client(NODE).cart("enormous").unwrap().json().unwrap();
+                cluster
+                    .client(NODE)
+                    .cart("enormous")
+                    .unwrap()
+                    .json()
+                    .unwrap();
             });
         }
     });
-    wait_for_metric(&mut cluster.client(NODE), BUFFERED, &[], |bytes| bytes == 0.0)
+    wait_for_metric(&mut cluster.client(NODE), BUFFERED, &[], |bytes| {
+        bytes == 0.0
+    })
 }
 
 #[test]
@@ -189,11 +261,19 @@ fn a_field_named_many_times_is_sent_as_fast_as_it_is_taken() -> Result<()> {
     let mut redis = redis(&cluster)?;
     redis.call(&format!("HSET k large {} small 1", "x".repeat(1 << 20)))?;
     let before = peak_memory_mib(cluster.node(NODE).pid().unwrap())?;
-    let replies =
-        redis.pipeline(&[&format!("HMGET k {}small none", "large ".repeat(200)), "HGET k small"])?;
+    let replies = redis.pipeline(&[
+        &format!("HMGET k {}small none", "large ".repeat(200)),
+        "HGET k small",
+    ])?;
     let fields = replies[0].parts();
-    assert!(fields[..200].iter().all(|field| *field == fields[0]) && fields[0].to_string().len() == 1 << 20);
-    assert_eq!(format!("{} {} {}", fields[200], fields[201], replies[1]), "1 $-1 1");
+    assert!(
+        fields[..200].iter().all(|field| *field == fields[0])
+            && fields[0].to_string().len() == 1 << 20
+    );
+    assert_eq!(
+        format!("{} {} {}", fields[200], fields[201], replies[1]),
+        "1 $-1 1"
+    );
     let growth = peak_memory_mib(cluster.node(NODE).pid().unwrap())?.saturating_sub(before);
     assert!(growth < 32, "it took {growth} MiB");
     Ok(())

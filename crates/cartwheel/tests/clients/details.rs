@@ -17,17 +17,29 @@ fn every_way_to_remove_a_line_removes_its_details() -> Result<()> {
     let (mut redis, mut http) = (redis(&cluster)?, cluster.client(NODE));
     let item = "m".repeat(1024);
     for way in ["remove", "set", "clear", "HDEL", "CART.WRITE", "DEL"] {
-        http.change("k", NO_CONTEXT, add(&item, json!({"cents": 899})))?.json()?;
+        http.change("k", NO_CONTEXT, add(&item, json!({"cents": 899})))?
+            .json()?;
         let cart = http.cart("k")?.json()?;
-        assert_eq!((&cart["details"], cart.get("values")), (&json!({&item: {"cents": 899}}), None));
+        assert_eq!(
+            (&cart["details"], cart.get("values")),
+            (&json!({&item: {"cents": 899}}), None)
+        );
         assert_eq!(redis.say("HLEN k")?, ":1");
         match way {
             "remove" | "set" => {
                 _ = http
-                    .change("k", &cart["context"], json!({"op": way, "item": item, "quantity": 0}))?
+                    .change(
+                        "k",
+                        &cart["context"],
+                        json!({"op": way, "item": item, "quantity": 0}),
+                    )?
                     .json()?
             }
-            "clear" => _ = http.change("k", &cart["context"], json!({"op": way}))?.json()?,
+            "clear" => {
+                _ = http
+                    .change("k", &cart["context"], json!({"op": way}))?
+                    .json()?
+            }
             "HDEL" => _ = redis.call(&format!("HDEL k {item}"))?,
             "CART.WRITE" => {
                 _ = redis.call(&format!(
@@ -39,7 +51,11 @@ fn every_way_to_remove_a_line_removes_its_details() -> Result<()> {
         }
         http.add("k", &item, 1)?.json()?;
         let cart = http.cart("k")?.json()?;
-        assert_eq!((&cart["items"][&item], cart.get("details")), (&json!(1), None), "after {way}");
+        assert_eq!(
+            (&cart["items"][&item], cart.get("details")),
+            (&json!(1), None),
+            "after {way}"
+        );
     }
     Ok(())
 }
@@ -49,25 +65,57 @@ fn details_are_replaced_only_by_a_write_that_saw_them() -> Result<()> {
     let cluster = one_node(&[])?;
     let mut http = cluster.client(NODE);
     let [blue, red, green] = ["blue", "red", "green"].map(|colour| json!({"colour": colour}));
-    http.change("k", NO_CONTEXT, add("mug", blue.clone()))?.json()?;
-    let early = http.cart("k")?.json()?;
-    (0..2).try_for_each(|_| http.change("k", NO_CONTEXT, add("mug", red.clone()))?.json().map(drop))?;
-    let cart = http.cart("k")?.json()?;
-    assert_eq!((&cart["details"]["mug"], &cart["concurrent_details"]["mug"]), (&red, &json!([blue, red])));
-
-    http.change("k", &early["context"], json!({"op": "remove", "item": "mug"}))?.json()?;
-    let cart = http.cart("k")?.json()?;
-    assert_eq!((&cart["items"]["mug"], &cart["details"]["mug"]), (&json!(2), &red));
-    let set =
-        http.change("k", &cart["context"], json!({"op": "set", "item": "mug", "quantity": 5}))?.json()?;
-    assert_eq!(http.cart("k")?.json()?["details"]["mug"], red);
-    http.change("k", &set["context"], json!({"op": "set", "item": "mug", "quantity": 5, "details": green}))?
+    http.change("k", NO_CONTEXT, add("mug", blue.clone()))?
         .json()?;
+    let early = http.cart("k")?.json()?;
+    (0..2).try_for_each(|_| {
+        http.change("k", NO_CONTEXT, add("mug", red.clone()))?
+            .json()
+            .map(drop)
+    })?;
     let cart = http.cart("k")?.json()?;
-    assert_eq!((&cart["details"]["mug"], cart.get("concurrent_details")), (&green, None));
+    assert_eq!(
+        (&cart["details"]["mug"], &cart["concurrent_details"]["mug"]),
+        (&red, &json!([blue, red]))
+    );
+
+    http.change(
+        "k",
+        &early["context"],
+        json!({"op": "remove", "item": "mug"}),
+    )?
+    .json()?;
+    let cart = http.cart("k")?.json()?;
+    assert_eq!(
+        (&cart["items"]["mug"], &cart["details"]["mug"]),
+        (&json!(2), &red)
+    );
+    let set = http
+        .change(
+            "k",
+            &cart["context"],
+            json!({"op": "set", "item": "mug", "quantity": 5}),
+        )?
+        .json()?;
+    assert_eq!(http.cart("k")?.json()?["details"]["mug"], red);
+    http.change(
+        "k",
+        &set["context"],
+        json!({"op": "set", "item": "mug", "quantity": 5, "details": green}),
+    )?
+    .json()?;
+    let cart = http.cart("k")?.json()?;
+    assert_eq!(
+        (&cart["details"]["mug"], cart.get("concurrent_details")),
+        (&green, None)
+    );
 
     let removal = json!({"op": "remove", "item": "mug", "details": {}});
-    for wrong in [add("pen", json!(5)), add("pen", json!({"long": "x".repeat(16 << 10)})), removal] {
+    for wrong in [
+        add("pen", json!(5)),
+        add("pen", json!({"long": "x".repeat(16 << 10)})),
+        removal,
+    ] {
         assert_eq!(http.change("k", &cart["context"], wrong)?.status, 400);
     }
     assert_eq!(http.cart("k")?.json()?["items"], json!({"mug": 5}));
@@ -81,18 +129,32 @@ fn details_that_come_with_adds_do_not_pile_up() -> Result<()> {
     // Together they would be five times what a cart may hold.
     let details = |number: usize| json!({"number": number, "text": "x".repeat(10_000)});
     for number in 0..500 {
-        let (body, id) = (json!({"changes": [add("mug", details(number))]}), number.to_string());
+        let (body, id) = (
+            json!({"changes": [add("mug", details(number))]}),
+            number.to_string(),
+        );
         let headers = [("idempotency-key", id.as_str())];
         // Every other add is retried, after the details of its first attempt may have been removed.
-        clients[number % 3].send_json("POST", "/v1/carts/k", &headers[..number % 2], &body)?.json()?;
+        clients[number % 3]
+            .send_json("POST", "/v1/carts/k", &headers[..number % 2], &body)?
+            .json()?;
         if let Some(earlier) = number.checked_sub(20).filter(|earlier| earlier % 2 == 1) {
-            let (body, id) = (json!({"changes": [add("mug", details(earlier))]}), earlier.to_string());
-            clients[0].send_json("POST", "/v1/carts/k", &[("idempotency-key", &id)], &body)?.json()?;
+            let (body, id) = (
+                json!({"changes": [add("mug", details(earlier))]}),
+                earlier.to_string(),
+            );
+            clients[0]
+                .send_json("POST", "/v1/carts/k", &[("idempotency-key", &id)], &body)?
+                .json()?;
         }
     }
     let cart = clients[0].cart("k?r=3")?.json()?;
     let versions = cart["concurrent_details"]["mug"].as_array().unwrap();
     assert_eq!(cart["items"]["mug"], 500);
-    assert!((4..=12).contains(&versions.len()) && versions.contains(&details(499)), "{}", versions.len());
+    assert!(
+        (4..=12).contains(&versions.len()) && versions.contains(&details(499)),
+        "{}",
+        versions.len()
+    );
     Ok(())
 }

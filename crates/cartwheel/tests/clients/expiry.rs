@@ -11,7 +11,12 @@ use crate::resp::Redis;
 use crate::{NODE, assert_has, one_node, redis, three_nodes};
 
 fn replies(redis: &mut Redis, commands: &[&str]) -> Result<String> {
-    Ok(redis.pipeline(commands)?.iter().map(ToString::to_string).collect::<Vec<_>>().join(", "))
+    Ok(redis
+        .pipeline(commands)?
+        .iter()
+        .map(ToString::to_string)
+        .collect::<Vec<_>>()
+        .join(", "))
 }
 
 fn wait_until_expired(redis: &mut Redis, key: &str) -> Result<()> {
@@ -22,19 +27,31 @@ fn wait_until_expired(redis: &mut Redis, key: &str) -> Result<()> {
 }
 
 fn own_copy(cluster: &Cluster, node: &str, key: &str) -> Result<Value> {
-    Ok(cluster.client(node).replicas(&format!("carts/{key}?local=true"))?.remove(0).1)
+    Ok(cluster
+        .client(node)
+        .replicas(&format!("carts/{key}?local=true"))?
+        .remove(0)
+        .1)
 }
 
 #[test]
 fn a_deadline_takes_what_was_written_before_it_and_nothing_later() -> Result<()> {
     for cluster in [three_nodes()?, one_node(&[])?] {
         let mut redis = redis(&cluster)?;
-        for command in ["HINCRBY k mug 2", "EXPIRE k 3", "HINCRBY k pen 1", "HSET k note gift"] {
+        for command in [
+            "HINCRBY k mug 2",
+            "EXPIRE k 3",
+            "HINCRBY k pen 1",
+            "HSET k note gift",
+        ] {
             redis.call(command)?;
         }
         wait_until_expired(&mut redis, "k")?;
         assert_eq!(redis.say("HINCRBY k mug 1")?, ":1");
-        assert_eq!(replies(&mut redis, &["HGETALL k", "TTL k"])?, "[mug 1], :-1");
+        assert_eq!(
+            replies(&mut redis, &["HGETALL k", "TTL k"])?,
+            "[mug 1], :-1"
+        );
     }
     Ok(())
 }
@@ -43,9 +60,18 @@ fn a_deadline_takes_what_was_written_before_it_and_nothing_later() -> Result<()>
 fn a_deadline_that_passes_before_its_write_arrives_still_takes_that_write() -> Result<()> {
     let cluster = three_nodes()?;
     let mut redis = redis(&cluster)?;
-    redis.pipeline(&["SET s v PX 1", "MULTI", "HINCRBY k mug 1", "PEXPIRE k 1", "EXEC"])?;
+    redis.pipeline(&[
+        "SET s v PX 1",
+        "MULTI",
+        "HINCRBY k mug 1",
+        "PEXPIRE k 1",
+        "EXEC",
+    ])?;
     wait_until_expired(&mut redis, "s").and(wait_until_expired(&mut redis, "k"))?;
-    assert_eq!(replies(&mut redis, &["GET s", "EXISTS s k", "EXPIRE k 60", "TTL k"])?, "$-1, :0, :0, :-2");
+    assert_eq!(
+        replies(&mut redis, &["GET s", "EXISTS s k", "EXPIRE k 60", "TTL k"])?,
+        "$-1, :0, :0, :-2"
+    );
     Ok(())
 }
 
@@ -54,16 +80,30 @@ fn carts_that_nobody_reads_are_swept_while_a_node_is_down_and_after_all_restart(
     let mut cluster = three_nodes()?;
     for stopped in [&["west-1"][..], &["east-1", "central-1", "west-1"]] {
         let keys = || (0..300).map(|number| format!("k{number}"));
-        let writes =
-            |key| ["MULTI".into(), format!("HSET {key} mug 1"), format!("EXPIRE {key} 3"), "EXEC".into()];
+        let writes = |key| {
+            [
+                "MULTI".into(),
+                format!("HSET {key} mug 1"),
+                format!("EXPIRE {key} 3"),
+                "EXEC".into(),
+            ]
+        };
         redis(&cluster)?.pipeline(&Vec::from_iter(keys().flat_map(writes)))?;
-        redis(&cluster)?.pipeline(&["MULTI", "HSET kept mug 1", "EXPIRE kept 3", "PERSIST kept", "EXEC"])?;
+        redis(&cluster)?.pipeline(&[
+            "MULTI",
+            "HSET kept mug 1",
+            "EXPIRE kept 3",
+            "PERSIST kept",
+            "EXEC",
+        ])?;
         cluster.kill_all(stopped)?;
         if stopped.len() > 1 {
             cluster.restart_all(stopped)?;
         }
         let running = &["east-1", "central-1", "west-1"][..if stopped.len() > 1 { 3 } else { 2 }];
-        for (key, node) in keys().flat_map(|key| running.iter().map(move |node| (key.clone(), node))) {
+        for (key, node) in
+            keys().flat_map(|key| running.iter().map(move |node| (key.clone(), node)))
+        {
             cluster.wait_for("a running owner's copy to be empty", |cluster| {
                 ensure!(own_copy(cluster, node, &key)? == json!({}));
                 Ok(())
@@ -83,9 +123,17 @@ fn over_http_a_deadline_is_set_shown_and_taken_away() -> Result<()> {
     let cluster = three_nodes()?;
     let (mut redis, mut http) = (redis(&cluster)?, cluster.client(NODE));
     let deadline = |method: &str, body: Value| {
-        cluster.client(NODE).send(method, "/v1/carts/a%2Fb/deadline", &[], body.to_string().as_bytes())
+        cluster.client(NODE).send(
+            method,
+            "/v1/carts/a%2Fb/deadline",
+            &[],
+            body.to_string().as_bytes(),
+        )
     };
-    assert_eq!(deadline("PUT", json!({"seconds": 60}))?.json()?, json!({"empty": true, "degraded": false}));
+    assert_eq!(
+        deadline("PUT", json!({"seconds": 60}))?.json()?,
+        json!({"empty": true, "degraded": false})
+    );
 
     http.add("a%2Fb", "mug", 1)?.json()?;
     assert_eq!(http.cart("a%2Fb")?.json()?.get("expires_at"), None);
@@ -94,9 +142,12 @@ fn over_http_a_deadline_is_set_shown_and_taken_away() -> Result<()> {
     assert_eq!(redis.say("PEXPIRETIME a/b")?, format!(":{expires_at}"));
     deadline("DELETE", Value::Null)?.json()?;
     assert_eq!(redis.say("TTL a/b")?, ":-1");
-    for wrong in
-        [json!({}), json!({"seconds": -1}), json!({"seconds": 1, "expires_at": 1}), json!({"days": 1})]
-    {
+    for wrong in [
+        json!({}),
+        json!({"seconds": -1}),
+        json!({"seconds": 1, "expires_at": 1}),
+        json!({"days": 1}),
+    ] {
         assert_eq!(deadline("PUT", wrong)?.status, 400);
     }
 
@@ -116,13 +167,19 @@ fn emptying_a_cart_over_http_drops_its_deadline() -> Result<()> {
     let context = http.change("k", &context, remove("mug"))?.json()?["context"].clone();
     assert!(http.cart("k")?.json()?["expires_at"].is_u64());
     http.change("k", &context, remove("pen"))?.json()?;
-    assert_eq!(replies(&mut redis, &["HINCRBY k tea 1", "TTL k"])?, ":1, :-1");
+    assert_eq!(
+        replies(&mut redis, &["HINCRBY k tea 1", "TTL k"])?,
+        ":1, :-1"
+    );
 
     // This removal has not seen the deadline, so the read that finds the cart empty drops that.
     let context = http.cart("k")?.json()?["context"].clone();
     redis.call("EXPIRE k 6000")?;
     http.change("k", &context, remove("tea"))?.json()?;
-    assert_eq!(replies(&mut redis, &["EXISTS k", "HINCRBY k tea 1", "TTL k"])?, ":0, :1, :-1");
+    assert_eq!(
+        replies(&mut redis, &["EXISTS k", "HINCRBY k tea 1", "TTL k"])?,
+        ":0, :1, :-1"
+    );
     Ok(())
 }
 
@@ -132,13 +189,22 @@ fn a_session_that_is_refreshed_again_and_again_stays_small() -> Result<()> {
     let (mut redis, mut http) = (redis(&cluster)?, cluster.client(NODE));
     let mut context_bytes = |rounds| -> Result<usize> {
         redis.pipeline(
-            &["SET s v EX 6000", "EXPIRE s 7000", "HINCRBY k mug 1", "EXPIRE k 6000"].repeat(rounds),
+            &[
+                "SET s v EX 6000",
+                "EXPIRE s 7000",
+                "HINCRBY k mug 1",
+                "EXPIRE k 6000",
+            ]
+            .repeat(rounds),
         )?;
         let [s, k] = ["s", "k"].map(|key| http.cart(key));
         Ok(s?.json()?["context"].to_string().len() + k?.json()?["context"].to_string().len())
     };
     let (early, late) = (context_bytes(10)?, context_bytes(300)?);
-    assert!(late < early + 40, "the contexts grew from {early} to {late} bytes");
+    assert!(
+        late < early + 40,
+        "the contexts grew from {early} to {late} bytes"
+    );
     assert_has(redis.say("HGETALL k")?, "[mug 310]");
     Ok(())
 }

@@ -16,7 +16,10 @@ fn a_cart_is_edited_with_contexts_tokens_and_idempotency_keys() -> Result<()> {
     let (mut east, mut west) = (cluster.client(NODE), cluster.client("west-1"));
 
     let empty = east.cart("alice")?.json()?;
-    assert_eq!(empty, json!({"items": {}, "context": text(&empty["context"]), "degraded": false}));
+    assert_eq!(
+        empty,
+        json!({"items": {}, "context": text(&empty["context"]), "degraded": false})
+    );
     let changes = json!([
         {"op": "add", "item": "gone", "quantity": 1},
         {"op": "clear"},
@@ -24,22 +27,42 @@ fn a_cart_is_edited_with_contexts_tokens_and_idempotency_keys() -> Result<()> {
         {"op": "add", "item": "thé \"vert\"", "quantity": 1_000_000},
     ]);
     let body = json!({"context": empty["context"], "changes": changes});
-    let saved = east.send_json("POST", "/v1/carts/alice?w=3", &[], &body)?.json()?;
+    let saved = east
+        .send_json("POST", "/v1/carts/alice?w=3", &[], &body)?
+        .json()?;
 
     // With no Content-Type, and twice.
     let add = br#"{"changes": [{"op": "add", "item": "mug", "quantity": 1}]}"#;
     let once = [("Idempotency-Key", "click-1")];
     let added = west.send("POST", "/v1/carts/alice", &once, add)?.json()?;
-    assert_eq!(added, json!({"token": text(&added["token"]), "degraded": false}));
+    assert_eq!(
+        added,
+        json!({"token": text(&added["token"]), "degraded": false})
+    );
     east.send("POST", "/v1/carts/alice", &once, add)?.json()?;
     let other = br#"{"changes": [{"op": "add", "item": "mug", "quantity": 2}]}"#;
-    assert_eq!(west.send("POST", "/v1/carts/alice", &once, other)?.status, 422);
+    assert_eq!(
+        west.send("POST", "/v1/carts/alice", &once, other)?.status,
+        422
+    );
 
     // The updated context has not seen west's mug.
-    let removed = east.change("alice", &saved["context"], json!({"op": "remove", "item": "mug"}))?.json()?;
-    let query =
-        format!("alice?r=1&strict=true&after={}&after={}", text(&added["token"]), text(&removed["token"]));
-    assert_eq!(west.cart(&query)?.json()?["items"], json!({"mug": 1, "thé \"vert\"": 1_000_000}));
+    let removed = east
+        .change(
+            "alice",
+            &saved["context"],
+            json!({"op": "remove", "item": "mug"}),
+        )?
+        .json()?;
+    let query = format!(
+        "alice?r=1&strict=true&after={}&after={}",
+        text(&added["token"]),
+        text(&removed["token"])
+    );
+    assert_eq!(
+        west.cart(&query)?.json()?["items"],
+        json!({"mug": 1, "thé \"vert\"": 1_000_000})
+    );
     assert_eq!(west.object("alice")?.json()?["versions"], json!([]));
     Ok(())
 }
@@ -49,12 +72,18 @@ fn fields_that_a_client_sends_with_every_request_do_no_harm() -> Result<()> {
     let cluster = one_node(&[])?;
     let mut client = cluster.client(NODE);
     for (no_context, item) in [(Value::Null, "mug"), (json!(""), "pen")] {
-        let body = json!({"context": no_context, "changes": [{"op": "add", "item": item, "quantity": 2}]});
-        let saved = client.send_json("POST", "/v1/carts/alice?r=1&w=1", &[], &body)?.json()?;
+        let body =
+            json!({"context": no_context, "changes": [{"op": "add", "item": item, "quantity": 2}]});
+        let saved = client
+            .send_json("POST", "/v1/carts/alice?r=1&w=1", &[], &body)?
+            .json()?;
         assert!(saved.get("context").is_none());
     }
     for (change, left) in [
-        (json!({"op": "remove", "item": "mug", "quantity": 1}), json!({"pen": 2})),
+        (
+            json!({"op": "remove", "item": "mug", "quantity": 1}),
+            json!({"pen": 2}),
+        ),
         (json!({"op": "clear", "item": "", "quantity": 0}), json!({})),
     ] {
         let cart = client.cart("alice?r=1&w=1&strict=True")?.json()?;
@@ -63,9 +92,19 @@ fn fields_that_a_client_sends_with_every_request_do_no_harm() -> Result<()> {
     }
 
     let no_context = [("Cartwheel-Context", "")];
-    client.send("PUT", "/v1/objects/note", &no_context, b"kept")?.json()?;
-    assert_eq!(client.send("DELETE", "/v1/objects/note", &no_context, b"")?.status, 400);
-    assert_eq!(Client::values(&client.object("note?page=")?.json()?["versions"])?, [b"kept"]);
+    client
+        .send("PUT", "/v1/objects/note", &no_context, b"kept")?
+        .json()?;
+    assert_eq!(
+        client
+            .send("DELETE", "/v1/objects/note", &no_context, b"")?
+            .status,
+        400
+    );
+    assert_eq!(
+        Client::values(&client.object("note?page=")?.json()?["versions"])?,
+        [b"kept"]
+    );
     Ok(())
 }
 
@@ -73,21 +112,41 @@ fn fields_that_a_client_sends_with_every_request_do_no_harm() -> Result<()> {
 fn a_key_is_any_bytes_and_a_cart_any_size() -> Result<()> {
     let cluster = one_node(&[])?;
     let mut client = cluster.client(NODE);
-    let keys = ["%00", "%FF", "%FE", "a%2Fb", "a+b", "a%20b", "%2541", "A", &"%80".repeat(1024)];
+    let keys = [
+        "%00",
+        "%FF",
+        "%FE",
+        "a%2Fb",
+        "a+b",
+        "a%20b",
+        "%2541",
+        "A",
+        &"%80".repeat(1024),
+    ];
     for (key, quantity) in keys.iter().zip(1..) {
         client.add(key, "", quantity)?.json()?;
     }
     for (key, quantity) in keys.iter().zip(1..) {
-        assert_eq!(client.cart(key)?.json()?["items"], json!({"": quantity}), "{key}");
+        assert_eq!(
+            client.cart(key)?.json()?["items"],
+            json!({"": quantity}),
+            "{key}"
+        );
     }
 
     // The largest write there is. Its context has over a megabyte, and its token must still fit in a URL.
     let add = |n| json!({"op": "add", "item": format!("{n:01024}"), "quantity": 2});
     let body = json!({"changes": (0..1000).map(add).collect::<Vec<_>>()});
-    let saved = client.send_json("POST", "/v1/carts/large", &[], &body)?.json()?;
-    let cart = client.cart(&format!("large?after={}", text(&saved["token"])))?.json()?;
+    let saved = client
+        .send_json("POST", "/v1/carts/large", &[], &body)?
+        .json()?;
+    let cart = client
+        .cart(&format!("large?after={}", text(&saved["token"])))?
+        .json()?;
     assert_eq!(cart["items"].as_object().context("no items")?.len(), 1000);
-    client.change("large", &cart["context"], json!({"op": "clear"}))?.json()?;
+    client
+        .change("large", &cart["context"], json!({"op": "clear"}))?
+        .json()?;
     assert_eq!(client.cart("large")?.json()?["items"], json!({}));
     Ok(())
 }
@@ -96,7 +155,10 @@ fn a_key_is_any_bytes_and_a_cart_any_size() -> Result<()> {
 fn siblings_are_read_in_pages_and_deleted_by_each_page_s_context() -> Result<()> {
     let cluster = three_nodes()?;
     let mut client = cluster.client(NODE);
-    let mut values: Vec<_> = (0..12).map(|n| vec![n; 1 << 20]).chain([Vec::new()]).collect();
+    let mut values: Vec<_> = (0..12)
+        .map(|n| vec![n; 1 << 20])
+        .chain([Vec::new()])
+        .collect();
     for value in &values {
         client.put("photo", &Value::Null, value)?.json()?;
     }
@@ -106,12 +168,18 @@ fn siblings_are_read_in_pages_and_deleted_by_each_page_s_context() -> Result<()>
         let page = client.object(&this)?.json()?;
         read.extend(Client::values(&page["versions"])?);
         assert!(client.delete("photo", &page["context"])?.json()?["context"].is_string());
-        path = page["next"].as_str().map(|next| format!("photo?page={next}"));
+        path = page["next"]
+            .as_str()
+            .map(|next| format!("photo?page={next}"));
         pages += 1;
     }
     read.sort();
     values.sort();
-    assert!(pages > 1 && read == values, "{} versions on {pages} pages", read.len());
+    assert!(
+        pages > 1 && read == values,
+        "{} versions on {pages} pages",
+        read.len()
+    );
     let none = client.object("photo")?.json()?;
     assert_eq!(
         none,
@@ -126,18 +194,30 @@ fn plain_requests_get_the_same_answers_before_and_after_one_that_is_not() -> Res
     let body = r#"{"changes": [{"op": "add", "item": "mug", "quantity": 1}]}"#;
     let add = |body: &str| {
         let length = body.len();
-        format!("POST /v1/carts/a HTTP/1.1\r\nIdempotency-Key: k\r\nContent-Length: {length}\r\n\r\n{body}")
+        format!(
+            "POST /v1/carts/a HTTP/1.1\r\nIdempotency-Key: k\r\nContent-Length: {length}\r\n\r\n{body}"
+        )
     };
-    let plain = add(body) + "GET /v1/carts/a?strict=true HTTP/1.1\r\n\r\n" + &add(&body.replace('1', "2"));
-    let other = |connection| format!("GET /v1/objects/a HTTP/1.1\r\nConnection: {connection}\r\n\r\n");
+    let plain =
+        add(body) + "GET /v1/carts/a?strict=true HTTP/1.1\r\n\r\n" + &add(&body.replace('1', "2"));
+    let other =
+        |connection| format!("GET /v1/objects/a HTTP/1.1\r\nConnection: {connection}\r\n\r\n");
     let plain = plain + "GET /health/ready HTTP/1.1\r\n\r\n";
     let all = [plain.clone(), other("keep-alive"), plain, other("close")].concat();
 
     let answers = last_words(cluster.node(NODE).http_addr, all)?;
     let without_date = |answer: &str| {
-        answer.lines().filter(|line| !line.starts_with("date: ")).collect::<Vec<_>>().join("\n")
+        answer
+            .lines()
+            .filter(|line| !line.starts_with("date: "))
+            .collect::<Vec<_>>()
+            .join("\n")
     };
-    let answers: Vec<_> = answers.split("HTTP/1.1 ").skip(1).map(without_date).collect();
+    let answers: Vec<_> = answers
+        .split("HTTP/1.1 ")
+        .skip(1)
+        .map(without_date)
+        .collect();
     assert_eq!(answers.len(), 10);
     assert_eq!(answers[..4], answers[5..9]);
     assert_has(&answers[1], r#"{"items":{"mug":1}"#);

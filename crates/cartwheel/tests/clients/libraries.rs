@@ -22,20 +22,29 @@ fn ask(program: &mut Program, order: &str) -> Result<String> {
 
 fn keep_sessions_through_crashes(client: &str, path: &str, counts: Counts) -> Result<()> {
     let mut cluster = three_nodes()?;
-    let (path, address) = (format!("examples/sessions/{path}"), cluster.node(NODE).redis_addr.to_string());
+    let (path, address) = (
+        format!("examples/sessions/{path}"),
+        cluster.node(NODE).redis_addr.to_string(),
+    );
     let mut shop = Program::start(with_client(client).args([path, address]))?;
     let mut redis = redis(&cluster)?;
 
     // Another owner dies while the orders are under way. The library must see no error at all.
-    let orders = || (0..ITEMS.len()).flat_map(|item| (0..SHOPPERS).map(move |shopper| (item, shopper)));
-    orders().try_for_each(|(item, shopper)| shop.tell(&format!("save {shopper} {} 3600", ITEMS[item])))?;
+    let orders =
+        || (0..ITEMS.len()).flat_map(|item| (0..SHOPPERS).map(move |shopper| (item, shopper)));
+    orders().try_for_each(|(item, shopper)| {
+        shop.tell(&format!("save {shopper} {} 3600", ITEMS[item]))
+    })?;
     for (item, shopper) in orders() {
         assert_eq!(shop.hear()?, ITEMS[..=item].join(" "));
         if (item, shopper) == (1, 0) {
             cluster.kill("central-1")?;
         }
     }
-    assert_eq!([ask(&mut shop, "end 0")?, ask(&mut shop, "load 0")?], ["", ""]);
+    assert_eq!(
+        [ask(&mut shop, "end 0")?, ask(&mut shop, "load 0")?],
+        ["", ""]
+    );
     assert_eq!(ask(&mut shop, "save brief mug 1")?, "mug");
     let remaining = (SHOPPERS - 1).to_string();
     wait_for("the brief session to expire", PATIENCE, || {
@@ -57,9 +66,15 @@ fn keep_sessions_through_crashes(client: &str, path: &str, counts: Counts) -> Re
         Ok(())
     })?;
     for shopper in 1..SHOPPERS {
-        assert_eq!(ask(&mut shop, &format!("save {shopper} jug 3600"))?, ITEMS.join(" ") + " jug");
+        assert_eq!(
+            ask(&mut shop, &format!("save {shopper} jug 3600"))?,
+            ITEMS.join(" ") + " jug"
+        );
     }
-    assert_eq!([ask(&mut shop, "load 0")?, ask(&mut shop, "load brief")?], ["", ""]);
+    assert_eq!(
+        [ask(&mut shop, "load 0")?, ask(&mut shop, "load brief")?],
+        ["", ""]
+    );
     Ok(())
 }
 

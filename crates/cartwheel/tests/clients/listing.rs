@@ -11,11 +11,22 @@ use crate::stock::with_client;
 use crate::{BINARY, NODE, assert_has, redis, three_nodes};
 
 /// One page of `SCAN`. The cursor is `None` after the last.
-fn scan_page(redis: &mut Redis, cursor: &str, options: &str) -> Result<(Option<String>, Vec<String>)> {
+fn scan_page(
+    redis: &mut Redis,
+    cursor: &str,
+    options: &str,
+) -> Result<(Option<String>, Vec<String>)> {
     let page = redis.call(&format!("SCAN {cursor} {options}"))?;
     ensure!(matches!(page, Value::Array(_)), "{page}");
     let next = Some(page.parts()[0].to_string()).filter(|next| next != "0");
-    Ok((next, page.parts()[1].parts().iter().map(Value::to_string).collect()))
+    Ok((
+        next,
+        page.parts()[1]
+            .parts()
+            .iter()
+            .map(Value::to_string)
+            .collect(),
+    ))
 }
 
 /// All the pages of a `SCAN`, sorted.
@@ -33,21 +44,35 @@ pub fn scan(redis: &mut Redis, options: &str) -> Result<Vec<String>> {
 fn for_each_key(redis: &mut Redis, command: &str, keys: &[String]) -> Result<()> {
     for keys in keys.chunks(500) {
         let commands: Vec<_> = keys.iter().map(|key| command.replace('@', key)).collect();
-        ensure!(redis.pipeline(&commands)?.iter().all(|reply| !reply.to_string().starts_with('-')));
+        ensure!(
+            redis
+                .pipeline(&commands)?
+                .iter()
+                .all(|reply| !reply.to_string().starts_with('-'))
+        );
     }
     Ok(())
 }
 
 fn names(prefix: &str, count: usize) -> Vec<String> {
-    Vec::from_iter(BTreeSet::from_iter((0..count).map(|number| format!("{prefix}{number}"))))
+    Vec::from_iter(BTreeSet::from_iter(
+        (0..count).map(|number| format!("{prefix}{number}")),
+    ))
 }
 
 #[test]
 fn one_scan_lists_every_cart_once_through_a_join_a_crash_and_a_leave() -> Result<()> {
-    let mut cluster = Cluster::start(Spec { nodes_per_dc: 2, ..Spec::new(BINARY) })?;
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 2,
+        ..Spec::new(BINARY)
+    })?;
     let (kept, deleted) = (names("cart:", 3000), names("gone:", 500));
     let mut writer = redis(&cluster)?;
-    for_each_key(&mut writer, "HINCRBY @ mug 1", &[&kept[..], &deleted].concat())?;
+    for_each_key(
+        &mut writer,
+        "HINCRBY @ mug 1",
+        &[&kept[..], &deleted].concat(),
+    )?;
     for_each_key(&mut writer, "DEL @", &deleted)?;
 
     let (mut cursor, mut listed, mut pages) = (Some("0".to_owned()), Vec::new(), 0);
@@ -59,13 +84,22 @@ fn one_scan_lists_every_cart_once_through_a_join_a_crash_and_a_leave() -> Result
             80 => cluster.leave("central-2")?,
             _ => {}
         }
-        for_each_key(&mut writer, "HINCRBY @ pen 1", &kept[pages * 10 % kept.len()..][..10])?;
-        let via = cluster.node(["east-1", "central-1", "west-2"][pages % 3]).redis_addr;
+        for_each_key(
+            &mut writer,
+            "HINCRBY @ pen 1",
+            &kept[pages * 10 % kept.len()..][..10],
+        )?;
+        let via = cluster
+            .node(["east-1", "central-1", "west-2"][pages % 3])
+            .redis_addr;
         let (next, page) = scan_page(&mut Redis::connect(via)?, &from, "COUNT 20")?;
         listed.extend(page);
         (cursor, pages) = (next, pages + 1);
     }
-    assert!(pages > 100, "the scan ended after {pages} pages, before the last change to the ring");
+    assert!(
+        pages > 100,
+        "the scan ended after {pages} pages, before the last change to the ring"
+    );
     listed.sort();
     assert_eq!(listed, kept);
     assert_eq!(writer.say("DBSIZE")?, ":3000");
@@ -105,14 +139,22 @@ fn a_key_is_not_listed_once_its_deadline_has_passed() -> Result<()> {
 #[test]
 fn a_nearly_empty_cluster_with_the_most_partitions_is_scanned_with_few_requests() -> Result<()> {
     let init_args = vec!["--partitions=16384".into()];
-    let cluster = Cluster::start(Spec { nodes_per_dc: 1, init_args, ..Spec::new(BINARY) })?;
+    let cluster = Cluster::start(Spec {
+        nodes_per_dc: 1,
+        init_args,
+        ..Spec::new(BINARY)
+    })?;
     let (mut redis, keys) = (redis(&cluster)?, names("cart:", 3));
     for_each_key(&mut redis, "HSET @ mug 1", &keys)?;
     let url = format!("redis://{}", cluster.node(NODE).redis_addr);
-    let output = with_client("redis-cli").args(["-u", &url, "--scan", "--pattern", "cart:*"]).output()?;
+    let output = with_client("redis-cli")
+        .args(["-u", &url, "--scan", "--pattern", "cart:*"])
+        .output()?;
     let output = String::from_utf8(output.stdout)?;
     assert_eq!(Vec::from_iter(BTreeSet::from_iter(output.lines())), keys);
-    let requests = cluster.client(NODE).metric("cartwheel_listings_total", &[])?;
+    let requests = cluster
+        .client(NODE)
+        .metric("cartwheel_listings_total", &[])?;
     assert!((16.0..=24.0).contains(&requests), "{requests}");
     Ok(())
 }
@@ -133,13 +175,34 @@ fn a_large_store_has_its_size_estimated() -> Result<()> {
 fn http_lists_carts_and_objects_apart() -> Result<()> {
     let cluster = three_nodes()?;
     let mut client = cluster.client(NODE);
-    redis(&cluster)?.pipeline(&["HSET cart:é/1 mug 1", "OBJ.PUT photo x", "HSET gone mug 1", "DEL gone"])?;
+    redis(&cluster)?.pipeline(&[
+        "HSET cart:é/1 mug 1",
+        "OBJ.PUT photo x",
+        "HSET gone mug 1",
+        "DEL gone",
+    ])?;
     let only = |key| json!({"keys": [key], "next": null, "progress": 1.0, "degraded": false});
     assert_eq!(client.get("/v1/carts")?.json()?, only("cart:%C3%A9%2F1"));
-    assert_eq!(client.get("/v1/objects?count=1000&cursor=0")?.json()?, only("photo"));
-    assert_eq!(client.get("/v1/carts?cursor=9007199254740991")?.json()?["keys"], json!([]));
-    for wrong in ["count=0", "count=1001", "cursor=x", "cursor=1&cursor=1", "match=x"] {
-        assert_eq!(client.get(&format!("/v1/carts?{wrong}"))?.status, 400, "{wrong}");
+    assert_eq!(
+        client.get("/v1/objects?count=1000&cursor=0")?.json()?,
+        only("photo")
+    );
+    assert_eq!(
+        client.get("/v1/carts?cursor=9007199254740991")?.json()?["keys"],
+        json!([])
+    );
+    for wrong in [
+        "count=0",
+        "count=1001",
+        "cursor=x",
+        "cursor=1&cursor=1",
+        "match=x",
+    ] {
+        assert_eq!(
+            client.get(&format!("/v1/carts?{wrong}"))?.status,
+            400,
+            "{wrong}"
+        );
     }
     Ok(())
 }

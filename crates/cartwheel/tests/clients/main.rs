@@ -37,7 +37,10 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 /// One node in each of three data centers.
 fn three_nodes() -> Result<Cluster> {
-    Cluster::start(Spec { nodes_per_dc: 1, ..Spec::new(BINARY) })
+    Cluster::start(Spec {
+        nodes_per_dc: 1,
+        ..Spec::new(BINARY)
+    })
 }
 
 /// Its carts may be as large as any cluster allows, since the tests of memory need large ones.
@@ -73,7 +76,9 @@ fn last_words(address: SocketAddr, bytes: impl AsRef<[u8]>) -> Result<String> {
 
 fn peak_memory_mib(pid: u32) -> Result<u64> {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
-    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next());
+    let kib = status
+        .lines()
+        .find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next());
     Ok(kib.unwrap_or_default().parse::<u64>()? >> 10)
 }
 

@@ -19,24 +19,45 @@ fn our_own_commands_offer_what_http_does_on_the_same_data() -> Result<()> {
 
     assert_eq!(redis.say("CART.ADD alice mug 3 ID click-1")?, ":3");
     assert_eq!(redis.say("cart.add alice mug 3 w 3 id click-1")?, ":3");
-    assert_has(redis.say("CART.ADD alice mug 4 ID click-1")?, "-ERR this idempotency key");
-    let context = http.cart("alice")?.json()?["context"].as_str().unwrap().to_owned();
-    assert_eq!(redis.say("CART.GET alice R 3 STRICT")?, format!("[:0 {context} [mug :3]]"));
+    assert_has(
+        redis.say("CART.ADD alice mug 4 ID click-1")?,
+        "-ERR this idempotency key",
+    );
+    let context = http.cart("alice")?.json()?["context"]
+        .as_str()
+        .unwrap()
+        .to_owned();
+    assert_eq!(
+        redis.say("CART.GET alice R 3 STRICT")?,
+        format!("[:0 {context} [mug :3]]")
+    );
 
     assert_has(redis.say("CART.WRITE alice ADD mug 1")?, " $-1]");
-    let saved =
-        redis.call(&format!("CART.WRITE alice CONTEXT {context} W 2 REMOVE mug ADD id 2 SET clear 5"))?;
-    let [_, token, context] = saved.parts() else { panic!("{saved}") };
+    let saved = redis.call(&format!(
+        "CART.WRITE alice CONTEXT {context} W 2 REMOVE mug ADD id 2 SET clear 5"
+    ))?;
+    let [_, token, context] = saved.parts() else {
+        panic!("{saved}")
+    };
     let cart = http.cart(&format!("alice?after={token}"))?.json()?;
     assert_eq!(cart["items"], json!({"mug": 1, "id": 2, "clear": 5}));
-    let token = redis.call(&format!("CART.WRITE alice CONTEXT {context} CLEAR"))?.parts()[1].to_string();
-    assert_has(redis.say(&format!("CART.GET alice R 1 AFTER {token}"))?, " [mug :1]]");
+    let token = redis
+        .call(&format!("CART.WRITE alice CONTEXT {context} CLEAR"))?
+        .parts()[1]
+        .to_string();
+    assert_has(
+        redis.say(&format!("CART.GET alice R 1 AFTER {token}"))?,
+        " [mug :1]]",
+    );
 
     redis.pipeline(&["OBJ.PUT alice same", "OBJ.PUT alice same ID put-1"])?;
     let page = redis.call("OBJ.GET alice")?;
     assert_has(&page, " $-1 [same same]]");
     let saved = redis.call(&format!("OBJ.PUT alice new CONTEXT {}", page.parts()[1]))?;
-    assert_eq!(http.object("alice")?.json()?["versions"], json!([{"value": "bmV3"}]));
+    assert_eq!(
+        http.object("alice")?.json()?["versions"],
+        json!([{"value": "bmV3"}])
+    );
     redis.call(&format!("OBJ.DEL alice {}", saved.parts()[2]))?;
     assert_has(redis.say("OBJ.GET alice")?, " $-1 []]");
     Ok(())
@@ -49,19 +70,31 @@ fn a_pipeline_of_any_depth_is_answered_in_order() -> Result<()> {
     // Far more commands than run at once, and more bytes of replies than the sockets hold.
     let padding = "x".repeat(1000);
     let steps = |n: usize| {
-        [format!("HINCRBY {} mug 1", n % 100), format!("HGET {} mug", n % 100), format!("ECHO {padding}")]
+        [
+            format!("HINCRBY {} mug 1", n % 100),
+            format!("HGET {} mug", n % 100),
+            format!("ECHO {padding}"),
+        ]
     };
     let replies = redis.pipeline(&(0..10_000).flat_map(steps).collect::<Vec<_>>())?;
     for (n, replies) in replies.chunks(3).enumerate() {
         let quantity = n / 100 + 1;
-        assert_eq!(format!("{} {}", replies[0], replies[1]), format!(":{quantity} {quantity}"));
+        assert_eq!(
+            format!("{} {}", replies[0], replies[1]),
+            format!(":{quantity} {quantity}")
+        );
     }
 
     redis.pipeline(&["HINCRBY hot mug 1"; 5000])?;
     // Typed by hand, a byte at a time, by a client that then has nothing more to say.
-    "HINCRBY hot mug 1\r\n\r\nHGET hot mug\n".bytes().try_for_each(|byte| redis.send(&[byte]))?;
+    "HINCRBY hot mug 1\r\n\r\nHGET hot mug\n"
+        .bytes()
+        .try_for_each(|byte| redis.send(&[byte]))?;
     redis.0.get_ref().shutdown(Shutdown::Write)?;
-    assert_eq!(format!("{} {}", redis.receive()?, redis.receive()?), ":5001 5001");
+    assert_eq!(
+        format!("{} {}", redis.receive()?, redis.receive()?),
+        ":5001 5001"
+    );
     assert!(redis.receive().is_err());
     Ok(())
 }
@@ -73,14 +106,21 @@ fn a_node_that_is_told_to_stop_answers_every_command_that_it_began() -> Result<(
     let mut socket = redis.0.get_ref().try_clone()?;
     redis.call("HINCRBY alice mug 1")?;
     let adds = "HINCRBY alice mug 1\r\n".repeat(100);
-    let sender = thread::spawn(move || (0..100_000).try_for_each(|_| socket.write_all(adds.as_bytes())));
+    let sender =
+        thread::spawn(move || (0..100_000).try_for_each(|_| socket.write_all(adds.as_bytes())));
     (0..1000).try_for_each(|_| redis.receive().map(drop))?;
-    let receiver = thread::spawn(move || std::iter::from_fn(|| redis.receive().ok()).collect::<Vec<_>>());
+    let receiver =
+        thread::spawn(move || std::iter::from_fn(|| redis.receive().ok()).collect::<Vec<_>>());
 
     assert!(cluster.stop(NODE)?.success());
-    assert!(sender.join().unwrap().is_err(), "it must have been busy to the end");
+    assert!(
+        sender.join().unwrap().is_err(),
+        "it must have been busy to the end"
+    );
     let replies = receiver.join().unwrap();
-    replies.iter().for_each(|reply| assert!(reply.to_string().starts_with(':'), "{reply}"));
+    replies
+        .iter()
+        .for_each(|reply| assert!(reply.to_string().starts_with(':'), "{reply}"));
     assert_eq!(
         cluster.client("west-1").cart("alice")?.json()?["items"],
         json!({"mug": 1001 + replies.len()})
@@ -110,8 +150,14 @@ fn what_is_not_supported_is_an_error_and_does_nothing() -> Result<()> {
     }
     assert_eq!(redis.say("EXISTS k")?, ":0");
     // Redisson repeats a script for ever if it is told "unknown command".
-    assert_has(redis.say("EVALSHA 0 1 k")?, "-ERR 'EVALSHA' is not supported; there are no scripts");
-    assert_eq!(redis.say("CONFIG GET SAVE append*")?, "[appendfsync always appendonly yes save ]");
+    assert_has(
+        redis.say("EVALSHA 0 1 k")?,
+        "-ERR 'EVALSHA' is not supported; there are no scripts",
+    );
+    assert_eq!(
+        redis.say("CONFIG GET SAVE append*")?,
+        "[appendfsync always appendonly yes save ]"
+    );
     assert_eq!(redis.say("HINCRBY k mug 1")?, ":1");
 
     assert_has(redis.say("HELLO 4")?, "-NOPROTO ");
@@ -123,8 +169,14 @@ fn what_is_not_supported_is_an_error_and_does_nothing() -> Result<()> {
         "CLIENT GETNAME",
     ])?;
     assert_has(&replies[1], "proto :3");
-    assert_eq!([0, 2, 3, 4].map(|n| replies[n].to_string()), ["[mug 1]", "{mug 1}", "_", "till"]);
-    assert_has(redis.say("CLUSTER SLOTS")?, "[[:0 :16383 [carts.example.com :7000 ");
+    assert_eq!(
+        [0, 2, 3, 4].map(|n| replies[n].to_string()),
+        ["[mug 1]", "{mug 1}", "_", "till"]
+    );
+    assert_has(
+        redis.say("CLUSTER SLOTS")?,
+        "[[:0 :16383 [carts.example.com :7000 ",
+    );
     assert_eq!(redis.say("CLUSTER KEYSLOT {foo}bar")?, ":12182");
     Ok(())
 }
@@ -133,7 +185,9 @@ fn what_is_not_supported_is_an_error_and_does_nothing() -> Result<()> {
 fn slots(redis: &mut Redis) -> Result<Vec<String>> {
     let mut slots = Vec::new();
     for range in redis.call("CLUSTER SLOTS")?.parts() {
-        let [first, last, node] = range.parts() else { panic!("{range}") };
+        let [first, last, node] = range.parts() else {
+            panic!("{range}")
+        };
         assert_eq!(first.to_string(), format!(":{}", slots.len()));
         slots.resize(
             last.to_string()[1..].parse::<usize>()? + 1,
@@ -148,24 +202,46 @@ fn slots(redis: &mut Redis) -> Result<Vec<String>> {
 fn slots_go_to_owners_in_this_data_center_and_a_dead_one_s_to_the_living() -> Result<()> {
     let mut cluster = Cluster::start(Spec::new(BINARY))?;
     let mut redis = redis(&cluster)?;
-    let east = cluster.names_in("east").into_iter().map(|name| cluster.node(&name).redis_addr.to_string());
+    let east = cluster
+        .names_in("east")
+        .into_iter()
+        .map(|name| cluster.node(&name).redis_addr.to_string());
     let east: Vec<_> = east.collect();
     let before = slots(&mut redis)?;
     assert_eq!(BTreeSet::from_iter(&before), BTreeSet::from_iter(&east));
     for key in 0..20 {
         let slot: usize = redis.say(&format!("CLUSTER KEYSLOT {key}"))?[1..].parse()?;
         let owners = cluster.owners(&format!("carts/{key}"))?;
-        assert!(owners.iter().any(|owner| cluster.node(owner).redis_addr.to_string() == before[slot]));
+        assert!(
+            owners
+                .iter()
+                .any(|owner| cluster.node(owner).redis_addr.to_string() == before[slot])
+        );
     }
 
     cluster.kill("east-2")?;
     let after = slots(&mut redis)?;
-    assert!(!after.contains(&east[1]), "the very first map after the crash must leave it out");
     assert!(
-        before.iter().zip(&after).all(|(old, new)| east.contains(new) && (old == new || *old == east[1]))
+        !after.contains(&east[1]),
+        "the very first map after the crash must leave it out"
+    );
+    assert!(
+        before
+            .iter()
+            .zip(&after)
+            .all(|(old, new)| east.contains(new) && (old == new || *old == east[1]))
     );
     let (id, nodes) = (redis.say("CLUSTER MYID")?, redis.say("CLUSTER NODES")?);
-    assert_has(&nodes, &format!("{id} {}@0 myself,master ", cluster.node(NODE).redis_addr));
-    assert_eq!((nodes.lines().count(), redis.call("CLUSTER SHARDS")?.parts().len()), (2, 2));
+    assert_has(
+        &nodes,
+        &format!("{id} {}@0 myself,master ", cluster.node(NODE).redis_addr),
+    );
+    assert_eq!(
+        (
+            nodes.lines().count(),
+            redis.call("CLUSTER SHARDS")?.parts().len()
+        ),
+        (2, 2)
+    );
     Ok(())
 }

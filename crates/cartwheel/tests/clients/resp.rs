@@ -27,7 +27,13 @@ impl Value {
 
 impl fmt::Display for Value {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let joined = || self.parts().iter().map(Value::to_string).collect::<Vec<_>>().join(" ");
+        let joined = || {
+            self.parts()
+                .iter()
+                .map(Value::to_string)
+                .collect::<Vec<_>>()
+                .join(" ")
+        };
         match self {
             Self::Line(line) => f.write_str(line),
             Self::Bulk(bytes) => f.write_str(&String::from_utf8_lossy(bytes)),
@@ -56,8 +62,9 @@ impl Redis {
 
     /// Sends all the commands, each split at its spaces, before it reads any reply.
     pub fn pipeline(&mut self, commands: &[impl AsRef<str>]) -> Result<Vec<Value>> {
-        let frames =
-            commands.iter().flat_map(|command| frame(command.as_ref().split(' ').map(str::as_bytes)));
+        let frames = commands
+            .iter()
+            .flat_map(|command| frame(command.as_ref().split(' ').map(str::as_bytes)));
         self.send(&frames.collect::<Vec<_>>())?;
         commands.iter().map(|_| self.receive()).collect()
     }
@@ -73,7 +80,9 @@ impl Redis {
     pub fn receive(&mut self) -> Result<Value> {
         let mut line = String::new();
         self.0.read_line(&mut line)?;
-        let line = line.strip_suffix("\r\n").context("the connection was closed")?;
+        let line = line
+            .strip_suffix("\r\n")
+            .context("the connection was closed")?;
         let mut parts = |count| (0..count).map(|_| self.receive()).collect::<Result<_>>();
         Ok(match (&line[..1], line[1..].parse::<usize>()) {
             ("*", Ok(count)) => Value::Array(parts(count)?),
@@ -81,7 +90,12 @@ impl Redis {
             ("$" | "=", Ok(length)) => {
                 let mut bytes = vec![0; length + 2];
                 self.0.read_exact(&mut bytes)?;
-                Value::Bulk(bytes.strip_suffix(b"\r\n").context("a bulk string is too long")?.into())
+                Value::Bulk(
+                    bytes
+                        .strip_suffix(b"\r\n")
+                        .context("a bulk string is too long")?
+                        .into(),
+                )
             }
             ("+" | "-" | ":" | "_" | "$", _) => Value::Line(line.into()),
             _ => bail!("{line:?} is not RESP"),

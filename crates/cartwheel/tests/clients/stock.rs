@@ -30,7 +30,10 @@ pub struct Program(Child, BufReader<ChildStdout>);
 
 impl Program {
     pub fn start(command: &mut Command) -> Result<Self> {
-        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        let mut child = command
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .spawn()?;
         let output = BufReader::new(child.stdout.take().unwrap());
         Ok(Self(child, output))
     }
@@ -67,7 +70,8 @@ fn shop_through_a_crash(client: &str, program: &[&str]) -> Result<()> {
             ("remove @ mug", "thé=5"),
             ("clear @", ""),
         ];
-        for (cart, (order, expected)) in (0..CARTS).flat_map(|cart| story.map(|step| (cart, step))) {
+        for (cart, (order, expected)) in (0..CARTS).flat_map(|cart| story.map(|step| (cart, step)))
+        {
             shopper.tell(&order.replace('@', &cart.to_string()))?;
             assert_eq!(shopper.hear()?, expected, "after {order}");
         }
@@ -77,7 +81,10 @@ fn shop_through_a_crash(client: &str, program: &[&str]) -> Result<()> {
 
     (0..ADDS).try_for_each(|n| shopper.tell(&format!("add {} pen 1", n % CARTS)))?;
     for n in 0..ADDS {
-        assert_eq!(shopper.hear().with_context(|| format!("add {n}"))?, format!("pen={}", n / CARTS + 1));
+        assert_eq!(
+            shopper.hear().with_context(|| format!("add {n}"))?,
+            format!("pen={}", n / CARTS + 1)
+        );
         if n == CARTS {
             cluster.kill(NODE)?;
         }
@@ -96,10 +103,19 @@ fn shop_through_a_crash(client: &str, program: &[&str]) -> Result<()> {
 /// Runs a recipe, with a token, through a proxy that loses the reply to every other add.
 fn add_once_though_replies_are_lost(client: &str, program: &[&str]) -> Result<()> {
     let cluster = Guarded::plan()?;
-    let (node, token) = (cluster.node(NODE).redis_addr, new_token(&cluster.dir().join("tokens"), "write")?);
+    let (node, token) = (
+        cluster.node(NODE).redis_addr,
+        new_token(&cluster.dir().join("tokens"), "write")?,
+    );
     let proxy = TcpListener::bind((node.ip(), 0))?;
-    let (address, adds) = (proxy.local_addr()?.to_string(), Arc::new(AtomicUsize::new(0)));
-    let guarded = Guarded::start(cluster, &["--tokens-file=tokens", "--advertise-redis", &address])?;
+    let (address, adds) = (
+        proxy.local_addr()?.to_string(),
+        Arc::new(AtomicUsize::new(0)),
+    );
+    let guarded = Guarded::start(
+        cluster,
+        &["--tokens-file=tokens", "--advertise-redis", &address],
+    )?;
     wait_until_it_answers(&guarded.cluster, &token)?;
     let counter = adds.clone();
     thread::spawn(move || {
@@ -108,25 +124,41 @@ fn add_once_though_replies_are_lost(client: &str, program: &[&str]) -> Result<()
         }
     });
 
-    let mut shopper =
-        Program::start(with_client(client).env("CARTWHEEL_TOKEN", token).args(program).arg(address))?;
+    let mut shopper = Program::start(
+        with_client(client)
+            .env("CARTWHEEL_TOKEN", token)
+            .args(program)
+            .arg(address),
+    )?;
     for mugs in 1..=5 {
         shopper.tell("add alice mug 1")?;
         assert_eq!(shopper.hear()?, format!("mug={mugs}"));
     }
-    assert!(adds.load(SeqCst) >= 10, "each add must have been sent twice");
+    assert!(
+        adds.load(SeqCst) >= 10,
+        "each add must have been sent twice"
+    );
     Ok(())
 }
 
 fn relay(client: TcpStream, node: SocketAddr, adds: &AtomicUsize) -> Result<()> {
-    let (mut client, mut node) =
-        (Redis(BufReader::new(client)), BufReader::with_capacity(1 << 16, connect(node)?));
+    let (mut client, mut node) = (
+        Redis(BufReader::new(client)),
+        BufReader::with_capacity(1 << 16, connect(node)?),
+    );
     loop {
-        let words: Vec<_> = client.receive()?.parts().iter().map(ToString::to_string).collect();
-        node.get_ref().write_all(&frame(words.iter().map(String::as_bytes)))?;
+        let words: Vec<_> = client
+            .receive()?
+            .parts()
+            .iter()
+            .map(ToString::to_string)
+            .collect();
+        node.get_ref()
+            .write_all(&frame(words.iter().map(String::as_bytes)))?;
         // One command is under way at a time, so all that the node has sent is its reply.
         node.fill_buf()?;
-        if words[0].eq_ignore_ascii_case("cart.add") && adds.fetch_add(1, SeqCst).is_multiple_of(2) {
+        if words[0].eq_ignore_ascii_case("cart.add") && adds.fetch_add(1, SeqCst).is_multiple_of(2)
+        {
             return Ok(());
         }
         client.send(node.buffer())?;
@@ -156,17 +188,37 @@ fn go_redis() -> Result<()> {
 
 #[test]
 fn jedis() -> Result<()> {
-    try_recipe("java", &["-Dfile.encoding=UTF-8", "examples/recipes/java/Cart.java"])
+    try_recipe(
+        "java",
+        &["-Dfile.encoding=UTF-8", "examples/recipes/java/Cart.java"],
+    )
 }
 
 #[test]
 fn redis_benchmark_runs_without_a_warning() -> Result<()> {
     let cluster = crate::one_node(&[])?;
     let address = cluster.node(NODE).redis_addr;
-    let flags = format!("-h {} -p {} -t hset,set,get -n 200 -r 50 -q", address.ip(), address.port());
-    let output = with_client("redis-benchmark").args(flags.split(' ')).output()?;
-    assert_eq!((output.status.success(), String::from_utf8(output.stderr)?.as_str()), (true, ""));
-    assert_eq!(String::from_utf8(output.stdout)?.matches("requests per second").count(), 3);
+    let flags = format!(
+        "-h {} -p {} -t hset,set,get -n 200 -r 50 -q",
+        address.ip(),
+        address.port()
+    );
+    let output = with_client("redis-benchmark")
+        .args(flags.split(' '))
+        .output()?;
+    assert_eq!(
+        (
+            output.status.success(),
+            String::from_utf8(output.stderr)?.as_str()
+        ),
+        (true, "")
+    );
+    assert_eq!(
+        String::from_utf8(output.stdout)?
+            .matches("requests per second")
+            .count(),
+        3
+    );
     Ok(())
 }
 
@@ -175,14 +227,22 @@ fn redis_cli() -> Result<()> {
     let mut cluster = Cluster::start(Spec::new(BINARY))?;
     let url = format!("redis://{}", cluster.node(NODE).redis_addr);
     let cli = |words: &str| -> Result<String> {
-        let output = with_client("redis-cli").args(["-c", "-u", &url]).args(words.split(' ')).output()?;
+        let output = with_client("redis-cli")
+            .args(["-c", "-u", &url])
+            .args(words.split(' '))
+            .output()?;
         Ok(String::from_utf8(output.stdout)?.trim().into())
     };
     assert_has(cli("CLUSTER INFO")?, "cluster_known_nodes:3");
     assert_has(cli("-3 INFO cluster")?, "cluster_enabled:1");
     (0..10).for_each(|cart| assert_eq!(cli(&format!("HINCRBY {cart} mug 2")).unwrap(), "2"));
     cluster.kill("east-2")?;
-    (0..10).for_each(|cart| assert_eq!(cli(&format!("--json HGETALL {cart}")).unwrap(), r#"{"mug":"2"}"#));
+    (0..10).for_each(|cart| {
+        assert_eq!(
+            cli(&format!("--json HGETALL {cart}")).unwrap(),
+            r#"{"mug":"2"}"#
+        )
+    });
     Ok(())
 }
 
@@ -199,7 +259,9 @@ fn schemathesis_finds_the_openapi_document_true() -> Result<()> {
         "--generation-deterministic",
     ]);
     // No schema can say which strings are contexts, or that a quorum is at most N.
-    let output = schemathesis.args(["--checks=all", "--exclude-checks=positive_data_acceptance"]).output()?;
+    let output = schemathesis
+        .args(["--checks=all", "--exclude-checks=positive_data_acceptance"])
+        .output()?;
     ensure!(
         output.status.success(),
         "{}{}",
@@ -218,8 +280,15 @@ struct Window {
 
 impl Window {
     fn open(url: &str) -> Result<Self> {
-        let (address, dc) = url.trim_start_matches("http://").split_once('/').context("not a URL")?;
-        Ok(Self { client: Client::new(address.parse()?), path: format!("/{dc}"), page: String::new() })
+        let (address, dc) = url
+            .trim_start_matches("http://")
+            .split_once('/')
+            .context("not a URL")?;
+        Ok(Self {
+            client: Client::new(address.parse()?),
+            path: format!("/{dc}"),
+            page: String::new(),
+        })
     }
 
     fn reload(&mut self) -> Result<&str> {
@@ -229,18 +298,30 @@ impl Window {
 
     /// Presses a button on the page as it was last loaded.
     fn press(&mut self, label: &str, item: &str) -> Result<()> {
-        let is_it =
-            |form: &&str| form.contains(&format!(">{label}<")) && form.contains(&format!("\"{item}\""));
+        let is_it = |form: &&str| {
+            form.contains(&format!(">{label}<")) && form.contains(&format!("\"{item}\""))
+        };
         let form = self
             .page
             .split("<form")
             .find(is_it)
             .with_context(|| format!("no such button in {}", self.page))?;
-        let inputs = form.split("name=").skip(1).map(|input| input.split('"').collect::<Vec<_>>());
+        let inputs = form
+            .split("name=")
+            .skip(1)
+            .map(|input| input.split('"').collect::<Vec<_>>());
         let fields: BTreeMap<_, _> = inputs.map(|parts| (parts[1], parts[3])).collect();
-        let body = fields.iter().map(|(name, value)| format!("{name}={value}")).collect::<Vec<_>>().join("&");
+        let body = fields
+            .iter()
+            .map(|(name, value)| format!("{name}={value}"))
+            .collect::<Vec<_>>()
+            .join("&");
         let answer = self.client.send("POST", &self.path, &[], body.as_bytes())?;
-        ensure!(answer.status == 303, "{}", String::from_utf8_lossy(&answer.body));
+        ensure!(
+            answer.status == 303,
+            "{}",
+            String::from_utf8_lossy(&answer.body)
+        );
         Ok(())
     }
 }
@@ -248,9 +329,12 @@ impl Window {
 #[test]
 fn two_windows_of_the_storefront_edit_one_cart_across_a_cut() -> Result<()> {
     let mut cluster = Cluster::start(Spec::new(BINARY))?;
-    let fronts = ["east", "west"].map(|dc| format!("{dc}={}", cluster.node(&format!("{dc}-1")).redis_addr));
+    let fronts =
+        ["east", "west"].map(|dc| format!("{dc}={}", cluster.node(&format!("{dc}-1")).redis_addr));
     let mut shop = Program::start(
-        with_client("python").args(["examples/storefront/shop.py", "127.0.0.1:0"]).args(fronts),
+        with_client("python")
+            .args(["examples/storefront/shop.py", "127.0.0.1:0"])
+            .args(fronts),
     )?;
     let (mut east, mut west) = (Window::open(&shop.hear()?)?, Window::open(&shop.hear()?)?);
 

@@ -22,19 +22,24 @@ fn guarded(flags: &[&str]) -> Result<(Guarded, String)> {
 /// On a connection of its own.
 fn status(cluster: &Cluster, token: &str, method: &str, path: &str, body: &[u8]) -> Result<u16> {
     let authorization = format!("Bearer {token}");
-    Ok(cluster.client(NODE).send(method, path, &[("authorization", &authorization)], body)?.status)
+    Ok(cluster
+        .client(NODE)
+        .send(method, path, &[("authorization", &authorization)], body)?
+        .status)
 }
 
 fn is_closed(mut socket: &TcpStream) -> bool {
-    socket
-        .read_to_end(&mut Vec::new())
-        .map_or_else(|error| error.kind() == std::io::ErrorKind::ConnectionReset, |_| true)
+    socket.read_to_end(&mut Vec::new()).map_or_else(
+        |error| error.kind() == std::io::ErrorKind::ConnectionReset,
+        |_| true,
+    )
 }
 
 #[test]
 fn idle_strangers_keep_nobody_out_and_push_out_only_each_other() -> Result<()> {
     rlimit::increase_nofile_limit(u64::MAX)?;
-    let (Guarded { cluster, .. }, token) = &guarded(&["--max-connections=3", "--client-timeout=600"])?;
+    let (Guarded { cluster, .. }, token) =
+        &guarded(&["--max-connections=3", "--client-timeout=600"])?;
     let node = cluster.node(NODE);
     let mut till = redis(cluster)?;
     till.call(&format!("AUTH {token}"))?;
@@ -57,7 +62,10 @@ fn idle_strangers_keep_nobody_out_and_push_out_only_each_other() -> Result<()> {
     for other in &mut others {
         assert_eq!(other.say(&format!("AUTH {token}"))?, "+OK");
     }
-    assert_has(last_words(node.redis_addr, format!("AUTH {token}\r\n"))?, "-ERR max number of clients");
+    assert_has(
+        last_words(node.redis_addr, format!("AUTH {token}\r\n"))?,
+        "-ERR max number of clients",
+    );
     Ok(())
 }
 
@@ -69,10 +77,15 @@ fn nothing_that_a_stranger_sends_puts_off_its_deadline() -> Result<()> {
     till.call(&format!("AUTH {token}"))?;
     let mut idle = connect(node.http_addr)?;
     idle.write_all(HEALTH_CHECK)?;
-    for (address, request) in [(node.http_addr, HEALTH_CHECK), (node.redis_addr, b"AUTH guess\r\n")] {
+    for (address, request) in [
+        (node.http_addr, HEALTH_CHECK),
+        (node.redis_addr, b"AUTH guess\r\n"),
+    ] {
         let mut busy = connect(address)?;
         wait_for("the node to hang up", PATIENCE, || {
-            let answer = busy.write_all(request).and_then(|()| busy.read(&mut [0; 1000]));
+            let answer = busy
+                .write_all(request)
+                .and_then(|()| busy.read(&mut [0; 1000]));
             ensure!(!answer.is_ok_and(|length| length > 0));
             Ok(())
         })?;
@@ -99,11 +112,19 @@ fn unfinished_heads_spend_nothing_of_the_clients_budget() -> Result<()> {
         let _ = stranger.write_all(head.as_bytes());
         strangers.push(stranger);
     }
-    assert_eq!(status(cluster, token, "PUT", "/v1/objects/k", &[7; 1 << 20])?, 200);
+    assert_eq!(
+        status(cluster, token, "PUT", "/v1/objects/k", &[7; 1 << 20])?,
+        200
+    );
     assert_eq!(status(cluster, token, "GET", "/v1/objects/k", b"")?, 200);
-    let long =
-        head.replace("GET / HTTP/1.1", &format!("GET /v1/carts/k HTTP/1.1\r\nauthorization: Bearer {token}"));
-    assert_has(last_words(cluster.node(NODE).http_addr, long + "\r\n\r\n")?, "200 OK");
+    let long = head.replace(
+        "GET / HTTP/1.1",
+        &format!("GET /v1/carts/k HTTP/1.1\r\nauthorization: Bearer {token}"),
+    );
+    assert_has(
+        last_words(cluster.node(NODE).http_addr, long + "\r\n\r\n")?,
+        "200 OK",
+    );
     let growth = node.peak_memory_mib()?.saturating_sub(before);
     assert!(growth < 100, "150 MB of heads took {growth} MiB");
     Ok(())

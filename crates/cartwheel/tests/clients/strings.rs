@@ -11,7 +11,10 @@ const REPLACED: &str = "cartwheel_string_versions_replaced_total";
 #[test]
 fn concurrent_writes_are_all_kept_until_a_set_replaces_and_counts_them() -> Result<()> {
     let mut cluster = three_nodes()?;
-    let (mut east, mut west) = (redis(&cluster)?, Redis::connect(cluster.node("west-1").redis_addr)?);
+    let (mut east, mut west) = (
+        redis(&cluster)?,
+        Redis::connect(cluster.node("west-1").redis_addr)?,
+    );
     // West is alone, so its writes are stored but not confirmed.
     cluster.cut_off(&["west-1"])?;
     east.pipeline(&["SET twice 5", "SET both text"])?;
@@ -22,7 +25,10 @@ fn concurrent_writes_are_all_kept_until_a_set_replaces_and_counts_them() -> Resu
         for node in ["east-1", "central-1", "west-1"] {
             let [twice, both] = ["twice?r=1", "both?r=1"].map(|key| cluster.client(node).cart(key));
             let (twice, both) = (twice?.json()?, both?.json()?);
-            anyhow::ensure!(twice["strings"] == json!([{"text": "5"}, {"text": "2"}]), "{twice}");
+            anyhow::ensure!(
+                twice["strings"] == json!([{"text": "5"}, {"text": "2"}]),
+                "{twice}"
+            );
             anyhow::ensure!(
                 both["items"] == json!({"mug": 1}) && both["strings"] == json!([{"text": "text"}])
             );
@@ -30,14 +36,24 @@ fn concurrent_writes_are_all_kept_until_a_set_replaces_and_counts_them() -> Resu
         Ok(())
     })?;
 
-    assert_eq!(east.say("GET twice")?, "2", "the latest shows, even if an earlier one is a larger number");
+    assert_eq!(
+        east.say("GET twice")?,
+        "2",
+        "the latest shows, even if an earlier one is a larger number"
+    );
     let views = east.pipeline(&["GET both", "HGETALL both", "HLEN both", "TYPE both"])?;
-    assert_eq!(views.iter().map(ToString::to_string).collect::<Vec<_>>(), ["text", "[mug 1]", ":1", "+hash"]);
+    assert_eq!(
+        views.iter().map(ToString::to_string).collect::<Vec<_>>(),
+        ["text", "[mug 1]", ":1", "+hash"]
+    );
 
     assert_eq!(http.metric(REPLACED, &[])?, 0.0);
     east.pipeline(&["SET twice new", "SET both new", "SET both newer"])?;
     assert_eq!(http.metric(REPLACED, &[])?, 2.0);
-    assert_eq!(http.cart("twice")?.json()?["strings"], json!([{"text": "new"}]));
+    assert_eq!(
+        http.cart("twice")?.json()?["strings"],
+        json!([{"text": "new"}])
+    );
     assert_has(east.say("HGETALL both")?, "-WRONGTYPE ");
     Ok(())
 }
@@ -52,11 +68,18 @@ fn a_string_is_no_line_and_no_client_can_name_its_field() -> Result<()> {
         assert_has(redis.receive()?, "UTF-8");
     }
     let cart = http.cart("k")?.json()?;
-    assert_eq!((&cart["items"], cart.get("values")), (&json!({"mug": 1}), None));
+    assert_eq!(
+        (&cart["items"], cart.get("values")),
+        (&json!({"mug": 1}), None)
+    );
     assert_has(redis.say("CART.GET k")?, " [mug :1]]");
-    assert_eq!(redis.pipeline(&["HDEL k mug", "GET k"])?[1].to_string(), "7");
+    assert_eq!(
+        redis.pipeline(&["HDEL k mug", "GET k"])?[1].to_string(),
+        "7"
+    );
     assert_has(redis.say("CART.GET k")?, "-WRONGTYPE ");
-    http.change("k", &cart["context"], json!({"op": "clear"}))?.json()?;
+    http.change("k", &cart["context"], json!({"op": "clear"}))?
+        .json()?;
     assert_eq!(redis.say("TYPE k")?, "+none");
     Ok(())
 }
@@ -65,12 +88,23 @@ fn a_string_is_no_line_and_no_client_can_name_its_field() -> Result<()> {
 fn replies_far_larger_than_a_row_stay_within_the_budget() -> Result<()> {
     let cluster = one_node(&["--client-buffer-mib=32"])?;
     let (mut redis, large) = (redis(&cluster)?, "x".repeat(1 << 20));
-    redis.pipeline(&[format!("SET k {large}"), "SET small s".into(), format!("HSET h f {large}")])?;
+    redis.pipeline(&[
+        format!("SET k {large}"),
+        "SET small s".into(),
+        format!("HSET h f {large}"),
+    ])?;
     for strings in redis.pipeline(&["MGET k small k none k"; 20])? {
-        let lengths: Vec<_> = strings.parts().iter().map(|string| string.to_string().len()).collect();
+        let lengths: Vec<_> = strings
+            .parts()
+            .iter()
+            .map(|string| string.to_string().len())
+            .collect();
         assert_eq!(lengths, [1 << 20, 1, 1 << 20, "$-1".len(), 1 << 20]);
     }
-    assert_has(redis.say(&format!("MGET{}", " k".repeat(1000)))?, "too large for one MGET");
+    assert_has(
+        redis.say(&format!("MGET{}", " k".repeat(1000)))?,
+        "too large for one MGET",
+    );
     assert_has(redis.say("HRANDFIELD h -10000 WITHVALUES")?, "too large");
     assert!(crate::peak_memory_mib(cluster.node(NODE).pid().unwrap())? < 500);
     Ok(())

@@ -31,7 +31,11 @@ fn cartwheel(cluster: &Cluster, words: &[&str]) -> Command {
 /// The command's report, or else what it complained of.
 fn run(cluster: &Cluster, words: &[&str]) -> Result<Json> {
     let output = cartwheel(cluster, words).output()?;
-    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    ensure!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
     Ok(serde_json::from_slice(&output.stdout)?)
 }
 
@@ -40,7 +44,10 @@ struct Running(Child, BufReader<ChildStderr>);
 
 impl Running {
     fn start(cluster: &Cluster, words: &[&str]) -> Result<Self> {
-        let mut child = cartwheel(cluster, words).stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
+        let mut child = cartwheel(cluster, words)
+            .stdout(Stdio::null())
+            .stderr(Stdio::piped())
+            .spawn()?;
         let messages = BufReader::new(child.stderr.take().unwrap());
         Ok(Self(child, messages))
     }
@@ -74,8 +81,11 @@ fn url_of(redis: &Redis) -> Result<String> {
 }
 
 fn fill(redis: &mut Redis, carts: usize) -> Result<()> {
-    let commands = Vec::from_iter((0..carts).map(|n| format!("HSET cart:{n} mug {} note é{n}", n % 7)));
-    commands.chunks(500).try_for_each(|commands| redis.pipeline(commands).map(drop))
+    let commands =
+        Vec::from_iter((0..carts).map(|n| format!("HSET cart:{n} mug {} note é{n}", n % 7)));
+    commands
+        .chunks(500)
+        .try_for_each(|commands| redis.pipeline(commands).map(drop))
 }
 
 fn sorted_lines(path: &Path) -> Result<Vec<String>> {
@@ -89,19 +99,30 @@ fn assert_same_keys(theirs: &mut Redis, ours: &mut Redis) -> Result<usize> {
     let keys = scan(theirs, "COUNT 1000")?;
     assert_eq!(scan(ours, "COUNT 1000")?, keys);
     for keys in keys.chunks(200) {
-        let commands =
-            keys.iter().flat_map(|key| ["HGETALL", "GET", "PEXPIRETIME"].map(|name| format!("{name} {key}")));
+        let commands = keys
+            .iter()
+            .flat_map(|key| ["HGETALL", "GET", "PEXPIRETIME"].map(|name| format!("{name} {key}")));
         let commands = Vec::from_iter(commands);
-        let replies = theirs.pipeline(&commands)?.into_iter().zip(ours.pipeline(&commands)?);
+        let replies = theirs
+            .pipeline(&commands)?
+            .into_iter()
+            .zip(ours.pipeline(&commands)?);
         for (command, replies) in commands.iter().zip(replies) {
             match replies {
                 (Value::Array(expected), Value::Array(got)) => {
-                    assert_eq!(BTreeSet::from_iter(got.chunks(2)), expected.chunks(2).collect(), "{command}");
+                    assert_eq!(
+                        BTreeSet::from_iter(got.chunks(2)),
+                        expected.chunks(2).collect(),
+                        "{command}"
+                    );
                 }
                 (Value::Line(expected), Value::Line(got))
                     if expected.len() > 10 && expected.starts_with(':') =>
                 {
-                    assert!(got[1..].parse::<i64>()?.abs_diff(expected[1..].parse()?) <= 100, "{command}");
+                    assert!(
+                        got[1..].parse::<i64>()?.abs_diff(expected[1..].parse()?) <= 100,
+                        "{command}"
+                    );
                 }
                 (expected, got) => assert_eq!(got, expected, "{command}"),
             }
@@ -116,8 +137,13 @@ fn an_export_that_is_imported_and_exported_again_is_the_same() -> Result<()> {
     let (mut writer, mut http) = (redis(&old)?, old.client(NODE));
     fill(&mut writer, 50)?;
     let bytes = Vec::from_iter(0..=255);
-    for words in [&[b"SET", &bytes[..], &bytes][..], &[b"HSET", b"..", b"", b"", b"blob", &bytes]] {
-        writer.send(&frame(words.iter().copied())).and_then(|()| writer.receive())?;
+    for words in [
+        &[b"SET", &bytes[..], &bytes][..],
+        &[b"HSET", b"..", b"", b"", b"blob", &bytes],
+    ] {
+        writer
+            .send(&frame(words.iter().copied()))
+            .and_then(|()| writer.receive())?;
     }
     (0..3).try_for_each(|part| {
         writer
@@ -134,22 +160,35 @@ fn an_export_that_is_imported_and_exported_again_is_the_same() -> Result<()> {
         "OBJ.PUT photo b",
     ])?;
     let add = "{\"changes\": [{\"op\": \"add\", \"item\": \"mug\", \"quantity\": 2, \"details\": {\"cents\":\n8.990}}]}";
-    http.send("POST", "/v1/carts/ada", &[], add.as_bytes())?.json()?;
+    http.send("POST", "/v1/carts/ada", &[], add.as_bytes())?
+        .json()?;
 
-    assert_eq!(run(&old, &["export", "out"])?, json!({"records": 54, "changed_since": 0}));
+    assert_eq!(
+        run(&old, &["export", "out"])?,
+        json!({"records": 54, "changed_since": 0})
+    );
     let (file, lines) = (old.dir().join("out"), sorted_lines(&old.dir().join("out"))?);
     for line in [
         r#"{"cart":"ada","fields":{"mug":"2"},"details":{"mug":{"cents": 8.990}}}"#,
         r#"{"cart":"cart:1","fields":{"mug":"1","note":"é1"},"expires_at":4000000000000}"#,
         r#"{"object":"photo","versions":["a","b"]}"#,
     ] {
-        assert!(lines.iter().any(|exported| exported == line), "the export lacks {line}");
+        assert!(
+            lines.iter().any(|exported| exported == line),
+            "the export lacks {line}"
+        );
     }
     assert_has(run(&old, &["export", "out"]).unwrap_err(), "exists already");
 
     redis(&new)?.pipeline(&["HSET cart:3 stale 1", "OBJ.PUT photo stale"])?;
     let import = ["import", file.to_str().unwrap()];
-    assert_eq!([&run(&new, &import)?["copied"], &run(&new, &import)?["copied"]], [54, 0]);
+    assert_eq!(
+        [
+            &run(&new, &import)?["copied"],
+            &run(&new, &import)?["copied"]
+        ],
+        [54, 0]
+    );
     run(&new, &["export", "out"])?;
     assert_eq!(sorted_lines(&new.dir().join("out"))?, lines);
     Ok(())
@@ -161,18 +200,26 @@ fn an_export_resumes_after_it_was_killed_and_outlives_its_node() -> Result<()> {
     let mut cluster = three_nodes()?;
     fill(&mut redis(&cluster)?, CARTS)?;
     let first = Running::start(&cluster, &["export", "out", "--parallel=4"])?;
-    wait_for("the first page", PATIENCE, || Ok(fs::metadata(cluster.dir().join("out.progress"))?))?;
+    wait_for("the first page", PATIENCE, || {
+        Ok(fs::metadata(cluster.dir().join("out.progress"))?)
+    })?;
     drop(first);
     // As if it had been killed in the middle of a line.
     let partial = cluster.dir().join("out.partial");
-    fs::write(&partial, [fs::read(&partial)?, b"{\"cart\":".into()].concat())?;
+    fs::write(
+        &partial,
+        [fs::read(&partial)?, b"{\"cart\":".into()].concat(),
+    )?;
 
     let mut second = Running::start(&cluster, &["export", "out", "--parallel=4"])?;
     second.wait_until_it_says("Resuming after")?;
     cluster.kill(NODE)?;
     assert!(second.0.wait()?.success());
     let lines = sorted_lines(&cluster.dir().join("out"))?;
-    assert_eq!((lines.len(), BTreeSet::from_iter(&lines).len()), (CARTS, CARTS));
+    assert_eq!(
+        (lines.len(), BTreeSet::from_iter(&lines).len()),
+        (CARTS, CARTS)
+    );
     Ok(())
 }
 
@@ -183,7 +230,10 @@ fn a_damaged_file_imports_nothing() -> Result<()> {
         cluster.dir().join("in"),
         "{\"cart\":\"ada\",\"fields\":{\"mug\":\"2\"}}\n{\"cart\":\"bob\",\"fie",
     )?;
-    assert_has(run(&cluster, &["import", "in"]).unwrap_err(), "line 2 of in is not a record");
+    assert_has(
+        run(&cluster, &["import", "in"]).unwrap_err(),
+        "line 2 of in is not a record",
+    );
     assert_eq!(redis(&cluster)?.say("DBSIZE")?, ":0");
     Ok(())
 }
@@ -195,14 +245,27 @@ fn an_import_names_what_it_cannot_copy_and_deletes_only_when_told_to() -> Result
     let (url, huge) = (url_of(&real)?, format!("SET huge {}", "x".repeat(2 << 20)));
     real.pipeline(&["HSET cart:1 mug 1", "RPUSH queue job", &huge])?;
     let complaint = run(&cluster, &["import", &url]).unwrap_err();
-    for part in ["cannot hold 2 of the keys", "\"queue\": it is neither", "\"huge\": a value may"] {
+    for part in [
+        "cannot hold 2 of the keys",
+        "\"queue\": it is neither",
+        "\"huge\": a value may",
+    ] {
         assert_has(&complaint, part);
     }
 
     ours.pipeline(&["HSET cart:gone mug 1", "HSET wishes pen 1"])?;
-    assert_has(run(&cluster, &["import", &url, "--prefix=cart:"]).unwrap_err(), "Redis lacks 1 of the keys");
-    assert_eq!(scan(&mut ours, "COUNT 10")?, ["cart:1", "cart:gone", "wishes"]);
-    run(&cluster, &["import", &url, "--prefix=cart:", "--delete-extra"])?;
+    assert_has(
+        run(&cluster, &["import", &url, "--prefix=cart:"]).unwrap_err(),
+        "Redis lacks 1 of the keys",
+    );
+    assert_eq!(
+        scan(&mut ours, "COUNT 10")?,
+        ["cart:1", "cart:gone", "wishes"]
+    );
+    run(
+        &cluster,
+        &["import", &url, "--prefix=cart:", "--delete-extra"],
+    )?;
     assert_eq!(scan(&mut ours, "COUNT 10")?, ["cart:1", "wishes"]);
     Ok(())
 }
@@ -210,7 +273,10 @@ fn an_import_names_what_it_cannot_copy_and_deletes_only_when_told_to() -> Result
 /// A shop's writes, of which some change a key's type, move it, or make it expire.
 fn write_at_random(redis: &mut Redis, carts: usize) -> Result<()> {
     let mut random = rand::rng();
-    let (key, n) = (format!("cart:{}", random.random_range(0..carts + 200)), random.random_range(1..100));
+    let (key, n) = (
+        format!("cart:{}", random.random_range(0..carts + 200)),
+        random.random_range(1..100),
+    );
     let command = match random.random_range(0..12) {
         0..4 => format!("HINCRBY {key} item{} 1", n % 5),
         4 => format!("HSET {key} mug {n}"),
@@ -237,7 +303,13 @@ fn a_migration_under_load_loses_no_cart() -> Result<()> {
     let (is_switching, writes) = (AtomicBool::new(false), AtomicUsize::new(0));
     let let_shoppers_write = |count| {
         let enough = writes.load(Relaxed) + count;
-        wait_for("writes", PATIENCE, || if writes.load(Relaxed) < enough { bail!("too few") } else { Ok(()) })
+        wait_for("writes", PATIENCE, || {
+            if writes.load(Relaxed) < enough {
+                bail!("too few")
+            } else {
+                Ok(())
+            }
+        })
     };
     let shop = || -> Result<()> {
         let mut redis = Redis::connect(address)?;
@@ -263,12 +335,21 @@ fn a_migration_under_load_loses_no_cart() -> Result<()> {
         let shoppers = [(); 4].map(|()| scope.spawn(shop));
         let import = migrate();
         is_switching.store(true, Relaxed);
-        shoppers.into_iter().try_for_each(|shopper| shopper.join().unwrap()).and(import)
+        shoppers
+            .into_iter()
+            .try_for_each(|shopper| shopper.join().unwrap())
+            .and(import)
     })?;
     import.interrupt()?;
 
-    let compared = assert_same_keys(&mut real, &mut Redis::connect(cluster.node("west-1").redis_addr)?)?;
-    println!("{compared} keys are the same after {} writes", writes.load(Relaxed));
+    let compared = assert_same_keys(
+        &mut real,
+        &mut Redis::connect(cluster.node("west-1").redis_addr)?,
+    )?;
+    println!(
+        "{compared} keys are the same after {} writes",
+        writes.load(Relaxed)
+    );
     assert!(compared > CARTS / 4);
     Ok(())
 }

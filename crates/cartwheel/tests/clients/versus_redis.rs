@@ -20,21 +20,49 @@ pub fn real_redis(cluster: &Cluster) -> Result<(Program, Redis)> {
 }
 
 fn real_redis_in_mode(cluster: &Cluster, cluster_enabled: &str) -> Result<(Program, Redis)> {
-    let address: SocketAddr = TcpListener::bind((cluster.node(NODE).redis_addr.ip(), 0))?.local_addr()?;
+    let address: SocketAddr =
+        TcpListener::bind((cluster.node(NODE).redis_addr.ip(), 0))?.local_addr()?;
     let (ip, port) = (address.ip().to_string(), address.port().to_string());
-    let flags =
-        ["--bind", &ip, "--port", &port, "--save", "", "--loglevel", "warning", "--protected-mode", "no"];
+    let flags = [
+        "--bind",
+        &ip,
+        "--port",
+        &port,
+        "--save",
+        "",
+        "--loglevel",
+        "warning",
+        "--protected-mode",
+        "no",
+    ];
     // A cluster's bus would otherwise take the port that is 10,000 higher, and there may be none.
-    let bus_port = TcpListener::bind((address.ip(), 0))?.local_addr()?.port().to_string();
-    let mode =
-        ["--cluster-enabled", cluster_enabled, "--cluster-port", &bus_port, "--cluster-config-file", &port];
-    let server =
-        Program::start(with_client("redis-server").current_dir(cluster.dir()).args(flags).args(mode))?;
-    Ok((server, wait_for("Redis", 5 * PATIENCE, || Redis::connect(address))?))
+    let bus_port = TcpListener::bind((address.ip(), 0))?
+        .local_addr()?
+        .port()
+        .to_string();
+    let mode = [
+        "--cluster-enabled",
+        cluster_enabled,
+        "--cluster-port",
+        &bus_port,
+        "--cluster-config-file",
+        &port,
+    ];
+    let server = Program::start(
+        with_client("redis-server")
+            .current_dir(cluster.dir())
+            .args(flags)
+            .args(mode),
+    )?;
+    Ok((
+        server,
+        wait_for("Redis", 5 * PATIENCE, || Redis::connect(address))?,
+    ))
 }
 
-const PATTERN_PARTS: [&str; 14] =
-    ["*", "*", "?", "m", "u", "g", "ug", "[a-n]", "[^m]", "[u-a]", r"\*", r"[\]u]", "[", "^"];
+const PATTERN_PARTS: [&str; 14] = [
+    "*", "*", "?", "m", "u", "g", "ug", "[a-n]", "[^m]", "[u-a]", r"\*", r"[\]u]", "[", "^",
+];
 
 /// Deadlines are whole multiples of this many seconds away, which is far longer than a test takes.
 const AGE: u64 = 10_000;
@@ -51,21 +79,31 @@ fn deadline_command(random: &mut StdRng, key: &str) -> String {
     ];
     let (command, option, units, origin) = *scales.choose(random).unwrap();
     let time = match random.random_range(0..16) {
-        0 => ["0", "-5", "soon", "1.5"].choose(random).unwrap().to_string(),
+        0 => ["0", "-5", "soon", "1.5"]
+            .choose(random)
+            .unwrap()
+            .to_string(),
         1 if origin > 0 => "1".into(),
         2 if units == 1 => i64::MAX.to_string(),
         _ => ((origin + AGE * random.random_range(1..10_000_000)) * units).to_string(),
     };
     let mut pick = |choices: &[&'static str]| *choices.choose(random).unwrap();
-    let conditions = [(); 2].map(|()| pick(&["", "", "", "", " NX", " XX", " gt", " LT", " NOW"])).concat();
-    let more = pick(&["", "", "", "", " NX", " XX", " GET", " KEEPTTL", " PERSIST", " EX"]);
+    let conditions = [(); 2]
+        .map(|()| pick(&["", "", "", "", " NX", " XX", " gt", " LT", " NOW"]))
+        .concat();
+    let more = pick(&[
+        "", "", "", "", " NX", " XX", " GET", " KEEPTTL", " PERSIST", " EX",
+    ]);
     let shown = pick(&["TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME"]);
     // A positive `HINCRBY` cannot tell that a key is a string, so only these two keys become strings.
     let may_be_string = matches!(key, "mixed" | "k");
     match random.random_range(0..12) {
         0 | 1 if may_be_string => format!("SET {key} v {option} {time}{more}"),
         2 if may_be_string && origin == 0 => {
-            format!("{} {key} {time} v", if units == 1 { "SETEX" } else { "PSETEX" })
+            format!(
+                "{} {key} {time} v",
+                if units == 1 { "SETEX" } else { "PSETEX" }
+            )
         }
         3 => format!("GETEX {key} {option} {time}{more}"),
         4 => format!("GETEX {key}{more}"),
@@ -92,18 +130,43 @@ fn random_commands(random: &mut StdRng) -> Vec<String> {
     let mut pick = |choices: &[&'static str]| *choices.choose(random).unwrap();
     let [key, other] = [(); 2].map(|()| pick(&["a", "b", "c", "{a}é"]));
     let [x, y, z] = [(); 3].map(|()| pick(&["mug", "pen", "tea", "thé", "", "\0"]));
-    let text = pick(&["blue", "", "007", "-0", "1.5", "\0é", "9223372036854775808", "-9223372036854775808"]);
-    let (n, m) = (random.random_range(1..10), random.random_range(10..=1_000_000));
+    let text = pick(&[
+        "blue",
+        "",
+        "007",
+        "-0",
+        "1.5",
+        "\0é",
+        "9223372036854775808",
+        "-9223372036854775808",
+    ]);
+    let (n, m) = (
+        random.random_range(1..10),
+        random.random_range(10..=1_000_000),
+    );
     let options = [(); 2]
-        .map(|()| *["", "", " NX", " xx", " GET", " KEEPTTL", " NOW"].choose(random).unwrap())
+        .map(|()| {
+            *["", "", " NX", " xx", " GET", " KEEPTTL", " NOW"]
+                .choose(random)
+                .unwrap()
+        })
         .concat();
-    let pattern: String =
-        (0..random.random_range(0..5)).map(|_| *PATTERN_PARTS.choose(random).unwrap()).collect();
+    let pattern: String = (0..random.random_range(0..5))
+        .map(|_| *PATTERN_PARTS.choose(random).unwrap())
+        .collect();
     let count = random.random_range(-3..3);
     let numbers = ["a", "b", "c"].choose(random).unwrap();
-    let key = if random.random_ratio(1, 4) { "mixed" } else { key };
+    let key = if random.random_ratio(1, 4) {
+        "mixed"
+    } else {
+        key
+    };
     match random.random_range(0..50) {
-        38.. => vec![deadline_command(random, key), format!("TTL {key}"), format!("TTL {other}")],
+        38.. => vec![
+            deadline_command(random, key),
+            format!("TTL {key}"),
+            format!("TTL {other}"),
+        ],
         // The read between keeps two adds from overlapping. With no read, an add cannot tell that a key is a string.
         0..4 if key != "mixed" => vec![format!("HINCRBY {key} {x} {m}"), format!("HLEN {key}")],
         0..4 | 23 | 24 => vec![format!("SET mixed {text}{options}")],
@@ -111,7 +174,11 @@ fn random_commands(random: &mut StdRng) -> Vec<String> {
         26 => vec![format!("MGET mixed {other} {key} none")],
         27 => vec![format!("GETDEL {key}")],
         28 => {
-            vec![format!("HSETNX {key} {x} {n}"), format!("HSTRLEN {key} {y}"), format!("HSTRLEN {key} note")]
+            vec![
+                format!("HSETNX {key} {x} {n}"),
+                format!("HSTRLEN {key} {y}"),
+                format!("HSTRLEN {key} note"),
+            ]
         }
         29 => vec![
             format!("HINCRBY {key} {x} 0"),
@@ -162,8 +229,14 @@ fn random_commands(random: &mut StdRng) -> Vec<String> {
         13 => vec![format!("HEXISTS {key} {x}")],
         14 => vec![format!("HKEYS {key}")],
         15 => vec![format!("HVALS {key}")],
-        16 => vec![format!("HGET {key}"), format!("HSET {key} {x} 1 {y}"), format!("HLEN {key} {x}")],
-        17 => ["+1", "01", "1.0", "-0", ""].map(|step| format!("HINCRBY {key} {x} {step}")).into(),
+        16 => vec![
+            format!("HGET {key}"),
+            format!("HSET {key} {x} 1 {y}"),
+            format!("HLEN {key} {x}"),
+        ],
+        17 => ["+1", "01", "1.0", "-0", ""]
+            .map(|step| format!("HINCRBY {key} {x} {step}"))
+            .into(),
         18 => vec![format!("HSET {key} note {text} {x} 0")],
         19 => vec![
             format!("HINCRBY {key} {x} -{n}"),
@@ -178,7 +251,9 @@ fn random_commands(random: &mut StdRng) -> Vec<String> {
 /// Redis promises no order of fields, and our errors go on to say what to do.
 fn essence(command: &str, reply: Value) -> Value {
     let sorted = |parts: Vec<Value>| {
-        let mut entries: Vec<_> = parts.chunks(if command.starts_with("HGETALL") { 2 } else { 1 }).collect();
+        let mut entries: Vec<_> = parts
+            .chunks(if command.starts_with("HGETALL") { 2 } else { 1 })
+            .collect();
         entries.sort();
         entries.concat()
     };
@@ -191,8 +266,9 @@ fn essence(command: &str, reply: Value) -> Value {
         }
         Value::Map(parts) => Value::Map(sorted(parts)),
         Value::Line(line)
-            if let Some(ages) =
-                line.strip_prefix(':').and_then(|time| rounded(command, time.parse().ok()?)) =>
+            if let Some(ages) = line
+                .strip_prefix(':')
+                .and_then(|time| rounded(command, time.parse().ok()?)) =>
         {
             Value::Line(format!("{ages} ages"))
         }
@@ -210,8 +286,13 @@ fn random_pipelines_get_the_same_replies() -> Result<()> {
     for round in 0..200 {
         let hello = format!("HELLO {}", 2 + round % 2);
         real.call(&hello).and(ours.call(&hello))?;
-        let commands: Vec<_> = (0..1 + round % 40).flat_map(|_| random_commands(&mut random)).collect();
-        let replies = real.pipeline(&commands)?.into_iter().zip(ours.pipeline(&commands)?);
+        let commands: Vec<_> = (0..1 + round % 40)
+            .flat_map(|_| random_commands(&mut random))
+            .collect();
+        let replies = real
+            .pipeline(&commands)?
+            .into_iter()
+            .zip(ours.pipeline(&commands)?);
         for (command, (expected, got)) in commands.iter().zip(replies) {
             assert_eq!(
                 essence(command, got),
@@ -232,19 +313,42 @@ fn random_scans_list_the_same_keys() -> Result<()> {
     let mut random = StdRng::seed_from_u64(seed);
     for _ in 0..60 {
         let mut commands: Vec<_> = (0..10).flat_map(|_| random_commands(&mut random)).collect();
-        let name = ["mug", "mud", "m-g", "*", "^", "mugmug"].choose(&mut random).unwrap();
-        commands.push(["SET @ 1", "HSET @ pen 1", "DEL @"].choose(&mut random).unwrap().replace('@', name));
+        let name = ["mug", "mud", "m-g", "*", "^", "mugmug"]
+            .choose(&mut random)
+            .unwrap();
+        commands.push(
+            ["SET @ 1", "HSET @ pen 1", "DEL @"]
+                .choose(&mut random)
+                .unwrap()
+                .replace('@', name),
+        );
         real.pipeline(&commands).and(ours.pipeline(&commands))?;
-        let pattern: String =
-            (0..random.random_range(1..4)).map(|_| *PATTERN_PARTS.choose(&mut random).unwrap()).collect();
+        let pattern: String = (0..random.random_range(1..4))
+            .map(|_| *PATTERN_PARTS.choose(&mut random).unwrap())
+            .collect();
         let key_type = ["hash", "STRING", "list"].choose(&mut random).unwrap();
-        for options in ["COUNT 1".into(), format!("MATCH {pattern}"), format!("TYPE {key_type} count 1000")] {
-            assert_eq!(scan(&mut ours, &options)?, scan(&mut real, &options)?, "seed {seed}: {options}");
+        for options in [
+            "COUNT 1".into(),
+            format!("MATCH {pattern}"),
+            format!("TYPE {key_type} count 1000"),
+        ] {
+            assert_eq!(
+                scan(&mut ours, &options)?,
+                scan(&mut real, &options)?,
+                "seed {seed}: {options}"
+            );
         }
         assert_eq!(ours.call("DBSIZE")?, real.call("DBSIZE")?, "seed {seed}");
     }
-    let wrong =
-        ["SCAN", "SCAN x", "SCAN 0 COUNT 0", "SCAN 0 COUNT x", "SCAN 0 MATCH", "SCAN 0 NOW 1", "DBSIZE 1"];
+    let wrong = [
+        "SCAN",
+        "SCAN x",
+        "SCAN 0 COUNT 0",
+        "SCAN 0 COUNT x",
+        "SCAN 0 MATCH",
+        "SCAN 0 NOW 1",
+        "DBSIZE 1",
+    ];
     assert_eq!(ours.pipeline(&wrong)?, real.pipeline(&wrong)?);
     Ok(())
 }
@@ -259,7 +363,9 @@ fn random_transactions_on_one_key_get_the_same_replies() -> Result<()> {
     for round in 0..600 {
         let hello = format!("HELLO {}", 2 + round % 2);
         real.call(&hello).and(ours.call(&hello))?;
-        let mut commands: Vec<_> = (0..round % 8).map(|_| command_for_a_transaction(&mut random)).collect();
+        let mut commands: Vec<_> = (0..round % 8)
+            .map(|_| command_for_a_transaction(&mut random))
+            .collect();
         // A transaction of adds alone does not read, so it cannot tell that the key is a string.
         if real.say("TYPE k")? == "+string" {
             commands.push("TYPE k".into());
@@ -269,9 +375,13 @@ fn random_transactions_on_one_key_get_the_same_replies() -> Result<()> {
             let (last, queued) = commands.split_last().unwrap();
             let all = [&["MULTI".into()], queued, &["EXEC".into(), last.clone()]].concat();
             let replies = redis.pipeline(&all).unwrap();
-            let [.., executed, last] = &replies[..] else { unreachable!() };
+            let [.., executed, last] = &replies[..] else {
+                unreachable!()
+            };
             let replies = commands.iter().zip(executed.parts().iter().chain([last]));
-            replies.map(|(command, reply)| essence(command, reply.clone())).collect::<Vec<_>>()
+            replies
+                .map(|(command, reply)| essence(command, reply.clone()))
+                .collect::<Vec<_>>()
         });
         assert_eq!(got, expected, "seed {seed}: {commands:?}");
     }
@@ -287,12 +397,20 @@ fn command_for_a_transaction(random: &mut StdRng) -> String {
         26..35 => deadline_command(random, "k"),
         35 => "SET k kept KEEPTTL".into(),
         36.. => "TTL k".into(),
-        16 => format!("SET k {n}{}", ["", " NX", " XX", " GET", " NX GET", " NX XX"].choose(random).unwrap()),
+        16 => format!(
+            "SET k {n}{}",
+            ["", " NX", " XX", " GET", " NX GET", " NX XX"]
+                .choose(random)
+                .unwrap()
+        ),
         17 => format!("{} k", ["GET", "TYPE"].choose(random).unwrap()),
         18 => "GETDEL k".into(),
         19 => format!("HSETNX k {x} {n}"),
         20 => format!("HINCRBY k {x} 0"),
-        21 => ["HINCRBY k mug 1.5", "HSET k mug 1 pen"].choose(random).unwrap().to_string(),
+        21 => ["HINCRBY k mug 1.5", "HSET k mug 1 pen"]
+            .choose(random)
+            .unwrap()
+            .to_string(),
         22 => format!("HSET k {counter} {}", i64::MAX - 3),
         23 => format!("HSTRLEN k {x}"),
         24 => "HSCAN k 0 MATCH *e*".into(),
@@ -306,7 +424,12 @@ fn command_for_a_transaction(random: &mut StdRng) -> String {
         10 => format!("HGET k {x}"),
         11 => format!("HMGET k {x} {y}"),
         12 => format!("HEXISTS k {x}"),
-        _ => format!("{} k", ["HGETALL", "HKEYS", "HVALS", "HLEN", "EXISTS"].choose(random).unwrap()),
+        _ => format!(
+            "{} k",
+            ["HGETALL", "HKEYS", "HVALS", "HLEN", "EXISTS"]
+                .choose(random)
+                .unwrap()
+        ),
     }
 }
 
@@ -315,8 +438,18 @@ fn adds_that_overflow_in_a_transaction_fail_alone() -> Result<()> {
     let cluster = three_nodes()?;
     let ((_server, mut real), mut ours) = (real_redis(&cluster)?, redis(&cluster)?);
     let set = format!("HSET k mug {}", i64::MAX - 3);
-    let adds = ["HINCRBY k mug 2", "HINCRBY k pen 1", "HINCRBY k mug 2", "HINCRBY k mug 1"];
-    let commands = [&[&set, "MULTI"], &adds[..], &["EXEC", "HMGET k mug pen", "HINCRBY k mug -5"]].concat();
+    let adds = [
+        "HINCRBY k mug 2",
+        "HINCRBY k pen 1",
+        "HINCRBY k mug 2",
+        "HINCRBY k mug 1",
+    ];
+    let commands = [
+        &[&set, "MULTI"],
+        &adds[..],
+        &["EXEC", "HMGET k mug pen", "HINCRBY k mug -5"],
+    ]
+    .concat();
     assert_eq!(ours.pipeline(&commands)?, real.pipeline(&commands)?);
     Ok(())
 }
@@ -350,23 +483,42 @@ const SAME_REPLIES: [&str; 23] = [
 /// Commands that describe the server, so that only the kinds of their replies can be the same.
 const SAME_KINDS: [&str; 4] = ["HELLO", "INFO server", "CLIENT ID", "COMMAND COUNT"];
 /// Commands that Redis has only in cluster mode.
-const CLUSTER_REPLIES: [&str; 5] = ["CLUSTER KEYSLOT {ada}é", "READONLY", "READWRITE", "ASKING", "SELECT 1"];
+const CLUSTER_REPLIES: [&str; 5] = [
+    "CLUSTER KEYSLOT {ada}é",
+    "READONLY",
+    "READWRITE",
+    "ASKING",
+    "SELECT 1",
+];
 
 #[test]
 fn commands_on_no_key_get_the_same_replies() -> Result<()> {
     let cluster = crate::one_node(&[])?;
     for (commands, mode) in [(&SAME_REPLIES[..], "no"), (&CLUSTER_REPLIES, "yes")] {
         for hello in ["HELLO 2", "HELLO 3"] {
-            let ((_server, mut real), mut ours) = (real_redis_in_mode(&cluster, mode)?, redis(&cluster)?);
+            let ((_server, mut real), mut ours) =
+                (real_redis_in_mode(&cluster, mode)?, redis(&cluster)?);
             real.call(hello).and(ours.call(hello))?;
             for command in SAME_KINDS {
-                let kind =
-                    |redis: &mut Redis| redis.call(command).map(|reply| std::mem::discriminant(&reply));
-                assert_eq!(kind(&mut ours)?, kind(&mut real)?, "{command} after {hello}");
+                let kind = |redis: &mut Redis| {
+                    redis
+                        .call(command)
+                        .map(|reply| std::mem::discriminant(&reply))
+                };
+                assert_eq!(
+                    kind(&mut ours)?,
+                    kind(&mut real)?,
+                    "{command} after {hello}"
+                );
             }
             for command in commands {
-                let [got, expected] = [&mut ours, &mut real].map(|redis| redis.call(command).unwrap());
-                assert_eq!(essence("MGET", got), essence("MGET", expected), "{command} after {hello}");
+                let [got, expected] =
+                    [&mut ours, &mut real].map(|redis| redis.call(command).unwrap());
+                assert_eq!(
+                    essence("MGET", got),
+                    essence("MGET", expected),
+                    "{command} after {hello}"
+                );
             }
         }
     }
@@ -377,11 +529,16 @@ fn commands_on_no_key_get_the_same_replies() -> Result<()> {
 #[test]
 fn every_command_is_documented_and_compared() -> Result<()> {
     let mut random = StdRng::seed_from_u64(0);
-    let compared: Vec<_> = (0..2000).flat_map(|_| random_commands(&mut random)).collect();
+    let compared: Vec<_> = (0..2000)
+        .flat_map(|_| random_commands(&mut random))
+        .collect();
     for command in redis(&crate::one_node(&[])?)?.call("COMMAND")?.parts() {
         let name = command.parts()[0].to_string().to_uppercase();
         let page = include_str!("../../../../docs/redis-commands.md");
-        assert!(page.contains(&format!("`{name}`")), "docs/redis-commands.md lacks {name}");
+        assert!(
+            page.contains(&format!("`{name}`")),
+            "docs/redis-commands.md lacks {name}"
+        );
         let on_no_key = [&SAME_REPLIES[..], &SAME_KINDS, &CLUSTER_REPLIES].concat();
         let mut sent = compared.iter().map(String::as_str).chain(on_no_key);
         assert!(
@@ -399,7 +556,11 @@ fn the_known_differences_are_as_documented() -> Result<()> {
     let ((_server, mut real), mut ours) = (real_redis(&cluster)?, redis(&cluster)?);
     let long_item = format!("HSET g {} 1", "x".repeat(1025));
     for (commands, theirs, mine) in [
-        (&["HSET a mug blue", "HINCRBY a mug 1"][..], "-ERR hash value is not an integer", ":1"),
+        (
+            &["HSET a mug blue", "HINCRBY a mug 1"][..],
+            "-ERR hash value is not an integer",
+            ":1",
+        ),
         (&["HINCRBY b mug 1000001"], ":1000001", "-ERR"),
         (&["HSET e pen 1 mug 1", "HKEYS e"], "[pen mug]", "[mug pen]"),
         (
@@ -413,7 +574,11 @@ fn the_known_differences_are_as_documented() -> Result<()> {
         (&["MULTI", "MGET none"], "+QUEUED", "-ERR"),
         (&["DISCARD"], "+OK", "+OK"),
         (&[&long_item], ":1", "-ERR"),
-        (&["MULTI", "HSET h mug 1", "HSET i mug 1", "EXEC", "HLEN h"], ":1", ":0"),
+        (
+            &["MULTI", "HSET h mug 1", "HSET i mug 1", "EXEC", "HLEN h"],
+            ":1",
+            ":0",
+        ),
     ] {
         assert_eq!(real.pipeline(commands)?.pop().unwrap().to_string(), theirs);
         assert_has(ours.pipeline(commands)?.pop().unwrap(), mine);

@@ -14,7 +14,10 @@ use crate::{Run, cartwheel, expect_in, spec};
 fn a_destroyed_cluster_comes_back_with_every_write_saved_before_its_backup() -> Result<()> {
     let vault = tempfile::tempdir()?;
     let node_args = vec![format!("--backup-dir={}", vault.path().display())];
-    let mut cluster = Cluster::start(Spec { node_args, ..spec(2) })?;
+    let mut cluster = Cluster::start(Spec {
+        node_args,
+        ..spec(2)
+    })?;
     let mut client = cluster.client("central-1");
     client.put("note", &Value::Null, b"kept")?.json()?;
     client.add("emptied", "mug", 1)?.json()?;
@@ -29,7 +32,9 @@ fn a_destroyed_cluster_comes_back_with_every_write_saved_before_its_backup() -> 
         let (saved, is_over) = (&saved, &is_over);
         let writer = scope.spawn(move || {
             while !is_over.load(Relaxed) {
-                client.add(&saved.load(Relaxed).to_string(), "mug", 1)?.json()?;
+                client
+                    .add(&saved.load(Relaxed).to_string(), "mug", 1)?
+                    .json()?;
                 saved.fetch_add(1, Relaxed);
             }
             anyhow::Ok(())
@@ -51,17 +56,31 @@ fn a_destroyed_cluster_comes_back_with_every_write_saved_before_its_backup() -> 
     client.add("too-late", "mug", 1)?.json()?;
 
     cluster.kill("west-2")?;
-    expect_in(&cartwheel(&cluster, "backup short").text()?, "Made no copy: west-2.");
-    expect_in(&cartwheel(&cluster, &format!("backup {backup}")).complaint()?, "incomplete");
-    expect_in(&cartwheel(&cluster, "backup ../escape").complaint()?, "name must be");
+    expect_in(
+        &cartwheel(&cluster, "backup short").text()?,
+        "Made no copy: west-2.",
+    );
+    expect_in(
+        &cartwheel(&cluster, &format!("backup {backup}")).complaint()?,
+        "incomplete",
+    );
+    expect_in(
+        &cartwheel(&cluster, "backup ../escape").complaint()?,
+        "name must be",
+    );
     // Every partition of west-2 has now lost two owners.
     cluster.kill_all(&["central-1", "central-2"])?;
-    expect_in(&cartwheel(&cluster, "backup shorter").complaint()?, "incomplete");
+    expect_in(
+        &cartwheel(&cluster, "backup shorter").complaint()?,
+        "incomplete",
+    );
     cluster.kill_all(&cluster.names_except(&["west-2", "central-1", "central-2"]))?;
 
     for node in cluster.nodes() {
         let mut restore = cartwheel(&cluster, "restore --data-dir");
-        restore.arg(&node.data_dir).arg(vault.path().join(&backup).join(&node.name));
+        restore
+            .arg(&node.data_dir)
+            .arg(vault.path().join(&backup).join(&node.name));
         expect_in(&restore.complaint()?, "never overwritten");
         fs::remove_dir_all(&node.data_dir)?;
         restore.text()?;
@@ -70,14 +89,31 @@ fn a_destroyed_cluster_comes_back_with_every_write_saved_before_its_backup() -> 
     cluster.settle()?;
 
     let mut client = cluster.client("east-2");
-    let mut items =
-        |key: &str| anyhow::Ok(client.cart(&format!("{key}?strict=true"))?.json()?["items"].clone());
+    let mut items = |key: &str| {
+        anyhow::Ok(client.cart(&format!("{key}?strict=true"))?.json()?["items"].clone())
+    };
     for key in 0..saved_before {
-        assert_eq!(items(&key.to_string())?, json!({"mug": 1}), "cart {key} of {saved_before}");
+        assert_eq!(
+            items(&key.to_string())?,
+            json!({"mug": 1}),
+            "cart {key} of {saved_before}"
+        );
     }
-    assert_eq!((items("emptied")?, items("too-late")?), (json!({}), json!({})));
-    assert_eq!(Client::values(&client.object("note")?.json()?["versions"])?, [b"kept"]);
-    client.change("ada", &context, json!({"op": "set", "item": "mug", "quantity": 1}))?.json()?;
+    assert_eq!(
+        (items("emptied")?, items("too-late")?),
+        (json!({}), json!({}))
+    );
+    assert_eq!(
+        Client::values(&client.object("note")?.json()?["versions"])?,
+        [b"kept"]
+    );
+    client
+        .change(
+            "ada",
+            &context,
+            json!({"op": "set", "item": "mug", "quantity": 1}),
+        )?
+        .json()?;
     assert_eq!(
         client.cart("ada")?.json()?["items"],
         json!({"mug": 1}),
@@ -88,10 +124,16 @@ fn a_destroyed_cluster_comes_back_with_every_write_saved_before_its_backup() -> 
 
 #[test]
 fn an_old_copy_is_never_passed_off_as_a_new_one_of_the_same_name() -> Result<()> {
-    let cluster = Cluster::start(Spec { datacenters: vec!["east".into()], ..spec(1) })?;
+    let cluster = Cluster::start(Spec {
+        datacenters: vec!["east".into()],
+        ..spec(1)
+    })?;
     let copy = cluster.node("east-1").data_dir.join("backups/nightly");
     cartwheel(&cluster, "backup nightly").text()?;
-    expect_in(&cartwheel(&cluster, "backup nightly").complaint()?, "incomplete");
+    expect_in(
+        &cartwheel(&cluster, "backup nightly").complaint()?,
+        "incomplete",
+    );
 
     // As the runbook says to, once it is off the machine.
     fs::remove_dir_all(&copy)?;
@@ -105,10 +147,20 @@ fn an_old_copy_is_never_passed_off_as_a_new_one_of_the_same_name() -> Result<()>
 fn a_restored_copy_is_a_new_cluster_and_never_touches_the_old_one() -> Result<()> {
     let vault = tempfile::tempdir()?;
     let node_args = vec![format!("--backup-dir={}", vault.path().display())];
-    let mut production = Cluster::start(Spec { node_args, ..spec(1) })?;
-    production.client("east-1").add("ada?w=3", "mug", 1)?.json()?;
+    let mut production = Cluster::start(Spec {
+        node_args,
+        ..spec(1)
+    })?;
+    production
+        .client("east-1")
+        .add("ada?w=3", "mug", 1)?
+        .json()?;
     cartwheel(&production, "backup drill").text()?;
-    let members = production.client("east-1").get("/v1/admin/status")?.json()?["members"].clone();
+    let members = production
+        .client("east-1")
+        .get("/v1/admin/status")?
+        .json()?["members"]
+        .clone();
 
     let mut drill = Cluster::plan(spec(1))?;
     fs::copy(production.cluster_file(), drill.cluster_file())?;
@@ -120,7 +172,10 @@ fn a_restored_copy_is_a_new_cluster_and_never_touches_the_old_one() -> Result<()
     for node in drill.nodes() {
         let mut restore = cartwheel(&production, "restore --data-dir");
         expect_in(
-            &restore.arg(&node.data_dir).arg(vault.path().join("drill").join(&node.name)).text()?,
+            &restore
+                .arg(&node.data_dir)
+                .arg(vault.path().join("drill").join(&node.name))
+                .text()?,
             "NEW cluster",
         );
     }
@@ -129,21 +184,42 @@ fn a_restored_copy_is_a_new_cluster_and_never_touches_the_old_one() -> Result<()
     drill.client("west-1").add("ada?w=3", "test", 1)?.json()?;
 
     // With the file that its nodes wrote, the new cluster grows like any other.
-    fs::copy(drill.node("east-1").data_dir.join("cluster.toml"), drill.cluster_file())?;
+    fs::copy(
+        drill.node("east-1").data_dir.join("cluster.toml"),
+        drill.cluster_file(),
+    )?;
     let joiner = drill.join("east")?;
     drill.settle()?;
-    assert_eq!(drill.client(&joiner).cart("ada?strict=true")?.json()?["items"], json!({"mug": 1, "test": 1}));
+    assert_eq!(
+        drill.client(&joiner).cart("ada?strict=true")?.json()?["items"],
+        json!({"mug": 1, "test": 1})
+    );
 
     production.settle()?;
-    assert_eq!(production.client("east-1").cart("ada?r=3&strict=true")?.json()?["items"], json!({"mug": 1}));
+    assert_eq!(
+        production
+            .client("east-1")
+            .cart("ada?r=3&strict=true")?
+            .json()?["items"],
+        json!({"mug": 1})
+    );
     let addresses = |members: &Value| {
-        members.as_array().map(|all| Vec::from_iter(all.iter().map(|it| it["peer_addr"].clone())))
+        members
+            .as_array()
+            .map(|all| Vec::from_iter(all.iter().map(|it| it["peer_addr"].clone())))
     };
-    let now = production.client("east-1").get("/v1/admin/status")?.json()?;
+    let now = production
+        .client("east-1")
+        .get("/v1/admin/status")?
+        .json()?;
     assert_eq!(addresses(&now["members"]), addresses(&members));
     for node in production.nodes() {
         let log = fs::read_to_string(&node.log)?;
-        assert!(!log.contains("another cluster file"), "a copy called {}:\n{log}", node.name);
+        assert!(
+            !log.contains("another cluster file"),
+            "a copy called {}:\n{log}",
+            node.name
+        );
     }
     Ok(())
 }
@@ -151,15 +227,24 @@ fn a_restored_copy_is_a_new_cluster_and_never_touches_the_old_one() -> Result<()
 /// A backup looks like a data directory, so an operator may only move it into place.
 #[test]
 fn a_backup_that_was_not_restored_does_not_start() -> Result<()> {
-    let production = Cluster::start(Spec { datacenters: vec!["east".into()], ..spec(1) })?;
+    let production = Cluster::start(Spec {
+        datacenters: vec!["east".into()],
+        ..spec(1)
+    })?;
     cartwheel(&production, "backup drill").text()?;
 
-    let backup = production.node("east-1").data_dir.join("backups/drill/east-1");
+    let backup = production
+        .node("east-1")
+        .data_dir
+        .join("backups/drill/east-1");
     let mut node = cartwheel(
         &production,
         "node --name east-1 --dc east --peer-addr 127.0.0.1:0 --http-addr 127.0.0.1:0 --stop-with-stdin",
     );
-    node.arg("--cluster").arg(production.cluster_file()).arg("--data-dir").arg(backup);
+    node.arg("--cluster")
+        .arg(production.cluster_file())
+        .arg("--data-dir")
+        .arg(backup);
     expect_in(&node.complaint()?, "cartwheel restore");
     Ok(())
 }
@@ -168,16 +253,28 @@ fn a_backup_that_was_not_restored_does_not_start() -> Result<()> {
 fn a_node_can_be_restored_into_the_cluster_that_it_came_from() -> Result<()> {
     let vault = tempfile::tempdir()?;
     let node_args = vec![format!("--backup-dir={}", vault.path().display())];
-    let mut cluster = Cluster::start(Spec { node_args, ..spec(1) })?;
+    let mut cluster = Cluster::start(Spec {
+        node_args,
+        ..spec(1)
+    })?;
     cartwheel(&cluster, "backup nightly").text()?;
     cluster.client("east-1").add("ada?w=3", "mug", 1)?.json()?;
     cluster.kill("west-1")?;
     let data_dir = cluster.node("west-1").data_dir.clone();
     fs::remove_dir_all(&data_dir)?;
     let mut restore = cartwheel(&cluster, "restore --same-cluster --data-dir");
-    restore.arg(data_dir).arg(vault.path().join("nightly/west-1")).text()?;
+    restore
+        .arg(data_dir)
+        .arg(vault.path().join("nightly/west-1"))
+        .text()?;
     cluster.restart("west-1")?;
     cluster.settle()?;
-    assert_eq!(cluster.client("west-1").cart("ada?r=3&strict=true")?.json()?["items"], json!({"mug": 1}));
+    assert_eq!(
+        cluster
+            .client("west-1")
+            .cart("ada?r=3&strict=true")?
+            .json()?["items"],
+        json!({"mug": 1})
+    );
     Ok(())
 }

@@ -54,7 +54,9 @@ impl Ledger {
             anyhow::Ok(())
         };
         std::thread::scope(|scope| {
-            let shoppers: Vec<_> = (0..4).map(|shopper| scope.spawn(move || shop(shopper))).collect();
+            let shoppers: Vec<_> = (0..4)
+                .map(|shopper| scope.spawn(move || shop(shopper)))
+                .collect();
             let outcome = work();
             is_over.store(true, Relaxed);
             shoppers
@@ -76,37 +78,56 @@ fn back_up(cluster: &Cluster, ledger: &Ledger) -> Result<(Value, Vec<Saved>)> {
 
 /// Destroys every node, and starts those that have a copy on it. The others are removed.
 fn restore(cluster: &mut Cluster, backup: &Path) -> Result<()> {
-    let running: Vec<_> =
-        cluster.nodes().filter(|node| node.is_running()).map(|node| node.name.clone()).collect();
+    let running: Vec<_> = cluster
+        .nodes()
+        .filter(|node| node.is_running())
+        .map(|node| node.name.clone())
+        .collect();
     cluster.kill_all(&running)?;
-    let (copied, missing): (Vec<_>, Vec<_>) =
-        cluster.names().into_iter().partition(|name| backup.join(name).exists());
+    let (copied, missing): (Vec<_>, Vec<_>) = cluster
+        .names()
+        .into_iter()
+        .partition(|name| backup.join(name).exists());
     for name in &copied {
         let data_dir = &cluster.node(name).data_dir;
         fs::remove_dir_all(data_dir)?;
-        let said = cartwheel(cluster, "restore --data-dir").arg(data_dir).arg(backup.join(name)).text()?;
+        let said = cartwheel(cluster, "restore --data-dir")
+            .arg(data_dir)
+            .arg(backup.join(name))
+            .text()?;
         expect_in(&said, "This backup holds every write");
         missing.iter().for_each(|name| expect_in(&said, name));
     }
     cluster.restart_all(&copied)?;
-    fs::copy(cluster.node("east-1").data_dir.join("cluster.toml"), cluster.cluster_file())?;
+    fs::copy(
+        cluster.node("east-1").data_dir.join("cluster.toml"),
+        cluster.cluster_file(),
+    )?;
     missing.iter().try_for_each(|name| cluster.remove(name))
 }
 
 fn expect_mugs(cluster: &Cluster, carts: &[Saved]) -> Result<()> {
     let mut client = cluster.client("central-1");
     for Saved { key, .. } in carts {
-        assert_eq!(client.cart(&format!("{key}?strict=true"))?.json()?["items"], json!({"mug": 1}), "{key}");
+        assert_eq!(
+            client.cart(&format!("{key}?strict=true"))?.json()?["items"],
+            json!({"mug": 1}),
+            "{key}"
+        );
     }
     Ok(())
 }
 
 fn start(vault: &Path) -> Result<Cluster> {
-    Cluster::start(Spec { node_args: vec![format!("--backup-dir={}", vault.display())], ..spec(2) })
+    Cluster::start(Spec {
+        node_args: vec![format!("--backup-dir={}", vault.display())],
+        ..spec(2)
+    })
 }
 
 #[test]
-fn a_backup_taken_with_a_node_dead_and_the_ring_changing_restores_into_a_smaller_cluster() -> Result<()> {
+fn a_backup_taken_with_a_node_dead_and_the_ring_changing_restores_into_a_smaller_cluster()
+-> Result<()> {
     let (vault, ledger) = (tempfile::tempdir()?, Ledger::default());
     let mut cluster = start(vault.path())?;
     let address = cluster.node("east-1").http_addr;
@@ -139,7 +160,9 @@ fn a_backup_taken_with_a_node_dead_and_the_ring_changing_restores_into_a_smaller
     restore(&mut cluster, &vault.path().join("outage"))?;
     let after = Ledger::default();
     after.under_load("new", connect, || {
-        ["east-2", "central-2", "west-1"].into_iter().try_for_each(|name| cluster.leave(name))?;
+        ["east-2", "central-2", "west-1"]
+            .into_iter()
+            .try_for_each(|name| cluster.leave(name))?;
         after.wait_for_more(300)
     })?;
     cluster.settle()?;
@@ -168,7 +191,9 @@ fn a_backup_taken_with_a_data_center_dead_restores_into_a_larger_cluster() -> Re
     restore(&mut cluster, &vault.path().join("outage"))?;
     let after = Ledger::default();
     after.under_load("new", connect, || {
-        ["west", "west", "east", "central"].into_iter().try_for_each(|dc| cluster.join(dc).map(drop))?;
+        ["west", "west", "east", "central"]
+            .into_iter()
+            .try_for_each(|dc| cluster.join(dc).map(drop))?;
         after.wait_for_more(300)
     })?;
     cluster.settle()?;

@@ -14,12 +14,27 @@ use crate::{BINARY, Run, cartwheel, expect_in, spec};
 fn carts_and_objects_are_read_written_and_shown_on_every_owner() -> Result<()> {
     let mut cluster = Cluster::start(spec(1))?;
     let run = |words| cartwheel(&cluster, words);
-    for words in ["add a/b mug 3", "add a/b pen", "add a/b \x1b[2J", "set a/b mug 2", "remove a/b pen"] {
+    for words in [
+        "add a/b mug 3",
+        "add a/b pen",
+        "add a/b \x1b[2J",
+        "set a/b mug 2",
+        "remove a/b pen",
+    ] {
         cartwheel(&cluster, &format!("cart {words} -w 3")).text()?;
     }
-    assert_eq!(run("cart get a/b").json()?["items"], json!({"mug": 2, "\x1b[2J": 1}));
-    assert!(!run("cart get a/b").text()?.contains('\x1b'), "a shopper's bytes reached the terminal");
-    expect_in(&run("replicas cart a/b").text()?, "The 3 reachable owners agree.");
+    assert_eq!(
+        run("cart get a/b").json()?["items"],
+        json!({"mug": 2, "\x1b[2J": 1})
+    );
+    assert!(
+        !run("cart get a/b").text()?.contains('\x1b'),
+        "a shopper's bytes reached the terminal"
+    );
+    expect_in(
+        &run("replicas cart a/b").text()?,
+        "The 3 reachable owners agree.",
+    );
     expect_in(&run("cart add a/b mug 0").complaint()?, "quantity");
     run("cart expire a/b 60000").text()?;
     expect_in(&run("cart get a/b").text()?, "It expires in ");
@@ -29,23 +44,41 @@ fn carts_and_objects_are_read_written_and_shown_on_every_owner() -> Result<()> {
     expect_in(&run("cart get a/b").text()?, "empty");
 
     let add = json!({"op": "add", "item": "mug", "quantity": 1, "details": {"colour": "blue"}});
-    cluster.client("east-1").change("detailed", &json!(null), add)?.json()?;
+    cluster
+        .client("east-1")
+        .change("detailed", &json!(null), add)?
+        .json()?;
     let mut redis = std::net::TcpStream::connect(cluster.node("east-1").redis_addr)?;
-    std::io::Write::write_all(&mut redis, b"HSET detailed note gift\r\nSET blob words\r\nQUIT\r\n")?;
+    std::io::Write::write_all(
+        &mut redis,
+        b"HSET detailed note gift\r\nSET blob words\r\nQUIT\r\n",
+    )?;
     assert_eq!(std::io::read_to_string(redis)?, ":1\r\n+OK\r\n+OK\r\n");
     let shown = run("cart get detailed").text()?;
-    ["mug", r#"{"colour":"blue"}"#, "note", "gift"].iter().for_each(|part| expect_in(&shown, part));
+    ["mug", r#"{"colour":"blue"}"#, "note", "gift"]
+        .iter()
+        .for_each(|part| expect_in(&shown, part));
     expect_in(&run("cart get blob").text()?, "words");
 
     // Too much for one page.
     let values: Vec<_> = (0..7).map(|byte| vec![byte; 1 << 20]).collect();
     for value in &values {
-        cluster.client("west-1").put("big?w=3", &Value::Null, value)?.json()?;
+        cluster
+            .client("west-1")
+            .put("big?w=3", &Value::Null, value)?
+            .json()?;
     }
     assert!(cluster.client("west-1").object("big")?.json()?["next"].is_string());
     assert!(Client::values(&run("object get big").json()?["versions"])? == values);
-    for owner in run("replicas object big").json()?["replicas"].as_array().context("no owners")? {
-        assert!(Client::values(&owner["versions"])? == values, "{} shows other values", owner["node"]);
+    for owner in run("replicas object big").json()?["replicas"]
+        .as_array()
+        .context("no owners")?
+    {
+        assert!(
+            Client::values(&owner["versions"])? == values,
+            "{} shows other values",
+            owner["node"]
+        );
     }
     expect_in(&run("object get big --raw").complaint()?, "7 versions");
     run("object put big small").text()?;
@@ -57,7 +90,10 @@ fn carts_and_objects_are_read_written_and_shown_on_every_owner() -> Result<()> {
 
     cluster.kill("west-1")?;
     let owners = cluster.client("east-1").replicas("carts/a%2Fb")?;
-    assert!(owners.contains(&("west-1".into(), Value::Null)), "{owners:?}");
+    assert!(
+        owners.contains(&("west-1".into(), Value::Null)),
+        "{owners:?}"
+    );
     Ok(())
 }
 
@@ -76,8 +112,11 @@ fn foretold(cluster: &Cluster, change: &str) -> Result<BTreeMap<String, u64>> {
     let mut shares = shares(cluster)?;
     let preview = cartwheel(cluster, &format!("{change} --dry-run")).json()?;
     for share in preview["shares"].as_array().context("no shares")? {
-        let [gains, loses] = ["gains", "loses"].map(|field| share[field].as_u64().unwrap_or_default());
-        let held = shares.entry(share["node"].as_str().context("no node")?.into()).or_default();
+        let [gains, loses] =
+            ["gains", "loses"].map(|field| share[field].as_u64().unwrap_or_default());
+        let held = shares
+            .entry(share["node"].as_str().context("no node")?.into())
+            .or_default();
         *held = *held + gains - loses;
     }
     shares.retain(|_, held| *held > 0);
@@ -88,7 +127,10 @@ fn expect_carts_on_all_owners(cluster: &Cluster) -> Result<()> {
     let mut client = cluster.client("east-1");
     for key in 0..100 {
         let owners = client.replicas(&format!("carts/{key}"))?;
-        ensure!(owners.len() == 3 && owners.iter().all(|(_, copy)| *copy == json!({"mug": 1})), "{owners:?}");
+        ensure!(
+            owners.len() == 3 && owners.iter().all(|(_, copy)| *copy == json!({"mug": 1})),
+            "{owners:?}"
+        );
     }
     Ok(())
 }
@@ -97,21 +139,47 @@ fn expect_carts_on_all_owners(cluster: &Cluster) -> Result<()> {
 fn a_change_to_the_ring_is_previewed_exactly_and_watched_until_the_data_has_moved() -> Result<()> {
     let mut cluster = Cluster::start(spec(2))?;
     let mut client = cluster.client("east-1");
-    (0..100).try_for_each(|key| client.add(&format!("{key}?w=3"), "mug", 1)?.json().map(drop))?;
+    (0..100).try_for_each(|key| {
+        client
+            .add(&format!("{key}?w=3"), "mug", 1)?
+            .json()
+            .map(drop)
+    })?;
 
     let expected = foretold(&cluster, "join west-3 --dc west")?;
-    let mut watcher =
-        cartwheel(&cluster, "join west-3 --dc west").stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+    let mut watcher = cartwheel(&cluster, "join west-3 --dc west")
+        .stdout(Stdio::null())
+        .stderr(Stdio::null())
+        .spawn()?;
     cluster.join("west")?;
-    assert!(cluster.wait_for("the join", |_| watcher.try_wait()?.context("it is under way"))?.success());
+    assert!(
+        cluster
+            .wait_for("the join", |_| watcher
+                .try_wait()?
+                .context("it is under way"))?
+            .success()
+    );
     assert_eq!(shares(&cluster)?, expected);
     expect_carts_on_all_owners(&cluster)?;
 
-    expect_in(&cartwheel(&cluster, "leave nobody --yes").complaint()?, "no member is called");
-    expect_in(&cartwheel(&cluster, "leave west-1").complaint()?, "nothing was changed");
+    expect_in(
+        &cartwheel(&cluster, "leave nobody --yes").complaint()?,
+        "no member is called",
+    );
+    expect_in(
+        &cartwheel(&cluster, "leave west-1").complaint()?,
+        "nothing was changed",
+    );
     let expected = foretold(&cluster, "leave west-1")?;
     // Through the node that is leaving, which will not be there at the end.
-    cartwheel(&cluster, &format!("leave west-1 --yes --addr {}", cluster.node("west-1").http_addr)).text()?;
+    cartwheel(
+        &cluster,
+        &format!(
+            "leave west-1 --yes --addr {}",
+            cluster.node("west-1").http_addr
+        ),
+    )
+    .text()?;
     assert!(cluster.expect_departure("west-1")?.success());
     cluster.wait_for("the ring", |cluster| {
         ensure!(shares(cluster)? == expected);
@@ -120,11 +188,21 @@ fn a_change_to_the_ring_is_previewed_exactly_and_watched_until_the_data_has_move
     expect_carts_on_all_owners(&cluster)?;
 
     let mut owners = (0..100).filter_map(|key| cluster.owners(&format!("carts/{key}")).ok());
-    let doomed = owners.find(|owners| owners.contains(&"east-2".into())).context("east-2 owns no cart")?;
+    let doomed = owners
+        .find(|owners| owners.contains(&"east-2".into()))
+        .context("east-2 owns no cart")?;
     cluster.kill_all(&doomed)?;
-    expect_in(&cartwheel(&cluster, "remove east-2").complaint()?, "their data is LOST");
-    expect_in(&cartwheel(&cluster, "status").text()?, "of the keys have no owner up");
-    cluster.restart_all(&Vec::from_iter(doomed.iter().filter(|name| *name != "east-2")))?;
+    expect_in(
+        &cartwheel(&cluster, "remove east-2").complaint()?,
+        "their data is LOST",
+    );
+    expect_in(
+        &cartwheel(&cluster, "status").text()?,
+        "of the keys have no owner up",
+    );
+    cluster.restart_all(&Vec::from_iter(
+        doomed.iter().filter(|name| *name != "east-2"),
+    ))?;
     cartwheel(&cluster, "remove east-2 --yes").text()?;
     expect_carts_on_all_owners(&cluster)
 }
@@ -132,7 +210,10 @@ fn a_change_to_the_ring_is_previewed_exactly_and_watched_until_the_data_has_move
 #[test]
 fn status_and_pacing_reach_every_node_through_any_one() -> Result<()> {
     let mut cluster = Cluster::start(spec(2))?;
-    assert_eq!(cartwheel(&cluster, "status --wait").json()?["health"]["level"], "settled");
+    assert_eq!(
+        cartwheel(&cluster, "status --wait").json()?["health"]["level"],
+        "settled"
+    );
 
     cartwheel(&cluster, "pacing --ceiling 2MiB --tolerance 5").text()?;
     for name in cluster.names() {
@@ -142,7 +223,10 @@ fn status_and_pacing_reach_every_node_through_any_one() -> Result<()> {
             (&json!(2 << 20), &json!(5))
         );
     }
-    expect_in(&cartwheel(&cluster, "pacing --floor 0").complaint()?, "always ends");
+    expect_in(
+        &cartwheel(&cluster, "pacing --floor 0").complaint()?,
+        "always ends",
+    );
 
     cluster.cut_off(&cluster.names_in("west"))?;
     cluster.client("east-1").add("ada", "mug", 1)?.json()?;
@@ -154,18 +238,26 @@ fn status_and_pacing_reach_every_node_through_any_one() -> Result<()> {
         );
         Ok(())
     })?;
-    expect_in(&cartwheel(&cluster, "pacing --off").complaint()?, "west-1, west-2");
+    expect_in(
+        &cartwheel(&cluster, "pacing --off").complaint()?,
+        "west-1, west-2",
+    );
     cluster.heal()?;
     cartwheel(&cluster, "status --wait").text()?;
-    expect_in(&cartwheel(&cluster, "replicas cart ada").text()?, "The 3 reachable owners agree.");
+    expect_in(
+        &cartwheel(&cluster, "replicas cart ada").text()?,
+        "The 3 reachable owners agree.",
+    );
     Ok(())
 }
 
 #[test]
 fn repair_returns_once_the_owners_agree() -> Result<()> {
     // With no fallback and no repair due, nothing else would mend the west.
-    let mut cluster =
-        Cluster::start(Spec { node_args: vec!["--repair-interval=1000000000".into()], ..spec(1) })?;
+    let mut cluster = Cluster::start(Spec {
+        node_args: vec!["--repair-interval=1000000000".into()],
+        ..spec(1)
+    })?;
     cluster.cut_off(&["west-1"])?;
     let mut client = cluster.client("east-1");
     cluster.wait_for("the cut to be noticed", |_| {
@@ -176,14 +268,19 @@ fn repair_returns_once_the_owners_agree() -> Result<()> {
     cluster.heal()?;
     assert!(expect_carts_on_all_owners(&cluster).is_err());
     let repair = cartwheel(&cluster, "repair").json()?;
-    assert!(repair["nodes"] == 3 && repair["rows_mended"].as_u64() > Some(0), "{repair}");
+    assert!(
+        repair["nodes"] == 3 && repair["rows_mended"].as_u64() > Some(0),
+        "{repair}"
+    );
     expect_carts_on_all_owners(&cluster)
 }
 
 #[test]
 fn a_node_with_tls_and_tokens_is_reached_with_them_and_not_without() -> Result<()> {
     let cluster = Cluster::plan(spec(1))?;
-    let (node, file) = (cluster.node("east-1"), |name: &str| cluster.dir().join(name).display().to_string());
+    let (node, file) = (cluster.node("east-1"), |name: &str| {
+        cluster.dir().join(name).display().to_string()
+    });
     Command::new("openssl")
         .args("req -x509 -newkey rsa:2048 -nodes -subj /CN=test -keyout key -out cert".split(' '))
         .args([
@@ -198,18 +295,36 @@ fn a_node_with_tls_and_tokens_is_reached_with_them_and_not_without() -> Result<(
     let (reader, admin) = (token("read")?, token("admin")?);
     fs::write(file("admin"), admin + "\n")?;
     let mut words = cluster.command("east-1");
-    for (flag, name) in [("--tls-cert", "cert"), ("--tls-key", "key"), ("--tokens-file", "tokens")] {
+    for (flag, name) in [
+        ("--tls-cert", "cert"),
+        ("--tls-key", "key"),
+        ("--tokens-file", "tokens"),
+    ] {
         words.extend([flag.into(), file(name)]);
     }
     let _node = cluster.run_beside(&words)?;
 
     let secure = |words: &str| cartwheel(&cluster, &format!("{words} --tls-ca {}", file("cert")));
-    wait_for("the node", spec(1).patience, || secure("status").env("CARTWHEEL_TOKEN", &reader).text())?;
+    wait_for("the node", spec(1).patience, || {
+        secure("status").env("CARTWHEEL_TOKEN", &reader).text()
+    })?;
     expect_in(&secure("status").complaint()?, "--token-file");
-    expect_in(&secure("pacing --off").env("CARTWHEEL_TOKEN", &reader).complaint()?, "admin role");
-    secure("pacing --off").env("CARTWHEEL_TOKEN_FILE", file("admin")).text()?;
+    expect_in(
+        &secure("pacing --off")
+            .env("CARTWHEEL_TOKEN", &reader)
+            .complaint()?,
+        "admin role",
+    );
+    secure("pacing --off")
+        .env("CARTWHEEL_TOKEN_FILE", file("admin"))
+        .text()?;
     let untrusted = format!("status --addr https://{}", node.http_addr);
-    expect_in(&cartwheel(&cluster, &untrusted).env("CARTWHEEL_TOKEN", &reader).complaint()?, "certificate");
+    expect_in(
+        &cartwheel(&cluster, &untrusted)
+            .env("CARTWHEEL_TOKEN", &reader)
+            .complaint()?,
+        "certificate",
+    );
     Ok(())
 }
 
@@ -217,6 +332,9 @@ fn a_node_with_tls_and_tokens_is_reached_with_them_and_not_without() -> Result<(
 fn bash_completes_commands() -> Result<()> {
     let script = r#"source <("$0" completions bash); COMP_WORDS=(cartwheel lea); COMP_CWORD=1
         _cartwheel cartwheel lea cartwheel; echo "${COMPREPLY[@]}""#;
-    assert_eq!(Command::new("bash").args(["-c", script, BINARY]).text()?, "leave\n");
+    assert_eq!(
+        Command::new("bash").args(["-c", script, BINARY]).text()?,
+        "leave\n"
+    );
     Ok(())
 }

@@ -21,20 +21,45 @@ impl Browser {
         driver.timeout = patience;
         wait_for("chromedriver", patience, || driver.get("/status")?.json())?;
 
-        let profile = format!("--user-data-dir={}", cluster.dir().join("browser").display());
-        let mut args =
-            vec!["--headless", "--window-size=1440,1000", &profile, "--disable-gpu", "--disable-quic"];
-        args.extend(["--disable-background-networking", "--disable-component-update", "--disable-sync"]);
+        let profile = format!(
+            "--user-data-dir={}",
+            cluster.dir().join("browser").display()
+        );
+        let mut args = vec![
+            "--headless",
+            "--window-size=1440,1000",
+            &profile,
+            "--disable-gpu",
+            "--disable-quic",
+        ];
+        args.extend([
+            "--disable-background-networking",
+            "--disable-component-update",
+            "--disable-sync",
+        ]);
         if nix::unistd::geteuid().is_root() {
             args.push("--no-sandbox");
         }
-        let wanted =
-            json!({"goog:chromeOptions": {"args": args}, "goog:loggingPrefs": {"browser": "WARNING"}});
-        let answer =
-            driver.send_json("POST", "/session", &[], &json!({"capabilities": {"alwaysMatch": wanted}}))?;
-        let session = answer.json()?["value"]["sessionId"].as_str().context("no session")?.into();
-        let mut browser = Self { driver, session, _process: Box::new(process) };
-        browser.post("url", json!({"url": format!("http://{}/", cluster.node("east-1").http_addr)}))?;
+        let wanted = json!({"goog:chromeOptions": {"args": args}, "goog:loggingPrefs": {"browser": "WARNING"}});
+        let answer = driver.send_json(
+            "POST",
+            "/session",
+            &[],
+            &json!({"capabilities": {"alwaysMatch": wanted}}),
+        )?;
+        let session = answer.json()?["value"]["sessionId"]
+            .as_str()
+            .context("no session")?
+            .into();
+        let mut browser = Self {
+            driver,
+            session,
+            _process: Box::new(process),
+        };
+        browser.post(
+            "url",
+            json!({"url": format!("http://{}/", cluster.node("east-1").http_addr)}),
+        )?;
         Ok(browser)
     }
 
@@ -48,14 +73,25 @@ impl Browser {
     }
 
     fn act(&mut self, selector: &str, action: &str, body: Value) -> Result<Value> {
-        let found = self.post("element", json!({"using": "css selector", "value": selector}))?;
-        let id = found.as_object().and_then(|found| found.values().next()?.as_str()).context("no element")?;
+        let found = self.post(
+            "element",
+            json!({"using": "css selector", "value": selector}),
+        )?;
+        let id = found
+            .as_object()
+            .and_then(|found| found.values().next()?.as_str())
+            .context("no element")?;
         self.post(&format!("element/{id}/{action}"), body)
     }
 
     fn shows(&mut self, selector: &str, wanted: &str) -> Result<()> {
-        let text = self.run(&format!("return document.querySelector({selector:?}).innerText"))?;
-        ensure!(text.as_str().is_some_and(|text| text.contains(wanted)), "{selector} shows {text}");
+        let text = self.run(&format!(
+            "return document.querySelector({selector:?}).innerText"
+        ))?;
+        ensure!(
+            text.as_str().is_some_and(|text| text.contains(wanted)),
+            "{selector} shows {text}"
+        );
         Ok(())
     }
 
@@ -79,7 +115,9 @@ const SIX_HUNDRED: &str = "
 fn it_follows_a_cluster_through_an_outage_and_fits_600_nodes_on_a_screen() -> Result<()> {
     let mut cluster = Cluster::start(spec(2))?;
     let asides = |cluster: &Cluster| {
-        cluster.client("central-1").metric("cartwheel_peer_sent_bytes_total", &[r#"traffic="admin""#])
+        cluster
+            .client("central-1")
+            .metric("cartwheel_peer_sent_bytes_total", &[r#"traffic="admin""#])
     };
     assert_eq!(asides(&cluster)?, 0.0, "nobody is looking yet");
     let mut browser = Browser::open(&cluster)?;
@@ -109,9 +147,15 @@ fn it_follows_a_cluster_through_an_outage_and_fits_600_nodes_on_a_screen() -> Re
     let in_view = "return [...document.querySelectorAll('.node')].map((node) => node.getBoundingClientRect())
         .filter((box) => box.width >= 12 && box.right < innerWidth && box.bottom < innerHeight).length";
     assert_eq!(browser.run(in_view)?, 600);
-    assert_eq!(browser.run("return document.querySelectorAll('.machine').length")?, 3 * 13);
+    assert_eq!(
+        browser.run("return document.querySelectorAll('.machine').length")?,
+        3 * 13
+    );
     // An asset from elsewhere would be here too, refused by the page's content security policy.
-    assert_eq!(browser.post("se/log", json!({"type": "browser"}))?, json!([]));
+    assert_eq!(
+        browser.post("se/log", json!({"type": "browser"}))?,
+        json!([])
+    );
 
     cluster.kill("east-1")?;
     browser.wait_until_shown("#health", "This node does not answer")
@@ -125,30 +169,56 @@ fn it_opens_with_the_load_from_before_already_drawn() -> Result<()> {
     cluster.wait_for("the history to hold every write", |cluster| {
         let history = cluster.client("east-1").get("/v1/admin/history")?.json()?;
         let periods = history["periods"].as_array().context("no periods")?;
-        let writes =
-            |rate: &str| 30.0 * periods.iter().filter_map(|it| it.pointer(rate)?.as_f64()).sum::<f64>();
-        let counts =
-            ["/writes/per_second", "/datacenters/2/writes/per_second", "/datacenters/0/writes/per_second"];
-        ensure!(counts.map(|rate| writes(rate).round()) == [90.0, 90.0, 0.0], "{history}");
+        let writes = |rate: &str| {
+            30.0 * periods
+                .iter()
+                .filter_map(|it| it.pointer(rate)?.as_f64())
+                .sum::<f64>()
+        };
+        let counts = [
+            "/writes/per_second",
+            "/datacenters/2/writes/per_second",
+            "/datacenters/0/writes/per_second",
+        ];
+        ensure!(
+            counts.map(|rate| writes(rate).round()) == [90.0, 90.0, 0.0],
+            "{history}"
+        );
         // Until then, the live figures would draw these writes too.
-        ensure!(cluster.client("east-1").get("/v1/admin/overview")?.json()?["writes"]["p99_ms"].is_null());
+        ensure!(
+            cluster.client("east-1").get("/v1/admin/overview")?.json()?["writes"]["p99_ms"]
+                .is_null()
+        );
         Ok(())
     })?;
 
     let mut browser = Browser::open(&cluster)?;
     browser.wait_until_shown("#writes", "no writes just now")?;
-    assert_eq!(browser.run("return document.querySelectorAll('#writes path.line.dc-2').length")?, 1);
+    assert_eq!(
+        browser.run("return document.querySelectorAll('#writes path.line.dc-2').length")?,
+        1
+    );
     Ok(())
 }
 
 #[test]
 fn it_asks_for_a_token_if_the_node_does() -> Result<()> {
-    let cluster = Cluster::plan(Spec { datacenters: vec!["east".into()], ..spec(1) })?;
+    let cluster = Cluster::plan(Spec {
+        datacenters: vec!["east".into()],
+        ..spec(1)
+    })?;
     let tokens = cluster.dir().join("tokens").display().to_string();
     let token = add_token(&tokens, "read")?;
-    let _node =
-        cluster.run_beside(&[cluster.command("east-1"), vec![format!("--tokens-file={tokens}")]].concat())?;
-    wait_for("the node", spec(1).patience, || cluster.client("east-1").get("/health/ready")?.json())?;
+    let _node = cluster.run_beside(
+        &[
+            cluster.command("east-1"),
+            vec![format!("--tokens-file={tokens}")],
+        ]
+        .concat(),
+    )?;
+    wait_for("the node", spec(1).patience, || {
+        cluster.client("east-1").get("/health/ready")?.json()
+    })?;
 
     let mut browser = Browser::open(&cluster)?;
     browser.wait_until_shown("#health", "asks for a token")?;

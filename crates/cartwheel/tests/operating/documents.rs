@@ -11,10 +11,13 @@ use crate::{BINARY, Run, repository, spec};
 
 /// Whether `text` is `pattern`, in which `…` stands for anything and all white space is alike.
 fn matches(pattern: &str, text: &str) -> bool {
-    let [pattern, text] = [pattern, text].map(|text| text.split_whitespace().collect::<Vec<_>>().join(" "));
+    let [pattern, text] =
+        [pattern, text].map(|text| text.split_whitespace().collect::<Vec<_>>().join(" "));
     let mut parts = pattern.split('…');
     let rest = text.strip_prefix(parts.next().unwrap_or_default());
-    let Some(last) = parts.next_back() else { return rest == Some("") };
+    let Some(last) = parts.next_back() else {
+        return rest == Some("");
+    };
     rest.and_then(|rest| parts.try_fold(rest, |rest, part| Some(rest.split_once(part)?.1)))
         .is_some_and(|rest| rest.ends_with(last))
 }
@@ -33,31 +36,49 @@ fn the_examples_of_the_promises_print_what_the_page_says_they_do() -> Result<()>
 fn run_examples(document: &str) -> Result<()> {
     // Only for its private address and folder: the nodes are those of `cartwheel dev`.
     let mut plan = Cluster::plan(spec(1))?;
-    let (ip, dir) = (plan.node("east-1").http_addr.ip().to_string(), plan.dir().join("dev"));
+    let (ip, dir) = (
+        plan.node("east-1").http_addr.ip().to_string(),
+        plan.dir().join("dev"),
+    );
     let _dev = plan.run_beside(&[
         BINARY.into(),
         "dev".into(),
         format!("--ip={ip}"),
         format!("--dir={}", dir.display()),
     ])?;
-    let path = format!("{}:{}", Path::new(BINARY).with_file_name("").display(), std::env::var("PATH")?);
+    let path = format!(
+        "{}:{}",
+        Path::new(BINARY).with_file_name("").display(),
+        std::env::var("PATH")?
+    );
     let shell = |line: &str| {
-        let line =
-            line.replace("127.0.0.1", &ip).replace("redis-cli", &format!("redis-cli --no-raw -h {ip}"));
+        let line = line
+            .replace("127.0.0.1", &ip)
+            .replace("redis-cli", &format!("redis-cli --no-raw -h {ip}"));
         let mut bash = Command::new("bash");
-        bash.args(["-c", &line]).env("PATH", &path).env("CARTWHEEL_DEV_DIR", &dir);
+        bash.args(["-c", &line])
+            .env("PATH", &path)
+            .env("CARTWHEEL_DEV_DIR", &dir);
         bash.env("CARTWHEEL_ADDR", format!("{ip}:8080")).text()
     };
     plan.wait_for("the cluster", |_| shell("cartwheel dev list"))?;
 
     let text = fs::read_to_string(repository().join(document))?;
-    let blocks = text.split("```console").skip(1).filter_map(|rest| rest.split("```").next());
-    let examples: Vec<_> = blocks.flat_map(|block| block.split("\n$ ").skip(1)).collect();
+    let blocks = text
+        .split("```console")
+        .skip(1)
+        .filter_map(|rest| rest.split("```").next());
+    let examples: Vec<_> = blocks
+        .flat_map(|block| block.split("\n$ ").skip(1))
+        .collect();
     assert!(examples.len() > 5);
     for example in examples {
         let (line, expected) = example.split_once('\n').unwrap_or((example, ""));
         let printed = shell(line)?.replace(&ip, "127.0.0.1");
-        ensure!(matches(expected, &printed), "`{line}` printed:\n{printed}\n{document} has:\n{expected}");
+        ensure!(
+            matches(expected, &printed),
+            "`{line}` printed:\n{printed}\n{document} has:\n{expected}"
+        );
     }
     Ok(())
 }
@@ -66,37 +87,69 @@ fn run_examples(document: &str) -> Result<()> {
 fn the_reference_names_every_command_and_setting() -> Result<()> {
     let reference = fs::read_to_string(repository().join("docs/reference.md"))?;
     let help = Command::new(BINARY).arg("--help").text()?;
-    let commands = help.lines().filter_map(|line| line.strip_prefix("  ")?.split(' ').next());
-    for command in commands.filter(|word| word.starts_with(char::is_alphabetic) && *word != "help") {
-        assert!(reference.contains(&format!("`{command}")), "docs/reference.md lacks the command {command}");
+    let commands = help
+        .lines()
+        .filter_map(|line| line.strip_prefix("  ")?.split(' ').next());
+    for command in commands.filter(|word| word.starts_with(char::is_alphabetic) && *word != "help")
+    {
+        assert!(
+            reference.contains(&format!("`{command}")),
+            "docs/reference.md lacks the command {command}"
+        );
     }
     let help = Command::new(BINARY).args(["node", "--help"]).text()?;
-    for flag in help.lines().filter_map(|line| line.strip_prefix("      --")?.split(' ').next()) {
-        assert!(reference.contains(&format!("`--{flag}`")), "docs/reference.md lacks the setting --{flag}");
+    for flag in help
+        .lines()
+        .filter_map(|line| line.strip_prefix("      --")?.split(' ').next())
+    {
+        assert!(
+            reference.contains(&format!("`--{flag}`")),
+            "docs/reference.md lacks the setting --{flag}"
+        );
     }
     Ok(())
 }
 
 /// The fragment by which GitHub links to each heading of a Markdown text.
 fn anchors(markdown: &str) -> impl Iterator<Item = String> {
-    markdown.lines().filter(|line| line.starts_with('#')).map(|line| {
-        let title = line.trim_start_matches('#').trim().to_lowercase().replace(' ', "-");
-        title.chars().filter(|&c| c.is_alphanumeric() || c == '-' || c == '_').collect()
-    })
+    markdown
+        .lines()
+        .filter(|line| line.starts_with('#'))
+        .map(|line| {
+            let title = line
+                .trim_start_matches('#')
+                .trim()
+                .to_lowercase()
+                .replace(' ', "-");
+            title
+                .chars()
+                .filter(|&c| c.is_alphanumeric() || c == '-' || c == '_')
+                .collect()
+        })
 }
 
 #[test]
 fn every_link_in_the_documents_leads_to_a_file_and_heading() -> Result<()> {
-    let documents = Command::new("git").args(["ls-files", "*.md"]).current_dir(repository()).text()?;
+    let documents = Command::new("git")
+        .args(["ls-files", "*.md"])
+        .current_dir(repository())
+        .text()?;
     assert!(documents.lines().count() > 50);
     let mut broken = Vec::new();
     for document in documents.lines() {
         let path = repository().join(document);
         let text = fs::read_to_string(&path)?;
-        let links = text.split("](").skip(1).filter_map(|rest| rest.split(')').next());
+        let links = text
+            .split("](")
+            .skip(1)
+            .filter_map(|rest| rest.split(')').next());
         for link in links.filter(|link| !link.contains("://")) {
             let (file, heading) = link.split_once('#').unwrap_or((link, ""));
-            let target = if file.is_empty() { path.clone() } else { path.with_file_name(file) };
+            let target = if file.is_empty() {
+                path.clone()
+            } else {
+                path.with_file_name(file)
+            };
             let has_heading = |text: String| anchors(&text).any(|anchor| anchor == heading);
             let exists = match heading {
                 "" => target.exists(),
@@ -107,7 +160,11 @@ fn every_link_in_the_documents_leads_to_a_file_and_heading() -> Result<()> {
             }
         }
     }
-    ensure!(broken.is_empty(), "these links lead nowhere:\n{}", broken.join("\n"));
+    ensure!(
+        broken.is_empty(),
+        "these links lead nowhere:\n{}",
+        broken.join("\n")
+    );
     Ok(())
 }
 
@@ -117,7 +174,10 @@ fn the_journals_index_lists_every_entry() -> Result<()> {
     let index = fs::read_to_string(journal.join("README.md"))?;
     for entry in fs::read_dir(journal)? {
         let name = entry?.file_name().display().to_string();
-        ensure!(name == "README.md" || index.contains(&format!("]({name})")), "the index lacks {name}");
+        ensure!(
+            name == "README.md" || index.contains(&format!("]({name})")),
+            "the index lacks {name}"
+        );
     }
     Ok(())
 }

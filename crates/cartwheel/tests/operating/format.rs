@@ -19,9 +19,14 @@ fn formats() -> PathBuf {
 }
 
 fn node_command(cluster: &Cluster) -> Command {
-    let mut node =
-        cartwheel(cluster, "node --name east-1 --dc east --peer-addr 127.0.0.1:0 --http-addr 127.0.0.1:0");
-    node.arg("--cluster").arg(cluster.cluster_file()).arg("--data-dir").arg(&cluster.node("east-1").data_dir);
+    let mut node = cartwheel(
+        cluster,
+        "node --name east-1 --dc east --peer-addr 127.0.0.1:0 --http-addr 127.0.0.1:0",
+    );
+    node.arg("--cluster")
+        .arg(cluster.cluster_file())
+        .arg("--data-dir")
+        .arg(&cluster.node("east-1").data_dir);
     node
 }
 
@@ -38,8 +43,16 @@ fn assert_refused(command: &mut Command, format: u8) -> Result<()> {
 
 /// Both as a backup to restore, and as a node's data directory.
 fn assert_directory_is_refused(cluster: &Cluster, format: u8) -> Result<()> {
-    let (old, data_dir) = (formats().join(format!("{format}/east-1")), &cluster.node("east-1").data_dir);
-    assert_refused(cartwheel(cluster, "restore --data-dir").arg(data_dir).arg(&old), format)?;
+    let (old, data_dir) = (
+        formats().join(format!("{format}/east-1")),
+        &cluster.node("east-1").data_dir,
+    );
+    assert_refused(
+        cartwheel(cluster, "restore --data-dir")
+            .arg(data_dir)
+            .arg(&old),
+        format,
+    )?;
     fs::create_dir_all(data_dir)?;
     fs::copy(old.join("identity"), data_dir.join("identity"))?;
     assert_refused(&mut node_command(cluster), format)
@@ -48,40 +61,60 @@ fn assert_directory_is_refused(cluster: &Cluster, format: u8) -> Result<()> {
 /// Its rows lie where unkeyed hashes put them, so this build would find every cart empty.
 #[test]
 fn format_1_is_refused_with_advice() -> Result<()> {
-    let cluster = Cluster::plan(Spec { datacenters: vec!["east".into()], ..spec(1) })?;
+    let cluster = Cluster::plan(Spec {
+        datacenters: vec!["east".into()],
+        ..spec(1)
+    })?;
     assert_directory_is_refused(&cluster, 1)?;
-    fs::write(cluster.cluster_file(), fs::read(formats().join("1/cluster.toml"))?)?;
+    fs::write(
+        cluster.cluster_file(),
+        fs::read(formats().join("1/cluster.toml"))?,
+    )?;
     assert_refused(&mut node_command(&cluster), 1)
 }
 
 /// It may keep a large cart's fields beside the row, where this build would not look for them.
 #[test]
 fn format_2_is_refused_with_advice() -> Result<()> {
-    let cluster = Cluster::plan(Spec { datacenters: vec!["east".into()], ..spec(1) })?;
+    let cluster = Cluster::plan(Spec {
+        datacenters: vec!["east".into()],
+        ..spec(1)
+    })?;
     assert_directory_is_refused(&cluster, 2)
 }
 
 /// Its rows lie under their keys' names, where this build would not look for them.
 #[test]
 fn format_3_is_refused_with_advice() -> Result<()> {
-    let cluster = Cluster::plan(Spec { datacenters: vec!["east".into()], ..spec(1) })?;
+    let cluster = Cluster::plan(Spec {
+        datacenters: vec!["east".into()],
+        ..spec(1)
+    })?;
     assert_directory_is_refused(&cluster, 3)
 }
 
 #[test]
 fn every_later_format_is_still_understood() -> Result<()> {
-    let mut folders: Vec<_> = fs::read_dir(formats())?.flatten().map(|entry| entry.path()).collect();
+    let mut folders: Vec<_> = fs::read_dir(formats())?
+        .flatten()
+        .map(|entry| entry.path())
+        .collect();
     folders.retain(|path| path.is_dir() && !["1", "2", "3"].iter().any(|old| path.ends_with(old)));
     assert!(!folders.is_empty());
     folders.iter().try_for_each(|folder| start_on(folder))
 }
 
 fn start_on(folder: &Path) -> Result<()> {
-    let mut cluster = Cluster::plan(Spec { datacenters: vec!["east".into()], ..spec(1) })?;
+    let mut cluster = Cluster::plan(Spec {
+        datacenters: vec!["east".into()],
+        ..spec(1)
+    })?;
     fs::copy(folder.join("cluster.toml"), cluster.cluster_file())?;
     fs::set_permissions(cluster.cluster_file(), fs::Permissions::from_mode(0o600))?;
     // The folder keeps no admission key.
-    cartwheel(&cluster, "secret admission").arg(cluster.cluster_file()).text()?;
+    cartwheel(&cluster, "secret admission")
+        .arg(cluster.cluster_file())
+        .text()?;
     cartwheel(&cluster, "restore --same-cluster --data-dir")
         .arg(&cluster.node("east-1").data_dir)
         .arg(folder.join("east-1"))
@@ -92,15 +125,30 @@ fn start_on(folder: &Path) -> Result<()> {
     let mut client = cluster.client("east-1");
     assert_eq!(client.metric("cartwheel_disk_failures_total", &[])?, 0.0);
     let log = fs::read_to_string(&cluster.node("east-1").log)?;
-    assert!(!log.contains("salvag"), "the old format was taken for damage");
-    assert_eq!(client.status()?["rows"], 3, "the Merkle leaves count the rows");
-    assert_eq!(client.cart("ada")?.json()?["items"], json!({"mug": 2, "pen": 1}));
+    assert!(
+        !log.contains("salvag"),
+        "the old format was taken for damage"
+    );
+    assert_eq!(
+        client.status()?["rows"],
+        3,
+        "the Merkle leaves count the rows"
+    );
+    assert_eq!(
+        client.cart("ada")?.json()?["items"],
+        json!({"mug": 2, "pen": 1})
+    );
     assert_eq!(client.cart("emptied")?.json()?["items"], json!({}));
-    assert_eq!(Client::values(&client.object("note")?.json()?["versions"])?, [b"one", b"two"]);
+    assert_eq!(
+        Client::values(&client.object("note")?.json()?["versions"])?,
+        [b"one", b"two"]
+    );
 
     // What clients were given then still means the same: this context saw the mugs, and not the pen.
     let read: Value = serde_json::from_slice(&fs::read(folder.join("read.json"))?)?;
-    client.change("ada", &read["context"], json!({"op": "clear"}))?.json()?;
+    client
+        .change("ada", &read["context"], json!({"op": "clear"}))?
+        .json()?;
     assert_eq!(client.cart("ada")?.json()?["items"], json!({"pen": 1}));
     Ok(())
 }

@@ -29,14 +29,21 @@ impl Machine {
     /// The ids of its nodes' processes.
     pub fn nodes(&self) -> Result<Vec<u32>> {
         let threads = fs::read_dir(format!("/proc/{}/task", self.0.id()))?.flatten();
-        let lists: Vec<_> =
-            threads.flat_map(|thread| fs::read_to_string(thread.path().join("children"))).collect();
-        Ok(lists.join(" ").split_whitespace().flat_map(str::parse).collect())
+        let lists: Vec<_> = threads
+            .flat_map(|thread| fs::read_to_string(thread.path().join("children")))
+            .collect();
+        Ok(lists
+            .join(" ")
+            .split_whitespace()
+            .flat_map(str::parse)
+            .collect())
     }
 
     fn lose_power(self) -> Result<()> {
         kill(pid(self.0.id()), Signal::SIGSTOP)?;
-        self.nodes()?.into_iter().try_for_each(|node| Ok(kill(pid(node), Signal::SIGKILL)?))
+        self.nodes()?
+            .into_iter()
+            .try_for_each(|node| Ok(kill(pid(node), Signal::SIGKILL)?))
     }
 }
 
@@ -54,23 +61,48 @@ fn start(plan: &Cluster, name: &str, nodes: u16) -> Result<Machine> {
         &machine.dc,
         "--allow-faults",
     ]);
-    command.args([format!("--peer-addr={ip}:9080"), format!("--http-addr={ip}:8080")]);
+    command.args([
+        format!("--peer-addr={ip}:9080"),
+        format!("--http-addr={ip}:8080"),
+    ]);
     command.args(
         ["east-2", "central-1", "west-1"]
             .map(|seed| format!("--seed={}:9080", plan.node(seed).http_addr.ip())),
     );
-    command.arg("--cluster").arg(plan.cluster_file()).arg("--data-dir").arg(&machine.data_dir);
-    Ok(Machine(command.stderr(File::options().create(true).append(true).open(&machine.log)?).spawn()?))
+    command
+        .arg("--cluster")
+        .arg(plan.cluster_file())
+        .arg("--data-dir")
+        .arg(&machine.data_dir);
+    Ok(Machine(
+        command
+            .stderr(
+                File::options()
+                    .create(true)
+                    .append(true)
+                    .open(&machine.log)?,
+            )
+            .spawn()?,
+    ))
 }
 
 #[test]
 fn a_machine_can_lose_its_disk_while_its_data_center_is_cut_off() -> Result<()> {
     let (plan, patience) = (Cluster::plan(spec(2))?, spec(2).patience);
-    let address =
-        |machine: &str, index: u16| SocketAddr::new(plan.node(machine).http_addr.ip(), 8080 + index);
+    let address = |machine: &str, index: u16| {
+        SocketAddr::new(plan.node(machine).http_addr.ip(), 8080 + index)
+    };
     let doomed = start(&plan, "east-1", 3)?;
-    let _others = [start(&plan, "east-2", 3)?, start(&plan, "central-1", 1)?, start(&plan, "west-1", 1)?];
-    let status = || Command::new(BINARY).args(["status", "--addr", &address("east-2", 0).to_string()]).text();
+    let _others = [
+        start(&plan, "east-2", 3)?,
+        start(&plan, "central-1", 1)?,
+        start(&plan, "west-1", 1)?,
+    ];
+    let status = || {
+        Command::new(BINARY)
+            .args(["status", "--addr", &address("east-2", 0).to_string()])
+            .text()
+    };
     let settle = || {
         wait_for("eight settled nodes", patience, || {
             let status = status()?;
@@ -81,22 +113,35 @@ fn a_machine_can_lose_its_disk_while_its_data_center_is_cut_off() -> Result<()> 
     let shape = |machine: &str, links: Value| {
         (0..3).try_for_each(|index| {
             let mut client = Client::new(address(machine, index));
-            client.send_json("PUT", "/v1/admin/links", &[], &json!({"links": links}))?.json().map(drop)
+            client
+                .send_json("PUT", "/v1/admin/links", &[], &json!({"links": links}))?
+                .json()
+                .map(drop)
         })
     };
     settle()?;
 
     for machine in ["east-1", "east-2"] {
-        shape(machine, json!([{"to": "central", "cut": true}, {"to": "west", "cut": true}]))?;
+        shape(
+            machine,
+            json!([{"to": "central", "cut": true}, {"to": "west", "cut": true}]),
+        )?;
     }
     // Through the machine that will be lost, whose nodes would be each other's nearest fallbacks.
     std::thread::scope(|scope| {
         let shop = |index: u16| {
             let mut client = Client::new(address("east-1", index));
-            (0..100).try_for_each(|cart| client.add(&format!("{index}-{cart}"), "mug", 1)?.json().map(drop))
+            (0..100).try_for_each(|cart| {
+                client
+                    .add(&format!("{index}-{cart}"), "mug", 1)?
+                    .json()
+                    .map(drop)
+            })
         };
         let shoppers = [0, 1, 2].map(|index| scope.spawn(move || shop(index)));
-        shoppers.into_iter().try_for_each(|shopper| shopper.join().expect("a shopper panicked"))
+        shoppers
+            .into_iter()
+            .try_for_each(|shopper| shopper.join().expect("a shopper panicked"))
     })?;
     doomed.lose_power()?;
     fs::remove_dir_all(&plan.node("east-1").data_dir)?;
@@ -107,25 +152,43 @@ fn a_machine_can_lose_its_disk_while_its_data_center_is_cut_off() -> Result<()> 
     settle()?;
     let mut client = Client::new(address("west-1", 0));
     for key in (0..3).flat_map(|index| (0..100).map(move |cart| format!("{index}-{cart}"))) {
-        assert_eq!(client.cart(&format!("{key}?strict=true"))?.json()?["items"], json!({"mug": 1}), "{key}");
+        assert_eq!(
+            client.cart(&format!("{key}?strict=true"))?.json()?["items"],
+            json!({"mug": 1}),
+            "{key}"
+        );
     }
     Ok(())
 }
 
 /// They share the wrong cluster file, so they do reach each other.
 #[test]
-fn the_nodes_of_a_machine_that_its_peers_reject_are_not_ready_on_old_disks_or_empty_ones() -> Result<()> {
+fn the_nodes_of_a_machine_that_its_peers_reject_are_not_ready_on_old_disks_or_empty_ones()
+-> Result<()> {
     let (plan, patience) = (Cluster::plan(spec(2))?, spec(2).patience);
-    let address = |machine: &str, port: u16| SocketAddr::new(plan.node(machine).http_addr.ip(), port);
+    let address =
+        |machine: &str, port: u16| SocketAddr::new(plan.node(machine).http_addr.ip(), port);
     let readiness = |machine: &str, port| {
-        Ok::<_, anyhow::Error>(Client::new(address(machine, port)).get("/health/ready")?.status)
+        Ok::<_, anyhow::Error>(
+            Client::new(address(machine, port))
+                .get("/health/ready")?
+                .status,
+        )
     };
-    let status =
-        || Command::new(BINARY).args(["status", "--addr", &address("west-1", 8080).to_string()]).output();
+    let status = || {
+        Command::new(BINARY)
+            .args(["status", "--addr", &address("west-1", 8080).to_string()])
+            .output()
+    };
     let _others = [start(&plan, "east-2", 1)?, start(&plan, "central-1", 1)?];
     let mut west = start(&plan, "west-1", 2)?;
     wait_for("four settled nodes", patience, || {
-        ensure!(String::from_utf8(status()?.stdout)?.matches(" settled ").count() == 4);
+        ensure!(
+            String::from_utf8(status()?.stdout)?
+                .matches(" settled ")
+                .count()
+                == 4
+        );
         Ok(())
     })?;
     let mut file = cartwheel_runtime::ClusterFile::load(&plan.cluster_file())?;
@@ -141,7 +204,9 @@ fn the_nodes_of_a_machine_that_its_peers_reject_are_not_ready_on_old_disks_or_em
         west = start(&plan, "west-1", 2)?;
         wait_for("both nodes to notice", patience, || {
             ensure!([readiness("west-1", 8080)?, readiness("west-1", 8081)?] == [503, 503]);
-            ensure!(String::from_utf8(status()?.stdout)?.contains("Not ready (west-1-1, west-1-2)"));
+            ensure!(
+                String::from_utf8(status()?.stdout)?.contains("Not ready (west-1-1, west-1-2)")
+            );
             Ok(())
         })?;
         assert_eq!(readiness("east-2", 8080)?, 200);

@@ -23,7 +23,10 @@ const BINARY: &str = env!("CARGO_BIN_EXE_cartwheel");
 
 /// Three data centers, with N=3.
 fn spec(nodes_per_dc: usize) -> Spec {
-    Spec { nodes_per_dc, ..Spec::new(BINARY) }
+    Spec {
+        nodes_per_dc,
+        ..Spec::new(BINARY)
+    }
 }
 
 fn repository() -> PathBuf {
@@ -37,7 +40,10 @@ fn free_port() -> Result<u16> {
 /// `cartwheel` with these words, asking east-1.
 fn cartwheel(cluster: &Cluster, words: &str) -> Command {
     let mut command = Command::new(BINARY);
-    command.args(words.split(' ')).env("CARTWHEEL_ADDR", cluster.node("east-1").http_addr.to_string());
+    command.args(words.split(' ')).env(
+        "CARTWHEEL_ADDR",
+        cluster.node("east-1").http_addr.to_string(),
+    );
     command.stdin(Stdio::null());
     command
 }
@@ -52,10 +58,18 @@ trait Run {
 
 impl Run for Command {
     fn text(&mut self) -> Result<String> {
-        let Output { status, stdout, stderr } =
-            self.output().with_context(|| format!("cannot run {self:?}"))?;
+        let Output {
+            status,
+            stdout,
+            stderr,
+        } = self
+            .output()
+            .with_context(|| format!("cannot run {self:?}"))?;
         let (stdout, stderr) = (String::from_utf8(stdout)?, String::from_utf8(stderr)?);
-        ensure!(status.success(), "{self:?} ended with {status}:\n{stdout}{stderr}");
+        ensure!(
+            status.success(),
+            "{self:?} ended with {status}:\n{stdout}{stderr}"
+        );
         Ok(stdout)
     }
 
@@ -77,5 +91,9 @@ fn expect_in(text: &str, wanted: &str) {
 
 /// Adds a token to a node's tokens file, and returns its secret.
 fn add_token(file: &str, role: &str) -> Result<String> {
-    Ok(Command::new(BINARY).args(["token", "--role", role, file]).text()?.trim().into())
+    Ok(Command::new(BINARY)
+        .args(["token", "--role", role, file])
+        .text()?
+        .trim()
+        .into())
 }

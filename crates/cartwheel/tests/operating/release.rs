@@ -26,37 +26,65 @@ struct Installation {
 impl Installation {
     fn install(dir: &Path, ips: [IpAddr; 3]) -> Result<Self> {
         let (out, root) = (dir.join("release"), dir.join("root"));
-        let listing =
-            Command::new(repository().join("scripts/release")).arg(BINARY).env("OUT", &out).text()?;
-        let package = listing.lines().find(|line| line.ends_with(".deb")).context("no package")?;
+        let listing = Command::new(repository().join("scripts/release"))
+            .arg(BINARY)
+            .env("OUT", &out)
+            .text()?;
+        let package = listing
+            .lines()
+            .find(|line| line.ends_with(".deb"))
+            .context("no package")?;
         fs::create_dir_all(root.join("var/lib/dpkg"))?;
         let mut dpkg = Command::new("dpkg");
-        dpkg.env("PATH", "/usr/sbin:/usr/bin:/sbin:/bin").arg(format!("--root={}", root.display()));
+        dpkg.env("PATH", "/usr/sbin:/usr/bin:/sbin:/bin")
+            .arg(format!("--root={}", root.display()));
         // The scratch root has no C library and no shell: those are this machine's.
-        dpkg.args(["--force-not-root", "--force-depends", "--force-script-chrootless", "--log=/dev/null"]);
+        dpkg.args([
+            "--force-not-root",
+            "--force-depends",
+            "--force-script-chrootless",
+            "--log=/dev/null",
+        ]);
         dpkg.args(["--install", package]).text()?;
 
         let installed = root.join("usr/bin/cartwheel");
         assert!(fs::read(&installed)? == fs::read(out.join("image/usr/bin/cartwheel"))?);
         let sections = Command::new("objdump").arg("-h").arg(installed).text()?;
-        assert!(sections.contains(".text") && !sections.contains(".debug_line"), "{sections}");
-        Ok(Self { root, ips, token: String::new() })
+        assert!(
+            sections.contains(".text") && !sections.contains(".debug_line"),
+            "{sections}"
+        );
+        Ok(Self {
+            root,
+            ips,
+            token: String::new(),
+        })
     }
 
     /// The installed binary with these words, in `/etc/cartwheel`, asking the machine in the east.
     fn cartwheel(&self, words: &str) -> Command {
         let mut command = Command::new(self.root.join("usr/bin/cartwheel"));
-        command.args(words.split(' ')).current_dir(self.root.join("etc/cartwheel")).stdin(Stdio::null());
+        command
+            .args(words.split(' '))
+            .current_dir(self.root.join("etc/cartwheel"))
+            .stdin(Stdio::null());
         command.env("CARTWHEEL_ADDR", format!("{}:8080", self.ips[0]));
-        command.env("CARTWHEEL_TLS_CA", "cert.pem").env("CARTWHEEL_TOKEN", &self.token);
+        command
+            .env("CARTWHEEL_TLS_CA", "cert.pem")
+            .env("CARTWHEEL_TOKEN", &self.token);
         command
     }
 
     /// What the runbook has an operator do.
     fn make_keys(&mut self) -> Result<()> {
         let etc = self.root.join("etc/cartwheel");
-        self.cartwheel("init --datacenters east,central,west cluster.toml").text()?;
-        self.token = self.cartwheel("token --role admin tokens").text()?.trim().into();
+        self.cartwheel("init --datacenters east,central,west cluster.toml")
+            .text()?;
+        self.token = self
+            .cartwheel("token --role admin tokens")
+            .text()?
+            .trim()
+            .into();
         fs::create_dir(etc.join("credentials"))?;
         for dc in DATACENTERS {
             for name in [format!("{dc}-1-1"), format!("{dc}-1-2")] {
@@ -66,10 +94,18 @@ impl Installation {
                 .text()?;
             }
         }
-        let names = format!("subjectAltName={}", self.ips.map(|ip| format!("IP:{ip}")).join(","));
+        let names = format!(
+            "subjectAltName={}",
+            self.ips.map(|ip| format!("IP:{ip}")).join(",")
+        );
         let request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=node -keyout key.pem -out cert.pem \
             -addext basicConstraints=CA:FALSE -addext";
-        Command::new("openssl").current_dir(etc).args(request.split(' ')).arg(names).text().map(drop)
+        Command::new("openssl")
+            .current_dir(etc)
+            .args(request.split(' '))
+            .arg(names)
+            .text()
+            .map(drop)
     }
 
     /// Runs the unit's command on the packaged settings, changed only in names, addresses and the root of paths.
@@ -90,9 +126,15 @@ impl Installation {
             .lines()
             .find_map(|line| line.strip_prefix("ExecStart=/usr/bin/cartwheel "))
             .context("no command")?;
-        let mut command = self.cartwheel(&words.replace("/etc/cartwheel/node.toml", &format!("{dc}.toml")));
+        let mut command =
+            self.cartwheel(&words.replace("/etc/cartwheel/node.toml", &format!("{dc}.toml")));
         let log = File::create(self.root.join(format!("{dc}.log")))?;
-        Ok(Machine(command.env("CARTWHEEL_NODES", nodes.to_string()).stderr(log).spawn()?))
+        Ok(Machine(
+            command
+                .env("CARTWHEEL_NODES", nodes.to_string())
+                .stderr(log)
+                .spawn()?,
+        ))
     }
 
     fn wait_until_settled(&self) -> Result<()> {
@@ -104,7 +146,11 @@ impl Installation {
                 .flatten()
                 .flat_map(|dc| dc["nodes"].as_array());
             ensure!(
-                nodes.flatten().filter(|node| node["state"] == "settled").count() == 6,
+                nodes
+                    .flatten()
+                    .filter(|node| node["state"] == "settled")
+                    .count()
+                    == 6,
                 "{}",
                 overview["health"]
             );
@@ -120,16 +166,30 @@ fn the_installed_package_runs_machines_of_several_nodes_that_speak_only_tls() ->
     let ips = DATACENTERS.map(|dc| plan.node(&format!("{dc}-1")).http_addr.ip());
     let mut package = Installation::install(plan.dir(), ips)?;
     package.make_keys()?;
-    let (_east, central, mut west) = (package.start(0, 2)?, package.start(1, 2)?, package.start(2, 2)?);
+    let (_east, central, mut west) = (
+        package.start(0, 2)?,
+        package.start(1, 2)?,
+        package.start(2, 2)?,
+    );
     package.wait_until_settled()?;
     package.cartwheel("cart add ada mug").text()?;
-    expect_in(&package.cartwheel("status").env_remove("CARTWHEEL_TLS_CA").complaint()?, "no answer");
     expect_in(
-        &package.cartwheel("status").env_remove("CARTWHEEL_TOKEN").complaint()?,
+        &package
+            .cartwheel("status")
+            .env_remove("CARTWHEEL_TLS_CA")
+            .complaint()?,
+        "no answer",
+    );
+    expect_in(
+        &package
+            .cartwheel("status")
+            .env_remove("CARTWHEEL_TOKEN")
+            .complaint()?,
         "wants one of its tokens",
     );
     for driver in ["pipelined", "http"] {
-        let words = format!("bench --driver {driver} --rate 300 --seconds 1 --warm-up 0 --carts 200");
+        let words =
+            format!("bench --driver {driver} --rate 300 --seconds 1 --warm-up 0 --carts 200");
         let counts = package.cartwheel(&words).json()?["tally"]["counts"].take();
         assert_eq!(
             ["audited_carts", "unanswered", "wrong"].map(|name| &counts[name]),
@@ -153,16 +213,24 @@ fn the_installed_package_runs_machines_of_several_nodes_that_speak_only_tls() ->
     assert!(west.0.wait()?.success());
     let status = package.cartwheel("status --machines").text()?;
     ensure!(
-        status.lines().any(|line| line.starts_with("west-1 ") && line.contains("0 of 2 healthy")),
+        status
+            .lines()
+            .any(|line| line.starts_with("west-1 ") && line.contains("0 of 2 healthy")),
         "{status}"
     );
     for line in fs::read_to_string(package.root.join("west.log"))?.lines() {
-        assert!(serde_json::from_str::<Value>(line)?["from"].is_string(), "{line}");
+        assert!(
+            serde_json::from_str::<Value>(line)?["from"].is_string(),
+            "{line}"
+        );
     }
 
     // With fewer cores than before, it still runs every node that has data.
     let _west = package.start(2, 1)?;
     package.wait_until_settled()?;
-    assert_eq!(package.cartwheel("cart get ada").json()?["items"], json!({"mug": 1}));
+    assert_eq!(
+        package.cartwheel("cart get ada").json()?["items"],
+        json!({"mug": 1})
+    );
     Ok(())
 }

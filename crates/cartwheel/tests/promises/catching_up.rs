@@ -10,9 +10,18 @@ use serde_json::{Value, json};
 use crate::{LONG_ENOUGH, NO_CONTEXT, each_cart, expect_on_all_owners, keys, spec, versions};
 
 /// Reads round and round, and gives each status and successful answer to `judge`.
-fn keep_reading(client: &mut Client, keys: &[String], query: &str, judge: impl Fn(u16, Value)) -> Result<()> {
+fn keep_reading(
+    client: &mut Client,
+    keys: &[String],
+    query: &str,
+    judge: impl Fn(u16, Value),
+) -> Result<()> {
     let start = Instant::now();
-    for key in keys.iter().cycle().take_while(|_| start.elapsed() < LONG_ENOUGH) {
+    for key in keys
+        .iter()
+        .cycle()
+        .take_while(|_| start.elapsed() < LONG_ENOUGH)
+    {
         let answer = client.cart(&format!("{key}{query}"))?;
         judge(answer.status, answer.json().unwrap_or_default());
         std::thread::sleep(start.elapsed() / 500);
@@ -23,20 +32,27 @@ fn keep_reading(client: &mut Client, keys: &[String], query: &str, judge: impl F
 /// Leaves each cart with one cup, and west-1 down with a disk that has a mug instead, or nothing.
 fn set_west_back(cluster: &mut Cluster, keys: &[String], wipe: bool) -> Result<()> {
     let mut client = cluster.client("east-1");
-    keys.iter().try_for_each(|key| client.add(key, "mug", 1)?.json().map(drop))?;
+    keys.iter()
+        .try_for_each(|key| client.add(key, "mug", 1)?.json().map(drop))?;
     expect_on_all_owners(cluster, each_cart(keys.to_vec(), json!({"mug": 1})))?;
     cluster.kill("west-1")?;
     let old = cluster.copy_disk("west-1")?;
     cluster.restart("west-1")?;
     for key in keys {
         let context = client.cart(key)?.json()?["context"].take();
-        client.change(key, &context, json!({"op": "clear"}))?.json()?;
+        client
+            .change(key, &context, json!({"op": "clear"}))?
+            .json()?;
         client.add(key, "cup", 1)?.json()?;
     }
     expect_on_all_owners(cluster, each_cart(keys.to_vec(), json!({"cup": 1})))?;
     cluster.settle()?;
     cluster.kill("west-1")?;
-    if wipe { cluster.wipe("west-1") } else { cluster.roll_back(&old) }
+    if wipe {
+        cluster.wipe("west-1")
+    } else {
+        cluster.roll_back(&old)
+    }
 }
 
 #[test]
@@ -46,9 +62,17 @@ fn an_old_or_empty_disk_catches_up_before_it_answers() -> Result<()> {
     for (keys, wipe) in all.chunks(100).zip([false, true]) {
         set_west_back(&mut cluster, keys, wipe)?;
         cluster.restart("west-1")?;
-        keep_reading(&mut cluster.client("west-1"), keys, "?r=1", |status, read| {
-            assert!(status == 503 || read["items"] == json!({"cup": 1}), "{status} {read}");
-        })?;
+        keep_reading(
+            &mut cluster.client("west-1"),
+            keys,
+            "?r=1",
+            |status, read| {
+                assert!(
+                    status == 503 || read["items"] == json!({"cup": 1}),
+                    "{status} {read}"
+                );
+            },
+        )?;
         expect_on_all_owners(&mut cluster, each_cart(keys.to_vec(), json!({"cup": 1})))?;
     }
     Ok(())
@@ -64,8 +88,11 @@ fn a_node_that_restarts_alone_takes_writes_and_serves_no_reads() -> Result<()> {
 
     let mut west = cluster.client("west-1");
     // Its old disk must not make it hand out the names of units that it has handed out before.
-    keys.iter().try_for_each(|key| west.add(&format!("{key}?w=1"), "mug", 5)?.json().map(drop))?;
-    keep_reading(&mut west, &keys, "?r=1", |status, read| assert_eq!(status, 503, "{read}"))?;
+    keys.iter()
+        .try_for_each(|key| west.add(&format!("{key}?w=1"), "mug", 5)?.json().map(drop))?;
+    keep_reading(&mut west, &keys, "?r=1", |status, read| {
+        assert_eq!(status, 503, "{read}")
+    })?;
     cluster.heal()?;
     expect_on_all_owners(&mut cluster, each_cart(keys, json!({"cup": 1, "mug": 5})))
 }
@@ -76,7 +103,10 @@ fn a_wiped_owner_does_not_vote_until_it_has_heard_from_enough_others() -> Result
     let keys: Vec<_> = keys(10).collect();
     cluster.kill("west-1")?;
     for key in &keys {
-        assert_eq!(cluster.client("east-1").add(key, "mug", 1)?.json()?["degraded"], false);
+        assert_eq!(
+            cluster.client("east-1").add(key, "mug", 1)?.json()?["degraded"],
+            false
+        );
     }
 
     // The writes are now on central-1 alone. The other two make up a quorum that knows nothing.
@@ -91,7 +121,10 @@ fn a_wiped_owner_does_not_vote_until_it_has_heard_from_enough_others() -> Result
     cluster.settle()?;
     for key in &keys {
         assert_eq!(
-            cluster.client("east-1").cart(&format!("{key}?strict=true"))?.json()?["items"],
+            cluster
+                .client("east-1")
+                .cart(&format!("{key}?strict=true"))?
+                .json()?["items"],
             json!({"mug": 1})
         );
     }
@@ -101,7 +134,8 @@ fn a_wiped_owner_does_not_vote_until_it_has_heard_from_enough_others() -> Result
 #[test]
 fn a_delete_outlasts_a_late_hint_and_an_old_disk() -> Result<()> {
     let mut cluster = Cluster::start(spec(2))?;
-    let paths = |contents: Value| keys(20).map(move |key| (format!("objects/{key}"), contents.clone()));
+    let paths =
+        |contents: Value| keys(20).map(move |key| (format!("objects/{key}"), contents.clone()));
     let mut client = cluster.client("east-1");
 
     // The first version is saved by two nodes, as a hint wherever they are not owners.
@@ -131,21 +165,32 @@ fn a_delete_outlasts_a_late_hint_and_an_old_disk() -> Result<()> {
 
 #[test]
 fn wiped_nodes_that_cannot_reach_their_seeds_found_no_second_cluster() -> Result<()> {
-    let seeds = ["east", "central", "west"].iter().flat_map(|dc| (1..=3).map(move |n| format!("{dc}-{n}")));
+    let seeds = ["east", "central", "west"]
+        .iter()
+        .flat_map(|dc| (1..=3).map(move |n| format!("{dc}-{n}")));
     wipe_one_node_in_each_data_center(seeds.collect())
 }
 
 #[test]
 fn nor_do_wiped_nodes_that_reach_all_their_seeds_but_one() -> Result<()> {
-    wipe_one_node_in_each_data_center(["east-1", "east-3", "central-3", "west-3"].map(String::from).into())
+    wipe_one_node_in_each_data_center(
+        ["east-1", "east-3", "central-3", "west-3"]
+            .map(String::from)
+            .into(),
+    )
 }
 
 #[test]
 fn a_cluster_is_founded_with_a_seed_down_and_founded_again_once_all_are_up() -> Result<()> {
-    let mut cluster = Cluster::plan(Spec { seeds: vec!["east-1".into(), "east-2".into()], ..spec(2) })?;
+    let mut cluster = Cluster::plan(Spec {
+        seeds: vec!["east-1".into(), "east-2".into()],
+        ..spec(2)
+    })?;
     let founders = ["east-1", "central-1", "west-1"];
     cluster.restart_all(&founders)?;
-    cluster.wait_for("a strict read", |cluster| cluster.client("east-1").cart("k?strict=true")?.json())?;
+    cluster.wait_for("a strict read", |cluster| {
+        cluster.client("east-1").cart("k?strict=true")?.json()
+    })?;
 
     cluster.kill_all(&founders)?;
     founders.iter().try_for_each(|name| cluster.wipe(name))?;
@@ -156,7 +201,13 @@ fn a_cluster_is_founded_with_a_seed_down_and_founded_again_once_all_are_up() -> 
 fn wipe_one_node_in_each_data_center(seeds: Vec<String>) -> Result<()> {
     let mut cluster = Cluster::start(Spec { seeds, ..spec(3) })?;
     let keys: Vec<_> = keys(30).collect();
-    keys.iter().try_for_each(|key| cluster.client("east-1").add(key, "mug", 1)?.json().map(drop))?;
+    keys.iter().try_for_each(|key| {
+        cluster
+            .client("east-1")
+            .add(key, "mug", 1)?
+            .json()
+            .map(drop)
+    })?;
 
     // One in each data center, and each a seed of the others: all that a new cluster would need.
     let wiped = ["east-3", "central-3", "west-3"];
@@ -172,9 +223,14 @@ fn wipe_one_node_in_each_data_center(seeds: Vec<String>) -> Result<()> {
     cluster.kill_all(&cluster.names())?;
     wiped.iter().try_for_each(|name| cluster.wipe(name))?;
     cluster.restart_all(&wiped)?;
-    keep_reading(&mut cluster.client("east-3"), &keys, "", |status, read| assert_eq!(status, 503, "{read}"))?;
+    keep_reading(&mut cluster.client("east-3"), &keys, "", |status, read| {
+        assert_eq!(status, 503, "{read}")
+    })?;
     // Yet they are W nodes that reach each other.
-    cluster.client("east-3").add("meanwhile", "mug", 1)?.json()?;
+    cluster
+        .client("east-3")
+        .add("meanwhile", "mug", 1)?
+        .json()?;
 
     cluster.restart_all(&cluster.names_except(&wiped))?;
     cluster.settle()?;

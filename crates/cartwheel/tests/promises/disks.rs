@@ -16,13 +16,19 @@ fn a_node_that_cannot_write_to_its_disk_confirms_nothing_and_recovers() -> Resul
     keys(20).try_for_each(|key| east.add(&key, "mug", 1)?.json().map(drop))?;
     cluster.fail_disk("west-1")?;
     for name in cluster.names() {
-        assert_eq!(cluster.client(&name).add("refused", "mug", 1)?.status, 503, "through {name}");
+        assert_eq!(
+            cluster.client(&name).add("refused", "mug", 1)?.status,
+            503,
+            "through {name}"
+        );
     }
 
     cluster.mend_disk("east-1")?;
     cluster.mend_disk("west-1")?;
     expect_on_all_owners(&mut cluster, each_cart(keys(20), json!({"mug": 1})))?;
-    cluster.wait_for("all three to save a write", |_| east.add("again?w=3", "mug", 1)?.json())?;
+    cluster.wait_for("all three to save a write", |_| {
+        east.add("again?w=3", "mug", 1)?.json()
+    })?;
     cluster.settle()
 }
 
@@ -32,7 +38,8 @@ fn a_node_whose_reads_hang_goes_on_serving_its_clients() -> Result<()> {
     let mut east = cluster.client("east-1");
     for (key, value) in keys(100).zip((0..).map(|seed| noise(seed, 5000))) {
         east.add(&format!("{key}?w=3"), "mug", 1)?.json()?;
-        east.put(&format!("{key}?w=3"), NO_CONTEXT, &value)?.json()?;
+        east.put(&format!("{key}?w=3"), NO_CONTEXT, &value)?
+            .json()?;
     }
     // A restart moves the rows from the log to a table, and leaves none in memory.
     cluster.rig_reads("east-1")?;
@@ -46,17 +53,29 @@ fn a_node_whose_reads_hang_goes_on_serving_its_clients() -> Result<()> {
         for (key, value) in keys(100).zip((0..).map(|seed| noise(seed, 5000))) {
             client.add(&key, added, 1)?.json()?;
             let cart = client.cart(&format!("{key}?strict=true"))?.json()?;
-            assert!(cart["items"]["mug"] == 1 && cart["items"][added] == 1, "{cart}");
-            assert_eq!(Client::values(&client.object(&key)?.json()?["versions"])?, [value]);
+            assert!(
+                cart["items"]["mug"] == 1 && cart["items"][added] == 1,
+                "{cart}"
+            );
+            assert_eq!(
+                Client::values(&client.object(&key)?.json()?["versions"])?,
+                [value]
+            );
         }
     }
     let mut east = cluster.client("east-1");
     assert_eq!(east.get("/health/ready")?.status, 200);
     east.status()?;
-    assert!(east.metric("cartwheel_parked_requests", &[])? >= 100.0, "the rows were not cold");
+    assert!(
+        east.metric("cartwheel_parked_requests", &[])? >= 100.0,
+        "the rows were not cold"
+    );
 
     cluster.mend_disk("east-1")?;
-    expect_on_all_owners(&mut cluster, each_cart(keys(100), json!({"mug": 1, "pen": 1, "cup": 1})))?;
+    expect_on_all_owners(
+        &mut cluster,
+        each_cart(keys(100), json!({"mug": 1, "pen": 1, "cup": 1})),
+    )?;
     cluster.settle()
 }
 
@@ -72,9 +91,16 @@ fn a_full_disk_loses_nothing_that_it_confirmed() -> Result<()> {
     let (mut client, mut saved) = (cluster.client("central-1"), Vec::new());
     for (number, key) in keys(400).enumerate() {
         if number == 3 {
-            if mounted { cluster.fill_disk("east-1")? } else { cluster.fail_disk("east-1")? }
+            if mounted {
+                cluster.fill_disk("east-1")?
+            } else {
+                cluster.fail_disk("east-1")?
+            }
         }
-        match client.put(&key, NO_CONTEXT, &noise(number as u64, 1 << 19))?.status {
+        match client
+            .put(&key, NO_CONTEXT, &noise(number as u64, 1 << 19))?
+            .status
+        {
             200 => saved.push(key),
             status => {
                 assert_eq!(status, 503);
@@ -82,7 +108,11 @@ fn a_full_disk_loses_nothing_that_it_confirmed() -> Result<()> {
             }
         }
     }
-    assert!((3..400).contains(&saved.len()), "{} writes were saved", saved.len());
+    assert!(
+        (3..400).contains(&saved.len()),
+        "{} writes were saved",
+        saved.len()
+    );
 
     cluster.kill("central-1")?;
     cluster.wipe("central-1")?;
@@ -91,7 +121,10 @@ fn a_full_disk_loses_nothing_that_it_confirmed() -> Result<()> {
     cluster.settle()?;
     for (number, key) in saved.iter().enumerate() {
         let read = client.object(&format!("{key}?strict=true"))?.json()?;
-        ensure!(Client::values(&read["versions"])? == [noise(number as u64, 1 << 19)], "{key} was lost");
+        ensure!(
+            Client::values(&read["versions"])? == [noise(number as u64, 1 << 19)],
+            "{key} was lost"
+        );
     }
     Ok(())
 }
@@ -115,8 +148,11 @@ fn damage_the_largest_table(damage: Damage) -> Result<()> {
     let mut cluster = Cluster::start(spec(1))?;
     let mut west = cluster.client("west-1");
     let values = || keys(100).zip((0..).map(|seed| noise(seed, 10_000)));
-    values()
-        .try_for_each(|(key, value)| west.put(&format!("{key}?w=3"), NO_CONTEXT, &value)?.json().map(drop))?;
+    values().try_for_each(|(key, value)| {
+        west.put(&format!("{key}?w=3"), NO_CONTEXT, &value)?
+            .json()
+            .map(drop)
+    })?;
 
     // A restart moves the values from the log to a table. The next write is on this node alone.
     cluster.cut_off(&["west-1"])?;
@@ -126,8 +162,15 @@ fn damage_the_largest_table(damage: Damage) -> Result<()> {
     cluster.kill("west-1")?;
     let mut tables = cluster.files("west-1")?;
     tables.retain(|(path, _)| path.extension().is_some_and(|extension| extension == "sst"));
-    let (table, length) = tables.into_iter().max_by_key(|(_, length)| *length).context("no table")?;
-    ensure!(length > 1_000_000, "the values are not in {}", table.display());
+    let (table, length) = tables
+        .into_iter()
+        .max_by_key(|(_, length)| *length)
+        .context("no table")?;
+    ensure!(
+        length > 1_000_000,
+        "the values are not in {}",
+        table.display()
+    );
     cluster.damage_file("west-1", &table, damage, &mut StdRng::seed_from_u64(1))?;
 
     cluster.heal()?;
@@ -136,7 +179,10 @@ fn damage_the_largest_table(damage: Damage) -> Result<()> {
         for (key, value) in values() {
             let answer = west.object(&format!("{key}?r=1"))?;
             if settled || answer.status != 503 {
-                ensure!(Client::values(&answer.json()?["versions"])? == [value], "{key} is wrong");
+                ensure!(
+                    Client::values(&answer.json()?["versions"])? == [value],
+                    "{key} is wrong"
+                );
             }
         }
         cluster.settle()?;
@@ -150,7 +196,10 @@ fn damage_the_largest_table(damage: Damage) -> Result<()> {
             })
         })?;
     }
-    expect_on_all_owners(&mut cluster, each_cart(["only-here".into()], json!({"mug": 1})))
+    expect_on_all_owners(
+        &mut cluster,
+        each_cart(["only-here".into()], json!({"mug": 1})),
+    )
 }
 
 /// Bytes that will not compress.

@@ -24,9 +24,17 @@ pub fn expect_to_stay_out(command: &[String], why: &str) -> Result<()> {
 fn a_replaced_node_that_wakes_shows_nothing_stale_hands_over_and_stays_out() -> Result<()> {
     let mut cluster = Cluster::start(spec(1))?;
     let mut client = cluster.client("central-1");
-    keys(30).try_for_each(|key| client.add(&format!("{key}?w=3"), "mug", 1)?.json().map(drop))?;
+    keys(30).try_for_each(|key| {
+        client
+            .add(&format!("{key}?w=3"), "mug", 1)?
+            .json()
+            .map(drop)
+    })?;
     cluster.cut_off(&["east-1"])?;
-    cluster.client("east-1").add("alone?w=1", "pen", 1)?.json()?;
+    cluster
+        .client("east-1")
+        .add("alone?w=1", "pen", 1)?
+        .json()?;
     // It must wake able to reach the others, and yet not have told them of the pen.
     cluster.kill_all(&["central-1", "west-1"])?;
     cluster.heal()?;
@@ -38,22 +46,34 @@ fn a_replaced_node_that_wakes_shows_nothing_stale_hands_over_and_stays_out() -> 
     assert_eq!(client.cart("alone?r=3")?.json()?["items"], json!({}));
     for key in keys(30) {
         let context = client.cart(&key)?.json()?["context"].take();
-        client.change(&key, &context, json!({"op": "clear"}))?.json()?;
+        client
+            .change(&key, &context, json!({"op": "clear"}))?
+            .json()?;
     }
 
     original.resume()?;
     for key in keys(30) {
-        if let Some(read) = original.client.cart(&format!("{key}?r=1")).ok().and_then(|it| it.json().ok()) {
+        if let Some(read) = original
+            .client
+            .cart(&format!("{key}?r=1"))
+            .ok()
+            .and_then(|it| it.json().ok())
+        {
             assert_eq!(read["items"], json!({}));
         }
     }
     assert_eq!(
-        wait_for("the original to exit", spec(1).patience, || original.exit_status())?.code(),
+        wait_for("the original to exit", spec(1).patience, || original
+            .exit_status())?
+        .code(),
         Some(3)
     );
     expect_to_stay_out(&original.command, "has been replaced")?;
     cluster.settle()?;
-    expect_on_all_owners(&mut cluster, each_cart(["alone".to_owned()], json!({"pen": 1})))?;
+    expect_on_all_owners(
+        &mut cluster,
+        each_cart(["alone".to_owned()], json!({"pen": 1})),
+    )?;
     expect_on_all_owners(&mut cluster, each_cart(keys(30), json!({})))
 }
 
@@ -72,8 +92,15 @@ fn a_node_keeps_its_name_at_new_addresses_on_its_own_an_old_or_an_empty_disk() -
         cluster.restart("west-1")?;
         cluster.settle()?;
         cluster.client("west-1").add("ada?w=3", "mug", 1)?.json()?;
-        let read = cluster.client("east-1").cart("ada?r=3&strict=true")?.json()?;
-        assert_eq!(read["items"], json!({"mug": round + 1}), "on its {disk} disk");
+        let read = cluster
+            .client("east-1")
+            .cart("ada?r=3&strict=true")?
+            .json()?;
+        assert_eq!(
+            read["items"],
+            json!({"mug": round + 1}),
+            "on its {disk} disk"
+        );
         cluster.kill("west-1")?;
     }
     Ok(())
@@ -97,7 +124,10 @@ fn the_real_volume_serves_again_after_a_start_on_an_empty_one() -> Result<()> {
     cluster.move_node("west-1");
     cluster.restart("west-1")?;
     cluster.settle()?;
-    let read = cluster.client("west-1").cart("ada?r=3&strict=true")?.json()?;
+    let read = cluster
+        .client("west-1")
+        .cart("ada?r=3&strict=true")?
+        .json()?;
     assert_eq!(read["items"], json!({"mug": 1}));
     Ok(())
 }
@@ -115,7 +145,11 @@ fn a_node_that_has_joined_again_serves_on_a_disk_from_when_it_had_left() -> Resu
     cluster.roll_back(&old)?;
     cluster.restart("east-2")?;
     cluster.settle()?;
-    cluster.client("east-2").add("ada?w=3", "mug", 1)?.json().map(drop)
+    cluster
+        .client("east-2")
+        .add("ada?w=3", "mug", 1)?
+        .json()
+        .map(drop)
 }
 
 #[test]

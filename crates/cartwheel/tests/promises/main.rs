@@ -29,7 +29,10 @@ const LONG_ENOUGH: Duration = Duration::from_secs(6);
 
 /// Three data centers, with N=3.
 fn spec(nodes_per_dc: usize) -> Spec {
-    Spec { nodes_per_dc, ..Spec::new(env!("CARGO_BIN_EXE_cartwheel")) }
+    Spec {
+        nodes_per_dc,
+        ..Spec::new(env!("CARGO_BIN_EXE_cartwheel"))
+    }
 }
 
 fn keys(count: usize) -> impl Iterator<Item = String> + Clone {
@@ -40,14 +43,21 @@ fn keys(count: usize) -> impl Iterator<Item = String> + Clone {
 fn keys_owned_by(cluster: &Cluster, owners: &[&str], count: usize) -> Result<Vec<String>> {
     let mut found = Vec::new();
     for key in keys(10_000) {
-        if cluster.owners(&format!("carts/{key}"))?.iter().all(|owner| owners.contains(&owner.as_str())) {
+        if cluster
+            .owners(&format!("carts/{key}"))?
+            .iter()
+            .all(|owner| owners.contains(&owner.as_str()))
+        {
             found.push(key);
         }
         if found.len() == count {
             break;
         }
     }
-    ensure!(found.len() == count, "too few keys have the owners {owners:?}");
+    ensure!(
+        found.len() == count,
+        "too few keys have the owners {owners:?}"
+    );
     Ok(found)
 }
 
@@ -57,13 +67,20 @@ fn versions(values: &[&str]) -> Value {
 
 /// A list of versions as sorted text, to compare with [`versions`].
 fn texts(listed: &Value) -> Result<Value> {
-    Ok(Client::values(listed)?.iter().map(|value| String::from_utf8_lossy(value)).collect())
+    Ok(Client::values(listed)?
+        .iter()
+        .map(|value| String::from_utf8_lossy(value))
+        .collect())
 }
 
 /// What one node holds of a cart, whether or not it can reach the others.
 fn own_copy(cluster: &Cluster, node: &str, key: &str) -> Result<Value> {
     let copies = cluster.client(node).replicas(&format!("carts/{key}"))?;
-    Ok(copies.into_iter().find(|(owner, _)| owner == node).map(|(_, copy)| copy).unwrap_or_default())
+    Ok(copies
+        .into_iter()
+        .find(|(owner, _)| owner == node)
+        .map(|(_, copy)| copy)
+        .unwrap_or_default())
 }
 
 /// Waits until every owner's own copy of each path is as expected. No read helps them.
@@ -71,39 +88,57 @@ fn expect_on_all_owners(
     cluster: &mut Cluster,
     expected: impl IntoIterator<Item = (String, Value)>,
 ) -> Result<()> {
-    let asked = cluster.nodes().find(|node| node.is_running()).expect("no node runs").name.clone();
+    let asked = cluster
+        .nodes()
+        .find(|node| node.is_running())
+        .expect("no node runs")
+        .name
+        .clone();
     let mut client = cluster.client(&asked);
     for (path, contents) in expected {
-        cluster.wait_for(&format!("every owner of {path} to hold {contents}"), |cluster| {
-            let copies = client.replicas(&path)?;
-            ensure!(copies.len() == cluster.n(), "its owners are {copies:?}");
-            for (owner, copy) in copies {
-                let copy = if copy.is_array() { texts(&copy)? } else { copy };
-                ensure!(copy == contents, "{owner} holds {copy}");
-            }
-            Ok(())
-        })?;
+        cluster.wait_for(
+            &format!("every owner of {path} to hold {contents}"),
+            |cluster| {
+                let copies = client.replicas(&path)?;
+                ensure!(copies.len() == cluster.n(), "its owners are {copies:?}");
+                for (owner, copy) in copies {
+                    let copy = if copy.is_array() { texts(&copy)? } else { copy };
+                    ensure!(copy == contents, "{owner} holds {copy}");
+                }
+                Ok(())
+            },
+        )?;
     }
     Ok(())
 }
 
-fn each_cart(keys: impl IntoIterator<Item = String>, items: Value) -> impl Iterator<Item = (String, Value)> {
-    keys.into_iter().map(move |key| (format!("carts/{key}"), items.clone()))
+fn each_cart(
+    keys: impl IntoIterator<Item = String>,
+    items: Value,
+) -> impl Iterator<Item = (String, Value)> {
+    keys.into_iter()
+        .map(move |key| (format!("carts/{key}"), items.clone()))
 }
 
 /// Checks all that the shoppers saw, and that they saw enough for the check to mean something.
 fn expect_promises_kept(cluster: &mut Cluster, recorder: Recorder) -> Result<Coverage> {
     let verdict = check(&cluster.conclude(recorder.stop())?);
     ensure!(verdict.passed(), "{verdict}");
-    ensure!(verdict.coverage.saved_writes > 100 && verdict.coverage.fresh_reads > 100, "{verdict}");
+    ensure!(
+        verdict.coverage.saved_writes > 100 && verdict.coverage.fresh_reads > 100,
+        "{verdict}"
+    );
     Ok(verdict.coverage)
 }
 
 #[test]
 fn every_test_that_the_documents_name_exists() -> Result<()> {
-    let document =
-        concat!(include_str!("../../../../docs/evidence.md"), include_str!("../../../../SECURITY.md"));
-    let is_test_name = |word: &&str| word.matches('_').count() > 2 && !word.contains(char::is_whitespace);
+    let document = concat!(
+        include_str!("../../../../docs/evidence.md"),
+        include_str!("../../../../SECURITY.md")
+    );
+    let is_test_name =
+        |word: &&str| word.matches('_').count() > 2 && !word.contains(char::is_whitespace);
     for name in document.split('`').filter(is_test_name) {
         let mut grep = std::process::Command::new("grep");
         grep.args([

@@ -5,8 +5,8 @@ use cartwheel_harness::{Cluster, Links, Recorder, Spec, Workload};
 use serde_json::json;
 
 use crate::{
-    NO_CONTEXT, each_cart, expect_on_all_owners, expect_promises_kept, keys, keys_owned_by, own_copy, spec,
-    versions,
+    NO_CONTEXT, each_cart, expect_on_all_owners, expect_promises_kept, keys, keys_owned_by,
+    own_copy, spec, versions,
 };
 
 const OWNERS: [&str; 3] = ["east-1", "central-1", "west-1"];
@@ -18,23 +18,40 @@ fn both_sides_of_a_split_write_and_all_owners_agree_after_it() -> Result<()> {
 
 #[test]
 fn both_sides_of_a_split_write_and_all_six_owners_agree_after_it() -> Result<()> {
-    split_and_heal(Spec { replicas_per_dc: 2, ..spec(3) })
+    split_and_heal(Spec {
+        replicas_per_dc: 2,
+        ..spec(3)
+    })
 }
 
 fn split_and_heal(spec: Spec) -> Result<()> {
     let mut cluster = Cluster::start(spec)?;
-    let (mut east, mut west, all) = (cluster.client("east-1"), cluster.client("west-2"), cluster.n());
+    let (mut east, mut west, all) = (
+        cluster.client("east-1"),
+        cluster.client("west-2"),
+        cluster.n(),
+    );
     let mut contexts = Vec::new();
     for key in keys(12) {
         east.add(&format!("{key}?w={all}"), "mug", 3)?.json()?;
-        east.put(&format!("{key}?w={all}"), NO_CONTEXT, b"old")?.json()?;
+        east.put(&format!("{key}?w={all}"), NO_CONTEXT, b"old")?
+            .json()?;
         let everywhere = format!("{key}?r={all}");
-        contexts.push((key, east.cart(&everywhere)?.json()?, east.object(&everywhere)?.json()?));
+        contexts.push((
+            key,
+            east.cart(&everywhere)?.json()?,
+            east.object(&everywhere)?.json()?,
+        ));
     }
 
     cluster.cut_off(&cluster.names_in("west"))?;
     for (key, cart, object) in &contexts {
-        east.change(key, &cart["context"], json!({"op": "remove", "item": "mug"}))?.json()?;
+        east.change(
+            key,
+            &cart["context"],
+            json!({"op": "remove", "item": "mug"}),
+        )?
+        .json()?;
         east.add(key, "cup", 1)?.json()?;
         east.put(key, &object["context"], b"east")?.json()?;
         west.add(key, "mug", 1)?.json()?;
@@ -43,7 +60,10 @@ fn split_and_heal(spec: Spec) -> Result<()> {
     }
 
     cluster.heal()?;
-    expect_on_all_owners(&mut cluster, each_cart(keys(12), json!({"mug": 1, "cup": 3})))?;
+    expect_on_all_owners(
+        &mut cluster,
+        each_cart(keys(12), json!({"mug": 1, "cup": 3})),
+    )?;
     let siblings = keys(12).map(|key| (format!("objects/{key}"), versions(&["east", "west"])));
     expect_on_all_owners(&mut cluster, siblings)?;
     cluster.settle()
@@ -61,12 +81,21 @@ fn the_small_side_of_a_split_says_that_it_is_degraded() -> Result<()> {
     let lonely = west.add("cart", "west", 1)?.json()?;
     assert_eq!(lonely["degraded"], true);
     let read = west.cart("cart")?.json()?;
-    assert_eq!((&read["items"], &read["degraded"]), (&json!({"old": 1, "west": 1}), &json!(true)));
+    assert_eq!(
+        (&read["items"], &read["degraded"]),
+        (&json!({"old": 1, "west": 1}), &json!(true))
+    );
     assert_eq!(west.cart("cart?strict=true")?.status, 503);
-    assert_eq!(east.cart("cart?strict=true")?.json()?["items"], json!({"old": 1, "east": 1}));
+    assert_eq!(
+        east.cart("cart?strict=true")?.json()?["items"],
+        json!({"old": 1, "east": 1})
+    );
 
     // The large side has its quorum, until a token shows that it is behind.
-    let behind = format!("cart?after={}", lonely["token"].as_str().unwrap_or_default());
+    let behind = format!(
+        "cart?after={}",
+        lonely["token"].as_str().unwrap_or_default()
+    );
     assert_eq!(east.cart(&behind)?.json()?["degraded"], true);
     assert_eq!(east.cart(&format!("{behind}&strict=true"))?.status, 503);
 
@@ -75,7 +104,10 @@ fn the_small_side_of_a_split_says_that_it_is_degraded() -> Result<()> {
     assert_eq!(west.cart(&after)?.json()?["degraded"], true);
     assert_eq!(east.cart("cart?r=1")?.json()?["degraded"], false);
     cluster.wait_for("the word of the other owners to run out", |_| {
-        ensure!(west.cart("cart?r=1")?.json()?["degraded"] == true, "not degraded");
+        ensure!(
+            west.cart("cart?r=1")?.json()?["degraded"] == true,
+            "not degraded"
+        );
         Ok(())
     })?;
     cluster.heal()?;
@@ -96,7 +128,10 @@ fn repair_alone_mends_an_owner_whose_hints_were_destroyed() -> Result<()> {
     for key in &keys {
         cluster.client("central-2").add(key, "mug", 1)?.json()?;
     }
-    for (key, owner) in keys.iter().flat_map(|key| [(key, "central-1"), (key, "west-1")]) {
+    for (key, owner) in keys
+        .iter()
+        .flat_map(|key| [(key, "central-1"), (key, "west-1")])
+    {
         cluster.wait_for("the other owners", |c| {
             ensure!(own_copy(c, owner, key)? == json!({"mug": 1}));
             Ok(())
@@ -114,8 +149,17 @@ fn repair_alone_mends_an_owner_whose_hints_were_destroyed() -> Result<()> {
 
 #[test]
 fn owners_come_to_agree_while_traffic_goes_on() -> Result<()> {
-    let mut cluster = Cluster::start(Spec { links: Links::REGIONAL, ..spec(2) })?;
-    let recorder = Recorder::start(cluster.targets(), Workload { rate: 1000, ..Workload::default() });
+    let mut cluster = Cluster::start(Spec {
+        links: Links::REGIONAL,
+        ..spec(2)
+    })?;
+    let recorder = Recorder::start(
+        cluster.targets(),
+        Workload {
+            rate: 1000,
+            ..Workload::default()
+        },
+    );
     cluster.cut_off(&cluster.names_in("west"))?;
     for name in ["east-1", "west-2"] {
         let mut client = cluster.client(name);
@@ -132,7 +176,10 @@ fn a_read_repairs_owners_that_cannot_reach_each_other() -> Result<()> {
     let mut cluster = Cluster::start(spec(2))?;
     let key = keys_owned_by(&cluster, &OWNERS, 1)?.remove(0);
     cluster.cut_off(&["east-1"])?;
-    cluster.client("east-1").add(&format!("{key}?w=1"), "mug", 1)?.json()?;
+    cluster
+        .client("east-1")
+        .add(&format!("{key}?w=1"), "mug", 1)?
+        .json()?;
 
     // Only a coordinator that is no owner can now carry anything out of east-1.
     cluster.kill_all(&["central-1", "west-1"])?;

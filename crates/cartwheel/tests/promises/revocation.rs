@@ -15,9 +15,16 @@ const REVOKED: &str = "which revoked its credential";
 
 fn run(cluster: &Cluster, words: &str) -> Result<String> {
     let mut command = Command::new(env!("CARGO_BIN_EXE_cartwheel"));
-    command.current_dir(cluster.dir()).env("CARTWHEEL_ADDR", cluster.node("east-1").http_addr.to_string());
+    command.current_dir(cluster.dir()).env(
+        "CARTWHEEL_ADDR",
+        cluster.node("east-1").http_addr.to_string(),
+    );
     let output = command.args(words.split_whitespace()).output()?;
-    ensure!(output.status.success(), "`{words}` failed: {}", String::from_utf8_lossy(&output.stderr));
+    ensure!(
+        output.status.success(),
+        "`{words}` failed: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
     Ok(String::from_utf8(output.stdout)?)
 }
 
@@ -64,25 +71,46 @@ fn a_removed_machine_cannot_join_again_with_its_credential() -> Result<()> {
 fn a_removed_node_keeps_its_disk_and_hands_it_over_once_it_is_readmitted() -> Result<()> {
     let mut cluster = Cluster::start(spec(2))?;
     cluster.cut_off(&["west-2"])?;
-    cluster.client("west-2").add("alone?w=1", "pen", 1)?.json()?;
+    cluster
+        .client("west-2")
+        .add("alone?w=1", "pen", 1)?
+        .json()?;
     run(&cluster, "remove west-2 --yes")?;
     cluster.heal()?;
     assert_eq!(cluster.expect_departure("west-2")?.code(), Some(3));
     assert!(fs::read_to_string(&cluster.node("west-2").log)?.contains(REVOKED));
     cluster.settle()?;
-    assert_eq!(cluster.client("east-1").cart("alone?r=3")?.json()?["items"], json!({}));
+    assert_eq!(
+        cluster.client("east-1").cart("alone?r=3")?.json()?["items"],
+        json!({})
+    );
 
-    run(&cluster, "admit --cluster cluster.toml --name west-2 --dc west west-2.toml")?;
-    let readmitted = with_credential(cluster.command("west-2"), &cluster.dir().join("west-2.toml"));
-    expect_to_stay_out(&readmitted, "has been removed from the cluster, and stays out")?;
-    expect_on_all_owners(&mut cluster, each_cart(["alone".to_owned()], json!({"pen": 1})))
+    run(
+        &cluster,
+        "admit --cluster cluster.toml --name west-2 --dc west west-2.toml",
+    )?;
+    let readmitted = with_credential(
+        cluster.command("west-2"),
+        &cluster.dir().join("west-2.toml"),
+    );
+    expect_to_stay_out(
+        &readmitted,
+        "has been removed from the cluster, and stays out",
+    )?;
+    expect_on_all_owners(
+        &mut cluster,
+        each_cart(["alone".to_owned()], json!({"pen": 1})),
+    )
 }
 
 #[test]
 fn removing_a_node_that_has_left_revokes_its_credential() -> Result<()> {
     let mut cluster = Cluster::start(spec(2))?;
     let kept = cluster.dir().join("west-2.toml");
-    run(&cluster, "admit --cluster cluster.toml --name west-2 --dc west west-2.toml")?;
+    run(
+        &cluster,
+        "admit --cluster cluster.toml --name west-2 --dc west west-2.toml",
+    )?;
     cluster.leave("west-2")?;
     cluster.settle()?;
     assert!(run(&cluster, "remove west-2 --yes")?.contains("revoked"));

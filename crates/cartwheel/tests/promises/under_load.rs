@@ -10,9 +10,14 @@ use cartwheel_harness::{Links, Run, Spec, Trouble, Workload};
 use crate::spec;
 
 fn run(name: &str, spec: Spec, troubles: &[Trouble]) -> Result<()> {
-    let out = Path::new(env!("CARGO_TARGET_TMPDIR")).join("faults").join(name);
+    let out = Path::new(env!("CARGO_TARGET_TMPDIR"))
+        .join("faults")
+        .join(name);
     let run = Run {
-        spec: Spec { links: Links::REGIONAL, ..spec },
+        spec: Spec {
+            links: Links::REGIONAL,
+            ..spec
+        },
         workload: Workload::default(),
         troubles: troubles.to_vec(),
         rounds: 1,
@@ -22,7 +27,10 @@ fn run(name: &str, spec: Spec, troubles: &[Trouble]) -> Result<()> {
     let verdict = run.run(&out)?;
     ensure!(verdict.passed(), "{verdict}\nsee {}", out.display());
     let covered = verdict.coverage;
-    ensure!(covered.saved_writes > 500 && covered.fresh_reads > 300, "too little was checked: {verdict}");
+    ensure!(
+        covered.saved_writes > 500 && covered.fresh_reads > 300,
+        "too little was checked: {verdict}"
+    );
     ensure!(
         covered.exact_quantities > 1000 && covered.excused_writes < covered.saved_writes / 5,
         "{verdict}"
@@ -32,12 +40,20 @@ fn run(name: &str, spec: Spec, troubles: &[Trouble]) -> Result<()> {
 
 #[test]
 fn promises_hold_while_nodes_die_and_pause() -> Result<()> {
-    run("nodes", spec(3), &[Kill, Pause, KillDatacenter, KillMost, KillAll])
+    run(
+        "nodes",
+        spec(3),
+        &[Kill, Pause, KillDatacenter, KillMost, KillAll],
+    )
 }
 
 #[test]
 fn promises_hold_while_the_network_splits() -> Result<()> {
-    run("network", spec(3), &[CutDatacenter, Split, CutPartly, CutOneWay, Flap])
+    run(
+        "network",
+        spec(3),
+        &[CutDatacenter, Split, CutPartly, CutOneWay, Flap],
+    )
 }
 
 #[test]
@@ -47,7 +63,19 @@ fn promises_hold_while_links_and_processors_are_slow() -> Result<()> {
 
 #[test]
 fn promises_hold_while_disks_fail() -> Result<()> {
-    run("disks", spec(2), &[FullDisk, FailingDisk, FlipBits, TruncateFile, DeleteFile, EmptyDisk, OldDisk])
+    run(
+        "disks",
+        spec(2),
+        &[
+            FullDisk,
+            FailingDisk,
+            FlipBits,
+            TruncateFile,
+            DeleteFile,
+            EmptyDisk,
+            OldDisk,
+        ],
+    )
 }
 
 #[test]
@@ -57,5 +85,12 @@ fn promises_hold_while_the_ring_changes() -> Result<()> {
 
 #[test]
 fn promises_hold_with_six_owners() -> Result<()> {
-    run("six-owners", Spec { replicas_per_dc: 2, ..spec(3) }, &[Pause, KillDatacenter, Split, OldDiskCutOff])
+    run(
+        "six-owners",
+        Spec {
+            replicas_per_dc: 2,
+            ..spec(3)
+        },
+        &[Pause, KillDatacenter, Split, OldDiskCutOff],
+    )
 }

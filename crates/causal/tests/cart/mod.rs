@@ -3,15 +3,23 @@
 use cartwheel_causal::{Actor, Allocation, Change, Context, Plan, Row, Timestamp, Value};
 
 pub fn add(field: &str, quantity: u32) -> Change {
-    Change::Add { field: field.as_bytes().into(), quantity }
+    Change::Add {
+        field: field.as_bytes().into(),
+        quantity,
+    }
 }
 
 pub fn set(field: &str, value: impl ToString) -> Change {
-    Change::Set { field: field.as_bytes().into(), value: value.to_string().into() }
+    Change::Set {
+        field: field.as_bytes().into(),
+        value: value.to_string().into(),
+    }
 }
 
 pub fn remove(field: &str) -> Change {
-    Change::Remove { field: field.as_bytes().into() }
+    Change::Remove {
+        field: field.as_bytes().into(),
+    }
 }
 
 /// One replica, which hears of every write and issues under whichever actor it is told to.
@@ -29,8 +37,13 @@ impl Cart {
         let needs = Vec::from_iter(plan.needs());
         let spans = self.row.next_dots(actor, &Vec::from_iter(&needs)).unwrap();
         self.clock += 1;
-        let delta =
-            plan.delta(Some(&Context::of(seen)), &Allocation { spans, timestamp: Timestamp(self.clock) });
+        let delta = plan.delta(
+            Some(&Context::of(seen)),
+            &Allocation {
+                spans,
+                timestamp: Timestamp(self.clock),
+            },
+        );
         self.row = self.row.merge(&delta);
         delta
     }

@@ -93,11 +93,18 @@ struct Change<'a> {
 
 impl ClusterOptions {
     pub fn open(&self) -> Result<Cluster> {
-        let first = self.connection.open()?.keeping_connections(self.parallel.into());
+        let first = self
+            .connection
+            .open()?
+            .keeping_connections(self.parallel.into());
         let overview = fetch_overview(&first)?;
         let members = overview.nodes().map(|node| first.at(&node.http_addr));
         let nodes = [first.clone()].into_iter().chain(members).collect();
-        Ok(Cluster { nodes, current: 0.into(), parallel: self.parallel.into() })
+        Ok(Cluster {
+            nodes,
+            current: 0.into(),
+            parallel: self.parallel.into(),
+        })
     }
 }
 
@@ -113,14 +120,29 @@ impl Cluster {
             Space::Carts => ("carts", Name::Cart),
             Space::Objects => ("objects", Name::Object),
         };
-        let page: Page = self.get(&format!("/v1/{path}?strict=true&count={BATCH_KEYS}&cursor={cursor}"))?;
-        let names = page.keys.iter().map(|key| name(Blob(percent_decode_str(key).collect()))).collect();
-        Ok(Keys { names, next: page.next, progress: page.progress })
+        let page: Page = self.get(&format!(
+            "/v1/{path}?strict=true&count={BATCH_KEYS}&cursor={cursor}"
+        ))?;
+        let names = page
+            .keys
+            .iter()
+            .map(|key| name(Blob(percent_decode_str(key).collect())))
+            .collect();
+        Ok(Keys {
+            names,
+            next: page.next,
+            progress: page.progress,
+        })
     }
 
     /// Leaves out the keys that do not exist.
     pub fn read_all(&self, names: &[Name]) -> Result<Vec<Record>> {
-        let read = |name: &Name| Ok(Record { name: name.clone(), contents: self.read(name)?.contents });
+        let read = |name: &Name| {
+            Ok(Record {
+                name: name.clone(),
+                contents: self.read(name)?.contents,
+            })
+        };
         let mut records = in_parallel(self.parallel, names, read)?;
         records.retain(|record| !record.contents.is_empty());
         Ok(records)
@@ -128,17 +150,23 @@ impl Cluster {
 
     /// Counts the records that the cluster does not hold as they are.
     pub fn count_differences(&self, records: &[Record]) -> Result<usize> {
-        let matches = |record: &Record| Ok(self.read(&record.name)?.contents.matches(&record.contents));
-        Ok(in_parallel(self.parallel, records, matches)?.into_iter().filter(|matches| !matches).count())
+        let matches =
+            |record: &Record| Ok(self.read(&record.name)?.contents.matches(&record.contents));
+        Ok(in_parallel(self.parallel, records, matches)?
+            .into_iter()
+            .filter(|matches| !matches)
+            .count())
     }
 
     /// Makes each key hold what its record does. No key may be named twice.
     pub fn reconcile_all(&self, records: &[Record]) -> Result<Vec<Outcome>> {
-        in_parallel(self.parallel, records, |record| match self.reconcile(record) {
-            Err(error) if matches!(status_of(&error), Some(400 | 413 | 414)) => {
-                Ok(Outcome::Rejected(error.to_string()))
+        in_parallel(self.parallel, records, |record| {
+            match self.reconcile(record) {
+                Err(error) if matches!(status_of(&error), Some(400 | 413 | 414)) => {
+                    Ok(Outcome::Rejected(error.to_string()))
+                }
+                outcome => outcome.with_context(|| format!("cannot import {}", record.name)),
             }
-            outcome => outcome.with_context(|| format!("cannot import {}", record.name)),
         })
     }
 
@@ -146,7 +174,11 @@ impl Cluster {
         if matches!(name, Name::Cart(key) | Name::Object(key) if key.0.is_empty()) {
             return Ok(Outcome::Rejected("a key cannot be empty".into()));
         }
-        let wanted = if contents.has_certainly_expired() { &Contents::default() } else { contents };
+        let wanted = if contents.has_certainly_expired() {
+            &Contents::default()
+        } else {
+            contents
+        };
         let found = self.read(name)?;
         if found.contents.matches(wanted) {
             return Ok(Outcome::Same);
@@ -156,9 +188,13 @@ impl Cluster {
             Name::Object(_) => self.replace_object(&path_of(name), &found.contexts, wanted)?,
         }
         // Clocks differ, so a key that has expired on one side only is no sign of a mistake or of a writer.
-        let is_expiring =
-            wanted.is_about_to_expire() || (wanted.is_empty() && found.contents.is_about_to_expire());
-        Ok(if is_expiring { Outcome::Same } else { Outcome::Written })
+        let is_expiring = wanted.is_about_to_expire()
+            || (wanted.is_empty() && found.contents.is_about_to_expire());
+        Ok(if is_expiring {
+            Outcome::Same
+        } else {
+            Outcome::Written
+        })
     }
 
     fn read(&self, name: &Name) -> Result<Found> {
@@ -179,15 +215,37 @@ impl Cluster {
             expires_at: Option<u64>,
             context: String,
         }
-        let Cart { items, values: mut fields, mut details, mut strings, expires_at, context } =
-            self.get(&format!("{path}?strict=true"))?;
-        fields.extend(items.into_iter().map(|(item, quantity)| (item, Blob(quantity.to_string().into()))));
+        let Cart {
+            items,
+            values: mut fields,
+            mut details,
+            mut strings,
+            expires_at,
+            context,
+        } = self.get(&format!("{path}?strict=true"))?;
+        fields.extend(
+            items
+                .into_iter()
+                .map(|(item, quantity)| (item, Blob(quantity.to_string().into()))),
+        );
         // Details keep their client's white space, and a record must be one line. No JSON string has a raw line break.
-        for details in details.values_mut().filter(|details| details.get().contains(['\r', '\n'])) {
+        for details in details
+            .values_mut()
+            .filter(|details| details.get().contains(['\r', '\n']))
+        {
             *details = RawValue::from_string(details.get().replace(['\r', '\n'], " "))?;
         }
-        let contents = Contents { fields, details, string: strings.pop(), expires_at, versions: Vec::new() };
-        Ok(Found { contents, contexts: vec![context] })
+        let contents = Contents {
+            fields,
+            details,
+            string: strings.pop(),
+            expires_at,
+            versions: Vec::new(),
+        };
+        Ok(Found {
+            contents,
+            contexts: vec![context],
+        })
     }
 
     fn read_object(&self, path: &str) -> Result<Found> {
@@ -204,9 +262,14 @@ impl Cluster {
         let (mut found, mut next) = (Found::default(), Some(String::new()));
         while let Some(from) = next {
             let page: Page = self.get(&format!("{path}?strict=true&page={from}"))?;
-            found.contexts.extend((!page.versions.is_empty()).then_some(page.context));
+            found
+                .contexts
+                .extend((!page.versions.is_empty()).then_some(page.context));
             for version in page.versions {
-                found.contents.versions.push(Blob(BASE64.decode(version.value)?));
+                found
+                    .contents
+                    .versions
+                    .push(Blob(BASE64.decode(version.value)?));
             }
             next = page.next;
         }
@@ -224,16 +287,28 @@ impl Cluster {
         let value = |blob: &Blob| Some(json!({"base64": BASE64.encode(&blob.0)}));
         let fields = wanted.fields.iter().map(|(item, blob)| {
             let details = wanted.details.get(item).map(|details| &**details);
-            Change { op: "set_value", item: Some(item), value: value(blob), details }
+            Change {
+                op: "set_value",
+                item: Some(item),
+                value: value(blob),
+                details,
+            }
         });
         let string = wanted.string.iter().map(|blob| Change {
             op: "set_string",
             value: value(blob),
             ..Change::default()
         });
-        let changes = [Change { op: "clear", ..Change::default() }].into_iter().chain(fields).chain(string);
-        let changes =
-            changes.map(|change| serde_json::value::to_raw_value(&change)).collect::<Result<Vec<_>, _>>()?;
+        let changes = [Change {
+            op: "clear",
+            ..Change::default()
+        }]
+        .into_iter()
+        .chain(fields)
+        .chain(string);
+        let changes = changes
+            .map(|change| serde_json::value::to_raw_value(&change))
+            .collect::<Result<Vec<_>, _>>()?;
 
         let mut rest = &changes[..];
         while !rest.is_empty() {
@@ -244,20 +319,36 @@ impl Cluster {
             });
             let changes;
             (changes, rest) = rest.split_at(fits.count().max(1));
-            self.write("POST", path, &[JSON], &serde_json::to_vec(&Body { context: &context, changes })?)?;
+            self.write(
+                "POST",
+                path,
+                &[JSON],
+                &serde_json::to_vec(&Body {
+                    context: &context,
+                    changes,
+                })?,
+            )?;
         }
         wanted.expires_at.map_or(Ok(()), |expires_at| {
             let body = json!({"expires_at": expires_at}).to_string();
-            self.write("PUT", &format!("{path}/deadline?strict=true"), &[JSON], body.as_bytes())
+            self.write(
+                "PUT",
+                &format!("{path}/deadline?strict=true"),
+                &[JSON],
+                body.as_bytes(),
+            )
         })
     }
 
     /// The new versions come first, so that an import that is cut short leaves the object with too many and not none.
     fn replace_object(&self, path: &str, contexts: &[String], wanted: &Contents) -> Result<()> {
-        wanted.versions.iter().try_for_each(|version| self.write("PUT", path, &[], &version.0))?;
-        contexts
+        wanted
+            .versions
             .iter()
-            .try_for_each(|context| self.write("DELETE", path, &[("cartwheel-context", context)], &[]))
+            .try_for_each(|version| self.write("PUT", path, &[], &version.0))?;
+        contexts.iter().try_for_each(|context| {
+            self.write("DELETE", path, &[("cartwheel-context", context)], &[])
+        })
     }
 
     fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
@@ -267,7 +358,10 @@ impl Cluster {
     fn write(&self, method: &str, path: &str, headers: &[(&str, &str)], body: &[u8]) -> Result<()> {
         let id = format!("{:032x}", rand::random::<u128>());
         let headers = [headers, &[("idempotency-key", &id)]].concat();
-        self.insist(|node| node.send::<IgnoredAny>(method, path, &headers, body).map(drop))
+        self.insist(|node| {
+            node.send::<IgnoredAny>(method, path, &headers, body)
+                .map(drop)
+        })
     }
 
     /// Repeats a request, through one node after another, until it is answered with anything but a server's error.
@@ -277,7 +371,8 @@ impl Cluster {
             let current = self.current.load(Relaxed);
             match request(&self.nodes[current]) {
                 Err(error)
-                    if status_of(&error).is_none_or(|status| status >= 500) && began.elapsed() < PATIENCE =>
+                    if status_of(&error).is_none_or(|status| status >= 500)
+                        && began.elapsed() < PATIENCE =>
                 {
                     _ = self.current.compare_exchange(
                         current,
@@ -294,7 +389,9 @@ impl Cluster {
 }
 
 fn status_of(error: &anyhow::Error) -> Option<u16> {
-    error.downcast_ref::<Refused>().map(|refused| refused.status)
+    error
+        .downcast_ref::<Refused>()
+        .map(|refused| refused.status)
 }
 
 fn path_of(name: &Name) -> String {

@@ -52,21 +52,34 @@ impl Export {
         let cluster = self.cluster.open()?;
         let [partial, progress] =
             ["partial", "progress"].map(|suffix| self.file.with_added_extension(suffix));
-        let records =
-            copy(&cluster, &partial, &progress).context("the export stopped; run it again to resume")?;
-        let exported = Exported { records, changed_since: verify(&cluster, &partial, records)? };
+        let records = copy(&cluster, &partial, &progress)
+            .context("the export stopped; run it again to resume")?;
+        let exported = Exported {
+            records,
+            changed_since: verify(&cluster, &partial, records)?,
+        };
         fs::rename(&partial, &self.file)?;
         fs::remove_file(&progress)?;
-        self.cluster.connection.show(&exported, |Exported { records, changed_since }| {
-            say!("Exported {} keys to {}, and read them back.", count(*records), self.file.display());
-            match changed_since {
-                0 => say!("All of them match the cluster."),
-                _ => say!(
-                    "{} have changed since. Stop the writers first for an exact copy.",
-                    count(*changed_since)
-                ),
-            }
-        });
+        self.cluster.connection.show(
+            &exported,
+            |Exported {
+                 records,
+                 changed_since,
+             }| {
+                say!(
+                    "Exported {} keys to {}, and read them back.",
+                    count(*records),
+                    self.file.display()
+                );
+                match changed_since {
+                    0 => say!("All of them match the cluster."),
+                    _ => say!(
+                        "{} have changed since. Stop the writers first for an exact copy.",
+                        count(*changed_since)
+                    ),
+                }
+            },
+        );
         Ok(())
     }
 }
@@ -74,12 +87,14 @@ impl Export {
 /// Returns the number of records in the file.
 fn copy(cluster: &Cluster, partial: &Path, progress: &Path) -> Result<usize> {
     let mut at = match fs::read(progress) {
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            Checkpoint { space: Some(Space::Carts), cursor: 0, bytes: 0, records: 0 }
-        }
-        read => {
-            serde_json::from_slice(&read?).with_context(|| format!("{} is damaged", progress.display()))?
-        }
+        Err(error) if error.kind() == ErrorKind::NotFound => Checkpoint {
+            space: Some(Space::Carts),
+            cursor: 0,
+            bytes: 0,
+            records: 0,
+        },
+        read => serde_json::from_slice(&read?)
+            .with_context(|| format!("{} is damaged", progress.display()))?,
     };
     let mut file = create_private(partial)?;
     ensure!(
@@ -119,23 +134,36 @@ fn verify(cluster: &Cluster, path: &Path, expected: usize) -> Result<usize> {
     let (mut file, mut gauge) = (RecordFile::open(path)?, Gauge::new("Verifying")?);
     let (mut records, mut changed) = (0, 0);
     while let Some(batch) = file.next_batch()? {
-        (records, changed) = (records + batch.len(), changed + cluster.count_differences(&batch)?);
+        (records, changed) = (
+            records + batch.len(),
+            changed + cluster.count_differences(&batch)?,
+        );
         gauge.show(file.progress(), format!("{} keys", count(records)));
     }
-    ensure!(records == expected, "{} has {records} records, though {expected} were written", path.display());
+    ensure!(
+        records == expected,
+        "{} has {records} records, though {expected} were written",
+        path.display()
+    );
     Ok(changed)
 }
 
 /// An export holds every shopper's cart, so only its owner may read it.
 fn create_private(path: &Path) -> Result<File> {
     use std::os::unix::fs::OpenOptionsExt;
-    let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(path);
+    let file = File::options()
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .mode(0o600)
+        .open(path);
     file.with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn save(checkpoint: &Checkpoint, path: &Path) -> Result<()> {
     let fresh = path.with_added_extension("new");
     let mut file = File::create(&fresh)?;
-    file.write_all(&serde_json::to_vec(checkpoint)?).and_then(|()| file.sync_data())?;
+    file.write_all(&serde_json::to_vec(checkpoint)?)
+        .and_then(|()| file.sync_data())?;
     Ok(fs::rename(fresh, path)?)
 }

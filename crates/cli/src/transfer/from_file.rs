@@ -48,9 +48,16 @@ impl RecordFile {
             && self.bytes_read < end
             && self.reader.read_until(b'\n', &mut line)? > 0
         {
-            (self.lines_read, self.bytes_read) = (self.lines_read + 1, self.bytes_read + line.len() as u64);
+            (self.lines_read, self.bytes_read) =
+                (self.lines_read + 1, self.bytes_read + line.len() as u64);
             if !line.trim_ascii().is_empty() {
-                let wrong = || format!("line {} of {} is not a record", self.lines_read, self.path.display());
+                let wrong = || {
+                    format!(
+                        "line {} of {} is not a record",
+                        self.lines_read,
+                        self.path.display()
+                    )
+                };
                 batch.push(serde_json::from_slice(&line).with_context(wrong)?);
             }
             line.clear();

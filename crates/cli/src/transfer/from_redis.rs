@@ -68,7 +68,9 @@ pub fn import(cluster: &Cluster, url: &str, options: &RedisOptions) -> Result<Re
         changes_followed: 0,
         rejected: Examples::default(),
     };
-    mirror.run().context("the import stopped; run it again to resume")
+    mirror
+        .run()
+        .context("the import stopped; run it again to resume")
 }
 
 impl Mirror<'_> {
@@ -79,12 +81,18 @@ impl Mirror<'_> {
             self.follow_until_switch(report.keys)?;
             report.rejected = std::mem::take(&mut self.rejected);
         }
-        Ok(Report { changes_followed: self.changes_followed, ..report })
+        Ok(Report {
+            changes_followed: self.changes_followed,
+            ..report
+        })
     }
 
     fn wants(&self, key: &Blob) -> bool {
         let prefixes = &self.options.prefix;
-        prefixes.is_empty() || prefixes.iter().any(|prefix| key.0.starts_with(prefix.as_bytes()))
+        prefixes.is_empty()
+            || prefixes
+                .iter()
+                .any(|prefix| key.0.starts_with(prefix.as_bytes()))
     }
 
     /// Goes through all of Redis's keys. One that differs because it has just changed there does not count as written.
@@ -102,7 +110,10 @@ impl Mirror<'_> {
             self.collect_changes()?;
             for (key, outcome) in outcomes {
                 let is_explained = outcome == Outcome::Written && self.waiting.contains(&key);
-                pass.count(&Name::Cart(key), if is_explained { Outcome::Same } else { outcome });
+                pass.count(
+                    &Name::Cart(key),
+                    if is_explained { Outcome::Same } else { outcome },
+                );
             }
             self.copy_changes()?;
             gauge.show(scanned as f64 / total as f64, pass.to_string());
@@ -114,15 +125,22 @@ impl Mirror<'_> {
 
     /// Goes through all of Cartwheel's keys, for those that were deleted in Redis while no import was following it.
     fn find_extra_keys(&mut self) -> Result<Examples> {
-        let (mut gauge, mut extra) = (Gauge::new("Looking for keys that Redis lacks")?, Examples::default());
+        let (mut gauge, mut extra) = (
+            Gauge::new("Looking for keys that Redis lacks")?,
+            Examples::default(),
+        );
         let mut cursor = Some(0);
         while let Some(from) = cursor {
             let page = self.cluster.list(Space::Carts, from)?;
-            let keys = page.names.into_iter().map(|(Name::Cart(key) | Name::Object(key))| key);
+            let keys = page
+                .names
+                .into_iter()
+                .map(|(Name::Cart(key) | Name::Object(key))| key);
             let keys: Vec<_> = keys.filter(|key| self.wants(key)).collect();
             let held = self.redis.read(&keys)?;
             self.collect_changes()?;
-            let is_absent = |held: &Held| matches!(held, Held::Contents(contents) if contents.is_empty());
+            let is_absent =
+                |held: &Held| matches!(held, Held::Contents(contents) if contents.is_empty());
             let absent = keys
                 .into_iter()
                 .zip(held)
@@ -132,7 +150,9 @@ impl Mirror<'_> {
                 self.copy(absent)?;
             } else {
                 // A key may have expired on both sides since it was listed.
-                let records = self.cluster.read_all(&Vec::from_iter(absent.into_iter().map(Name::Cart)))?;
+                let records = self
+                    .cluster
+                    .read_all(&Vec::from_iter(absent.into_iter().map(Name::Cart)))?;
                 records
                     .iter()
                     .filter(|record| !record.contents.is_about_to_expire())
@@ -164,9 +184,15 @@ impl Mirror<'_> {
             }
             self.collect_changes()?;
             let (waiting, followed_before) = (self.waiting.len(), self.changes_followed);
-            let message =
-                format!("{} changes copied, {} keys waiting", count(followed_before), count(waiting));
-            gauge.show(followed_before.max(1) as f64 / (followed_before + waiting).max(1) as f64, message);
+            let message = format!(
+                "{} changes copied, {} keys waiting",
+                count(followed_before),
+                count(waiting)
+            );
+            gauge.show(
+                followed_before.max(1) as f64 / (followed_before + waiting).max(1) as f64,
+                message,
+            );
             self.copy_changes()?;
             if self.changes_followed > followed_before {
                 last_write = Instant::now();
@@ -177,7 +203,10 @@ impl Mirror<'_> {
             if self.waiting.is_empty() && last_write.max(told).elapsed() >= QUIET {
                 return Ok(());
             }
-            ensure!(told.elapsed() < LONGEST_FINISH, "Redis is still being written to, so do not switch");
+            ensure!(
+                told.elapsed() < LONGEST_FINISH,
+                "Redis is still being written to, so do not switch"
+            );
         }
     }
 
@@ -185,7 +214,10 @@ impl Mirror<'_> {
         if self.options.follow {
             self.waiting.extend(self.redis.changed_keys()?);
         }
-        ensure!(self.waiting.len() <= MAX_WAITING_KEYS, "Redis changes too fast to follow; raise --parallel");
+        ensure!(
+            self.waiting.len() <= MAX_WAITING_KEYS,
+            "Redis changes too fast to follow; raise --parallel"
+        );
         Ok(())
     }
 
@@ -220,14 +252,21 @@ impl Mirror<'_> {
         for (key, held) in keys.into_iter().zip(held) {
             match held {
                 Held::Contents(contents) => {
-                    records.push(Record { name: Name::Cart(key.clone()), contents });
+                    records.push(Record {
+                        name: Name::Cart(key.clone()),
+                        contents,
+                    });
                     copied.push(key);
                 }
                 Held::Unsupported(reason) => outcomes.push((key, Outcome::Rejected(reason.into()))),
                 Held::Elsewhere => {}
             }
         }
-        outcomes.extend(copied.into_iter().zip(self.cluster.reconcile_all(&records)?));
+        outcomes.extend(
+            copied
+                .into_iter()
+                .zip(self.cluster.reconcile_all(&records)?),
+        );
         Ok(outcomes)
     }
 }

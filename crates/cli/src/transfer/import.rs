@@ -64,22 +64,41 @@ impl Import {
         let report = if self.from.contains("://") {
             from_redis::import(&cluster, &self.from, &self.redis)?
         } else {
-            ensure!(self.redis == RedisOptions::default(), "those options are only for an import from Redis");
+            ensure!(
+                self.redis == RedisOptions::default(),
+                "those options are only for an import from Redis"
+            );
             from_file::import(&cluster, Path::new(&self.from))?
         };
-        self.cluster.connection.show(&report, |Report { keys, copied, changes_followed, .. }| {
-            say!("Verified {} keys, of which {} had to be copied.", count(*keys), count(*copied));
-            if *changes_followed > 0 {
-                say!("Followed {} changes.", count(*changes_followed));
-            }
-        });
+        self.cluster.connection.show(
+            &report,
+            |Report {
+                 keys,
+                 copied,
+                 changes_followed,
+                 ..
+             }| {
+                say!(
+                    "Verified {} keys, of which {} had to be copied.",
+                    count(*keys),
+                    count(*copied)
+                );
+                if *changes_followed > 0 {
+                    say!("Followed {} changes.", count(*changes_followed));
+                }
+            },
+        );
         report.ensure_complete()
     }
 }
 
 impl Report {
     pub fn ensure_complete(&self) -> Result<()> {
-        ensure!(self.rejected.count == 0, "Cartwheel cannot hold {}", self.rejected);
+        ensure!(
+            self.rejected.count == 0,
+            "Cartwheel cannot hold {}",
+            self.rejected
+        );
         ensure!(
             self.extra.count == 0,
             "Redis lacks {}\nIf they were deleted there, run again with --delete-extra. If they are another \
@@ -94,9 +113,18 @@ impl Report {
 pub fn copy_and_verify(mut make_pass: impl FnMut(&mut Gauge) -> Result<Pass>) -> Result<Report> {
     let copied = make_pass(&mut Gauge::new("Copying")?)?.written.count;
     for _ in 0..MAX_VERIFICATIONS {
-        let Pass { keys, written, rejected } = make_pass(&mut Gauge::new("Verifying")?)?;
+        let Pass {
+            keys,
+            written,
+            rejected,
+        } = make_pass(&mut Gauge::new("Verifying")?)?;
         if written.count == 0 {
-            return Ok(Report { keys, copied, rejected, ..Report::default() });
+            return Ok(Report {
+                keys,
+                copied,
+                rejected,
+                ..Report::default()
+            });
         }
         warn(format_args!("verification had to correct {written}"));
     }
@@ -119,7 +147,12 @@ impl Pass {
 
 impl fmt::Display for Pass {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{} keys, {} written", count(self.keys), count(self.written.count))
+        write!(
+            f,
+            "{} keys, {} written",
+            count(self.keys),
+            count(self.written.count)
+        )
     }
 }
 
@@ -134,6 +167,11 @@ impl Examples {
 
 impl fmt::Display for Examples {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{} of the keys, such as:\n  {}", count(self.count), self.first.join("\n  "))
+        write!(
+            f,
+            "{} of the keys, such as:\n  {}",
+            count(self.count),
+            self.first.join("\n  ")
+        )
     }
 }

@@ -32,18 +32,28 @@ struct Gauge {
 
 impl Gauge {
     fn new(activity: &'static str) -> Result<Self> {
-        let look = ProgressStyle::with_template("{prefix} {bar:30.green/dim} {percent:>3}%  {wide_msg}")?;
-        let bar = ProgressBar::new(BAR_STEPS).with_style(look.progress_chars("━━─")).with_prefix(activity);
+        let look =
+            ProgressStyle::with_template("{prefix} {bar:30.green/dim} {percent:>3}%  {wide_msg}")?;
+        let bar = ProgressBar::new(BAR_STEPS)
+            .with_style(look.progress_chars("━━─"))
+            .with_prefix(activity);
         if bar.is_hidden() {
             eprintln!("{activity}");
         }
-        Ok(Self { bar, last_line: Instant::now() })
+        Ok(Self {
+            bar,
+            last_line: Instant::now(),
+        })
     }
 
     /// `fraction` is from 0 to 1.
     fn show(&mut self, fraction: f64, message: String) {
         if self.bar.is_hidden() && self.last_line.elapsed() >= LINE_EVERY {
-            eprintln!("{} {:.0}%: {message}", self.bar.prefix(), fraction.min(1.0) * 100.0);
+            eprintln!(
+                "{} {:.0}%: {message}",
+                self.bar.prefix(),
+                fraction.min(1.0) * 100.0
+            );
             self.last_line = Instant::now();
         }
         self.bar.set_position((fraction * BAR_STEPS as f64) as u64);

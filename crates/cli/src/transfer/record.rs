@@ -73,16 +73,20 @@ impl Contents {
     }
 
     fn details_as_text(&self) -> impl Iterator<Item = (&String, &str)> {
-        self.details.iter().map(|(item, details)| (item, details.get()))
+        self.details
+            .iter()
+            .map(|(item, details)| (item, details.get()))
     }
 
     /// Whether it has expired, or will within the time by which clocks may differ.
     pub fn is_about_to_expire(&self) -> bool {
-        self.expires_at.is_some_and(|deadline| Duration::from_millis(deadline) < now() + EXPIRY_SLACK)
+        self.expires_at
+            .is_some_and(|deadline| Duration::from_millis(deadline) < now() + EXPIRY_SLACK)
     }
 
     pub fn has_certainly_expired(&self) -> bool {
-        self.expires_at.is_some_and(|deadline| Duration::from_millis(deadline) + EXPIRY_SLACK < now())
+        self.expires_at
+            .is_some_and(|deadline| Duration::from_millis(deadline) + EXPIRY_SLACK < now())
     }
 }
 
@@ -119,12 +123,26 @@ struct Line {
 
 impl From<Record> for Line {
     fn from(Record { name, contents }: Record) -> Self {
-        let Contents { fields, details, string, expires_at, versions } = contents;
+        let Contents {
+            fields,
+            details,
+            string,
+            expires_at,
+            versions,
+        } = contents;
         let (cart, object) = match name {
             Name::Cart(key) => (Some(key), None),
             Name::Object(key) => (None, Some(key)),
         };
-        Self { cart, object, fields, details, string, expires_at, versions }
+        Self {
+            cart,
+            object,
+            fields,
+            details,
+            string,
+            expires_at,
+            versions,
+        }
     }
 }
 
@@ -132,7 +150,15 @@ impl TryFrom<Line> for Record {
     type Error = &'static str;
 
     fn try_from(line: Line) -> Result<Self, Self::Error> {
-        let Line { cart, object, fields, details, string, expires_at, mut versions } = line;
+        let Line {
+            cart,
+            object,
+            fields,
+            details,
+            string,
+            expires_at,
+            mut versions,
+        } = line;
         let name = match (cart, object) {
             (Some(key), None) if versions.is_empty() => Name::Cart(key),
             (None, Some(key)) if fields.is_empty() && string.is_none() && expires_at.is_none() => {
@@ -148,7 +174,16 @@ impl TryFrom<Line> for Record {
             return Err("only an item that is in fields can have details");
         }
         versions.sort_unstable();
-        Ok(Self { name, contents: Contents { fields, details, string, expires_at, versions } })
+        Ok(Self {
+            name,
+            contents: Contents {
+                fields,
+                details,
+                string,
+                expires_at,
+                versions,
+            },
+        })
     }
 }
 
@@ -174,7 +209,9 @@ impl<'de> Deserialize<'de> for Blob {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         match BlobForm::deserialize(deserializer)? {
             BlobForm::Plain(text) | BlobForm::Text { text } => Ok(Self(text.into())),
-            BlobForm::Base64 { base64 } => BASE64.decode(base64).map(Self).map_err(D::Error::custom),
+            BlobForm::Base64 { base64 } => {
+                BASE64.decode(base64).map(Self).map_err(D::Error::custom)
+            }
         }
     }
 }

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use redis::{
-    Client, Connection, ConnectionLike, IntoConnectionInfo, ProtocolVersion, PushInfo, PushKind, Value,
+    Client, Connection, ConnectionLike, IntoConnectionInfo, ProtocolVersion, PushInfo, PushKind,
+    Value,
 };
 
 use super::cluster::BATCH_KEYS;
@@ -36,12 +37,17 @@ pub enum Held {
 
 impl Redis {
     pub fn connect(url: &str) -> Result<Self> {
-        let info = url.into_connection_info().context("the URL is not one of Redis's")?;
+        let info = url
+            .into_connection_info()
+            .context("the URL is not one of Redis's")?;
         let (address, settings) = (info.addr().to_string(), info.redis_settings().clone());
-        let client = Client::open(info.set_redis_settings(settings.set_protocol(ProtocolVersion::RESP3)))?;
-        let mut connection = client.get_connection_with_timeout(TIMEOUT).map_err(|error| {
-            anyhow!("cannot connect to a Redis of version 6 or later at {address}: {error}")
-        })?;
+        let client =
+            Client::open(info.set_redis_settings(settings.set_protocol(ProtocolVersion::RESP3)))?;
+        let mut connection = client
+            .get_connection_with_timeout(TIMEOUT)
+            .map_err(|error| {
+                anyhow!("cannot connect to a Redis of version 6 or later at {address}: {error}")
+            })?;
         connection.set_read_timeout(Some(TIMEOUT))?;
         let (sender, pushes) = mpsc::channel();
         connection.set_push_sender(sender);
@@ -55,8 +61,11 @@ impl Redis {
     /// One page of keys, and the cursor of the next, which is 0 after the last.
     pub fn scan(&mut self, cursor: u64) -> Result<(u64, Vec<Blob>)> {
         let mut scan = redis::cmd("SCAN");
-        let (next, keys): (u64, Vec<Vec<u8>>) =
-            scan.arg(cursor).arg("COUNT").arg(BATCH_KEYS).query(&mut self.connection)?;
+        let (next, keys): (u64, Vec<Vec<u8>>) = scan
+            .arg(cursor)
+            .arg("COUNT")
+            .arg(BATCH_KEYS)
+            .query(&mut self.connection)?;
         Ok((next, keys.into_iter().map(Blob).collect()))
     }
 
@@ -65,14 +74,22 @@ impl Redis {
         const COMMANDS_FOR_A_KEY: usize = 6;
         let mut pipeline = redis::pipe();
         for Blob(key) in keys {
-            pipeline.cmd("MULTI").cmd("HGETALL").arg(key).cmd("GET").arg(key);
+            pipeline
+                .cmd("MULTI")
+                .cmd("HGETALL")
+                .arg(key)
+                .cmd("GET")
+                .arg(key);
             pipeline.cmd("PTTL").arg(key).cmd("TIME").cmd("EXEC");
         }
         if keys.is_empty() {
             return Ok(Vec::new());
         }
-        let replies =
-            self.connection.req_packed_commands(&pipeline.get_packed_pipeline(), 0, pipeline.len())?;
+        let replies = self.connection.req_packed_commands(
+            &pipeline.get_packed_pipeline(),
+            0,
+            pipeline.len(),
+        )?;
         replies.chunks(COMMANDS_FOR_A_KEY).map(held_in).collect()
     }
 
@@ -80,8 +97,12 @@ impl Redis {
     pub fn watch(&mut self, prefixes: &[String]) -> Result<()> {
         let mut tracking = redis::cmd("CLIENT");
         tracking.arg(["TRACKING", "ON", "BCAST"].as_slice());
-        prefixes.iter().for_each(|prefix| _ = tracking.arg("PREFIX").arg(prefix));
-        tracking.exec(&mut self.connection).context("Redis would not report its changes")
+        prefixes
+            .iter()
+            .for_each(|prefix| _ = tracking.arg("PREFIX").arg(prefix));
+        tracking
+            .exec(&mut self.connection)
+            .context("Redis would not report its changes")
     }
 
     /// The keys that have changed since the last call. It includes every change that was made before this call.
@@ -94,7 +115,9 @@ impl Redis {
         for PushInfo { kind, mut data } in self.pushes.try_iter() {
             match (kind, data.pop()) {
                 (PushKind::Invalidate, Some(Value::Array(changed))) => {
-                    changed.iter().try_for_each(|key| bytes_in(key).map(|key| keys.push(key)))?;
+                    changed
+                        .iter()
+                        .try_for_each(|key| bytes_in(key).map(|key| keys.push(key)))?;
                 }
                 (PushKind::Invalidate, _) => bail!("Redis was flushed, so the import has stopped"),
                 (kind, _) => bail!("Redis sent {kind:?}, so changes may have been missed"),
@@ -106,15 +129,25 @@ impl Redis {
 
 /// Interprets the replies to one key's transaction.
 fn held_in(replies: &[Value]) -> Result<Held> {
-    let error = replies
-        .iter()
-        .find_map(|reply| if let Value::ServerError(error) = reply { Some(error) } else { None });
+    let error = replies.iter().find_map(|reply| {
+        if let Value::ServerError(error) = reply {
+            Some(error)
+        } else {
+            None
+        }
+    });
     match error {
         Some(error) if matches!(error.code(), "MOVED" | "ASK") => return Ok(Held::Elsewhere),
-        Some(error) => bail!("Redis answered {} {}", error.code(), error.details().unwrap_or_default()),
+        Some(error) => bail!(
+            "Redis answered {} {}",
+            error.code(),
+            error.details().unwrap_or_default()
+        ),
         None => {}
     }
-    let Some([hash, string, Value::Int(lifetime), time]) = replies.last().and_then(Value::as_sequence) else {
+    let Some([hash, string, Value::Int(lifetime), time]) =
+        replies.last().and_then(Value::as_sequence)
+    else {
         bail!("Redis's answer to a transaction makes no sense");
     };
     let mut contents = Contents::default();
@@ -122,7 +155,9 @@ fn held_in(replies: &[Value]) -> Result<Held> {
         (Value::Map(entries), _) => {
             for (field, value) in entries {
                 let Ok(field) = String::from_utf8(bytes_in(field)?.0) else {
-                    return Ok(Held::Unsupported("the name of one of its fields is not UTF-8"));
+                    return Ok(Held::Unsupported(
+                        "the name of one of its fields is not UTF-8",
+                    ));
                 };
                 contents.fields.insert(field, bytes_in(value)?);
             }
@@ -131,8 +166,9 @@ fn held_in(replies: &[Value]) -> Result<Held> {
         _ => return Ok(Held::Unsupported("it is neither a hash nor a string")),
     }
     let (seconds, micros): (u64, u64) = redis::from_redis_value_ref(time)?;
-    contents.expires_at =
-        u64::try_from(*lifetime).ok().map(|lifetime| seconds * 1000 + micros / 1000 + lifetime);
+    contents.expires_at = u64::try_from(*lifetime)
+        .ok()
+        .map(|lifetime| seconds * 1000 + micros / 1000 + lifetime);
     Ok(Held::Contents(contents))
 }
 

@@ -16,7 +16,8 @@ use crate::message::{Id, RepairMessage};
 use crate::pacing::links;
 use crate::pacing::pacer::cost;
 use crate::store::{
-    Cursor, Description, Digest, Entry, HashRange, Hold, Lens, Parcel, Print, StoreUnavailable, read_all,
+    Cursor, Description, Digest, Entry, HashRange, Hold, Lens, Parcel, Print, StoreUnavailable,
+    read_all,
 };
 
 const BRANCHES_PER_REQUEST: usize = 64;
@@ -68,7 +69,10 @@ struct Wanted {
 
 impl From<HashRange> for Wanted {
     fn from(stretch: HashRange) -> Self {
-        Self { stretch, held: Vec::new() }
+        Self {
+            stretch,
+            held: Vec::new(),
+        }
     }
 }
 
@@ -89,8 +93,12 @@ impl Descent {
         root: Print,
         is_mutual: bool,
     ) -> Self {
-        let mut descent =
-            Self { run: Some(run), is_mutual, lens, ..Self::fetching(peer, partition, Vec::new()) };
+        let mut descent = Self {
+            run: Some(run),
+            is_mutual,
+            lens,
+            ..Self::fetching(peer, partition, Vec::new())
+        };
         if descent.compare(HashRange::ALL, local.store.root(partition), root) {
             descent.to_describe.push(HashRange::ALL);
         }
@@ -120,7 +128,9 @@ impl Descent {
     }
 
     pub fn is_stalled(&self, local: &Local) -> bool {
-        self.waiting.as_ref().is_some_and(|(pending, _)| pending.is_stalled(local))
+        self.waiting
+            .as_ref()
+            .is_some_and(|(pending, _)| pending.is_stalled(local))
     }
 
     pub fn can_resume(&self) -> bool {
@@ -129,19 +139,29 @@ impl Descent {
 
     pub fn advance(&mut self, local: &mut Local) -> Step {
         let mut hold = std::mem::replace(&mut self.hold, Hold::new(Urgency::Background));
-        let taken_in =
-            local.attempt(&mut hold, |local| self.compare_described(local).and(self.merge_fetched(local)));
+        let taken_in = local.attempt(&mut hold, |local| {
+            self.compare_described(local).and(self.merge_fetched(local))
+        });
         self.hold = hold;
         if taken_in.is_err() {
             return Step::UnderWay;
         }
         if let Some((pending, _)) = &mut self.waiting {
-            return if pending.advance(local).is_ok() { Step::UnderWay } else { Step::Abandoned };
+            return if pending.advance(local).is_ok() {
+                Step::UnderWay
+            } else {
+                Step::Abandoned
+            };
         }
         let (peer, partition, lens) = (self.peer, self.partition, self.lens);
         for stretches in std::mem::take(&mut self.to_nudge).chunks(STRETCHES_PER_REQUEST) {
-            let nudge = RepairMessage::Nudge { partition, stretches: stretches.to_vec() };
-            local.links.pay(local.view.dc_of(peer), links::bytes_of(&nudge));
+            let nudge = RepairMessage::Nudge {
+                partition,
+                stretches: stretches.to_vec(),
+            };
+            local
+                .links
+                .pay(local.view.dc_of(peer), links::bytes_of(&nudge));
             local.send(peer, Traffic::Background, nudge);
         }
         if self.fetching.0.is_empty() && self.to_fetch.is_empty() && self.to_describe.is_empty() {
@@ -163,13 +183,22 @@ impl Descent {
             self.fetching.0.sort_unstable();
         }
         let (wanted, resume) = (&self.fetching.0, self.fetching.1.clone());
-        let held = wanted.iter().flat_map(|wanted| &wanted.held).copied().collect();
+        let held = wanted
+            .iter()
+            .flat_map(|wanted| &wanted.held)
+            .copied()
+            .collect();
         let mut stretches: Vec<_> = wanted.iter().map(|wanted| wanted.stretch).collect();
         stretches.dedup_by(|next, last| last.absorb(*next));
         let pending = if stretches.is_empty() {
             let branches = take_last(&mut self.to_describe, BRANCHES_PER_REQUEST);
             local.pacer.spend(self.scan_cost);
-            PendingRequest::send(local, peer, |id| RepairMessage::Describe { id, partition, lens, branches })
+            PendingRequest::send(local, peer, |id| RepairMessage::Describe {
+                id,
+                partition,
+                lens,
+                branches,
+            })
         } else {
             let most_bytes = local.links.largest_load(local.view.dc_of(peer));
             PendingRequest::send(local, peer, |id| RepairMessage::Fetch {
@@ -188,12 +217,14 @@ impl Descent {
     }
 
     pub fn replied(&mut self, local: &mut Local, from: NodeId, reply: RepairMessage) -> Step {
-        let (RepairMessage::Described { id, run, .. } | RepairMessage::Fetched { id, run, .. }) = reply
+        let (RepairMessage::Described { id, run, .. } | RepairMessage::Fetched { id, run, .. }) =
+            reply
         else {
             return Step::UnderWay;
         };
-        let Some((mut pending, set_aside)) =
-            self.waiting.take_if(|(pending, _)| pending.is_answered_by(from, id))
+        let Some((mut pending, set_aside)) = self
+            .waiting
+            .take_if(|(pending, _)| pending.is_answered_by(from, id))
         else {
             return Step::UnderWay;
         };
@@ -204,13 +235,25 @@ impl Descent {
         match (pending.request(), reply) {
             (
                 RepairMessage::Describe { branches, .. },
-                RepairMessage::Described { descriptions, scanned, .. },
+                RepairMessage::Described {
+                    descriptions,
+                    scanned,
+                    ..
+                },
             ) if (1..=branches.len()).contains(&descriptions.len()) => {
                 self.to_describe.extend(&branches[descriptions.len()..]);
                 self.uncompared = branches.iter().copied().zip(descriptions).collect();
                 self.peer_scanned = Some(scanned.into());
             }
-            (RepairMessage::Fetch { .. }, RepairMessage::Fetched { parcels, resume, strained, .. }) => {
+            (
+                RepairMessage::Fetch { .. },
+                RepairMessage::Fetched {
+                    parcels,
+                    resume,
+                    strained,
+                    ..
+                },
+            ) => {
                 let bytes: usize = parcels.iter().map(Parcel::bytes).sum();
                 local.pacer.spend(cost::of_keeping(&parcels) - set_aside);
                 if strained {
@@ -218,13 +261,15 @@ impl Descent {
                 }
                 local.counters.fetched_bytes += bytes as u64;
                 for parcel in parcels {
-                    let Some(row) = parcel.open() else { return Step::Abandoned };
+                    let Some(row) = parcel.open() else {
+                        return Step::Abandoned;
+                    };
                     self.unmerged.push(Unmerged { parcel, row });
                 }
                 self.fetching.0.retain(|Wanted { stretch, .. }| {
-                    resume
-                        .as_ref()
-                        .is_some_and(|mark| local.settings.layout.position_of(&mark.key) <= stretch.last())
+                    resume.as_ref().is_some_and(|mark| {
+                        local.settings.layout.position_of(&mark.key) <= stretch.last()
+                    })
                 });
                 self.fetching.1 = resume.filter(|_| !self.fetching.0.is_empty());
             }
@@ -234,10 +279,16 @@ impl Descent {
     }
 
     fn compare_described(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
-        let Some(peer_scanned) = self.peer_scanned else { return Ok(()) };
+        let Some(peer_scanned) = self.peer_scanned else {
+            return Ok(());
+        };
         let before = local.store.rows_scanned();
         for (branch, description) in std::mem::take(&mut self.uncompared) {
-            let lengths = [self.to_describe.len(), self.to_fetch.len(), self.to_nudge.len()];
+            let lengths = [
+                self.to_describe.len(),
+                self.to_fetch.len(),
+                self.to_nudge.len(),
+            ];
             if local.store.rows_scanned() - before >= MAX_SCANNED {
                 self.to_describe.push(branch);
             } else if self.described(local, branch, description.clone()).is_err() {
@@ -253,19 +304,27 @@ impl Descent {
         }
         // Below the leaves a branch is described by scanning it, at both ends.
         let cost = cost::SCANNED * (local.store.rows_scanned() - before).max(peer_scanned) as i64;
-        local.pacer.spend(cost - std::mem::replace(&mut self.scan_cost, cost));
+        local
+            .pacer
+            .spend(cost - std::mem::replace(&mut self.scan_cost, cost));
         self.peer_scanned = None;
         Ok(())
     }
 
     fn merge_fetched(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
         self.unmerged.retain(|Unmerged { parcel, row }| {
-            let Ok(merged) = local.keep(parcel, row) else { return true };
+            let Ok(merged) = local.keep(parcel, row) else {
+                return true;
+            };
             local.counters.rows_fetched += 1;
             local.counters.rows_mended += u64::from(merged.changed);
             false
         });
-        if self.unmerged.is_empty() { Ok(()) } else { Err(StoreUnavailable) }
+        if self.unmerged.is_empty() {
+            Ok(())
+        } else {
+            Err(StoreUnavailable)
+        }
     }
 
     fn described(
@@ -278,7 +337,9 @@ impl Descent {
             (Description::Children(theirs, rows), Some(children)) => {
                 let mine = local.store.sums(self.partition, &children)?;
                 let mut sparse = Vec::new();
-                for ((child, (digest, own_rows)), theirs) in children.into_iter().zip(mine).zip(theirs) {
+                for ((child, (digest, own_rows)), theirs) in
+                    children.into_iter().zip(mine).zip(theirs)
+                {
                     if !self.compare(child, digest, theirs) {
                         continue;
                     }
@@ -292,14 +353,22 @@ impl Descent {
                     }
                 }
                 let held = read_all(
-                    sparse.iter().map(|child| local.store.digests(self.partition, *child, MAX_HELD)),
+                    sparse
+                        .iter()
+                        .map(|child| local.store.digests(self.partition, *child, MAX_HELD)),
                 )?;
-                self.to_fetch
-                    .extend(sparse.into_iter().zip(held).map(|(stretch, held)| Wanted { stretch, held }));
+                self.to_fetch.extend(
+                    sparse
+                        .into_iter()
+                        .zip(held)
+                        .map(|(stretch, held)| Wanted { stretch, held }),
+                );
             }
             (Description::Rows(theirs), _) if theirs.is_empty() => {}
             (Description::Rows(theirs), _) => {
-                let mine = local.store.entries(self.partition, branch, self.lens, FAR_AHEAD)?;
+                let mine = local
+                    .store
+                    .entries(self.partition, branch, self.lens, FAR_AHEAD)?;
                 if self.is_mutual {
                     self.to_fetch.extend(news(&theirs, &mine).map(Wanted::from));
                     match mine.len() {
@@ -309,7 +378,8 @@ impl Descent {
                 } else {
                     let is_held = |entry: &Entry| mine.iter().any(|own| own.print == entry.print);
                     let differing = theirs.iter().filter(|entry| !is_held(entry));
-                    self.to_fetch.extend(differing.map(|entry| Wanted::from(HashRange::at(entry.position))));
+                    self.to_fetch
+                        .extend(differing.map(|entry| Wanted::from(HashRange::at(entry.position))));
                 }
             }
             (Description::Children(..), None) => self.to_fetch.push(branch.into()),
@@ -337,11 +407,18 @@ fn news<'a>(from: &'a [Entry], to: &'a [Entry]) -> impl Iterator<Item = HashRang
     let is_news = |entry: &&Entry| {
         let others = || to.iter().filter(|other| other.position == entry.position);
         // Two keys may share a position, and then the weights are not comparable.
-        let is_alone =
-            from.iter().filter(|own| own.position == entry.position).count() == 1 && others().count() == 1;
-        others().all(|other| other.print != entry.print && !(is_alone && other.weight > entry.weight))
+        let is_alone = from
+            .iter()
+            .filter(|own| own.position == entry.position)
+            .count()
+            == 1
+            && others().count() == 1;
+        others()
+            .all(|other| other.print != entry.print && !(is_alone && other.weight > entry.weight))
     };
-    from.iter().filter(is_news).map(|entry| HashRange::at(entry.position))
+    from.iter()
+        .filter(is_news)
+        .map(|entry| HashRange::at(entry.position))
 }
 
 fn take_last<T>(list: &mut Vec<T>, count: usize) -> Vec<T> {

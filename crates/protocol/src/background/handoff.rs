@@ -89,7 +89,12 @@ pub(super) struct Handoff {
 impl Handoff {
     /// Nothing is released unless `recipients` are all the owners.
     pub fn new(local: &mut Local, partition: Partition, recipients: &[NodeId]) -> Self {
-        let recipient = |&node: &NodeId| Recipient { node, stage: Stage::Done, pending: None, doublings: 0 };
+        let recipient = |&node: &NodeId| Recipient {
+            node,
+            stage: Stage::Done,
+            pending: None,
+            doublings: 0,
+        };
         let mut handoff = Self {
             partition,
             owners: local.view.ring().owners(partition),
@@ -99,9 +104,12 @@ impl Handoff {
             next: Some(0),
             hold: Hold::new(Urgency::Background),
         };
-        handoff
-            .recipients
-            .sort_by_key(|recipient| (local.is_down(recipient.node), local.distance(recipient.node)));
+        handoff.recipients.sort_by_key(|recipient| {
+            (
+                local.is_down(recipient.node),
+                local.distance(recipient.node),
+            )
+        });
         if handoff.is_previous_owner {
             // A new owner turns this down until it has fetched the partition, so begin with an empty chunk.
             handoff.survey(local, 0..recipients.len());
@@ -119,13 +127,23 @@ impl Handoff {
 
     /// The recipients whose requests are stalled.
     pub fn stalled_on(&self, local: &Local) -> impl Iterator<Item = NodeId> {
-        let is_stalled =
-            |recipient: &&Recipient| recipient.pending.as_ref().is_some_and(|it| it.is_stalled(local));
-        self.recipients.iter().filter(is_stalled).map(|recipient| recipient.node)
+        let is_stalled = |recipient: &&Recipient| {
+            recipient
+                .pending
+                .as_ref()
+                .is_some_and(|it| it.is_stalled(local))
+        };
+        self.recipients
+            .iter()
+            .filter(is_stalled)
+            .map(|recipient| recipient.node)
     }
 
     pub fn awaits(&self, from: NodeId, id: Id) -> bool {
-        self.recipients.iter().flat_map(|recipient| &recipient.pending).any(|it| it.is_answered_by(from, id))
+        self.recipients
+            .iter()
+            .flat_map(|recipient| &recipient.pending)
+            .any(|it| it.is_answered_by(from, id))
     }
 
     pub fn recipients(&self) -> impl Iterator<Item = NodeId> {
@@ -134,7 +152,10 @@ impl Handoff {
 
     pub fn tick(&mut self, local: &mut Local) -> Result<Step, StoreUnavailable> {
         for Recipient { node, pending, .. } in &mut self.recipients {
-            if pending.as_mut().is_some_and(|pending| pending.advance(local).is_err()) {
+            if pending
+                .as_mut()
+                .is_some_and(|pending| pending.advance(local).is_err())
+            {
                 return Ok(Step::Blocked(*node));
             }
         }
@@ -153,28 +174,54 @@ impl Handoff {
         verdict: Verdict,
     ) -> Result<Step, StoreUnavailable> {
         let is_awaited = |recipient: &Recipient| {
-            recipient.pending.as_ref().is_some_and(|pending| pending.is_answered_by(from, id))
+            recipient
+                .pending
+                .as_ref()
+                .is_some_and(|pending| pending.is_answered_by(from, id))
         };
-        let Some(index) = self.recipients.iter().position(is_awaited) else { return Ok(Step::UnderWay) };
-        let Recipient { stage, pending, doublings, .. } = &mut self.recipients[index];
-        pending.iter_mut().for_each(|pending| pending.answered(local));
+        let Some(index) = self.recipients.iter().position(is_awaited) else {
+            return Ok(Step::UnderWay);
+        };
+        let Recipient {
+            stage,
+            pending,
+            doublings,
+            ..
+        } = &mut self.recipients[index];
+        pending
+            .iter_mut()
+            .for_each(|pending| pending.answered(local));
         if let Verdict::Busy = verdict {
             let pause = BUSY.pause(*doublings).mul_f64(0.5 + local.rng.f64());
             *doublings = BUSY.doublings.min(*doublings + 1);
-            pending.iter_mut().for_each(|pending| pending.postpone(local.now + pause));
+            pending
+                .iter_mut()
+                .for_each(|pending| pending.postpone(local.now + pause));
             return Ok(Step::UnderWay);
         }
         *pending = None;
         match (std::mem::replace(stage, Stage::Done), verdict) {
-            (Stage::Surveying, Verdict::Differs(stretches, rows)) => self.differs(index, &stretches, rows),
-            (Stage::Offering(rows), Verdict::Lacks { lacking, keys, covers }) => {
+            (Stage::Surveying, Verdict::Differs(stretches, rows)) => {
+                self.differs(index, &stretches, rows)
+            }
+            (
+                Stage::Offering(rows),
+                Verdict::Lacks {
+                    lacking,
+                    keys,
+                    covers,
+                },
+            ) => {
                 let stretches = self.lacks(&local.settings.layout, rows, &lacking, keys, covers);
                 if !stretches.is_empty() {
                     self.recipients[index].stage = Stage::Loading(stretches, None);
                 }
             }
             (Stage::Giving(stretches, Some(rest)), Verdict::Kept) => {
-                let ask = HandoffStep::Survey { stretches: Vec::new(), unhashed: 0 };
+                let ask = HandoffStep::Survey {
+                    stretches: Vec::new(),
+                    unhashed: 0,
+                };
                 self.send(local, index, Stage::Pausing(stretches, rest), ask);
             }
             (Stage::Pausing(stretches, rest), Verdict::Differs(..)) => {
@@ -198,11 +245,23 @@ impl Handoff {
     fn take_steps(&mut self, local: &mut Local) -> Result<Step, StoreUnavailable> {
         read_all((0..self.recipients.len()).map(|index| self.give(local, index)))?;
         // No rows go to anyone until all that were asked are ready, or they would go again at the next attempt.
-        if !self.recipients.iter().any(|recipient| matches!(recipient.stage, Stage::Surveying)) {
+        if !self
+            .recipients
+            .iter()
+            .any(|recipient| matches!(recipient.stage, Stage::Surveying))
+        {
             (0..self.recipients.len()).try_for_each(|index| self.offer(local, index))?;
         }
-        if let [Recipient { stage: Stage::Done, .. }, Recipient { stage: Stage::Waiting, .. }, ..] =
-            self.recipients[..]
+        if let [
+            Recipient {
+                stage: Stage::Done, ..
+            },
+            Recipient {
+                stage: Stage::Waiting,
+                ..
+            },
+            ..,
+        ] = self.recipients[..]
         {
             self.survey(local, 1..self.recipients.len());
         }
@@ -213,42 +272,68 @@ impl Handoff {
             self.release(local)?;
         }
         self.take_next_chunk(local)?;
-        Ok(if self.is_chunk_done() && self.next.is_none() { Step::Finished } else { Step::UnderWay })
+        Ok(if self.is_chunk_done() && self.next.is_none() {
+            Step::Finished
+        } else {
+            Step::UnderWay
+        })
     }
 
     fn is_chunk_done(&self) -> bool {
-        self.recipients.iter().all(|recipient| matches!(recipient.stage, Stage::Done))
+        self.recipients
+            .iter()
+            .all(|recipient| matches!(recipient.stage, Stage::Done))
     }
 
     /// If the last is done, and this node has credit for reading and releasing another.
     fn take_next_chunk(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
-        let Some(from) = self.next.filter(|_| self.is_chunk_done() && local.pacer.has_credit()) else {
+        let Some(from) = self
+            .next
+            .filter(|_| self.is_chunk_done() && local.pacer.has_credit())
+        else {
             return Ok(());
         };
         let (mut chunk, mut bytes, mut next) = (Vec::<Held>::new(), 0, None);
-        local.store.scan(self.partition, HashRange::between(from, u32::MAX), |row| {
-            let is_full = chunk.len() >= CHUNK_ROWS || bytes >= CHUNK_BYTES;
-            if is_full && chunk.last().is_some_and(|last| last.position < row.position) {
-                next = Some(row.position);
-                return ControlFlow::Break(());
-            }
-            bytes += row.encoded.len();
-            let digest = row.digest();
-            chunk.push(Held {
-                key: row.key,
-                position: row.position,
-                digest,
-                cover: digest,
-                row: Bytes::copy_from_slice(row.encoded),
-            });
-            ControlFlow::Continue(())
-        })?;
+        local
+            .store
+            .scan(self.partition, HashRange::between(from, u32::MAX), |row| {
+                let is_full = chunk.len() >= CHUNK_ROWS || bytes >= CHUNK_BYTES;
+                if is_full
+                    && chunk
+                        .last()
+                        .is_some_and(|last| last.position < row.position)
+                {
+                    next = Some(row.position);
+                    return ControlFlow::Break(());
+                }
+                bytes += row.encoded.len();
+                let digest = row.digest();
+                chunk.push(Held {
+                    key: row.key,
+                    position: row.position,
+                    digest,
+                    cover: digest,
+                    row: Bytes::copy_from_slice(row.encoded),
+                });
+                ControlFlow::Continue(())
+            })?;
         self.chunk = chunk;
         self.next = next;
-        local.pacer.spend((cost::SCANNED + cost::RELEASED) * self.chunk.len() as i64);
+        local
+            .pacer
+            .spend((cost::SCANNED + cost::RELEASED) * self.chunk.len() as i64);
 
-        self.recipients.iter_mut().for_each(|recipient| recipient.stage = Stage::Waiting);
-        self.survey(local, 0..if self.is_previous_owner { 1 } else { self.recipients.len() });
+        self.recipients
+            .iter_mut()
+            .for_each(|recipient| recipient.stage = Stage::Waiting);
+        self.survey(
+            local,
+            0..if self.is_previous_owner {
+                1
+            } else {
+                self.recipients.len()
+            },
+        );
         Ok(())
     }
 
@@ -257,10 +342,19 @@ impl Handoff {
             let stretch = HashRange::between(rows[0].position, rows[rows.len() - 1].position);
             (stretch, Digest::of_all(rows.iter().map(|held| held.cover)))
         };
-        let (hashed, unhashed) =
-            self.chunk.split_at(if self.is_previous_owner { self.chunk.len() } else { 0 });
-        let stretches = hashed.chunks(ROWS_PER_SURVEYED_STRETCH).map(summarise).collect();
-        let survey = HandoffStep::Survey { stretches, unhashed: unhashed.len() as u16 };
+        let (hashed, unhashed) = self.chunk.split_at(if self.is_previous_owner {
+            self.chunk.len()
+        } else {
+            0
+        });
+        let stretches = hashed
+            .chunks(ROWS_PER_SURVEYED_STRETCH)
+            .map(summarise)
+            .collect();
+        let survey = HandoffStep::Survey {
+            stretches,
+            unhashed: unhashed.len() as u16,
+        };
         recipients.for_each(|index| self.send(local, index, Stage::Surveying, survey.clone()));
     }
 
@@ -269,14 +363,18 @@ impl Handoff {
         let differs = |row: usize| {
             let Held { digest, cover, .. } = self.chunk[row];
             stretches.contains(&((row / ROWS_PER_SURVEYED_STRETCH) as u16))
-                && [digest, cover].iter().all(|digest| theirs.binary_search(digest).is_err())
+                && [digest, cover]
+                    .iter()
+                    .all(|digest| theirs.binary_search(digest).is_err())
         };
         let in_doubt = (0..self.chunk.len()).filter(|&row| !self.is_previous_owner || differs(row));
         self.recipients[index].stage = Stage::Surveyed(in_doubt.collect());
     }
 
     fn offer(&mut self, local: &mut Local, index: usize) -> Result<(), StoreUnavailable> {
-        let Stage::Surveyed(rows) = &self.recipients[index].stage else { return Ok(()) };
+        let Stage::Surveyed(rows) = &self.recipients[index].stage else {
+            return Ok(());
+        };
         if rows.is_empty() {
             self.recipients[index].stage = Stage::Done;
             return Ok(());
@@ -303,40 +401,68 @@ impl Handoff {
     ) -> Vec<HashRange> {
         let (mut wanted, mut covered) = (Vec::new(), Vec::new());
         for (index, &row) in (0..).zip(&offered) {
-            if lacking.contains(&index) { &mut wanted } else { &mut covered }.push(row);
+            if lacking.contains(&index) {
+                &mut wanted
+            } else {
+                &mut covered
+            }
+            .push(row);
         }
         if keys == Digest::of_keys(layout, covered.iter().map(|row| &self.chunk[*row].key)) {
-            covered.into_iter().zip(covers).for_each(|(row, cover)| self.chunk[row].cover = cover);
+            covered
+                .into_iter()
+                .zip(covers)
+                .for_each(|(row, cover)| self.chunk[row].cover = cover);
         } else {
             // It took another key's row for one of these. Dots are counted for each key, so that proves nothing.
             wanted = offered;
         }
-        let mut stretches: Vec<_> =
-            wanted.iter().map(|row| HashRange::at(self.chunk[*row].position)).collect();
+        let mut stretches: Vec<_> = wanted
+            .iter()
+            .map(|row| HashRange::at(self.chunk[*row].position))
+            .collect();
         stretches.dedup();
         stretches
     }
 
     /// Sends the rows as they are now, which covers what they were when the chunk was read.
     fn give(&mut self, local: &mut Local, index: usize) -> Result<(), StoreUnavailable> {
-        let Stage::Loading(stretches, from) = &self.recipients[index].stage else { return Ok(()) };
-        let most_bytes = local.links.largest_load(local.view.dc_of(self.recipients[index].node));
-        let (parcels, rest) = local.store.load(self.partition, stretches, &[], from.as_ref(), most_bytes)?;
-        local.counters.handoff_sent_bytes += parcels.iter().map(Parcel::bytes).sum::<usize>() as u64;
-        self.send(local, index, Stage::Giving(stretches.clone(), rest), HandoffStep::Give(parcels));
+        let Stage::Loading(stretches, from) = &self.recipients[index].stage else {
+            return Ok(());
+        };
+        let most_bytes = local
+            .links
+            .largest_load(local.view.dc_of(self.recipients[index].node));
+        let (parcels, rest) =
+            local
+                .store
+                .load(self.partition, stretches, &[], from.as_ref(), most_bytes)?;
+        local.counters.handoff_sent_bytes +=
+            parcels.iter().map(Parcel::bytes).sum::<usize>() as u64;
+        self.send(
+            local,
+            index,
+            Stage::Giving(stretches.clone(), rest),
+            HandoffStep::Give(parcels),
+        );
         Ok(())
     }
 
     fn send(&mut self, local: &mut Local, index: usize, stage: Stage, step: HandoffStep) {
         let readiness = self.readiness_of_recipients();
-        let (partition, owners, recipient) =
-            (self.partition, self.owners.digest(), &mut self.recipients[index]);
-        recipient.pending = Some(PendingRequest::send(local, recipient.node, |id| RepairMessage::Hand {
-            id,
-            partition,
-            owners,
-            readiness,
-            step,
+        let (partition, owners, recipient) = (
+            self.partition,
+            self.owners.digest(),
+            &mut self.recipients[index],
+        );
+        recipient.pending = Some(PendingRequest::send(local, recipient.node, |id| {
+            RepairMessage::Hand {
+                id,
+                partition,
+                owners,
+                readiness,
+                step,
+            }
         }));
         (recipient.stage, recipient.doublings) = (stage, recipient.doublings / 2);
     }
@@ -355,10 +481,13 @@ impl Handoff {
         local.partitions.stop_answering(self.partition);
         // A row that is cold stays in the chunk, for the next attempt.
         self.chunk.retain(|Held { key, digest, .. }| {
-            let Ok(released) = local.store.release(key, *digest) else { return true };
+            let Ok(released) = local.store.release(key, *digest) else {
+                return true;
+            };
             if let Some(row) = released {
                 local.counters.rows_released += 1;
-                local.counters.actors_retired += u64::from(local.issuer.released(self.partition, key, &row));
+                local.counters.actors_retired +=
+                    u64::from(local.issuer.released(self.partition, key, &row));
             }
             false
         });
@@ -366,7 +495,9 @@ impl Handoff {
             return Err(StoreUnavailable);
         }
         if local.store.row_count(self.partition) == 0 {
-            local.partitions.mark_drained(self.partition, &mut local.store);
+            local
+                .partitions
+                .mark_drained(self.partition, &mut local.store);
         }
         Ok(())
     }

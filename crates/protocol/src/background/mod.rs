@@ -21,8 +21,8 @@ mod sweep;
 mod syncs;
 
 use self::{
-    catch_up::CatchUp, handoffs::Handoffs, record_delivery::RecordDelivery, repair::Repair, sweep::Sweeper,
-    syncs::Syncs,
+    catch_up::CatchUp, handoffs::Handoffs, record_delivery::RecordDelivery, repair::Repair,
+    sweep::Sweeper, syncs::Syncs,
 };
 use cartwheel_ring::{Key, NodeId};
 
@@ -48,7 +48,10 @@ impl Background {
         local.counters.pace_cuts += u64::from(local.pacer.adjust());
         let pacing = local.pacer.pacing();
         let members = 1 + local.dc_peers().count();
-        local.links.divide(pacing.enabled.then_some(pacing.link_cap_bytes_per_second), members);
+        local.links.divide(
+            pacing.enabled.then_some(pacing.link_cap_bytes_per_second),
+            members,
+        );
         if self.is_ready(local) {
             self.catch_up.beat(local, &mut self.syncs);
             self.repair.beat(local, &mut self.syncs);
@@ -78,7 +81,11 @@ impl Background {
 
     /// The carts that have fallen due and that the coordinator should read now, which are at most `room`.
     pub fn sweep(&mut self, local: &mut Local, room: usize) -> Vec<Key> {
-        if self.is_ready(local) { self.sweeper.tick(local, room) } else { Vec::new() }
+        if self.is_ready(local) {
+            self.sweeper.tick(local, room)
+        } else {
+            Vec::new()
+        }
     }
 
     /// Answers a peer's request. It may be run again for the same one, as `store/cold.rs` explains.
@@ -97,46 +104,84 @@ impl Background {
             return Ok(());
         }
         match *request {
-            RepairMessage::Compare { id, ref steps, lens, ref groups } => {
-                serve::compare(local, from, id, steps, lens, groups)
-            }
-            RepairMessage::Describe { id, partition, lens, ref branches } => {
-                serve::describe(local, from, id, partition, lens, branches)?
-            }
-            RepairMessage::Fetch { id, partition, ref stretches, ref held, ref resume, most_bytes } => {
-                serve::fetch(local, from, id, partition, stretches, held.clone(), resume.clone(), most_bytes)?
-            }
-            RepairMessage::Hand { id, partition, owners, readiness, ref step } => {
-                serve::take_over(local, from, id, partition, owners, readiness, step.clone())?
-            }
-            RepairMessage::Deliver { id, partition, owners, ref records } => {
-                serve::take_records(local, from, id, partition, owners, records)?
-            }
+            RepairMessage::Compare {
+                id,
+                ref steps,
+                lens,
+                ref groups,
+            } => serve::compare(local, from, id, steps, lens, groups),
+            RepairMessage::Describe {
+                id,
+                partition,
+                lens,
+                ref branches,
+            } => serve::describe(local, from, id, partition, lens, branches)?,
+            RepairMessage::Fetch {
+                id,
+                partition,
+                ref stretches,
+                ref held,
+                ref resume,
+                most_bytes,
+            } => serve::fetch(
+                local,
+                from,
+                id,
+                partition,
+                stretches,
+                held.clone(),
+                resume.clone(),
+                most_bytes,
+            )?,
+            RepairMessage::Hand {
+                id,
+                partition,
+                owners,
+                readiness,
+                ref step,
+            } => serve::take_over(local, from, id, partition, owners, readiness, step.clone())?,
+            RepairMessage::Deliver {
+                id,
+                partition,
+                owners,
+                ref records,
+            } => serve::take_records(local, from, id, partition, owners, records)?,
             RepairMessage::Glance { members, shared } => {
                 self.repair.glanced(local, from.node, members, shared)
             }
-            RepairMessage::Nudge { partition, ref stretches } => {
-                self.syncs.nudged(local, from.node, partition, stretches.clone())
-            }
+            RepairMessage::Nudge {
+                partition,
+                ref stretches,
+            } => self
+                .syncs
+                .nudged(local, from.node, partition, stretches.clone()),
             _ => debug_assert!(request.is_reply()),
         }
         Ok(())
     }
 
     pub fn replied(&mut self, local: &mut Local, from: NodeId, reply: RepairMessage) {
-        local.links.pay(local.view.dc_of(from), links::bytes_of(&reply));
+        local
+            .links
+            .pay(local.view.dc_of(from), links::bytes_of(&reply));
         self.repair.overhear(local, &reply);
         if self.is_ready(local) {
             match reply {
-                RepairMessage::Handed { id, partition, verdict } => {
-                    self.handoffs.handed(local, from, id, partition, verdict)
-                }
-                RepairMessage::Echo { run, sent, has_disk } => {
-                    markers::echoed(local, from, run, sent, has_disk)
-                }
-                RepairMessage::Delivered { id, partition, verdict } => {
-                    self.records.answered(local, from, id, partition, &verdict)
-                }
+                RepairMessage::Handed {
+                    id,
+                    partition,
+                    verdict,
+                } => self.handoffs.handed(local, from, id, partition, verdict),
+                RepairMessage::Echo {
+                    run,
+                    sent,
+                    has_disk,
+                } => markers::echoed(local, from, run, sent, has_disk),
+                RepairMessage::Delivered {
+                    id,
+                    partition,
+                    verdict,
+                } => self.records.answered(local, from, id, partition, &verdict),
                 _ => self.syncs.replied(local, from, reply),
             }
             self.catch_up.credit(local, self.syncs.take_finished());
@@ -162,7 +207,10 @@ impl Background {
     }
 
     pub fn has_work_under_way(&self) -> bool {
-        self.syncs.len() > 0 || !self.handoffs.is_idle() || !self.records.is_idle() || !self.sweeper.is_idle()
+        self.syncs.len() > 0
+            || !self.handoffs.is_idle()
+            || !self.records.is_idle()
+            || !self.sweeper.is_idle()
     }
 
     /// Whether some owner that is in reach still lacks idempotency records that this node holds.
@@ -173,7 +221,11 @@ impl Background {
     fn is_ready(&mut self, local: &mut Local) -> bool {
         if self.run != Some(local.run) {
             self.sweeper.stop(local);
-            *self = Self { run: Some(local.run), handoffs: Handoffs::new(local), ..Self::default() };
+            *self = Self {
+                run: Some(local.run),
+                handoffs: Handoffs::new(local),
+                ..Self::default()
+            };
         }
         local.store.is_open()
     }

@@ -45,7 +45,11 @@ pub(super) struct PendingRequest {
 pub(super) struct PeerGone;
 
 impl PendingRequest {
-    pub fn send(local: &mut Local, peer: NodeId, request: impl FnOnce(Id) -> RepairMessage) -> Self {
+    pub fn send(
+        local: &mut Local,
+        peer: NodeId,
+        request: impl FnOnce(Id) -> RepairMessage,
+    ) -> Self {
         let id = local.new_id();
         let request = request(id);
         let mut pending = Self {
@@ -78,7 +82,10 @@ impl PendingRequest {
 
     /// The reply has been paid for, so what was set aside for it is free.
     pub fn answered(&mut self, local: &mut Local) {
-        local.links.pay(local.view.dc_of(self.peer), -std::mem::take(&mut self.set_aside));
+        local.links.pay(
+            local.view.dc_of(self.peer),
+            -std::mem::take(&mut self.set_aside),
+        );
         local.markers.replied(self.peer, local.now);
     }
 
@@ -92,7 +99,8 @@ impl PendingRequest {
     /// Whether it is overdue, and its peer shows no sign of working through what it has been asked.
     pub fn is_stalled(&self, local: &Local) -> bool {
         let is_overdue = self.is_in_flight && local.now >= self.due;
-        (is_overdue && local.is_down(self.peer)) || (self.tries > 0 && self.waited(local) >= STALLED_AFTER)
+        (is_overdue && local.is_down(self.peer))
+            || (self.tries > 0 && self.waited(local) >= STALLED_AFTER)
     }
 
     /// Since it was sent, or since its peer answered another request.
@@ -126,13 +134,19 @@ impl PendingRequest {
 
     fn send_if_admitted(&mut self, local: &mut Local) {
         let reply = likely_reply_bytes(&self.request);
-        if !local.links.admit(local.view.dc_of(self.peer), self.due, self.bytes + reply) {
+        if !local
+            .links
+            .admit(local.view.dc_of(self.peer), self.due, self.bytes + reply)
+        {
             return;
         }
         self.set_aside += reply;
 
         let usual = local.detector.timeout(self.peer, Wait::NetworkAndDisk);
-        let overdue = Backoff { first: OVERDUE.first.max(4 * usual), ..OVERDUE };
+        let overdue = Backoff {
+            first: OVERDUE.first.max(4 * usual),
+            ..OVERDUE
+        };
         self.due = local.now + overdue.pause(self.tries);
         if self.tries == 0 {
             self.first_sent = local.now;
@@ -146,7 +160,11 @@ impl PendingRequest {
 
 /// Whether no reply is to be expected of a peer. A former member hands its rows over with requests of its own.
 pub(super) fn is_gone(local: &Local, peer: NodeId) -> bool {
-    let has_left = local.view.members().get(peer).is_none_or(|member| member.phase.is_gone());
+    let has_left = local
+        .view
+        .members()
+        .get(peer)
+        .is_none_or(|member| member.phase.is_gone());
     let is_silent = local.detector.silence(peer, local.now) >= GIVE_UP_SILENCE;
     has_left || (is_silent && !local.detector.may_yet_answer(peer, local.now))
 }
@@ -158,14 +176,21 @@ pub(super) fn likely_reply_bytes(request: &RepairMessage) -> i64 {
         false => BRANCH_BYTES,
     };
     let bytes = match request {
-        RepairMessage::Fetch { stretches, most_bytes, .. } => {
-            stretches.iter().map(rows_in).sum::<usize>().min(*most_bytes)
-        }
+        RepairMessage::Fetch {
+            stretches,
+            most_bytes,
+            ..
+        } => stretches
+            .iter()
+            .map(rows_in)
+            .sum::<usize>()
+            .min(*most_bytes),
         RepairMessage::Compare { groups, .. } => DESCRIPTION_BYTES / 2 * groups.len(),
         RepairMessage::Describe { branches, .. } => DESCRIPTION_BYTES * branches.len(),
-        RepairMessage::Hand { step: HandoffStep::Survey { stretches, .. }, .. } => {
-            DESCRIPTION_BYTES * stretches.len()
-        }
+        RepairMessage::Hand {
+            step: HandoffStep::Survey { stretches, .. },
+            ..
+        } => DESCRIPTION_BYTES * stretches.len(),
         _ => 0,
     };
     (DESCRIPTION_BYTES + bytes) as i64

@@ -63,7 +63,10 @@ pub(super) struct RecordDelivery {
 
 impl Default for RecordDelivery {
     fn default() -> Self {
-        Self { deliveries: Deliveries::default(), hold: Hold::new(Urgency::Background) }
+        Self {
+            deliveries: Deliveries::default(),
+            hold: Hold::new(Urgency::Background),
+        }
     }
 }
 
@@ -92,7 +95,9 @@ impl RecordDelivery {
         // An empty disk's first few acquaintances are not the owners, though they may look it.
         if local.view.founded {
             self.deliveries.follow_ring(local);
-            self.deliveries.shipments.retain(|_, shipment| shipment.request.advance(local).is_ok());
+            self.deliveries
+                .shipments
+                .retain(|_, shipment| shipment.request.advance(local).is_ok());
             self.deliveries.back_off_from_stalled(local);
             // A step that was cold is run again, and a failed disk is reported when the event ends.
             _ = local.attempt(&mut self.hold, |local| self.deliveries.ship_more(local));
@@ -113,7 +118,15 @@ impl RecordDelivery {
         partition: Partition,
         verdict: &Verdict,
     ) {
-        self.deliveries.answered(local, Route { partition, owner: from }, id, verdict);
+        self.deliveries.answered(
+            local,
+            Route {
+                partition,
+                owner: from,
+            },
+            id,
+            verdict,
+        );
         self.tick(local);
     }
 
@@ -148,18 +161,30 @@ impl Deliveries {
         self.backoffs.retain(|_, until| local.now < *until);
         self.considerations_left = CONSIDERED_PER_BEAT.min(local.store.overdue().len());
         if self.bequest.is_none() {
-            self.bequest = given_up(local).next().map(|partition| Bequest { partition, next: Bytes::new() });
+            self.bequest = given_up(local).next().map(|partition| Bequest {
+                partition,
+                next: Bytes::new(),
+            });
         }
     }
 
     fn ship_more(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
         while let Some(route) = self.continuing.pop_if(|_| local.pacer.has_credit()) {
-            self.ship(local, route).inspect_err(|_| self.continuing.push(route))?;
+            self.ship(local, route)
+                .inspect_err(|_| self.continuing.push(route))?;
         }
-        while self.considerations_left > 0 && self.moving() < MAX_SHIPMENTS && local.pacer.has_credit() {
+        while self.considerations_left > 0
+            && self.moving() < MAX_SHIPMENTS
+            && local.pacer.has_credit()
+        {
             let overdue = local.store.overdue();
-            let after = self.last_considered.map_or(Bound::Unbounded, Bound::Excluded);
-            let next = overdue.range((after, Bound::Unbounded)).next().or(overdue.first_key_value());
+            let after = self
+                .last_considered
+                .map_or(Bound::Unbounded, Bound::Excluded);
+            let next = overdue
+                .range((after, Bound::Unbounded))
+                .next()
+                .or(overdue.first_key_value());
             let Some((&partition, _)) = next else { break };
             for &owner in local.view.ring().owners(partition).iter() {
                 self.ship(local, Route { partition, owner })?;
@@ -174,16 +199,20 @@ impl Deliveries {
         self.follow_ring(local);
         let is_awaited =
             |_: &Route, shipment: &mut Shipment| shipment.request.is_answered_by(route.owner, id);
-        let Some((_, mut shipment)) = self.shipments.extract_if(route..=route, is_awaited).next() else {
+        let Some((_, mut shipment)) = self.shipments.extract_if(route..=route, is_awaited).next()
+        else {
             return;
         };
         shipment.request.answered(local);
         if matches!(verdict, Verdict::Busy) && !shipment.held_back.is_empty() {
             // Each asks again at its own moment, so that the owner gets them at an even pace.
-            shipment.request.postpone(local.now + BUSY.first.mul_f64(local.rng.f64()));
+            shipment
+                .request
+                .postpone(local.now + BUSY.first.mul_f64(local.rng.f64()));
             self.shipments.insert(route, shipment);
         } else if !matches!(verdict, Verdict::Kept) {
-            self.backoffs.insert(route.owner, local.now + DELIVERY_BACKOFF);
+            self.backoffs
+                .insert(route.owner, local.now + DELIVERY_BACKOFF);
         } else if shipment.held_back.is_empty() {
             self.advance(local, route, &shipment.entries, shipment.end);
             self.continuing.push(route);
@@ -194,20 +223,32 @@ impl Deliveries {
     }
 
     fn back_off_from_stalled(&mut self, local: &Local) {
-        let stalled = self.shipments.iter().filter(|(_, shipment)| shipment.request.is_stalled(local));
-        self.backoffs.extend(stalled.map(|(route, _)| (route.owner, local.now + DELIVERY_BACKOFF)));
+        let stalled = self
+            .shipments
+            .iter()
+            .filter(|(_, shipment)| shipment.request.is_stalled(local));
+        self.backoffs
+            .extend(stalled.map(|(route, _)| (route.owner, local.now + DELIVERY_BACKOFF)));
     }
 
     fn moving(&self) -> usize {
         let routes = self.shipments.keys().chain(&self.continuing);
-        routes.filter(|route| !self.backoffs.contains_key(&route.owner)).count()
+        routes
+            .filter(|route| !self.backoffs.contains_key(&route.owner))
+            .count()
     }
 
     fn follow_ring(&mut self, local: &Local) {
         if self.members != local.view.digest() {
-            let bequest =
-                self.bequest.take().filter(|bequest| !local.partitions.of(bequest.partition).is_owner);
-            *self = Self { members: local.view.digest(), bequest, ..Self::default() };
+            let bequest = self
+                .bequest
+                .take()
+                .filter(|bequest| !local.partitions.of(bequest.partition).is_owner);
+            *self = Self {
+                members: local.view.digest(),
+                bequest,
+                ..Self::default()
+            };
         }
     }
 
@@ -218,7 +259,9 @@ impl Deliveries {
     /// Sends an owner its next chunk, if it is due one.
     fn ship(&mut self, local: &mut Local, route: Route) -> Result<(), StoreUnavailable> {
         let Route { partition, owner } = route;
-        let Some(&until) = local.store.overdue().get(&partition) else { return Ok(()) };
+        let Some(&until) = local.store.overdue().get(&partition) else {
+            return Ok(());
+        };
         let from = self.cursor(route);
         if from >= until {
             self.advance(local, route, &[], from);
@@ -227,16 +270,26 @@ impl Deliveries {
         let is_successor = is_successor(local, route);
         let expired_before = local.store.expired_before().min(until);
         if from < expired_before && !self.shipments.contains_key(&route) {
-            let chunk = local.store.undelivered_chunk(partition, from, expired_before, is_successor)?;
-            local.pacer.spend(cost::SCANNED * chunk.records.len() as i64);
+            let chunk =
+                local
+                    .store
+                    .undelivered_chunk(partition, from, expired_before, is_successor)?;
+            local
+                .pacer
+                .spend(cost::SCANNED * chunk.records.len() as i64);
             local.counters.records_expired += chunk.records.len() as u64;
             self.advance(local, route, &chunk.entries, chunk.end);
             return Ok(());
         }
-        if self.shipments.contains_key(&route) || self.backoffs.contains_key(&owner) || local.is_down(owner) {
+        if self.shipments.contains_key(&route)
+            || self.backoffs.contains_key(&owner)
+            || local.is_down(owner)
+        {
             return Ok(());
         }
-        let chunk = local.store.undelivered_chunk(partition, from, until, is_successor)?;
+        let chunk = local
+            .store
+            .undelivered_chunk(partition, from, until, is_successor)?;
         local.pacer.spend(cost::SCANNED * chunk.scanned as i64);
         if chunk.records.is_empty() {
             self.advance(local, route, &chunk.entries, chunk.end);
@@ -245,10 +298,21 @@ impl Deliveries {
         }
         local.store.mark_progress();
         let is_large = chunk.records.len() >= LARGE_CHUNK_RECORDS;
-        let (records, held_back) =
-            if is_large { (Vec::new(), chunk.records) } else { (chunk.records, Vec::new()) };
+        let (records, held_back) = if is_large {
+            (Vec::new(), chunk.records)
+        } else {
+            (chunk.records, Vec::new())
+        };
         let request = send(local, route, records);
-        self.shipments.insert(route, Shipment { request, held_back, entries: chunk.entries, end: chunk.end });
+        self.shipments.insert(
+            route,
+            Shipment {
+                request,
+                held_back,
+                entries: chunk.entries,
+                end: chunk.end,
+            },
+        );
         Ok(())
     }
 
@@ -256,8 +320,10 @@ impl Deliveries {
     fn advance(&mut self, local: &mut Local, route: Route, entries: &[Sequence], end: Sequence) {
         self.delivered.insert(route, end);
         let owners = local.view.ring().owners(route.partition);
-        let everywhere =
-            owners.iter().map(|&owner| self.cursor(Route { owner, ..route })).fold(end, Ord::min);
+        let everywhere = owners
+            .iter()
+            .map(|&owner| self.cursor(Route { owner, ..route }))
+            .fold(end, Ord::min);
         for &entry in entries.iter().filter(|entry| **entry < everywhere) {
             local.store.drop_undelivered(route.partition, entry);
         }
@@ -270,15 +336,24 @@ impl Deliveries {
             && local.store.has_room()
             && local.pacer.has_credit()
         {
-            let (partition, logged) =
-                (*partition, local.store.log_for_successors(*partition, next, local.now)?);
-            local.pacer.spend(cost::SCANNED * logged.records.len() as i64);
+            let (partition, logged) = (
+                *partition,
+                local
+                    .store
+                    .log_for_successors(*partition, next, local.now)?,
+            );
+            local
+                .pacer
+                .spend(cost::SCANNED * logged.records.len() as i64);
             local.store.mark_progress();
             self.bequest = match logged.next {
                 Some(next) => Some(Bequest { partition, next }),
                 None => given_up(local)
                     .find(|other| *other > partition)
-                    .map(|partition| Bequest { partition, next: Bytes::new() }),
+                    .map(|partition| Bequest {
+                        partition,
+                        next: Bytes::new(),
+                    }),
             };
         }
         Ok(())
@@ -292,15 +367,29 @@ fn send(
 ) -> PendingRequest {
     local.counters.records_delivered += records.len() as u64;
     let owners = local.view.ring().owners(partition).digest();
-    PendingRequest::send(local, owner, |id| RepairMessage::Deliver { id, partition, owners, records })
+    PendingRequest::send(local, owner, |id| RepairMessage::Deliver {
+        id,
+        partition,
+        owners,
+        records,
+    })
 }
 
 /// Whether a route's owner is in this node's data center. If the partition has no owner left there, all stand in.
 fn is_successor(local: &Local, Route { partition, owner }: Route) -> bool {
-    local.view.dc_of(owner) == local.dc || local.view.ring().owners_in(local.dc, partition).next().is_none()
+    local.view.dc_of(owner) == local.dc
+        || local
+            .view
+            .ring()
+            .owners_in(local.dc, partition)
+            .next()
+            .is_none()
 }
 
 /// The partitions that this node no longer owns, and whose records it has yet to log for their new owners.
 fn given_up(local: &Local) -> impl Iterator<Item = Partition> {
-    local.store.held_as_owner().filter(|partition| !local.partitions.of(*partition).is_owner)
+    local
+        .store
+        .held_as_owner()
+        .filter(|partition| !local.partitions.of(*partition).is_owner)
 }

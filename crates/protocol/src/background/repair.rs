@@ -41,16 +41,26 @@ pub(super) struct Repair {
 impl Repair {
     pub fn beat(&mut self, local: &mut Local, syncs: &mut Syncs) {
         self.follow_ring(local);
-        let (is_ordered, interval) = (std::mem::take(&mut self.is_ordered), local.settings.repair_interval);
+        let (is_ordered, interval) = (
+            std::mem::take(&mut self.is_ordered),
+            local.settings.repair_interval,
+        );
         for (&peer, pair) in &mut self.pairs {
             // A busy node may never have a lull, so nothing waits longer than one interval.
             let (now, walked_until) = (local.now, self.walked_until);
             let is_time = |due: Time| due <= now && (walked_until <= now || now - due >= interval);
             if is_ordered || pair.due.is_some_and(is_time) {
-                pair.due =
-                    pair.due.map(|due| if is_ordered { now + interval } else { (due + interval).max(now) });
-                let glance =
-                    RepairMessage::Glance { members: self.members, shared: sum(local, &pair.shared) };
+                pair.due = pair.due.map(|due| {
+                    if is_ordered {
+                        now + interval
+                    } else {
+                        (due + interval).max(now)
+                    }
+                });
+                let glance = RepairMessage::Glance {
+                    members: self.members,
+                    shared: sum(local, &pair.shared),
+                };
                 // As gossip: it is tiny, and not worth keeping a connection open for.
                 local.send(peer, Traffic::Gossip, glance);
             }
@@ -67,7 +77,9 @@ impl Repair {
 
     pub fn glanced(&mut self, local: &mut Local, peer: NodeId, members: Digest, theirs: Digest) {
         self.follow_ring(local);
-        let Some(pair) = self.pairs.get_mut(&peer) else { return };
+        let Some(pair) = self.pairs.get_mut(&peer) else {
+            return;
+        };
         if members == self.members && theirs == sum(local, &pair.shared) {
             local.counters.repairs += 1;
             pair.glance = None;
@@ -81,7 +93,12 @@ impl Repair {
         use RepairMessage::{Compare, Describe, Described, Fetched};
         if matches!(
             chore,
-            Compare { lens: Lens::Short { .. }, .. } | Describe { .. } | Described { .. } | Fetched { .. }
+            Compare {
+                lens: Lens::Short { .. },
+                ..
+            } | Describe { .. }
+                | Described { .. }
+                | Fetched { .. }
         ) {
             self.walked_until = local.now + LULL;
         }
@@ -103,7 +120,13 @@ impl Repair {
             .all_partitions()
             .filter(|partition| local.partitions.of(*partition).is_owner)
         {
-            for &peer in local.view.ring().owners(partition).iter().filter(|owner| **owner != local.me) {
+            for &peer in local
+                .view
+                .ring()
+                .owners(partition)
+                .iter()
+                .filter(|owner| **owner != local.me)
+            {
                 let first = || local.now + local.settings.repair_interval.mul_f64(local.rng.f64());
                 let pair = self.pairs.entry(peer).or_insert_with(|| Pair {
                     shared: Vec::new(),
@@ -118,5 +141,9 @@ impl Repair {
 }
 
 fn sum(local: &Local, partitions: &[Partition]) -> Digest {
-    Digest::of_all(partitions.iter().map(|partition| local.store.root(*partition)))
+    Digest::of_all(
+        partitions
+            .iter()
+            .map(|partition| local.store.root(*partition)),
+    )
 }

@@ -21,17 +21,37 @@ pub(super) const MAX_SCANNED: u64 = 2000;
 
 /// The reply waits for the disk. That way it also promises that the ring it names is stored, and that
 /// every write confirmed under an earlier one is where the scans that follow will find it.
-pub(super) fn compare(local: &mut Local, from: ReplyTo, id: Id, steps: &Steps, lens: Lens, groups: &[Print]) {
-    let partitions: Vec<_> = steps.partitions().take(local.settings.layout.partitions.into()).collect();
-    if !partitions.iter().all(|partition| local.partitions.has(*partition)) {
+pub(super) fn compare(
+    local: &mut Local,
+    from: ReplyTo,
+    id: Id,
+    steps: &Steps,
+    lens: Lens,
+    groups: &[Print],
+) {
+    let partitions: Vec<_> = steps
+        .partitions()
+        .take(local.settings.layout.partitions.into())
+        .collect();
+    if !partitions
+        .iter()
+        .all(|partition| local.partitions.has(*partition))
+    {
         return;
     }
-    let all: Vec<_> = partitions.iter().map(|partition| local.partitions.of(*partition)).collect();
-    let states = all.chunk_by(|a, b| a == b).map(|run| (run[0], run.len() as u16)).collect();
+    let all: Vec<_> = partitions
+        .iter()
+        .map(|partition| local.partitions.of(*partition))
+        .collect();
+    let states = all
+        .chunk_by(|a, b| a == b)
+        .map(|run| (run[0], run.len() as u16))
+        .collect();
 
     // Only catching up has a use for these, and it compares whole hashes.
     let is_wanted = |partition: &&Partition| {
-        matches!(lens, Lens::Whole) && local.partitions.of(**partition).readiness == Readiness::Quorum
+        matches!(lens, Lens::Whole)
+            && local.partitions.of(**partition).readiness == Readiness::Quorum
     };
     let previous_owners = partitions
         .iter()
@@ -42,7 +62,10 @@ pub(super) fn compare(local: &mut Local, from: ReplyTo, id: Id, steps: &Steps, l
 
     let mut roots = Vec::new();
     for (index, (group, theirs)) in partitions.chunks(GROUP).zip(groups).enumerate() {
-        let mine: Vec<_> = group.iter().map(|partition| local.store.root(*partition)).collect();
+        let mine: Vec<_> = group
+            .iter()
+            .map(|partition| local.store.root(*partition))
+            .collect();
         let sum = Digest::of_all(mine.iter().copied());
         if lens.print(sum) != *theirs {
             // Most members asked in a census hold nothing, and say so with no roots at all.
@@ -82,12 +105,24 @@ pub(super) fn describe(
         }
         let descriptions = descriptions.into_iter().collect::<Result<_, _>>()?;
         let scanned = (local.store.rows_scanned() - before) as u32;
-        local.answer(from, RepairMessage::Described { id, run: local.run, partition, descriptions, scanned });
+        local.answer(
+            from,
+            RepairMessage::Described {
+                id,
+                run: local.run,
+                partition,
+                descriptions,
+                scanned,
+            },
+        );
     }
     Ok(())
 }
 
-#[expect(clippy::too_many_arguments, reason = "they are the fields of the request")]
+#[expect(
+    clippy::too_many_arguments,
+    reason = "they are the fields of the request"
+)]
 pub(super) fn fetch(
     local: &mut Local,
     from: ReplyTo,
@@ -100,11 +135,21 @@ pub(super) fn fetch(
 ) -> Result<(), StoreUnavailable> {
     if local.partitions.has(partition) && stretches.len().max(held.len()) <= MAX_NAMED {
         held.sort_unstable();
-        let (parcels, resume) = local.store.load(partition, stretches, &held, resume.as_ref(), most_bytes)?;
+        let (parcels, resume) =
+            local
+                .store
+                .load(partition, stretches, &held, resume.as_ref(), most_bytes)?;
         let strained = local.pacer.is_strained();
         local.answer(
             from,
-            RepairMessage::Fetched { id, run: local.run, partition, parcels, resume, strained },
+            RepairMessage::Fetched {
+                id,
+                run: local.run,
+                partition,
+                parcels,
+                resume,
+                strained,
+            },
         );
     }
     Ok(())
@@ -129,12 +174,18 @@ pub(super) fn take_over(
         _ if !can_take_over(local, partition, owners) => Verdict::NotReady,
         _ if local.partitions.of(partition).readiness < readiness => Verdict::NotReady,
         HandoffStep::Survey { .. } if !has_credit_for_peer(local) => Verdict::Busy,
-        HandoffStep::Survey { stretches, unhashed } if stretches.len() <= MAX_NAMED => {
-            let (before, mut differing, mut rows) = (local.store.rows_scanned(), Vec::new(), Vec::new());
+        HandoffStep::Survey {
+            stretches,
+            unhashed,
+        } if stretches.len() <= MAX_NAMED => {
+            let (before, mut differing, mut rows) =
+                (local.store.rows_scanned(), Vec::new(), Vec::new());
             // A few of the sender's rows may span the whole partition, so only so many are looked at.
             let most = 2 * ROWS_PER_SURVEYED_STRETCH;
             let all_mine = read_all(
-                stretches.iter().map(|(stretch, _)| local.store.digests(partition, *stretch, most)),
+                stretches
+                    .iter()
+                    .map(|(stretch, _)| local.store.digests(partition, *stretch, most)),
             )?;
             for (index, ((_, digest), mine)) in stretches.into_iter().zip(all_mine).enumerate() {
                 if Digest::of_all(mine.iter().copied()) != digest {
@@ -143,12 +194,20 @@ pub(super) fn take_over(
                 }
             }
             // The offer is paid for now, so that it need never be turned down and sent again.
-            let (scanned, offered) =
-                (local.store.rows_scanned() - before, usize::from(unhashed) + differing.len());
-            local.pacer.spend(cost::SCANNED * scanned as i64 + cost::OFFERED * offered.min(MAX_NAMED) as i64);
+            let (scanned, offered) = (
+                local.store.rows_scanned() - before,
+                usize::from(unhashed) + differing.len(),
+            );
+            local.pacer.spend(
+                cost::SCANNED * scanned as i64 + cost::OFFERED * offered.min(MAX_NAMED) as i64,
+            );
             Verdict::Differs(differing, rows)
         }
-        HandoffStep::Offer { positions, outlines, wants_covers } if positions.len() <= MAX_NAMED => {
+        HandoffStep::Offer {
+            positions,
+            outlines,
+            wants_covers,
+        } if positions.len() <= MAX_NAMED => {
             let covers = local.store.covers(partition, &positions, &outlines.0)?;
             let found = || covers.iter().flatten();
             Verdict::Lacks {
@@ -158,20 +217,35 @@ pub(super) fn take_over(
                     .map(|(index, _)| index)
                     .collect(),
                 keys: Digest::of_keys(&local.settings.layout, found().map(|(key, _)| key)),
-                covers: found().filter(|_| wants_covers).map(|(_, digest)| *digest).collect(),
+                covers: found()
+                    .filter(|_| wants_covers)
+                    .map(|(_, digest)| *digest)
+                    .collect(),
             }
         }
         HandoffStep::Give(parcels) => {
             let Some(rows) = parcels.iter().map(Parcel::open).collect::<Option<Vec<_>>>() else {
                 return Ok(());
             };
-            read_all(parcels.iter().zip(&rows).map(|(parcel, row)| local.keep(parcel, row)))?;
+            read_all(
+                parcels
+                    .iter()
+                    .zip(&rows)
+                    .map(|(parcel, row)| local.keep(parcel, row)),
+            )?;
             local.pacer.spend(cost::of_keeping(&parcels));
             Verdict::Kept
         }
         HandoffStep::Survey { .. } | HandoffStep::Offer { .. } => return Ok(()),
     };
-    local.reply_when_durable(from, RepairMessage::Handed { id, partition, verdict });
+    local.reply_when_durable(
+        from,
+        RepairMessage::Handed {
+            id,
+            partition,
+            verdict,
+        },
+    );
     Ok(())
 }
 
@@ -185,7 +259,9 @@ pub(super) fn take_records(
     records: &[IdempotencyRecord],
 ) -> Result<(), StoreUnavailable> {
     if !local.partitions.has(partition)
-        || records.iter().any(|record| local.partition_of(&record.key) != partition)
+        || records
+            .iter()
+            .any(|record| local.partition_of(&record.key) != partition)
     {
         return Ok(());
     }
@@ -200,7 +276,14 @@ pub(super) fn take_records(
         local.pacer.spend(cost::KEPT * records.len() as i64);
         Verdict::Kept
     };
-    local.reply_when_durable(from, RepairMessage::Delivered { id, partition, verdict });
+    local.reply_when_durable(
+        from,
+        RepairMessage::Delivered {
+            id,
+            partition,
+            verdict,
+        },
+    );
     Ok(())
 }
 
@@ -213,5 +296,9 @@ fn can_take_over(local: &Local, partition: Partition, owners: u32) -> bool {
 
 /// Handoffs go before this node's own work, unless that is catching up, which its readers are waiting for.
 fn has_credit_for_peer(local: &mut Local) -> bool {
-    if local.partitions.catching_up().is_empty() { local.pacer.can_lend() } else { local.pacer.has_credit() }
+    if local.partitions.catching_up().is_empty() {
+        local.pacer.can_lend()
+    } else {
+        local.pacer.has_credit()
+    }
 }

@@ -52,7 +52,13 @@ struct Passed {
 impl Default for Sweeper {
     fn default() -> Self {
         let (hold, rests_until) = (Hold::new(Urgency::Background), Time::default());
-        Self { sweep: None, hold, rests_until, overdue: Timestamp(0), passed: None }
+        Self {
+            sweep: None,
+            hold,
+            rests_until,
+            overdue: Timestamp(0),
+            passed: None,
+        }
     }
 }
 
@@ -71,19 +77,30 @@ impl Sweeper {
     /// The carts to read now, if the coordinator has `room` for a step's worth.
     pub fn tick(&mut self, local: &mut Local, room: usize) -> Vec<Key> {
         if self.sweep.is_none() {
-            let Some(earliest) = local.store.earliest_due() else { return Vec::new() };
+            let Some(earliest) = local.store.earliest_due() else {
+                return Vec::new();
+            };
             local.store.date_salvage(local.own_clock());
             if earliest >= local.own_clock() || local.now < self.rests_until {
                 return Vec::new();
             }
-            if let Some(passed) = self.passed.take_if(|passed| local.now - passed.ended >= PATIENCE) {
+            if let Some(passed) = self
+                .passed
+                .take_if(|passed| local.now - passed.ended >= PATIENCE)
+            {
                 self.overdue = passed.reached;
             }
-            let begin = |from| Sweep { began: local.now, next: DueCursor::at(from), reached: from };
+            let begin = |from| Sweep {
+                began: local.now,
+                next: DueCursor::at(from),
+                reached: from,
+            };
             self.sweep = local.store.take_earliest_due().map(begin);
         }
-        let Some(sweep) =
-            self.sweep.as_mut().filter(|_| room >= ENTRIES_PER_STEP && local.pacer.has_spare_credit())
+        let Some(sweep) = self
+            .sweep
+            .as_mut()
+            .filter(|_| room >= ENTRIES_PER_STEP && local.pacer.has_spare_credit())
         else {
             return Vec::new();
         };
@@ -95,7 +112,10 @@ impl Sweeper {
         };
         if is_last {
             self.rests_until = local.now + (REST_FACTOR * (local.now - sweep.began)).min(PATIENCE);
-            self.passed.get_or_insert(Passed { ended: local.now, reached: Timestamp(sweep.reached.0 + 1) });
+            self.passed.get_or_insert(Passed {
+                ended: local.now,
+                reached: Timestamp(sweep.reached.0 + 1),
+            });
             self.sweep = None;
         }
         keys
@@ -111,7 +131,8 @@ struct Step {
 impl Sweep {
     fn step(&mut self, local: &mut Local, overdue: Timestamp) -> Result<Step, StoreUnavailable> {
         let entries = local.store.due_from(&self.next, ENTRIES_PER_STEP)?;
-        let (mut chosen, mut last, mut is_last) = (Vec::new(), None, entries.len() < ENTRIES_PER_STEP);
+        let (mut chosen, mut last, mut is_last) =
+            (Vec::new(), None, entries.len() < ENTRIES_PER_STEP);
         for due in &entries {
             if due.time >= local.own_clock() {
                 is_last = true;
@@ -130,8 +151,13 @@ impl Sweep {
         let keys = read_all(chosen.iter().map(|due| local.store.key_of_due(due)))?;
         let keys: Vec<Key> = keys.into_iter().flatten().collect();
 
-        local.pacer.spend(entries.len() as i64 * cost::SCANNED + keys.len() as i64 * cost::SWEPT);
-        entries.first().into_iter().for_each(|first| local.store.keep_due(first.time));
+        local
+            .pacer
+            .spend(entries.len() as i64 * cost::SCANNED + keys.len() as i64 * cost::SWEPT);
+        entries
+            .first()
+            .into_iter()
+            .for_each(|first| local.store.keep_due(first.time));
         if let Some(last) = last {
             (self.next, self.reached) = (DueCursor::after(&local.settings.layout, last), last.time);
         }
@@ -142,7 +168,11 @@ impl Sweep {
 fn is_to_sweep(local: &Local, due: &Due, overdue: Timestamp) -> bool {
     let (partition, owners) = (local.partition_of(&due.key), local.owners_of(&due.key));
     let state = local.partitions.of(partition);
-    let in_turn = owners.iter().cycle().skip(partition.index() % owners.len().max(1)).take(owners.len());
+    let in_turn = owners
+        .iter()
+        .cycle()
+        .skip(partition.index() % owners.len().max(1))
+        .take(owners.len());
     let up = || in_turn.clone().filter(|owner| !local.is_down(**owner));
     state.is_owner
         && state.readiness == Readiness::Quorum

@@ -128,19 +128,27 @@ impl Syncs {
         partitions: &[Partition],
     ) {
         let steps = Steps::to(partitions);
-        let partitions: Vec<_> =
-            partitions.iter().map(|&partition| (partition, local.store.root(partition))).collect();
+        let partitions: Vec<_> = partitions
+            .iter()
+            .map(|&partition| (partition, local.store.root(partition)))
+            .collect();
         let lens = match purpose {
             Purpose::CatchUp | Purpose::Inquiry | Purpose::Lease => Lens::Whole,
-            Purpose::Repair => Lens::Short { salt: local.rng.u8(..) },
+            Purpose::Repair => Lens::Short {
+                salt: local.rng.u8(..),
+            },
         };
         let groups = partitions
             .chunks(GROUP)
             .filter(|_| purpose != Purpose::Inquiry)
             .map(|group| lens.print(Digest::of_all(group.iter().map(|(_, root)| *root))))
             .collect();
-        let pending =
-            PendingRequest::send(local, peer, |id| RepairMessage::Compare { id, steps, lens, groups });
+        let pending = PendingRequest::send(local, peer, |id| RepairMessage::Compare {
+            id,
+            steps,
+            lens,
+            groups,
+        });
         self.open.insert((peer, purpose), 1);
         self.comparisons.insert(
             pending.id(),
@@ -165,30 +173,58 @@ impl Syncs {
     ) {
         let is_sound = local.partitions.has(partition) && stretches.len() <= MAX_NAMED;
         if is_sound && local.partitions.of(partition).is_owner && self.len() < MAX_QUEUED {
-            let synced =
-                Synced { peer, partition, is_inquiry: false, testimony: Testimony::default(), epoch: None };
-            self.queues[1].push_front((Job { purpose: None, synced }, Start::Nudged(stretches)));
+            let synced = Synced {
+                peer,
+                partition,
+                is_inquiry: false,
+                testimony: Testimony::default(),
+                epoch: None,
+            };
+            self.queues[1].push_front((
+                Job {
+                    purpose: None,
+                    synced,
+                },
+                Start::Nudged(stretches),
+            ));
             self.start_descents(local);
         }
     }
 
     pub fn replied(&mut self, local: &mut Local, from: NodeId, reply: RepairMessage) {
         match reply {
-            RepairMessage::Compared { id, run, members, is_fencing, states, previous_owners, roots } => {
-                if self.comparisons.get(&id).is_some_and(|comparison| comparison.peer == from)
+            RepairMessage::Compared {
+                id,
+                run,
+                members,
+                is_fencing,
+                states,
+                previous_owners,
+                roots,
+            } => {
+                if self
+                    .comparisons
+                    .get(&id)
+                    .is_some_and(|comparison| comparison.peer == from)
                     && let Some(mut comparison) = self.comparisons.remove(&id)
                 {
                     comparison.pending.answered(local);
                     // No vote rests on an inquiry, so it need not wait for a fence.
-                    comparison.epoch =
-                        comparison.epoch.filter(|_| !is_fencing || comparison.purpose == Purpose::Inquiry);
-                    let testimonies = testimonies(&comparison.partitions, &states, &previous_owners);
+                    comparison.epoch = comparison
+                        .epoch
+                        .filter(|_| !is_fencing || comparison.purpose == Purpose::Inquiry);
+                    let testimonies =
+                        testimonies(&comparison.partitions, &states, &previous_owners);
                     self.compared(local, &comparison, run, members, testimonies, &roots);
                     self.close(local, from, comparison.purpose);
                 }
             }
-            RepairMessage::Described { partition, .. } | RepairMessage::Fetched { partition, .. } => {
-                let source = Source { partition, peer: from };
+            RepairMessage::Described { partition, .. }
+            | RepairMessage::Fetched { partition, .. } => {
+                let source = Source {
+                    partition,
+                    peer: from,
+                };
                 if let Some((_, descent)) = self.descents.get_mut(&source) {
                     let step = descent.replied(local, from, reply);
                     self.stepped(local, source, step);
@@ -208,45 +244,80 @@ impl Syncs {
         testimonies: impl Iterator<Item = Testimony>,
         roots: &[(u16, Vec<Print>)],
     ) {
-        let Comparison { peer, purpose, lens, .. } = *comparison;
+        let Comparison {
+            peer,
+            purpose,
+            lens,
+            ..
+        } = *comparison;
         let epoch = comparison.epoch.filter(|_| members == comparison.members);
         if members != local.view.digest() {
-            reconcile(local, ReplyTo { node: peer, traffic: Traffic::Background });
+            reconcile(
+                local,
+                ReplyTo {
+                    node: peer,
+                    traffic: Traffic::Background,
+                },
+            );
         }
         for (index, (&(partition, sent), testimony)) in
             comparison.partitions.iter().zip(testimonies).enumerate()
         {
             let sent = lens.print(sent);
-            let root = match roots.binary_search_by_key(&(index / GROUP), |(group, _)| usize::from(*group)) {
-                Ok(at) => roots[at].1.get(index % GROUP).copied().unwrap_or(Print::EMPTY),
+            let root = match roots
+                .binary_search_by_key(&(index / GROUP), |(group, _)| usize::from(*group))
+            {
+                Ok(at) => roots[at]
+                    .1
+                    .get(index % GROUP)
+                    .copied()
+                    .unwrap_or(Print::EMPTY),
                 Err(_) => sent,
             };
             let (own, theirs) = (local.partitions.of(partition), testimony.state);
-            let synced =
-                Synced { peer, partition, is_inquiry: purpose == Purpose::Inquiry, testimony, epoch };
+            let synced = Synced {
+                peer,
+                partition,
+                is_inquiry: purpose == Purpose::Inquiry,
+                testimony,
+                epoch,
+            };
             // A replica that is still unfit is fetching everything anyway.
-            let is_fit = |state: PartitionState| state.is_owner && state.readiness > Readiness::WriteOnly;
+            let is_fit =
+                |state: PartitionState| state.is_owner && state.readiness > Readiness::WriteOnly;
             match purpose {
                 Purpose::Inquiry => self.finished.push(synced),
                 // A voter is only waiting for the peer to vote too, so that it can forget the peer's predecessors.
                 Purpose::CatchUp
-                    if own.readiness == Readiness::Quorum && theirs.readiness < Readiness::Quorum => {}
-                Purpose::CatchUp if root == sent || root == Print::EMPTY => self.finished.push(synced),
+                    if own.readiness == Readiness::Quorum
+                        && theirs.readiness < Readiness::Quorum => {}
+                Purpose::CatchUp if root == sent || root == Print::EMPTY => {
+                    self.finished.push(synced)
+                }
                 Purpose::Lease if theirs.readiness < Readiness::Quorum || epoch.is_none() => {}
-                Purpose::Lease if root == sent || root == Print::EMPTY => lease_syncs::credit(local, synced),
+                Purpose::Lease if root == sent || root == Print::EMPTY => {
+                    lease_syncs::credit(local, synced)
+                }
                 Purpose::Repair if root == sent || !is_fit(theirs) || !is_fit(own) => {}
                 _ => {
                     *self.open.entry((peer, purpose)).or_default() += 1;
-                    self.queues[usize::from(purpose != Purpose::CatchUp)]
-                        .push_back((Job { purpose: Some(purpose), synced }, Start::Root { run, lens, root }));
+                    self.queues[usize::from(purpose != Purpose::CatchUp)].push_back((
+                        Job {
+                            purpose: Some(purpose),
+                            synced,
+                        },
+                        Start::Root { run, lens, root },
+                    ));
                 }
             }
         }
     }
 
     pub fn tick(&mut self, local: &mut Local) {
-        let gone: Vec<_> =
-            self.comparisons.extract_if(|_, comparison| comparison.pending.advance(local).is_err()).collect();
+        let gone: Vec<_> = self
+            .comparisons
+            .extract_if(|_, comparison| comparison.pending.advance(local).is_err())
+            .collect();
         for (_, comparison) in gone {
             local.counters.syncs_abandoned += 1;
             self.close(local, comparison.peer, comparison.purpose);
@@ -262,7 +333,10 @@ impl Syncs {
     }
 
     pub fn resume(&mut self, local: &mut Local) {
-        let ready = self.descents.iter().filter(|(_, (_, descent))| descent.can_resume());
+        let ready = self
+            .descents
+            .iter()
+            .filter(|(_, (_, descent))| descent.can_resume());
         for source in ready.map(|(source, _)| *source).collect::<Vec<_>>() {
             self.advance(local, source);
         }
@@ -270,23 +344,44 @@ impl Syncs {
     }
 
     fn note_stalls(&mut self, local: &Local) {
-        let comparing = self.comparisons.values().filter(|it| it.pending.is_stalled(local)).map(|it| it.peer);
-        let descending = self.descents.values().filter(|(_, it)| it.is_stalled(local)).map(|(_, it)| it.peer);
+        let comparing = self
+            .comparisons
+            .values()
+            .filter(|it| it.pending.is_stalled(local))
+            .map(|it| it.peer);
+        let descending = self
+            .descents
+            .values()
+            .filter(|(_, it)| it.is_stalled(local))
+            .map(|(_, it)| it.peer);
         self.stalled = comparing.chain(descending).collect();
-        self.stalled_comparisons = self.comparisons.values().filter(|it| self.is_stalled(it.peer)).count();
+        self.stalled_comparisons = self
+            .comparisons
+            .values()
+            .filter(|it| self.is_stalled(it.peer))
+            .count();
     }
 
     fn start_descents(&mut self, local: &mut Local) {
         let stalled = match self.stalled.is_empty() {
             true => 0,
-            false => self.descents.keys().filter(|source| self.is_stalled(source.peer)).count(),
+            false => self
+                .descents
+                .keys()
+                .filter(|source| self.is_stalled(source.peer))
+                .count(),
         };
         let most = (MAX_DESCENTS + stalled).min(MAX_DESCENTS_IN_ALL);
         for queue in 0..self.queues.len() {
             let mut passes_left = MAX_PASSED_OVER.min(self.queues[queue].len());
             while self.descents.len() < most && passes_left > 0 {
-                let Some((job, start)) = self.queues[queue].pop_front() else { break };
-                let source = Source { partition: job.synced.partition, peer: job.synced.peer };
+                let Some((job, start)) = self.queues[queue].pop_front() else {
+                    break;
+                };
+                let source = Source {
+                    partition: job.synced.partition,
+                    peer: job.synced.peer,
+                };
                 if is_gone(local, source.peer) {
                     self.end(local, job, Step::Abandoned);
                 } else if self.must_wait(source) {
@@ -300,8 +395,15 @@ impl Syncs {
     }
 
     fn must_wait(&self, Source { partition, peer }: Source) -> bool {
-        let from_here =
-            self.descents.range(Source { partition, peer: NodeId(0) }..).map(|(source, _)| source);
+        let from_here = self
+            .descents
+            .range(
+                Source {
+                    partition,
+                    peer: NodeId(0),
+                }..,
+            )
+            .map(|(source, _)| source);
         let mut others = from_here.take_while(|other| other.partition == partition);
         self.is_stalled(peer) || others.any(|other| !self.is_stalled(other.peer))
     }
@@ -347,7 +449,9 @@ impl Syncs {
         }
         match job.purpose {
             Some(Purpose::CatchUp) if step == Step::Finished => self.finished.push(job.synced),
-            Some(Purpose::Lease) if step == Step::Finished => lease_syncs::credit(local, job.synced),
+            Some(Purpose::Lease) if step == Step::Finished => {
+                lease_syncs::credit(local, job.synced)
+            }
             _ => {}
         }
     }
@@ -377,14 +481,25 @@ fn testimonies(
     states: &[(PartitionState, u16)],
     previous_owners: &[(Partition, PreviousOwners)],
 ) -> impl Iterator<Item = Testimony> {
-    let states = states.iter().flat_map(|(state, count)| std::iter::repeat_n(*state, (*count).into()));
-    partitions.iter().zip(states).map(|((partition, _), state)| {
-        let previous_owners = match previous_owners.binary_search_by_key(partition, |(listed, _)| *listed) {
-            _ if state.readiness < Readiness::Quorum => PreviousOwners::Unknown,
-            Ok(at) if previous_owners[at].1.names().len() > MAX_NAMED => PreviousOwners::Unknown,
-            Ok(at) => previous_owners[at].1.clone(),
-            Err(_) => PreviousOwners::NONE,
-        };
-        Testimony { state, previous_owners }
-    })
+    let states = states
+        .iter()
+        .flat_map(|(state, count)| std::iter::repeat_n(*state, (*count).into()));
+    partitions
+        .iter()
+        .zip(states)
+        .map(|((partition, _), state)| {
+            let previous_owners =
+                match previous_owners.binary_search_by_key(partition, |(listed, _)| *listed) {
+                    _ if state.readiness < Readiness::Quorum => PreviousOwners::Unknown,
+                    Ok(at) if previous_owners[at].1.names().len() > MAX_NAMED => {
+                        PreviousOwners::Unknown
+                    }
+                    Ok(at) => previous_owners[at].1.clone(),
+                    Err(_) => PreviousOwners::NONE,
+                };
+            Testimony {
+                state,
+                previous_owners,
+            }
+        })
 }

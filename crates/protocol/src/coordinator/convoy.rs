@@ -41,7 +41,13 @@ pub(super) struct Convoy<Route, Rider> {
 
 impl<Route, Rider> Convoy<Route, Rider> {
     pub fn of_one(route: Route, rider: Rider, left: Time) -> Self {
-        Self { route, riders: smallvec![rider], since: left, left, passengers: 0 }
+        Self {
+            route,
+            riders: smallvec![rider],
+            since: left,
+            left,
+            passengers: 0,
+        }
     }
 
     pub fn is_stalled(&self, now: Time) -> bool {
@@ -76,27 +82,45 @@ impl Traffic {
             Some(beyond) => LEAST_GAP * 2u32.saturating_pow(beyond),
             None => Duration::ZERO,
         };
-        let gap = crowding.max(self.last_took.saturating_sub(SLOW_TRIP)).min(LONGEST_GATHERING);
+        let gap = crowding
+            .max(self.last_took.saturating_sub(SLOW_TRIP))
+            .min(LONGEST_GATHERING);
         self.under_way == 0 || now - self.last_left >= gap
     }
 }
 
 impl<Route, Rider> Default for Convoys<Route, Rider> {
     fn default() -> Self {
-        Self { traffic: Map::default(), gathering: Map::default(), leaving: VecDeque::new(), passengers: 0 }
+        Self {
+            traffic: Map::default(),
+            gathering: Map::default(),
+            leaving: VecDeque::new(),
+            passengers: 0,
+        }
     }
 }
 
 impl<Route: Clone + Eq + Hash, Rider> Convoys<Route, Rider> {
     pub fn join(&mut self, now: Time, route: Route, rider: Rider, weight: usize) {
-        if self.gathering.get(&route).is_some_and(|gathering| gathering.weight + weight >= FULL_WEIGHT) {
+        if self
+            .gathering
+            .get(&route)
+            .is_some_and(|gathering| gathering.weight + weight >= FULL_WEIGHT)
+        {
             self.release(now, &route);
         }
-        let is_clear = self.traffic.get(&route).is_none_or(|traffic| traffic.is_clear(now));
+        let is_clear = self
+            .traffic
+            .get(&route)
+            .is_none_or(|traffic| traffic.is_clear(now));
         if is_clear && !self.gathering.contains_key(&route) {
             return self.send_alone(now, route, rider);
         }
-        let blank = || Gathering { riders: SmallVec::new(), weight: 0, since: now };
+        let blank = || Gathering {
+            riders: SmallVec::new(),
+            weight: 0,
+            since: now,
+        };
         let gathering = self.gathering.entry(route.clone()).or_insert_with(blank);
         gathering.riders.push(rider);
         gathering.weight += weight;
@@ -111,16 +135,33 @@ impl<Route: Clone + Eq + Hash, Rider> Convoys<Route, Rider> {
     }
 
     /// Sends riders of an earlier convoy round again, at once. They have been waiting `since` then.
-    pub fn send_again(&mut self, now: Time, route: &Route, since: Time, riders: SmallVec<[Rider; 1]>) {
-        let Some(passengers) = riders.len().checked_sub(1) else { return };
+    pub fn send_again(
+        &mut self,
+        now: Time,
+        route: &Route,
+        since: Time,
+        riders: SmallVec<[Rider; 1]>,
+    ) {
+        let Some(passengers) = riders.len().checked_sub(1) else {
+            return;
+        };
         self.passengers += passengers;
-        self.send(Convoy { route: route.clone(), riders, since, left: now, passengers });
+        self.send(Convoy {
+            route: route.clone(),
+            riders,
+            since,
+            left: now,
+            passengers,
+        });
     }
 
     /// To be called once for each convoy that has left.
     pub fn arrived(&mut self, now: Time, convoy: &Convoy<Route, Rider>) {
         self.passengers -= convoy.passengers;
-        let traffic = self.traffic.get_mut(&convoy.route).expect("it was counted when it left");
+        let traffic = self
+            .traffic
+            .get_mut(&convoy.route)
+            .expect("it was counted when it left");
         (traffic.under_way, traffic.last_took) = (traffic.under_way - 1, now - convoy.left);
         let is_clear = traffic.is_clear(now);
         if traffic.under_way == 0 {
@@ -133,7 +174,13 @@ impl<Route: Clone + Eq + Hash, Rider> Convoys<Route, Rider> {
 
     pub fn tick(&mut self, now: Time) {
         let is_clear = |route: &&Route| self.traffic[*route].is_clear(now);
-        for route in self.gathering.keys().filter(is_clear).cloned().collect::<Vec<_>>() {
+        for route in self
+            .gathering
+            .keys()
+            .filter(is_clear)
+            .cloned()
+            .collect::<Vec<_>>()
+        {
             self.release(now, &route);
         }
     }
@@ -150,7 +197,13 @@ impl<Route: Clone + Eq + Hash, Rider> Convoys<Route, Rider> {
     fn release(&mut self, now: Time, route: &Route) {
         if let Some((route, Gathering { riders, since, .. })) = self.gathering.remove_entry(route) {
             self.passengers -= 1;
-            self.send(Convoy { route, passengers: riders.len() - 1, riders, since, left: now });
+            self.send(Convoy {
+                route,
+                passengers: riders.len() - 1,
+                riders,
+                since,
+                left: now,
+            });
         }
     }
 

@@ -60,9 +60,20 @@ impl Expiries {
         found: &Found,
         ending: Ending,
     ) -> Progress {
-        let found = Found { row: ending.row.encode().into(), decoded: ending.row.clone(), ..found.clone() };
-        self.arriving
-            .push((Held { question: question.clone(), readers, found, survivors: ending.survivors }, ending));
+        let found = Found {
+            row: ending.row.encode().into(),
+            decoded: ending.row.clone(),
+            ..found.clone()
+        };
+        self.arriving.push((
+            Held {
+                question: question.clone(),
+                readers,
+                found,
+                survivors: ending.survivors,
+            },
+            ending,
+        ));
         Progress::Done
     }
 
@@ -76,28 +87,59 @@ impl Expiries {
             let (ticket, r) = (own_ticket(local), Some(majority(local, local.settings.r)));
             self.sweeps.insert(ticket, key.clone());
             // A degraded answer would expire nothing, so it waits for owners that are slow.
-            let read = Read { r, strict: true, evidence: Evidence::ClocksAndNotes, ..Read::of(key) };
+            let read = Read {
+                r,
+                strict: true,
+                evidence: Evidence::ClocksAndNotes,
+                ..Read::of(key)
+            };
             Readers::join(local, convoys, Asker::Client(ticket), read);
         }
     }
 
     pub fn start_writes(&mut self, local: &mut Local, convoys: &mut WriteConvoys) {
-        for (held, Ending { context, changes, .. }) in self.arriving.drain(..) {
+        for (
+            held,
+            Ending {
+                context, changes, ..
+            },
+        ) in self.arriving.drain(..)
+        {
             let (ticket, w) = (own_ticket(local), Some(majority(local, local.settings.w)));
             let write = Write::of(held.question.key.clone(), Edit::Cart(changes));
-            Writer::start(local, convoys, ticket, Write { context: Some(context), w, ..write });
+            Writer::start(
+                local,
+                convoys,
+                ticket,
+                Write {
+                    context: Some(context),
+                    w,
+                    ..write
+                },
+            );
             self.readers += held.readers.len();
             self.saving.insert(ticket, held);
         }
     }
 
     /// Goes on with the node's own requests that have ended.
-    pub fn take_replies(&mut self, local: &mut Local, convoys: &mut ReadConvoys, checks: &mut SizeChecks) {
+    pub fn take_replies(
+        &mut self,
+        local: &mut Local,
+        convoys: &mut ReadConvoys,
+        checks: &mut SizeChecks,
+    ) {
         while let Some((ticket, reply)) = local.own_replies.pop() {
             if let Some(key) = self.sweeps.remove(&ticket) {
                 self.swept_keys.remove(&key);
             }
-            let Some(Held { question, readers, found, survivors }) = self.saving.remove(&ticket) else {
+            let Some(Held {
+                question,
+                readers,
+                found,
+                survivors,
+            }) = self.saving.remove(&ticket)
+            else {
                 continue;
             };
             self.readers -= readers.len();

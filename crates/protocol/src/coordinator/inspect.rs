@@ -33,8 +33,15 @@ pub(super) struct Inspection {
 
 impl Inspection {
     pub fn start(local: &mut Local, id: Id, ticket: Ticket, read: Read, is_local: bool) -> Self {
-        let awaited = if is_local { vec![local.me] } else { local.owners_of(&read.key).to_vec() };
-        let owners = awaited.iter().map(|&node| Inspected { node, copy: None }).collect();
+        let awaited = if is_local {
+            vec![local.me]
+        } else {
+            local.owners_of(&read.key).to_vec()
+        };
+        let owners = awaited
+            .iter()
+            .map(|&node| Inspected { node, copy: None })
+            .collect();
 
         let mut inspection = Self {
             id,
@@ -54,33 +61,67 @@ impl Inspection {
         if self.awaited.extract_if(.., |node| *node == from).count() == 0 {
             return;
         }
-        let Some(owner) = self.owners.iter_mut().find(|owner| owner.node == from) else { return };
-        if let Some(bytes) = page.as_ref().map(Page::bytes).filter(|bytes| *bytes > self.read.max_bytes) {
+        let Some(owner) = self.owners.iter_mut().find(|owner| owner.node == from) else {
+            return;
+        };
+        if let Some(bytes) = page
+            .as_ref()
+            .map(Page::bytes)
+            .filter(|bytes| *bytes > self.read.max_bytes)
+        {
             self.too_large = Some(bytes);
             return;
         }
         owner.copy = page.and_then(|page| {
             let row = Arc::new(Row::decode(&page.row).ok()?);
-            Some(answer(&self.read, row, page.row.clone(), &[page], readiness < Readiness::Quorum).0)
+            Some(
+                answer(
+                    &self.read,
+                    row,
+                    page.row.clone(),
+                    &[page],
+                    readiness < Readiness::Quorum,
+                )
+                .0,
+            )
         });
     }
 
     /// As [`Reading::already_sent`](super::read::Reading::already_sent).
     pub fn already_sent(&self, local: &mut Local, from: NodeId, copy: Id) {
         if self.awaited.contains(&from) {
-            local.send(from, Traffic::Hedge, ReplicaRequest::Missed { id: self.id, copy });
+            local.send(
+                from,
+                Traffic::Hedge,
+                ReplicaRequest::Missed { id: self.id, copy },
+            );
         }
     }
 
     pub fn advance(&mut self, local: &mut Local) -> Progress {
         if let Some(bytes) = self.too_large {
-            local.reply(self.ticket, Reply::TooLarge { read: Box::new(self.read.clone()), bytes });
+            local.reply(
+                self.ticket,
+                Reply::TooLarge {
+                    read: Box::new(self.read.clone()),
+                    bytes,
+                },
+            );
             return Progress::Done;
         }
         let elapsed = local.now - self.began;
-        let patience = |node| if local.is_down(node) { SUSPECT_PATIENCE } else { PATIENCE };
+        let patience = |node| {
+            if local.is_down(node) {
+                SUSPECT_PATIENCE
+            } else {
+                PATIENCE
+            }
+        };
         if self.awaited.iter().all(|node| elapsed >= patience(*node)) {
-            local.reply(self.ticket, Reply::Inspected(std::mem::take(&mut self.owners)));
+            local.reply(
+                self.ticket,
+                Reply::Inspected(std::mem::take(&mut self.owners)),
+            );
             return Progress::Done;
         }
         if local.now >= self.next_ask {

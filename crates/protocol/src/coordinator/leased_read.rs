@@ -25,7 +25,11 @@ pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
     {
         return None;
     }
-    let row = local.store.encoded_row(&read.key).ok().filter(|row| row.len() <= read.max_bytes)?;
+    let row = local
+        .store
+        .encoded_row(&read.key)
+        .ok()
+        .filter(|row| row.len() <= read.max_bytes)?;
     let decoded = local.store.decode(&read.key, &row).ok()?;
     let has_tokens = |row: &Row| read.after.is_empty() || row.covers(&read.after);
     (has_tokens(&decoded) && !expiry::is_involved(&decoded)).then(|| Found {

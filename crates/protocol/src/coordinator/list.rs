@@ -60,10 +60,18 @@ struct Asked {
 
 impl Listing {
     pub fn new(local: &mut Local, id: Id, ticket: Ticket, list: List) -> Self {
-        let List { space, from, until, limit, strict } = list;
+        let List {
+            space,
+            from,
+            until,
+            limit,
+            strict,
+        } = list;
         let (first, limit) = (from.partition().0, limit.clamp(1, List::MAX_LIMIT));
-        let until =
-            until.0.min(first.saturating_add(List::MAX_PARTITIONS)).min(local.settings.layout.partitions);
+        let until = until
+            .0
+            .min(first.saturating_add(List::MAX_PARTITIONS))
+            .min(local.settings.layout.partitions);
         let (mut groups, mut by_digest) = (Vec::<Group>::new(), Map::<u32, usize>::default());
         let mut end = Place::start_of(Partition(until)).max(from);
         for partition in (first..until).map(Partition) {
@@ -79,7 +87,12 @@ impl Listing {
                     partitions: Vec::new(),
                     limit: 0,
                 };
-                groups.push(Group { owners, request, asked: Vec::new(), is_complete: false });
+                groups.push(Group {
+                    owners,
+                    request,
+                    asked: Vec::new(),
+                    is_complete: false,
+                });
             } else if groups[at].owners != owners {
                 // Replies name their group by its digest, so a second group with the same one waits for the next page.
                 end = Place::start_of(partition);
@@ -91,12 +104,28 @@ impl Listing {
             let share = limit * request.partitions.len() / usize::from(until - first);
             request.limit = limit.min(2 * share + SPARE_ROWS) as u16;
         }
-        Self { ticket, limit, is_strict: strict, end, began: local.now, wake: local.now, groups }
+        Self {
+            ticket,
+            limit,
+            is_strict: strict,
+            end,
+            began: local.now,
+            wake: local.now,
+            groups,
+        }
     }
 
-    pub fn answered(&mut self, local: &mut Local, from: NodeId, response: ListResponse) -> Progress {
-        let is_its_group = |group: &&mut Group| group.request.owners == response.owners && !group.is_complete;
-        let Some(group) = self.groups.iter_mut().find(is_its_group) else { return Progress::UnderWay };
+    pub fn answered(
+        &mut self,
+        local: &mut Local,
+        from: NodeId,
+        response: ListResponse,
+    ) -> Progress {
+        let is_its_group =
+            |group: &&mut Group| group.request.owners == response.owners && !group.is_complete;
+        let Some(group) = self.groups.iter_mut().find(is_its_group) else {
+            return Progress::UnderWay;
+        };
         group.take_reply(local.now, from, response.held);
         let outcome = group.advance(local, self.began, self.is_strict);
         self.conclude(local, outcome)
@@ -105,13 +134,16 @@ impl Listing {
     pub fn advance(&mut self, local: &mut Local) -> Progress {
         self.wake = local.now + RECHECK;
         let mut under_way = self.groups.iter_mut().filter(|group| !group.is_complete);
-        let outcome = under_way.try_for_each(|group| group.advance(local, self.began, self.is_strict));
+        let outcome =
+            under_way.try_for_each(|group| group.advance(local, self.began, self.is_strict));
         self.conclude(local, outcome)
     }
 
     fn conclude(&mut self, local: &mut Local, outcome: Result<(), Refusal>) -> Progress {
         let reply = match outcome {
-            Ok(()) if self.groups.iter().any(|group| !group.is_complete) => return Progress::UnderWay,
+            Ok(()) if self.groups.iter().any(|group| !group.is_complete) => {
+                return Progress::UnderWay;
+            }
             Ok(()) => Reply::Listed(self.page(local)),
             Err(refusal) => Reply::Refused(refusal),
         };
@@ -122,7 +154,9 @@ impl Listing {
 
     fn page(&self, local: &Local) -> Listed {
         let answers = || self.groups.iter().flat_map(Group::answers);
-        let mut next = answers().filter_map(|held| held.rest).fold(self.end, Place::min);
+        let mut next = answers()
+            .filter_map(|held| held.rest)
+            .fold(self.end, Place::min);
         let mut by_place = BTreeMap::<Place, Vec<ListedKey>>::new();
         for group in &self.groups {
             let mut copies = BTreeMap::<&Key, Vec<&LiveKey>>::new();
@@ -131,10 +165,17 @@ impl Listing {
             }
             for (key, copies) in copies {
                 let all_agree = copies.len() == group.answers().count()
-                    && copies.iter().all(|copy| copy.digest == copies[0].digest && copy.key_type.is_some());
-                let listed =
-                    ListedKey { key: key.clone(), key_type: copies[0].key_type.filter(|_| all_agree) };
-                by_place.entry(Place::of(&local.settings.layout, key)).or_default().push(listed);
+                    && copies
+                        .iter()
+                        .all(|copy| copy.digest == copies[0].digest && copy.key_type.is_some());
+                let listed = ListedKey {
+                    key: key.clone(),
+                    key_type: copies[0].key_type.filter(|_| all_agree),
+                };
+                by_place
+                    .entry(Place::of(&local.settings.layout, key))
+                    .or_default()
+                    .push(listed);
             }
         }
         let mut keys = Vec::new();
@@ -145,13 +186,19 @@ impl Listing {
             }
             keys.extend(listed);
         }
-        Listed { keys, next, degraded: answers().any(|held| held.readiness < Readiness::Quorum) }
+        Listed {
+            keys,
+            next,
+            degraded: answers().any(|held| held.readiness < Readiness::Quorum),
+        }
     }
 }
 
 impl Asked {
     fn has_voted(&self) -> bool {
-        self.held.as_ref().is_some_and(|held| held.readiness == Readiness::Quorum)
+        self.held
+            .as_ref()
+            .is_some_and(|held| held.readiness == Readiness::Quorum)
     }
 }
 
@@ -161,7 +208,11 @@ impl Group {
     }
 
     fn take_reply(&mut self, now: Time, from: NodeId, held: Option<KeysHeld>) {
-        let Some(asked) = self.asked.iter_mut().find(|asked| asked.node == from && !asked.has_voted()) else {
+        let Some(asked) = self
+            .asked
+            .iter_mut()
+            .find(|asked| asked.node == from && !asked.has_voted())
+        else {
             return;
         };
         (asked.is_awaited, asked.has_replied, asked.due) = (false, true, now + ASK_AGAIN_AFTER);
@@ -180,7 +231,8 @@ impl Group {
             has_tokens: true,
             ..Tally::default()
         };
-        tally.has_copy = self.answers().count() >= quorum::votes_needed(&tally).min(tally.owners).max(1);
+        tally.has_copy =
+            self.answers().count() >= quorum::votes_needed(&tally).min(tally.owners).max(1);
         if quorum::is_complete(&tally) {
             self.asked.retain(Asked::has_voted);
             self.is_complete = true;
@@ -192,8 +244,16 @@ impl Group {
         }
         self.ask_owners(local, &tally);
         let may_answer = |asked: &&Asked| asked.is_awaited && local.may_yet_answer(asked.node);
-        tally.expects_reply = self.asked.iter().filter(may_answer).any(|asked| !local.is_down(asked.node));
-        tally.may_get_reply = self.asked.iter().filter(may_answer).any(|asked| !asked.has_replied);
+        tally.expects_reply = self
+            .asked
+            .iter()
+            .filter(may_answer)
+            .any(|asked| !local.is_down(asked.node));
+        tally.may_get_reply = self
+            .asked
+            .iter()
+            .filter(may_answer)
+            .any(|asked| !asked.has_replied);
         match quorum::verdict(&tally) {
             Verdict::Wait => self.ask_again(local, !tally.expects_reply),
             Verdict::Refused(refusal) => return Err(refusal),
@@ -206,21 +266,42 @@ impl Group {
     /// that is merely late is a hedge, which the budget must pay for.
     fn ask_owners(&mut self, local: &mut Local, tally: &Tally) {
         loop {
-            let awaited =
-                || self.asked.iter().filter(|it| it.is_awaited && !it.has_replied && !local.is_down(it.node));
-            let on_time = awaited().filter(|asked| asked.tries == 1 && local.now < asked.due).count();
+            let awaited = || {
+                self.asked
+                    .iter()
+                    .filter(|it| it.is_awaited && !it.has_replied && !local.is_down(it.node))
+            };
+            let on_time = awaited()
+                .filter(|asked| asked.tries == 1 && local.now < asked.due)
+                .count();
             let missing = quorum::owners_wanted(tally).saturating_sub(tally.votes);
-            let unasked = self.owners.iter().filter(|owner| self.asked.iter().all(|it| it.node != **owner));
+            let unasked = self
+                .owners
+                .iter()
+                .filter(|owner| self.asked.iter().all(|it| it.node != **owner));
             let best = unasked.min_by_key(|owner| (local.health(**owner), local.distance(**owner)));
-            let Some(&node) = best.filter(|_| on_time < missing) else { return };
+            let Some(&node) = best.filter(|_| on_time < missing) else {
+                return;
+            };
             let is_hedge = awaited().count() >= missing;
             if is_hedge && !local.pay_for_retry(node) {
                 return;
             }
-            let traffic = if is_hedge { Traffic::Hedge } else { Traffic::Request };
+            let traffic = if is_hedge {
+                Traffic::Hedge
+            } else {
+                Traffic::Request
+            };
             local.ask(node, traffic, ReplicaRequest::List(self.request.clone()));
             let due = local.now + local.detector.timeout(node, Wait::Network);
-            self.asked.push(Asked { node, tries: 1, due, is_awaited: true, has_replied: false, held: None });
+            self.asked.push(Asked {
+                node,
+                tries: 1,
+                due,
+                is_awaited: true,
+                has_replied: false,
+                held: None,
+            });
         }
     }
 
@@ -234,11 +315,17 @@ impl Group {
                 probe(local, asked.node);
             }
             if local.pay_for_retry(asked.node) {
-                let backoff =
-                    Backoff { first: local.detector.timeout(asked.node, Wait::Network), doublings: 4 };
+                let backoff = Backoff {
+                    first: local.detector.timeout(asked.node, Wait::Network),
+                    doublings: 4,
+                };
                 asked.due = local.now + backoff.pause(asked.tries).min(LONGEST_RESEND_PAUSE);
                 (asked.tries, asked.is_awaited) = (asked.tries + 1, true);
-                local.ask(asked.node, Traffic::Hedge, ReplicaRequest::List(self.request.clone()));
+                local.ask(
+                    asked.node,
+                    Traffic::Hedge,
+                    ReplicaRequest::List(self.request.clone()),
+                );
             }
         }
     }

@@ -55,12 +55,24 @@ impl Coordinator {
                 local.counters.leased_reads += 1;
                 return local.reply(ticket, Reply::Found(found));
             }
-            Request::Read(read) => Readers::join(local, &mut self.read_convoys, Asker::Client(ticket), read),
+            Request::Read(read) => {
+                Readers::join(local, &mut self.read_convoys, Asker::Client(ticket), read)
+            }
             Request::Write(write) => Writer::start(local, &mut self.write_convoys, ticket, write),
-            Request::Inspect { key, page, is_local, max_bytes } => {
-                let read = Read { page, max_bytes, ..Read::of(key) };
+            Request::Inspect {
+                key,
+                page,
+                is_local,
+                max_bytes,
+            } => {
+                let read = Read {
+                    page,
+                    max_bytes,
+                    ..Read::of(key)
+                };
                 let id = local.new_id();
-                self.inspections.insert(id, Inspection::start(local, id, ticket, read, is_local));
+                self.inspections
+                    .insert(id, Inspection::start(local, id, ticket, read, is_local));
             }
             Request::List(list) => {
                 let id = local.new_id();
@@ -87,8 +99,10 @@ impl Coordinator {
 
     /// Whatever happens may send some on their way.
     fn start_convoys(&mut self, local: &mut Local) {
-        self.expiries.take_replies(local, &mut self.read_convoys, &mut self.size_checks);
-        self.size_checks.start(local, &mut self.read_convoys, &mut self.write_convoys);
+        self.expiries
+            .take_replies(local, &mut self.read_convoys, &mut self.size_checks);
+        self.size_checks
+            .start(local, &mut self.read_convoys, &mut self.write_convoys);
         while let Some(convoy) = self.read_convoys.next_to_leave() {
             let id = local.new_id();
             let mut readers = Box::new(Readers::new(local, id, convoy));
@@ -115,8 +129,12 @@ impl Coordinator {
     }
 
     fn start_write(&mut self, local: &mut Local, mut writing: Box<Writing>) {
-        if writing.advance(local, &mut self.write_convoys, &mut self.allocations, &mut self.replicas)
-            == Progress::UnderWay
+        if writing.advance(
+            local,
+            &mut self.write_convoys,
+            &mut self.allocations,
+            &mut self.replicas,
+        ) == Progress::UnderWay
         {
             self.writes.insert(writing.id(), writing);
         }
@@ -134,7 +152,12 @@ impl Coordinator {
                     inspection.already_sent(local, from, copy);
                 }
             }
-            ReplicaResponse::Found { id, vote, page, witness } => {
+            ReplicaResponse::Found {
+                id,
+                vote,
+                page,
+                witness,
+            } => {
                 if let Some(readers) = self.reads.get_mut(&id) {
                     readers.reading.witnessed(from, witness);
                     readers.reading.found(local, replier, vote, page);
@@ -168,15 +191,24 @@ impl Coordinator {
             ReplicaResponse::Listed(response) => {
                 let id = response.id;
                 let listing = self.listings.get_mut(&id);
-                if listing.is_some_and(|listing| listing.answered(local, from, response) == Progress::Done) {
+                if listing.is_some_and(|listing| {
+                    listing.answered(local, from, response) == Progress::Done
+                }) {
                     self.listings.remove(&id);
                 }
             }
             ReplicaResponse::Cancelled { allocations } => {
                 self.allocations.acknowledged(from, &allocations, local.now)
             }
-            ReplicaResponse::Allocated { id, grants, dead, is_hot } => {
-                let Some(write) = self.allocations.write_of(id) else { return };
+            ReplicaResponse::Allocated {
+                id,
+                grants,
+                dead,
+                is_hot,
+            } => {
+                let Some(write) = self.allocations.write_of(id) else {
+                    return;
+                };
                 if let Some(writing) = self.writes.get_mut(&write) {
                     if is_hot {
                         self.allocations.note_hot(writing.key(), local.now);
@@ -206,8 +238,12 @@ impl Coordinator {
 
     fn advance_write(&mut self, local: &mut Local, id: Id) {
         if self.writes.get_mut(&id).is_some_and(|writing| {
-            writing.advance(local, &mut self.write_convoys, &mut self.allocations, &mut self.replicas)
-                == Progress::Done
+            writing.advance(
+                local,
+                &mut self.write_convoys,
+                &mut self.allocations,
+                &mut self.replicas,
+            ) == Progress::Done
         }) {
             self.writes.remove(&id);
         }
@@ -230,15 +266,17 @@ impl Coordinator {
         replicas.tick(local);
         reads.retain(|_, read| {
             local.now < read.reading.wake
-                || read.advance(local, read_convoys, repairs, size_checks, expiries) == Progress::UnderWay
+                || read.advance(local, read_convoys, repairs, size_checks, expiries)
+                    == Progress::UnderWay
         });
         writes.retain(|_, write| {
             local.now < write.wake
                 || write.advance(local, write_convoys, allocations, replicas) == Progress::UnderWay
         });
         inspections.retain(|_, inspection| inspection.advance(local) == Progress::UnderWay);
-        listings
-            .retain(|_, listing| local.now < listing.wake || listing.advance(local) == Progress::UnderWay);
+        listings.retain(|_, listing| {
+            local.now < listing.wake || listing.advance(local) == Progress::UnderWay
+        });
         size_checks.tick(local, write_convoys);
         allocations.tick(local);
         repairs.send_due(local);
@@ -250,12 +288,17 @@ impl Coordinator {
     /// Ends the stalled requests that nobody waits for any more.
     pub fn abandon(&mut self, local: &mut Local, has_gone: &dyn Fn(Ticket) -> bool) {
         let has_gone = &|ticket: Ticket| ticket.is_own() || has_gone(ticket);
-        self.reads
-            .retain(|_, read| read.abandon(local, &mut self.read_convoys, has_gone) == Progress::UnderWay);
-        self.writes.retain(|_, write| {
-            write.abandon(local, &mut self.write_convoys, &mut self.replicas, has_gone) == Progress::UnderWay
+        self.reads.retain(|_, read| {
+            read.abandon(local, &mut self.read_convoys, has_gone) == Progress::UnderWay
         });
-        for (_, listing) in self.listings.extract_if(|_, listing| has_gone(listing.ticket)) {
+        self.writes.retain(|_, write| {
+            write.abandon(local, &mut self.write_convoys, &mut self.replicas, has_gone)
+                == Progress::UnderWay
+        });
+        for (_, listing) in self
+            .listings
+            .extract_if(|_, listing| has_gone(listing.ticket))
+        {
             local.abandon(listing.ticket);
         }
         self.start_convoys(local);

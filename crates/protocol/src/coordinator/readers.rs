@@ -47,7 +47,11 @@ impl Question {
 
     /// The same question, put to at least `r` owners, who are to give their clocks and notes.
     pub fn for_expiry(&self, r: usize) -> Self {
-        Self { r: self.r.max(Some(r)), evidence: Evidence::ClocksAndNotes, ..self.clone() }
+        Self {
+            r: self.r.max(Some(r)),
+            evidence: Evidence::ClocksAndNotes,
+            ..self.clone()
+        }
     }
 }
 
@@ -75,7 +79,9 @@ impl Reader {
         outcome: Result<Found, Refusal>,
     ) {
         match (self.asker, outcome) {
-            (Asker::SizeCheck(id), outcome) => checks.read_ended(id, outcome.ok().map(|found| found.decoded)),
+            (Asker::SizeCheck(id), outcome) => {
+                checks.read_ended(id, outcome.ok().map(|found| found.decoded))
+            }
             (_, Ok(found)) if found.bytes() > self.max_bytes => {
                 self.turn_back(local, question, found.bytes())
             }
@@ -93,11 +99,16 @@ impl Reader {
 
     /// Gives the client its read back, to be made again with more memory.
     fn turn_back(self, local: &mut Local, question: &Question, bytes: usize) {
-        let ticket = self.ticket().expect("only a client limits the size of its read");
+        let ticket = self
+            .ticket()
+            .expect("only a client limits the size of its read");
         local.counters.oversized_reads += 1;
         local.reply(
             ticket,
-            Reply::TooLarge { read: Box::new(question.read(self.after, self.max_bytes)), bytes },
+            Reply::TooLarge {
+                read: Box::new(question.read(self.after, self.max_bytes)),
+                bytes,
+            },
         );
     }
 
@@ -116,9 +127,35 @@ pub(super) struct Readers {
 
 impl Readers {
     pub fn join(local: &Local, convoys: &mut ReadConvoys, asker: Asker, read: Read) {
-        let Read { key, r, strict, or_any_copy, after, page, max_bytes, evidence } = read;
-        let question = Question { key, r, strict, or_any_copy, page, evidence, known_dead: Row::default() };
-        convoys.join(local.now, question, Reader { asker, after, max_bytes }, 0);
+        let Read {
+            key,
+            r,
+            strict,
+            or_any_copy,
+            after,
+            page,
+            max_bytes,
+            evidence,
+        } = read;
+        let question = Question {
+            key,
+            r,
+            strict,
+            or_any_copy,
+            page,
+            evidence,
+            known_dead: Row::default(),
+        };
+        convoys.join(
+            local.now,
+            question,
+            Reader {
+                asker,
+                after,
+                max_bytes,
+            },
+            0,
+        );
     }
 
     /// A shared read waits for nobody's token, since one that cannot be met would degrade it for all.
@@ -129,9 +166,17 @@ impl Readers {
         };
         let known_dead = convoy.route.known_dead.clone();
         // The readers share one copy of the row, so one that has memory for the row has it for all.
-        let max_bytes = convoy.riders.iter().map(|reader| reader.max_bytes).max().unwrap_or_default();
+        let max_bytes = convoy
+            .riders
+            .iter()
+            .map(|reader| reader.max_bytes)
+            .max()
+            .unwrap_or_default();
         let read = convoy.route.read(after, max_bytes);
-        Self { convoy, reading: Reading::new(local, id, read, known_dead) }
+        Self {
+            convoy,
+            reading: Reading::new(local, id, read, known_dead),
+        }
     }
 
     pub fn advance(
@@ -149,7 +194,9 @@ impl Readers {
             }
             return Progress::Done;
         }
-        let Some(mut outcome) = self.reading.advance(local, repairs) else { return Progress::UnderWay };
+        let Some(mut outcome) = self.reading.advance(local, repairs) else {
+            return Progress::UnderWay;
+        };
         self.arrive(local, convoys);
         if let Ok(found) = &outcome
             && found.values.is_empty()
@@ -166,18 +213,30 @@ impl Readers {
         if let Ok(found) = &outcome
             && expiry::is_involved(&found.decoded)
         {
-            let is_sweep =
-                self.convoy.riders.iter().all(|reader| reader.ticket().is_some_and(Ticket::is_own));
+            let is_sweep = self
+                .convoy
+                .riders
+                .iter()
+                .all(|reader| reader.ticket().is_some_and(Ticket::is_own));
             let (question, readers) = (&self.convoy.route, &mut self.convoy.riders);
             match self.reading.judge_expiry(local, found, is_sweep) {
                 Verdict::Show => {}
-                Verdict::ReadAgain => return Expiries::read_again(local, convoys, question, take(readers)),
+                Verdict::ReadAgain => {
+                    return Expiries::read_again(local, convoys, question, take(readers));
+                }
                 Verdict::SaveFirst(ending) => {
                     return expiries.save_first(question, take(readers), found, ending);
                 }
             }
         }
-        answer_all(local, convoys, checks, &self.convoy.route, take(&mut self.convoy.riders), outcome);
+        answer_all(
+            local,
+            convoys,
+            checks,
+            &self.convoy.route,
+            take(&mut self.convoy.riders),
+            outcome,
+        );
         Progress::Done
     }
 
@@ -197,20 +256,37 @@ impl Readers {
         has_gone: &dyn Fn(Ticket) -> bool,
     ) -> Progress {
         if !self.convoy.is_stalled(local.now)
-            || !self.convoy.riders.iter().filter_map(Reader::ticket).all(has_gone)
+            || !self
+                .convoy
+                .riders
+                .iter()
+                .filter_map(Reader::ticket)
+                .all(has_gone)
         {
             return Progress::UnderWay;
         }
         convoys.arrived(local.now, &self.convoy);
-        self.convoy.riders.iter().filter_map(Reader::ticket).for_each(|ticket| local.abandon(ticket));
+        self.convoy
+            .riders
+            .iter()
+            .filter_map(Reader::ticket)
+            .for_each(|ticket| local.abandon(ticket));
         Progress::Done
     }
 
     /// A replica that is behind has filled its page with versions that another knows to be dead, and the first
     /// live one lies beyond it. A client would take an empty page for a deleted object, so the replicas are asked
     /// again, and told what to pass over. Each attempt knows of more dead versions than the one before.
-    fn ask_past_dead_versions(&mut self, local: &Local, convoys: &mut ReadConvoys, known_dead: Row) {
-        let question = Question { known_dead, ..self.convoy.route.clone() };
+    fn ask_past_dead_versions(
+        &mut self,
+        local: &Local,
+        convoys: &mut ReadConvoys,
+        known_dead: Row,
+    ) {
+        let question = Question {
+            known_dead,
+            ..self.convoy.route.clone()
+        };
         for reader in self.convoy.riders.drain(..) {
             convoys.join(local.now, question.clone(), reader, 0);
         }
@@ -230,7 +306,11 @@ pub(super) fn answer_all(
     local.counters.shared_reads += count as u64 - 1;
     for (reader, outcome) in readers.into_iter().zip(std::iter::repeat_n(outcome, count)) {
         match outcome {
-            Ok(found) if count > 1 && !reader.after.is_empty() && !found.decoded.covers(&reader.after) => {
+            Ok(found)
+                if count > 1
+                    && !reader.after.is_empty()
+                    && !found.decoded.covers(&reader.after) =>
+            {
                 convoys.send_alone(local.now, question.clone(), reader)
             }
             outcome => reader.answer(local, checks, question, outcome),

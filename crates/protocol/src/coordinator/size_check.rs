@@ -69,13 +69,20 @@ impl SizeChecks {
     pub fn start(&mut self, local: &mut Local, reads: &mut ReadConvoys, writes: &mut WriteConvoys) {
         for batch in self.arriving.drain(..) {
             // Writers go round in batches that are all at the same step.
-            if let SizeCheck::AskingOwners { owners, deadline } = batch.writers[0].size_check.clone() {
+            if let SizeCheck::AskingOwners { owners, deadline } =
+                batch.writers[0].size_check.clone()
+            {
                 batch.ask_owners(local, writes, &owners, deadline);
                 continue;
             }
             let id = local.new_id();
             local.counters.size_checks += batch.writers.len() as u64;
-            Readers::join(local, reads, Asker::SizeCheck(id), Read::of(batch.destination.key.clone()));
+            Readers::join(
+                local,
+                reads,
+                Asker::SizeCheck(id),
+                Read::of(batch.destination.key.clone()),
+            );
             self.writers += batch.writers.len();
             self.reading.insert(id, batch);
         }
@@ -92,10 +99,20 @@ impl SizeChecks {
         }
     }
 
-    fn decide_one(&mut self, local: &mut Local, writes: &mut WriteConvoys, id: Id, cart: Option<&Row>) {
-        let Some(mut batch) = self.reading.remove(&id) else { return };
+    fn decide_one(
+        &mut self,
+        local: &mut Local,
+        writes: &mut WriteConvoys,
+        id: Id,
+        cart: Option<&Row>,
+    ) {
+        let Some(mut batch) = self.reading.remove(&id) else {
+            return;
+        };
         self.writers -= batch.writers.len();
-        let Some(cart) = cart else { return batch.pass_undecided(local, writes) };
+        let Some(cart) = cart else {
+            return batch.pass_undecided(local, writes);
+        };
 
         let (cart, limit) = (MeasuredCart::of(cart), local.settings.max_cart_bytes);
         let (mut fitting, mut keyed) = (SmallVec::new(), SmallVec::new());
@@ -113,12 +130,19 @@ impl SizeChecks {
         // Owners answer in a few bytes, so a large cart does not give them longer.
         let deadline = batch.deadline().min(local.now + CHECK_SIZE_UNTIL_AGE);
         let owners = local.owners_of(&batch.destination.key);
-        Doubted { writers: keyed, ..batch }.ask_owners(local, writes, &owners, deadline);
+        Doubted {
+            writers: keyed,
+            ..batch
+        }
+        .ask_owners(local, writes, &owners, deadline);
     }
 
     pub fn tick(&mut self, local: &mut Local, writes: &mut WriteConvoys) {
         let now = local.now;
-        for (_, batch) in self.reading.extract_if(.., |_, batch| now >= batch.deadline()) {
+        for (_, batch) in self
+            .reading
+            .extract_if(.., |_, batch| now >= batch.deadline())
+        {
             self.writers -= batch.writers.len();
             batch.pass_undecided(local, writes);
         }
@@ -133,18 +157,32 @@ impl Doubted {
     /// A cart that is over its limit gets the time to send the excess as well. With a fixed deadline, a cart that had
     /// become too large to read in time would grow without end.
     fn deadline(&self) -> Time {
-        let to_send_excess = Duration::from_micros(self.excess_bytes.saturating_mul(MICROS_PER_BYTE) as u64);
+        let to_send_excess =
+            Duration::from_micros(self.excess_bytes.saturating_mul(MICROS_PER_BYTE) as u64);
         self.since + CHECK_SIZE_UNTIL_AGE + to_send_excess
     }
 
     /// Sends the writers to one of `owners`, other than the issuer that has just answered. With none left they are refused.
-    fn ask_owners(mut self, local: &mut Local, writes: &mut WriteConvoys, owners: &[NodeId], deadline: Time) {
-        let owners: SmallVec<_> = owners.iter().copied().filter(|owner| *owner != self.issuer).collect();
+    fn ask_owners(
+        mut self,
+        local: &mut Local,
+        writes: &mut WriteConvoys,
+        owners: &[NodeId],
+        deadline: Time,
+    ) {
+        let owners: SmallVec<_> = owners
+            .iter()
+            .copied()
+            .filter(|owner| *owner != self.issuer)
+            .collect();
         if owners.is_empty() {
             return self.writers.iter().for_each(|writer| refuse(local, writer));
         }
         for writer in &mut self.writers {
-            writer.size_check = SizeCheck::AskingOwners { owners: owners.clone(), deadline };
+            writer.size_check = SizeCheck::AskingOwners {
+                owners: owners.clone(),
+                deadline,
+            };
         }
         writes.send_again(local.now, &self.destination, self.since, self.writers);
     }
@@ -158,12 +196,19 @@ impl Doubted {
 /// Accepts writes whose check could not be finished.
 pub(super) fn pass_undecided(local: &mut Local, writers: &mut [Writer]) {
     local.counters.size_checks_undecided += writers.len() as u64;
-    writers.iter_mut().for_each(|writer| writer.size_check = SizeCheck::Passed);
+    writers
+        .iter_mut()
+        .for_each(|writer| writer.size_check = SizeCheck::Passed);
 }
 
 fn refuse(local: &mut Local, writer: &Writer) {
     local.counters.full_cart_refusals += 1;
-    local.reply(writer.ticket, Reply::Refused(Refusal::CartFull { limit: local.settings.max_cart_bytes }));
+    local.reply(
+        writer.ticket,
+        Reply::Refused(Refusal::CartFull {
+            limit: local.settings.max_cart_bytes,
+        }),
+    );
 }
 
 /// A cart with its size, which is worked out once for a whole batch.
@@ -175,7 +220,10 @@ struct MeasuredCart<'a> {
 
 impl<'a> MeasuredCart<'a> {
     fn of(row: &'a Row) -> Self {
-        Self { row, bytes: row.cart_bytes() }
+        Self {
+            row,
+            bytes: row.cart_bytes(),
+        }
     }
 }
 
@@ -192,7 +240,10 @@ fn overflows(cart: MeasuredCart, plan: &Plan, context: Option<&Context>, limit: 
     }
     let delta = plan.delta(context, &unissued_dots(&needs));
     let is_quantity_edit = |line: Line| {
-        let is_number = line.assignments.iter().all(|it| whole_number(it.value).is_some());
+        let is_number = line
+            .assignments
+            .iter()
+            .all(|it| whole_number(it.value).is_some());
         line.field == DEADLINE || (cart.row.has_line(line.field) && is_number)
     };
     !delta.lines().all(is_quantity_edit) && is_overflow(cart.row.merge(&delta).cart_bytes())
@@ -203,9 +254,16 @@ fn unissued_dots(needs: &[Need]) -> Allocation {
     let mut end = 0;
     let next_span = |need: &Need| {
         end += u64::from(need.dots);
-        Span { lane: Lane(u64::MAX), start: end - u64::from(need.dots), end }
+        Span {
+            lane: Lane(u64::MAX),
+            start: end - u64::from(need.dots),
+            end,
+        }
     };
-    Allocation { spans: needs.iter().map(next_span).collect(), ..Allocation::default() }
+    Allocation {
+        spans: needs.iter().map(next_span).collect(),
+        ..Allocation::default()
+    }
 }
 
 #[cfg(test)]
@@ -215,54 +273,188 @@ mod tests {
     use super::*;
 
     fn add(field: &str) -> Change {
-        Change::Add { field: field.as_bytes().into(), quantity: 9 }
+        Change::Add {
+            field: field.as_bytes().into(),
+            quantity: 9,
+        }
     }
 
     fn set(field: &str, value: &'static str) -> Change {
-        Change::Set { field: field.as_bytes().into(), value: value.into() }
+        Change::Set {
+            field: field.as_bytes().into(),
+            value: value.into(),
+        }
     }
 
     fn remove(field: &str) -> Change {
-        Change::Remove { field: field.as_bytes().into() }
+        Change::Remove {
+            field: field.as_bytes().into(),
+        }
     }
 
     #[test]
     fn the_writes_that_overflow_a_cart() {
         let plan = Plan::of([add("mug"), set("note", "gift")]);
         let needs = Vec::from_iter(plan.needs());
-        let spans = Row::default().next_dots(Actor::from_random(1 << 40), &Vec::from_iter(&needs)).unwrap();
-        let row = plan.delta(None, &Allocation { spans, ..Allocation::default() });
+        let spans = Row::default()
+            .next_dots(Actor::from_random(1 << 40), &Vec::from_iter(&needs))
+            .unwrap();
+        let row = plan.delta(
+            None,
+            &Allocation {
+                spans,
+                ..Allocation::default()
+            },
+        );
         let cart = MeasuredCart::of(&row);
         assert_eq!(cart.bytes, 59);
         let (fresh, stale) = (Context::of(&row), Context::default());
         let (fresh, stale) = (Some(&fresh), Some(&stale));
 
         let cases = [
-            ("a new line that just fits", vec![add("pen")], None, 86, false),
-            ("a new line that is a byte too long", vec![add("pen")], None, 85, true),
-            ("the same with a context, fitting", vec![add("pen")], fresh, 86, false),
-            ("the same with a context, too long", vec![add("pen")], fresh, 85, true),
+            (
+                "a new line that just fits",
+                vec![add("pen")],
+                None,
+                86,
+                false,
+            ),
+            (
+                "a new line that is a byte too long",
+                vec![add("pen")],
+                None,
+                85,
+                true,
+            ),
+            (
+                "the same with a context, fitting",
+                vec![add("pen")],
+                fresh,
+                86,
+                false,
+            ),
+            (
+                "the same with a context, too long",
+                vec![add("pen")],
+                fresh,
+                85,
+                true,
+            ),
             ("a line with the empty name", vec![add("")], None, 82, true),
-            ("a longer value that just fits", vec![set("note", "gifts")], fresh, 60, false),
-            ("a longer value that does not", vec![set("note", "gifts")], fresh, 59, true),
+            (
+                "a longer value that just fits",
+                vec![set("note", "gifts")],
+                fresh,
+                60,
+                false,
+            ),
+            (
+                "a longer value that does not",
+                vec![set("note", "gifts")],
+                fresh,
+                59,
+                true,
+            ),
             // From here on the cart is over its limit already.
             ("an add to a line", vec![add("mug")], None, 10, false),
-            ("an add to a line, beside a new line", vec![add("mug"), add("pen")], None, 10, true),
-            ("a deadline", vec![crate::Deadline::Never.assigning()], fresh, 10, false),
-            ("a longer quantity", vec![set("mug", "1000")], fresh, 10, false),
-            ("a quantity from a stale context", vec![set("mug", "2")], stale, 10, false),
-            ("a quantity for a new line", vec![set("pen", "1")], fresh, 10, true),
-            ("text in place of a quantity", vec![set("mug", "x")], fresh, 10, true),
-            ("a value of the same length", vec![set("note", "rush")], fresh, 10, false),
-            ("the same, kept beside an unseen value", vec![set("note", "rush")], stale, 10, true),
-            ("the value that the line holds", vec![set("note", "gift")], stale, 10, false),
-            ("a line in place of another", vec![remove("mug"), add("pen")], fresh, 10, false),
-            ("a line in place of an unseen one", vec![remove("mug"), add("pen")], stale, 10, true),
-            ("a clear, and a smaller cart", vec![Change::Clear, add("pen")], fresh, 10, false),
-            ("a clear, and a larger one", vec![Change::Clear, add("a"), add("b"), add("c")], fresh, 10, true),
+            (
+                "an add to a line, beside a new line",
+                vec![add("mug"), add("pen")],
+                None,
+                10,
+                true,
+            ),
+            (
+                "a deadline",
+                vec![crate::Deadline::Never.assigning()],
+                fresh,
+                10,
+                false,
+            ),
+            (
+                "a longer quantity",
+                vec![set("mug", "1000")],
+                fresh,
+                10,
+                false,
+            ),
+            (
+                "a quantity from a stale context",
+                vec![set("mug", "2")],
+                stale,
+                10,
+                false,
+            ),
+            (
+                "a quantity for a new line",
+                vec![set("pen", "1")],
+                fresh,
+                10,
+                true,
+            ),
+            (
+                "text in place of a quantity",
+                vec![set("mug", "x")],
+                fresh,
+                10,
+                true,
+            ),
+            (
+                "a value of the same length",
+                vec![set("note", "rush")],
+                fresh,
+                10,
+                false,
+            ),
+            (
+                "the same, kept beside an unseen value",
+                vec![set("note", "rush")],
+                stale,
+                10,
+                true,
+            ),
+            (
+                "the value that the line holds",
+                vec![set("note", "gift")],
+                stale,
+                10,
+                false,
+            ),
+            (
+                "a line in place of another",
+                vec![remove("mug"), add("pen")],
+                fresh,
+                10,
+                false,
+            ),
+            (
+                "a line in place of an unseen one",
+                vec![remove("mug"), add("pen")],
+                stale,
+                10,
+                true,
+            ),
+            (
+                "a clear, and a smaller cart",
+                vec![Change::Clear, add("pen")],
+                fresh,
+                10,
+                false,
+            ),
+            (
+                "a clear, and a larger one",
+                vec![Change::Clear, add("a"), add("b"), add("c")],
+                fresh,
+                10,
+                true,
+            ),
         ];
         for (case, changes, context, limit, expected) in cases {
-            assert_eq!(overflows(cart, &Plan::of(changes), context, limit), expected, "{case}");
+            assert_eq!(
+                overflows(cart, &Plan::of(changes), context, limit),
+                expected,
+                "{case}"
+            );
         }
     }
 }

@@ -63,12 +63,27 @@ pub(super) struct Packed {
 impl Writer {
     pub fn start(local: &Local, convoys: &mut WriteConvoys, ticket: Ticket, write: Write) {
         let request = keyed_request(local, &write);
-        let Write { key, edit, context, w, report, timestamp, .. } = write;
+        let Write {
+            key,
+            edit,
+            context,
+            w,
+            report,
+            timestamp,
+            ..
+        } = write;
         let (mut plan, value) = match edit {
             Edit::Cart(changes) => (Plan::of(changes), None),
-            Edit::Put(value) => {
-                (Plan::of([Change::Clear, Change::Add { field: Field::new(), quantity: 1 }]), Some(value))
-            }
+            Edit::Put(value) => (
+                Plan::of([
+                    Change::Clear,
+                    Change::Add {
+                        field: Field::new(),
+                        quantity: 1,
+                    },
+                ]),
+                Some(value),
+            ),
             Edit::Delete => (Plan::of([Change::Clear]), None),
         };
         let needs: SmallVec<_> = plan.needs().collect();
@@ -85,16 +100,28 @@ impl Writer {
             value,
             context,
             needs,
-            allocation: Allocation { timestamp, ..Allocation::default() },
+            allocation: Allocation {
+                timestamp,
+                ..Allocation::default()
+            },
             delta: Row::default(),
             issuers_dead: None,
             was_degraded: false,
             stored_on: None,
         };
         if !writer.needs_dots() {
-            writer.delta = writer.plan.delta(writer.context.as_ref(), &writer.allocation);
+            writer.delta = writer
+                .plan
+                .delta(writer.context.as_ref(), &writer.allocation);
         }
-        writer.join(local, convoys, Destination { key, w: w.unwrap_or(local.settings.w) });
+        writer.join(
+            local,
+            convoys,
+            Destination {
+                key,
+                w: w.unwrap_or(local.settings.w),
+            },
+        );
     }
 
     fn join(self, local: &Local, convoys: &mut WriteConvoys, destination: Destination) {
@@ -172,7 +199,11 @@ fn keyed_request(local: &Local, write: &Write) -> Option<KeyedRequest> {
     let idempotency_key = write.idempotency_key.as_ref()?;
     let hasher = &local.settings.layout.hasher;
     let edit = postcard::to_stdvec(&write.edit).expect("an edit can be written to memory");
-    let context = write.context.as_ref().map(Context::encode).unwrap_or_default();
+    let context = write
+        .context
+        .as_ref()
+        .map(Context::encode)
+        .unwrap_or_default();
     Some(KeyedRequest {
         id: IdempotencyId::new(hasher, &write.key, idempotency_key),
         fingerprint: Digest(hasher.hash64(Domain::Request, [&edit[..], &context])),
@@ -182,8 +213,10 @@ fn keyed_request(local: &Local, write: &Write) -> Option<KeyedRequest> {
 /// The fields that the writers who want a report add to.
 pub(super) fn fields_to_report(writers: &[Writer]) -> SmallVec<[Field; 1]> {
     let reporting = writers.iter().filter(|writer| writer.report);
-    let mut fields: SmallVec<[Field; 1]> =
-        reporting.flat_map(|writer| writer.plan.fields()).cloned().collect();
+    let mut fields: SmallVec<[Field; 1]> = reporting
+        .flat_map(|writer| writer.plan.fields())
+        .cloned()
+        .collect();
     fields.sort_unstable();
     fields.dedup();
     fields
@@ -191,10 +224,19 @@ pub(super) fn fields_to_report(writers: &[Writer]) -> SmallVec<[Field; 1]> {
 
 /// Merges the deltas of writers who all have their dots.
 pub(super) fn pack(local: &Local, key: &Key, writers: &[Writer]) -> Packed {
-    let delta =
-        Row::merge_all(&mut writers.iter().map(|writer| writer.delta.clone()).collect::<SmallVec<[_; 1]>>());
+    let delta = Row::merge_all(
+        &mut writers
+            .iter()
+            .map(|writer| writer.delta.clone())
+            .collect::<SmallVec<[_; 1]>>(),
+    );
 
-    let version = |writer: &Writer| Some((writer.allocation.spans.first()?.first(), writer.value.clone()?));
+    let version = |writer: &Writer| {
+        Some((
+            writer.allocation.spans.first()?.first(),
+            writer.value.clone()?,
+        ))
+    };
     let mut values: BTreeMap<Dot, Bytes> = writers.iter().filter_map(version).collect();
     // One writer may have replaced the very version that another is retrying.
     let live = delta.live_dots(Dot::FIRST).take(values.len());
@@ -208,5 +250,13 @@ pub(super) fn pack(local: &Local, key: &Key, writers: &[Writer]) -> Packed {
         })
     };
     let records = writers.iter().filter_map(record).collect();
-    Packed { parcel: Parcel { key: key.clone(), row: delta.encode().into(), values }, delta, records }
+    Packed {
+        parcel: Parcel {
+            key: key.clone(),
+            row: delta.encode().into(),
+            values,
+        },
+        delta,
+        records,
+    }
 }

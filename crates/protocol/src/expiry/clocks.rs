@@ -35,8 +35,14 @@ impl Clocks {
     pub(super) fn of(readings: impl Iterator<Item = Timestamp>, needed: usize) -> Option<Self> {
         let mut readings: SmallVec<[_; 4]> = readings.collect();
         readings.sort_unstable();
-        let (a, b) = (readings[readings.len().checked_sub(needed)?], readings[needed - 1]);
-        Some(Self { earliest: a.min(b), latest: a.max(b) })
+        let (a, b) = (
+            readings[readings.len().checked_sub(needed)?],
+            readings[needed - 1],
+        );
+        Some(Self {
+            earliest: a.min(b),
+            latest: a.max(b),
+        })
     }
 }
 
@@ -60,10 +66,18 @@ mod tests {
         for (right_clocks, wrong) in
             (1..5).flat_map(|count| [0, 99, 100, 101, u64::MAX].map(|wrong| (count, wrong)))
         {
-            let readings = std::iter::repeat_n(100, right_clocks).chain([wrong]).map(Timestamp);
+            let readings = std::iter::repeat_n(100, right_clocks)
+                .chain([wrong])
+                .map(Timestamp);
             let Clocks { earliest, latest } = Clocks::of(readings, 2).unwrap();
-            assert!((earliest.0..=latest.0).contains(&100), "{right_clocks} clocks and {wrong}");
-            assert!(right_clocks == 1 || earliest == latest, "two right clocks outvote {wrong}");
+            assert!(
+                (earliest.0..=latest.0).contains(&100),
+                "{right_clocks} clocks and {wrong}"
+            );
+            assert!(
+                right_clocks == 1 || earliest == latest,
+                "two right clocks outvote {wrong}"
+            );
         }
         assert_eq!(Clocks::of([Timestamp(100)].into_iter(), 2), None);
     }

@@ -39,8 +39,12 @@ struct Stored {
 
 impl Stored {
     fn encode(&self) -> Change {
-        let value = postcard::to_extend(self, vec![TAG]).expect("a deadline can be written to memory");
-        Change::Set { field: DEADLINE.into(), value: value.into() }
+        let value =
+            postcard::to_extend(self, vec![TAG]).expect("a deadline can be written to memory");
+        Change::Set {
+            field: DEADLINE.into(),
+            value: value.into(),
+        }
     }
 
     fn decode(value: &[u8]) -> Option<Self> {
@@ -59,7 +63,11 @@ impl Deadline {
     /// The deadline that counts, if the cart has any.
     #[inline]
     pub fn of(row: &Row) -> Option<Self> {
-        if is_involved(row) { Self::all_in(row).max() } else { None }
+        if is_involved(row) {
+            Self::all_in(row).max()
+        } else {
+            None
+        }
     }
 
     /// The deadline that is `lifetime` after the read which gave these clocks.
@@ -72,7 +80,11 @@ impl Deadline {
 
     /// The change that gives a cart this deadline, in place of those that its context saw.
     pub fn assigning(self) -> Change {
-        Stored { deadline: self, covered: Row::default() }.encode()
+        Stored {
+            deadline: self,
+            covered: Row::default(),
+        }
+        .encode()
     }
 
     pub(super) fn all_in(row: &Row) -> impl Iterator<Item = Self> {
@@ -107,19 +119,31 @@ pub(crate) fn falls_due(row: &Row) -> Option<Timestamp> {
 
 /// The dots that a row's deadlines cover.
 pub(super) fn covered(row: &Row) -> Row {
-    Stored::all_in(row).fold(Row::default(), |all, stored| all.merge(&stored.covered.dead()))
+    Stored::all_in(row).fold(Row::default(), |all, stored| {
+        all.merge(&stored.covered.dead())
+    })
 }
 
 /// If a write assigns a deadline, makes that cover whatever the writer will know to be live.
 pub(crate) fn cover(plan: &mut Plan, context: Option<&Context>, allocation: &Allocation) {
-    let Some(Stored { deadline, .. }) = plan.assigned(DEADLINE).and_then(|value| Stored::decode(value))
+    let Some(Stored { deadline, .. }) = plan
+        .assigned(DEADLINE)
+        .and_then(|value| Stored::decode(value))
     else {
         return;
     };
     if deadline != Deadline::Never {
-        let known =
-            context.map(Context::dots).unwrap_or_default().merge(&plan.delta(context, allocation).nameless());
-        plan.push(Stored { deadline, covered: Row::killing(known.live_spans()) }.encode());
+        let known = context
+            .map(Context::dots)
+            .unwrap_or_default()
+            .merge(&plan.delta(context, allocation).nameless());
+        plan.push(
+            Stored {
+                deadline,
+                covered: Row::killing(known.live_spans()),
+            }
+            .encode(),
+        );
     }
 }
 
@@ -128,8 +152,13 @@ pub(crate) fn drop_if_emptied(plan: &mut Plan, context: &Context) {
     if plan.clears() || !context.has_field(DEADLINE) {
         return;
     }
-    let removed = plan.removed_fields().filter(|field| context.has_field(field)).count();
+    let removed = plan
+        .removed_fields()
+        .filter(|field| context.has_field(field))
+        .count();
     if removed + 1 + usize::from(context.has_field(EXPIRED)) >= context.field_count() {
-        plan.push(Change::Remove { field: DEADLINE.into() });
+        plan.push(Change::Remove {
+            field: DEADLINE.into(),
+        });
     }
 }

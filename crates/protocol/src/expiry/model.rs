@@ -99,7 +99,10 @@ impl Model {
 
     /// The first promise that can be broken, if any can.
     fn search(&self) -> Option<Broken> {
-        let (mut seen, mut queue) = (HashSet::from([World::default()]), VecDeque::from([World::default()]));
+        let (mut seen, mut queue) = (
+            HashSet::from([World::default()]),
+            VecDeque::from([World::default()]),
+        );
         while let Some(world) = queue.pop_front() {
             for next in self.steps(world) {
                 let mut next = match next {
@@ -116,7 +119,13 @@ impl Model {
     }
 
     fn steps(&self, world: World) -> Vec<Result<World, Broken>> {
-        let holders = |facts| world.owners.iter().filter(|owner| owner.facts & facts == facts).count();
+        let holders = |facts| {
+            world
+                .owners
+                .iter()
+                .filter(|owner| owner.facts & facts == facts)
+                .count()
+        };
         let mut steps = Vec::new();
         if !world.has_passed {
             steps.push(Ok(World {
@@ -127,7 +136,9 @@ impl Model {
                 ..world
             }));
         }
-        let sent = (0..8).filter(|bit| world.sent & 1 << bit != 0).map(|bit| bit << 3);
+        let sent = (0..8)
+            .filter(|bit| world.sent & 1 << bit != 0)
+            .map(|bit| bit << 3);
         for delta in [FIRST_WRITE, PEN, REFRESH].into_iter().chain(sent) {
             for owner in (0..OWNERS).filter(|owner| world.owners[*owner].facts & delta != delta) {
                 for &says_passed in readings(&world, owner) {
@@ -141,14 +152,26 @@ impl Model {
         steps.push(Ok(with_read(world, None)));
         let replies = match world.read {
             Some(Read::Saving { delta }) => {
-                let may_show = holders(delta) >= 2 || !self.keeps(Rule::AnExpiryIsSavedBeforeItIsShown);
+                let may_show =
+                    holders(delta) >= 2 || !self.keeps(Rule::AnExpiryIsSavedBeforeItIsShown);
                 steps.extend(may_show.then(|| show(world, delta)));
                 return steps;
             }
             Some(Read::Asking(replies)) => replies,
-            None => Replies { began_after_agreement: world.has_agreement, ..Replies::default() },
+            None => Replies {
+                began_after_agreement: world.has_agreement,
+                ..Replies::default()
+            },
         };
-        for (owner, &Owner { facts, noted_pen, has_replied }) in world.owners.iter().enumerate() {
+        for (
+            owner,
+            &Owner {
+                facts,
+                noted_pen,
+                has_replied,
+            },
+        ) in world.owners.iter().enumerate()
+        {
             for &says_passed in readings(&world, owner).iter().filter(|_| !has_replied) {
                 let has_pen_in_note = has_deadline(facts) && noted_pen.unwrap_or(facts & PEN != 0);
                 let replies = Replies {
@@ -158,7 +181,10 @@ impl Model {
                     notes_with_pen: replies.notes_with_pen + u8::from(has_pen_in_note),
                     ..replies
                 };
-                let mut next = World { read: Some(Read::Asking(replies)), ..world };
+                let mut next = World {
+                    read: Some(Read::Asking(replies)),
+                    ..world
+                };
                 next.owners[owner].has_replied = true;
                 let count = next.owners.iter().filter(|owner| owner.has_replied).count();
                 steps.extend((count < OWNERS).then_some(Ok(next)));
@@ -177,13 +203,25 @@ impl Model {
         } else if has_deadline(old.facts) {
             old.noted_pen.or(Some(old.facts & PEN != 0))
         } else {
-            Some(old.facts & PEN != 0 && !self.keeps(Rule::ADeadlineThatArrivesLateLeavesAnEmptyNote))
+            Some(
+                old.facts & PEN != 0
+                    && !self.keeps(Rule::ADeadlineThatArrivesLateLeavesAnEmptyNote),
+            )
         };
-        Owner { facts, noted_pen, ..old }
+        Owner {
+            facts,
+            noted_pen,
+            ..old
+        }
     }
 
     /// What the coordinator may do with these replies.
-    fn conclude(&self, mut world: World, replies: Replies, count: usize) -> Vec<Result<World, Broken>> {
+    fn conclude(
+        &self,
+        mut world: World,
+        replies: Replies,
+        count: usize,
+    ) -> Vec<Result<World, Broken>> {
         let needed = |rule| if self.keeps(rule) { 2 } else { 1 };
         let merged = replies.merged;
         world.has_agreement =
@@ -191,7 +229,9 @@ impl Model {
 
         // The coordinator's own clock may be the wrong one, so it may always take the deadline for one that is ahead.
         let is_unsaved = merged & MARK != 0 && merged & replies.lacked != 0;
-        let mut steps = vec![match is_unsaved && self.keeps(Rule::AReadSavesAnExpiryThatSomeCopyLacks) {
+        let mut steps = vec![match is_unsaved
+            && self.keeps(Rule::AReadSavesAnExpiryThatSomeCopyLacks)
+        {
             true => Ok(save(world, merged & DEAD)),
             false => show(world, merged),
         }];
@@ -204,8 +244,12 @@ impl Model {
         let is_pen_left = merged & (PEN | PEN_DEAD) == PEN && !takes_pen;
         let awaits_third = count < OWNERS && self.keeps(Rule::TheThirdOwnerIsAskedWhenNotesDiffer);
         if has_deadline(merged) && is_confirmed {
-            let has_two_notes =
-                world.owners.iter().filter(|it| it.has_replied && has_deadline(it.facts)).count() >= 2;
+            let has_two_notes = world
+                .owners
+                .iter()
+                .filter(|it| it.has_replied && has_deadline(it.facts))
+                .count()
+                >= 2;
             let takes_mug = self.keeps(Rule::ADeadlineCoversWhatItsWriterSaw) || has_two_notes;
             steps.push(if !world.has_passed || world.was_refresh_saved_in_time {
                 Err(Broken::ExpiredEarly)
@@ -215,7 +259,15 @@ impl Model {
                 Err(Broken::LeftSomethingBehind)
             } else {
                 // This includes going on without a third owner that is down.
-                Ok(save(world, MARK | MUG_DEAD | if takes_pen { PEN_DEAD } else { merged & PEN_DEAD }))
+                Ok(save(
+                    world,
+                    MARK | MUG_DEAD
+                        | if takes_pen {
+                            PEN_DEAD
+                        } else {
+                            merged & PEN_DEAD
+                        },
+                ))
             });
         }
         steps
@@ -223,7 +275,8 @@ impl Model {
 
     /// Once an earlier expiry or the refresh has reached an owner, that owner has no note.
     fn should_take_pen(&self, world: World) -> bool {
-        world.was_pen_everywhere_in_time && world.owners.iter().all(|owner| has_deadline(owner.facts))
+        world.was_pen_everywhere_in_time
+            && world.owners.iter().all(|owner| has_deadline(owner.facts))
     }
 }
 
@@ -241,16 +294,29 @@ fn readings(world: &World, owner: usize) -> &'static [bool] {
 }
 
 fn with_read(world: World, read: Option<Read>) -> World {
-    World { read, owners: world.owners.map(|owner| Owner { has_replied: false, ..owner }), ..world }
+    World {
+        read,
+        owners: world.owners.map(|owner| Owner {
+            has_replied: false,
+            ..owner
+        }),
+        ..world
+    }
 }
 
 fn save(world: World, delta: Facts) -> World {
-    World { sent: world.sent | 1 << (delta >> 3), ..with_read(world, Some(Read::Saving { delta })) }
+    World {
+        sent: world.sent | 1 << (delta >> 3),
+        ..with_read(world, Some(Read::Saving { delta }))
+    }
 }
 
 fn show(world: World, facts: Facts) -> Result<World, Broken> {
     match world.shown_dead & !facts {
-        0 => Ok(World { shown_dead: facts & DEAD, ..with_read(world, None) }),
+        0 => Ok(World {
+            shown_dead: facts & DEAD,
+            ..with_read(world, None)
+        }),
         _ => Err(Broken::CameBack),
     }
 }
@@ -263,16 +329,41 @@ fn the_rules_keep_every_promise() {
 #[test]
 fn each_rule_is_needed() {
     let cases = [
-        (Rule::TwoClocksSayThatTheDeadlineHasPassed, Broken::ExpiredEarly),
-        (Rule::TheyHaveSaidSoBeforeTheReadBegins, Broken::ExpiredEarly),
-        (Rule::TwoNotesSayThatAWriteCameInTime, Broken::TookALateWrite),
-        (Rule::ADeadlineThatArrivesLateLeavesAnEmptyNote, Broken::TookALateWrite),
-        (Rule::ADeadlineCoversWhatItsWriterSaw, Broken::LeftSomethingBehind),
-        (Rule::TheThirdOwnerIsAskedWhenNotesDiffer, Broken::LeftSomethingBehind),
+        (
+            Rule::TwoClocksSayThatTheDeadlineHasPassed,
+            Broken::ExpiredEarly,
+        ),
+        (
+            Rule::TheyHaveSaidSoBeforeTheReadBegins,
+            Broken::ExpiredEarly,
+        ),
+        (
+            Rule::TwoNotesSayThatAWriteCameInTime,
+            Broken::TookALateWrite,
+        ),
+        (
+            Rule::ADeadlineThatArrivesLateLeavesAnEmptyNote,
+            Broken::TookALateWrite,
+        ),
+        (
+            Rule::ADeadlineCoversWhatItsWriterSaw,
+            Broken::LeftSomethingBehind,
+        ),
+        (
+            Rule::TheThirdOwnerIsAskedWhenNotesDiffer,
+            Broken::LeftSomethingBehind,
+        ),
         (Rule::AnExpiryIsSavedBeforeItIsShown, Broken::CameBack),
         (Rule::AReadSavesAnExpiryThatSomeCopyLacks, Broken::CameBack),
     ];
     for (rule, promise) in cases {
-        assert_eq!(Model { dropped: Some(rule) }.search(), Some(promise), "without {rule:?}");
+        assert_eq!(
+            Model {
+                dropped: Some(rule)
+            }
+            .search(),
+            Some(promise),
+            "without {rule:?}"
+        );
     }
 }

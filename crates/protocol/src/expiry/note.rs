@@ -13,7 +13,9 @@ use smallvec::SmallVec;
 use super::Clocks;
 
 /// What a read asks the replicas for, beside their copies.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub enum Evidence {
     #[default]
     None,
@@ -88,14 +90,23 @@ impl Witnesses {
 
     /// `None` if too few nodes have told the time.
     pub fn clocks(&self, owners: usize) -> Option<Clocks> {
-        Clocks::of(self.by_node.iter().map(|(_, witness)| witness.clock), needed(owners))
+        Clocks::of(
+            self.by_node.iter().map(|(_, witness)| witness.clock),
+            needed(owners),
+        )
     }
 
     /// The dots that enough notes show to have come by the deadline.
     pub(super) fn noted_by(&self, deadline: Timestamp, owners: usize) -> Row {
-        let notes = self.by_node.iter().filter_map(|(_, witness)| witness.note.as_ref());
+        let notes = self
+            .by_node
+            .iter()
+            .filter_map(|(_, witness)| witness.note.as_ref());
         let (mut in_one, mut in_two) = (Row::default(), Row::default());
-        for dots in notes.filter(|note| note.by <= deadline).map(|note| note.dots.dead()) {
+        for dots in notes
+            .filter(|note| note.by <= deadline)
+            .map(|note| note.dots.dead())
+        {
             in_two = in_two.merge(&dots.without(&dots.without(&in_one)));
             in_one = in_one.merge(&dots);
         }

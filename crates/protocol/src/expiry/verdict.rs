@@ -51,7 +51,10 @@ pub(crate) struct Ending {
 
 pub(crate) fn judge(findings: &Findings) -> Verdict {
     let Findings { row, own_clock, .. } = *findings;
-    let (deadline, clocks) = (Deadline::of(row), findings.witnesses.clocks(findings.owners));
+    let (deadline, clocks) = (
+        Deadline::of(row),
+        findings.witnesses.clocks(findings.owners),
+    );
     // A degraded read may have missed the write that moved the deadline.
     let has_notes = findings.evidence == Evidence::ClocksAndNotes;
     if findings.is_degraded || (has_notes && clocks.is_none()) {
@@ -72,14 +75,18 @@ pub(crate) fn judge(findings: &Findings) -> Verdict {
             Verdict::SaveFirst(ending)
         }
         // One owner's copy may have an expiry that is not saved.
-        _ if !findings.is_majority && (has_expired(row) || (deadline.is_some() && is_emptied(row))) => {
+        _ if !findings.is_majority
+            && (has_expired(row) || (deadline.is_some() && is_emptied(row))) =>
+        {
             Verdict::ReadAgain
         }
         _ if !findings.is_majority => Verdict::Show,
         Some(_) if is_emptied(row) => Verdict::SaveFirst(Ending::of(
             row,
             Context::of(row),
-            vec![Change::Remove { field: DEADLINE.into() }],
+            vec![Change::Remove {
+                field: DEADLINE.into(),
+            }],
         )),
         Some(Deadline::After(_)) if let Some(clocks) = clocks.filter(|_| findings.is_sweep) => {
             Verdict::SaveFirst(start_counting(row, clocks))
@@ -99,12 +106,16 @@ pub(crate) fn wants_another_witness(
     witnesses: &Witnesses,
     owners: usize,
 ) -> bool {
-    let Some(clocks) = witnesses.clocks(owners) else { return true };
+    let Some(clocks) = witnesses.clocks(owners) else {
+        return true;
+    };
     if clocks.latest.0 - clocks.earliest.0 > DISAGREEMENT {
         return true;
     }
     match Deadline::of(row) {
-        Some(Deadline::At(time)) if evidence == Evidence::ClocksAndNotes && time < clocks.earliest => {
+        Some(Deadline::At(time))
+            if evidence == Evidence::ClocksAndNotes && time < clocks.earliest =>
+        {
             has_lines(&row.merge(&came_in_time(row, time, witnesses, owners)))
         }
         _ => false,
@@ -114,23 +125,39 @@ pub(crate) fn wants_another_witness(
 impl Ending {
     fn of(row: &Row, context: Context, changes: Vec<Change>) -> Self {
         let delta = Plan::of(changes.clone()).delta(Some(&context), &Allocation::default());
-        Self { context, changes, row: Arc::new(row.merge(&delta)), survivors: None }
+        Self {
+            context,
+            changes,
+            row: Arc::new(row.merge(&delta)),
+            survivors: None,
+        }
     }
 }
 
 /// Ends the deadline, and every dot that is known to have come before it.
 fn expire(findings: &Findings, deadline: Timestamp) -> Ending {
     let row = findings.row;
-    let mut dead = came_in_time(row, deadline, findings.witnesses, findings.owners).merge(&row.dead());
+    let mut dead =
+        came_in_time(row, deadline, findings.witnesses, findings.owners).merge(&row.dead());
     let has_survivors = has_lines(&row.merge(&dead));
     if !has_survivors {
         // What was superseded still has the name of its field.
         dead = dead.merge(&row.ended());
     }
-    let deadlines: Vec<_> = row.only_fields([DEADLINE].into_iter()).live_spans().collect();
+    let deadlines: Vec<_> = row
+        .only_fields([DEADLINE].into_iter())
+        .live_spans()
+        .collect();
     let context = Context::of(&dead.without(&Row::killing(deadlines.iter().copied())));
-    let mark = Change::Lower { field: EXPIRED.into(), quantity: 0, seen: deadlines };
-    Ending { survivors: Some(has_survivors), ..Ending::of(row, context, vec![mark]) }
+    let mark = Change::Lower {
+        field: EXPIRED.into(),
+        quantity: 0,
+        seen: deadlines,
+    };
+    Ending {
+        survivors: Some(has_survivors),
+        ..Ending::of(row, context, vec![mark])
+    }
 }
 
 /// As dead dots.
@@ -149,7 +176,14 @@ fn is_emptied(row: &Row) -> bool {
 }
 
 /// Whether an expiry may be on too few owners for the next read to see it.
-fn has_unsaved_expiry(Findings { row, copies, missed_a_holder, .. }: &Findings) -> bool {
+fn has_unsaved_expiry(
+    Findings {
+        row,
+        copies,
+        missed_a_holder,
+        ..
+    }: &Findings,
+) -> bool {
     has_expired(row) && (*missed_a_holder || copies.iter().any(|copy| !copy.covers(&row.dead())))
 }
 
@@ -159,7 +193,10 @@ fn start_counting(row: &Row, clocks: Clocks) -> Ending {
         Deadline::After(lifetime) => Deadline::after(lifetime, Some(clocks)),
         other => other,
     };
-    let deadline = Deadline::all_in(row).map(as_time).max().unwrap_or(Deadline::Never);
+    let deadline = Deadline::all_in(row)
+        .map(as_time)
+        .max()
+        .unwrap_or(Deadline::Never);
     Ending {
         context: Context::of(row),
         changes: vec![deadline.assigning()],

@@ -85,7 +85,8 @@ impl Gossip {
         self.learn(local, []);
         self.consider_founding(local);
         self.consider_leaving(local);
-        if local.view.founded && local.store.is_open() && local.partitions.catching_up().is_empty() {
+        if local.view.founded && local.store.is_open() && local.partitions.catching_up().is_empty()
+        {
             local.name.mark_caught_up();
         }
         self.spread_rumour(local);
@@ -102,7 +103,9 @@ impl Gossip {
         }
         if local.now >= self.next_ping {
             self.next_ping = local.now + PING_INTERVAL;
-            random_members(local, 1).into_iter().for_each(|node| ping_at_random(local, node));
+            random_members(local, 1)
+                .into_iter()
+                .for_each(|node| ping_at_random(local, node));
             ping_witnesses(local);
         }
         if !self.seeds.is_empty() && local.now >= self.next_seed_ping {
@@ -110,10 +113,18 @@ impl Gossip {
             let is_lost = !local.view.founded || !local.name.has_caught_up();
             self.next_seed_ping = local.now + seed_interval(local);
             let one = local.rng.usize(..self.seeds.len());
-            for seed in if is_lost { 0..self.seeds.len() } else { one..one + 1 } {
+            for seed in if is_lost {
+                0..self.seeds.len()
+            } else {
+                one..one + 1
+            } {
                 let ping = GossipMessage::Ping(greeting(local, local.now, Some(seed as u32)));
                 let (to, message) = (Destination::Seed(seed), Message::new(ping));
-                local.outputs.push_back(Output::Send { to, traffic: Traffic::Gossip, message });
+                local.outputs.push_back(Output::Send {
+                    to,
+                    traffic: Traffic::Gossip,
+                    message,
+                });
             }
         }
         self.call_on_absentee(local);
@@ -128,7 +139,11 @@ impl Gossip {
             // By address alone, since the process there may go by another name than the record's.
             let ping = GossipMessage::Ping(greeting(local, local.now, None));
             let (to, message) = (Destination::Process(absentee), Message::new(ping));
-            local.outputs.push_back(Output::Send { to, traffic: Traffic::Gossip, message });
+            local.outputs.push_back(Output::Send {
+                to,
+                traffic: Traffic::Gossip,
+                message,
+            });
         }
     }
 
@@ -142,7 +157,13 @@ impl Gossip {
                 let pong = GossipMessage::Pong(greeting(local, theirs.sent, theirs.seed));
                 if theirs.sender.phase.is_gone() {
                     // It will exit on the strength of this, and this node may be the only one that knows.
-                    local.reply_when_durable(ReplyTo { node: from, traffic: Traffic::Gossip }, pong);
+                    local.reply_when_durable(
+                        ReplyTo {
+                            node: from,
+                            traffic: Traffic::Gossip,
+                        },
+                        pong,
+                    );
                 } else {
                     send_to_process(local, &theirs.sender, pong);
                 }
@@ -152,21 +173,32 @@ impl Gossip {
                 }
             }
             GossipMessage::Pong(theirs) => {
-                local.detector.ping_answered(from, local.now - theirs.sent, local.now);
+                local
+                    .detector
+                    .ping_answered(from, local.now - theirs.sent, local.now);
                 let agrees = self.greeted(local, from, &theirs);
                 // Only a reply to a ping that was sent with the present list, and so with its own record.
                 let is_current = agrees && theirs.sent >= self.changed;
-                self.is_echoed |= is_current && from != local.me && theirs.sender.phase == Phase::Active;
-                if let Some(seed) = theirs.seed.and_then(|seed| self.seeds.get_mut(seed as usize))
+                self.is_echoed |=
+                    is_current && from != local.me && theirs.sender.phase == Phase::Active;
+                if let Some(seed) = theirs
+                    .seed
+                    .and_then(|seed| self.seeds.get_mut(seed as usize))
                     && agrees
                 {
-                    *seed = if from == local.me { Seed::Myself } else { Seed::Reached };
+                    *seed = if from == local.me {
+                        Seed::Myself
+                    } else {
+                        Seed::Reached
+                    };
                 }
                 if !agrees && !reconciliation::send_missed_changes(local, from, theirs.members) {
                     reconcile(local, reply_to);
                 }
             }
-            GossipMessage::Buckets(theirs) => reconciliation::answer_buckets(local, reply_to, &theirs),
+            GossipMessage::Buckets(theirs) => {
+                reconciliation::answer_buckets(local, reply_to, &theirs)
+            }
             GossipMessage::Records { records, wanted } => {
                 self.learn(local, records.iter().cloned());
                 reconciliation::answer_records(local, reply_to, records, wanted);
@@ -189,7 +221,14 @@ impl Gossip {
             && sender.id() == local.me
             && !local.name.is_unread()
         {
-            send_to_process(local, sender, WakeMessage::Checked { woke: *woke, heard_another_life: false });
+            send_to_process(
+                local,
+                sender,
+                WakeMessage::Checked {
+                    woke: *woke,
+                    heard_another_life: false,
+                },
+            );
         }
     }
 
@@ -198,8 +237,14 @@ impl Gossip {
         self.learn(local, [theirs.sender.clone()]);
         tell_of_successor(local, &theirs.sender);
         local.settings.expects_new_cluster &= theirs.expects_new_cluster && !theirs.founded;
-        for node in theirs.unreachable.iter().copied().take(MAX_UNREACHABLE_NAMED) {
-            let is_news = node != local.me && local.view.is_present(node) && !local.detector.is_awaited(node);
+        for node in theirs
+            .unreachable
+            .iter()
+            .copied()
+            .take(MAX_UNREACHABLE_NAMED)
+        {
+            let is_news =
+                node != local.me && local.view.is_present(node) && !local.detector.is_awaited(node);
             if is_news && local.rng.usize(..local.view.present().len()) < CHECKERS {
                 check_on(local, node);
             }
@@ -228,14 +273,18 @@ impl Gossip {
             let is_full = local.view.len() + self.inbox.len() >= MAX_MEMBERS;
             if listed.is_some_and(|listed| listed.covers(&record)) {
                 continue;
-            } else if local.settings.layout.dc_index(&record.dc).is_none() || is_full && listed.is_none() {
+            } else if local.settings.layout.dc_index(&record.dc).is_none()
+                || is_full && listed.is_none()
+            {
                 local.counters.members_ignored += 1;
             } else if self.inbox.len() < MAX_MEMBERS {
                 is_about_me |= record.id() == local.me;
                 self.inbox.push(record);
             }
         }
-        if is_about_me || (!self.inbox.is_empty() && local.now - self.changed >= redraw_interval(local)) {
+        if is_about_me
+            || (!self.inbox.is_empty() && local.now - self.changed >= redraw_interval(local))
+        {
             let records = std::mem::take(&mut self.inbox);
             self.accept(local, records);
         }
@@ -258,7 +307,11 @@ impl Gossip {
         found(local);
         let before = local.name.incarnation();
         local.name.mark_known();
-        let claim = local.view.ring().claim_for(&local.own_record()).filter(|_| local.name.is_held());
+        let claim = local
+            .view
+            .ring()
+            .claim_for(&local.own_record())
+            .filter(|_| local.name.is_held());
         if local.name.incarnation() != before || claim.is_some() {
             self.accept(local, Vec::from_iter(claim.map(Arc::new)));
         }
@@ -270,7 +323,14 @@ impl Gossip {
         }
         let records = local.view.records_of(std::mem::take(&mut self.rumour));
         for node in random_members(local, RUMOUR_FANOUT) {
-            local.send(node, Traffic::Gossip, GossipMessage::Records { records: records.clone(), wanted: 0 });
+            local.send(
+                node,
+                Traffic::Gossip,
+                GossipMessage::Records {
+                    records: records.clone(),
+                    wanted: 0,
+                },
+            );
         }
     }
 
@@ -286,7 +346,11 @@ impl Gossip {
         let is_whole = (0..layout.datacenters.len())
             .all(|dc| local.view.ring().members_in(dc) >= layout.replicas_per_dc);
         let is_vouched_for = self.is_echoed || layout.replicas() == 1;
-        let may_be_silent = if local.settings.expects_new_cluster { count(Seed::Reached) } else { 0 };
+        let may_be_silent = if local.settings.expects_new_cluster {
+            count(Seed::Reached)
+        } else {
+            0
+        };
         if is_whole && is_vouched_for && count(Seed::Silent) <= may_be_silent {
             self.become_known(local);
         }
@@ -298,7 +362,13 @@ impl Gossip {
             return;
         }
         if phase == Phase::Leaving {
-            self.announce(local, Member { phase: Phase::Left, ..Member::clone(&local.own_record()) });
+            self.announce(
+                local,
+                Member {
+                    phase: Phase::Left,
+                    ..Member::clone(&local.own_record())
+                },
+            );
         } else if self.is_echoed && local.store.awaited_batch().is_none() && !self.has_left {
             self.has_left = true;
             local.outputs.push_back(Output::Left);
@@ -312,8 +382,13 @@ impl Gossip {
         order: Dismissal,
     ) -> Result<(), WrongMember> {
         let (id, members) = (NodeId::of(name), local.view.members());
-        let listed = members.get(id).ok_or_else(|| WrongMember::Unknown(name.to_owned()))?;
-        if !members.all().any(|(other, record)| other != id && record.phase == Phase::Active) {
+        let listed = members
+            .get(id)
+            .ok_or_else(|| WrongMember::Unknown(name.to_owned()))?;
+        if !members
+            .all()
+            .any(|(other, record)| other != id && record.phase == Phase::Active)
+        {
             return Err(WrongMember::Last(name.to_owned()));
         }
         let mut record = Member::clone(listed);
@@ -342,16 +417,27 @@ impl Gossip {
         }
         self.accept(local, records.clone());
         self.spread_rumour(local);
-        local.send(id, Traffic::Gossip, GossipMessage::Records { records, wanted: 0 });
+        local.send(
+            id,
+            Traffic::Gossip,
+            GossipMessage::Records { records, wanted: 0 },
+        );
     }
 }
 
 /// Adds a record for each process that `records` replace, while the member list has room.
 fn with_replaced(local: &Local, mut records: Vec<Arc<Member>>) -> Vec<Arc<Member>> {
     let room = MAX_MEMBERS.saturating_sub(local.view.len() + records.len());
-    let replaced_by =
-        |news: &Arc<Member>| absentees::record_of_replaced(local.view.members().get(news.id())?, news);
-    let replaced = Vec::from_iter(records.iter().filter_map(replaced_by).take(room).map(Arc::new));
+    let replaced_by = |news: &Arc<Member>| {
+        absentees::record_of_replaced(local.view.members().get(news.id())?, news)
+    };
+    let replaced = Vec::from_iter(
+        records
+            .iter()
+            .filter_map(replaced_by)
+            .take(room)
+            .map(Arc::new),
+    );
     records.extend(replaced);
     records
 }
@@ -376,9 +462,18 @@ fn ping_at_random(local: &mut Local, node: NodeId) {
 /// Pings one more member of each data center that has fallen silent, until enough have been asked to call it cut off.
 fn ping_witnesses(local: &mut Local) {
     for dc in 0..local.settings.layout.datacenters.len() {
-        if local.detector.lacks_witnesses(dc, local.view.size_of_dc(dc), local.now) {
-            let members = local.view.present().iter().copied().filter(|node| local.view.dc_of(*node) == dc);
-            let unasked = members.filter(|node| *node != local.me && !local.detector.is_awaited(*node));
+        if local
+            .detector
+            .lacks_witnesses(dc, local.view.size_of_dc(dc), local.now)
+        {
+            let members = local
+                .view
+                .present()
+                .iter()
+                .copied()
+                .filter(|node| local.view.dc_of(*node) == dc);
+            let unasked =
+                members.filter(|node| *node != local.me && !local.detector.is_awaited(*node));
             // Each node begins after its own id, so that they do not all ask the same members.
             if let Some(node) = unasked.min_by_key(|node| node.0.wrapping_sub(local.me.0)) {
                 ping(local, node);
@@ -397,18 +492,34 @@ fn seed_interval(local: &Local) -> Duration {
 
 /// Sends to the process that `record` describes, even if the member list has another address for its name.
 fn send_to_process(local: &mut Local, record: &Arc<Member>, message: impl Into<Body>) {
-    if local.view.members().get(record.id()).is_some_and(|listed| listed.peer_addr == record.peer_addr) {
+    if local
+        .view
+        .members()
+        .get(record.id())
+        .is_some_and(|listed| listed.peer_addr == record.peer_addr)
+    {
         return local.send(record.id(), Traffic::Gossip, message);
     }
     let (to, message) = (Destination::Process(record.clone()), Message::new(message));
-    local.outputs.push_back(Output::Send { to, traffic: Traffic::Gossip, message });
+    local.outputs.push_back(Output::Send {
+        to,
+        traffic: Traffic::Gossip,
+        message,
+    });
 }
 
 /// Tells a process which incarnation has its name, if that is a later one.
 fn tell_of_successor(local: &mut Local, sender: &Arc<Member>) {
-    if let Some(listed) = local.view.members().get(sender.id()).filter(|listed| listed.is_later_than(sender))
+    if let Some(listed) = local
+        .view
+        .members()
+        .get(sender.id())
+        .filter(|listed| listed.is_later_than(sender))
     {
-        let records = GossipMessage::Records { records: vec![listed.clone()], wanted: 0 };
+        let records = GossipMessage::Records {
+            records: vec![listed.clone()],
+            wanted: 0,
+        };
         send_to_process(local, sender, records);
     }
 }

@@ -20,7 +20,10 @@ pub struct RollCall(Time);
 
 impl RollCall {
     pub(crate) fn begin(local: &mut Local) -> Self {
-        let due: Vec<_> = local.dc_peers().filter(|node| !local.detector.is_awaited(*node)).collect();
+        let due: Vec<_> = local
+            .dc_peers()
+            .filter(|node| !local.detector.is_awaited(*node))
+            .collect();
         due.into_iter().for_each(|node| ping(local, node));
         Self(local.now)
     }

@@ -66,7 +66,8 @@ impl Datacenter {
     }
 
     pub fn beat(&mut self, now: Time) {
-        self.is_down = self.ignored_by.len() == WITNESSES && now - self.silent_since >= UNREACHABLE_SILENCE;
+        self.is_down =
+            self.ignored_by.len() == WITNESSES && now - self.silent_since >= UNREACHABLE_SILENCE;
         // A link that has really become longer must be able to say so.
         let steady = self.estimates[Wait::Network as usize].steady_minimum();
         self.min_round_trip = self.min_round_trip.map(|least| (least + DRIFT).max(steady));
@@ -78,7 +79,9 @@ impl Datacenter {
 
     /// Whether it has ignored this node for a while, and has enough `members` to be found down as a whole.
     pub fn is_silent(&self, members: usize, now: Time) -> bool {
-        members >= WITNESSES && !self.ignored_by.is_empty() && now - self.silent_since > LONG_SILENCE
+        members >= WITNESSES
+            && !self.ignored_by.is_empty()
+            && now - self.silent_since > LONG_SILENCE
     }
 
     pub fn lacks_witnesses(&self, members: usize, now: Time) -> bool {

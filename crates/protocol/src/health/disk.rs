@@ -60,13 +60,21 @@ impl DiskHealth {
             self.answered_to = self.answered_to.max(sent);
             return;
         }
-        *self = Self { delay: Some(WriteDelay::Took(now - sent)), learnt: now, answered_to: sent };
+        *self = Self {
+            delay: Some(WriteDelay::Took(now - sent)),
+            learnt: now,
+            answered_to: sent,
+        };
     }
 
     /// The peer has said that it cannot write, in answer to a request that was sent at `sent`.
     pub fn found_unable(&mut self, sent: Time, now: Time) {
         if self.answered_to <= sent {
-            *self = Self { delay: Some(WriteDelay::Unable), learnt: now, answered_to: sent };
+            *self = Self {
+                delay: Some(WriteDelay::Unable),
+                learnt: now,
+                answered_to: sent,
+            };
         }
     }
 

@@ -25,7 +25,8 @@ use self::peer::{Peer, Silence};
 use self::round_trips::Estimate;
 pub(crate) use self::round_trips::Wait;
 use crate::timing::health::{
-    CATCHING_UP_MEMORY, IN_TIME, KNOCK_PAUSE, LAG, LONGEST_PING_PAUSE, LONGEST_ROUND_TRIP, PROMPTNESS_LIFE,
+    CATCHING_UP_MEMORY, IN_TIME, KNOCK_PAUSE, LAG, LONGEST_PING_PAUSE, LONGEST_ROUND_TRIP,
+    PROMPTNESS_LIFE,
 };
 use crate::{Map, Time};
 
@@ -72,7 +73,10 @@ impl FailureDetector {
             return;
         }
         if self.datacenters[dc].heard() {
-            self.peers.values_mut().filter(|peer| peer.dc == dc).for_each(|peer| peer.rejoined(now));
+            self.peers
+                .values_mut()
+                .filter(|peer| peer.dc == dc)
+                .for_each(|peer| peer.rejoined(now));
         }
         match self.peers.get_mut(&node) {
             Some(peer) if is_reply => peer.replied(now),
@@ -116,7 +120,9 @@ impl FailureDetector {
         for peer in self.peers.values_mut() {
             peer.silence = peer.silence.map(|_| Silence::since(now));
         }
-        self.datacenters.iter_mut().for_each(|datacenter| _ = datacenter.heard());
+        self.datacenters
+            .iter_mut()
+            .for_each(|datacenter| _ = datacenter.heard());
     }
 
     pub fn forget(&mut self, node: NodeId) {
@@ -125,7 +131,9 @@ impl FailureDetector {
 
     /// Returns how many peers have become unreachable since the last beat.
     pub fn beat(&mut self, now: Time) -> u64 {
-        self.datacenters.iter_mut().for_each(|datacenter| datacenter.beat(now));
+        self.datacenters
+            .iter_mut()
+            .for_each(|datacenter| datacenter.beat(now));
         let mut newly_unreachable = 0;
         for peer in self.peers.values_mut() {
             peer.beat(now);
@@ -139,7 +147,9 @@ impl FailureDetector {
     }
 
     fn peer(&mut self, node: NodeId, dc: usize) -> &mut Peer {
-        self.peers.entry(node).or_insert_with(|| Peer::new(dc, self.datacenters[dc].estimates))
+        self.peers
+            .entry(node)
+            .or_insert_with(|| Peer::new(dc, self.datacenters[dc].estimates))
     }
 }
 
@@ -149,7 +159,9 @@ impl FailureDetector {
         match self.peers.get(&node) {
             Some(peer) if peer.is_down(now) || self.datacenters[peer.dc].is_down() => Health::Down,
             Some(peer) if peer.is_lagging => Health::Slow,
-            None if self.datacenters.iter().any(Datacenter::is_down) && self.datacenters[dc()].is_down() => {
+            None if self.datacenters.iter().any(Datacenter::is_down)
+                && self.datacenters[dc()].is_down() =>
+            {
                 Health::Down
             }
             _ => Health::Healthy,
@@ -173,7 +185,10 @@ impl FailureDetector {
 
     pub fn is_reachable(&self, node: NodeId, dc: usize, now: Time) -> bool {
         !self.datacenters[dc].is_down()
-            && self.peers.get(&node).is_none_or(|peer| !is_unreachable(peer, &self.datacenters, now))
+            && self
+                .peers
+                .get(&node)
+                .is_none_or(|peer| !is_unreachable(peer, &self.datacenters, now))
     }
 
     /// Whether it has not been given up on. That takes having asked the peer itself.
@@ -186,15 +201,21 @@ impl FailureDetector {
 
     /// How long it has left a request unanswered without replying to anything else either.
     pub fn silence(&self, node: NodeId, now: Time) -> Duration {
-        self.peers.get(&node).map_or(Duration::ZERO, |peer| peer.silent_for(now))
+        self.peers
+            .get(&node)
+            .map_or(Duration::ZERO, |peer| peer.silent_for(now))
     }
 
     pub fn is_awaited(&self, node: NodeId) -> bool {
-        self.peers.get(&node).is_some_and(|peer| peer.silence.is_some())
+        self.peers
+            .get(&node)
+            .is_some_and(|peer| peer.silence.is_some())
     }
 
     pub fn is_catching_up(&self, node: NodeId, now: Time) -> bool {
-        self.peers.get(&node).is_some_and(|peer| now < peer.catching_up_until)
+        self.peers
+            .get(&node)
+            .is_some_and(|peer| now < peer.catching_up_until)
     }
 
     /// The unreachable peers in the data centers that are not down as a whole.
@@ -202,17 +223,27 @@ impl FailureDetector {
         let is_named = move |peer: &Peer| {
             !self.datacenters[peer.dc].is_down() && is_unreachable(peer, &self.datacenters, now)
         };
-        self.peers.iter().filter(move |(_, peer)| is_named(peer)).map(|(id, _)| *id)
+        self.peers
+            .iter()
+            .filter(move |(_, peer)| is_named(peer))
+            .map(|(id, _)| *id)
     }
 
     /// Whether the peer has answered a request that was sent `since` then, as fast as a healthy node far away would.
     pub fn has_answered_in_time(&self, node: NodeId, since: Time) -> bool {
-        self.peers.get(&node).is_some_and(|peer| peer.answered_in_time > since)
+        self.peers
+            .get(&node)
+            .is_some_and(|peer| peer.answered_in_time > since)
     }
 
     /// Whether `count` peers have.
     pub fn have_answered_in_time(&self, count: usize, since: Time) -> bool {
-        self.peers.values().filter(|peer| peer.answered_in_time > since).take(count).count() == count
+        self.peers
+            .values()
+            .filter(|peer| peer.answered_in_time > since)
+            .take(count)
+            .count()
+            == count
     }
 
     /// Whether the replies of `count` peers have lately taken little more than their links explain, however long those are.
@@ -227,7 +258,10 @@ impl FailureDetector {
     }
 
     pub fn disk(&self, node: NodeId) -> DiskHealth {
-        self.peers.get(&node).map(|peer| peer.disk).unwrap_or_default()
+        self.peers
+            .get(&node)
+            .map(|peer| peer.disk)
+            .unwrap_or_default()
     }
 
     pub fn disks(&self) -> impl Iterator<Item = (NodeId, &DiskHealth)> {
@@ -236,11 +270,15 @@ impl FailureDetector {
 
     /// How long to wait for a reply before trying something else as well.
     pub fn timeout(&self, node: NodeId, wait: Wait) -> Duration {
-        self.peers.get(&node).map_or(Estimate::UNKNOWN, |peer| peer.estimates[wait as usize]).timeout()
+        self.peers
+            .get(&node)
+            .map_or(Estimate::UNKNOWN, |peer| peer.estimates[wait as usize])
+            .timeout()
     }
 
     pub fn round_trip(&self, node: NodeId) -> Option<Duration> {
-        Some(self.peers.get(&node)?.estimates[Wait::Network as usize].mean()).filter(|mean| !mean.is_zero())
+        Some(self.peers.get(&node)?.estimates[Wait::Network as usize].mean())
+            .filter(|mean| !mean.is_zero())
     }
 
     /// The round trip to a data center when nothing is queued.
@@ -250,7 +288,11 @@ impl FailureDetector {
 
     /// The same, for the farthest data center that has replied.
     pub fn longest_distance(&self) -> Duration {
-        self.datacenters.iter().filter_map(Datacenter::min_round_trip).max().unwrap_or_default()
+        self.datacenters
+            .iter()
+            .filter_map(Datacenter::min_round_trip)
+            .max()
+            .unwrap_or_default()
     }
 }
 
@@ -259,8 +301,11 @@ impl FailureDetector {
     /// The troubled peers that are due a ping although no request may be waiting for them, those that have waited longest
     /// first. The more there are, the likelier it is that they share one full link, so the pause grows with their number.
     pub fn due_pings(&self, now: Time) -> impl Iterator<Item = NodeId> + use<> {
-        let troubled =
-            || self.peers.iter().filter(|(_, peer)| peer.is_troubled() && !self.is_cut_off(peer.dc));
+        let troubled = || {
+            self.peers
+                .iter()
+                .filter(|(_, peer)| peer.is_troubled() && !self.is_cut_off(peer.dc))
+        };
         let longest_pause = LONGEST_PING_PAUSE * troubled().count() as u32;
         let due = troubled().filter(|(_, peer)| peer.is_due_a_ping(longest_pause, now));
         let mut due: Vec<_> = due.map(|(id, peer)| (peer.pinged, *id)).collect();
@@ -284,9 +329,15 @@ impl FailureDetector {
     /// tried ever more seldom.
     pub fn take_knock(&mut self, node: NodeId, now: Time) -> bool {
         let silence = self.silence(node, now);
-        let pause = if self.may_yet_answer(node, now) { KNOCK_PAUSE } else { silence / 2 };
-        let peer =
-            self.peers.get_mut(&node).filter(|peer| silence >= KNOCK_PAUSE && now - peer.knocked >= pause);
+        let pause = if self.may_yet_answer(node, now) {
+            KNOCK_PAUSE
+        } else {
+            silence / 2
+        };
+        let peer = self
+            .peers
+            .get_mut(&node)
+            .filter(|peer| silence >= KNOCK_PAUSE && now - peer.knocked >= pause);
         peer.map(|peer| peer.knocked = now).is_some()
     }
 }
@@ -303,11 +354,15 @@ mod tests {
 
     #[test]
     fn a_longer_link_is_believed_and_a_queue_is_not() {
-        for (round_trips, distance, health) in
-            [([40, 42], 30..42, Health::Healthy), ([40, 90], 0..2, Health::Slow)]
-        {
-            let (mut detector, node, now) =
-                (FailureDetector::new(NodeId(0), 1), NodeId::of("west-1"), Time::default());
+        for (round_trips, distance, health) in [
+            ([40, 42], 30..42, Health::Healthy),
+            ([40, 90], 0..2, Health::Slow),
+        ] {
+            let (mut detector, node, now) = (
+                FailureDetector::new(NodeId(0), 1),
+                NodeId::of("west-1"),
+                Time::default(),
+            );
             detector.asked(node, 0, now);
             detector.timed(node, Wait::Network, millis(1), now);
             for round_trip in round_trips.into_iter().cycle().take(400) {
@@ -323,11 +378,18 @@ mod tests {
     #[test]
     fn a_silent_data_center_is_one_fact_and_its_first_message_ends_it() {
         let (mut detector, start) = (FailureDetector::new(NodeId(0), 2), Time::default());
-        let members: Vec<_> = (0..200).map(|number| NodeId::of(&format!("west-{number}"))).collect();
+        let members: Vec<_> = (0..200)
+            .map(|number| NodeId::of(&format!("west-{number}")))
+            .collect();
         let count_down = |detector: &FailureDetector, now| {
-            members.iter().filter(|node| detector.health(**node, || 1, now) == Health::Down).count()
+            members
+                .iter()
+                .filter(|node| detector.health(**node, || 1, now) == Health::Down)
+                .count()
         };
-        members[..5].iter().for_each(|node| detector.asked(*node, 1, start));
+        members[..5]
+            .iter()
+            .for_each(|node| detector.asked(*node, 1, start));
         let later = start + millis(3000);
         detector.beat(later);
         assert_eq!(count_down(&detector, later), 5);
@@ -335,7 +397,10 @@ mod tests {
         detector.asked(members[5], 1, later);
         detector.beat(later);
         assert_eq!(count_down(&detector, later), 200);
-        assert!(detector.may_yet_answer(members[199], later + millis(60_000)), "it was never asked");
+        assert!(
+            detector.may_yet_answer(members[199], later + millis(60_000)),
+            "it was never asked"
+        );
 
         detector.received(members[100], 1, false, later);
         assert_eq!(count_down(&detector, later), 0);

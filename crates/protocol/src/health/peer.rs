@@ -49,7 +49,12 @@ pub(super) struct Silence {
 
 impl Silence {
     pub fn since(now: Time) -> Self {
-        Self { since: now, unanswered: 0, reappeared: None, is_reported: false }
+        Self {
+            since: now,
+            unanswered: 0,
+            reappeared: None,
+            is_reported: false,
+        }
     }
 }
 
@@ -97,7 +102,8 @@ impl Peer {
     /// Its data center was cut off, and is heard from again. A peer that had ignored many requests stays down until it
     /// replies, because the link to it has to be made again, and requests should not wait for that.
     pub fn rejoined(&mut self, now: Time) {
-        self.silence.take_if(|silence| silence.unanswered < MANY_ASKS);
+        self.silence
+            .take_if(|silence| silence.unanswered < MANY_ASKS);
         self.heard(now);
     }
 
@@ -115,28 +121,44 @@ impl Peer {
     }
 
     pub fn silent_for(&self, now: Time) -> Duration {
-        self.silence.map_or(Duration::ZERO, |silence| now - silence.since)
+        self.silence
+            .map_or(Duration::ZERO, |silence| now - silence.since)
     }
 
     /// Whether it has left requests unanswered for longer than its link explains.
     pub fn is_down(&self, now: Time) -> bool {
-        let Some(Silence { since, unanswered, .. }) = self.silence else { return false };
-        let allowed = if unanswered >= MANY_ASKS { SHORT_SILENCE } else { LONG_SILENCE };
-        now - since > allowed && now - since > allowed + self.estimates[Wait::Network as usize].timeout()
+        let Some(Silence {
+            since, unanswered, ..
+        }) = self.silence
+        else {
+            return false;
+        };
+        let allowed = if unanswered >= MANY_ASKS {
+            SHORT_SILENCE
+        } else {
+            LONG_SILENCE
+        };
+        now - since > allowed
+            && now - since > allowed + self.estimates[Wait::Network as usize].timeout()
     }
 
     /// Whether it has ignored several requests for seconds. One lost ping is not a death.
     pub fn is_unreachable(&self, least_unanswered: u32, now: Time) -> bool {
-        self.silence
-            .is_some_and(|it| now - it.since >= UNREACHABLE_SILENCE && it.unanswered >= least_unanswered)
+        self.silence.is_some_and(|it| {
+            now - it.since >= UNREACHABLE_SILENCE && it.unanswered >= least_unanswered
+        })
     }
 
     /// Whether its silence is too long even for a link whose round trip is `round_trip`.
     pub fn has_outlasted(&self, round_trip: Duration, now: Time) -> bool {
-        self.silence.is_some_and(|Silence { since, reappeared, .. }| {
-            now - since.max(self.last_heard) >= GIVE_UP_SILENCE + 2 * round_trip
-                || now - reappeared.unwrap_or(since) >= GIVE_UP_UNANSWERED + 2 * round_trip
-        })
+        self.silence.is_some_and(
+            |Silence {
+                 since, reappeared, ..
+             }| {
+                now - since.max(self.last_heard) >= GIVE_UP_SILENCE + 2 * round_trip
+                    || now - reappeared.unwrap_or(since) >= GIVE_UP_UNANSWERED + 2 * round_trip
+            },
+        )
     }
 
     pub fn beat(&mut self, now: Time) {
@@ -152,7 +174,9 @@ impl Peer {
     /// The longer its trouble lasts, and the longer its pongs take, the less it is pinged. Otherwise the pings
     /// themselves would keep a thin link full, or a starved node busy, for ever.
     pub fn is_due_a_ping(&self, longest_pause: Duration, now: Time) -> bool {
-        let troubled_for = self.troubled_since.map_or(Duration::ZERO, |since| now - since);
+        let troubled_for = self
+            .troubled_since
+            .map_or(Duration::ZERO, |since| now - since);
         let longest = longest_pause.max(self.last_round_trip / 2);
         now - self.pinged >= (troubled_for / 6).clamp(SHORTEST_PING_PAUSE, longest)
     }

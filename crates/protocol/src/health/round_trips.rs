@@ -25,12 +25,18 @@ pub(super) struct Estimate {
 }
 
 impl Estimate {
-    pub const UNKNOWN: Self = Self { mean: 0, spread: 12_000 };
+    pub const UNKNOWN: Self = Self {
+        mean: 0,
+        spread: 12_000,
+    };
 
     pub fn add(&mut self, took: Duration) {
         let sample = took.min(LONGEST_SAMPLE).as_micros() as u32;
         if self.mean == 0 {
-            *self = Self { mean: sample.max(1), spread: sample / 2 };
+            *self = Self {
+                mean: sample.max(1),
+                spread: sample / 2,
+            };
         } else {
             self.spread = (self.spread * 15 + self.mean.abs_diff(sample)) / 16;
             self.mean = ((self.mean * 15 + sample) / 16).max(1);
@@ -49,8 +55,11 @@ impl Estimate {
 
     /// A time that every round trip takes, if they are all alike, and otherwise zero.
     pub fn steady_minimum(self) -> Duration {
-        let micros =
-            if self.spread <= STEADY_SPREAD_MICROS { self.mean.saturating_sub(4 * self.spread) } else { 0 };
+        let micros = if self.spread <= STEADY_SPREAD_MICROS {
+            self.mean.saturating_sub(4 * self.spread)
+        } else {
+            0
+        };
         Duration::from_micros(micros.into())
     }
 }

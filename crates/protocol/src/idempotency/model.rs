@@ -78,8 +78,12 @@ impl World {
                 step(&|world| world.relieve(attempt));
             }
             for node in (0..NODES).filter(|node| self.nodes[*node].must_deliver[attempt]) {
-                (0..OWNERS).for_each(|owner| step(&|world| world.nodes[owner].has_record[attempt] = true));
-                if self.nodes[..OWNERS].iter().all(|owner| owner.has_record[attempt]) {
+                (0..OWNERS)
+                    .for_each(|owner| step(&|world| world.nodes[owner].has_record[attempt] = true));
+                if self.nodes[..OWNERS]
+                    .iter()
+                    .all(|owner| owner.has_record[attempt])
+                {
                     step(&|world| world.nodes[node].must_deliver[attempt] = false);
                 }
             }
@@ -99,7 +103,8 @@ impl World {
         if self.mishaps == 0 {
             (0..NODES).for_each(|node| step(&|world| world.wipe(node)));
             let hands_on = holds(Rule::APreviousOwnerHandsOnItsRecords);
-            (0..OWNERS).for_each(|owner| step(&|world| world.replace_owners(owner..owner + 1, hands_on)));
+            (0..OWNERS)
+                .for_each(|owner| step(&|world| world.replace_owners(owner..owner + 1, hands_on)));
             step(&|world| world.replace_owners(0..OWNERS, hands_on));
         }
         all
@@ -108,12 +113,17 @@ impl World {
     /// Which owner is which makes no difference.
     fn with_owners_in_order(mut self) -> Self {
         let mut owners: [_; OWNERS] = std::array::from_fn(|owner| {
-            (self.nodes[owner], self.attempts.map(|attempt| attempt.reports[owner]))
+            (
+                self.nodes[owner],
+                self.attempts.map(|attempt| attempt.reports[owner]),
+            )
         });
         owners.sort_unstable();
         for (owner, (node, reports)) in owners.into_iter().enumerate() {
             self.nodes[owner] = node;
-            ATTEMPTS.into_iter().for_each(|attempt| self.attempts[attempt].reports[owner] = reports[attempt]);
+            ATTEMPTS
+                .into_iter()
+                .for_each(|attempt| self.attempts[attempt].reports[owner] = reports[attempt]);
         }
         self
     }
@@ -129,11 +139,15 @@ impl World {
     }
 
     fn may_relieve(&self, attempt: usize, holds: impl Fn(Rule) -> bool) -> bool {
-        let Attempt { reports, has_twin, .. } = self.attempts[attempt];
+        let Attempt {
+            reports, has_twin, ..
+        } = self.attempts[attempt];
         let reports = || reports[..OWNERS].iter().flatten();
         let is_long = |is_long: &&bool| **is_long || !holds(Rule::AMajorityNeedsLongMemories);
-        let holders =
-            Holders { owners: reports().count(), with_long_memory: reports().filter(is_long).count() };
+        let holders = Holders {
+            owners: reports().count(),
+            with_long_memory: reports().filter(is_long).count(),
+        };
         let is_safe = is_safe(holders, OWNERS) || !holds(Rule::UnsafeRecordsAreDelivered);
         is_safe && !(has_twin && holds(Rule::RecordsWithTwinsAreDeliveredAnyway))
     }
@@ -145,14 +159,20 @@ impl World {
     }
 
     fn wipe(&mut self, node: usize) {
-        let lost =
-            std::mem::replace(&mut self.nodes[node], Node { has_short_memory: true, ..Node::default() });
+        let lost = std::mem::replace(
+            &mut self.nodes[node],
+            Node {
+                has_short_memory: true,
+                ..Node::default()
+            },
+        );
         // A delivery that had only begun is no second disk: its sender alone would have finished it.
         let is_stored_elsewhere = |attempt: usize| {
             (0..NODES).any(|other| other != node && self.attempts[attempt].reports[other].is_some())
         };
-        self.is_excused |=
-            ATTEMPTS.iter().any(|attempt| lost.has_record[*attempt] && !is_stored_elsewhere(*attempt));
+        self.is_excused |= ATTEMPTS
+            .iter()
+            .any(|attempt| lost.has_record[*attempt] && !is_stored_elsewhere(*attempt));
         self.mishaps += 1;
     }
 
@@ -161,7 +181,11 @@ impl World {
         for owner in owners {
             let previous = self.nodes[owner];
             let inherits = previous.has_record.map(|has_record| has_record && hands_on);
-            self.nodes[owner] = Node { inherits, has_short_memory: true, ..Node::default() };
+            self.nodes[owner] = Node {
+                inherits,
+                has_short_memory: true,
+                ..Node::default()
+            };
             for attempt in ATTEMPTS {
                 self.nodes[OWNERS].must_deliver[attempt] |= previous.must_deliver[attempt];
                 self.attempts[attempt].reports = [None; NODES];
@@ -171,9 +195,12 @@ impl World {
     }
 
     fn healed(&self) -> Healed {
-        let is_delivered = |attempt: usize| self.nodes.iter().any(|node| node.must_deliver[attempt]);
+        let is_delivered =
+            |attempt: usize| self.nodes.iter().any(|node| node.must_deliver[attempt]);
         let knows_both = |owner: &Node| {
-            ATTEMPTS.iter().all(|it| owner.has_record[*it] || owner.inherits[*it] || is_delivered(*it))
+            ATTEMPTS
+                .iter()
+                .all(|it| owner.has_record[*it] || owner.inherits[*it] || is_delivered(*it))
         };
         Healed {
             is_visible: self.attempts.map(|attempt| attempt.is_visible),
@@ -193,30 +220,46 @@ struct Healed {
 
 impl Healed {
     fn is_right(&self, holds: impl Fn(Rule) -> bool + Copy) -> bool {
-        let visible = ATTEMPTS.into_iter().filter(|attempt| self.is_visible[*attempt]);
+        let visible = ATTEMPTS
+            .into_iter()
+            .filter(|attempt| self.is_visible[*attempt]);
         let twins = Vec::from_iter(visible.map(|attempt| Row::live(b"mug", dots_of(attempt))));
         let removal = Row::killing(self.removed.map(dots_of));
-        let meeting = match (self.have_records_met, holds(Rule::TwinsAreAliasesAndNeitherIsKilled)) {
+        let meeting = match (
+            self.have_records_met,
+            holds(Rule::TwinsAreAliasesAndNeitherIsKilled),
+        ) {
             (false, _) => Row::default(),
             (true, true) => Row::aliasing(&[&[dots_of(0)], &[dots_of(1)]]),
             (true, false) => Row::killing([dots_of(1)]),
         };
         let both = Row::merge_all(&mut twins.clone());
-        let mugs = if twins.is_empty() || self.removed.is_some() { 0 } else { MUGS };
+        let mugs = if twins.is_empty() || self.removed.is_some() {
+            0
+        } else {
+            MUGS
+        };
         let is_left = |lowerings: &[&Row], left: RangeInclusive<u64>| {
             let news = [&[&both, &removal, &meeting], lowerings].concat();
-            holds_in_any_order(&Row::default(), &news, &|cart| left.contains(&cart.quantity(b"mug")))
+            holds_in_any_order(&Row::default(), &news, &|cart| {
+                left.contains(&cart.quantity(b"mug"))
+            })
         };
 
         // A shopper saw one twin or both, with their alias or without. Two lowerings may count as one.
-        let reads = twins.iter().chain([&both]).flat_map(|read| [read.clone(), read.merge(&meeting)]);
+        let reads = twins
+            .iter()
+            .chain([&both])
+            .flat_map(|read| [read.clone(), read.merge(&meeting)]);
         let reads = reads.filter(|read| read.quantity(b"mug") > 0);
         let lowerings = Vec::from_iter(reads.map(|read| lower_by_one(&read, holds)));
         let (one_off, two_off) = (mugs.saturating_sub(1), mugs.saturating_sub(2));
         is_left(&[], mugs..=mugs)
             && lowerings.iter().all(|first| {
                 is_left(&[first], one_off..=one_off)
-                    && lowerings.iter().all(|second| is_left(&[first, second], two_off..=one_off))
+                    && lowerings
+                        .iter()
+                        .all(|second| is_left(&[first, second], two_off..=one_off))
             })
     }
 }
@@ -224,31 +267,63 @@ impl Healed {
 /// Whether the cart is right once all the news has been merged into it, in whatever order.
 fn holds_in_any_order(cart: &Row, news: &[&Row], is_right: &impl Fn(&Row) -> bool) -> bool {
     let holds_if_next = |next: usize| {
-        holds_in_any_order(&cart.merge(news[next]), &[&news[..next], &news[next + 1..]].concat(), is_right)
+        holds_in_any_order(
+            &cart.merge(news[next]),
+            &[&news[..next], &news[next + 1..]].concat(),
+            is_right,
+        )
     };
-    if news.is_empty() { is_right(cart) } else { (0..news.len()).all(holds_if_next) }
+    if news.is_empty() {
+        is_right(cart)
+    } else {
+        (0..news.len()).all(holds_if_next)
+    }
 }
 
 fn dots_of(attempt: usize) -> Span {
-    Span { lane: Lane(attempt as u64), start: 0, end: MUGS }
+    Span {
+        lane: Lane(attempt as u64),
+        start: 0,
+        end: MUGS,
+    }
 }
 
 /// The delta of a shopper who takes one mug off what she has read.
 fn lower_by_one(read: &Row, holds: impl Fn(Rule) -> bool) -> Row {
-    let lowering = read.lowering(&Plan::default(), b"mug", 1).expect("mugs are a number");
+    let lowering = read
+        .lowering(&Plan::default(), b"mug", 1)
+        .expect("mugs are a number");
     let change = match holds(Rule::ALoweringTakesUnitsAndIsNoSet) {
         true => lowering.change,
         false => Change::assigning_number(b"mug"[..].into(), lowering.result),
     };
-    let for_a_set =
-        Allocation { spans: [Span { lane: Lane(9), start: 0, end: 1 }].into(), ..Allocation::default() };
+    let for_a_set = Allocation {
+        spans: [Span {
+            lane: Lane(9),
+            start: 0,
+            end: 1,
+        }]
+        .into(),
+        ..Allocation::default()
+    };
     let delta = Plan::of([change]).delta(Some(&Context::of(read)), &for_a_set);
     if holds(Rule::AliasesPairDotWithDot) {
         return delta;
     }
     // An alias that pairs whole spans ends all of the other twin, as soon as any dot of one has ended.
-    let is_lowered = |attempt: &usize| delta.covers(&Row::live(b"mug", Span { end: 1, ..dots_of(*attempt) }));
-    let others = ATTEMPTS.into_iter().filter(is_lowered).map(|attempt| dots_of(1 - attempt));
+    let is_lowered = |attempt: &usize| {
+        delta.covers(&Row::live(
+            b"mug",
+            Span {
+                end: 1,
+                ..dots_of(*attempt)
+            },
+        ))
+    };
+    let others = ATTEMPTS
+        .into_iter()
+        .filter(is_lowered)
+        .map(|attempt| dots_of(1 - attempt));
     delta.merge(&Row::killing(others))
 }
 
@@ -262,7 +337,10 @@ fn explore(dropped: Option<Rule>) -> Option<usize> {
         if healed.insert(world.healed()) && !world.healed().is_right(holds) {
             return None;
         }
-        let successors = world.successors(holds).into_iter().map(World::with_owners_in_order);
+        let successors = world
+            .successors(holds)
+            .into_iter()
+            .map(World::with_owners_in_order);
         unexplored.extend(successors.filter(|next| !next.is_excused && seen.insert(*next)));
     }
     Some(seen.len())

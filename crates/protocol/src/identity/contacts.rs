@@ -39,8 +39,19 @@ struct Rank {
 }
 
 impl From<Incarnation> for Rank {
-    fn from(Incarnation { generation, term, revision, .. }: Incarnation) -> Self {
-        Self { generation, term, revision }
+    fn from(
+        Incarnation {
+            generation,
+            term,
+            revision,
+            ..
+        }: Incarnation,
+    ) -> Self {
+        Self {
+            generation,
+            term,
+            revision,
+        }
     }
 }
 
@@ -148,7 +159,11 @@ struct Gap {
 
 impl Contacts {
     pub fn new(rng: &mut fastrand::Rng) -> Self {
-        Self { life: Life(rng.u32(..)), woke: None, peers: Map::default() }
+        Self {
+            life: Life(rng.u32(..)),
+            woke: None,
+            peers: Map::default(),
+        }
     }
 
     /// Numbers start again, so that nothing said in a past that may have been lost is held against the node.
@@ -157,7 +172,10 @@ impl Contacts {
         self.woke = None;
         for contact in self.peers.values_mut() {
             contact.sent = Sent::default();
-            contact.heard.iter_mut().for_each(|heard| heard.sent_before = 0);
+            contact
+                .heard
+                .iter_mut()
+                .for_each(|heard| heard.sent_before = 0);
         }
     }
 
@@ -167,18 +185,27 @@ impl Contacts {
 
     /// Whether this life has had a long pause, and `peer` has echoed nothing that was sent after it.
     pub fn is_silent_since_long_pause(&self, peer: NodeId) -> bool {
-        let echoed = self.peers.get(&peer).and_then(|contact| contact.sent.echoed);
+        let echoed = self
+            .peers
+            .get(&peer)
+            .and_then(|contact| contact.sent.echoed);
         echoed < self.woke
     }
 
     /// Whether proof of a revert from `peer` may be about the last long pause. Its messages from before that can still be on their way.
     pub fn may_speak_of_long_pause(&self, peer: NodeId, now: Time) -> bool {
-        self.is_silent_since_long_pause(peer) || self.woke.is_some_and(|woke| now - woke < GIVE_UP_UNANSWERED)
+        self.is_silent_since_long_pause(peer)
+            || self
+                .woke
+                .is_some_and(|woke| now - woke < GIVE_UP_UNANSWERED)
     }
 
     /// Whether a life of `peer` other than the one that spoke last has been heard after `since`.
     pub fn has_heard_another_life(&self, peer: NodeId, since: Time) -> bool {
-        self.lives_of(peer).iter().skip(1).any(|heard| heard.last_heard > since)
+        self.lives_of(peer)
+            .iter()
+            .skip(1)
+            .any(|heard| heard.last_heard > since)
     }
 
     /// Whether the envelope echoes a life of this node that is not the present one.
@@ -192,28 +219,56 @@ impl Contacts {
 
     /// For a receiver whose name is not known.
     pub fn bare_envelope(&self, me: Incarnation) -> Envelope {
-        Envelope { rank: me.into(), life: self.life, number: 0, echo: None }
+        Envelope {
+            rank: me.into(),
+            life: self.life,
+            number: 0,
+            echo: None,
+        }
     }
 
     /// An envelope that changes nothing in what the receiver has heard.
     pub fn unnumbered_envelope(&self, me: Incarnation, to: NodeId, vouches: bool) -> Envelope {
-        let echo = self.peers.get(&to).and_then(|contact| contact.echo(self.life, vouches));
-        Envelope { echo, ..self.bare_envelope(me) }
+        let echo = self
+            .peers
+            .get(&to)
+            .and_then(|contact| contact.echo(self.life, vouches));
+        Envelope {
+            echo,
+            ..self.bare_envelope(me)
+        }
     }
 
-    pub fn next_envelope(&mut self, me: Incarnation, to: NodeId, vouches: bool, now: Time) -> Envelope {
+    pub fn next_envelope(
+        &mut self,
+        me: Incarnation,
+        to: NodeId,
+        vouches: bool,
+        now: Time,
+    ) -> Envelope {
         let bare = self.bare_envelope(me);
-        let Some(contact) = self.contact(to) else { return bare };
+        let Some(contact) = self.contact(to) else {
+            return bare;
+        };
         contact.sent.highest += 1;
         let number = contact.sent.highest;
-        contact.sent.sample.get_or_insert(Sample { number, at: now });
-        Envelope { number, echo: contact.echo(bare.life, vouches), ..bare }
+        contact
+            .sent
+            .sample
+            .get_or_insert(Sample { number, at: now });
+        Envelope {
+            number,
+            echo: contact.echo(bare.life, vouches),
+            ..bare
+        }
     }
 
     /// Takes note of an envelope that has come.
     pub fn open(&mut self, from: NodeId, envelope: &Envelope, now: Time) -> Judgement {
         let life = self.life;
-        let Some(contact) = self.contact(from) else { return Judgement::New };
+        let Some(contact) = self.contact(from) else {
+            return Judgement::New;
+        };
         let heard = contact.heard_from(envelope.life);
         let had_heard = heard.highest;
         let is_new = heard.take(envelope, now);
@@ -221,13 +276,18 @@ impl Contacts {
             // A node that has been cut off since its revert may have used up the numbers, but has heard nothing.
             // That proves nothing if the node forgot on purpose, to make room for the peer's later lives.
             let should_remember = echo.number > contact.sent.before_forgetting;
-            if echo.number > contact.sent.highest || (should_remember && echo.had_heard > had_heard) {
+            if echo.number > contact.sent.highest || (should_remember && echo.had_heard > had_heard)
+            {
                 return Judgement::ReceiverWasReverted;
             }
             if echo.has_ended {
                 return Judgement::ReceiverWasOutlived;
             }
-            if let Some(sample) = contact.sent.sample.take_if(|sample| sample.number <= echo.number) {
+            if let Some(sample) = contact
+                .sent
+                .sample
+                .take_if(|sample| sample.number <= echo.number)
+            {
                 contact.sent.echoed = Some(sample.at);
                 contact.sent.is_vouched_for = echo.vouches;
             }
@@ -236,7 +296,11 @@ impl Contacts {
                 other.has_ended |= other.sent_before < echo.number && other.rank <= envelope.rank;
             }
         }
-        if is_new { Judgement::New } else { Judgement::Repeated }
+        if is_new {
+            Judgement::New
+        } else {
+            Judgement::Repeated
+        }
     }
 
     /// Whether the envelope is this very process's, as when a node is among its own seeds.
@@ -247,16 +311,22 @@ impl Contacts {
     /// Whether `peer` still took this process for a member within the last [`VOUCH_LIFE`].
     pub fn is_vouched_for_by(&self, peer: NodeId, now: Time) -> bool {
         let sent = self.peers.get(&peer).map(|contact| &contact.sent);
-        sent.is_some_and(|sent| sent.is_vouched_for && sent.echoed.is_some_and(|at| now - at < VOUCH_LIFE))
+        sent.is_some_and(|sent| {
+            sent.is_vouched_for && sent.echoed.is_some_and(|at| now - at < VOUCH_LIFE)
+        })
     }
 
     /// Whether `peer` is known to have had a message that was sent at `since` or later.
     pub fn has_echoed_since(&self, peer: NodeId, since: Time) -> bool {
-        self.peers.get(&peer).is_some_and(|contact| contact.sent.echoed >= Some(since))
+        self.peers
+            .get(&peer)
+            .is_some_and(|contact| contact.sent.echoed >= Some(since))
     }
 
     pub fn last_heard(&self, peer: NodeId) -> Time {
-        self.lives_of(peer).first().map_or(Time::default(), |heard| heard.last_heard)
+        self.lives_of(peer)
+            .first()
+            .map_or(Time::default(), |heard| heard.last_heard)
     }
 
     fn contact(&mut self, peer: NodeId) -> Option<&mut Contact> {
@@ -271,12 +341,22 @@ impl Contacts {
 impl Contact {
     fn echo(&self, own: Life, vouches: bool) -> Option<Echo> {
         let heard = self.heard.first()?;
-        let number = if heard.is_reverted { u64::MAX } else { heard.highest };
+        let number = if heard.is_reverted {
+            u64::MAX
+        } else {
+            heard.highest
+        };
         let had_heard = heard
             .last_echo
             .filter(|echo| echo.life == own && !heard.is_reverted)
             .map_or(0, |echo| echo.number);
-        Some(Echo { life: heard.life, number, had_heard, vouches, has_ended: heard.has_ended })
+        Some(Echo {
+            life: heard.life,
+            number,
+            had_heard,
+            vouches,
+            has_ended: heard.has_ended,
+        })
     }
 
     fn heard_from(&mut self, life: Life) -> &mut Heard {
@@ -317,8 +397,9 @@ impl Heard {
         if envelope.number > self.highest {
             // A reverted sender soon uses up the numbers of a short past. But its echo has gone back too.
             let echoes = std::mem::replace(&mut self.last_echo, envelope.echo).zip(envelope.echo);
-            self.is_reverted |= echoes
-                .is_some_and(|(earlier, later)| later.life == earlier.life && later.number < earlier.number);
+            self.is_reverted |= echoes.is_some_and(|(earlier, later)| {
+                later.life == earlier.life && later.number < earlier.number
+            });
         }
         self.admit(envelope.number, now) && !self.is_reverted
     }
@@ -328,17 +409,34 @@ impl Heard {
         if number == 0 {
             return true;
         }
-        while self.gaps.pop_front_if(|gap| now - gap.opened > GAP_LIFE).is_some() {}
+        while self
+            .gaps
+            .pop_front_if(|gap| now - gap.opened > GAP_LIFE)
+            .is_some()
+        {}
         if number > self.highest {
-            self.insert_gap(self.gaps.len(), Gap { numbers: self.highest + 1..number, opened: now });
+            self.insert_gap(
+                self.gaps.len(),
+                Gap {
+                    numbers: self.highest + 1..number,
+                    opened: now,
+                },
+            );
             self.highest = number;
             return true;
         }
         let index = self.gaps.partition_point(|gap| gap.numbers.end <= number);
-        let Some(gap) = self.gaps.get_mut(index).filter(|gap| gap.numbers.contains(&number)) else {
+        let Some(gap) = self
+            .gaps
+            .get_mut(index)
+            .filter(|gap| gap.numbers.contains(&number))
+        else {
             return false;
         };
-        let above = Gap { numbers: number + 1..gap.numbers.end, opened: gap.opened };
+        let above = Gap {
+            numbers: number + 1..gap.numbers.end,
+            opened: gap.opened,
+        };
         gap.numbers.end = number;
         if gap.numbers.is_empty() {
             self.gaps.remove(index);
@@ -373,7 +471,8 @@ mod tests {
     #[test]
     fn numbers_may_come_in_any_order_but_only_once() {
         let mut heard = heard();
-        let admitted = [1, 6, 3, 3, 1, 2, 5, 4, 6, 7, 0, 0].map(|n| heard.admit(n, Time::default()) as u8);
+        let admitted =
+            [1, 6, 3, 3, 1, 2, 5, 4, 6, 7, 0, 0].map(|n| heard.admit(n, Time::default()) as u8);
         assert_eq!(admitted, [1, 1, 1, 0, 0, 1, 1, 1, 0, 1, 1, 1]);
         assert!(heard.gaps.is_empty());
     }
@@ -389,13 +488,24 @@ mod tests {
 
     #[test]
     fn a_late_echo_vouches_only_for_when_its_message_was_sent() {
-        let (mut rng, start, me) = (fastrand::Rng::with_seed(1), Time::default(), Incarnation::default());
+        let (mut rng, start, me) = (
+            fastrand::Rng::with_seed(1),
+            Time::default(),
+            Incarnation::default(),
+        );
         let [east, west] = ["east", "west"].map(NodeId::of);
         for (delay, is_vouched_for) in [(millis(10), true), (VOUCH_LIFE, false)] {
             let [mut at_east, mut at_west] = [(); 2].map(|()| Contacts::new(&mut rng));
             at_west.open(east, &at_east.next_envelope(me, west, true, start), start);
-            at_east.open(west, &at_west.next_envelope(me, east, true, start), start + delay);
-            assert_eq!(at_east.is_vouched_for_by(west, start + delay), is_vouched_for);
+            at_east.open(
+                west,
+                &at_west.next_envelope(me, east, true, start),
+                start + delay,
+            );
+            assert_eq!(
+                at_east.is_vouched_for_by(west, start + delay),
+                is_vouched_for
+            );
         }
     }
 }

@@ -55,7 +55,10 @@ impl Contest {
     /// For a disk that has lost the name before. Its supervisor may start it again and again, and it must not evict
     /// the holder at every pause of a few seconds.
     pub fn after_a_loss(holder: &Member, now: Time) -> Self {
-        Self { grace: Duration::ZERO, ..Self::new(holder, u32::MAX, now) }
+        Self {
+            grace: Duration::ZERO,
+            ..Self::new(holder, u32::MAX, now)
+        }
     }
 
     pub fn is_with(&self, holder: &Member) -> bool {
@@ -121,17 +124,42 @@ mod tests {
         let after_takeovers = |takeovers| Contest::new(&holder, takeovers, start);
         let after_a_loss = || Contest::after_a_loss(&holder, start);
         let cases = [
-            ("the holder is dead", after_takeovers(0), Duration::ZERO, (TakeName, 2)),
-            ("the holder is alive", after_takeovers(0), Duration::MAX, (GiveUp, 2)),
-            ("the holder is shutting down", after_takeovers(0), millis(1000), (TakeName, 3)),
+            (
+                "the holder is dead",
+                after_takeovers(0),
+                Duration::ZERO,
+                (TakeName, 2),
+            ),
+            (
+                "the holder is alive",
+                after_takeovers(0),
+                Duration::MAX,
+                (GiveUp, 2),
+            ),
+            (
+                "the holder is shutting down",
+                after_takeovers(0),
+                millis(1000),
+                (TakeName, 3),
+            ),
             (
                 "two processes that cannot reach each other",
                 after_takeovers(2),
                 Duration::ZERO,
                 (TakeName, 10),
             ),
-            ("a replaced disk, and its successor is alive", after_a_loss(), Duration::MAX, (GiveUp, 0)),
-            ("a replaced disk, and its successor is dead", after_a_loss(), Duration::ZERO, (TakeName, 40)),
+            (
+                "a replaced disk, and its successor is alive",
+                after_a_loss(),
+                Duration::MAX,
+                (GiveUp, 0),
+            ),
+            (
+                "a replaced disk, and its successor is dead",
+                after_a_loss(),
+                Duration::ZERO,
+                (TakeName, 40),
+            ),
         ];
         for (story, contest, answers_for, expected) in cases {
             assert_eq!(outcome(contest, answers_for), expected, "{story}");

@@ -72,7 +72,9 @@ pub(crate) struct WakeCheck {
 
 impl WakeCheck {
     pub fn after_short_pause(local: &mut Local, paused_for: Duration) -> Self {
-        let mut peers: Vec<_> = other_members(local).filter(|node| !local.is_down(*node)).collect();
+        let mut peers: Vec<_> = other_members(local)
+            .filter(|node| !local.is_down(*node))
+            .collect();
         peers.sort_by_key(|node| Reverse(local.contacts.last_heard(*node)));
         peers.truncate(ASKED_AFTER_SHORT_PAUSE);
         let woke = local.real_now;
@@ -95,7 +97,11 @@ impl WakeCheck {
         let woke = local.real_now;
         ask(local, &unreachable, woke, paused_for);
         let round_trip = local.detector.longest_distance() + ROUND_TRIP_SLACK;
-        let earliest_end = if unreachable.is_empty() { woke } else { woke + round_trip };
+        let earliest_end = if unreachable.is_empty() {
+            woke
+        } else {
+            woke + round_trip
+        };
         Self {
             woke,
             paused_for,
@@ -112,7 +118,10 @@ impl WakeCheck {
     /// again at every pause would never get through.
     pub fn begin_again(&self, local: &mut Local) -> Option<Self> {
         let paused_for = self.paused_for + (local.real_now - self.woke);
-        (!self.is_second).then(|| Self { is_second: true, ..Self::after_long_pause(local, paused_for) })
+        (!self.is_second).then(|| Self {
+            is_second: true,
+            ..Self::after_long_pause(local, paused_for)
+        })
     }
 
     /// Takes an answer, to the question asked on waking at `woke`, whose envelope showed nothing wrong.
@@ -126,27 +135,53 @@ impl WakeCheck {
     pub fn advance(&mut self, local: &mut Local) -> Option<Finding> {
         let is_answered = self.awaited.len() <= self.spared && local.real_now >= self.earliest_end;
         if is_answered || local.real_now - self.woke >= CHECK_PATIENCE {
-            return Some(if self.is_long { Finding::LongPause } else { Finding::Hiccup });
+            return Some(if self.is_long {
+                Finding::LongPause
+            } else {
+                Finding::Hiccup
+            });
         }
         if local.real_now >= self.next_ask {
             self.next_ask = local.real_now + ASK_AGAIN_AFTER;
-            ask(local, &self.awaited, self.woke, self.paused_for + (local.real_now - self.woke));
+            ask(
+                local,
+                &self.awaited,
+                self.woke,
+                self.paused_for + (local.real_now - self.woke),
+            );
         }
         None
     }
 
     pub fn next_tick(&self, now: Time) -> Time {
-        if now < self.earliest_end { self.next_ask.min(self.earliest_end) } else { self.next_ask }
+        if now < self.earliest_end {
+            self.next_ask.min(self.earliest_end)
+        } else {
+            self.next_ask
+        }
     }
 }
 
 fn other_members(local: &Local) -> impl Iterator<Item = NodeId> {
-    local.view.present().iter().copied().filter(|node| *node != local.me)
+    local
+        .view
+        .present()
+        .iter()
+        .copied()
+        .filter(|node| *node != local.me)
 }
 
 fn ask(local: &mut Local, peers: &[NodeId], woke: Time, paused_for: Duration) {
     let sender = Arc::new(local.name.record().clone());
     for &node in peers {
-        local.send(node, Traffic::Gossip, WakeMessage::Check { sender: sender.clone(), woke, paused_for });
+        local.send(
+            node,
+            Traffic::Gossip,
+            WakeMessage::Check {
+                sender: sender.clone(),
+                woke,
+                paused_for,
+            },
+        );
     }
 }

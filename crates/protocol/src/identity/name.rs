@@ -71,7 +71,13 @@ impl Name {
     /// For a process on an empty disk, which `disk` is to name from now on.
     pub fn new(me: &Member, disk: u32) -> Self {
         Self {
-            record: Member { incarnation: Incarnation { disk, ..Incarnation::default() }, ..me.clone() },
+            record: Member {
+                incarnation: Incarnation {
+                    disk,
+                    ..Incarnation::default()
+                },
+                ..me.clone()
+            },
             claim: Claim::Held,
             is_newcomer: true,
             is_unread: false,
@@ -84,25 +90,43 @@ impl Name {
 
     /// For a process that has yet to read its disk. It contests its name as a process on an empty disk would.
     pub fn unread(me: &Member) -> Self {
-        Self { is_unread: true, is_newcomer: false, ..Self::new(me, 0) }
+        Self {
+            is_unread: true,
+            is_newcomer: false,
+            ..Self::new(me, 0)
+        }
     }
 
     /// For a process that only hands over a disk, under a name that nobody else has.
     pub fn of_executor(me: &Member) -> Self {
-        Self { is_newcomer: false, was_gone: true, ..Self::new(me, 0) }
+        Self {
+            is_newcomer: false,
+            was_gone: true,
+            ..Self::new(me, 0)
+        }
     }
 
     /// For a process on a disk that was used before. With `was_gone`, the disk says that the name has left.
     pub fn resumed(me: &Member, stored: &StoredName, was_gone: bool) -> Self {
         let last = &stored.record;
-        let mut record = Member { incarnation: last.incarnation, phase: last.phase, ..me.clone() };
+        let mut record = Member {
+            incarnation: last.incarnation,
+            phase: last.phase,
+            ..me.clone()
+        };
         if me.peer_addr != last.peer_addr && !was_gone {
             // The disk may be a copy, whose original still runs at the old address.
             record.incarnation.term = 0;
         } else if record != *last {
             record.incarnation.revision = record.incarnation.revision.saturating_add(1);
         }
-        Self { record, was_gone, has_lost: stored.has_lost, is_newcomer: false, ..Self::new(me, 0) }
+        Self {
+            record,
+            was_gone,
+            has_lost: stored.has_lost,
+            is_newcomer: false,
+            ..Self::new(me, 0)
+        }
     }
 
     pub fn incarnation(&self) -> Incarnation {
@@ -137,7 +161,11 @@ impl Name {
     }
 
     pub fn stored(&self, cluster_id: &str) -> StoredName {
-        StoredName { record: self.record.clone(), has_lost: self.has_lost, cluster_id: cluster_id.into() }
+        StoredName {
+            record: self.record.clone(),
+            has_lost: self.has_lost,
+            cluster_id: cluster_id.into(),
+        }
     }
 
     /// The cluster knows this process. From now on a removal keeps it out.
@@ -155,7 +183,9 @@ impl Name {
     /// Compares the claim with what the member list says of the name. Returns the record that would make the
     /// list tell the truth, if this process holds the name and the list is behind.
     pub fn reconcile(&mut self, listed: Option<&Member>) -> Option<Arc<Member>> {
-        let Some(listed) = listed else { return Some(self.announcement(self.record.phase)) };
+        let Some(listed) = listed else {
+            return Some(self.announcement(self.record.phase));
+        };
         let is_at_my_address = listed.peer_addr == self.record.peer_addr;
         if self.claim == Claim::Lost {
             return None;
@@ -174,13 +204,17 @@ impl Name {
         if self.is_newcomer && listed.phase.is_gone() {
             self.take_from(listed);
             let generation = listed.incarnation.generation.saturating_add(1);
-            self.record.incarnation = Incarnation { generation, term: 1, ..self.record.incarnation };
+            self.record.incarnation = Incarnation {
+                generation,
+                term: 1,
+                ..self.record.incarnation
+            };
             return Some(self.announcement(Phase::Active));
         }
         if listed.is_later_than(&self.record) {
             // A disk that was restored from a backup has forgotten every address.
-            let cannot_be_running =
-                (is_at_my_address && self.takeovers < TAKEOVERS_BY_ADDRESS) || listed.peer_addr.is_empty();
+            let cannot_be_running = (is_at_my_address && self.takeovers < TAKEOVERS_BY_ADDRESS)
+                || listed.peer_addr.is_empty();
             if cannot_be_running && !(self.was_gone && listed.phase.is_gone()) {
                 self.take_from(listed);
             } else if self.was_gone || listed.phase.is_gone() {
@@ -189,9 +223,16 @@ impl Name {
                 self.begin_contest();
             }
         }
-        let is_same_generation = listed.incarnation.generation == self.record.incarnation.generation;
-        let phase = if is_same_generation { listed.phase } else { Phase::Active };
-        self.record.is_later_than(listed).then(|| self.announcement(phase))
+        let is_same_generation =
+            listed.incarnation.generation == self.record.incarnation.generation;
+        let phase = if is_same_generation {
+            listed.phase
+        } else {
+            Phase::Active
+        };
+        self.record
+            .is_later_than(listed)
+            .then(|| self.announcement(phase))
     }
 
     /// The contest that this process must win to take its name from `holder`.
@@ -206,11 +247,17 @@ impl Name {
     /// Takes the incarnation after `holder`'s. The next [`Self::reconcile`] announces it.
     pub fn take_from(&mut self, holder: &Member) {
         // To move with its own disk is no sign that two processes are fighting.
-        let is_move =
-            holder.incarnation.disk == self.record.incarnation.disk && self.claim == Claim::Contested;
+        let is_move = holder.incarnation.disk == self.record.incarnation.disk
+            && self.claim == Claim::Contested;
         self.takeovers = self.takeovers.saturating_add((!is_move).into());
-        self.record.incarnation = holder.incarnation.succeeded_on(self.record.incarnation.disk);
-        self.claim = if self.was_gone { Claim::Readmitted } else { Claim::Held };
+        self.record.incarnation = holder
+            .incarnation
+            .succeeded_on(self.record.incarnation.disk);
+        self.claim = if self.was_gone {
+            Claim::Readmitted
+        } else {
+            Claim::Held
+        };
         self.has_lost = false;
         self.has_caught_up = false;
     }
@@ -228,7 +275,11 @@ impl Name {
     }
 
     fn announcement(&self, phase: Phase) -> Arc<Member> {
-        Arc::new(Member { phase, number_claim: None, ..self.record.clone() })
+        Arc::new(Member {
+            phase,
+            number_claim: None,
+            ..self.record.clone()
+        })
     }
 }
 
@@ -237,38 +288,91 @@ mod tests {
     use super::*;
 
     fn record(address: &str, term: u32, disk: u32, revision: u32) -> Member {
-        let incarnation = Incarnation { term, disk, revision, ..Incarnation::default() };
-        Member { incarnation, peer_addr: address.into(), ..Member::new("east-1", "east") }
+        let incarnation = Incarnation {
+            term,
+            disk,
+            revision,
+            ..Incarnation::default()
+        };
+        Member {
+            incarnation,
+            peer_addr: address.into(),
+            ..Member::new("east-1", "east")
+        }
     }
 
     /// A process that starts at `address`, on a disk that says "term 1, disk 5, at here".
     fn started_at(address: &str) -> Name {
-        let stored = StoredName { record: record("here", 1, 5, 0), has_lost: false, cluster_id: "".into() };
+        let stored = StoredName {
+            record: record("here", 1, 5, 0),
+            has_lost: false,
+            cluster_id: "".into(),
+        };
         Name::resumed(&record(address, 0, 0, 0), &stored, false)
     }
 
     #[test]
     fn a_start_must_contest_any_holder_at_another_address() {
         use Claim::{Contested, Held, Lost};
-        let removed = Member { phase: Phase::Removed, ..record("there", 2, 9, 0) };
+        let removed = Member {
+            phase: Phase::Removed,
+            ..record("there", 2, 9, 0)
+        };
         let cases = [
             ("an ordinary restart", "here", record("here", 1, 5, 0), Held),
-            ("a disk from before a wipe", "here", record("here", 2, 9, 0), Held),
+            (
+                "a disk from before a wipe",
+                "here",
+                record("here", 2, 9, 0),
+                Held,
+            ),
             ("a restored backup", "new", record("", 1, 5, 0), Held),
-            ("a restart somewhere new", "new", record("here", 1, 5, 0), Contested),
-            ("a disk from before a move", "new", record("there", 1, 5, 3), Contested),
-            ("a replaced process, started again", "here", record("there", 2, 9, 0), Contested),
-            ("the real volume, after a start on an empty one", "new", record("there", 2, 9, 0), Contested),
-            ("a replaced process whose successor was removed", "here", removed, Lost),
+            (
+                "a restart somewhere new",
+                "new",
+                record("here", 1, 5, 0),
+                Contested,
+            ),
+            (
+                "a disk from before a move",
+                "new",
+                record("there", 1, 5, 3),
+                Contested,
+            ),
+            (
+                "a replaced process, started again",
+                "here",
+                record("there", 2, 9, 0),
+                Contested,
+            ),
+            (
+                "the real volume, after a start on an empty one",
+                "new",
+                record("there", 2, 9, 0),
+                Contested,
+            ),
+            (
+                "a replaced process whose successor was removed",
+                "here",
+                removed,
+                Lost,
+            ),
         ];
         for (story, address, listed, expected) in cases {
             let mut name = started_at(address);
             let announced = name.reconcile(Some(&listed));
             assert_eq!(name.claim(), expected, "{story}");
-            assert!(announced.is_none_or(|it| expected == Held && it.is_later_than(&listed)), "{story}");
+            assert!(
+                announced.is_none_or(|it| expected == Held && it.is_later_than(&listed)),
+                "{story}"
+            );
             if expected == Contested {
                 name.take_from(&listed);
-                assert!(name.reconcile(Some(&listed)).is_some_and(|it| it.is_later_than(&listed)), "{story}");
+                assert!(
+                    name.reconcile(Some(&listed))
+                        .is_some_and(|it| it.is_later_than(&listed)),
+                    "{story}"
+                );
             }
         }
     }
@@ -278,7 +382,11 @@ mod tests {
         let mut processes = [Name::new(&record("here", 0, 0, 0), 9), started_at("here")];
         let mut listed = Arc::new(record("here", 1, 5, 0));
         let takeovers = (0..100)
-            .map_while(|turn| processes[turn % 2].reconcile(Some(&listed)).map(|record| listed = record))
+            .map_while(|turn| {
+                processes[turn % 2]
+                    .reconcile(Some(&listed))
+                    .map(|record| listed = record)
+            })
             .count();
         assert_eq!(takeovers, 2 * TAKEOVERS_BY_ADDRESS as usize);
     }

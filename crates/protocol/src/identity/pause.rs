@@ -21,7 +21,10 @@ pub struct PauseDetector {
 
 impl PauseDetector {
     pub(crate) fn new(now: Time) -> Self {
-        Self { epoch: PauseEpoch::default(), next_tick: now }
+        Self {
+            epoch: PauseEpoch::default(),
+            next_tick: now,
+        }
     }
 
     pub fn epoch_at(&self, now: Time) -> PauseEpoch {
@@ -58,7 +61,11 @@ mod tests {
         let mut detector = PauseDetector::new(start);
         detector.expect_event_by(start + millis(100));
         let before = detector.epoch_at(start);
-        assert_eq!(detector.epoch_at(start + millis(400)), before, "a hiccup is no pause");
+        assert_eq!(
+            detector.epoch_at(start + millis(400)),
+            before,
+            "a hiccup is no pause"
+        );
 
         let woken = start + millis(5000);
         let after = detector.epoch_at(woken);

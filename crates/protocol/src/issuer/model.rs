@@ -36,7 +36,10 @@ struct World {
 }
 
 fn requester(index: usize) -> Requester {
-    Requester { coordinator: COORDINATOR, id: Id(index as u64) }
+    Requester {
+        coordinator: COORDINATOR,
+        id: Id(index as u64),
+    }
 }
 
 impl World {
@@ -69,7 +72,11 @@ impl World {
             }
         }
         let mishaps: [&dyn Fn(&mut Self); 4] = [
-            &|world| _ = world.issuer.released(PARTITION, key, &std::mem::take(&mut world.row)),
+            &|world| {
+                _ = world
+                    .issuer
+                    .released(PARTITION, key, &std::mem::take(&mut world.row))
+            },
             &|world| _ = world.issuer.forget_outstanding(),
             &|world| world.issuer = Issuer::default(),
             &|world| (world.issuer, world.row) = Default::default(),
@@ -85,20 +92,33 @@ impl World {
 
     fn allocate(&mut self, key: &Key, index: usize) {
         let (field, count) = NEEDS[index];
-        let need = Need { field: field.into(), dots: count, value_bytes: 0 };
-        let grants = self.issuer.repeat(requester(index), key).unwrap_or_else(|| {
-            // Only a mishap calls for a new actor, so this draws a different one each time that it matters.
-            let rng = &mut fastrand::Rng::with_seed(self.mishaps);
-            // The last request comes when whatever has been returned is stale.
-            let now = Time::default() + SPARE_LIFE * u32::from(index == 2);
-            let Issued { spans, void } = self.issuer.issue(PARTITION, key, &self.row, &[&need], now, rng);
-            self.void = self.void.merge(&void);
-            self.row = self.row.merge(&void);
-            let new = vec![(need, spans[0])];
-            let grants = vec![Grant::Dots(Allocation { spans, ..Allocation::default() })];
-            self.issuer.remember(requester(index), PARTITION, key, grants.clone(), new);
-            grants
-        });
+        let need = Need {
+            field: field.into(),
+            dots: count,
+            value_bytes: 0,
+        };
+        let grants = self
+            .issuer
+            .repeat(requester(index), key)
+            .unwrap_or_else(|| {
+                // Only a mishap calls for a new actor, so this draws a different one each time that it matters.
+                let rng = &mut fastrand::Rng::with_seed(self.mishaps);
+                // The last request comes when whatever has been returned is stale.
+                let now = Time::default() + SPARE_LIFE * u32::from(index == 2);
+                let Issued { spans, void } =
+                    self.issuer
+                        .issue(PARTITION, key, &self.row, &[&need], now, rng);
+                self.void = self.void.merge(&void);
+                self.row = self.row.merge(&void);
+                let new = vec![(need, spans[0])];
+                let grants = vec![Grant::Dots(Allocation {
+                    spans,
+                    ..Allocation::default()
+                })];
+                self.issuer
+                    .remember(requester(index), PARTITION, key, grants.clone(), new);
+                grants
+            });
         self.requests[index].1 += 1;
         let [Grant::Dots(allocation)] = &grants[..] else {
             return assert!(
@@ -126,9 +146,26 @@ impl World {
     }
 
     fn fingerprint(&self, key: &Key) -> u64 {
-        let Issuer { actors, outstanding, granted, granted_order: _, blind: _ } = &self.issuer;
-        let issuer = (actors.get(&PARTITION), outstanding.get(key), BTreeMap::from_iter(granted));
-        let state = (issuer, &self.row, &self.requests, self.mishaps, self.is_owner, &self.void);
+        let Issuer {
+            actors,
+            outstanding,
+            granted,
+            granted_order: _,
+            blind: _,
+        } = &self.issuer;
+        let issuer = (
+            actors.get(&PARTITION),
+            outstanding.get(key),
+            BTreeMap::from_iter(granted),
+        );
+        let state = (
+            issuer,
+            &self.row,
+            &self.requests,
+            self.mishaps,
+            self.is_owner,
+            &self.void,
+        );
         std::hash::BuildHasher::hash_one(
             &std::hash::BuildHasherDefault::<std::hash::DefaultHasher>::new(),
             state,
@@ -151,8 +188,12 @@ fn no_order_of_allocations_returns_and_mishaps_issues_a_dot_twice() {
     let mut seen = HashSet::new();
     while let Some(world) = unexplored.pop() {
         world.check();
-        unexplored
-            .extend(world.successors(&key).into_iter().filter(|next| seen.insert(next.fingerprint(&key))));
+        unexplored.extend(
+            world
+                .successors(&key)
+                .into_iter()
+                .filter(|next| seen.insert(next.fingerprint(&key))),
+        );
     }
     println!("{} states", seen.len());
 }

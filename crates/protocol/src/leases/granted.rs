@@ -66,21 +66,46 @@ impl Granted {
         let last = self.grants.get(&holder);
         // Only one process is named for each holder, and the earlier one may still be using its lease.
         let is_taken = last.map_or(self.grants.len() >= MAX_HOLDERS, |last| last.run != run);
-        if is_taken || self.holddowns.get(&holder).is_some_and(|holddown| now < holddown.until) {
+        if is_taken
+            || self
+                .holddowns
+                .get(&holder)
+                .is_some_and(|holddown| now < holddown.until)
+        {
             return None;
         }
         let epoch = last.and_then(|last| last.epoch).unwrap_or(new_epoch);
-        self.grants.insert(holder, Grant { run, share, epoch: Some(epoch), until: now + GRANTED_TERM });
+        self.grants.insert(
+            holder,
+            Grant {
+                run,
+                share,
+                epoch: Some(epoch),
+                until: now + GRANTED_TERM,
+            },
+        );
         Some(epoch)
     }
 
     /// A write is about to be answered without `holder`. Says whether that ended an epoch.
     pub fn revoke(&mut self, holder: NodeId, now: Time) -> bool {
-        let was_running = self.grants.get_mut(&holder).is_some_and(|grant| grant.epoch.take().is_some());
+        let was_running = self
+            .grants
+            .get_mut(&holder)
+            .is_some_and(|grant| grant.epoch.take().is_some());
         if was_running {
-            let revocations = self.holddowns.get(&holder).map_or(0, |earlier| earlier.revocations);
+            let revocations = self
+                .holddowns
+                .get(&holder)
+                .map_or(0, |earlier| earlier.revocations);
             let until = now + HOLDDOWN.pause(revocations);
-            self.holddowns.insert(holder, Holddown { until, revocations: revocations.saturating_add(1) });
+            self.holddowns.insert(
+                holder,
+                Holddown {
+                    until,
+                    revocations: revocations.saturating_add(1),
+                },
+            );
         }
         was_running
     }
@@ -88,13 +113,18 @@ impl Granted {
     /// Ends the epoch of each holder for which `is_over` holds, given the digest of the partitions that it was granted.
     pub(super) fn end_epochs(&mut self, is_over: impl Fn(NodeId, Digest) -> bool) {
         for (holder, grant) in &mut self.grants {
-            grant.epoch = grant.epoch.filter(|_| !is_over(*holder, grant.share.digest));
+            grant.epoch = grant
+                .epoch
+                .filter(|_| !is_over(*holder, grant.share.digest));
         }
     }
 
     /// Those who may be answering reads of `partition` on this node's word, whatever the ring is now.
     pub fn holders(&self, partition: Partition, now: Time) -> Holders {
-        let covering = self.grants.iter().filter(|(_, it)| it.share.partitions.contains(partition.index()));
+        let covering = self
+            .grants
+            .iter()
+            .filter(|(_, it)| it.share.partitions.contains(partition.index()));
         let name = |(&node, grant): (&NodeId, &Grant)| Holder {
             node,
             run: grant.run,
@@ -105,6 +135,7 @@ impl Granted {
 
     pub(super) fn expire(&mut self, now: Time) {
         self.grants.retain(|_, grant| now < grant.until);
-        self.holddowns.retain(|_, holddown| now - holddown.until < HOLDDOWN_MEMORY);
+        self.holddowns
+            .retain(|_, holddown| now - holddown.until < HOLDDOWN_MEMORY);
     }
 }

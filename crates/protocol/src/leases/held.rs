@@ -78,7 +78,8 @@ impl Held {
     }
 
     pub fn count_covering(&self, partition: Partition, real_now: Time) -> usize {
-        let covers = |lease: &&Lease| lease.is_running(real_now) && lease.synced.contains(partition.index());
+        let covers =
+            |lease: &&Lease| lease.is_running(real_now) && lease.synced.contains(partition.index());
         self.leases.values().filter(covers).count()
     }
 
@@ -92,15 +93,28 @@ impl Held {
         real_now: Time,
         is_free: impl Fn(NodeId) -> bool,
     ) -> Vec<SyncWanted> {
-        let running = || self.leases.iter().filter(|(_, lease)| lease.is_running(real_now));
-        let due = running().filter(|(grantor, lease)| real_now >= lease.next_sync && is_free(**grantor));
+        let running = || {
+            self.leases
+                .iter()
+                .filter(|(_, lease)| lease.is_running(real_now))
+        };
+        let due =
+            running().filter(|(grantor, lease)| real_now >= lease.next_sync && is_free(**grantor));
         let wanted = Vec::from_iter(due.map(|(&grantor, lease)| {
-            let older = || running().filter(|(other, it)| (it.began, **other) < (lease.began, grantor));
+            let older =
+                || running().filter(|(other, it)| (it.began, **other) < (lease.began, grantor));
             let is_urgent = |index: &usize| {
                 real_now - lease.began >= SPARE_SYNC_DELAY
-                    || older().filter(|(_, it)| it.share.partitions.contains(*index)).count() < needed
+                    || older()
+                        .filter(|(_, it)| it.share.partitions.contains(*index))
+                        .count()
+                        < needed
             };
-            let unsynced = lease.share.partitions.difference(&lease.synced).filter(is_urgent);
+            let unsynced = lease
+                .share
+                .partitions
+                .difference(&lease.synced)
+                .filter(is_urgent);
             SyncWanted {
                 grantor,
                 epoch: lease.epoch,
@@ -108,20 +122,27 @@ impl Held {
             }
         }));
         for SyncWanted { grantor, .. } in &wanted {
-            self.leases.entry(*grantor).and_modify(|lease| lease.next_sync = real_now + SYNC_AGAIN_AFTER);
+            self.leases
+                .entry(*grantor)
+                .and_modify(|lease| lease.next_sync = real_now + SYNC_AGAIN_AFTER);
         }
         wanted
     }
 
     /// A sync has finished that began in `epoch`, and found the grantor voting.
     pub fn synced(&mut self, grantor: NodeId, epoch: Id, partition: Partition) {
-        if let Some(lease) = self.leases.get_mut(&grantor).filter(|lease| lease.epoch == epoch) {
+        if let Some(lease) = self
+            .leases
+            .get_mut(&grantor)
+            .filter(|lease| lease.epoch == epoch)
+        {
             lease.synced.grow_and_insert(partition.index());
         }
     }
 
     /// Drops each lease for which `is_over` holds, given its grantor and the digest of its partitions.
     pub(super) fn drop_leases(&mut self, is_over: impl Fn(NodeId, Digest) -> bool) {
-        self.leases.retain(|grantor, lease| !is_over(*grantor, lease.share.digest));
+        self.leases
+            .retain(|grantor, lease| !is_over(*grantor, lease.share.digest));
     }
 }

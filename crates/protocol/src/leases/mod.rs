@@ -77,7 +77,12 @@ impl Local {
 
     /// Ends every lease that the node's present run and ring no longer support.
     pub fn update_leases(&mut self) {
-        let Leases { run, shared, granted, held } = &mut self.leases;
+        let Leases {
+            run,
+            shared,
+            granted,
+            held,
+        } = &mut self.leases;
         if run.replace(self.run) != Some(self.run) {
             granted.end_epochs(|_, _| true);
             held.drop_leases(|_, _| true);
@@ -98,7 +103,11 @@ pub(crate) fn beat(local: &mut Local) {
     }
     for (grantor, shared) in local.leases.shared.closest_peers() {
         if local.is_reachable(grantor) {
-            let terms = Terms { run: local.run, shared, asked: local.real_now };
+            let terms = Terms {
+                run: local.run,
+                shared,
+                asked: local.real_now,
+            };
             local.send(grantor, Traffic::Request, LeaseMessage::Ask(terms));
         }
     }
@@ -107,11 +116,21 @@ pub(crate) fn beat(local: &mut Local) {
 /// Tells coordinators of the writes that are waiting for a slow disk, if this node is at either end of a lease.
 pub(crate) fn report_buffered_writes(local: &mut Local) {
     while let Some(late) = local.unsynced.next_late(local.now) {
-        if let Body::Response(ReplicaResponse::Stored { id, ref acknowledgement, .. }) = late.body
+        if let Body::Response(ReplicaResponse::Stored {
+            id,
+            ref acknowledgement,
+            ..
+        }) = late.body
             && !(acknowledgement.holders.is_empty() && local.leases.held.is_empty())
         {
             let (to, acknowledgement) = (late.to, acknowledgement.clone());
-            local.answer(to, ReplicaResponse::Buffered { id, acknowledgement });
+            local.answer(
+                to,
+                ReplicaResponse::Buffered {
+                    id,
+                    acknowledgement,
+                },
+            );
         }
     }
 }
@@ -119,14 +138,23 @@ pub(crate) fn report_buffered_writes(local: &mut Local) {
 pub(crate) fn receive(local: &mut Local, from: NodeId, message: LeaseMessage) {
     local.update_leases();
     let (LeaseMessage::Ask(terms) | LeaseMessage::Grant { terms, .. }) = message;
-    let Some(share) = local.leases.shared.with(from).filter(|share| share.digest == terms.shared).cloned()
+    let Some(share) = local
+        .leases
+        .shared
+        .with(from)
+        .filter(|share| share.digest == terms.shared)
+        .cloned()
     else {
         return;
     };
     match message {
         LeaseMessage::Ask(_) => {
             let new_epoch = local.new_id();
-            if let Some(epoch) = local.leases.granted.grant(from, terms.run, share, new_epoch, local.now) {
+            if let Some(epoch) = local
+                .leases
+                .granted
+                .grant(from, terms.run, share, new_epoch, local.now)
+            {
                 local.counters.lease_epochs += u64::from(epoch == new_epoch);
                 local.send(from, Traffic::Request, LeaseMessage::Grant { terms, epoch });
             }
@@ -135,7 +163,9 @@ pub(crate) fn receive(local: &mut Local, from: NodeId, message: LeaseMessage) {
             local.leases.held.renew(from, share, epoch, terms.asked);
             // Reads under a lease cross no link, so renewals take their place in showing that a link is queueing.
             let distance = local.detector.distance(local.view.dc_of(from));
-            local.pacer.observe((local.real_now - terms.asked).saturating_sub(distance));
+            local
+                .pacer
+                .observe((local.real_now - terms.asked).saturating_sub(distance));
         }
         LeaseMessage::Grant { .. } => {}
     }

@@ -40,17 +40,29 @@ impl SharedPartitions {
         let mut shares = BTreeMap::<NodeId, (FixedBitSet, Vec<u8>)>::new();
         for partition in layout.all_partitions() {
             let owners = view.ring().owners(partition);
-            for &peer in owners.iter().filter(|owner| **owner != me && owners.contains(&me)) {
+            for &peer in owners
+                .iter()
+                .filter(|owner| **owner != me && owners.contains(&me))
+            {
                 let (partitions, listing) = shares.entry(peer).or_default();
                 partitions.grow_and_insert(partition.index());
-                listing.extend(partition.0.to_le_bytes().into_iter().chain(owners.digest().to_le_bytes()));
+                listing.extend(
+                    partition
+                        .0
+                        .to_le_bytes()
+                        .into_iter()
+                        .chain(owners.digest().to_le_bytes()),
+                );
             }
         }
         let share = |(partitions, listing): (_, Vec<u8>)| Share {
             partitions,
             digest: Digest(layout.hasher.hash64(Domain::Keys, [&listing[..]])),
         };
-        self.shares = shares.into_iter().map(|(peer, lists)| (peer, Arc::new(share(lists)))).collect();
+        self.shares = shares
+            .into_iter()
+            .map(|(peer, lists)| (peer, Arc::new(share(lists))))
+            .collect();
         true
     }
 
@@ -66,6 +78,10 @@ impl SharedPartitions {
     pub fn closest_peers(&self) -> SmallVec<[(NodeId, Digest); MAX_GRANTORS]> {
         let mut shares = Vec::from_iter(&self.shares);
         shares.sort_by_cached_key(|(_, share)| Reverse(share.partitions.count_ones(..)));
-        shares.into_iter().take(MAX_GRANTORS).map(|(peer, share)| (*peer, share.digest)).collect()
+        shares
+            .into_iter()
+            .take(MAX_GRANTORS)
+            .map(|(peer, share)| (*peer, share.digest))
+            .collect()
     }
 }

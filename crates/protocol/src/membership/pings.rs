@@ -36,7 +36,10 @@ pub(crate) fn watch(local: &mut Local, nodes: &[NodeId]) {
 
 /// Pings a node that is in trouble, if it is due a ping and the budget allows.
 pub(crate) fn check_on(local: &mut Local, node: NodeId) {
-    if node != local.me && local.detector.take_ping(node, local.now) && local.pay(node, Purpose::Ping) {
+    if node != local.me
+        && local.detector.take_ping(node, local.now)
+        && local.pay(node, Purpose::Ping)
+    {
         ping(local, node);
     }
 }
@@ -52,7 +55,15 @@ pub(crate) fn greeting(local: &mut Local, sent: Time, seed: Option<u32>) -> Gree
     unreachable.truncate(MAX_UNREACHABLE_NAMED);
     let sender = local.own_record();
     let (founded, expects_new_cluster) = (local.view.founded, local.settings.expects_new_cluster);
-    Greeting { sender, members: local.view.digest(), founded, expects_new_cluster, unreachable, sent, seed }
+    Greeting {
+        sender,
+        members: local.view.digest(),
+        founded,
+        expects_new_cluster,
+        unreachable,
+        sent,
+        seed,
+    }
 }
 
 /// Up to `count` other members, at random.

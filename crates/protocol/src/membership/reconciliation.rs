@@ -22,9 +22,15 @@ use crate::time::millis;
 
 /// Sends a peer what it has missed, if its list is one that this node had lately. Says whether it is.
 pub(crate) fn send_missed_changes(local: &mut Local, to: NodeId, their_list: Digest) -> bool {
-    let Some(changed) = local.view.changed_since(their_list) else { return false };
+    let Some(changed) = local.view.changed_since(their_list) else {
+        return false;
+    };
     let records = local.view.records_of(changed);
-    local.send(to, Traffic::Gossip, GossipMessage::Records { records, wanted: 0 });
+    local.send(
+        to,
+        Traffic::Gossip,
+        GossipMessage::Records { records, wanted: 0 },
+    );
     true
 }
 
@@ -42,29 +48,61 @@ pub(crate) fn reconcile(local: &mut Local, with: ReplyTo) {
 /// Sends the records in the buckets that differ, and asks for the peer's.
 pub(crate) fn answer_buckets(local: &mut Local, from: ReplyTo, theirs: &[Digest]) {
     const { assert!(BUCKETS == u64::BITS as usize) };
-    let pairs = local.view.members().buckets().iter().zip(theirs).enumerate();
-    let differing = pairs.fold(0, |bits, (n, (mine, theirs))| bits | u64::from(*mine != theirs.0) << n);
+    let pairs = local
+        .view
+        .members()
+        .buckets()
+        .iter()
+        .zip(theirs)
+        .enumerate();
+    let differing = pairs.fold(0, |bits, (n, (mine, theirs))| {
+        bits | u64::from(*mine != theirs.0) << n
+    });
     if differing != 0 {
-        let records = in_buckets(local.view.members(), differing).cloned().collect();
-        local.answer(from, GossipMessage::Records { records, wanted: differing });
+        let records = in_buckets(local.view.members(), differing)
+            .cloned()
+            .collect();
+        local.answer(
+            from,
+            GossipMessage::Records {
+                records,
+                wanted: differing,
+            },
+        );
     }
 }
 
 /// Sends those records in the `wanted` buckets that the peer lacks. `theirs` are all that it has in those buckets.
-pub(crate) fn answer_records(local: &mut Local, from: ReplyTo, theirs: Vec<Arc<Member>>, wanted: u64) {
+pub(crate) fn answer_records(
+    local: &mut Local,
+    from: ReplyTo,
+    theirs: Vec<Arc<Member>>,
+    wanted: u64,
+) {
     if wanted == 0 {
         return;
     }
-    let theirs: crate::Map<NodeId, Arc<Member>> = theirs.into_iter().map(|it| (it.id(), it)).collect();
-    let is_lacking = |mine: &&Arc<Member>| theirs.get(&mine.id()).is_none_or(|record| !record.covers(mine));
-    let records: Vec<_> = in_buckets(local.view.members(), wanted).filter(is_lacking).cloned().collect();
+    let theirs: crate::Map<NodeId, Arc<Member>> =
+        theirs.into_iter().map(|it| (it.id(), it)).collect();
+    let is_lacking = |mine: &&Arc<Member>| {
+        theirs
+            .get(&mine.id())
+            .is_none_or(|record| !record.covers(mine))
+    };
+    let records: Vec<_> = in_buckets(local.view.members(), wanted)
+        .filter(is_lacking)
+        .cloned()
+        .collect();
     if !records.is_empty() {
         local.answer(from, GossipMessage::Records { records, wanted: 0 });
     }
 }
 
 fn in_buckets(members: &Members, buckets: u64) -> impl Iterator<Item = &Arc<Member>> {
-    members.all().filter(move |(id, _)| buckets >> id.bucket() & 1 == 1).map(|(_, record)| record)
+    members
+        .all()
+        .filter(move |(id, _)| buckets >> id.bucket() & 1 == 1)
+        .map(|(_, record)| record)
 }
 
 /// Redrawing a large ring takes milliseconds, so it is not done more often than this.

@@ -61,12 +61,20 @@ impl View {
             if let Some(dc) = layout.dc_index(&record.dc)
                 && self.members.merge(record.clone())
             {
-                let merged = self.members.get(record.id()).expect("it was just merged").clone();
-                self.dcs.insert(merged.id(), layout.dc_index(&merged.dc).unwrap_or(dc));
+                let merged = self
+                    .members
+                    .get(record.id())
+                    .expect("it was just merged")
+                    .clone();
+                self.dcs
+                    .insert(merged.id(), layout.dc_index(&merged.dc).unwrap_or(dc));
                 if self.changes.len() == CHANGES_REMEMBERED {
                     self.changes.pop_front();
                 }
-                self.changes.push_back(Change { list_before, member: merged.id() });
+                self.changes.push_back(Change {
+                    list_before,
+                    member: merged.id(),
+                });
                 news.push(merged);
             }
         }
@@ -74,22 +82,35 @@ impl View {
             self.ring = Ring::new(layout, &self.members);
             self.present = self.members.present().map(|(id, _)| id).collect();
             self.dc_sizes.fill(0);
-            self.present.iter().for_each(|node| self.dc_sizes[self.dcs[node]] += 1);
+            self.present
+                .iter()
+                .for_each(|node| self.dc_sizes[self.dcs[node]] += 1);
         }
         news
     }
 
     /// The members whose records have changed since this node's list had that digest, if it had it lately.
     pub fn changed_since(&self, list: Digest) -> Option<Vec<NodeId>> {
-        let first = self.changes.iter().position(|change| change.list_before == list)?;
-        Some(self.changes.range(first..).map(|change| change.member).collect())
+        let first = self
+            .changes
+            .iter()
+            .position(|change| change.list_before == list)?;
+        Some(
+            self.changes
+                .range(first..)
+                .map(|change| change.member)
+                .collect(),
+        )
     }
 
     /// The present record of each of these members, once.
     pub fn records_of(&self, mut members: Vec<NodeId>) -> Vec<Arc<Member>> {
         members.sort_unstable();
         members.dedup();
-        members.into_iter().filter_map(|id| self.members.get(id).cloned()).collect()
+        members
+            .into_iter()
+            .filter_map(|id| self.members.get(id).cloned())
+            .collect()
     }
 
     pub fn members(&self) -> &Members {

@@ -29,7 +29,9 @@ impl Node {
     /// Answers [`Output::NeedsEntropy`]. `seed` must not follow from the process's own memory, which may be a
     /// snapshot's: ask the kernel.
     pub fn reseed(&mut self, seed: u64) {
-        let Gate::AwaitingEntropy(finding) = self.gate else { return };
+        let Gate::AwaitingEntropy(finding) = self.gate else {
+            return;
+        };
         // Even if no member heard from it, a node that ran cut off may have shown its dots to a client.
         self.local.draw_new_identifiers(seed);
         self.coordinator.forget_allocations();
@@ -48,7 +50,10 @@ impl Node {
 
     pub(super) fn admit_request(&mut self, ticket: Ticket, request: Request) {
         let refusal = match request {
-            Request::Write(_) => Refusal::Unconfirmed { confirmed: 0, w: self.local.settings.w },
+            Request::Write(_) => Refusal::Unconfirmed {
+                confirmed: 0,
+                w: self.local.settings.w,
+            },
             _ => Refusal::Unavailable,
         };
         match self.gate {
@@ -79,16 +84,24 @@ impl Node {
             }
             return self.gossip.correct(&mut self.local, &body);
         }
-        match self.local.contacts.open(from.node, &envelope, self.local.real_now) {
+        match self
+            .local
+            .contacts
+            .open(from.node, &envelope, self.local.real_now)
+        {
             // A name that has changed hands may have had two processes at once, and then no dot has been issued twice.
             Judgement::ReceiverWasOutlived if self.local.name.incarnation().term > 1 => {
                 self.presume_reverted()
             }
-            Judgement::ReceiverWasReverted | Judgement::ReceiverWasOutlived => self.found_reverted(from.node),
+            Judgement::ReceiverWasReverted | Judgement::ReceiverWasOutlived => {
+                self.found_reverted(from.node)
+            }
             // Only a request can bring dots that its sender has issued twice. Any answer tells the sender.
             Judgement::Repeated if matches!(body, Body::Request(_)) => {
                 self.local.counters.messages_repeated += 1;
-                return self.local.send(from.node, Traffic::Gossip, WakeMessage::Refused);
+                return self
+                    .local
+                    .send(from.node, Traffic::Gossip, WakeMessage::Refused);
             }
             Judgement::Repeated | Judgement::New => {}
         }
@@ -96,7 +109,10 @@ impl Node {
             self.presume_reverted();
         }
         // Records may say that the node has been replaced, and change no data.
-        let is_harmless = matches!(body, Body::Wake(_) | Body::Gossip(GossipMessage::Records { .. }));
+        let is_harmless = matches!(
+            body,
+            Body::Wake(_) | Body::Gossip(GossipMessage::Records { .. })
+        );
         if self.gate.is_open() || is_harmless {
             self.route(from, body);
         } else if self.held.len() < MAX_HELD_EVENTS {
@@ -115,13 +131,16 @@ impl Node {
     /// Whether a peer's message suggests that the node's last pause was a revert to before a restart.
     fn may_know_a_later_life(&self, from: NodeId, envelope: &Envelope, body: &Body) -> bool {
         let contacts = &self.local.contacts;
-        let has_just_woken =
-            matches!(self.gate, Gate::Checking(_) | Gate::AwaitingEntropy(Finding::LongPause));
+        let has_just_woken = matches!(
+            self.gate,
+            Gate::Checking(_) | Gate::AwaitingEntropy(Finding::LongPause)
+        );
         let is_first_word = from != self.local.me && contacts.is_silent_since_long_pause(from);
         match body {
-            Body::Wake(WakeMessage::Checked { heard_another_life: true, .. }) => {
-                !contacts.is_for_another_life(envelope) && (has_just_woken || is_first_word)
-            }
+            Body::Wake(WakeMessage::Checked {
+                heard_another_life: true,
+                ..
+            }) => !contacts.is_for_another_life(envelope) && (has_just_woken || is_first_word),
             // The peer missed the check.
             _ => is_first_word && contacts.is_for_another_life(envelope),
         }
@@ -129,13 +148,27 @@ impl Node {
 
     pub(super) fn receive_wake_message(&mut self, from: NodeId, message: &WakeMessage) {
         match (message, &mut self.gate) {
-            (&WakeMessage::Check { woke, paused_for, .. }, _) => {
+            (
+                &WakeMessage::Check {
+                    woke, paused_for, ..
+                },
+                _,
+            ) => {
                 let slept = self.local.real_now.saturating_sub(paused_for);
                 let heard_another_life = self.local.contacts.has_heard_another_life(from, slept);
                 // The answer that matters most is the echo in the envelope.
-                self.local.send(from, Traffic::Gossip, WakeMessage::Checked { woke, heard_another_life });
+                self.local.send(
+                    from,
+                    Traffic::Gossip,
+                    WakeMessage::Checked {
+                        woke,
+                        heard_another_life,
+                    },
+                );
             }
-            (&WakeMessage::Checked { woke, .. }, Gate::Checking(check)) => check.answered(from, woke),
+            (&WakeMessage::Checked { woke, .. }, Gate::Checking(check)) => {
+                check.answered(from, woke)
+            }
             _ => {}
         }
     }
@@ -151,7 +184,9 @@ impl Node {
         let vouches = local.name.has_caught_up() && local.view.is_present(to);
         // A new number would overwrite the very echo that a check is waiting for.
         message.envelope = if self.gate.is_open() {
-            local.contacts.next_envelope(me, to, vouches, local.real_now)
+            local
+                .contacts
+                .next_envelope(me, to, vouches, local.real_now)
         } else {
             local.contacts.unnumbered_envelope(me, to, vouches)
         };
@@ -164,10 +199,12 @@ impl Node {
         let is_long = paused_for >= LONG_PAUSE;
         match &self.gate {
             Gate::Open | Gate::Contesting(_) if is_long => {
-                self.gate = Gate::Checking(WakeCheck::after_long_pause(&mut self.local, paused_for));
+                self.gate =
+                    Gate::Checking(WakeCheck::after_long_pause(&mut self.local, paused_for));
             }
             Gate::Open => {
-                self.gate = Gate::Checking(WakeCheck::after_short_pause(&mut self.local, paused_for))
+                self.gate =
+                    Gate::Checking(WakeCheck::after_short_pause(&mut self.local, paused_for))
             }
             Gate::Checking(check) if is_long => match check.begin_again(&mut self.local) {
                 Some(check) => self.gate = Gate::Checking(check),
@@ -194,7 +231,11 @@ impl Node {
             Gate::Closing if self.local.store.awaited_batch().is_none() => {
                 self.gate = Gate::Closed;
                 let is_replaced = self.local.name.claim() == Claim::Lost;
-                self.local.outputs.push_back(if is_replaced { Output::Replaced } else { Output::Readmitted });
+                self.local.outputs.push_back(if is_replaced {
+                    Output::Replaced
+                } else {
+                    Output::Readmitted
+                });
             }
             _ => {}
         }
@@ -210,7 +251,8 @@ impl Node {
             return;
         }
         let holder = local.own_record();
-        if self.gate.is_open() || matches!(&self.gate, Gate::Contesting(contest) if !contest.is_with(&holder))
+        if self.gate.is_open()
+            || matches!(&self.gate, Gate::Contesting(contest) if !contest.is_with(&holder))
         {
             self.gate = Gate::Contesting(local.name.contest_with(&holder, local.real_now));
             if local.name.is_ousted() {
@@ -219,7 +261,9 @@ impl Node {
             }
         }
         let local = &mut self.local;
-        let Gate::Contesting(contest) = &mut self.gate else { return };
+        let Gate::Contesting(contest) = &mut self.gate else {
+            return;
+        };
         match contest.verdict() {
             Some(Verdict::TakeName) => {
                 local.counters.names_taken += 1;
@@ -233,14 +277,21 @@ impl Node {
             None => {
                 if contest.take_question(local.real_now) {
                     let sender = Arc::new(local.name.record().clone());
-                    let check =
-                        WakeMessage::Check { sender, woke: local.real_now, paused_for: Duration::ZERO };
+                    let check = WakeMessage::Check {
+                        sender,
+                        woke: local.real_now,
+                        paused_for: Duration::ZERO,
+                    };
                     // Any member refuses the challenger, and tells it if the name has passed to yet another process.
                     for member in random_members(local, 1) {
                         local.send(member, Traffic::Gossip, check.clone());
                     }
                     let (to, message) = (Destination::Process(holder), Message::new(check));
-                    local.outputs.push_back(Output::Send { to, traffic: Traffic::Gossip, message });
+                    local.outputs.push_back(Output::Send {
+                        to,
+                        traffic: Traffic::Gossip,
+                        message,
+                    });
                 }
                 self.next_tick = contest.next_ask();
             }
@@ -254,7 +305,11 @@ impl Node {
             Gate::AwaitingEntropy(finding @ Finding::LongPause) => *finding = Finding::Reverted,
             Gate::AwaitingEntropy(_) => {}
             Gate::Checking(_) => self.conclude(Finding::Reverted),
-            _ if self.local.contacts.may_speak_of_long_pause(witness, self.local.real_now) => {
+            _ if self
+                .local
+                .contacts
+                .may_speak_of_long_pause(witness, self.local.real_now) =>
+            {
                 self.conclude(Finding::MayBeBehind);
             }
             _ => self.conclude(Finding::Reverted),

@@ -43,7 +43,11 @@ pub(crate) struct Links {
 
 impl Links {
     pub fn new(own_dc: usize, datacenters: usize) -> Self {
-        Self { own_dc, share: Some(0.0), links: vec![Link::default(); datacenters] }
+        Self {
+            own_dc,
+            share: Some(0.0),
+            links: vec![Link::default(); datacenters],
+        }
     }
 
     /// `members` is how many this data center has, leavers included.
@@ -51,7 +55,9 @@ impl Links {
         let share = cap.map(|cap| PART * cap.max(1024) as f64 / members as f64);
         if std::mem::replace(&mut self.share, share) != share {
             // What accrued under a higher cap would be a long burst under this one.
-            self.links.iter_mut().for_each(|link| link.allowance = link.allowance.min(0.0));
+            self.links
+                .iter_mut()
+                .for_each(|link| link.allowance = link.allowance.min(0.0));
         }
     }
 
@@ -75,9 +81,11 @@ impl Links {
 
     /// Pays for a request that has been ready since some time, if it may go now.
     pub(crate) fn admit(&mut self, dc: usize, since: Time, price: i64) -> bool {
-        let Some(Link { allowance, oldest }) = self.capped(dc) else { return true };
-        let may_go =
-            *allowance >= price as f64 && oldest[0].is_none_or(|(oldest, _)| since <= oldest + OVERTAKING);
+        let Some(Link { allowance, oldest }) = self.capped(dc) else {
+            return true;
+        };
+        let may_go = *allowance >= price as f64
+            && oldest[0].is_none_or(|(oldest, _)| since <= oldest + OVERTAKING);
         if may_go {
             *allowance -= price as f64;
         } else if oldest[1].is_none_or(|(oldest, _)| since < oldest) {
@@ -94,7 +102,9 @@ impl Links {
     }
 
     fn capped(&mut self, dc: usize) -> Option<&mut Link> {
-        self.links.get_mut(dc).filter(|_| dc != self.own_dc && self.share.is_some())
+        self.links
+            .get_mut(dc)
+            .filter(|_| dc != self.own_dc && self.share.is_some())
     }
 }
 

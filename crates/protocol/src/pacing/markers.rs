@@ -44,12 +44,17 @@ pub(crate) struct Markers(Map<NodeId, Stream>);
 impl Markers {
     /// None while a request that was sent then may still be answered.
     pub(crate) fn fate(&self, peer: NodeId, sent: Time) -> Option<Fate> {
-        self.0.get(&peer).filter(|stream| stream.echoed > sent)?.fate
+        self.0
+            .get(&peer)
+            .filter(|stream| stream.echoed > sent)?
+            .fate
     }
 
     /// When the peer last answered any background request.
     pub(crate) fn last_reply(&self, peer: NodeId) -> Time {
-        self.0.get(&peer).map_or(Time::default(), |stream| stream.last_reply)
+        self.0
+            .get(&peer)
+            .map_or(Time::default(), |stream| stream.last_reply)
     }
 
     pub(crate) fn replied(&mut self, peer: NodeId, now: Time) {
@@ -72,8 +77,13 @@ pub(crate) fn send(local: &mut Local, peer: NodeId) {
     stream.next_marker = local.now + MARKERS.pause(stream.unechoed);
     stream.unechoed = stream.unechoed.saturating_add(1);
 
-    let marker = RepairMessage::Marker { run: local.run, sent: local.now };
-    local.links.pay(local.view.dc_of(peer), links::bytes_of(&marker));
+    let marker = RepairMessage::Marker {
+        run: local.run,
+        sent: local.now,
+    };
+    local
+        .links
+        .pay(local.view.dc_of(peer), links::bytes_of(&marker));
     local.counters.markers_sent += 1;
     local.ask(peer, Traffic::Background, marker);
 }
@@ -81,15 +91,26 @@ pub(crate) fn send(local: &mut Local, peer: NodeId) {
 /// Some replies wait for an fsync, so the echo does too.
 pub(crate) fn echo(local: &mut Local, to: ReplyTo, run: Id, sent: Time) {
     let has_disk = local.store.is_open();
-    let echo = RepairMessage::Echo { run, sent, has_disk };
-    if has_disk { local.reply_when_durable(to, echo) } else { local.answer(to, echo) }
+    let echo = RepairMessage::Echo {
+        run,
+        sent,
+        has_disk,
+    };
+    if has_disk {
+        local.reply_when_durable(to, echo)
+    } else {
+        local.answer(to, echo)
+    }
 }
 
 pub(crate) fn echoed(local: &mut Local, peer: NodeId, run: Id, sent: Time, has_disk: bool) {
     // A time from an earlier run may be from another clock.
-    let is_news =
-        |stream: &&mut Stream| run == local.run && stream.echoed < sent && sent <= stream.last_marker;
-    let Some(stream) = local.markers.0.get_mut(&peer).filter(is_news) else { return };
+    let is_news = |stream: &&mut Stream| {
+        run == local.run && stream.echoed < sent && sent <= stream.last_marker
+    };
+    let Some(stream) = local.markers.0.get_mut(&peer).filter(is_news) else {
+        return;
+    };
     stream.echoed = sent;
     stream.fate = Some(if has_disk { Fate::Lost } else { Fate::Unserved });
     if sent == stream.last_marker {

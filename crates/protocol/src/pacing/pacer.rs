@@ -20,7 +20,10 @@ pub(crate) mod cost {
     pub const SWEPT: i64 = 4096;
 
     pub fn of_keeping(parcels: &[Parcel]) -> i64 {
-        parcels.iter().map(|parcel| KEPT.max(parcel.bytes() as i64)).sum()
+        parcels
+            .iter()
+            .map(|parcel| KEPT.max(parcel.bytes() as i64))
+            .sum()
     }
 }
 
@@ -82,12 +85,15 @@ impl Pacer {
     /// Something that clients wait for took this much longer than it had to.
     pub fn observe(&mut self, lateness: Duration) {
         self.samples = self.samples.saturating_add(1);
-        self.late = self.late.saturating_add((lateness > self.pacing.tolerance).into());
+        self.late = self
+            .late
+            .saturating_add((lateness > self.pacing.tolerance).into());
     }
 
     /// Once a beat. Says whether it cut the rate of work that was going on.
     pub fn adjust(&mut self) -> bool {
-        self.is_strained = self.late > 1 && f64::from(self.late) > LATE_SHARE * f64::from(self.samples);
+        self.is_strained =
+            self.late > 1 && f64::from(self.late) > LATE_SHARE * f64::from(self.samples);
         let (before, ran_out) = (self.rate, std::mem::take(&mut self.ran_out));
         (self.samples, self.late) = (0, 0);
         self.rate = match (self.is_strained, ran_out) {

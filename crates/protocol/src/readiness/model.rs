@@ -63,8 +63,23 @@ fn menu(rng: &mut Rng) -> Vec<Step> {
     use Step::*;
     let mut menu = [vec![CatchUp; 16], vec![Write; 8], vec![Join; 2]].concat();
     let frequent = [TellMost, TellOne, Sync, Conclude, HandOver].map(|step| vec![step; 12]);
-    let rare = [Leave, LeaveAllJoiners, Remove, Restart, BackUp, RollBack, Wipe].map(|step| vec![step]);
-    menu.extend(frequent.into_iter().chain(rare).filter(|_| rng.bool()).flatten());
+    let rare = [
+        Leave,
+        LeaveAllJoiners,
+        Remove,
+        Restart,
+        BackUp,
+        RollBack,
+        Wipe,
+    ]
+    .map(|step| vec![step]);
+    menu.extend(
+        frequent
+            .into_iter()
+            .chain(rare)
+            .filter(|_| rng.bool())
+            .flatten(),
+    );
     menu
 }
 
@@ -75,7 +90,10 @@ fn is_present(list: &List, node: usize) -> bool {
 }
 
 fn seats_of(node: usize) -> Seats {
-    Seats { partition: PARTITION, dc: node % DCS }
+    Seats {
+        partition: PARTITION,
+        dc: node % DCS,
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -135,11 +153,33 @@ impl World {
         let mut rng = Rng::with_seed(seed);
         let seats_per_dc = if rng.u8(..4) == 0 { 2 } else { 1 };
         let joined: [bool; NODES] = std::array::from_fn(|node| node < DCS * seats_per_dc);
-        let list = joined.map(|has_joined| if has_joined { Stage::Active } else { Stage::Unlisted });
-        let disk = Disk { list, is_owner: true, ownership: Ownership::Owned, ..Disk::default() };
-        let founder =
-            Node { is_running: true, disk, backup: disk, readiness: Readiness::Quorum, ..Node::default() };
-        let nodes = joined.map(|has_joined| if has_joined { founder.clone() } else { Node::default() });
+        let list = joined.map(|has_joined| {
+            if has_joined {
+                Stage::Active
+            } else {
+                Stage::Unlisted
+            }
+        });
+        let disk = Disk {
+            list,
+            is_owner: true,
+            ownership: Ownership::Owned,
+            ..Disk::default()
+        };
+        let founder = Node {
+            is_running: true,
+            disk,
+            backup: disk,
+            readiness: Readiness::Quorum,
+            ..Node::default()
+        };
+        let nodes = joined.map(|has_joined| {
+            if has_joined {
+                founder.clone()
+            } else {
+                Node::default()
+            }
+        });
         Self {
             flaw,
             seats_per_dc,
@@ -158,10 +198,16 @@ impl World {
     fn owners(&self, list: &List) -> Vec<usize> {
         let mut owners = Vec::new();
         for dc in 0..DCS {
-            let mut active: Vec<_> =
-                (dc..NODES).step_by(DCS).filter(|node| list[*node] == Stage::Active).collect();
-            Rng::with_seed(active.iter().fold(self.placement, |seed, node| seed ^ 1 << node))
-                .shuffle(&mut active);
+            let mut active: Vec<_> = (dc..NODES)
+                .step_by(DCS)
+                .filter(|node| list[*node] == Stage::Active)
+                .collect();
+            Rng::with_seed(
+                active
+                    .iter()
+                    .fold(self.placement, |seed, node| seed ^ 1 << node),
+            )
+            .shuffle(&mut active);
             owners.extend(active.into_iter().take(self.seats_per_dc));
         }
         owners.sort_unstable();
@@ -173,7 +219,9 @@ impl World {
     }
 
     fn surviving_writes(&self) -> u64 {
-        self.nodes.iter().fold(0, |writes, node| writes | node.disk.entrusted)
+        self.nodes
+            .iter()
+            .fold(0, |writes, node| writes | node.disk.entrusted)
     }
 
     fn owners_at(&self, node: usize) -> Vec<usize> {
@@ -192,18 +240,26 @@ impl World {
         node.synced = Default::default();
         if after.contains(&me) != node.disk.is_owner {
             node.disk.is_owner = !node.disk.is_owner;
-            node.disk.ownership =
-                if node.disk.is_owner { Ownership::Bootstrapping } else { Ownership::Releasing };
+            node.disk.ownership = if node.disk.is_owner {
+                Ownership::Bootstrapping
+            } else {
+                Ownership::Releasing
+            };
             node.readiness = node.readiness.min(Readiness::DegradedOnly);
             node.previous_owners.forget_partition(PARTITION);
         }
-        let has_dc_changed = (me % DCS..NODES).step_by(DCS).any(|peer| list[peer] != old[peer]);
+        let has_dc_changed = (me % DCS..NODES)
+            .step_by(DCS)
+            .any(|peer| list[peer] != old[peer]);
         if node.votes() {
-            before
-                .into_iter()
-                .for_each(|owner| _ = node.previous_owners.add(seats_of(owner), NodeId(owner as u64)));
-            node.previous_owners
-                .retain(|_, id| is_present(&list, id.0 as usize) && !after.contains(&(id.0 as usize)));
+            before.into_iter().for_each(|owner| {
+                _ = node
+                    .previous_owners
+                    .add(seats_of(owner), NodeId(owner as u64))
+            });
+            node.previous_owners.retain(|_, id| {
+                is_present(&list, id.0 as usize) && !after.contains(&(id.0 as usize))
+            });
         } else if node.disk.is_owner && has_dc_changed {
             node.disk.ownership = Ownership::Bootstrapping;
         }
@@ -211,8 +267,11 @@ impl World {
 
     fn sync(&mut self, me: usize, peer: usize) {
         let theirs = self.nodes[peer].clone();
-        let previous_owners =
-            if theirs.votes() { theirs.previous_owners.of(PARTITION) } else { PreviousOwners::Unknown };
+        let previous_owners = if theirs.votes() {
+            theirs.previous_owners.of(PARTITION)
+        } else {
+            PreviousOwners::Unknown
+        };
         let node = &mut self.nodes[me];
         if !(node.votes() && (!theirs.votes() || self.flaw == Some(Flaw::ForgetWithoutRows))) {
             node.disk.rows |= theirs.disk.rows;
@@ -232,9 +291,14 @@ impl World {
         let node = &self.nodes[me];
         let mut owners = self.owners_at(me);
         owners.retain(|owner| *owner != me);
-        let said = || owners.iter().filter_map(|owner| node.synced[*owner].as_ref());
+        let said = || {
+            owners
+                .iter()
+                .filter_map(|owner| node.synced[*owner].as_ref())
+        };
         let coverage = |includes: &dyn Fn(usize) -> bool| {
-            let mut others = (0..NODES).filter(|peer| *peer != me && is_present(&node.disk.list, *peer));
+            let mut others =
+                (0..NODES).filter(|peer| *peer != me && is_present(&node.disk.list, *peer));
             if others.all(|peer| !includes(peer) || node.synced[peer].is_some()) {
                 Coverage::All
             } else {
@@ -242,9 +306,12 @@ impl World {
             }
         };
         // The first guide alone, since one must be enough.
-        let guide = said().map(|(_, named)| named).find(|named| **named != PreviousOwners::Unknown);
-        let named =
-            guide.filter(|_| self.flaw != Some(Flaw::SkipPreviousOwners)).map_or(&[][..], |it| it.names());
+        let guide = said()
+            .map(|(_, named)| named)
+            .find(|named| **named != PreviousOwners::Unknown);
+        let named = guide
+            .filter(|_| self.flaw != Some(Flaw::SkipPreviousOwners))
+            .map_or(&[][..], |it| it.names());
         Facts {
             own: node.state(),
             old_acknowledgements_expired: true,
@@ -253,7 +320,11 @@ impl World {
             has_leavers: node.disk.list.contains(&Stage::Leaving),
             moved_in_owners: said().filter(|(state, _)| state.has_moved_in()).count(),
             owners: coverage(&|peer| owners.contains(&peer)),
-            guide: if guide.is_some() { Guide::Synced } else { Guide::None },
+            guide: if guide.is_some() {
+                Guide::Synced
+            } else {
+                Guide::None
+            },
             previous_owners: coverage(&|peer| named.contains(&NodeId(peer as u64))),
             dc_peers: coverage(&|peer| peer % DCS == me % DCS),
             members: coverage(&|_| true),
@@ -270,16 +341,23 @@ impl World {
             for dc in 0..DCS {
                 let there = || owners.iter().filter(|owner| **owner % DCS == dc);
                 let votes = |owner: usize| {
-                    node.synced[owner].as_ref().is_some_and(|(it, _)| it.readiness == Readiness::Quorum)
+                    node.synced[owner]
+                        .as_ref()
+                        .is_some_and(|(it, _)| it.readiness == Readiness::Quorum)
                 };
-                let voting = there().filter(|owner| **owner == me || votes(**owner)).count();
+                let voting = there()
+                    .filter(|owner| **owner == me || votes(**owner))
+                    .count();
                 let seats = if self.flaw == Some(Flaw::ForgetForAnEmptySeat) {
                     there().count()
                 } else {
                     self.seats_per_dc
                 };
                 if rule::may_forget_previous_owners(voting, seats) {
-                    node.previous_owners.forget(Seats { partition: PARTITION, dc });
+                    node.previous_owners.forget(Seats {
+                        partition: PARTITION,
+                        dc,
+                    });
                 }
             }
         } else if rule::grounds_to_vote(&facts).is_some() {
@@ -306,23 +384,48 @@ impl World {
         if owners.is_empty() || !owners.iter().all(accepts) {
             return;
         }
-        let Disk { list, rows, entrusted, .. } = self.nodes[me].disk;
+        let Disk {
+            list,
+            rows,
+            entrusted,
+            ..
+        } = self.nodes[me].disk;
         for owner in owners {
             self.nodes[owner].disk.rows |= rows;
             self.nodes[owner].disk.entrusted |= entrusted;
         }
-        self.restart(me, Disk { list, ..Disk::default() });
+        self.restart(
+            me,
+            Disk {
+                list,
+                ..Disk::default()
+            },
+        );
         if list[me] == Stage::Leaving && self.rng.bool() {
             self.order(me, me, Stage::Gone);
         }
     }
 
     fn order(&mut self, via: usize, node: usize, stage: Stage) {
-        self.learn(via, std::array::from_fn(|other| if other == node { stage } else { Stage::Unlisted }));
+        self.learn(
+            via,
+            std::array::from_fn(|other| {
+                if other == node {
+                    stage
+                } else {
+                    Stage::Unlisted
+                }
+            }),
+        );
     }
 
     fn restart(&mut self, me: usize, disk: Disk) {
-        self.nodes[me] = Node { is_running: true, disk, backup: self.nodes[me].backup, ..Node::default() };
+        self.nodes[me] = Node {
+            is_running: true,
+            disk,
+            backup: self.nodes[me].backup,
+            ..Node::default()
+        };
     }
 
     /// A node with an empty disk takes its list from a member.
@@ -343,22 +446,32 @@ impl World {
             return;
         }
         let [me, peer] = [(); 2].map(|()| running[self.rng.usize(..running.len())]);
-        let some: Vec<_> =
-            running.iter().copied().filter(|node| *node != me && self.rng.u8(..5) > 0).collect();
+        let some: Vec<_> = running
+            .iter()
+            .copied()
+            .filter(|node| *node != me && self.rng.u8(..5) > 0)
+            .collect();
         let may_lose_disk = self.lost_disks < MOST_LOST_DISKS && peer != me;
         let disk = self.nodes[me].disk;
         // A change of members is made in one data center, or alike in all of them.
         let number = self.rng.usize(..NODES);
-        let changed =
-            if self.rng.bool() { number..number + 1 } else { number / DCS * DCS..number / DCS * DCS + DCS };
+        let changed = if self.rng.bool() {
+            number..number + 1
+        } else {
+            number / DCS * DCS..number / DCS * DCS + DCS
+        };
         match self.menu[self.rng.usize(..self.menu.len())] {
-            Step::TellMost => some.into_iter().for_each(|node| self.learn(node, disk.list)),
+            Step::TellMost => some
+                .into_iter()
+                .for_each(|node| self.learn(node, disk.list)),
             Step::TellOne => self.learn(peer, disk.list),
             Step::Sync if disk.is_owner => some.into_iter().for_each(|node| self.sync(me, node)),
             Step::Conclude if disk.is_owner => self.conclude(me),
             Step::CatchUp if disk.is_owner => {
-                some.iter().for_each(|node| self.learn(me, self.nodes[*node].disk.list));
-                some.iter().for_each(|node| self.learn(*node, self.nodes[me].disk.list));
+                some.iter()
+                    .for_each(|node| self.learn(me, self.nodes[*node].disk.list));
+                some.iter()
+                    .for_each(|node| self.learn(*node, self.nodes[me].disk.list));
                 if self.nodes[me].disk.is_owner {
                     some.into_iter().for_each(|node| self.sync(me, node));
                     self.conclude(me);
@@ -385,8 +498,8 @@ impl World {
                 }
             }
             Step::LeaveAllJoiners => {
-                for leaver in
-                    (DCS * self.seats_per_dc..NODES).filter(|node| disk.list[*node] == Stage::Active)
+                for leaver in (DCS * self.seats_per_dc..NODES)
+                    .filter(|node| disk.list[*node] == Stage::Active)
                 {
                     self.order(me, leaver, Stage::Leaving);
                 }
@@ -398,9 +511,17 @@ impl World {
             }
             Step::Restart => self.restart(me, disk),
             Step::BackUp => self.nodes[me].backup = disk,
-            Step::RollBack if may_lose_disk && self.nodes[me].backup.list[me] != Stage::Unlisted => {
+            Step::RollBack
+                if may_lose_disk && self.nodes[me].backup.list[me] != Stage::Unlisted =>
+            {
                 self.lost_disks += 1;
-                self.restart(me, Disk { entrusted: 0, ..self.nodes[me].backup });
+                self.restart(
+                    me,
+                    Disk {
+                        entrusted: 0,
+                        ..self.nodes[me].backup
+                    },
+                );
             }
             Step::Wipe if may_lose_disk => {
                 self.lost_disks += 1;
@@ -420,14 +541,27 @@ impl World {
     /// W is 2, so R is N - 1.
     fn can_serve_a_stale_read(&self) -> bool {
         let surviving = self.surviving_writes();
-        let voters: Vec<_> = (0..NODES).filter(|node| self.nodes[*node].votes()).collect();
-        (0..self.writes).filter(|write| surviving >> write & 1 == 1).any(|write| {
-            let lacking = || voters.iter().filter(|node| self.nodes[**node].disk.rows >> write & 1 == 0);
-            let r = DCS * self.seats_per_dc - 1;
-            lacking().count() >= r
-                && lacking()
-                    .any(|one| lacking().filter(|other| self.vote_together(*one, **other)).count() + 1 >= r)
-        })
+        let voters: Vec<_> = (0..NODES)
+            .filter(|node| self.nodes[*node].votes())
+            .collect();
+        (0..self.writes)
+            .filter(|write| surviving >> write & 1 == 1)
+            .any(|write| {
+                let lacking = || {
+                    voters
+                        .iter()
+                        .filter(|node| self.nodes[**node].disk.rows >> write & 1 == 0)
+                };
+                let r = DCS * self.seats_per_dc - 1;
+                lacking().count() >= r
+                    && lacking().any(|one| {
+                        lacking()
+                            .filter(|other| self.vote_together(*one, **other))
+                            .count()
+                            + 1
+                            >= r
+                    })
+            })
     }
 }
 
@@ -461,6 +595,9 @@ fn each_flaw_loses_sight_of_a_write() {
     ];
     for (flaw, first) in flaws {
         let seed = (first..3_000_000).find(|seed| fails(*seed, Some(flaw)));
-        assert!(seed.is_some_and(|seed| !fails(seed, None)), "{flaw:?}: {seed:?}");
+        assert!(
+            seed.is_some_and(|seed| !fails(seed, None)),
+            "{flaw:?}: {seed:?}"
+        );
     }
 }

@@ -51,13 +51,19 @@ impl PartitionStates {
     pub fn follow(&mut self, ring: &Ring, dc: usize, me: NodeId, store: &mut Store) {
         for partition in (0..self.all.len() as u16).map(Partition) {
             let was = self.of(partition);
-            let (is_owner, has_rows) =
-                (ring.owners_in(dc, partition).any(|owner| owner == me), store.row_count(partition) > 0);
+            let (is_owner, has_rows) = (
+                ring.owners_in(dc, partition).any(|owner| owner == me),
+                store.row_count(partition) > 0,
+            );
             if is_owner != was.is_owner {
                 let must_hand_over = !is_owner && (was.ownership == Ownership::Owned || has_rows);
                 self.set_ownership(
                     partition,
-                    if must_hand_over { Ownership::Releasing } else { Ownership::Bootstrapping },
+                    if must_hand_over {
+                        Ownership::Releasing
+                    } else {
+                        Ownership::Bootstrapping
+                    },
                     store,
                 );
                 // A previous owner goes on answering, for when all the new ones are still empty.
@@ -66,7 +72,11 @@ impl PartitionStates {
                 } else {
                     Readiness::WriteOnly
                 };
-                self.all[partition.index()] = PartitionState { is_owner, readiness, ..self.of(partition) };
+                self.all[partition.index()] = PartitionState {
+                    is_owner,
+                    readiness,
+                    ..self.of(partition)
+                };
                 self.catching_up.remove(&partition);
                 self.strays.remove(&partition);
                 self.previous_owners.forget_partition(partition);
@@ -84,14 +94,20 @@ impl PartitionStates {
     /// lists have overflowed.
     pub fn note_previous_owners(&mut self, before: &Ring, view: &View) -> u64 {
         let is_previous_owner = |Seats { partition, dc }, node| {
-            view.ring().owners_in(dc, partition).all(|owner| owner != node) && view.is_present(node)
+            view.ring()
+                .owners_in(dc, partition)
+                .all(|owner| owner != node)
+                && view.is_present(node)
         };
         self.previous_owners.retain(is_previous_owner);
         let mut overflowed = 0;
         for (partition, state) in (0..).map(Partition).zip(&self.all) {
             if state.readiness == Readiness::Quorum {
                 for node in before.owners(partition).iter().copied() {
-                    let seats = Seats { partition, dc: view.dc_of(node) };
+                    let seats = Seats {
+                        partition,
+                        dc: view.dc_of(node),
+                    };
                     if is_previous_owner(seats, node) {
                         overflowed += u64::from(self.previous_owners.add(seats, node));
                     }

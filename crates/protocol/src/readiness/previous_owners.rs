@@ -53,7 +53,12 @@ impl PreviousOwnerLists {
     /// In all data centers together.
     pub fn of(&self, partition: Partition) -> PreviousOwners {
         let mut all = Vec::new();
-        for (_, list) in self.lists.range(Seats { partition, dc: 0 }..Seats { partition, dc: usize::MAX }) {
+        for (_, list) in self.lists.range(
+            Seats { partition, dc: 0 }..Seats {
+                partition,
+                dc: usize::MAX,
+            },
+        ) {
             match list {
                 PreviousOwners::Unknown => return PreviousOwners::Unknown,
                 PreviousOwners::Known(nodes) => all.extend(nodes),
@@ -65,7 +70,9 @@ impl PreviousOwnerLists {
     /// Notes a member that has lost its seat. Returns whether the list has overflowed.
     pub fn add(&mut self, seats: Seats, node: NodeId) -> bool {
         let list = self.lists.entry(seats).or_insert(PreviousOwners::NONE);
-        let PreviousOwners::Known(nodes) = list else { return false };
+        let PreviousOwners::Known(nodes) = list else {
+            return false;
+        };
         if !nodes.contains(&node) {
             nodes.push(node);
         }
@@ -100,7 +107,10 @@ impl PreviousOwnerLists {
     }
 
     pub fn forget_partition(&mut self, partition: Partition) {
-        let all = Seats { partition, dc: 0 }..Seats { partition, dc: usize::MAX };
+        let all = Seats { partition, dc: 0 }..Seats {
+            partition,
+            dc: usize::MAX,
+        };
         self.lists.extract_if(all, |_, _| true).for_each(drop);
     }
 }

@@ -77,7 +77,11 @@ pub(crate) struct Facts {
 impl Facts {
     fn has_enough_owners(&self) -> bool {
         // When a data center runs short, a leaver that nobody replaces may hold one of a write's W copies.
-        let needed = if self.has_leavers { self.replicas - 1 } else { self.other_owners };
+        let needed = if self.has_leavers {
+            self.replicas - 1
+        } else {
+            self.other_owners
+        };
         // A newcomer that is the only owner has no other owner to tell it where the writes are.
         let has_a_source = needed > 0 || self.own.has_moved_in();
         has_a_source && self.moved_in_owners >= needed
@@ -129,7 +133,8 @@ pub(crate) fn readiness(facts: &Facts) -> Readiness {
 /// Whether one sync with a peer in this state is enough for degraded answers, under whatever member list.
 /// Two empty newcomers have nothing to tell each other.
 pub(crate) fn is_enough_to_answer(own: PartitionState, peer: PartitionState) -> bool {
-    peer.readiness > Readiness::WriteOnly || (peer.is_owner && (peer.has_moved_in() || own.has_moved_in()))
+    peer.readiness > Readiness::WriteOnly
+        || (peer.is_owner && (peer.has_moved_in() || own.has_moved_in()))
 }
 
 /// Whom to turn to next.
@@ -155,11 +160,19 @@ pub(crate) fn sources(facts: &Facts) -> Sources {
         } else if has_guide && facts.nearby == Coverage::Partial {
             return Sources::Nearby;
         } else if !has_guide && facts.dc_peers == Coverage::Partial {
-            return if facts.may_sweep { Sources::DcPeers } else { Sources::Inquiry };
+            return if facts.may_sweep {
+                Sources::DcPeers
+            } else {
+                Sources::Inquiry
+            };
         }
     }
     // With an owner out of reach no census can end in a vote, but a partial one can still end in answers.
-    let needed = if facts.has_only_empty_owners() { Coverage::AllInReach } else { Coverage::All };
+    let needed = if facts.has_only_empty_owners() {
+        Coverage::AllInReach
+    } else {
+        Coverage::All
+    };
     let needs_census = !has_guide && !facts.has_enough_owners() && facts.owners >= needed;
     if needs_census && facts.may_sweep && facts.old_acknowledgements_expired {
         Sources::Census
@@ -182,9 +195,15 @@ mod tests {
     use super::*;
     use crate::readiness::Ownership;
 
-    const NEW: PartitionState =
-        PartitionState { is_owner: true, ownership: Ownership::Bootstrapping, readiness: WriteOnly };
-    const RESTARTED: PartitionState = PartitionState { ownership: Ownership::Owned, ..NEW };
+    const NEW: PartitionState = PartitionState {
+        is_owner: true,
+        ownership: Ownership::Bootstrapping,
+        readiness: WriteOnly,
+    };
+    const RESTARTED: PartitionState = PartitionState {
+        ownership: Ownership::Owned,
+        ..NEW
+    };
 
     fn unsynced(own: PartitionState) -> Facts {
         Facts {
@@ -200,39 +219,149 @@ mod tests {
 
     /// It has synced with both other owners, of which so many had moved in.
     fn with_owners(own: PartitionState, moved_in_owners: usize) -> Facts {
-        let readiness = if moved_in_owners > 0 { DegradedOnly } else { WriteOnly };
+        let readiness = if moved_in_owners > 0 {
+            DegradedOnly
+        } else {
+            WriteOnly
+        };
         let own = PartitionState { readiness, ..own };
-        Facts { synced_owners: 2, moved_in_owners, owners: All, ..unsynced(own) }
+        Facts {
+            synced_owners: 2,
+            moved_in_owners,
+            owners: All,
+            ..unsynced(own)
+        }
     }
 
     #[test]
     fn what_syncs_earn() {
         let (restarted, new) = (with_owners(RESTARTED, 2), with_owners(NEW, 2));
-        let guided = Facts { guide: Guide::Synced, previous_owners: All, ..new };
-        let one_of_two = Facts { other_owners: 1, synced_owners: 1, ..with_owners(RESTARTED, 1) };
+        let guided = Facts {
+            guide: Guide::Synced,
+            previous_owners: All,
+            ..new
+        };
+        let one_of_two = Facts {
+            other_owners: 1,
+            synced_owners: 1,
+            ..with_owners(RESTARTED, 1)
+        };
         let cases = [
             ("nothing", unsynced(RESTARTED), WriteOnly),
             ("a restart", restarted, Quorum),
             (
                 "too soon after a start",
-                Facts { old_acknowledgements_expired: false, ..restarted },
+                Facts {
+                    old_acknowledgements_expired: false,
+                    ..restarted
+                },
                 DegradedOnly,
             ),
-            ("a newcomer without its data center", Facts { dc_peers: AllInReach, ..new }, DegradedOnly),
-            ("a newcomer with it", Facts { dc_peers: All, ..new }, Quorum),
+            (
+                "a newcomer without its data center",
+                Facts {
+                    dc_peers: AllInReach,
+                    ..new
+                },
+                DegradedOnly,
+            ),
+            (
+                "a newcomer with it",
+                Facts {
+                    dc_peers: All,
+                    ..new
+                },
+                Quorum,
+            ),
             ("a newcomer with a guide", guided, Quorum),
-            ("while another owner is new too", Facts { moved_in_owners: 1, ..guided }, Quorum),
-            ("a guide that was only heard", Facts { guide: Guide::Heard, ..guided }, DegradedOnly),
-            ("a previous owner is dead", Facts { previous_owners: AllInReach, ..guided }, DegradedOnly),
-            ("an owner is dead", Facts { owners: AllInReach, moved_in_owners: 1, ..guided }, DegradedOnly),
-            ("another owner is new", with_owners(RESTARTED, 1), DegradedOnly),
-            ("a census", Facts { members: All, ..with_owners(NEW, 0) }, Quorum),
-            ("a census less the dead", Facts { members: AllInReach, ..with_owners(NEW, 0) }, DegradedOnly),
-            ("the same with no other owner", Facts { members: AllInReach, ..unsynced(NEW) }, WriteOnly),
+            (
+                "while another owner is new too",
+                Facts {
+                    moved_in_owners: 1,
+                    ..guided
+                },
+                Quorum,
+            ),
+            (
+                "a guide that was only heard",
+                Facts {
+                    guide: Guide::Heard,
+                    ..guided
+                },
+                DegradedOnly,
+            ),
+            (
+                "a previous owner is dead",
+                Facts {
+                    previous_owners: AllInReach,
+                    ..guided
+                },
+                DegradedOnly,
+            ),
+            (
+                "an owner is dead",
+                Facts {
+                    owners: AllInReach,
+                    moved_in_owners: 1,
+                    ..guided
+                },
+                DegradedOnly,
+            ),
+            (
+                "another owner is new",
+                with_owners(RESTARTED, 1),
+                DegradedOnly,
+            ),
+            (
+                "a census",
+                Facts {
+                    members: All,
+                    ..with_owners(NEW, 0)
+                },
+                Quorum,
+            ),
+            (
+                "a census less the dead",
+                Facts {
+                    members: AllInReach,
+                    ..with_owners(NEW, 0)
+                },
+                DegradedOnly,
+            ),
+            (
+                "the same with no other owner",
+                Facts {
+                    members: AllInReach,
+                    ..unsynced(NEW)
+                },
+                WriteOnly,
+            ),
             ("a data center is empty", one_of_two, Quorum),
-            ("and its last node is leaving", Facts { has_leavers: true, ..one_of_two }, DegradedOnly),
-            ("the only owner, restarted", Facts { other_owners: 0, ..unsynced(RESTARTED) }, Quorum),
-            ("the only owner, new", Facts { other_owners: 0, dc_peers: All, ..unsynced(NEW) }, WriteOnly),
+            (
+                "and its last node is leaving",
+                Facts {
+                    has_leavers: true,
+                    ..one_of_two
+                },
+                DegradedOnly,
+            ),
+            (
+                "the only owner, restarted",
+                Facts {
+                    other_owners: 0,
+                    ..unsynced(RESTARTED)
+                },
+                Quorum,
+            ),
+            (
+                "the only owner, new",
+                Facts {
+                    other_owners: 0,
+                    dc_peers: All,
+                    ..unsynced(NEW)
+                },
+                WriteOnly,
+            ),
         ];
         for (case, facts, expected) in cases {
             assert_eq!(readiness(&facts), expected, "{case}");
@@ -241,7 +370,10 @@ mod tests {
 
     #[test]
     fn whom_to_sync_with_next() {
-        let guided = Facts { guide: Guide::Heard, ..unsynced(NEW) };
+        let guided = Facts {
+            guide: Guide::Heard,
+            ..unsynced(NEW)
+        };
         let one_in_reach = |own, moved_in| Facts {
             synced_owners: 1,
             owners: AllInReach,
@@ -249,26 +381,72 @@ mod tests {
             ..with_owners(own, moved_in)
         };
         let cases = [
-            ("a newcomer", Facts { has_heard_owners: false, ..unsynced(NEW) }, Sources::Inquiry),
+            (
+                "a newcomer",
+                Facts {
+                    has_heard_owners: false,
+                    ..unsynced(NEW)
+                },
+                Sources::Inquiry,
+            ),
             ("with a guide", guided, Sources::Nearby),
-            ("whose predecessor is dead", Facts { nearby: AllInReach, ..guided }, Sources::Owners),
+            (
+                "whose predecessor is dead",
+                Facts {
+                    nearby: AllInReach,
+                    ..guided
+                },
+                Sources::Owners,
+            ),
             (
                 "a guide spares a census",
-                Facts { guide: Guide::Synced, ..with_owners(RESTARTED, 1) },
+                Facts {
+                    guide: Guide::Synced,
+                    ..with_owners(RESTARTED, 1)
+                },
                 Sources::Owners,
             ),
             ("with no guide", unsynced(NEW), Sources::DcPeers),
-            ("before its turn", Facts { may_sweep: false, ..unsynced(NEW) }, Sources::Inquiry),
+            (
+                "before its turn",
+                Facts {
+                    may_sweep: false,
+                    ..unsynced(NEW)
+                },
+                Sources::Inquiry,
+            ),
             (
                 "a census before its turn",
-                Facts { may_sweep: false, ..with_owners(RESTARTED, 1) },
+                Facts {
+                    may_sweep: false,
+                    ..with_owners(RESTARTED, 1)
+                },
                 Sources::Owners,
             ),
-            ("with its data center dead", Facts { dc_peers: AllInReach, ..unsynced(NEW) }, Sources::Owners),
+            (
+                "with its data center dead",
+                Facts {
+                    dc_peers: AllInReach,
+                    ..unsynced(NEW)
+                },
+                Sources::Owners,
+            ),
             ("a restart", unsynced(RESTARTED), Sources::Owners),
-            ("another owner is new", with_owners(RESTARTED, 1), Sources::Census),
-            ("another owner is dead", one_in_reach(RESTARTED, 1), Sources::Owners),
-            ("one is dead and one empty", one_in_reach(NEW, 0), Sources::Census),
+            (
+                "another owner is new",
+                with_owners(RESTARTED, 1),
+                Sources::Census,
+            ),
+            (
+                "another owner is dead",
+                one_in_reach(RESTARTED, 1),
+                Sources::Owners,
+            ),
+            (
+                "one is dead and one empty",
+                one_in_reach(NEW, 0),
+                Sources::Census,
+            ),
         ];
         for (case, facts, expected) in cases {
             assert_eq!(sources(&facts), expected, "{case}");
@@ -278,8 +456,11 @@ mod tests {
     #[test]
     fn one_sync_is_enough_to_answer_unless_both_sides_are_empty() {
         let stranger = PartitionState::default();
-        let previous_owner =
-            PartitionState { is_owner: false, ownership: Ownership::Releasing, readiness: DegradedOnly };
+        let previous_owner = PartitionState {
+            is_owner: false,
+            ownership: Ownership::Releasing,
+            readiness: DegradedOnly,
+        };
         let cases = [
             (NEW, NEW, false),
             (NEW, RESTARTED, true),
@@ -288,7 +469,11 @@ mod tests {
             (RESTARTED, stranger, false),
         ];
         for (own, peer, expected) in cases {
-            assert_eq!(is_enough_to_answer(own, peer), expected, "{own:?} with {peer:?}");
+            assert_eq!(
+                is_enough_to_answer(own, peer),
+                expected,
+                "{own:?} with {peer:?}"
+            );
         }
     }
 }

@@ -38,11 +38,18 @@ pub(super) fn allocate(
     writes: &[Wanted],
     with_dead: bool,
 ) -> Result<(), StoreUnavailable> {
-    if writes.iter().flat_map(|write| &write.needs).any(|need| need.dots == 0) {
+    if writes
+        .iter()
+        .flat_map(|write| &write.needs)
+        .any(|need| need.dots == 0)
+    {
         super::send_decline(local, from, id, Decline::Malformed);
         return Ok(());
     }
-    let requester = (from.node != local.me).then_some(Requester { coordinator: from.node, id });
+    let requester = (from.node != local.me).then_some(Requester {
+        coordinator: from.node,
+        id,
+    });
     let (row, records, is_blind) = match look_up(local, key, writes) {
         Ok((row, records)) => (row, records, false),
         // A node asks itself as the last resort, so it must answer even if it cannot read its disk.
@@ -58,18 +65,42 @@ pub(super) fn allocate(
             if key.space() == Space::Cart && !is_blind {
                 hold_back_growth(&row, writes, &mut sources, local.settings.max_cart_bytes);
             }
-            grant(local, windows, key, (!is_blind).then_some(&*row), writes, sources, requester)
+            grant(
+                local,
+                windows,
+                key,
+                (!is_blind).then_some(&*row),
+                writes,
+                sources,
+                requester,
+            )
         }
     };
-    let dead = if with_dead { row.dead() } else { Row::default() };
-    local.answer(from, ReplicaResponse::Allocated { id, grants, dead, is_hot: windows.is_hot(key) });
+    let dead = if with_dead {
+        row.dead()
+    } else {
+        Row::default()
+    };
+    local.answer(
+        from,
+        ReplicaResponse::Allocated {
+            id,
+            grants,
+            dead,
+            is_hot: windows.is_hot(key),
+        },
+    );
     Ok(())
 }
 
 /// The records that this node has under each write's idempotency key.
 type Records = Vec<Vec<IdempotencyRecord>>;
 
-fn look_up(local: &mut Local, key: &Key, writes: &[Wanted]) -> Result<(Arc<Row>, Records), StoreUnavailable> {
+fn look_up(
+    local: &mut Local,
+    key: &Key,
+    writes: &[Wanted],
+) -> Result<(Arc<Row>, Records), StoreUnavailable> {
     let partition = local.partition_of(key);
     let row = local.store.row(key);
     let records = read_all(writes.iter().map(|write| match write.request {
@@ -89,7 +120,10 @@ fn grant(
     sources: SmallVec<[Source; 1]>,
     requester: Option<Requester>,
 ) -> Vec<Grant> {
-    let new_writes = writes.iter().zip(&sources).filter(|(_, source)| matches!(source, Source::New));
+    let new_writes = writes
+        .iter()
+        .zip(&sources)
+        .filter(|(_, source)| matches!(source, Source::New));
     let needs: SmallVec<[&Need; 1]> = new_writes.flat_map(|(write, _)| &write.needs).collect();
 
     let partition = local.partition_of(key);
@@ -98,7 +132,8 @@ fn grant(
         None => (local.issuer.blind(), &Row::default()),
     };
     local.counters.actors_retired += issuer.make_room();
-    let Issued { spans, void } = issuer.issue(partition, key, row, &needs, local.now, &mut local.rng);
+    let Issued { spans, void } =
+        issuer.issue(partition, key, row, &needs, local.now, &mut local.rng);
 
     let mut new_spans = spans.iter().copied();
     let mut grants = Vec::<Grant>::with_capacity(writes.len());
@@ -108,7 +143,10 @@ fn grant(
         grants.push(match source {
             Source::New => {
                 let spans = new_spans.by_ref().take(write.needs.len()).collect();
-                Grant::Dots(Allocation { spans, timestamp: write.timestamp })
+                Grant::Dots(Allocation {
+                    spans,
+                    timestamp: write.timestamp,
+                })
             }
             Source::Recorded(allocation) => Grant::Dots(allocation),
             Source::Beside(earlier) => grants[earlier].clone(),
@@ -122,7 +160,9 @@ fn grant(
             windows.granted(key, requester, *dots, local.now);
         }
         let new = needs.into_iter().cloned().zip(spans).collect();
-        local.issuer.remember(requester, partition, key, grants.clone(), new);
+        local
+            .issuer
+            .remember(requester, partition, key, grants.clone(), new);
     }
     // Failing to keep these leaves a gap, and nothing worse.
     if !void.is_empty() && local.can_write() && local.keep_bare(key, &void).is_ok() {
@@ -140,12 +180,16 @@ fn sources(writes: &[Wanted], all_recorded: Records) -> SmallVec<[Source; 1]> {
             continue;
         };
         let first = *first_in_batch.entry(request.id).or_insert(place);
-        sources.push(match recorded.iter().find(|record| record.request == request) {
-            Some(record) => Source::Recorded(record.allocation.clone()),
-            None if !recorded.is_empty() || writes[first].request != write.request => Source::KeyReused,
-            None if first < place => Source::Beside(first),
-            None => Source::New,
-        });
+        sources.push(
+            match recorded.iter().find(|record| record.request == request) {
+                Some(record) => Source::Recorded(record.allocation.clone()),
+                None if !recorded.is_empty() || writes[first].request != write.request => {
+                    Source::KeyReused
+                }
+                None if first < place => Source::Beside(first),
+                None => Source::New,
+            },
+        );
     }
     sources
 }
@@ -154,16 +198,27 @@ fn sources(writes: &[Wanted], all_recorded: Records) -> SmallVec<[Source; 1]> {
 fn hold_back_growth(cart: &Row, writes: &[Wanted], sources: &mut [Source], limit: usize) {
     // Nearly every cart is far too small, which shows without a look at its lines.
     let as_new_line = |need: &Need| LINE_BYTES + need.field.len() + need.value_bytes as usize;
-    let most_growth: usize = writes.iter().flat_map(|write| &write.needs).map(as_new_line).sum();
+    let most_growth: usize = writes
+        .iter()
+        .flat_map(|write| &write.needs)
+        .map(as_new_line)
+        .sum();
     if cart.cart_bytes_at_most() + most_growth <= limit {
         return;
     }
     let cart_bytes = LazyCell::new(|| cart.cart_bytes());
     let mut granted_growth = 0;
-    for (write, source) in writes.iter().zip(sources).filter(|(_, source)| matches!(source, Source::New)) {
+    for (write, source) in writes
+        .iter()
+        .zip(sources)
+        .filter(|(_, source)| matches!(source, Source::New))
+    {
         let growth = cart.growth_at_most(&write.needs);
         if growth > 0 && !write.is_size_checked && *cart_bytes + granted_growth + growth > limit {
-            let excess_bytes = cart_bytes.saturating_sub(limit).try_into().unwrap_or(u32::MAX);
+            let excess_bytes = cart_bytes
+                .saturating_sub(limit)
+                .try_into()
+                .unwrap_or(u32::MAX);
             *source = Source::MayBeFull { excess_bytes };
         } else {
             granted_growth += growth;

@@ -60,11 +60,15 @@ pub(super) struct GrantWindows {
 
 impl GrantWindows {
     pub fn is_full(&self, key: &Key) -> bool {
-        self.windows.get(key).is_some_and(|window| window.unconfirmed.len() >= WINDOW)
+        self.windows
+            .get(key)
+            .is_some_and(|window| window.unconfirmed.len() >= WINDOW)
     }
 
     pub fn is_hot(&self, key: &Key) -> bool {
-        self.windows.get(key).is_some_and(|window| window.grants.max(window.earlier_grants) > HOT_GRANTS)
+        self.windows
+            .get(key)
+            .is_some_and(|window| window.grants.max(window.earlier_grants) > HOT_GRANTS)
     }
 
     /// Keeps a request for a key whose window is full, and handles it again when there is room.
@@ -80,7 +84,12 @@ impl GrantWindows {
             && let Some(window) = self.windows.get_mut(key)
             && self.keys.insert(requester, key.clone()).is_none()
         {
-            window.waiting.push_back(Waiting { requester, from, request: request.clone(), came: local.now });
+            window.waiting.push_back(Waiting {
+                requester,
+                from,
+                request: request.clone(),
+                came: local.now,
+            });
             self.waiting += 1;
             local.counters.allocations_held_back += 1;
         }
@@ -88,11 +97,15 @@ impl GrantWindows {
 
     pub fn granted(&mut self, key: &Key, requester: Requester, dots: Span, now: Time) {
         if self.windows.len() < MAX_KEYS || self.windows.contains_key(key) {
-            let window = self
-                .windows
-                .entry(key.clone())
-                .or_insert_with(|| Window { period_began: now, ..Window::default() });
-            window.unconfirmed.push(Unconfirmed { requester, dots, granted: now });
+            let window = self.windows.entry(key.clone()).or_insert_with(|| Window {
+                period_began: now,
+                ..Window::default()
+            });
+            window.unconfirmed.push(Unconfirmed {
+                requester,
+                dots,
+                granted: now,
+            });
             window.grants = window.grants.saturating_add(1);
             self.keys.insert(requester, key.clone());
         }
@@ -117,11 +130,18 @@ impl GrantWindows {
     pub fn beat(&mut self, local: &mut Local) {
         let now = local.now;
         let is_stale = |window: &Window| {
-            window.unconfirmed.first().is_some_and(|grant| now - grant.granted >= GRANT_LIFE)
+            window
+                .unconfirmed
+                .first()
+                .is_some_and(|grant| now - grant.granted >= GRANT_LIFE)
                 || !window.waiting.is_empty()
         };
-        let stale: Vec<_> =
-            self.windows.iter().filter(|(_, it)| is_stale(it)).map(|(key, _)| key.clone()).collect();
+        let stale: Vec<_> = self
+            .windows
+            .iter()
+            .filter(|(_, it)| is_stale(it))
+            .map(|(key, _)| key.clone())
+            .collect();
         for key in stale {
             self.remove(
                 local,
@@ -135,7 +155,9 @@ impl GrantWindows {
                 window.period_began = now;
                 window.earlier_grants = std::mem::take(&mut window.grants);
             }
-            window.grants > 0 || window.earlier_grants > HOT_GRANTS || !window.unconfirmed.is_empty()
+            window.grants > 0
+                || window.earlier_grants > HOT_GRANTS
+                || !window.unconfirmed.is_empty()
         });
     }
 
@@ -147,14 +169,29 @@ impl GrantWindows {
         is_over: impl Fn(&Unconfirmed) -> bool,
         is_unwanted: impl Fn(&Waiting) -> bool,
     ) {
-        let Some(Window { unconfirmed, waiting, .. }) = self.windows.get_mut(key) else { return };
+        let Some(Window {
+            unconfirmed,
+            waiting,
+            ..
+        }) = self.windows.get_mut(key)
+        else {
+            return;
+        };
         let waited = waiting.len();
         unconfirmed
             .extract_if(.., |grant| is_over(grant))
             .for_each(|grant| _ = self.keys.remove(&grant.requester));
-        waiting.retain(|request| !is_unwanted(request) || self.keys.remove(&request.requester).is_none());
+        waiting.retain(|request| {
+            !is_unwanted(request) || self.keys.remove(&request.requester).is_none()
+        });
         let room = WINDOW.saturating_sub(unconfirmed.len()).min(waiting.len());
-        for Waiting { requester, from, request, .. } in waiting.drain(..room) {
+        for Waiting {
+            requester,
+            from,
+            request,
+            ..
+        } in waiting.drain(..room)
+        {
             self.keys.remove(&requester);
             local.loopback.push_back((from, request.into()));
         }

@@ -45,7 +45,12 @@ struct Sent {
 impl LargePages {
     /// Sends the reply to a read.
     pub fn reply(&mut self, local: &mut Local, to: ReplyTo, found: ReplicaResponse) {
-        let ReplicaResponse::Found { id, page: Some(ref page), .. } = found else {
+        let ReplicaResponse::Found {
+            id,
+            page: Some(ref page),
+            ..
+        } = found
+        else {
             return local.answer(to, found);
         };
         let bytes = page.bytes();
@@ -54,7 +59,13 @@ impl LargePages {
         }
         let (traffic, now) = (Size::of(bytes).traffic(), local.now);
         if self.sent.len() < MAX_REMEMBERED {
-            let sent = Sent { copy: local.new_id(), traffic, at: now, last_asked: now, next_note: now };
+            let sent = Sent {
+                copy: local.new_id(),
+                traffic,
+                at: now,
+                last_asked: now,
+                next_note: now,
+            };
             self.sent.insert((to.node, id), sent);
         }
         local.send(to.node, traffic, found);
@@ -67,9 +78,14 @@ impl LargePages {
             return false;
         }
         if self.repeated.len() < MAX_REMEMBERED {
-            self.repeated.entry((to.node, read)).or_insert(Repeats { first: now, latest: now });
+            self.repeated.entry((to.node, read)).or_insert(Repeats {
+                first: now,
+                latest: now,
+            });
         }
-        let Some(repeats) = self.repeated.get_mut(&(to.node, read)) else { return false };
+        let Some(repeats) = self.repeated.get_mut(&(to.node, read)) else {
+            return false;
+        };
         repeats.latest = now;
         now - repeats.first >= COPY_PAGES_FOR
     }
@@ -88,20 +104,29 @@ impl LargePages {
                 local.send(
                     from.node,
                     sent.traffic,
-                    ReplicaResponse::AlreadySent { id: read, copy: sent.copy },
+                    ReplicaResponse::AlreadySent {
+                        id: read,
+                        copy: sent.copy,
+                    },
                 );
             }
         }
     }
 
     pub fn missed(&mut self, coordinator: NodeId, read: Id, copy: Id) {
-        if self.sent.get(&(coordinator, read)).is_some_and(|sent| sent.copy == copy) {
+        if self
+            .sent
+            .get(&(coordinator, read))
+            .is_some_and(|sent| sent.copy == copy)
+        {
             self.sent.remove(&(coordinator, read));
         }
     }
 
     pub fn forget_old(&mut self, now: Time) {
-        self.sent.retain(|_, sent| now - sent.last_asked < SENT_PAGE_MEMORY);
-        self.repeated.retain(|_, repeats| now - repeats.latest < SENT_PAGE_MEMORY);
+        self.sent
+            .retain(|_, sent| now - sent.last_asked < SENT_PAGE_MEMORY);
+        self.repeated
+            .retain(|_, repeats| now - repeats.latest < SENT_PAGE_MEMORY);
     }
 }

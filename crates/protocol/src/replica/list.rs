@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use cartwheel_causal::{KeyType, Row, Timestamp};
+use cartwheel_causal::{Row, Timestamp};
 use cartwheel_ring::{Partition, Space};
 
 use crate::local::Local;
@@ -16,19 +16,32 @@ const NAME_BYTES_A_ROW: usize = 64;
 const CONTENT_BYTES_A_ROW: usize = 1024;
 
 /// It may be run again for the same request, as `store/cold.rs` explains.
-pub(super) fn list(local: &mut Local, request: &ListRequest) -> Result<ListResponse, StoreUnavailable> {
-    let partitions = &request.partitions[..request.partitions.len().min(List::MAX_PARTITIONS.into())];
-    let readiness =
-        partitions.first().map_or(Readiness::WriteOnly, |first| readiness_in(local, *first, request));
-    let held =
-        (readiness > Readiness::WriteOnly).then(|| collect_keys(local, request, partitions, readiness));
-    Ok(ListResponse { id: request.id, owners: request.owners, held: held.transpose()? })
+pub(super) fn list(
+    local: &mut Local,
+    request: &ListRequest,
+) -> Result<ListResponse, StoreUnavailable> {
+    let partitions =
+        &request.partitions[..request.partitions.len().min(List::MAX_PARTITIONS.into())];
+    let readiness = partitions.first().map_or(Readiness::WriteOnly, |first| {
+        readiness_in(local, *first, request)
+    });
+    let held = (readiness > Readiness::WriteOnly)
+        .then(|| collect_keys(local, request, partitions, readiness));
+    Ok(ListResponse {
+        id: request.id,
+        owners: request.owners,
+        held: held.transpose()?,
+    })
 }
 
 fn readiness_in(local: &Local, partition: Partition, request: &ListRequest) -> Readiness {
-    let agrees =
-        local.partitions.has(partition) && local.view.ring().owners(partition).digest() == request.owners;
-    if agrees { local.partitions.of(partition).readiness } else { Readiness::WriteOnly }
+    let agrees = local.partitions.has(partition)
+        && local.view.ring().owners(partition).digest() == request.owners;
+    if agrees {
+        local.partitions.of(partition).readiness
+    } else {
+        Readiness::WriteOnly
+    }
 }
 
 fn collect_keys(
@@ -39,7 +52,13 @@ fn collect_keys(
 ) -> Result<KeysHeld, StoreUnavailable> {
     let now = local.own_clock();
     let mut rows_left = usize::from(request.limit).clamp(1, List::MAX_LIMIT);
-    let (mut held, mut all_scanned) = (KeysHeld { readiness, ..KeysHeld::default() }, Ok(()));
+    let (mut held, mut all_scanned) = (
+        KeysHeld {
+            readiness,
+            ..KeysHeld::default()
+        },
+        Ok(()),
+    );
     for &partition in partitions {
         let start = request.from.max(Place::start_of(partition));
         if rows_left == 0 || readiness_in(local, partition, request) < readiness {
@@ -51,18 +70,22 @@ fn collect_keys(
             continue;
         }
         let mut last_position = None;
-        let scanned = local.store.scan_with_unsynced(partition, start.position(), |row| {
-            // A cursor cannot point between two keys that share a position.
-            if rows_left == 0 && last_position != Some(row.position) {
-                held.rest = Some(Place::new(partition, row.position));
-                return ControlFlow::Break(());
-            }
-            last_position = Some(row.position);
-            let cost = 1 + row.key.name().len() / NAME_BYTES_A_ROW + row.encoded.len() / CONTENT_BYTES_A_ROW;
-            rows_left = rows_left.saturating_sub(cost);
-            held.keys.extend(live_key(row, request.space, now));
-            ControlFlow::Continue(())
-        });
+        let scanned = local
+            .store
+            .scan_with_unsynced(partition, start.position(), |row| {
+                // A cursor cannot point between two keys that share a position.
+                if rows_left == 0 && last_position != Some(row.position) {
+                    held.rest = Some(Place::new(partition, row.position));
+                    return ControlFlow::Break(());
+                }
+                last_position = Some(row.position);
+                let cost = 1
+                    + row.key.name().len() / NAME_BYTES_A_ROW
+                    + row.encoded.len() / CONTENT_BYTES_A_ROW;
+                rows_left = rows_left.saturating_sub(cost);
+                held.keys.extend(live_key(row, request.space, now));
+                ControlFlow::Continue(())
+            });
         if scanned.is_err() {
             // The next partitions are tried too, so that all the cold ones are waited for together.
             (all_scanned, rows_left) = (scanned, rows_left.saturating_sub(row_count));
@@ -79,11 +102,16 @@ fn live_key(scanned: Scanned, space: Space, now: Timestamp) -> Option<LiveKey> {
     }
     let key_type = match Row::decode(scanned.encoded) {
         Ok(row) => {
-            let may_have_expired = matches!(Deadline::of(&row), Some(Deadline::At(time)) if time < now);
+            let may_have_expired =
+                matches!(Deadline::of(&row), Some(Deadline::At(time)) if time < now);
             Some(row.key_type()?).filter(|_| !may_have_expired)
         }
         // The read will find the damage.
         Err(_) => None,
     };
-    Some(LiveKey { digest: scanned.digest(), key: scanned.key, key_type })
+    Some(LiveKey {
+        digest: scanned.digest(),
+        key: scanned.key,
+        key_type,
+    })
 }

@@ -49,9 +49,27 @@ impl Replica {
                 self.large_pages.answer_repeat(local, from, id);
                 Ok(())
             }
-            ReplicaRequest::Read { id, ref key, page, ref unwanted, have, even_unfit, evidence } => {
-                let found =
-                    read(local, id, key, PageStart { from: page, unwanted }, have, even_unfit, evidence)?;
+            ReplicaRequest::Read {
+                id,
+                ref key,
+                page,
+                ref unwanted,
+                have,
+                even_unfit,
+                evidence,
+            } => {
+                let found = read(
+                    local,
+                    id,
+                    key,
+                    PageStart {
+                        from: page,
+                        unwanted,
+                    },
+                    have,
+                    even_unfit,
+                    evidence,
+                )?;
                 if !local.store.has_unsynced_expiry(key) {
                     self.large_pages.reply(local, from, found);
                 } else if local.can_defer_replies() {
@@ -63,9 +81,19 @@ impl Replica {
                 self.large_pages.missed(from.node, id, copy);
                 Ok(())
             }
-            ReplicaRequest::Allocate { id, ref key, ref writes, with_dead } => {
-                let requester = Requester { coordinator: from.node, id };
-                if self.windows.is_full(key) && from.node != local.me && !local.issuer.has_answered(requester)
+            ReplicaRequest::Allocate {
+                id,
+                ref key,
+                ref writes,
+                with_dead,
+            } => {
+                let requester = Requester {
+                    coordinator: from.node,
+                    id,
+                };
+                if self.windows.is_full(key)
+                    && from.node != local.me
+                    && !local.issuer.has_answered(requester)
                 {
                     self.windows.hold(local, key, requester, from, request);
                     return Ok(());
@@ -73,7 +101,12 @@ impl Replica {
                 allocate::allocate(local, &mut self.windows, from, id, key, writes, with_dead)
             }
             ReplicaRequest::Store(ref request) => self.store(local, from.by_datagram(), request),
-            ReplicaRequest::Confirm { id, stamp, partition, ref revoke } => {
+            ReplicaRequest::Confirm {
+                id,
+                stamp,
+                partition,
+                ref revoke,
+            } => {
                 for &holder in revoke {
                     local.counters.leases_revoked +=
                         u64::from(local.leases.granted.revoke(holder, local.now));
@@ -90,17 +123,31 @@ impl Replica {
                 Ok(())
             }
             ReplicaRequest::RecordsVerdict { write, are_safe } => {
-                local.store.take_verdict(Origin { coordinator: from.node, write }, are_safe);
+                local.store.take_verdict(
+                    Origin {
+                        coordinator: from.node,
+                        write,
+                    },
+                    are_safe,
+                );
                 Ok(())
             }
             ReplicaRequest::Cancel { ref allocations } => {
                 for &id in allocations {
-                    let requester = Requester { coordinator: from.node, id };
+                    let requester = Requester {
+                        coordinator: from.node,
+                        id,
+                    };
                     local.counters.allocations_returned +=
                         u64::from(local.issuer.take_back(requester, local.now));
                     self.windows.cancel(local, requester);
                 }
-                local.answer(from, ReplicaResponse::Cancelled { allocations: allocations.clone() });
+                local.answer(
+                    from,
+                    ReplicaResponse::Cancelled {
+                        allocations: allocations.clone(),
+                    },
+                );
                 Ok(())
             }
             ReplicaRequest::Mend(ref parcel) => {
@@ -125,7 +172,8 @@ impl Replica {
     pub fn beat(&mut self, local: &mut Local) {
         self.windows.beat(local);
         self.large_pages.forget_old(local.now);
-        self.backfilled.retain(|_, asked| local.now - *asked < BACKFILL_INTERVAL);
+        self.backfilled
+            .retain(|_, asked| local.now - *asked < BACKFILL_INTERVAL);
         local.store.expire_records(local.now);
     }
 
@@ -135,8 +183,17 @@ impl Replica {
         from: ReplyTo,
         request: &StoreRequest,
     ) -> Result<(), StoreUnavailable> {
-        let StoreRequest { id, stamp, ref delta, ref report, ref records, ref twins } = *request;
-        let are_records_sound = records.iter().all(|record| record.key == local.store.nameless(&delta.key));
+        let StoreRequest {
+            id,
+            stamp,
+            ref delta,
+            ref report,
+            ref records,
+            ref twins,
+        } = *request;
+        let are_records_sound = records
+            .iter()
+            .all(|record| record.key == local.store.nameless(&delta.key));
         let Some(row) = delta.open().filter(|_| are_records_sound) else {
             send_decline(local, from, id, Decline::Malformed);
             return Ok(());
@@ -147,7 +204,11 @@ impl Replica {
         if !records.is_empty() {
             return store_records_first(local, from, request);
         }
-        let news = report.as_ref().map(|report| report.news(local, &delta.key, &row)).transpose()?.flatten();
+        let news = report
+            .as_ref()
+            .map(|report| report.news(local, &delta.key, &row))
+            .transpose()?
+            .flatten();
         let merged = local.keep(delta, &row)?;
         let (key, partition) = (&delta.key, local.partition_of(&delta.key));
         if from.node != local.me {
@@ -158,9 +219,22 @@ impl Replica {
         let acknowledgement = acknowledge(local, stamp, partition);
 
         let has_long_memory = local.partitions.of(partition).readiness == Readiness::Quorum
-            && local.memory_begins.is_none_or(|begins| local.now - begins >= local.settings.long_memory);
-        let records = twins.clone().map(|twins| RecordReport { has_long_memory, twins });
-        local.reply_when_durable(from, ReplicaResponse::Stored { id, acknowledgement, row: news, records });
+            && local
+                .memory_begins
+                .is_none_or(|begins| local.now - begins >= local.settings.long_memory);
+        let records = twins.clone().map(|twins| RecordReport {
+            has_long_memory,
+            twins,
+        });
+        local.reply_when_durable(
+            from,
+            ReplicaResponse::Stored {
+                id,
+                acknowledgement,
+                row: news,
+                records,
+            },
+        );
         if merged.row.run_count() > MAX_GAPS && merged.row.gaps() > MAX_GAPS {
             self.backfill(local, key);
         }
@@ -174,7 +248,11 @@ impl Replica {
             for &owner in local.owners_of(key).iter() {
                 if owner != local.me && !local.is_down(owner) {
                     local.counters.backfills += 1;
-                    local.send(owner, Traffic::Request, ReplicaRequest::Backfill(key.clone()));
+                    local.send(
+                        owner,
+                        Traffic::Request,
+                        ReplicaRequest::Backfill(key.clone()),
+                    );
                 }
             }
         }
@@ -190,8 +268,13 @@ fn store_records_first(
 ) -> Result<(), StoreUnavailable> {
     let partition = local.partition_of(&request.delta.key);
     let twins = local.keep_records(partition, &request.records)?;
-    let origin = Origin { coordinator: from.node, write: request.id };
-    local.store.log_undelivered(partition, &request.records, origin, local.now);
+    let origin = Origin {
+        coordinator: from.node,
+        write: request.id,
+    };
+    local
+        .store
+        .log_undelivered(partition, &request.records, origin, local.now);
     let rest = StoreRequest {
         delta: request.delta.clone(),
         report: request.report.clone(),
@@ -205,7 +288,11 @@ fn store_records_first(
 
 /// Why the node cannot write just now.
 fn obstacle(local: &Local) -> Decline {
-    if has_disk(local) { Decline::BufferFull } else { Decline::NoDisk }
+    if has_disk(local) {
+        Decline::BufferFull
+    } else {
+        Decline::NoDisk
+    }
 }
 
 fn has_disk(local: &Local) -> bool {
@@ -219,26 +306,57 @@ fn acknowledge(local: &Local, stamp: Stamp, partition: Partition) -> Acknowledge
     let owners = local.view.ring().owners(partition);
     let is_vouched_for = local.is_vouched_for(&owners);
     let holders = local.leases.granted.holders(partition, local.now);
-    Acknowledgement { stamp, run: local.run, owners: votes.then(|| owners.digest()), is_vouched_for, holders }
+    Acknowledgement {
+        stamp,
+        run: local.run,
+        owners: votes.then(|| owners.digest()),
+        is_vouched_for,
+        holders,
+    }
 }
 
 fn confirm(local: &mut Local, from: ReplyTo, id: Id, stamp: Stamp, partition: Partition) {
     if partition.0 < local.settings.layout.partitions {
         let acknowledgement = acknowledge(local, stamp, partition);
-        local.answer(from, ReplicaResponse::Confirmed { id, acknowledgement });
+        local.answer(
+            from,
+            ReplicaResponse::Confirmed {
+                id,
+                acknowledgement,
+            },
+        );
     }
 }
 
 /// A disk that has hung while idle shows it only when it is given something to write.
 fn answer_probe(local: &mut Local, from: ReplyTo, stamp: Stamp, extra_batch: bool) {
     if !has_disk(local) {
-        local.answer(from, ReplicaResponse::Probed { stamp, can_write: false });
+        local.answer(
+            from,
+            ReplicaResponse::Probed {
+                stamp,
+                can_write: false,
+            },
+        );
     } else if local.can_defer_replies() {
         local.store.force_batch();
         if extra_batch {
-            local.resume_when_durable(from, ReplicaRequest::Probe { stamp, extra_batch: false }, 0);
+            local.resume_when_durable(
+                from,
+                ReplicaRequest::Probe {
+                    stamp,
+                    extra_batch: false,
+                },
+                0,
+            );
         } else {
-            local.reply_when_durable(from, ReplicaResponse::Probed { stamp, can_write: true });
+            local.reply_when_durable(
+                from,
+                ReplicaResponse::Probed {
+                    stamp,
+                    can_write: true,
+                },
+            );
         }
     }
 }
@@ -253,9 +371,16 @@ pub(crate) fn decline(local: &mut Local, from: ReplyTo, request: &ReplicaRequest
 /// Tells a coordinator not to count on a prompt answer. The answer may still follow.
 pub(crate) fn tell_to_go_on(local: &mut Local, from: ReplyTo, request: &ReplicaRequest) {
     // A node asks itself for dots as the last resort, and would ask again at once.
-    let is_own_allocation = from.node == local.me && matches!(request, ReplicaRequest::Allocate { .. });
+    let is_own_allocation =
+        from.node == local.me && matches!(request, ReplicaRequest::Allocate { .. });
     if let Some(id) = request.id().filter(|_| !is_own_allocation) {
-        local.answer(from.by_datagram(), ReplicaResponse::Declined { id, reason: Decline::BufferFull });
+        local.answer(
+            from.by_datagram(),
+            ReplicaResponse::Declined {
+                id,
+                reason: Decline::BufferFull,
+            },
+        );
     }
 }
 
@@ -289,6 +414,16 @@ fn read(
     let owners = local.view.ring().owners(partition);
     let is_vouched_for = local.is_vouched_for(&owners);
     let leased_votes = local.leased_votes(partition) as u8;
-    let vote = Vote { owners: owners.digest(), readiness, is_vouched_for, leased_votes };
-    Ok(ReplicaResponse::Found { id, vote, page, witness })
+    let vote = Vote {
+        owners: owners.digest(),
+        readiness,
+        is_vouched_for,
+        leased_votes,
+    };
+    Ok(ReplicaResponse::Found {
+        id,
+        vote,
+        page,
+        witness,
+    })
 }

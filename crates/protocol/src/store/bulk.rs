@@ -17,12 +17,24 @@ pub struct StoredCarts {
 
 impl StoredCarts {
     /// The carts must be distinct, live, with no deadline, and of this partition.
-    pub fn new(cluster: &Layout, partition: Partition, carts: impl Iterator<Item = (Key, Row)>) -> Self {
+    pub fn new(
+        cluster: &Layout,
+        partition: Partition,
+        carts: impl Iterator<Item = (Key, Row)>,
+    ) -> Self {
         let (mut trees, mut rows) = (MerkleTrees::new(partition.0 + 1), Vec::new());
         for (key, row) in carts {
             let row = row.encode();
-            trees.update(partition, cluster.position_of(&key), Digest::of_row(cluster, &key, &row), 1);
-            rows.push((layout::row(cluster, &key), layout::stored_row(Some(&key), &row)));
+            trees.update(
+                partition,
+                cluster.position_of(&key),
+                Digest::of_row(cluster, &key, &row),
+                1,
+            );
+            rows.push((
+                layout::row(cluster, &key),
+                layout::stored_row(Some(&key), &row),
+            ));
         }
         rows.sort_unstable();
         let leaves = trees.take_changed_leaves();
@@ -30,6 +42,9 @@ impl StoredCarts {
             Edit::Put { key, value } => Some((key, value)),
             Edit::Delete { .. } | Edit::DeleteRange { .. } => None,
         });
-        Self { rows, leaves: leaves.collect() }
+        Self {
+            rows,
+            leaves: leaves.collect(),
+        }
     }
 }

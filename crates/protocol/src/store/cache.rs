@@ -42,11 +42,19 @@ impl Cached {
 
 /// Whether two rows are known to be equal, without the time that comparing long ones would take.
 pub(super) fn is_same_row(a: &[u8], b: &[u8]) -> bool {
-    if a.len() <= SHORT_ROW_BYTES { a == b } else { std::ptr::eq(a, b) }
+    if a.len() <= SHORT_ROW_BYTES {
+        a == b
+    } else {
+        std::ptr::eq(a, b)
+    }
 }
 
 fn share_or_copy(row: &Bytes) -> Bytes {
-    if row.len() <= SHORT_ROW_BYTES { Bytes::copy_from_slice(row) } else { row.clone() }
+    if row.len() <= SHORT_ROW_BYTES {
+        Bytes::copy_from_slice(row)
+    } else {
+        row.clone()
+    }
 }
 
 #[derive(Default)]
@@ -73,7 +81,12 @@ impl Cache {
     pub fn new(bytes: usize) -> Self {
         let shards = 1 << (bytes >> 18).clamp(1, SHARDS).ilog2();
         let bytes_per_half = bytes / shards / 2;
-        Self { shards: (0..shards).map(|_| Shard::default()).collect(), bytes_per_half, hits: 0, misses: 0 }
+        Self {
+            shards: (0..shards).map(|_| Shard::default()).collect(),
+            bytes_per_half,
+            hits: 0,
+            misses: 0,
+        }
     }
 
     fn shard_of(&self, key: &Key) -> usize {
@@ -104,12 +117,18 @@ impl Cache {
     pub fn put(&mut self, key: &Key, encoded: &Bytes, digest: Digest) {
         let index = self.shard_of(key);
         let shard = &mut self.shards[index];
-        let row = Cached { encoded: share_or_copy(encoded), digest, generation: shard.generation };
+        let row = Cached {
+            encoded: share_or_copy(encoded),
+            digest,
+            generation: shard.generation,
+        };
         shard.young_bytes += cost(key, &row);
         match shard.rows.entry(key.clone()) {
             hash_map::Entry::Vacant(slot) => _ = slot.insert(row),
             hash_map::Entry::Occupied(mut slot) => match slot.insert(row) {
-                stale if stale.generation == shard.generation => shard.young_bytes -= cost(key, &stale),
+                stale if stale.generation == shard.generation => {
+                    shard.young_bytes -= cost(key, &stale)
+                }
                 stale => shard.old_bytes -= cost(key, &stale),
             },
         }
@@ -121,7 +140,10 @@ impl Cache {
     }
 
     pub fn bytes(&self) -> usize {
-        self.shards.iter().map(|shard| shard.young_bytes + shard.old_bytes).sum()
+        self.shards
+            .iter()
+            .map(|shard| shard.young_bytes + shard.old_bytes)
+            .sum()
     }
 }
 
@@ -153,7 +175,11 @@ mod tests {
                 cache.put(&key(rewritten), &vec![0; number % 1000].into(), Digest(2));
             }
             assert_eq!(cache.get(&key(0), Cached::encoded).unwrap(), "hot");
-            let held = cache.shards.iter().flat_map(|shard| &shard.rows).map(|(key, row)| cost(key, row));
+            let held = cache
+                .shards
+                .iter()
+                .flat_map(|shard| &shard.rows)
+                .map(|(key, row)| cost(key, row));
             assert_eq!(cache.bytes(), held.sum());
             assert!(cache.bytes() < BYTES + 2000);
         }

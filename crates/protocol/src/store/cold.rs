@@ -50,7 +50,10 @@ pub(crate) struct Hold {
 
 impl Hold {
     pub fn new(urgency: Urgency) -> Self {
-        Self { urgency, reads: Vec::new() }
+        Self {
+            urgency,
+            reads: Vec::new(),
+        }
     }
 
     pub fn urgency(&self) -> Urgency {
@@ -143,13 +146,18 @@ impl ColdReads {
         if self.reads.is_empty() {
             return None;
         }
-        self.reads.get(&target()).filter(|read| read.stage == Stage::Loaded)
+        self.reads
+            .get(&target())
+            .filter(|read| read.stage == Stage::Loaded)
     }
 
     pub fn miss_entry(&mut self, key: &[u8]) {
         let key = Bytes::copy_from_slice(key);
         self.last_missed = Some(key.clone());
-        self.missed.push(Miss { target: Target::Entry(key), enough_bytes: 0 });
+        self.missed.push(Miss {
+            target: Target::Entry(key),
+            enough_bytes: 0,
+        });
     }
 
     pub fn has_just_missed(&self, key: &[u8]) -> bool {
@@ -159,7 +167,10 @@ impl ColdReads {
     /// The scan has been through `parts_before` loaded parts.
     pub fn miss_part(&mut self, from: &[u8], until: &[u8], parts_before: u32) {
         let enough_bytes = FIRST_PART_BYTES << parts_before.min(MAX_DOUBLINGS);
-        self.missed.push(Miss { target: range(from, until), enough_bytes });
+        self.missed.push(Miss {
+            target: range(from, until),
+            enough_bytes,
+        });
     }
 
     /// Nobody is going to wait for what was missed before.
@@ -178,11 +189,20 @@ impl ColdReads {
         if self.has_advanced {
             hold.release();
         }
-        for Miss { target, enough_bytes } in self.missed.drain(..) {
-            let read = self.reads.entry(target.clone()).or_insert_with(|| ColdRead::new(enough_bytes));
+        for Miss {
+            target,
+            enough_bytes,
+        } in self.missed.drain(..)
+        {
+            let read = self
+                .reads
+                .entry(target.clone())
+                .or_insert_with(|| ColdRead::new(enough_bytes));
             hold.reads.push(read.done.clone());
             if read.stage == Stage::Queued {
-                self.backlogs[hold.urgency as usize].queued.push_back(Asked { target, since: now });
+                self.backlogs[hold.urgency as usize]
+                    .queued
+                    .push_back(Asked { target, since: now });
             }
         }
     }
@@ -200,7 +220,12 @@ impl ColdReads {
                     read.stage = Stage::WithDriver { id };
                     let target = asked.target.clone();
                     backlog.with_driver.insert(id, asked);
-                    return Some(Read { id, urgency, target, enough_bytes: read.enough_bytes });
+                    return Some(Read {
+                        id,
+                        urgency,
+                        target,
+                        enough_bytes: read.enough_bytes,
+                    });
                 }
             }
         }
@@ -209,12 +234,18 @@ impl ColdReads {
 
     /// `None` if the read was asked of a disk that has been closed since.
     pub fn take_back(&mut self, id: u64) -> Option<Target> {
-        self.backlogs.iter_mut().find_map(|backlog| backlog.with_driver.remove(&id)).map(|asked| asked.target)
+        self.backlogs
+            .iter_mut()
+            .find_map(|backlog| backlog.with_driver.remove(&id))
+            .map(|asked| asked.target)
     }
 
     pub fn load(&mut self, id: u64, target: &Target, Entries { found, rest }: Entries) {
         // Another read of the same target may have begun after changes that this one lacks.
-        let Some(read) = self.reads.get_mut(target).filter(|read| read.stage == Stage::WithDriver { id })
+        let Some(read) = self
+            .reads
+            .get_mut(target)
+            .filter(|read| read.stage == Stage::WithDriver { id })
         else {
             return;
         };
@@ -231,7 +262,10 @@ impl ColdReads {
     pub fn overlay(&mut self, changes: &Changes, dropped_ranges: &[(Bytes, Bytes)]) {
         self.reads.retain(|target, read| {
             // So rare that the read can simply be made again.
-            if dropped_ranges.iter().any(|(from, until)| overlaps(target, from, until)) {
+            if dropped_ranges
+                .iter()
+                .any(|(from, until)| overlaps(target, from, until))
+            {
                 return false;
             }
             read.overlay(target, changes);
@@ -242,8 +276,13 @@ impl ColdReads {
     /// Drops the reads that nobody holds.
     pub fn sweep(&mut self) {
         self.last_missed = None;
-        self.reads.retain(|_, read| Arc::strong_count(&read.done) > 1);
-        self.held_bytes = self.reads.values().map(|read| read.loaded_bytes + read.changed_bytes).sum();
+        self.reads
+            .retain(|_, read| Arc::strong_count(&read.done) > 1);
+        self.held_bytes = self
+            .reads
+            .values()
+            .map(|read| read.loaded_bytes + read.changed_bytes)
+            .sum();
     }
 
     pub fn len(&self) -> usize {
@@ -259,7 +298,8 @@ impl ColdReads {
     /// A queue that is bounded only by its length can be so slow that all who reach its front have given up.
     pub fn has_room(&self, urgency: Urgency, now: Time) -> bool {
         let queued = &self.backlogs[urgency as usize].queued;
-        self.held_bytes < MAX_HELD_BYTES[urgency as usize] && !has_waited(queued.front(), LONGEST_QUEUE, now)
+        self.held_bytes < MAX_HELD_BYTES[urgency as usize]
+            && !has_waited(queued.front(), LONGEST_QUEUE, now)
     }
 }
 
@@ -278,13 +318,18 @@ impl ColdRead {
 
     /// Visits a part of a range. Unless that ends the scan, says where the scan goes on.
     pub fn scan(&self, visit: &mut Visitor<'_>) -> ControlFlow<(), &Bytes> {
-        let end = self.rest.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
+        let end = self
+            .rest
+            .as_deref()
+            .map_or(Bound::Unbounded, Bound::Excluded);
         for (key, value) in self.entries.range::<[u8], _>((Bound::Unbounded, end)) {
             if let Some(value) = value {
                 visit(key, value)?;
             }
         }
-        self.rest.as_ref().map_or(ControlFlow::Break(()), ControlFlow::Continue)
+        self.rest
+            .as_ref()
+            .map_or(ControlFlow::Break(()), ControlFlow::Continue)
     }
 
     fn overlay(&mut self, target: &Target, changes: &Changes) {
@@ -299,7 +344,8 @@ impl ColdRead {
             if self.rest.as_ref().is_some_and(|rest| rest <= key) {
                 return;
             }
-            let is_full = self.changed_bytes >= MAX_CHANGED_BYTES && !self.entries.contains_key(key);
+            let is_full =
+                self.changed_bytes >= MAX_CHANGED_BYTES && !self.entries.contains_key(key);
             // A part must keep some width, or a scan would never get past it.
             if is_full && bounds.0 != Bound::Included(key) {
                 self.rest = Some(key.clone());
@@ -319,7 +365,10 @@ impl Drop for ColdRead {
 }
 
 fn range(from: &[u8], until: &[u8]) -> Target {
-    Target::Range { from: Bytes::copy_from_slice(from), until: Bytes::copy_from_slice(until) }
+    Target::Range {
+        from: Bytes::copy_from_slice(from),
+        until: Bytes::copy_from_slice(until),
+    }
 }
 
 fn overlaps(target: &Target, start: &Bytes, end: &Bytes) -> bool {
@@ -343,9 +392,19 @@ mod tests {
     use super::*;
 
     fn finish(cold: &mut ColdReads, id: u64, found: &[&'static str], rest: Option<&'static str>) {
-        let found = found.iter().map(|key| (Bytes::from(*key), Bytes::from("old"))).collect();
+        let found = found
+            .iter()
+            .map(|key| (Bytes::from(*key), Bytes::from("old")))
+            .collect();
         let target = cold.take_back(id).unwrap();
-        cold.load(id, &target, Entries { found, rest: rest.map(Bytes::from) });
+        cold.load(
+            id,
+            &target,
+            Entries {
+                found,
+                rest: rest.map(Bytes::from),
+            },
+        );
     }
 
     /// Has a step miss `a..z`, and gives that read to the driver.
@@ -364,19 +423,28 @@ mod tests {
             words.push(format!("{}={}", key.escape_ascii(), value.len()));
             ControlFlow::Continue(())
         });
-        words.extend(rest.continue_value().map(|rest| format!("{}..", rest.escape_ascii())));
+        words.extend(
+            rest.continue_value()
+                .map(|rest| format!("{}..", rest.escape_ascii())),
+        );
         words.join(" ")
     }
 
     fn changes(entries: &[(&'static str, Option<usize>)]) -> Changes {
-        entries.iter().map(|(key, length)| (Bytes::from(*key), length.map(|it| vec![0; it].into()))).collect()
+        entries
+            .iter()
+            .map(|(key, length)| (Bytes::from(*key), length.map(|it| vec![0; it].into())))
+            .collect()
     }
 
     #[test]
     fn a_range_shows_the_batches_that_ended_before_and_after_it_was_read() {
         let mut cold = ColdReads::default();
         let _hold = ask_for_range(&mut cold, 1);
-        cold.overlay(&changes(&[("b", None), ("c", Some(1)), ("x", Some(1)), ("z", Some(1))]), &[]);
+        cold.overlay(
+            &changes(&[("b", None), ("c", Some(1)), ("x", Some(1)), ("z", Some(1))]),
+            &[],
+        );
         finish(&mut cold, 1, &["b", "c", "d", "e"], Some("f"));
         cold.overlay(&changes(&[("a", Some(2)), ("d", None)]), &[]);
         assert_eq!(shown(&cold), "a=2 c=1 e=3 f..");
@@ -386,7 +454,10 @@ mod tests {
     fn a_range_that_changes_too_much_gives_up_its_end() {
         let mut cold = ColdReads::default();
         let _hold = ask_for_range(&mut cold, 1);
-        cold.overlay(&changes(&[("b", Some(MAX_CHANGED_BYTES)), ("d", Some(1))]), &[]);
+        cold.overlay(
+            &changes(&[("b", Some(MAX_CHANGED_BYTES)), ("d", Some(1))]),
+            &[],
+        );
         finish(&mut cold, 1, &["c", "d", "e"], None);
         assert_eq!(shown(&cold), "b=1048576 c=3 d..");
     }

@@ -19,15 +19,22 @@ pub struct StoredCopy {
 
 impl StoredCopy {
     pub fn read(disk: &dyn Disk, cluster: &Layout, key: &Key) -> Result<Self, DiskError> {
-        let value = disk.get(&layout::row(cluster, key))?.unwrap_or_else(|| layout::stored_row(None, &[]));
+        let value = disk
+            .get(&layout::row(cluster, key))?
+            .unwrap_or_else(|| layout::stored_row(None, &[]));
         let stored = layout::StoredRow::of(&value).ok_or(Malformed);
         let row = stored
             .and_then(|stored| Row::decode(stored.encoded))
             .map_err(|error| DiskError::Damaged(error.to_string()))?;
         if key.space() == Space::Cart {
-            return Ok(Self { row, values: Vec::new() });
+            return Ok(Self {
+                row,
+                values: Vec::new(),
+            });
         }
-        let row = with_values(&row, cluster, key, |from, until, visit| disk.scan(from, until, visit))?;
+        let row = with_values(&row, cluster, key, |from, until, visit| {
+            disk.scan(from, until, visit)
+        })?;
         let value = |dot| disk.get(&layout::value(cluster, key, dot)).transpose();
         Ok(Self {
             values: row
@@ -48,16 +55,26 @@ pub(super) fn with_values<E>(
     key: &Key,
     scan: impl FnOnce(&[u8], &[u8], &mut Visitor<'_>) -> Result<(), E>,
 ) -> Result<Row, E> {
-    let [from, until] = [0, u8::MAX].map(|byte| layout::value(cluster, key, Dot::from_bytes([byte; 16])));
+    let [from, until] =
+        [0, u8::MAX].map(|byte| layout::value(cluster, key, Dot::from_bytes([byte; 16])));
     let mut present = Row::default();
     scan(&from, &until, &mut |entry, _| {
         if let Some(Dot { lane, counter }) = entry.last_chunk().map(|dot| Dot::from_bytes(*dot))
             && counter < Span::LIMIT
         {
-            present = present.merge(&Row::live(b"", Span { lane, start: counter, end: counter + 1 }));
+            present = present.merge(&Row::live(
+                b"",
+                Span {
+                    lane,
+                    start: counter,
+                    end: counter + 1,
+                },
+            ));
         }
         ControlFlow::Continue(())
     })?;
     let with_nothing_live = row.page(Dot::FIRST, Some(Dot::FIRST));
-    Ok(row.without(&row.without(&present)).merge(&with_nothing_live))
+    Ok(row
+        .without(&row.without(&present))
+        .merge(&with_nothing_live))
 }

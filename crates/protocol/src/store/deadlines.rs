@@ -63,12 +63,16 @@ impl Store {
     ) -> Result<(), StoreUnavailable> {
         let (old_due, due) = (falls_due(old), falls_due(new));
         let old_note = |old_due| Ok(self.stored_note(key, old_due)?.dots(old));
-        let note = due.map(|due| note_after_merge(clock(), old_due, due, old_note)).transpose()?;
+        let note = due
+            .map(|due| note_after_merge(clock(), old_due, due, old_note))
+            .transpose()?;
         if old_due != due || matches!(note, Some(StoredNote::Dots(_))) {
             self.move_entry(key, old_due, due.zip(note));
         }
         if has_expired(new) && !old.covers(&new.dead()) {
-            self.deadlines.unsynced_expiries.insert(self.layout.nameless(key), self.staging.filling_batch());
+            self.deadlines
+                .unsynced_expiries
+                .insert(self.layout.nameless(key), self.staging.filling_batch());
         }
         Ok(())
     }
@@ -78,7 +82,10 @@ impl Store {
     #[inline]
     pub fn has_unsynced_expiry(&self, key: &Key) -> bool {
         !self.deadlines.unsynced_expiries.is_empty()
-            && self.deadlines.unsynced_expiries.contains_key(&self.nameless(key))
+            && self
+                .deadlines
+                .unsynced_expiries
+                .contains_key(&self.nameless(key))
     }
 
     /// Drops the entry of a row that is being released.
@@ -86,42 +93,72 @@ impl Store {
         self.move_entry(key, falls_due(row), None);
     }
 
-    fn move_entry(&mut self, key: &Key, old_due: Option<Timestamp>, new: Option<(Timestamp, StoredNote)>) {
+    fn move_entry(
+        &mut self,
+        key: &Key,
+        old_due: Option<Timestamp>,
+        new: Option<(Timestamp, StoredNote)>,
+    ) {
         if let Some(old_due) = old_due {
-            self.staging.set(layout::deadline(&self.layout, old_due, key), None);
+            self.staging
+                .set(layout::deadline(&self.layout, old_due, key), None);
         }
         if let Some((due, note)) = new {
             let value = match note {
                 StoredNote::WholeCopy => Bytes::new(),
                 StoredNote::Dots(dots) => [&[DOTS][..], &dots.encode()].concat().into(),
             };
-            self.staging.set(layout::deadline(&self.layout, due, key), Some(value));
+            self.staging
+                .set(layout::deadline(&self.layout, due, key), Some(value));
             self.deadlines.filling = self.deadlines.filling.into_iter().chain([due]).min();
         }
     }
 
     fn stored_note(&mut self, key: &Key, due: Timestamp) -> Result<StoredNote, StoreUnavailable> {
-        Ok(match self.staging.get(&layout::deadline(&self.layout, due, key))?.as_deref() {
-            Some([]) if self.deadlines.salvaged < Some(due) => StoredNote::WholeCopy,
-            Some([DOTS, dots @ ..]) => StoredNote::Dots(Row::decode(dots).unwrap_or_default()),
-            _ => StoredNote::empty(),
-        })
+        Ok(
+            match self
+                .staging
+                .get(&layout::deadline(&self.layout, due, key))?
+                .as_deref()
+            {
+                Some([]) if self.deadlines.salvaged < Some(due) => StoredNote::WholeCopy,
+                Some([DOTS, dots @ ..]) => StoredNote::Dots(Row::decode(dots).unwrap_or_default()),
+                _ => StoredNote::empty(),
+            },
+        )
     }
 
     /// `None` if this node's copy has no deadline.
     pub fn note(&mut self, key: &Key) -> Result<Option<Note>, StoreUnavailable> {
         let row = self.row(key)?;
-        let Some(due) = falls_due(&row) else { return Ok(None) };
-        Ok(Some(Note { by: due, dots: self.stored_note(key, due)?.dots(&row) }))
+        let Some(due) = falls_due(&row) else {
+            return Ok(None);
+        };
+        Ok(Some(Note {
+            by: due,
+            dots: self.stored_note(key, due)?.dots(&row),
+        }))
     }
 
     /// The first `most` entries from `from` on. One that makes no sense is passed over.
-    pub fn due_from(&mut self, from: &DueCursor, most: usize) -> Result<Vec<Due>, StoreUnavailable> {
+    pub fn due_from(
+        &mut self,
+        from: &DueCursor,
+        most: usize,
+    ) -> Result<Vec<Due>, StoreUnavailable> {
         let mut found = Vec::new();
-        self.staging.scan(&from.0, &[layout::DEADLINES + 1], &mut |entry, _| {
-            found.extend(layout::parts_of_deadline(&self.layout, entry).map(|(time, key)| Due { time, key }));
-            if found.len() < most { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        })?;
+        self.staging
+            .scan(&from.0, &[layout::DEADLINES + 1], &mut |entry, _| {
+                found.extend(
+                    layout::parts_of_deadline(&self.layout, entry)
+                        .map(|(time, key)| Due { time, key }),
+                );
+                if found.len() < most {
+                    ControlFlow::Continue(())
+                } else {
+                    ControlFlow::Break(())
+                }
+            })?;
         Ok(found)
     }
 
@@ -130,7 +167,8 @@ impl Store {
         let named = self.with_name(key)?;
         let is_current = falls_due(&*self.row(key)?) == Some(*time);
         if !is_current {
-            self.staging.set(layout::deadline(&self.layout, *time, key), None);
+            self.staging
+                .set(layout::deadline(&self.layout, *time, key), None);
         }
         Ok(is_current.then_some(named))
     }
@@ -159,14 +197,22 @@ impl Store {
 
     fn put_salvaged(&mut self, time: Timestamp) {
         self.deadlines.salvaged = Some(time);
-        self.staging.set(Bytes::from_static(layout::SALVAGED), Some(time.0.to_be_bytes().to_vec().into()));
+        self.staging.set(
+            Bytes::from_static(layout::SALVAGED),
+            Some(time.0.to_be_bytes().to_vec().into()),
+        );
     }
 
     pub(super) fn restore_deadlines(&mut self, is_salvaged: bool) -> Result<(), StoreUnavailable> {
         let salvaged = self.staging.get(layout::SALVAGED)?;
-        self.deadlines.salvaged = salvaged
-            .map(|time| time.first_chunk().map_or(UNDATED, |time| Timestamp(u64::from_be_bytes(*time))));
-        self.deadlines.stored = self.due_from(&DueCursor::at(Timestamp(0)), 1)?.pop().map(|due| due.time);
+        self.deadlines.salvaged = salvaged.map(|time| {
+            time.first_chunk()
+                .map_or(UNDATED, |time| Timestamp(u64::from_be_bytes(*time)))
+        });
+        self.deadlines.stored = self
+            .due_from(&DueCursor::at(Timestamp(0)), 1)?
+            .pop()
+            .map(|due| due.time);
         if is_salvaged && self.deadlines.stored.is_some() {
             self.put_salvaged(UNDATED);
         }
@@ -183,6 +229,10 @@ impl DueCursor {
     }
 
     pub fn after(cluster: &Layout, Due { time, key }: &Due) -> Self {
-        Self([&layout::deadline(cluster, *time, key)[..], &[0]].concat().into())
+        Self(
+            [&layout::deadline(cluster, *time, key)[..], &[0]]
+                .concat()
+                .into(),
+        )
     }
 }

@@ -27,7 +27,9 @@ pub(super) struct Decoded {
 
 impl Default for Decoded {
     fn default() -> Self {
-        Self { slots: vec![None; SHORT_ROW_SLOTS + SLOTS + LONG_ROW_SLOTS] }
+        Self {
+            slots: vec![None; SHORT_ROW_SLOTS + SLOTS + LONG_ROW_SLOTS],
+        }
     }
 }
 

@@ -54,7 +54,11 @@ impl Store {
                 .map_err(|_| self.staging.damaged("the disk's age cannot be decoded"))?,
             None => Default::default(),
         };
-        self.age = DiskAge { steps, log_marks, step_began: None };
+        self.age = DiskAge {
+            steps,
+            log_marks,
+            step_began: None,
+        };
         Ok(())
     }
 
@@ -66,7 +70,10 @@ impl Store {
     ) -> Result<Vec<IdempotencyRecord>, StoreUnavailable> {
         if self.undelivered.has_held_records(partition) {
             for generation in self.age.kept() {
-                if let Some(stored) = self.staging.get(&layout::record(generation, partition, id))? {
+                if let Some(stored) = self
+                    .staging
+                    .get(&layout::record(generation, partition, id))?
+                {
                     return self.decode_records(&stored);
                 }
             }
@@ -104,14 +111,15 @@ impl Store {
         for generation in self.age.kept().rev() {
             let range = layout::records_of(generation, partition);
             if next.is_none() && *from < *range.end {
-                self.staging.scan(from.max(&range.start), &range.end, &mut |entry, stored| {
-                    if entries.len() == count {
-                        next = Some(Bytes::copy_from_slice(entry));
-                        return ControlFlow::Break(());
-                    }
-                    entries.push(stored.to_vec());
-                    ControlFlow::Continue(())
-                })?;
+                self.staging
+                    .scan(from.max(&range.start), &range.end, &mut |entry, stored| {
+                        if entries.len() == count {
+                            next = Some(Bytes::copy_from_slice(entry));
+                            return ControlFlow::Break(());
+                        }
+                        entries.push(stored.to_vec());
+                        ControlFlow::Continue(())
+                    })?;
             }
         }
         let mut records = Vec::new();
@@ -125,8 +133,10 @@ impl Store {
         &mut self,
         stored: &[u8],
     ) -> Result<Vec<IdempotencyRecord>, StoreUnavailable> {
-        postcard::from_bytes(stored)
-            .map_err(|_| self.staging.damaged("a stored idempotency record cannot be decoded"))
+        postcard::from_bytes(stored).map_err(|_| {
+            self.staging
+                .damaged("a stored idempotency record cannot be decoded")
+        })
     }
 
     pub fn expire_records(&mut self, now: Time) {
@@ -136,12 +146,16 @@ impl Store {
         self.age.steps = self.age.steps.saturating_add(1);
         self.age.step_began = Some(now);
         if self.age.steps.is_multiple_of(STEPS_PER_GENERATION) {
-            self.staging.drop_range(layout::records_from(0), layout::records_from(self.age.generation() - 1));
+            self.staging.drop_range(
+                layout::records_from(0),
+                layout::records_from(self.age.generation() - 1),
+            );
             self.age.log_marks = [self.age.log_marks[1], self.undelivered.next];
         }
         let stored = postcard::to_stdvec(&(self.age.steps, self.age.log_marks))
             .expect("numbers can be written to memory");
-        self.staging.set(Bytes::from_static(layout::AGE), Some(stored.into()));
+        self.staging
+            .set(Bytes::from_static(layout::AGE), Some(stored.into()));
     }
 
     /// The undelivered entries before this are older than any record that is kept, so no owner needs them now.
@@ -152,5 +166,7 @@ impl Store {
 
 pub(super) fn encode(records: &[IdempotencyRecord]) -> Bytes {
     let room = Vec::with_capacity(records.iter().map(|record| record.bytes() + 16).sum());
-    postcard::to_extend(records, room).expect("records can be written to memory").into()
+    postcard::to_extend(records, room)
+        .expect("records can be written to memory")
+        .into()
 }

@@ -56,14 +56,21 @@ fn join(tag: u8, parts: &[&[u8]]) -> Bytes {
 }
 
 pub fn row(cluster: &Layout, key: &Key) -> Bytes {
-    join(ROWS, &[&cluster.partition_of(key).0.to_be_bytes(), &cluster.hash_of(key)])
+    join(
+        ROWS,
+        &[
+            &cluster.partition_of(key).0.to_be_bytes(),
+            &cluster.hash_of(key),
+        ],
+    )
 }
 
 /// The value of a row's entry: the length of the key, the key, and the encoded row. A nameless key takes no bytes.
 pub fn stored_row(key: Option<&Key>, encoded: &[u8]) -> Bytes {
     let key = key.map_or(&[][..], Key::as_bytes);
     let value = Vec::with_capacity(1 + usize::from(key.len() >= 128) + key.len() + encoded.len());
-    let mut value = postcard::to_extend(&key.len(), value).expect("a number can be written to memory");
+    let mut value =
+        postcard::to_extend(&key.len(), value).expect("a number can be written to memory");
     value.extend_from_slice(key);
     value.extend_from_slice(encoded);
     value.into()
@@ -84,7 +91,11 @@ impl<'a> StoredRow<'a> {
 
     /// With its name, if that is stored.
     pub fn key_in(&self, cluster: &Layout, entry: &[u8]) -> Option<Key> {
-        if self.key.is_empty() { nameless_key(cluster, entry.get(1..)?) } else { Key::from_bytes(self.key) }
+        if self.key.is_empty() {
+            nameless_key(cluster, entry.get(1..)?)
+        } else {
+            Key::from_bytes(self.key)
+        }
     }
 }
 
@@ -106,13 +117,24 @@ pub fn position_of_row(entry: &[u8]) -> Option<u32> {
 }
 
 pub fn value(cluster: &Layout, key: &Key, dot: Dot) -> Bytes {
-    join(VALUES, &[&cluster.partition_of(key).0.to_be_bytes(), &cluster.hash_of(key), &dot.to_bytes()])
+    join(
+        VALUES,
+        &[
+            &cluster.partition_of(key).0.to_be_bytes(),
+            &cluster.hash_of(key),
+            &dot.to_bytes(),
+        ],
+    )
 }
 
 pub fn deadline(cluster: &Layout, due: Timestamp, key: &Key) -> Bytes {
     join(
         DEADLINES,
-        &[&due.0.to_be_bytes(), &cluster.partition_of(key).0.to_be_bytes(), &cluster.hash_of(key)],
+        &[
+            &due.0.to_be_bytes(),
+            &cluster.partition_of(key).0.to_be_bytes(),
+            &cluster.hash_of(key),
+        ],
     )
 }
 
@@ -123,7 +145,10 @@ pub fn deadlines_from(due: Timestamp) -> Bytes {
 
 pub fn parts_of_deadline(cluster: &Layout, entry: &[u8]) -> Option<(Timestamp, Key)> {
     let (due, key) = entry.get(1..)?.split_first_chunk()?;
-    Some((Timestamp(u64::from_be_bytes(*due)), nameless_key(cluster, key)?))
+    Some((
+        Timestamp(u64::from_be_bytes(*due)),
+        nameless_key(cluster, key)?,
+    ))
 }
 
 pub fn leaf(partition: Partition, leaf: u8) -> [u8; 4] {
@@ -140,11 +165,19 @@ pub fn member(id: NodeId) -> Bytes {
 }
 
 pub fn record(generation: u32, partition: Partition, id: IdempotencyId) -> Bytes {
-    join(RECORDS, &[&generation.to_be_bytes(), &partition.0.to_be_bytes(), &id.0])
+    join(
+        RECORDS,
+        &[&generation.to_be_bytes(), &partition.0.to_be_bytes(), &id.0],
+    )
 }
 
 pub fn records_of(generation: u32, partition: Partition) -> Range<Bytes> {
-    let before = |partition: u16| join(RECORDS, &[&generation.to_be_bytes(), &partition.to_be_bytes()]);
+    let before = |partition: u16| {
+        join(
+            RECORDS,
+            &[&generation.to_be_bytes(), &partition.to_be_bytes()],
+        )
+    };
     before(partition.0)..before(partition.0 + 1)
 }
 
@@ -157,5 +190,8 @@ pub fn holding(partition: Partition) -> Bytes {
 }
 
 pub fn undelivered(partition: Partition, sequence: Sequence) -> Bytes {
-    join(UNDELIVERED, &[&partition.0.to_be_bytes(), &sequence.0.to_be_bytes()])
+    join(
+        UNDELIVERED,
+        &[&partition.0.to_be_bytes(), &sequence.0.to_be_bytes()],
+    )
 }

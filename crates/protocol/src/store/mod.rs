@@ -145,9 +145,13 @@ impl Store {
         match &*last {
             _ if !key.has_name() => self.layout.nameless(key),
             Some(last) if last.key == *key => last.nameless.clone(),
-            _ => {
-                last.insert(Hashed { key: key.clone(), nameless: self.layout.nameless(key) }).nameless.clone()
-            }
+            _ => last
+                .insert(Hashed {
+                    key: key.clone(),
+                    nameless: self.layout.nameless(key),
+                })
+                .nameless
+                .clone(),
         }
     }
 
@@ -156,7 +160,10 @@ impl Store {
         if key.has_name() {
             return Ok(key.clone());
         }
-        let value = self.staging.get(&layout::row(&self.layout, key))?.unwrap_or_default();
+        let value = self
+            .staging
+            .get(&layout::row(&self.layout, key))?
+            .unwrap_or_default();
         Ok(StoredRow::of(&value)
             .and_then(|stored| Key::from_bytes(stored.key))
             .unwrap_or_else(|| key.clone()))
@@ -179,7 +186,8 @@ impl Store {
             },
         };
         self.cache.misses += 1;
-        self.cache.put(key, &encoded, Digest::of_row(&self.layout, key, &encoded));
+        self.cache
+            .put(key, &encoded, Digest::of_row(&self.layout, key, &encoded));
         Ok(encoded)
     }
 
@@ -191,7 +199,8 @@ impl Store {
         {
             return Ok(digest);
         }
-        self.encoded_row(key).map(|encoded| self.digest_of(key, &encoded))
+        self.encoded_row(key)
+            .map(|encoded| self.digest_of(key, &encoded))
     }
 
     /// [`Digest::of_row`], with no hashing if this is the row that the store has just given out.
@@ -209,7 +218,9 @@ impl Store {
     }
 
     pub fn decode(&mut self, key: &Key, stored: &Bytes) -> Result<Arc<Row>, StoreUnavailable> {
-        self.decoded.get(key, stored).map_err(|_| self.staging.damaged("a stored row cannot be decoded"))
+        self.decoded
+            .get(key, stored)
+            .map_err(|_| self.staging.damaged("a stored row cannot be decoded"))
     }
 
     /// `incoming` is the parcel's row, as [`Parcel::open`] gave it. `clock` reads the wall clock.
@@ -224,7 +235,10 @@ impl Store {
         let old = self.decode(key, &before)?;
         let row = Arc::new(old.merge(incoming));
         if row == old {
-            return Ok(Merged { row, changed: false });
+            return Ok(Merged {
+                row,
+                changed: false,
+            });
         }
         // Repair may bring news of deaths without the name, which this copy must keep for what is still live.
         let named = (!key.has_name()).then(|| self.with_name(key)).transpose()?;
@@ -245,7 +259,11 @@ impl Store {
     ///
     /// One that has changed since the last batch stays too. Its write will be confirmed when the next is
     /// synced, so that batch must hold it.
-    pub fn release(&mut self, key: &Key, digest: Digest) -> Result<Option<Arc<Row>>, StoreUnavailable> {
+    pub fn release(
+        &mut self,
+        key: &Key,
+        digest: Digest,
+    ) -> Result<Option<Arc<Row>>, StoreUnavailable> {
         let before = self.encoded_row(key)?;
         let entry = layout::row(&self.layout, key);
         if self.staging.awaits_next_batch(&entry) || self.digest_of(key, &before) != digest {
@@ -280,14 +298,20 @@ impl Store {
     /// siblings there are.
     fn replace_values(&mut self, key: &Key, values: &[(Dot, Bytes)], old: &Row, new: &Row) {
         let key = &self.nameless(key);
-        for dot in old.live_beyond(new).into_iter().flat_map(|span| span.dots()) {
-            self.staging.set(layout::value(&self.layout, key, dot), None);
+        for dot in old
+            .live_beyond(new)
+            .into_iter()
+            .flat_map(|span| span.dots())
+        {
+            self.staging
+                .set(layout::value(&self.layout, key, dot), None);
         }
         let born = new.live_beyond(old);
         for (dot, value) in values {
             let at = born.partition_point(|span| span.bound() <= *dot);
             if born.get(at).is_some_and(|span| span.first() <= *dot) {
-                self.staging.set(layout::value(&self.layout, key, *dot), Some(value.clone()));
+                self.staging
+                    .set(layout::value(&self.layout, key, *dot), Some(value.clone()));
             }
         }
     }
@@ -302,20 +326,26 @@ impl Store {
 
     pub fn put_member(&mut self, record: &Member) {
         let encoded = postcard::to_stdvec(record).expect("a record can be written to memory");
-        self.staging.set(layout::member(record.id()), Some(encoded.into()));
+        self.staging
+            .set(layout::member(record.id()), Some(encoded.into()));
     }
 
     pub fn put_name(&mut self, name: &StoredName) {
         let encoded = postcard::to_stdvec(name).expect("a name can be written to memory");
-        self.staging.set(Bytes::from_static(layout::NAME), Some(encoded.into()));
+        self.staging
+            .set(Bytes::from_static(layout::NAME), Some(encoded.into()));
     }
 
     pub fn put_founded(&mut self, founded: bool) {
-        self.staging.set(Bytes::from_static(layout::FOUNDED), founded.then(|| Bytes::from_static(&[1])));
+        self.staging.set(
+            Bytes::from_static(layout::FOUNDED),
+            founded.then(|| Bytes::from_static(&[1])),
+        );
     }
 
     pub fn put_ownership(&mut self, partition: Partition, ownership: Ownership) {
-        let value = (ownership != Ownership::Bootstrapping).then(|| Bytes::from(vec![ownership as u8]));
+        let value =
+            (ownership != Ownership::Bootstrapping).then(|| Bytes::from(vec![ownership as u8]));
         self.staging.set(layout::ownership(partition), value);
     }
 
@@ -364,7 +394,10 @@ impl Store {
     }
 
     pub fn take_read(&mut self) -> Option<Read> {
-        self.staging.cold.take_read(self.cold_reads).inspect(|_| self.cold_reads += 1)
+        self.staging
+            .cold
+            .take_read(self.cold_reads)
+            .inspect(|_| self.cold_reads += 1)
     }
 
     pub fn read_finished(&mut self, read: FinishedRead) {

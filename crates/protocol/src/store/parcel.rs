@@ -35,20 +35,31 @@ pub(crate) struct Parcel {
 
 impl Parcel {
     pub fn bare(key: Key, row: Bytes) -> Self {
-        Self { key, row, values: Vec::new() }
+        Self {
+            key,
+            row,
+            values: Vec::new(),
+        }
     }
 
     /// The row, if the parcel is sound: no version may become live without its value, nor any dot without its key's name.
     pub fn open(&self) -> Option<Row> {
         let row = Row::decode(&self.row).ok()?;
         let is_complete = self.key.space() == Space::Cart
-            || row.live_dots(Dot::FIRST).eq(self.values.iter().map(|(dot, _)| *dot));
-        let has_what_it_needs = is_complete && (self.key.has_name() || row.live_spans().next().is_none());
+            || row
+                .live_dots(Dot::FIRST)
+                .eq(self.values.iter().map(|(dot, _)| *dot));
+        let has_what_it_needs =
+            is_complete && (self.key.has_name() || row.live_spans().next().is_none());
         has_what_it_needs.then_some(row)
     }
 
     pub fn bytes(&self) -> usize {
-        let values: usize = self.values.iter().map(|(_, value)| size_of::<Dot>() + value.len()).sum();
+        let values: usize = self
+            .values
+            .iter()
+            .map(|(_, value)| size_of::<Dot>() + value.len())
+            .sum();
         self.key.as_bytes().len() + self.row.len() + values
     }
 }
@@ -64,7 +75,12 @@ pub(crate) struct Page {
 impl Page {
     /// What [`crate::Read::max_bytes`] limits.
     pub fn bytes(&self) -> usize {
-        self.row.len() + self.values.iter().map(|(_, value)| value.len()).sum::<usize>()
+        self.row.len()
+            + self
+                .values
+                .iter()
+                .map(|(_, value)| value.len())
+                .sum::<usize>()
     }
 }
 
@@ -96,7 +112,10 @@ impl Store {
         start: PageStart,
         mut room: usize,
     ) -> Result<Page, StoreUnavailable> {
-        let mut page = Page { row: self.encoded_row(key)?, ..Page::default() };
+        let mut page = Page {
+            row: self.encoded_row(key)?,
+            ..Page::default()
+        };
         if key.space() == Space::Cart {
             return Ok(page);
         }
@@ -107,11 +126,16 @@ impl Store {
                 page.until = Some(dot);
                 break;
             }
-            let value = self.staging.get(&layout::value(&self.layout, &nameless, dot)).inspect_err(|_| {
-                for later in row.live_dots(dot).skip(1).take(VALUES_READ_AHEAD) {
-                    _ = self.staging.get(&layout::value(&self.layout, &nameless, later));
-                }
-            })?;
+            let value = self
+                .staging
+                .get(&layout::value(&self.layout, &nameless, dot))
+                .inspect_err(|_| {
+                    for later in row.live_dots(dot).skip(1).take(VALUES_READ_AHEAD) {
+                        _ = self
+                            .staging
+                            .get(&layout::value(&self.layout, &nameless, later));
+                    }
+                })?;
             let value = value.ok_or_else(|| self.staging.damaged("a live version has no value"))?;
             room = room.saturating_sub(value.len());
             page.values.push((dot, value));
@@ -120,14 +144,32 @@ impl Store {
     }
 
     /// A key's row from one dot on, as much as fits in a load, and where the rest begins.
-    pub fn parcel(&mut self, key: &Key, from: Dot) -> Result<(Parcel, Option<Dot>), StoreUnavailable> {
-        let start = PageStart { from, unwanted: &Row::default() };
-        let Page { mut row, values, until } = self.page_of_size(key, start, LOAD_BYTES)?;
+    pub fn parcel(
+        &mut self,
+        key: &Key,
+        from: Dot,
+    ) -> Result<(Parcel, Option<Dot>), StoreUnavailable> {
+        let start = PageStart {
+            from,
+            unwanted: &Row::default(),
+        };
+        let Page {
+            mut row,
+            values,
+            until,
+        } = self.page_of_size(key, start, LOAD_BYTES)?;
         if key.space() == Space::Object {
             let whole = self.decode(key, &row)?;
             row = whole.page(from, until).encode().into();
         }
-        Ok((Parcel { key: key.clone(), row, values }, until))
+        Ok((
+            Parcel {
+                key: key.clone(),
+                row,
+                values,
+            },
+            until,
+        ))
     }
 
     /// One load of the rows in some sorted stretches, and where the next load would begin. It leaves out those
@@ -142,7 +184,9 @@ impl Store {
     ) -> Result<(Vec<Parcel>, Option<Cursor>), StoreUnavailable> {
         let most_bytes = most_bytes.clamp(1, LOAD_BYTES);
         let mut load = Load::default();
-        let start = resume.map(|bookmark| layout::row(&self.layout, &bookmark.key)).unwrap_or_default();
+        let start = resume
+            .map(|bookmark| layout::row(&self.layout, &bookmark.key))
+            .unwrap_or_default();
         for stretch in stretches {
             // One row more than fits, to serve as the bookmark.
             let (mut found, mut planned) = (Vec::new(), load.bytes);
@@ -153,8 +197,15 @@ impl Store {
                 }
                 let is_spare = planned >= most_bytes;
                 planned += row.key.as_bytes().len() + row.encoded.len();
-                found.push((Parcel::bare(row.key, Bytes::copy_from_slice(row.encoded)), is_spare));
-                if is_spare { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+                found.push((
+                    Parcel::bare(row.key, Bytes::copy_from_slice(row.encoded)),
+                    is_spare,
+                ));
+                if is_spare {
+                    ControlFlow::Break(())
+                } else {
+                    ControlFlow::Continue(())
+                }
             });
             if scanned.is_err() {
                 load.miss(if stretch.first() == stretch.last() {
@@ -169,9 +220,14 @@ impl Store {
             }
 
             for (mut parcel, is_spare) in found {
-                let dot = resume.filter(|mark| mark.key == parcel.key).map_or(Dot::FIRST, |mark| mark.dot);
+                let dot = resume
+                    .filter(|mark| mark.key == parcel.key)
+                    .map_or(Dot::FIRST, |mark| mark.dot);
                 if is_spare || load.bytes >= most_bytes {
-                    return load.finish(Some(Cursor { key: parcel.key, dot }));
+                    return load.finish(Some(Cursor {
+                        key: parcel.key,
+                        dot,
+                    }));
                 }
                 let mut rest = None;
                 if parcel.key.space() == Space::Object {
@@ -181,7 +237,10 @@ impl Store {
                     };
                     (parcel, rest) = paged;
                 }
-                let bookmark = rest.map(|dot| Cursor { key: parcel.key.clone(), dot });
+                let bookmark = rest.map(|dot| Cursor {
+                    key: parcel.key.clone(),
+                    dot,
+                });
                 load.bytes += parcel.bytes();
                 load.parcels.push(parcel);
                 if bookmark.is_some() {
@@ -207,7 +266,14 @@ impl Load {
         self.has_missed = true;
     }
 
-    fn finish(self, rest: Option<Cursor>) -> Result<(Vec<Parcel>, Option<Cursor>), StoreUnavailable> {
-        if self.has_missed { Err(StoreUnavailable) } else { Ok((self.parcels, rest)) }
+    fn finish(
+        self,
+        rest: Option<Cursor>,
+    ) -> Result<(Vec<Parcel>, Option<Cursor>), StoreUnavailable> {
+        if self.has_missed {
+            Err(StoreUnavailable)
+        } else {
+            Ok((self.parcels, rest))
+        }
     }
 }

@@ -72,7 +72,11 @@ impl Stored {
 
 impl Store {
     pub fn recovery(&self, cache_bytes: usize) -> Recovery {
-        Recovery { layout: self.layout.clone(), cache_bytes, needs_audit: self.needs_audit }
+        Recovery {
+            layout: self.layout.clone(),
+            cache_bytes,
+            needs_audit: self.needs_audit,
+        }
     }
 
     /// Becomes the recovered store, and keeps only its counts.
@@ -98,7 +102,10 @@ impl Store {
             Some(())
         })?;
         let mut stored = Stored {
-            name: self.staging.get(layout::NAME)?.and_then(|name| postcard::from_bytes(&name).ok()),
+            name: self
+                .staging
+                .get(layout::NAME)?
+                .and_then(|name| postcard::from_bytes(&name).ok()),
             members: members.all().map(|(_, record)| record.clone()).collect(),
             members_digest: members.digest(),
             ..Stored::default()
@@ -116,9 +123,12 @@ impl Store {
             let ownership = [Ownership::Owned, Ownership::Releasing]
                 .into_iter()
                 .find(|ownership| value == [*ownership as u8])?;
-            (partition < partitions).then(|| stored.ownerships.push((Partition(partition), ownership)))
+            (partition < partitions)
+                .then(|| stored.ownerships.push((Partition(partition), ownership)))
         })?;
-        self.staging.scan_all(layout::LEAVES, |entry, value| self.trees.restore(entry, value))?;
+        self.staging.scan_all(layout::LEAVES, |entry, value| {
+            self.trees.restore(entry, value)
+        })?;
         Ok(stored)
     }
 
@@ -128,20 +138,27 @@ impl Store {
     /// Returns how many rows had to be changed.
     fn audit(&mut self) -> Result<u64, StoreUnavailable> {
         for tag in [layout::LEAVES, layout::TENURES] {
-            self.staging.drop_range(vec![tag].into(), vec![tag + 1].into());
+            self.staging
+                .drop_range(vec![tag].into(), vec![tag + 1].into());
         }
         let (mut unreadable, mut objects) = (Vec::new(), Vec::new());
         self.staging.scan_all(layout::ROWS, |entry, value| {
-            let is_readable =
-                |stored: &StoredRow| Row::decode(stored.encoded).is_ok_and(|decoded| !decoded.is_empty());
+            let is_readable = |stored: &StoredRow| {
+                Row::decode(stored.encoded).is_ok_and(|decoded| !decoded.is_empty())
+            };
             let stored = StoredRow::of(value).filter(is_readable);
-            let Some((key, row)) = stored.and_then(|it| Some((it.key_in(&self.layout, entry)?, it.encoded)))
+            let Some((key, row)) =
+                stored.and_then(|it| Some((it.key_in(&self.layout, entry)?, it.encoded)))
             else {
                 unreadable.push(Bytes::copy_from_slice(entry));
                 return Some(());
             };
             let digest = Digest::of_row(&self.layout, &key, row);
-            self.trees.regrow(self.layout.partition_of(&key), self.layout.position_of(&key), digest);
+            self.trees.regrow(
+                self.layout.partition_of(&key),
+                self.layout.position_of(&key),
+                digest,
+            );
             if key.space() == Space::Object {
                 objects.push(key);
             }
@@ -166,17 +183,23 @@ impl Store {
         if self.unstored_trees == 0 {
             return;
         }
-        let left = self.unstored_trees.saturating_sub(self.layout.partitions.div_ceil(AUDIT_BATCHES));
+        let left = self
+            .unstored_trees
+            .saturating_sub(self.layout.partitions.div_ceil(AUDIT_BATCHES));
         (left..self.unstored_trees).for_each(|partition| self.trees.touch(Partition(partition)));
         self.unstored_trees = left;
-        self.staging.set(Bytes::from_static(layout::AUDITING), (left > 0).then(|| Bytes::from_static(&[1])));
+        self.staging.set(
+            Bytes::from_static(layout::AUDITING),
+            (left > 0).then(|| Bytes::from_static(&[1])),
+        );
     }
 
     fn forget_missing_versions(&mut self, key: &Key) -> Result<bool, StoreUnavailable> {
         let before = self.encoded_row(key)?;
         let row = self.decode(key, &before)?;
-        let kept =
-            with_values(&row, &self.layout, key, |from, until, visit| self.staging.scan(from, until, visit))?;
+        let kept = with_values(&row, &self.layout, key, |from, until, visit| {
+            self.staging.scan(from, until, visit)
+        })?;
         let is_changed = !kept.covers(&row);
         if is_changed {
             self.replace(key, &before, &kept, kept.encode().into());

@@ -46,7 +46,11 @@ pub(super) struct WriteBuffer {
 
 impl WriteBuffer {
     pub fn open(&mut self, disk: Box<dyn Disk>) {
-        *self = Self { disk: Some(disk), may_wait: true, ..Self::default() };
+        *self = Self {
+            disk: Some(disk),
+            may_wait: true,
+            ..Self::default()
+        };
     }
 
     pub fn close(&mut self) -> bool {
@@ -58,7 +62,10 @@ impl WriteBuffer {
     }
 
     fn disk(&self) -> Result<&dyn Disk, StoreUnavailable> {
-        self.disk.as_deref().filter(|_| self.failure.is_none()).ok_or(StoreUnavailable)
+        self.disk
+            .as_deref()
+            .filter(|_| self.failure.is_none())
+            .ok_or(StoreUnavailable)
     }
 
     fn failed(&mut self, error: DiskError) -> StoreUnavailable {
@@ -78,7 +85,11 @@ impl WriteBuffer {
     /// The latest value, synced or not.
     pub fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, StoreUnavailable> {
         let disk = self.disk()?;
-        let staged = self.filling.entries.get(key).or_else(|| self.in_flight.as_ref()?.entries.get(key));
+        let staged = self
+            .filling
+            .entries
+            .get(key)
+            .or_else(|| self.in_flight.as_ref()?.entries.get(key));
         if let Some(value) = staged.cloned().or_else(|| self.cold.entry(key)) {
             return Ok(value);
         }
@@ -107,10 +118,15 @@ impl WriteBuffer {
         until: &[u8],
         visit: &mut Visitor<'_>,
     ) -> Result<(), StoreUnavailable> {
-        let disk = self.disk.as_deref().filter(|_| self.failure.is_none()).ok_or(StoreUnavailable)?;
+        let disk = self
+            .disk
+            .as_deref()
+            .filter(|_| self.failure.is_none())
+            .ok_or(StoreUnavailable)?;
         let range = (Bound::Included(from), Bound::Excluded(until));
-        let mut staged = [Some(&self.filling), self.in_flight.as_ref()]
-            .map(|changes| changes.map(|changes| changes.entries.range::<[u8], _>(range).peekable()));
+        let mut staged = [Some(&self.filling), self.in_flight.as_ref()].map(|changes| {
+            changes.map(|changes| changes.entries.range::<[u8], _>(range).peekable())
+        });
         let mut visit_latest = |key: &[u8], stored: &[u8]| {
             let change = staged.iter_mut().flatten().find_map(|changes| {
                 while changes.next_if(|(changed, _)| changed[..] < *key).is_some() {}
@@ -119,7 +135,14 @@ impl WriteBuffer {
             let latest = change.map_or(Some(stored), |(_, value)| value.as_deref());
             latest.map_or(ControlFlow::Continue(()), |value| visit(key, value))
         };
-        let scanned = scan_stored(disk, &mut self.cold, self.may_wait, from, until, &mut visit_latest);
+        let scanned = scan_stored(
+            disk,
+            &mut self.cold,
+            self.may_wait,
+            from,
+            until,
+            &mut visit_latest,
+        );
         scanned.map_err(|error| match error {
             TryError::Disk(error) => self.failed(error),
             TryError::WouldWait => StoreUnavailable,
@@ -134,17 +157,28 @@ impl WriteBuffer {
         until: &[u8],
         visit: &mut Visitor<'_>,
     ) -> Result<(), StoreUnavailable> {
-        let disk = self.disk.as_deref().filter(|_| self.failure.is_none()).ok_or(StoreUnavailable)?;
+        let disk = self
+            .disk
+            .as_deref()
+            .filter(|_| self.failure.is_none())
+            .ok_or(StoreUnavailable)?;
         let range = (Bound::Included(from), Bound::Excluded(until));
-        let oldest_first = [self.in_flight.as_ref(), Some(&self.filling)].into_iter().flatten();
-        let mut staged: Vec<_> =
-            oldest_first.map(|changes| changes.entries.range::<[u8], _>(range).peekable()).collect();
+        let oldest_first = [self.in_flight.as_ref(), Some(&self.filling)]
+            .into_iter()
+            .flatten();
+        let mut staged: Vec<_> = oldest_first
+            .map(|changes| changes.entries.range::<[u8], _>(range).peekable())
+            .collect();
         // Visits the staged entries before `key`, and then `key` itself with its latest value.
         let mut visit_through = |key: &[u8], stored: Option<&[u8]>| loop {
-            let first_staged = staged.iter_mut().filter_map(|changes| Some(&changes.peek()?.0[..])).min();
+            let first_staged = staged
+                .iter_mut()
+                .filter_map(|changes| Some(&changes.peek()?.0[..]))
+                .min();
             let next = first_staged.filter(|staged| *staged < key).unwrap_or(key);
-            let changes =
-                staged.iter_mut().filter_map(|changes| changes.next_if(|(key, _)| key[..] == *next));
+            let changes = staged
+                .iter_mut()
+                .filter_map(|changes| changes.next_if(|(key, _)| key[..] == *next));
             let newest = changes.fold(stored, |_, (_, value)| value.as_deref());
             newest.map_or(ControlFlow::Continue(()), |value| visit(next, value))?;
             if next == key {
@@ -152,10 +186,17 @@ impl WriteBuffer {
             }
         };
         let mut flow = ControlFlow::Continue(());
-        let scanned = scan_stored(disk, &mut self.cold, self.may_wait, from, until, &mut |key, stored| {
-            flow = visit_through(key, Some(stored));
-            flow
-        });
+        let scanned = scan_stored(
+            disk,
+            &mut self.cold,
+            self.may_wait,
+            from,
+            until,
+            &mut |key, stored| {
+                flow = visit_through(key, Some(stored));
+                flow
+            },
+        );
         if scanned.is_ok() && flow.is_continue() {
             _ = visit_through(until, None);
         }
@@ -166,7 +207,9 @@ impl WriteBuffer {
     }
 
     pub fn read_finished(&mut self, FinishedRead { id, outcome }: FinishedRead) {
-        let Some(target) = self.cold.take_back(id) else { return };
+        let Some(target) = self.cold.take_back(id) else {
+            return;
+        };
         match outcome {
             Ok(entries) => self.cold.load(id, &target, entries),
             Err(error) => _ = self.failed(error),
@@ -182,14 +225,24 @@ impl WriteBuffer {
         let mut is_sound = true;
         self.scan(&[tag], &[tag + 1], &mut |key, value| {
             is_sound = visit(key, value).is_some();
-            if is_sound { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            if is_sound {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            }
         })?;
-        if is_sound { Ok(()) } else { Err(self.damaged("a stored entry cannot be decoded")) }
+        if is_sound {
+            Ok(())
+        } else {
+            Err(self.damaged("a stored entry cannot be decoded"))
+        }
     }
 
     pub fn set(&mut self, key: Bytes, value: Option<Bytes>) {
         if self.is_open() {
-            let (length, size) = (key.len(), |value: &Option<Bytes>| value.as_ref().map_or(0, Bytes::len));
+            let (length, size) = (key.len(), |value: &Option<Bytes>| {
+                value.as_ref().map_or(0, Bytes::len)
+            });
             self.filling.bytes += length + size(&value);
             if let Some(replaced) = self.filling.entries.insert(key, value) {
                 self.filling.bytes -= length + size(&replaced);
@@ -215,13 +268,21 @@ impl WriteBuffer {
     pub fn flush(&mut self) -> Batch {
         let changes = self.in_flight.insert(std::mem::take(&mut self.filling));
         self.number += 1;
-        let ranges =
-            changes.dropped_ranges.iter().cloned().map(|(from, until)| Edit::DeleteRange { from, until });
+        let ranges = changes
+            .dropped_ranges
+            .iter()
+            .cloned()
+            .map(|(from, until)| Edit::DeleteRange { from, until });
         let entries = changes.entries.iter().map(|(key, value)| match value {
-            Some(value) => Edit::Put { key: key.clone(), value: value.clone() },
+            Some(value) => Edit::Put {
+                key: key.clone(),
+                value: value.clone(),
+            },
             None => Edit::Delete { key: key.clone() },
         });
-        Batch { edits: ranges.chain(entries).collect() }
+        Batch {
+            edits: ranges.chain(entries).collect(),
+        }
     }
 
     pub fn synced(&mut self) -> Option<u64> {

@@ -86,7 +86,11 @@ impl Store {
                 scanned.map_or(ControlFlow::Break(()), &mut visit)
             })?;
         }
-        if is_sound { Ok(()) } else { Err(self.staging.damaged("a stored key cannot be decoded")) }
+        if is_sound {
+            Ok(())
+        } else {
+            Err(self.staging.damaged("a stored key cannot be decoded"))
+        }
     }
 
     /// Visits a partition's rows from a position on, in order, as a read of each would find them.
@@ -97,13 +101,18 @@ impl Store {
         mut visit: impl FnMut(Scanned) -> ControlFlow<()>,
     ) -> Result<(), StoreUnavailable> {
         let (range, mut is_sound) = (HashRange::between(from, u32::MAX).on_disk(partition), true);
-        self.staging.scan_with_unsynced(&range.start, &range.end, &mut |entry, row| {
-            self.rows_scanned += 1;
-            let scanned = Scanned::new(&self.layout, entry, row);
-            is_sound = scanned.is_some();
-            scanned.map_or(ControlFlow::Break(()), &mut visit)
-        })?;
-        if is_sound { Ok(()) } else { Err(self.staging.damaged("a stored key cannot be decoded")) }
+        self.staging
+            .scan_with_unsynced(&range.start, &range.end, &mut |entry, row| {
+                self.rows_scanned += 1;
+                let scanned = Scanned::new(&self.layout, entry, row);
+                is_sound = scanned.is_some();
+                scanned.map_or(ControlFlow::Break(()), &mut visit)
+            })?;
+        if is_sound {
+            Ok(())
+        } else {
+            Err(self.staging.damaged("a stored key cannot be decoded"))
+        }
     }
 
     /// The digest and the number of the rows in each of some consecutive stretches.
@@ -112,14 +121,21 @@ impl Store {
         partition: Partition,
         stretches: &[HashRange],
     ) -> Result<Vec<(Digest, u64)>, StoreUnavailable> {
-        if let Some(sums) = stretches.iter().map(|stretch| self.trees.sum(partition, *stretch)).collect() {
+        if let Some(sums) = stretches
+            .iter()
+            .map(|stretch| self.trees.sum(partition, *stretch))
+            .collect()
+        {
             return Ok(sums);
         }
         let mut sums = vec![(Digest::EMPTY, 0); stretches.len()];
         let whole = HashRange::between(stretches[0].first(), stretches[stretches.len() - 1].last());
         self.scan(partition, whole, |row| {
             let at = stretches.partition_point(|stretch| stretch.last() < row.position);
-            if stretches.get(at).is_some_and(|stretch| stretch.contains(row.position)) {
+            if stretches
+                .get(at)
+                .is_some_and(|stretch| stretch.contains(row.position))
+            {
                 sums[at] = (sums[at].0 ^ row.digest(), sums[at].1 + 1);
             }
             ControlFlow::Continue(())
@@ -138,8 +154,16 @@ impl Store {
         let mut entries = Vec::new();
         self.scan(partition, stretch, |row| {
             let weight = Row::decode(row.encoded).map_or(0, |row| row.weight());
-            entries.push(Entry { position: row.position, print: lens.print(row.digest()), weight });
-            if entries.len() < most { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            entries.push(Entry {
+                position: row.position,
+                print: lens.print(row.digest()),
+                weight,
+            });
+            if entries.len() < most {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            }
         })?;
         Ok(entries)
     }
@@ -160,7 +184,8 @@ impl Store {
                 ));
             }
         }
-        self.entries(partition, branch, lens, usize::MAX).map(Description::Rows)
+        self.entries(partition, branch, lens, usize::MAX)
+            .map(Description::Rows)
     }
 
     /// The digests of the first `most` rows in a stretch.
@@ -173,7 +198,11 @@ impl Store {
         let mut digests = Vec::new();
         self.scan(partition, stretch, |row| {
             digests.push(row.digest());
-            if digests.len() < most { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            if digests.len() < most {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            }
         })?;
         Ok(digests)
     }
@@ -188,25 +217,43 @@ impl Store {
         let near = (ROWS_PER_SEEK << 32) / self.row_count(partition).max(1);
         let (mut covers, mut is_sound, mut next) = (vec![None; positions.len()], true, 0);
         let mut all_scanned = Ok(());
-        for group in positions.chunk_by(|a, b| b.0.checked_sub(a.0).is_some_and(|gap| u64::from(gap) <= near))
-        {
-            let scanned =
-                self.scan(partition, HashRange::between(group[0].0, group[group.len() - 1].0), |row| {
+        for group in positions.chunk_by(|a, b| {
+            b.0.checked_sub(a.0)
+                .is_some_and(|gap| u64::from(gap) <= near)
+        }) {
+            let scanned = self.scan(
+                partition,
+                HashRange::between(group[0].0, group[group.len() - 1].0),
+                |row| {
                     let first = group.partition_point(|position| position.0 < row.position);
-                    let count =
-                        group[first..].iter().take_while(|position| position.0 == row.position).count();
-                    for (cover, outline) in covers.iter_mut().zip(outlines).skip(next + first).take(count) {
+                    let count = group[first..]
+                        .iter()
+                        .take_while(|position| position.0 == row.position)
+                        .count();
+                    for (cover, outline) in covers
+                        .iter_mut()
+                        .zip(outlines)
+                        .skip(next + first)
+                        .take(count)
+                    {
                         match Row::decode(row.encoded) {
-                            Ok(own) if own.covers(outline) => *cover = Some((row.key.clone(), row.digest())),
+                            Ok(own) if own.covers(outline) => {
+                                *cover = Some((row.key.clone(), row.digest()))
+                            }
                             decoded => is_sound &= decoded.is_ok(),
                         }
                     }
                     ControlFlow::Continue(())
-                });
+                },
+            );
             all_scanned = all_scanned.and(scanned);
             next += group.len();
         }
         all_scanned?;
-        if is_sound { Ok(covers) } else { Err(self.staging.damaged("a stored row cannot be decoded")) }
+        if is_sound {
+            Ok(covers)
+        } else {
+            Err(self.staging.damaged("a stored row cannot be decoded"))
+        }
     }
 }

@@ -113,14 +113,23 @@ pub(crate) struct HashRange {
 }
 
 impl HashRange {
-    pub const ALL: Self = Self { first: 0, more: u32::MAX };
+    pub const ALL: Self = Self {
+        first: 0,
+        more: u32::MAX,
+    };
 
     pub fn at(position: u32) -> Self {
-        Self { first: position, more: 0 }
+        Self {
+            first: position,
+            more: 0,
+        }
     }
 
     pub fn between(first: u32, last: u32) -> Self {
-        Self { first, more: last.saturating_sub(first) }
+        Self {
+            first,
+            more: last.saturating_sub(first),
+        }
     }
 
     pub fn first(self) -> u32 {
@@ -151,8 +160,13 @@ impl HashRange {
     /// `None` if it does not divide evenly, as a single position does not.
     pub fn children(self) -> Option<[Self; FANOUT]> {
         let width = (self.width() / FANOUT as u64) as u32;
-        let child = |n: usize| Self { first: self.first + width * n as u32, more: width - 1 };
-        self.width().is_multiple_of(FANOUT as u64).then(|| std::array::from_fn(child))
+        let child = |n: usize| Self {
+            first: self.first + width * n as u32,
+            more: width - 1,
+        };
+        self.width()
+            .is_multiple_of(FANOUT as u64)
+            .then(|| std::array::from_fn(child))
     }
 
     /// Where its rows lie on the disk.
@@ -168,7 +182,8 @@ impl HashRange {
 
     /// The leaves that make it up, if it is made of whole ones.
     fn leaves(self) -> Option<std::ops::RangeInclusive<usize>> {
-        let is_whole = self.first.trailing_zeros() >= LEAF_SHIFT && self.last().trailing_ones() >= LEAF_SHIFT;
+        let is_whole =
+            self.first.trailing_zeros() >= LEAF_SHIFT && self.last().trailing_ones() >= LEAF_SHIFT;
         is_whole.then(|| (self.first >> LEAF_SHIFT) as usize..=(self.last() >> LEAF_SHIFT) as usize)
     }
 }
@@ -196,7 +211,10 @@ pub(super) struct MerkleTrees {
 
 impl MerkleTrees {
     pub fn new(partitions: u16) -> Self {
-        Self { trees: vec![Tree::default(); partitions.into()], changed: Vec::new() }
+        Self {
+            trees: vec![Tree::default(); partitions.into()],
+            changed: Vec::new(),
+        }
     }
 
     pub fn root(&self, partition: Partition) -> Digest {
@@ -209,9 +227,17 @@ impl MerkleTrees {
 
     /// The digest and number of the rows in a branch, if the leaves can tell.
     pub fn sum(&self, partition: Partition, branch: HashRange) -> Option<(Digest, u64)> {
-        let Some(leaves) = &self.trees[partition.index()].leaves else { return Some((Digest::EMPTY, 0)) };
-        let add = |(digest, rows), leaf: &Leaf| (digest ^ Digest(leaf.digest), rows + u64::from(leaf.rows));
-        Some(leaves[branch.leaves()?].iter().fold((Digest::EMPTY, 0), add))
+        let Some(leaves) = &self.trees[partition.index()].leaves else {
+            return Some((Digest::EMPTY, 0));
+        };
+        let add = |(digest, rows), leaf: &Leaf| {
+            (digest ^ Digest(leaf.digest), rows + u64::from(leaf.rows))
+        };
+        Some(
+            leaves[branch.leaves()?]
+                .iter()
+                .fold((Digest::EMPTY, 0), add),
+        )
     }
 
     pub fn update(&mut self, partition: Partition, position: u32, change: Digest, rows: i64) {
@@ -227,16 +253,30 @@ impl MerkleTrees {
 
     /// Counts every leaf that has rows as changed.
     pub fn touch(&mut self, partition: Partition) {
-        let leaves =
-            self.trees[partition.index()].leaves.iter().flat_map(|leaves| leaves.iter().zip(0..=u8::MAX));
-        self.changed.extend(leaves.filter(|(leaf, _)| leaf.rows > 0).map(|(_, index)| (partition, index)));
+        let leaves = self.trees[partition.index()]
+            .leaves
+            .iter()
+            .flat_map(|leaves| leaves.iter().zip(0..=u8::MAX));
+        self.changed.extend(
+            leaves
+                .filter(|(leaf, _)| leaf.rows > 0)
+                .map(|(_, index)| (partition, index)),
+        );
     }
 
     fn add(&mut self, partition: Partition, leaf: u8, change: Digest, rows: i64) {
         let tree = &mut self.trees[partition.index()];
-        let leaves = tree.leaves.get_or_insert_with(|| Box::new([Leaf::default(); LEAVES]));
-        let Leaf { digest, rows: count } = leaves[usize::from(leaf)];
-        leaves[usize::from(leaf)] = Leaf { digest: digest ^ change.0, rows: count.wrapping_add(rows as u32) };
+        let leaves = tree
+            .leaves
+            .get_or_insert_with(|| Box::new([Leaf::default(); LEAVES]));
+        let Leaf {
+            digest,
+            rows: count,
+        } = leaves[usize::from(leaf)];
+        leaves[usize::from(leaf)] = Leaf {
+            digest: digest ^ change.0,
+            rows: count.wrapping_add(rows as u32),
+        };
         tree.root ^= change;
         tree.rows = tree.rows.saturating_add_signed(rows);
         if tree.rows == 0 {
@@ -246,11 +286,17 @@ impl MerkleTrees {
 
     /// Takes in a stored leaf. `None` if it is not one.
     pub fn restore(&mut self, entry: &[u8], value: &[u8]) -> Option<()> {
-        let [_, high, low, leaf] = *entry else { return None };
+        let [_, high, low, leaf] = *entry else {
+            return None;
+        };
         let partition = Partition(u16::from_be_bytes([high, low]));
         let (digest, rows) = value.split_first_chunk()?;
-        let (digest, rows) = (Digest(u64::from_le_bytes(*digest)), u32::from_le_bytes(rows.try_into().ok()?));
-        (partition.index() < self.trees.len()).then(|| self.add(partition, leaf, digest, rows.into()))
+        let (digest, rows) = (
+            Digest(u64::from_le_bytes(*digest)),
+            u32::from_le_bytes(rows.try_into().ok()?),
+        );
+        (partition.index() < self.trees.len())
+            .then(|| self.add(partition, leaf, digest, rows.into()))
     }
 
     /// The edits that store each leaf that has changed since the last call. They share one allocation.
@@ -262,11 +308,21 @@ impl MerkleTrees {
         self.changed.drain(..).map(move |(partition, index)| {
             bytes.put_slice(&layout::leaf(partition, index));
             let key = bytes.split().freeze();
-            match trees[partition.index()].leaves.as_ref().map(|leaves| leaves[usize::from(index)]) {
-                Some(Leaf { digest, rows: rows @ 1.. }) => {
+            match trees[partition.index()]
+                .leaves
+                .as_ref()
+                .map(|leaves| leaves[usize::from(index)])
+            {
+                Some(Leaf {
+                    digest,
+                    rows: rows @ 1..,
+                }) => {
                     bytes.put_u64_le(digest);
                     bytes.put_u32_le(rows);
-                    Edit::Put { key, value: bytes.split().freeze() }
+                    Edit::Put {
+                        key,
+                        value: bytes.split().freeze(),
+                    }
                 }
                 _ => Edit::Delete { key },
             }
@@ -283,7 +339,12 @@ mod tests {
 
     fn layout(key: u8) -> Layout {
         let hasher = ClusterHasher::new([key; 16]);
-        Layout { datacenters: vec!["a".into()], replicas_per_dc: 1, partitions: 1, hasher }
+        Layout {
+            datacenters: vec!["a".into()],
+            replicas_per_dc: 1,
+            partitions: 1,
+            hasher,
+        }
     }
 
     /// Digests were once XXH3, seeded by the key's own. Eight chosen bytes zero one of its products, which
@@ -293,9 +354,16 @@ mod tests {
         let key = Key::new(Space::Cart, b"ada").unwrap();
         let seed = xxh3_64(key.as_bytes());
         let blinder = 0x78e5_c0cc_4ee6_79cb_u64.wrapping_add(seed).to_le_bytes();
-        let rows = [b"one mug ", b"two mugs"].map(|item| [&[1; 16][..], &blinder, item, &[1; 96]].concat());
-        assert_eq!(xxh3_64_with_seed(&rows[0], seed), xxh3_64_with_seed(&rows[1], seed));
-        assert_ne!(Digest::of_row(&layout(1), &key, &rows[0]), Digest::of_row(&layout(1), &key, &rows[1]));
+        let rows = [b"one mug ", b"two mugs"]
+            .map(|item| [&[1; 16][..], &blinder, item, &[1; 96]].concat());
+        assert_eq!(
+            xxh3_64_with_seed(&rows[0], seed),
+            xxh3_64_with_seed(&rows[1], seed)
+        );
+        assert_ne!(
+            Digest::of_row(&layout(1), &key, &rows[0]),
+            Digest::of_row(&layout(1), &key, &rows[1])
+        );
     }
 
     #[test]
@@ -303,7 +371,13 @@ mod tests {
         let key = Key::new(Space::Cart, b"ada").unwrap();
         let (ours, theirs) = (layout(1), layout(2));
         assert_ne!(ours.position_of(&key), theirs.position_of(&key));
-        assert_ne!(Digest::of_row(&ours, &key, b"row"), Digest::of_row(&theirs, &key, b"row"));
-        assert_ne!(Digest::of_keys(&ours, [&key]), Digest::of_keys(&theirs, [&key]));
+        assert_ne!(
+            Digest::of_row(&ours, &key, b"row"),
+            Digest::of_row(&theirs, &key, b"row")
+        );
+        assert_ne!(
+            Digest::of_keys(&ours, [&key]),
+            Digest::of_keys(&theirs, [&key])
+        );
     }
 }

@@ -24,7 +24,9 @@ const MAX_AWAITING: usize = 1 << 16;
 const CHUNK_RECORDS: usize = 256;
 
 /// An entry's place in the log.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub(crate) struct Sequence(pub(super) u64);
 
 /// The write that brought an entry's records.
@@ -79,7 +81,8 @@ impl Undelivered {
     }
 
     fn hold(&mut self, partition: Partition, holding: Holding) {
-        self.holdings.resize(self.holdings.len().max(partition.index() + 1), None);
+        self.holdings
+            .resize(self.holdings.len().max(partition.index() + 1), None);
         self.holdings[partition.index()] = Some(holding);
     }
 }
@@ -97,14 +100,21 @@ pub(crate) struct Chunk {
 impl Store {
     pub(super) fn restore_undelivered(&mut self) -> Result<(), StoreUnavailable> {
         let stored = self.staging.get(layout::NEXT_SEQUENCE)?;
-        let next =
-            Sequence(stored.and_then(|bytes| bytes.first_chunk().copied()).map_or(0, u64::from_be_bytes));
-        let mut log = Undelivered { next, ..Undelivered::default() };
+        let next = Sequence(
+            stored
+                .and_then(|bytes| bytes.first_chunk().copied())
+                .map_or(0, u64::from_be_bytes),
+        );
+        let mut log = Undelivered {
+            next,
+            ..Undelivered::default()
+        };
         let partitions = self.layout.partitions;
         self.staging.scan_all(layout::HOLDINGS, |entry, value| {
             let partition = u16::from_be_bytes(*entry.last_chunk()?);
-            let holding =
-                [Holding::AsFallback, Holding::AsOwner].into_iter().find(|role| value == [*role as u8])?;
+            let holding = [Holding::AsFallback, Holding::AsOwner]
+                .into_iter()
+                .find(|role| value == [*role as u8])?;
             (partition < partitions).then(|| {
                 log.hold(Partition(partition), holding);
                 log.overdue.insert(Partition(partition), next);
@@ -115,7 +125,11 @@ impl Store {
     }
 
     pub(super) fn mark_holding(&mut self, partition: Partition, is_owner: bool) {
-        let holding = if is_owner { Holding::AsOwner } else { Holding::AsFallback };
+        let holding = if is_owner {
+            Holding::AsOwner
+        } else {
+            Holding::AsFallback
+        };
         if self.undelivered.holding(partition) < Some(holding) {
             self.set_holding(partition, holding);
         }
@@ -123,7 +137,8 @@ impl Store {
 
     fn set_holding(&mut self, partition: Partition, holding: Holding) {
         self.undelivered.hold(partition, holding);
-        self.staging.set(layout::holding(partition), Some(vec![holding as u8].into()));
+        self.staging
+            .set(layout::holding(partition), Some(vec![holding as u8].into()));
     }
 
     /// Makes an entry, for records that have been [put](Store::put_record), unless the same write has one.
@@ -139,15 +154,29 @@ impl Store {
         }
     }
 
-    fn append_entry(&mut self, partition: Partition, entry: Bytes, origin: Option<Origin>, now: Time) {
+    fn append_entry(
+        &mut self,
+        partition: Partition,
+        entry: Bytes,
+        origin: Option<Origin>,
+        now: Time,
+    ) {
         let log = &mut self.undelivered;
         let sequence = log.next;
         log.next.0 += 1;
-        self.staging.set(layout::undelivered(partition, sequence), Some(entry));
         self.staging
-            .set(Bytes::from_static(layout::NEXT_SEQUENCE), Some(log.next.0.to_be_bytes().to_vec().into()));
+            .set(layout::undelivered(partition, sequence), Some(entry));
+        self.staging.set(
+            Bytes::from_static(layout::NEXT_SEQUENCE),
+            Some(log.next.0.to_be_bytes().to_vec().into()),
+        );
         let batch = self.staging.awaited_batch().unwrap_or_default();
-        log.queue.push_back(Awaiting { origin, since: now, batch, sequence });
+        log.queue.push_back(Awaiting {
+            origin,
+            since: now,
+            batch,
+            sequence,
+        });
         log.awaiting.insert(sequence, partition);
         log.origins.extend(origin.map(|origin| (origin, sequence)));
     }
@@ -164,25 +193,32 @@ impl Store {
     }
 
     pub fn drop_undelivered(&mut self, partition: Partition, sequence: Sequence) {
-        self.staging.set(layout::undelivered(partition, sequence), None);
+        self.staging
+            .set(layout::undelivered(partition, sequence), None);
     }
 
     /// Gives up on word from the coordinators that have been silent for too long.
     pub fn mark_overdue(&mut self, now: Time) {
         let log = &mut self.undelivered;
         while let Some(oldest) = log.queue.front() {
-            let has_waited = now - oldest.since >= CONFIRMATION_WAIT || log.queue.len() > MAX_AWAITING;
-            let may_be_confirmed =
-                oldest.origin.is_some_and(|origin| log.origins.contains_key(&origin)) && !has_waited;
+            let has_waited =
+                now - oldest.since >= CONFIRMATION_WAIT || log.queue.len() > MAX_AWAITING;
+            let may_be_confirmed = oldest
+                .origin
+                .is_some_and(|origin| log.origins.contains_key(&origin))
+                && !has_waited;
             if log.awaiting.contains_key(&oldest.sequence)
                 && (may_be_confirmed || !self.staging.is_durable(oldest.batch))
             {
                 return;
             }
             if let Some(partition) = log.awaiting.remove(&oldest.sequence) {
-                log.overdue.insert(partition, Sequence(oldest.sequence.0 + 1));
+                log.overdue
+                    .insert(partition, Sequence(oldest.sequence.0 + 1));
             }
-            oldest.origin.inspect(|origin| _ = log.origins.remove(origin));
+            oldest
+                .origin
+                .inspect(|origin| _ = log.origins.remove(origin));
             log.queue.pop_front();
         }
     }
@@ -204,7 +240,12 @@ impl Store {
 
     /// Every owner has all of a partition's entries before `end`.
     pub fn mark_delivered(&mut self, partition: Partition, end: Sequence) {
-        if self.undelivered.overdue.get(&partition).is_some_and(|overdue| *overdue <= end) {
+        if self
+            .undelivered
+            .overdue
+            .get(&partition)
+            .is_some_and(|overdue| *overdue <= end)
+        {
             self.undelivered.overdue.remove(&partition);
         }
     }
@@ -218,7 +259,12 @@ impl Store {
         until: Sequence,
         is_for_successor: bool,
     ) -> Result<Chunk, StoreUnavailable> {
-        let mut chunk = Chunk { entries: Vec::new(), records: Vec::new(), scanned: 0, end: until };
+        let mut chunk = Chunk {
+            entries: Vec::new(),
+            records: Vec::new(),
+            scanned: 0,
+            end: until,
+        };
         let mut is_sound = true;
         let [first, last] = [from, until].map(|sequence| layout::undelivered(partition, sequence));
         self.staging.scan(&first, &last, &mut |entry, stored| {
@@ -240,19 +286,29 @@ impl Store {
         if is_sound {
             Ok(chunk)
         } else {
-            Err(self.staging.damaged("an undelivered record cannot be decoded"))
+            Err(self
+                .staging
+                .damaged("an undelivered record cannot be decoded"))
         }
     }
 
     /// The partitions whose records this node has kept as an owner, and has not handed on since.
     pub fn held_as_owner(&self) -> impl Iterator<Item = Partition> {
-        let holdings = self.undelivered.holdings.iter().zip(self.layout.all_partitions());
-        holdings.filter(|(holding, _)| **holding == Some(Holding::AsOwner)).map(|(_, partition)| partition)
+        let holdings = self
+            .undelivered
+            .holdings
+            .iter()
+            .zip(self.layout.all_partitions());
+        holdings
+            .filter(|(holding, _)| **holding == Some(Holding::AsOwner))
+            .map(|(_, partition)| partition)
     }
 
     /// Whether this node could leave, and take no record with it that an owner needs.
     pub fn has_handed_on_all_records(&self) -> bool {
-        self.overdue().is_empty() && self.awaiting().len() == 0 && self.held_as_owner().next().is_none()
+        self.overdue().is_empty()
+            && self.awaiting().len() == 0
+            && self.held_as_owner().next().is_none()
     }
 
     /// Logs some of the records of a partition that this node has given up, from the entry `from` on.

@@ -26,13 +26,18 @@ use workload::{Carts, row_key};
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 fn open(dir: &Path) -> Storage {
-    let identity = Identity { cluster_id: "measure".into(), node_name: "measure".into() };
+    let identity = Identity {
+        cluster_id: "measure".into(),
+        node_name: "measure".into(),
+    };
     Storage::open(dir, identity, Options::default()).unwrap()
 }
 
 fn main() {
     let dir = env::args().nth(1).expect("name a new directory");
-    let rows = env::args().nth(2).map_or(3_000_000, |rows| rows.parse().expect("a number of rows"));
+    let rows = env::args()
+        .nth(2)
+        .map_or(3_000_000, |rows| rows.parse().expect("a number of rows"));
     fs::create_dir(&dir).expect("the directory must be new");
     measure(dir.as_ref(), rows);
     fs::remove_dir_all(dir).unwrap();
@@ -55,30 +60,46 @@ fn measure(dir: &Path, rows: u64) {
         costs.time("commit of 2 rows", 1_000, || {
             (0..1_000).for_each(|_| storage.commit(&carts.rewrite(2)).unwrap())
         });
-        costs.time("get, cold row", 20_000, || (0..20_000).for_each(|_| carts.check(&storage, any_cart())));
+        costs.time("get, cold row", 20_000, || {
+            (0..20_000).for_each(|_| carts.check(&storage, any_cart()))
+        });
         costs.time("get, no such row", 40_000, || {
             (round * rows..)
                 .take(40_000)
                 .for_each(|cart| assert_eq!(storage.get(&row_key(cart)).unwrap(), None));
         });
-        costs.time("scan of a leaf", 2_000, || (0..2_000).for_each(|_| scan_leaf(&storage, any_cart())));
+        costs.time("scan of a leaf", 2_000, || {
+            (0..2_000).for_each(|_| scan_leaf(&storage, any_cart()))
+        });
     }
     costs.print();
     read_tail(&storage, &mut carts, rows);
 
     idle("loaded");
     drop(storage);
-    println!("on disk: {:.2} bytes per stored byte", size_of(dir) as f64 / carts.stored_bytes() as f64);
+    println!(
+        "on disk: {:.2} bytes per stored byte",
+        size_of(dir) as f64 / carts.stored_bytes() as f64
+    );
     let started = Instant::now();
     let storage = open(dir);
     println!("start: {:.0?}", started.elapsed());
     (0..10_000).for_each(|_| carts.check(&storage, any_cart()));
 
     let (mib, mut costs) = (storage.stats().table_bytes >> 20, Costs::default());
-    println!("tables: {mib} MiB, with {} MiB of indexes", storage.stats().index_bytes >> 20);
-    costs.time("scrub of a MiB", mib, || while !storage.scrub(1 << 20).unwrap().finished_pass {});
+    println!(
+        "tables: {mib} MiB, with {} MiB of indexes",
+        storage.stats().index_bytes >> 20
+    );
+    costs.time("scrub of a MiB", mib, || {
+        while !storage.scrub(1 << 20).unwrap().finished_pass {}
+    });
     drop(storage);
-    for folder in fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()).filter(|path| path.is_dir()) {
+    for folder in fs::read_dir(dir)
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .filter(|path| path.is_dir())
+    {
         fs::remove_file(folder.join("CURRENT")).unwrap();
     }
     costs.time("salvage of a MiB", mib, || assert!(open(dir).is_salvaged()));
@@ -108,16 +129,30 @@ fn read_tail(storage: &Storage, carts: &mut Carts, rows: u64) {
             work();
             micros.record(due.elapsed().as_micros() as u64).unwrap();
         }
-        let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|quantile| micros.value_at_quantile(quantile));
-        format!("p50 {p50} µs, p99 {p99} µs, p99.9 {p999} µs, worst {} µs", micros.max())
+        let [p50, p99, p999] =
+            [0.5, 0.99, 0.999].map(|quantile| micros.value_at_quantile(quantile));
+        format!(
+            "p50 {p50} µs, p99 {p99} µs, p99.9 {p999} µs, worst {} µs",
+            micros.max()
+        )
     };
-    let mut read = || assert!(storage.get(&row_key(rand::rng().random_range(0..rows))).unwrap().is_some());
+    let mut read = || {
+        assert!(
+            storage
+                .get(&row_key(rand::rng().random_range(0..rows)))
+                .unwrap()
+                .is_some()
+        )
+    };
     thread::scope(|threads| {
         let reads = threads.spawn(|| paced(60_000, Duration::from_micros(500), &mut read));
         let commits = paced(30_000, Duration::from_millis(1), &mut || {
             storage.commit(&carts.rewrite_evenly(16)).unwrap()
         });
-        println!("commits at peak: {commits}\nreads beside them: {}", reads.join().unwrap());
+        println!(
+            "commits at peak: {commits}\nreads beside them: {}",
+            reads.join().unwrap()
+        );
     });
 }
 
@@ -151,8 +186,19 @@ impl Costs {
 fn idle(when: &str) {
     let share = cpu_during(Duration::from_secs(2)).as_secs_f64() / 2.0;
     let status = fs::read_to_string("/proc/self/status").unwrap();
-    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).unwrap().trim();
-    println!("idle, {when}: {}, {} threads, {:.3}% CPU", field("VmRSS:"), field("Threads:"), share * 100.0);
+    let field = |name| {
+        status
+            .lines()
+            .find_map(|line| line.strip_prefix(name))
+            .unwrap()
+            .trim()
+    };
+    println!(
+        "idle, {when}: {}, {} threads, {:.3}% CPU",
+        field("VmRSS:"),
+        field("Threads:"),
+        share * 100.0
+    );
 }
 
 fn cpu() -> Duration {

@@ -34,20 +34,29 @@ impl Carts {
     }
 
     pub fn rewrite(&mut self, count: usize) -> Batch {
-        self.batch(count, |carts| carts.random.sample(carts.popularity) as usize - 1)
+        self.batch(count, |carts| {
+            carts.random.sample(carts.popularity) as usize - 1
+        })
     }
 
     /// The worst case for compaction: no write replaces a recent one.
     pub fn rewrite_evenly(&mut self, count: usize) -> Batch {
-        self.batch(count, |carts| carts.random.random_range(0..carts.versions.len()))
+        self.batch(count, |carts| {
+            carts.random.random_range(0..carts.versions.len())
+        })
     }
 
     pub fn check(&self, disk: &impl Disk, cart: u64) {
-        assert_eq!(disk.get(&row_key(cart)).unwrap(), Some(row(cart, self.versions[cart as usize])));
+        assert_eq!(
+            disk.get(&row_key(cart)).unwrap(),
+            Some(row(cart, self.versions[cart as usize]))
+        );
     }
 
     pub fn stored_bytes(&self) -> usize {
-        (0..self.versions.len() as u64).map(|cart| row_key(cart).len() + row(cart, 0).len()).sum()
+        (0..self.versions.len() as u64)
+            .map(|cart| row_key(cart).len() + row(cart, 0).len())
+            .sum()
     }
 
     fn batch(&mut self, count: usize, pick: impl Fn(&mut Self) -> usize) -> Batch {
@@ -57,7 +66,10 @@ impl Carts {
             self.versions[cart] += 1;
             let key = row_key(cart as u64);
             let leaf = Bytes::copy_from_slice(&[b't', key[1], key[2], key[3]]);
-            edits.push(Edit::Put { key, value: row(cart as u64, self.versions[cart]) });
+            edits.push(Edit::Put {
+                key,
+                value: row(cart as u64, self.versions[cart]),
+            });
             edits.push(Edit::Put {
                 key: leaf,
                 value: Bytes::copy_from_slice(&self.random.random::<[u8; 8]>()),
@@ -70,15 +82,25 @@ impl Carts {
 pub fn row_key(cart: u64) -> Bytes {
     let hash = xxh3_64(&cart.to_le_bytes());
     let (partition, position) = ((hash % PARTITIONS) as u16, (hash >> 32) as u32);
-    [&b"r"[..], &partition.to_be_bytes(), &position.to_be_bytes(), b"cshopper:", &cart.to_be_bytes()]
-        .concat()
-        .into()
+    [
+        &b"r"[..],
+        &partition.to_be_bytes(),
+        &position.to_be_bytes(),
+        b"cshopper:",
+        &cart.to_be_bytes(),
+    ]
+    .concat()
+    .into()
 }
 
 /// Five lines on average, and one cart in 256 with up to 200. Half of each line is random.
 fn row(cart: u64, version: u32) -> Bytes {
     let size = xxh3_64(&cart.to_be_bytes());
-    let lines = if size.is_multiple_of(256) { (size >> 8) % 200 } else { (size >> 8) % 8 } + 1;
+    let lines = if size.is_multiple_of(256) {
+        (size >> 8) % 200
+    } else {
+        (size >> 8) % 8
+    } + 1;
     let mut row = Vec::with_capacity(lines as usize * 28);
     for line in 0..lines {
         let noise = (size ^ line ^ u64::from(version) << 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);

@@ -14,12 +14,17 @@ fn a_backup_under_load_holds_whole_commits_and_all_earlier_ones() {
     let taken: Vec<_> = thread::scope(|threads| {
         threads.spawn(|| {
             for commit in (0..5_000).take_while(|_| !done.load(SeqCst)) {
-                storage.commit(&rows(commit * 10..commit * 10 + 10, 0)).unwrap();
+                storage
+                    .commit(&rows(commit * 10..commit * 10 + 10, 0))
+                    .unwrap();
                 commits.fetch_add(1, SeqCst);
             }
         });
         let take = |number: u32| {
-            let (dir, saved) = (backups.path().join(number.to_string()), commits.load(SeqCst));
+            let (dir, saved) = (
+                backups.path().join(number.to_string()),
+                commits.load(SeqCst),
+            );
             storage.backup(&dir).unwrap();
             (dir, saved)
         };
@@ -46,9 +51,15 @@ fn a_backup_under_load_holds_whole_commits_and_all_earlier_ones() {
 fn a_bad_destination_does_not_stop_the_disk() {
     let (node, elsewhere) = (Node::new(), tempfile::tempdir().unwrap());
     let storage = node.open();
-    assert!(matches!(storage.backup(elsewhere.path()), Err(BackupError::Exists(_))));
+    assert!(matches!(
+        storage.backup(elsewhere.path()),
+        Err(BackupError::Exists(_))
+    ));
     fs::write(elsewhere.path().join("file"), "").unwrap();
-    assert!(matches!(storage.backup(elsewhere.path().join("file/backup")), Err(BackupError::Disk(_))));
+    assert!(matches!(
+        storage.backup(elsewhere.path().join("file/backup")),
+        Err(BackupError::Disk(_))
+    ));
     storage.commit(&rows([0], 0)).unwrap();
 }
 

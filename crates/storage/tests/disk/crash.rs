@@ -23,7 +23,9 @@ fn kill(test: &str, dir: &Path, awaited: usize, delay: Duration) -> Vec<String> 
         .stderr(Stdio::piped())
         .stdout(Stdio::null());
     let mut victim = command.spawn().unwrap();
-    let mut lines = BufReader::new(victim.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let mut lines = BufReader::new(victim.stderr.take().unwrap())
+        .lines()
+        .map(Result::unwrap);
     assert_eq!(lines.next().unwrap(), "go");
     let mut said: Vec<_> = lines.by_ref().take(awaited).collect();
     thread::sleep(delay);
@@ -50,10 +52,20 @@ fn every_saved_commit_survives_whole() {
 
     let (mut node, mut commits) = (Node::new(), 0);
     // On a slow disk the first forty may all die while opening, so the rest are left to commit first.
-    for (awaited, round) in (0..40).map(|round| (0, round)).chain((0..10).map(|round| (1, round))) {
+    for (awaited, round) in (0..40)
+        .map(|round| (0, round))
+        .chain((0..10).map(|round| (1, round)))
+    {
         let delay = Duration::from_micros(rand::rng().random_range(0..=round * 4_000));
-        let said = kill("crash::every_saved_commit_survives_whole", node.dir.path(), awaited, delay);
-        let saved = said.last().map_or(commits, |commit| commit.parse::<u32>().unwrap() + 1);
+        let said = kill(
+            "crash::every_saved_commit_survives_whole",
+            node.dir.path(),
+            awaited,
+            delay,
+        );
+        let saved = said
+            .last()
+            .map_or(commits, |commit| commit.parse::<u32>().unwrap() + 1);
         // A copy, so that the next victim has the recovery to do, and can be killed in it.
         let copy = node.copy();
         let (storage, found) = copy.recover();
@@ -84,10 +96,19 @@ fn a_salvage_can_be_killed_at_any_point() {
     for step in 0..12 {
         let copy = node.copy();
         for _ in 0..2 {
-            kill("crash::a_salvage_can_be_killed_at_any_point", copy.dir.path(), 0, whole * step / 10);
+            kill(
+                "crash::a_salvage_can_be_killed_at_any_point",
+                copy.dir.path(),
+                0,
+                whole * step / 10,
+            );
         }
         let (storage, found) = copy.recover();
         assert!(storage.is_salvaged() && found == node.expected);
-        assert_eq!(fs::read_dir(copy.dir.path()).unwrap().count(), 2, "something was left behind");
+        assert_eq!(
+            fs::read_dir(copy.dir.path()).unwrap().count(),
+            2,
+            "something was left behind"
+        );
     }
 }

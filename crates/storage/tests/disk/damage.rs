@@ -17,7 +17,12 @@ const BLOCK_ROWS: usize = 45;
 /// A copy of `node` after `harm` has been done to its `file`.
 fn harmed(node: &Node, file: &Path, harm: impl FnOnce(&Path)) -> Node {
     let copy = node.copy();
-    harm(&copy.dir.path().join(file.strip_prefix(node.dir.path()).unwrap()));
+    harm(
+        &copy
+            .dir
+            .path()
+            .join(file.strip_prefix(node.dir.path()).unwrap()),
+    );
     copy
 }
 
@@ -34,11 +39,18 @@ fn node_with_a_log() -> Node {
 }
 
 fn is_compressed(table: &Path) -> bool {
-    fs::read(table).unwrap().first().is_some_and(|&byte| byte != 0)
+    fs::read(table)
+        .unwrap()
+        .first()
+        .is_some_and(|&byte| byte != 0)
 }
 
 /// Tables are compressed only by a compaction, which runs when it will, so one round may not be enough.
-fn write_until_compressed(node: &mut Node, buffer_bytes: usize, mut round: impl FnMut(&mut Node, &Storage)) {
+fn write_until_compressed(
+    node: &mut Node,
+    buffer_bytes: usize,
+    mut round: impl FnMut(&mut Node, &Storage),
+) {
     for _ in 0..10 {
         let storage = open_with_buffer(node.dir.path(), buffer_bytes);
         round(node, &storage);
@@ -60,12 +72,19 @@ fn a_flipped_bit_in_a_table_costs_at_most_its_block() {
     let table = node.table_of(rows(0..500, 0));
     let (mut random, size) = (SmallRng::seed_from_u64(1), size(&table));
     // Anywhere, and then in the index, the filter and the footer.
-    for lowest in [0; 25].into_iter().chain([size - 1_500; 15]).chain([size - 53; 10]) {
+    for lowest in [0; 25]
+        .into_iter()
+        .chain([size - 1_500; 15])
+        .chain([size - 53; 10])
+    {
         let offset = random.random_range(lowest..size);
         let copy = harmed(&node, &table, |table| flip(table, offset));
         let (storage, found) = copy.recover();
         let lost = copy.lost(&found).len();
-        assert!(lost <= if lowest == 0 { BLOCK_ROWS } else { 0 }, "byte {offset} cost {lost} rows");
+        assert!(
+            lost <= if lowest == 0 { BLOCK_ROWS } else { 0 },
+            "byte {offset} cost {lost} rows"
+        );
         assert!(lost == 0 || storage.is_salvaged());
     }
 }
@@ -76,11 +95,18 @@ fn a_read_of_a_bad_block_fails_and_so_does_everything_after_it() {
     let table = node.table_of(rows(0..500, 0));
     flip(&table, size(&table) / 2);
     let storage = node.open();
-    let is_bad =
-        |n: &u32| storage.get(&key(*n)).inspect(|found| assert_eq!(*found, Some(value(*n, 0)))).is_err();
+    let is_bad = |n: &u32| {
+        storage
+            .get(&key(*n))
+            .inspect(|found| assert_eq!(*found, Some(value(*n, 0))))
+            .is_err()
+    };
     let bad = (0..500).find(is_bad).unwrap();
     assert!(matches!(storage.get(&key(0)), Err(DiskError::Damaged(_))));
-    assert!(matches!(storage.commit(&rows([0], 1)), Err(DiskError::Damaged(_))));
+    assert!(matches!(
+        storage.commit(&rows([0], 1)),
+        Err(DiskError::Damaged(_))
+    ));
 
     storage.reopen().unwrap();
     assert!(storage.is_salvaged());
@@ -91,8 +117,11 @@ fn a_read_of_a_bad_block_fails_and_so_does_everything_after_it() {
 
 #[test]
 fn the_scrub_finds_what_the_cache_hides() {
-    let harms: [fn(&Path); 3] =
-        [|table| flip(table, size(table) / 2), |table| truncate(table, 9_000), delete];
+    let harms: [fn(&Path); 3] = [
+        |table| flip(table, size(table) / 2),
+        |table| truncate(table, 9_000),
+        delete,
+    ];
     for harm in harms {
         let mut node = Node::new();
         let table = node.table_of(rows(0..500, 0));
@@ -108,10 +137,18 @@ fn the_scrub_finds_what_the_cache_hides() {
 fn a_table_cut_short_keeps_its_whole_blocks() {
     let mut node = Node::new();
     let table = node.table_of(rows(0..500, 0));
-    for (size, kept) in [(size(&table) - 1, 500..501), (size(&table) / 2, 250 - BLOCK_ROWS..270), (0, 0..1)] {
+    for (size, kept) in [
+        (size(&table) - 1, 500..501),
+        (size(&table) / 2, 250 - BLOCK_ROWS..270),
+        (0, 0..1),
+    ] {
         let copy = harmed(&node, &table, |table| truncate(table, size));
         let (storage, found) = copy.recover();
-        assert!(storage.is_salvaged() && kept.contains(&found.len()), "{} rows in {size} bytes", found.len());
+        assert!(
+            storage.is_salvaged() && kept.contains(&found.len()),
+            "{} rows in {size} bytes",
+            found.len()
+        );
         assert_eq!(copy.lost(&found), keys(found.len() as u32..500));
     }
 }
@@ -156,10 +193,17 @@ fn records_left_from_an_earlier_turn_of_the_log_undo_nothing() {
 fn blocks_of_every_size_are_scrubbed_and_salvaged() {
     let mut node = Node::new();
     let mut random = SmallRng::seed_from_u64(2);
-    let sizes = (0..20).map(|power| 2 << power).chain((65_400..65_600).step_by(7)).chain([0, 1]);
-    let put =
-        |(n, size)| Edit::Put { key: key(n), value: (0..size).map(|_| random.random::<u8>() & 3).collect() };
-    node.table_of(Batch { edits: (0..).zip(sizes).map(put).collect() });
+    let sizes = (0..20)
+        .map(|power| 2 << power)
+        .chain((65_400..65_600).step_by(7))
+        .chain([0, 1]);
+    let put = |(n, size)| Edit::Put {
+        key: key(n),
+        value: (0..size).map(|_| random.random::<u8>() & 3).collect(),
+    };
+    node.table_of(Batch {
+        edits: (0..).zip(sizes).map(put).collect(),
+    });
     scrub(&node.open()).unwrap();
     delete(&node.files("CURRENT")[0]);
     assert_eq!(node.recover().1, node.expected);
@@ -172,7 +216,9 @@ fn compacted_and_compressed_tables_are_scrubbed_and_salvaged() {
     write_until_compressed(&mut node, 16 << 10, |node, storage| {
         for version in 0..600 {
             let mut batch = rows((0..30).map(|_| random.random_range(0..10_000)), version);
-            batch.edits.push(Edit::Delete { key: key(random.random_range(0..10_000)) });
+            batch.edits.push(Edit::Delete {
+                key: key(random.random_range(0..10_000)),
+            });
             node.commit(storage, batch);
             storage.scrub(10_000).unwrap();
         }
@@ -188,10 +234,19 @@ fn compacted_and_compressed_tables_are_scrubbed_and_salvaged() {
     let headless = harmed(&node, &node.files("CURRENT")[0], delete);
     assert_eq!(headless.recover().1, node.expected);
 
-    let zeroed = harmed(&node, &table, |table| overwrite(table, size(table) / 3, &[0; 512]));
+    let zeroed = harmed(&node, &table, |table| {
+        overwrite(table, size(table) / 3, &[0; 512])
+    });
     let (storage, found) = zeroed.recover();
-    let differing = node.expected.iter().filter(|(key, value)| found.get(*key) != Some(value)).count();
-    assert!(storage.is_salvaged() && differing <= 2 * BLOCK_ROWS, "{differing}");
+    let differing = node
+        .expected
+        .iter()
+        .filter(|(key, value)| found.get(*key) != Some(value))
+        .count();
+    assert!(
+        storage.is_salvaged() && differing <= 2 * BLOCK_ROWS,
+        "{differing}"
+    );
 }
 
 /// If we took a sound block for a bad one, the scrub would start a salvage that drops it.
@@ -200,14 +255,21 @@ fn no_shape_of_key_or_value_passes_for_damage() {
     let mut node = Node::new();
     let mut random = SmallRng::seed_from_u64(4);
     let mut bytes = |longest_power: u32| -> Bytes {
-        let (power, mask) =
-            (random.random_range(0..=longest_power), [0, 1, 0x80, 0xff][random.random_range(0..4)]);
-        (0..random.random_range(1..=1 << power)).map(|_| random.random::<u8>() & mask).collect()
+        let (power, mask) = (
+            random.random_range(0..=longest_power),
+            [0, 1, 0x80, 0xff][random.random_range(0..4)],
+        );
+        (0..random.random_range(1..=1 << power))
+            .map(|_| random.random::<u8>() & mask)
+            .collect()
     };
     write_until_compressed(&mut node, 64 << 10, |node, storage| {
         for _ in 0..300 {
             let edits = (0..8)
-                .map(|_| Edit::Put { key: [b"k", &bytes(10)[..]].concat().into(), value: bytes(17) })
+                .map(|_| Edit::Put {
+                    key: [b"k", &bytes(10)[..]].concat().into(),
+                    value: bytes(17),
+                })
                 .collect();
             node.commit(storage, Batch { edits });
             storage.scrub(200_000).unwrap();
@@ -227,7 +289,12 @@ fn a_value_that_mimics_our_files_is_not_believed() {
     // Padded so that the stranger's records start on pages of our log.
     let mut node = Node::new();
     let object = [&[b'x'; PAGE as usize - 50][..], &log, &table].concat();
-    let batch = Batch { edits: vec![Edit::Put { key: "k".into(), value: object.into() }] };
+    let batch = Batch {
+        edits: vec![Edit::Put {
+            key: "k".into(),
+            value: object.into(),
+        }],
+    };
     node.commit(&node.open(), batch.clone());
     assert_eq!(node.find_in_log(&log[..40]).1 % PAGE, 0);
     let (storage, found) = node.recover();
@@ -248,8 +315,9 @@ fn a_torn_last_record_is_no_damage() {
     let (log, offset) = node.find_in_log(&key(100));
     // Pages reach the disk in any order.
     for page in [0, 1, 3] {
-        let mut copy =
-            harmed(&node, &log, |log| overwrite(log, (offset / PAGE + page) * PAGE, &[0; PAGE as usize]));
+        let mut copy = harmed(&node, &log, |log| {
+            overwrite(log, (offset / PAGE + page) * PAGE, &[0; PAGE as usize])
+        });
         copy.expected = before.clone();
         for version in 1..3 {
             let (storage, found) = copy.recover();
@@ -267,7 +335,15 @@ fn a_bad_record_in_the_middle_of_the_log_costs_only_its_commit() {
         let (log, offset) = node.find_in_log(&key(commit * 5));
         let start = offset / PAGE * PAGE;
         // Each field of the header, and the changes.
-        for offset in [start, start + 8, start + 16, start + 24, start + 32, start + 39, offset] {
+        for offset in [
+            start,
+            start + 8,
+            start + 16,
+            start + 24,
+            start + 32,
+            start + 39,
+            offset,
+        ] {
             let copy = harmed(&node, &log, |log| flip(log, offset));
             let (storage, found) = copy.recover();
             assert!(storage.is_salvaged());
@@ -281,9 +357,11 @@ fn a_log_cut_short_or_missing_is_noticed() {
     let node = node_with_a_log();
     let (log, offset) = node.find_in_log(&key(35));
     let cut = harmed(&node, &log, |log| truncate(log, offset / PAGE * PAGE));
-    for (copy, kept) in
-        [(cut, 35), (harmed(&node, &log, |log| truncate(log, 0)), 0), (harmed(&node, &log, delete), 0)]
-    {
+    for (copy, kept) in [
+        (cut, 35),
+        (harmed(&node, &log, |log| truncate(log, 0)), 0),
+        (harmed(&node, &log, delete), 0),
+    ] {
         let (storage, found) = copy.recover();
         assert!(storage.is_salvaged());
         assert_eq!(copy.lost(&found), keys(kept..50));
@@ -292,8 +370,11 @@ fn a_log_cut_short_or_missing_is_noticed() {
 
 #[test]
 fn a_log_lost_under_a_running_node_costs_nothing() {
-    let harms: [fn(&Path); 3] =
-        [delete, |log| truncate(log, 100), |log| fs::remove_dir_all(log.parent().unwrap()).unwrap()];
+    let harms: [fn(&Path); 3] = [
+        delete,
+        |log| truncate(log, 100),
+        |log| fs::remove_dir_all(log.parent().unwrap()).unwrap(),
+    ];
     for harm in harms {
         let mut node = Node::new();
         let storage = node.open();
@@ -309,7 +390,9 @@ fn a_log_lost_under_a_running_node_costs_nothing() {
 /// After a crash that would pass for a torn write. But a running node knows what it has confirmed.
 #[test]
 fn opening_again_never_forgets_a_commit_that_is_still_in_memory() {
-    let harms: [fn(&Path, u64); 2] = [flip, |log, _| fs::remove_dir_all(log.parent().unwrap()).unwrap()];
+    let harms: [fn(&Path, u64); 2] = [flip, |log, _| {
+        fs::remove_dir_all(log.parent().unwrap()).unwrap()
+    }];
     for harm in harms {
         let mut node = Node::new();
         let storage = node.open();
@@ -335,10 +418,17 @@ fn harm_to_any_other_file_costs_nothing() {
     };
     for file in node.files("").iter().filter(|file| !holds_rows(file)) {
         let check = |harm: &dyn Fn(&Path)| {
-            assert!(harmed(&node, file, harm).recover().1 == node.expected, "{file:?}")
+            assert!(
+                harmed(&node, file, harm).recover().1 == node.expected,
+                "{file:?}"
+            )
         };
         check(&delete);
-        let samples = if node.files("MANIFEST").contains(file) { 30 } else { 3 };
+        let samples = if node.files("MANIFEST").contains(file) {
+            30
+        } else {
+            3
+        };
         for offset in (0..size(file)).step_by((size(file) / samples).max(1) as usize) {
             check(&|file| flip(file, offset));
             check(&|file| truncate(file, offset));

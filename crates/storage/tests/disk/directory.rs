@@ -18,8 +18,14 @@ fn used_node() -> Node {
 
 fn assert_refused(dir: &Path, identity: Identity, saying: &str) {
     let before = contents(dir);
-    let error = Storage::open(dir, identity, Options::default()).err().unwrap().to_string();
-    assert!(error.contains(saying) && error.contains("--data-dir"), "{error}");
+    let error = Storage::open(dir, identity, Options::default())
+        .err()
+        .unwrap()
+        .to_string();
+    assert!(
+        error.contains(saying) && error.contains("--data-dir"),
+        "{error}"
+    );
     assert_eq!(contents(dir), before);
 }
 
@@ -34,20 +40,33 @@ fn in_use() {
 
 #[test]
 fn of_another_cluster() {
-    let other = Identity { cluster_id: "bank".into(), ..identity() };
-    assert_refused(used_node().dir.path(), other, "another cluster (shop, not bank)");
+    let other = Identity {
+        cluster_id: "bank".into(),
+        ..identity()
+    };
+    assert_refused(
+        used_node().dir.path(),
+        other,
+        "another cluster (shop, not bank)",
+    );
 }
 
 #[test]
 fn of_another_node() {
-    let other = Identity { node_name: "west-1".into(), ..identity() };
+    let other = Identity {
+        node_name: "west-1".into(),
+        ..identity()
+    };
     assert_refused(used_node().dir.path(), other, "--name east-1");
 }
 
 #[test]
 fn of_a_later_format() {
     let (node, lines) = (used_node(), "format 99\ncluster shop\nnode east-1\n");
-    let file = format!("{lines}checksum {:016x}\nsomething new\n", xxh3_64(lines.as_bytes()));
+    let file = format!(
+        "{lines}checksum {:016x}\nsomething new\n",
+        xxh3_64(lines.as_bytes())
+    );
     fs::write(node.dir.path().join("identity"), file).unwrap();
     assert_refused(node.dir.path(), identity(), "format version 99");
 }
@@ -59,7 +78,14 @@ fn without_its_identity_file_it_still_knows_its_owner() {
     let sound = fs::read(&file).unwrap();
     for offset in 0..size(&file) {
         flip(&file, offset);
-        assert_refused(node.dir.path(), Identity { cluster_id: "bank".into(), ..identity() }, "cluster");
+        assert_refused(
+            node.dir.path(),
+            Identity {
+                cluster_id: "bank".into(),
+                ..identity()
+            },
+            "cluster",
+        );
         let storage = node.open();
         assert!(!storage.is_salvaged());
         assert_eq!(everything(&storage).unwrap(), node.expected);
@@ -72,8 +98,16 @@ fn only_its_owner_can_enter() {
     let parent = tempfile::tempdir().unwrap();
     let dir = parent.path().join("new/east-1");
     open(&dir);
-    for path in fs::read_dir(&dir).unwrap().map(|entry| entry.unwrap().path()).chain([dir.clone()]) {
-        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
+    for path in fs::read_dir(&dir)
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .chain([dir.clone()])
+    {
+        assert_eq!(
+            path.metadata().unwrap().permissions().mode() & 0o077,
+            0,
+            "{path:?}"
+        );
     }
 }
 
@@ -83,5 +117,10 @@ fn one_written_by_an_earlier_build_still_opens() {
     let node = Node::copy_of(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-4"));
     let (storage, found) = node.recover();
     assert!(!storage.is_salvaged());
-    assert_eq!(found, (5..30).map(|n| (key(n), value(n, u32::from(n >= 10)))).collect());
+    assert_eq!(
+        found,
+        (5..30)
+            .map(|n| (key(n), value(n, u32::from(n >= 10))))
+            .collect()
+    );
 }

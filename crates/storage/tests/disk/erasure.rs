@@ -13,36 +13,75 @@ fn secret() -> Vec<u8> {
 
 fn files_with(node: &Node, secret: &[u8]) -> Vec<std::path::PathBuf> {
     let has_secret = |bytes: Vec<u8>| bytes.windows(32).any(|window| window == &secret[100..132]);
-    node.files("").into_iter().filter(|path| fs::read(path).is_ok_and(has_secret)).collect()
+    node.files("")
+        .into_iter()
+        .filter(|path| fs::read(path).is_ok_and(has_secret))
+        .collect()
 }
 
 #[test]
 fn what_was_replaced_or_deleted_leaves_the_log_and_every_level_of_the_tables() {
     let mut node = Node::new();
-    let options =
-        Options { write_buffer_bytes: 64 << 10, erase_within: Duration::from_secs(2), ..Options::default() };
+    let options = Options {
+        write_buffer_bytes: 64 << 10,
+        erase_within: Duration::from_secs(2),
+        ..Options::default()
+    };
     let storage = Storage::open(node.dir.path(), identity(), options).unwrap();
     let secrets = [secret(), secret(), secret()];
-    let put =
-        |number: u32| Edit::Put { key: key(number * 1000), value: secrets[number as usize].clone().into() };
-    node.commit(&storage, Batch { edits: vec![put(0), put(1)] });
+    let put = |number: u32| Edit::Put {
+        key: key(number * 1000),
+        value: secrets[number as usize].clone().into(),
+    };
+    node.commit(
+        &storage,
+        Batch {
+            edits: vec![put(0), put(1)],
+        },
+    );
     for batch in 0..200 {
-        node.commit(&storage, rows((1..100).map(|number| number * 200 + batch).filter(|n| n % 1000 > 0), 0));
+        node.commit(
+            &storage,
+            rows(
+                (1..100)
+                    .map(|number| number * 200 + batch)
+                    .filter(|n| n % 1000 > 0),
+                0,
+            ),
+        );
     }
-    node.commit(&storage, Batch { edits: vec![put(2)] });
+    node.commit(
+        &storage,
+        Batch {
+            edits: vec![put(2)],
+        },
+    );
     let is_in = |secret, extension| {
-        files_with(&node, secret).iter().any(|path| path.extension().unwrap() == extension)
+        files_with(&node, secret)
+            .iter()
+            .any(|path| path.extension().unwrap() == extension)
     };
     assert!(is_in(&secrets[0], "sst") && is_in(&secrets[1], "sst") && is_in(&secrets[2], "log"));
 
     node.commit(&storage, rows([0], 1));
     node.commit(
         &storage,
-        Batch { edits: [1000, 2000].map(|number| Edit::Delete { key: key(number) }).into() },
+        Batch {
+            edits: [1000, 2000]
+                .map(|number| Edit::Delete { key: key(number) })
+                .into(),
+        },
     );
     let began = Instant::now();
-    while secrets.iter().any(|secret| !files_with(&node, secret).is_empty()) {
-        assert!(began.elapsed() < Duration::from_secs(60), "{:?}", secrets.map(|it| files_with(&node, &it)));
+    while secrets
+        .iter()
+        .any(|secret| !files_with(&node, secret).is_empty())
+    {
+        assert!(
+            began.elapsed() < Duration::from_secs(60),
+            "{:?}",
+            secrets.map(|it| files_with(&node, &it))
+        );
         storage.erase().unwrap();
         thread::sleep(Duration::from_millis(250));
     }
@@ -59,7 +98,8 @@ fn erasing_loses_no_commit_that_is_made_meanwhile() {
         assert!(!cartwheel_disk::Disk::is_salvaged(&storage));
         thread::scope(|threads| {
             threads.spawn(|| (0..3).for_each(|_| storage.erase().unwrap()));
-            (0..10 * round).for_each(|batch| node.commit(&storage, rows(batch * 20..batch * 20 + 50, round)));
+            (0..10 * round)
+                .for_each(|batch| node.commit(&storage, rows(batch * 20..batch * 20 + 50, round)));
         });
     }
 }

@@ -17,7 +17,10 @@ pub const PAGE: u64 = 4096;
 pub type Entries = BTreeMap<Bytes, Bytes>;
 
 pub fn identity() -> Identity {
-    Identity { cluster_id: "shop".into(), node_name: "east-1".into() }
+    Identity {
+        cluster_id: "shop".into(),
+        node_name: "east-1".into(),
+    }
 }
 
 pub fn open(dir: &Path) -> Storage {
@@ -25,7 +28,15 @@ pub fn open(dir: &Path) -> Storage {
 }
 
 pub fn open_with_buffer(dir: &Path, write_buffer_bytes: usize) -> Storage {
-    Storage::open(dir, identity(), Options { write_buffer_bytes, ..Options::default() }).unwrap()
+    Storage::open(
+        dir,
+        identity(),
+        Options {
+            write_buffer_bytes,
+            ..Options::default()
+        },
+    )
+    .unwrap()
 }
 
 pub fn key(number: u32) -> Bytes {
@@ -35,12 +46,20 @@ pub fn key(number: u32) -> Bytes {
 /// About 150 bytes that compress a little.
 pub fn value(number: u32, version: u32) -> Bytes {
     let noise = xxh3_64(&[number.to_le_bytes(), version.to_le_bytes()].concat());
-    format!("{number} v{version} {noise:x};").repeat(1 + noise as usize % 10).into()
+    format!("{number} v{version} {noise:x};")
+        .repeat(1 + noise as usize % 10)
+        .into()
 }
 
 pub fn rows(numbers: impl IntoIterator<Item = u32>, version: u32) -> Batch {
     Batch {
-        edits: numbers.into_iter().map(|n| Edit::Put { key: key(n), value: value(n, version) }).collect(),
+        edits: numbers
+            .into_iter()
+            .map(|n| Edit::Put {
+                key: key(n),
+                value: value(n, version),
+            })
+            .collect(),
     }
 }
 
@@ -49,7 +68,9 @@ pub fn apply(entries: &mut Entries, batch: &Batch) {
         match edit {
             Edit::Put { key, value } => _ = entries.insert(key, value),
             Edit::Delete { key } => _ = entries.remove(&key),
-            Edit::DeleteRange { from, until } => entries.retain(|key, _| !(&from..&until).contains(&key)),
+            Edit::DeleteRange { from, until } => {
+                entries.retain(|key, _| !(&from..&until).contains(&key))
+            }
         }
     }
 }
@@ -82,7 +103,10 @@ pub struct Node {
 
 impl Node {
     pub fn new() -> Self {
-        Self { dir: tempfile::tempdir().unwrap(), expected: Entries::new() }
+        Self {
+            dir: tempfile::tempdir().unwrap(),
+            expected: Entries::new(),
+        }
     }
 
     pub fn open(&self) -> Storage {
@@ -108,7 +132,10 @@ impl Node {
     }
 
     pub fn copy(&self) -> Self {
-        Self { expected: self.expected.clone(), ..Self::copy_of(self.dir.path()) }
+        Self {
+            expected: self.expected.clone(),
+            ..Self::copy_of(self.dir.path())
+        }
     }
 
     pub fn copy_of(dir: &Path) -> Self {
@@ -124,13 +151,19 @@ impl Node {
     /// The files whose names contain `part`.
     pub fn files(&self, part: &str) -> Vec<PathBuf> {
         let named = |path: &PathBuf| path.file_name().unwrap().to_string_lossy().contains(part);
-        files_in(self.dir.path()).into_iter().filter(named).collect()
+        files_in(self.dir.path())
+            .into_iter()
+            .filter(named)
+            .collect()
     }
 
     /// The log file that holds `text`, and where.
     pub fn find_in_log(&self, text: &[u8]) -> (PathBuf, u64) {
         let find = |path: PathBuf| {
-            let offset = fs::read(&path).unwrap().windows(text.len()).position(|window| window == text)?;
+            let offset = fs::read(&path)
+                .unwrap()
+                .windows(text.len())
+                .position(|window| window == text)?;
             Some((path, offset as u64))
         };
         self.files("commits-").into_iter().find_map(find).unwrap()
@@ -153,13 +186,21 @@ impl Node {
         for (key, value) in found {
             assert_eq!(self.expected.get(key), Some(value), "{key:?}");
         }
-        self.expected.keys().filter(|key| !found.contains_key(*key)).cloned().collect()
+        self.expected
+            .keys()
+            .filter(|key| !found.contains_key(*key))
+            .cloned()
+            .collect()
     }
 }
 
 pub fn files_in(path: &Path) -> Vec<PathBuf> {
-    let Ok(entries) = fs::read_dir(path) else { return vec![path.into()] };
-    let mut files: Vec<_> = entries.flat_map(|entry| files_in(&entry.unwrap().path())).collect();
+    let Ok(entries) = fs::read_dir(path) else {
+        return vec![path.into()];
+    };
+    let mut files: Vec<_> = entries
+        .flat_map(|entry| files_in(&entry.unwrap().path()))
+        .collect();
     files.sort();
     files
 }
@@ -167,7 +208,12 @@ pub fn files_in(path: &Path) -> Vec<PathBuf> {
 pub fn contents(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     files_in(dir)
         .iter()
-        .map(|path| (path.strip_prefix(dir).unwrap().into(), fs::read(path).unwrap()))
+        .map(|path| {
+            (
+                path.strip_prefix(dir).unwrap().into(),
+                fs::read(path).unwrap(),
+            )
+        })
         .collect()
 }
 
@@ -176,13 +222,27 @@ pub fn size(path: &Path) -> u64 {
 }
 
 pub fn flip(path: &Path, offset: u64) {
-    overwrite(path, offset, &[fs::read(path).unwrap()[offset as usize] ^ 1 << (offset % 8)]);
+    overwrite(
+        path,
+        offset,
+        &[fs::read(path).unwrap()[offset as usize] ^ 1 << (offset % 8)],
+    );
 }
 
 pub fn overwrite(path: &Path, offset: u64, bytes: &[u8]) {
-    File::options().write(true).open(path).unwrap().write_all_at(bytes, offset).unwrap();
+    File::options()
+        .write(true)
+        .open(path)
+        .unwrap()
+        .write_all_at(bytes, offset)
+        .unwrap();
 }
 
 pub fn truncate(path: &Path, size: u64) {
-    File::options().write(true).open(path).unwrap().set_len(size).unwrap();
+    File::options()
+        .write(true)
+        .open(path)
+        .unwrap()
+        .set_len(size)
+        .unwrap();
 }

@@ -17,12 +17,18 @@ fn small_disk(test: &str) -> Option<PathBuf> {
         return Some(disk.into());
     }
     let disk = tempfile::tempdir().unwrap();
-    let script = format!(r#"mount -t tmpfs -o size=16m tmpfs "${SMALL_DISK}" && exec "$0" --exact {test}"#);
+    let script =
+        format!(r#"mount -t tmpfs -o size=16m tmpfs "${SMALL_DISK}" && exec "$0" --exact {test}"#);
     let mut command = Command::new("unshare");
-    command.args(["--map-root-user", "--mount", "sh", "-c", &script]).arg(env::current_exe().unwrap());
+    command
+        .args(["--map-root-user", "--mount", "sh", "-c", &script])
+        .arg(env::current_exe().unwrap());
     let output = command.env(SMALL_DISK, disk.path()).output().unwrap();
     let said = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
-    assert!(said.contains("ok. 1 passed"), "(this test needs user namespaces)\n{said}");
+    assert!(
+        said.contains("ok. 1 passed"),
+        "(this test needs user namespaces)\n{said}"
+    );
     None
 }
 
@@ -36,7 +42,8 @@ fn fill(disk: &Path, room: u64) -> PathBuf {
 
 #[test]
 fn it_fails_loses_nothing_and_goes_on_once_there_is_room() {
-    let Some(disk) = small_disk("full::it_fails_loses_nothing_and_goes_on_once_there_is_room") else {
+    let Some(disk) = small_disk("full::it_fails_loses_nothing_and_goes_on_once_there_is_room")
+    else {
         return;
     };
     // The room decides what runs out first: the log, a flush or a compaction.
@@ -45,10 +52,19 @@ fn it_fails_loses_nothing_and_goes_on_once_there_is_room() {
         let (storage, mut expected) = (open_with_buffer(&dir, 64 << 10), Entries::new());
         let ballast = fill(&disk, room);
 
-        let mut batches = (0..10_000).map(|commit| rows((0..20).map(|row| row * 10_000 + commit), 0));
-        let mut fails = |batch: &_| storage.commit(batch).map(|()| apply(&mut expected, batch)).is_err();
+        let mut batches =
+            (0..10_000).map(|commit| rows((0..20).map(|row| row * 10_000 + commit), 0));
+        let mut fails = |batch: &_| {
+            storage
+                .commit(batch)
+                .map(|()| apply(&mut expected, batch))
+                .is_err()
+        };
         let refused = batches.find(&mut fails).unwrap();
-        assert!(matches!(storage.commit(&refused), Err(DiskError::Failed(_))));
+        assert!(matches!(
+            storage.commit(&refused),
+            Err(DiskError::Failed(_))
+        ));
         assert!(!matches!(storage.reopen(), Err(DiskError::Damaged(_))));
 
         fs::remove_file(ballast).unwrap();
@@ -64,12 +80,25 @@ fn it_fails_loses_nothing_and_goes_on_once_there_is_room() {
 
 #[test]
 fn a_start_or_a_salvage_waits_for_room() {
-    let Some(disk) = small_disk("full::a_start_or_a_salvage_waits_for_room") else { return };
+    let Some(disk) = small_disk("full::a_start_or_a_salvage_waits_for_room") else {
+        return;
+    };
     let dir = disk.join("node");
     let refused_with = |room| {
         let ballast = fill(&disk, room);
-        let error = Storage::open(&dir, identity(), Options::default()).err().unwrap();
-        assert!(matches!(error, OpenError::Disk { source: DiskError::Failed(_), .. }), "{error}");
+        let error = Storage::open(&dir, identity(), Options::default())
+            .err()
+            .unwrap();
+        assert!(
+            matches!(
+                error,
+                OpenError::Disk {
+                    source: DiskError::Failed(_),
+                    ..
+                }
+            ),
+            "{error}"
+        );
         fs::remove_file(ballast).unwrap();
     };
     [0, 8_192, 16_384].into_iter().for_each(refused_with);
@@ -77,7 +106,13 @@ fn a_start_or_a_salvage_waits_for_room() {
     [0, 100_000].into_iter().for_each(refused_with);
     assert!(!open(&dir).is_salvaged());
 
-    fs::remove_file(files_in(&dir).iter().find(|file| file.ends_with("CURRENT")).unwrap()).unwrap();
+    fs::remove_file(
+        files_in(&dir)
+            .iter()
+            .find(|file| file.ends_with("CURRENT"))
+            .unwrap(),
+    )
+    .unwrap();
     [0, 100_000, 1_000_000].into_iter().for_each(refused_with);
     let storage = open(&dir);
     assert!(storage.is_salvaged());

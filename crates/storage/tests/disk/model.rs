@@ -17,8 +17,15 @@ enum Step {
     Commit(Vec<Edit>),
     Get(Bytes),
     TryGet(Bytes),
-    TryScan { from: Bytes, until: Bytes },
-    Scan { from: Bytes, until: Bytes, limit: usize },
+    TryScan {
+        from: Bytes,
+        until: Bytes,
+    },
+    Scan {
+        from: Bytes,
+        until: Bytes,
+        limit: usize,
+    },
     Restart,
 }
 
@@ -59,9 +66,14 @@ fn is_in_memory(storage: &Storage, expected: &Entries, key: &Bytes) -> bool {
 
 /// Panics if the scan shows anything but the start of the range, or ends early without saying so.
 fn is_range_in_memory(storage: &Storage, expected: &Entries, from: &Bytes, until: &Bytes) -> bool {
-    let mut rest = expected.range(from.clone()..).take_while(|(key, _)| *key < until);
+    let mut rest = expected
+        .range(from.clone()..)
+        .take_while(|(key, _)| *key < until);
     let scanned = storage.try_scan(from, until, &mut |key, value| {
-        assert_eq!(Some((key, value)), rest.next().map(|(key, value)| (&key[..], &value[..])));
+        assert_eq!(
+            Some((key, value)),
+            rest.next().map(|(key, value)| (&key[..], &value[..]))
+        );
         ControlFlow::Continue(())
     });
     match scanned {
@@ -79,23 +91,47 @@ fn a_read_that_may_not_wait_is_right_or_says_that_it_would() {
     let even = |numbers: std::ops::Range<u32>| numbers.map(|number| 2 * number);
     node.table_of(rows(even(0..2000), 0));
     node.table_of(rows(even(500..1000), 1));
-    node.table_of(Batch { edits: even(900..1100).map(|number| Edit::Delete { key: key(number) }).collect() });
-    node.table_of(Batch { edits: vec![Edit::DeleteRange { from: key(3000), until: key(3200) }] });
+    node.table_of(Batch {
+        edits: even(900..1100)
+            .map(|number| Edit::Delete { key: key(number) })
+            .collect(),
+    });
+    node.table_of(Batch {
+        edits: vec![Edit::DeleteRange {
+            from: key(3000),
+            until: key(3200),
+        }],
+    });
     let storage = node.open();
     let in_memory = |numbers: &mut dyn Iterator<Item = u32>| {
-        numbers.filter(|number| is_in_memory(&storage, &node.expected, &key(*number))).count()
+        numbers
+            .filter(|number| is_in_memory(&storage, &node.expected, &key(*number)))
+            .count()
     };
     assert!(in_memory(&mut even(0..2000)) < 1000);
-    assert!(!is_range_in_memory(&storage, &node.expected, &key(0), &key(4000)));
+    assert!(!is_range_in_memory(
+        &storage,
+        &node.expected,
+        &key(0),
+        &key(4000)
+    ));
 
     for number in (0..4000).step_by(151) {
         storage.get(&key(number)).unwrap();
         in_memory(&mut (0..4000));
         is_range_in_memory(&storage, &node.expected, &key(number), &key(number + 300));
     }
-    assert!(in_memory(&mut even(0..2000).map(|number| number + 1)) > 1900, "filters answer for absent keys");
+    assert!(
+        in_memory(&mut even(0..2000).map(|number| number + 1)) > 1900,
+        "filters answer for absent keys"
+    );
     everything(&storage).unwrap();
-    assert!(is_range_in_memory(&storage, &node.expected, &key(0), &key(4000)));
+    assert!(is_range_in_memory(
+        &storage,
+        &node.expected,
+        &key(0),
+        &key(4000)
+    ));
 }
 
 proptest! {
@@ -135,7 +171,12 @@ fn a_scan_never_sees_part_of_a_batch_and_may_read_as_it_goes() {
     let node = Node::new();
     let storage = open_with_buffer(node.dir.path(), 16 << 10);
     let set_all = |version: u32| {
-        let edits = (0..50).map(|n| Edit::Put { key: key(n), value: version.to_string().into() }).collect();
+        let edits = (0..50)
+            .map(|n| Edit::Put {
+                key: key(n),
+                value: version.to_string().into(),
+            })
+            .collect();
         storage.commit(&Batch { edits }).unwrap();
     };
     set_all(0);
@@ -165,11 +206,19 @@ fn the_log_and_the_buffers_stay_bounded() {
         // First one hot row, which never fills a buffer, and then new ones.
         node.commit(
             &storage,
-            if commit < 300 { rows([0], commit) } else { rows(commit * 20..commit * 20 + 20, 0) },
+            if commit < 300 {
+                rows([0], commit)
+            } else {
+                rows(commit * 20..commit * 20 + 20, 0)
+            },
         );
         assert!(storage.stats().write_buffer_bytes < 160 << 10);
     }
-    assert!(node.files("commits-").iter().all(|log| size(log) <= 300 << 10));
+    assert!(
+        node.files("commits-")
+            .iter()
+            .all(|log| size(log) <= 300 << 10)
+    );
 }
 
 #[test]

@@ -36,7 +36,13 @@ fn new_link(now: Instant) -> [End; 2] {
 impl Pair {
     fn new(passes: [usize; 2]) -> Self {
         let now = Instant::now();
-        Self { ends: new_link(now), passes, is_cut: false, now, checks: 0 }
+        Self {
+            ends: new_link(now),
+            passes,
+            is_cut: false,
+            now,
+            checks: 0,
+        }
     }
 
     /// Says whether the datagram arrived.
@@ -49,8 +55,12 @@ impl Pair {
         }
         receiver.acknowledged = sender.next_serial;
         receiver.liveness.heard();
-        receiver.liveness.acknowledged(self.now, sender.acknowledged);
-        receiver.path.received(self.now, bytes, sender.acknowledged, report);
+        receiver
+            .liveness
+            .acknowledged(self.now, sender.acknowledged);
+        receiver
+            .path
+            .received(self.now, bytes, sender.acknowledged, report);
         if is_knock {
             self.datagram(1 - from, OVERHEAD_BYTES, false);
         }
@@ -97,8 +107,20 @@ impl Pair {
 /// A path that cannot carry a handshake has no link, and so no limit to find.
 #[test]
 fn every_size_gets_through_every_path() {
-    let paths = [HANDSHAKE_PACKET_BYTES, 972, 1231, 1232, 1252, 1372, 1399, MAX_PACKET_BYTES];
-    for passes in paths.into_iter().flat_map(|there| paths.map(|back| [there, back])) {
+    let paths = [
+        HANDSHAKE_PACKET_BYTES,
+        972,
+        1231,
+        1232,
+        1252,
+        1372,
+        1399,
+        MAX_PACKET_BYTES,
+    ];
+    for passes in paths
+        .into_iter()
+        .flat_map(|there| paths.map(|back| [there, back]))
+    {
         for bytes in [SMALL, 200, 500, 549, 1200, 1300, 1380, MAX_PACKET_BYTES] {
             let mut pair = Pair::new(passes);
             for second in 1..=8 {
@@ -122,7 +144,11 @@ fn a_lossy_path_is_seldom_checked() {
         assert!(pair.send(0, SMALL) && pair.send(1, SMALL));
         assert!(pair.send(0, MAX_PACKET_BYTES) && pair.send(1, SMALL));
     }
-    assert!((1..=2 * MOST_CHECKS).contains(&pair.checks), "{} checks in 10 s", pair.checks);
+    assert!(
+        (1..=2 * MOST_CHECKS).contains(&pair.checks),
+        "{} checks in 10 s",
+        pair.checks
+    );
     assert_eq!(pair.ends[0].path.limit(), MAX_PACKET_BYTES);
 }
 
@@ -131,11 +157,17 @@ fn a_lossy_path_is_seldom_checked() {
 fn a_narrow_path_is_found_as_soon_as_a_cut_heals() {
     for seconds in 1..=7 {
         for (passes, bytes) in [(548, 1000), (1252, 1300), (1372, 1380)] {
-            let mut pair = Pair { is_cut: true, ..Pair::new([passes, MAX_PACKET_BYTES]) };
+            let mut pair = Pair {
+                is_cut: true,
+                ..Pair::new([passes, MAX_PACKET_BYTES])
+            };
             pair.talk(seconds, bytes, SMALL);
             pair.is_cut = false;
             assert!(pair.send(0, SMALL) && pair.send(1, SMALL));
-            assert!(pair.talk(1, bytes, SMALL), "{bytes} bytes are lost after a cut of {seconds} s");
+            assert!(
+                pair.talk(1, bytes, SMALL),
+                "{bytes} bytes are lost after a cut of {seconds} s"
+            );
         }
     }
 }

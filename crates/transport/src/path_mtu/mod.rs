@@ -74,7 +74,9 @@ impl PathMtu {
 
     /// Returns the report for the datagram to carry. Each size is reported twice, in case one report is lost.
     pub fn sending(&mut self, serial: u32, bytes: usize) -> usize {
-        let largest = self.watched.map_or(HANDSHAKE_PACKET_BYTES, |watched| watched.bytes);
+        let largest = self
+            .watched
+            .map_or(HANDSHAKE_PACKET_BYTES, |watched| watched.bytes);
         if bytes > largest && bytes <= self.limit {
             self.watched = Some(Watched { serial, bytes });
         }
@@ -91,7 +93,12 @@ impl PathMtu {
             (self.losses, self.smallest_lost) = (0, usize::MAX);
         }
         self.watched.take_if(|watched| watched.bytes <= report);
-        let Some(lost) = self.watched.take_if(|watched| watched.serial < acknowledged) else { return };
+        let Some(lost) = self
+            .watched
+            .take_if(|watched| watched.serial < acknowledged)
+        else {
+            return;
+        };
         self.losses += 1;
         self.smallest_lost = self.smallest_lost.min(lost.bytes);
         if self.losses == LOSSES_TO_LOWER {
@@ -141,13 +148,23 @@ mod tests {
 
     impl Path {
         fn new() -> Self {
-            Self { near: PathMtu::new(), far: PathMtu::new(), serial: 0, now: Instant::now() }
+            Self {
+                near: PathMtu::new(),
+                far: PathMtu::new(),
+                serial: 0,
+                now: Instant::now(),
+            }
         }
 
         /// A second passes. A datagram of `bytes` is sent, then any probes and a small one, and the far end answers.
         fn exchange(&mut self, bytes: usize, mtu: usize) -> usize {
             self.now += Duration::from_secs(1);
-            let sizes = [&[bytes.min(self.near.limit())], self.near.take_probes(self.now), &[50]].concat();
+            let sizes = [
+                &[bytes.min(self.near.limit())],
+                self.near.take_probes(self.now),
+                &[50],
+            ]
+            .concat();
             for bytes in sizes {
                 let report = self.near.sending(self.serial, bytes);
                 self.serial += 1;
@@ -155,19 +172,29 @@ mod tests {
                     self.far.received(self.now, bytes, 0, report);
                 }
             }
-            self.near.received(self.now, 50, self.serial, self.far.sending(0, 50));
+            self.near
+                .received(self.now, 50, self.serial, self.far.sending(0, 50));
             self.near.limit()
         }
     }
 
     #[test]
     fn the_limit_falls_to_what_the_path_carries_and_rises_when_it_mends() {
-        for (mtu, bytes, limit) in
-            [(1399, 1400, 1232), (1252, 1300, 1232), (1000, 1400, 548), (548, 549, 548)]
-        {
+        for (mtu, bytes, limit) in [
+            (1399, 1400, 1232),
+            (1252, 1300, 1232),
+            (1000, 1400, 548),
+            (548, 549, 548),
+        ] {
             let mut path = Path::new();
-            assert_eq!((0..30).map(|_| path.exchange(bytes, mtu)).skip(6).max(), Some(limit));
-            assert_eq!((0..11).map(|_| path.exchange(50, 1500)).last(), Some(MAX_PACKET_BYTES));
+            assert_eq!(
+                (0..30).map(|_| path.exchange(bytes, mtu)).skip(6).max(),
+                Some(limit)
+            );
+            assert_eq!(
+                (0..11).map(|_| path.exchange(50, 1500)).last(),
+                Some(MAX_PACKET_BYTES)
+            );
         }
     }
 

@@ -61,7 +61,12 @@ struct Offer {
 impl Handshakes {
     pub fn new() -> Self {
         let allowance = Allowance::new(HANDSHAKE_INTERVAL, HANDSHAKES_PER_TURN);
-        Self { first: VecDeque::new(), second: VecDeque::new(), allowance, offers: HashMap::default() }
+        Self {
+            first: VecDeque::new(),
+            second: VecDeque::new(),
+            allowance,
+            offers: HashMap::default(),
+        }
     }
 
     pub fn next_due(&self) -> Option<Instant> {
@@ -69,7 +74,8 @@ impl Handshakes {
     }
 
     pub fn sweep(&mut self, now: Instant) {
-        self.offers.retain(|_, offer| now < offer.made + FORGET_AFTER);
+        self.offers
+            .retain(|_, offer| now < offer.made + FORGET_AFTER);
     }
 
     pub fn offered(&self, session: SessionId) -> Option<&Agreement> {
@@ -80,10 +86,14 @@ impl Handshakes {
 impl Peers {
     pub(super) fn send_hellos(&mut self, now: Instant) {
         for _ in 0..HELLOS_PER_TURN {
-            let Some(&(_, addr)) = self.hellos_due.first().filter(|(due, _)| *due <= now) else { return };
+            let Some(&(_, addr)) = self.hellos_due.first().filter(|(due, _)| *due <= now) else {
+                return;
+            };
             self.hellos_due.pop_first();
             let route = self.route_to_address(addr);
-            let Some(dial) = self.dials.get_mut(&addr) else { continue };
+            let Some(dial) = self.dials.get_mut(&addr) else {
+                continue;
+            };
             if now < dial.next_hello {
                 self.hellos_due.insert((dial.next_hello, addr));
                 continue;
@@ -93,7 +103,9 @@ impl Peers {
             }
             // The peer has just called, and is about to confirm. A hello now would only race with that.
             let is_fresh = |offer: &Offer| {
-                offer.agreement.peer.addr == addr && now < offer.made + LONGEST_PAUSE && !offer.is_revoked
+                offer.agreement.peer.addr == addr
+                    && now < offer.made + LONGEST_PAUSE
+                    && !offer.is_revoked
             };
             if dial.initiation.is_none()
                 && dial.hellos <= HELLOS_TO_HOLD
@@ -105,28 +117,50 @@ impl Peers {
                 self.outlet.control().warn_of_silence(addr);
             }
             let cluster_key = self.cluster_keys.borrow()[0];
-            let initiation = dial.initiation.get_or_insert_with(|| self.identity.initiate(cluster_key));
+            let initiation = dial
+                .initiation
+                .get_or_insert_with(|| self.identity.initiate(cluster_key));
             initiation.hello.stamp = now - self.started;
-            self.outlet.send_signal(now, route, initiation.hello.encode());
+            self.outlet
+                .send_signal(now, route, initiation.hello.encode());
         }
     }
 
     /// Takes a hello or a welcome from the socket, and does nothing with it that is not cheap.
-    pub(super) fn queue_handshake(&mut self, now: Instant, from: SocketAddr, packet: HandshakePacket) {
+    pub(super) fn queue_handshake(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        packet: HandshakePacket,
+    ) {
         let mut dialled = None;
         if packet.kind == Kind::Welcome {
             let answers = |hello: &HandshakePacket| hello.session == packet.session;
             let mut dials = self.dials.iter();
-            let dial = dials.find(|(_, dial)| dial.initiation.as_ref().is_some_and(|it| answers(&it.hello)));
-            let Some((addr, _)) = dial else { return self.control().count_dropped(Dropped::Repeated) };
+            let dial = dials.find(|(_, dial)| {
+                dial.initiation
+                    .as_ref()
+                    .is_some_and(|it| answers(&it.hello))
+            });
+            let Some((addr, _)) = dial else {
+                return self.control().count_dropped(Dropped::Repeated);
+            };
             dialled = Some(*addr);
         } else if self.answer_again(now, &packet) {
             return;
         }
         let is_expected = dialled.is_some() || self.addresses.contains_key(&from);
-        let queue = if is_expected { &mut self.handshakes.first } else { &mut self.handshakes.second };
+        let queue = if is_expected {
+            &mut self.handshakes.first
+        } else {
+            &mut self.handshakes.second
+        };
         if queue.len() < MAX_QUEUED_PACKETS {
-            queue.push_back(Queued { packet, from, dialled });
+            queue.push_back(Queued {
+                packet,
+                from,
+                dialled,
+            });
         } else {
             self.control().count_dropped(Dropped::QueueFull);
         }
@@ -147,9 +181,14 @@ impl Peers {
 
     pub(super) fn shake_hands(&mut self, now: Instant) {
         let mut done = 0;
-        while done < HANDSHAKES_PER_TURN && self.handshakes.next_due().is_some_and(|due| due <= now) {
+        while done < HANDSHAKES_PER_TURN && self.handshakes.next_due().is_some_and(|due| due <= now)
+        {
             let Handshakes { first, second, .. } = &mut self.handshakes;
-            let Some(Queued { packet, from, dialled }) = first.pop_front().or_else(|| second.pop_front())
+            let Some(Queued {
+                packet,
+                from,
+                dialled,
+            }) = first.pop_front().or_else(|| second.pop_front())
             else {
                 return;
             };
@@ -170,14 +209,16 @@ impl Peers {
         if self.answer_again(now, hello) {
             return false;
         }
-        let (welcome, agreement) =
-            match self.identity.respond(hello, |credential| self.revocation_of(credential)) {
-                Ok(answered) => answered,
-                Err(refusal) => {
-                    self.control().refuse(from, &refusal);
-                    return true;
-                }
-            };
+        let (welcome, agreement) = match self
+            .identity
+            .respond(hello, |credential| self.revocation_of(credential))
+        {
+            Ok(answered) => answered,
+            Err(refusal) => {
+                self.control().refuse(from, &refusal);
+                return true;
+            }
+        };
         let is_revoked = self.revocation_of(&agreement.credential).is_some();
         if is_revoked {
             self.control().refuse_revoked(&agreement.peer);
@@ -189,38 +230,65 @@ impl Peers {
         {
             dial.initiation = None;
         }
-        self.outlet.send_signal(now, self.route_to(&agreement.peer), welcome.encode());
+        self.outlet
+            .send_signal(now, self.route_to(&agreement.peer), welcome.encode());
         let offers = &mut self.handshakes.offers;
         if offers.len() >= MAX_OFFERS
             && let Some((&oldest, _)) = offers.iter().min_by_key(|(_, offer)| offer.made)
         {
             offers.remove(&oldest);
         }
-        offers.insert(agreement.id, Offer { agreement, welcome, made: now, last_sent: now, is_revoked });
+        offers.insert(
+            agreement.id,
+            Offer {
+                agreement,
+                welcome,
+                made: now,
+                last_sent: now,
+                is_revoked,
+            },
+        );
         true
     }
 
     /// Returns whether it did public-key work.
-    fn take_welcome(&mut self, now: Instant, dialled: SocketAddr, welcome: &HandshakePacket) -> bool {
+    fn take_welcome(
+        &mut self,
+        now: Instant,
+        dialled: SocketAddr,
+        welcome: &HandshakePacket,
+    ) -> bool {
         let dial = self.dials.get_mut(&dialled);
-        let Some(initiation) =
-            dial.and_then(|dial| dial.initiation.take_if(|it| it.hello.session == welcome.session))
-        else {
+        let Some(initiation) = dial.and_then(|dial| {
+            dial.initiation
+                .take_if(|it| it.hello.session == welcome.session)
+        }) else {
             return false;
         };
         match self.identity.finish(initiation, welcome) {
             Err(refusal) => self.control().refuse(dialled, &refusal),
             Ok(agreement) if self.turn_away(now, &agreement) => self.give_up_dial(now, dialled),
-            Ok(Agreement { refused_until: Some(until), .. }) => {
+            Ok(Agreement {
+                refused_until: Some(until),
+                ..
+            }) => {
                 self.note_own_revocation(until);
                 self.give_up_dial(now, dialled);
             }
-            Ok(agreement) if agreement.peer.addr == dialled => {
-                self.establish(now, agreement, (now - self.started).saturating_sub(welcome.stamp))
-            }
+            Ok(agreement) if agreement.peer.addr == dialled => self.establish(
+                now,
+                agreement,
+                (now - self.started).saturating_sub(welcome.stamp),
+            ),
             // A session made here would replace any that this node has with the peer's own address.
             Ok(Agreement { peer, .. }) => {
-                self.aliases.insert(dialled, Alias { advertised: peer.addr, learnt: now });
+                self.aliases.insert(
+                    dialled,
+                    Alias {
+                        advertised: peer.addr,
+                        learnt: now,
+                    },
+                );
                 self.send_waiting(now, dialled);
             }
         }
@@ -246,7 +314,9 @@ impl Peers {
         let (addr, peer) = (agreement.peer.addr, (self.id_of)(&agreement.peer.name));
         self.control().note_credential(&agreement.credential);
         self.reset(addr, Failure::Forgotten);
-        self.handshakes.offers.retain(|_, offer| offer.agreement.peer.addr != addr);
+        self.handshakes
+            .offers
+            .retain(|_, offer| offer.agreement.peer.addr != addr);
         self.aliases.remove(&addr);
         // Only for want of a better address: the card may be that of a process that has been replaced.
         if !self.members.contains_key(&peer) {
@@ -263,20 +333,33 @@ impl Peers {
 
     fn send_waiting(&mut self, now: Instant, addr: SocketAddr) {
         self.shed(now, addr, false);
-        for waiting in self.dials.remove(&addr).into_iter().flat_map(|dial| dial.into_waiting()) {
+        for waiting in self
+            .dials
+            .remove(&addr)
+            .into_iter()
+            .flat_map(|dial| dial.into_waiting())
+        {
             self.send_to(addr, waiting.receiver, waiting.traffic, &waiting.message);
         }
     }
 
     /// Forgets the unfinished handshakes that were made under some of the cluster's keys.
     pub(super) fn abandon_handshakes(&mut self, is_affected: impl Fn(&ClusterKey) -> bool) {
-        let Handshakes { first, second, offers, .. } = &mut self.handshakes;
+        let Handshakes {
+            first,
+            second,
+            offers,
+            ..
+        } = &mut self.handshakes;
         offers.retain(|_, offer| !is_affected(&offer.agreement.cluster_key));
         for queue in [first, second] {
             queue.retain(|queued| !is_affected(&queued.packet.cluster_key));
         }
         for (addr, dial) in &mut self.dials {
-            if dial.initiation.take_if(|it| is_affected(&it.hello.cluster_key)).is_some()
+            if dial
+                .initiation
+                .take_if(|it| is_affected(&it.hello.cluster_key))
+                .is_some()
                 && dial.queued_bytes() > 0
             {
                 dial.next_hello = Instant::now();

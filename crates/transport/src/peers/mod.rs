@@ -124,15 +124,35 @@ struct Alias {
 impl Peers {
     /// Must be called within a tokio runtime, which then runs the TCP connections.
     pub fn start(sockets: Sockets, settings: Settings) -> io::Result<Self> {
-        let Settings { cluster_id, wire, secrets, admission, datacenters, card, key, id_of } = settings;
+        let Settings {
+            cluster_id,
+            wire,
+            secrets,
+            admission,
+            datacenters,
+            card,
+            key,
+            id_of,
+        } = settings;
         let identity = Identity::new(card, key, admission, wire)
             .ok_or(io::Error::other("the node's name is too long"))?;
         let control = Control::new(&cluster_id, &secrets, &datacenters);
         let (cluster_keys, shaping) = (control.watch_cluster_keys(), control.watch_links());
         let (arriving, arrivals) = mpsc::channel(MAX_WAITING_ARRIVALS);
-        let (ip, memory) = (sockets.addr().ip(), Arc::new(Semaphore::new(LARGE_FRAMES_BYTES)));
-        tokio::spawn(accept::run(TcpListener::from_std(sockets.tcp)?, arriving.clone()));
-        let surroundings = Surroundings { ip, control, arrivals: arriving, memory };
+        let (ip, memory) = (
+            sockets.addr().ip(),
+            Arc::new(Semaphore::new(LARGE_FRAMES_BYTES)),
+        );
+        tokio::spawn(accept::run(
+            TcpListener::from_std(sockets.tcp)?,
+            arriving.clone(),
+        ));
+        let surroundings = Surroundings {
+            ip,
+            control,
+            arrivals: arriving,
+            memory,
+        };
         let started = Instant::now();
         Ok(Self {
             identity,
@@ -192,7 +212,13 @@ impl Peers {
         while self.control().queued_bytes() > MAX_QUEUED_BYTES && self.drop_longest_queue() {}
     }
 
-    fn send_to(&mut self, addr: SocketAddr, receiver: Option<u64>, traffic: Traffic, message: &[u8]) {
+    fn send_to(
+        &mut self,
+        addr: SocketAddr,
+        receiver: Option<u64>,
+        traffic: Traffic,
+        message: &[u8],
+    ) {
         let Some(link) = self.links.get_mut(&addr) else {
             return self.send_without_link(addr, receiver, traffic, message);
         };
@@ -215,12 +241,18 @@ impl Peers {
         traffic: Traffic,
         message: &[u8],
     ) {
-        let addr = self.aliases.get(&addr).map_or(addr, |alias| alias.advertised);
+        let addr = self
+            .aliases
+            .get(&addr)
+            .map_or(addr, |alias| alias.advertised);
         if self.links.contains_key(&addr) {
             self.send_to(addr, receiver, traffic, message);
         } else if addr != self.identity.card.addr {
             let (now, control) = (Instant::now(), self.outlet.control());
-            let dial = self.dials.entry(addr).or_insert_with(|| Dial::new(now, Duration::ZERO));
+            let dial = self
+                .dials
+                .entry(addr)
+                .or_insert_with(|| Dial::new(now, Duration::ZERO));
             dial.push(receiver, traffic, message, control);
             self.hellos_due.insert((dial.next_hello, addr));
             self.shed(now, addr, false);
@@ -249,9 +281,17 @@ impl Peers {
 
     /// Returns false if nothing is queued.
     fn drop_longest_queue(&mut self) -> bool {
-        let links = self.links.iter().map(|(addr, link)| (link.queued_bytes(), *addr));
-        let dials = self.dials.iter().map(|(addr, dial)| (dial.queued_bytes(), *addr));
-        let Some((1.., addr)) = links.chain(dials).max() else { return false };
+        let links = self
+            .links
+            .iter()
+            .map(|(addr, link)| (link.queued_bytes(), *addr));
+        let dials = self
+            .dials
+            .iter()
+            .map(|(addr, dial)| (dial.queued_bytes(), *addr));
+        let Some((1.., addr)) = links.chain(dials).max() else {
+            return false;
+        };
         self.shed(Instant::now(), addr, true);
         self.reset(addr, Failure::OutOfMemory);
         true
@@ -266,19 +306,29 @@ impl Peers {
 
     /// Ends the link to an address. The next message for it makes a new one.
     fn reset(&mut self, addr: SocketAddr, failure: Failure) {
-        let Some(link) = self.links.remove(&addr) else { return };
+        let Some(link) = self.links.remove(&addr) else {
+            return;
+        };
         tracing::debug!(peer = link.agreement.peer.name, %addr, ?failure, "a link was reset");
         self.sessions.remove(&link.agreement.id);
         self.report_reset(link.peer);
-        self.dials.insert(addr, Dial::new(Instant::now(), link.round_trip()));
+        self.dials
+            .insert(addr, Dial::new(Instant::now(), link.round_trip()));
         for (traffic, message) in parcel::messages(&link.parcel) {
             self.send_without_link(addr, Some(link.peer), traffic, message);
         }
     }
 
     fn reset_where(&mut self, failure: Failure, is_affected: impl Fn(&Link) -> bool) {
-        let affected = self.links.iter().filter(|(_, link)| is_affected(link)).map(|(addr, _)| *addr);
-        affected.collect::<Vec<_>>().into_iter().for_each(|addr| self.reset(addr, failure));
+        let affected = self
+            .links
+            .iter()
+            .filter(|(_, link)| is_affected(link))
+            .map(|(addr, _)| *addr);
+        affected
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|addr| self.reset(addr, failure));
     }
 
     /// Sends what has gathered, and does a bounded amount of work on handshakes.
@@ -290,7 +340,9 @@ impl Peers {
         }
         self.shake_hands(now);
         while let Some(addr) = self.loaded.pop() {
-            let Some(link) = self.links.get_mut(&addr) else { continue };
+            let Some(link) = self.links.get_mut(&addr) else {
+                continue;
+            };
             link.is_loaded = false;
             if let Err(failure) = link.flush(now, &mut self.outlet) {
                 self.reset(addr, failure);
@@ -310,9 +362,13 @@ impl Peers {
     fn sweep(&mut self, now: Instant) {
         self.next_sweep = now + SWEEP_INTERVAL;
         self.reset_where(Failure::Expired, |link| link.has_expired(now));
-        Vec::from_iter(self.dials.keys().copied()).into_iter().for_each(|addr| self.shed(now, addr, false));
-        self.dials.retain(|_, dial| dial.queued_bytes() > 0 || now < dial.next_hello + FORGET_AFTER);
-        self.aliases.retain(|_, alias| now < alias.learnt + FORGET_AFTER);
+        Vec::from_iter(self.dials.keys().copied())
+            .into_iter()
+            .for_each(|addr| self.shed(now, addr, false));
+        self.dials
+            .retain(|_, dial| dial.queued_bytes() > 0 || now < dial.next_hello + FORGET_AFTER);
+        self.aliases
+            .retain(|_, alias| now < alias.learnt + FORGET_AFTER);
         self.handshakes.sweep(now);
     }
 
@@ -326,7 +382,10 @@ impl Peers {
             self.handshakes.next_due(),
             self.outlet.next_due(),
         ];
-        times.into_iter().flatten().fold(self.next_sweep, Instant::min)
+        times
+            .into_iter()
+            .flatten()
+            .fold(self.next_sweep, Instant::min)
     }
 
     /// Forgets every key that a handshake has made, so that none is used again. A process that has been put back to a
@@ -340,33 +399,50 @@ impl Peers {
     /// Drops the datagrams that are waiting, unopened.
     pub fn discard_datagrams(&mut self) {
         let control = self.control().clone();
-        self.outlet.socket.discard(|| control.count_dropped(Dropped::Stale));
+        self.outlet
+            .socket
+            .discard(|| control.count_dropped(Dropped::Stale));
     }
 
     fn follow_control(&mut self) {
         if self.cluster_keys.has_changed().is_ok_and(|changed| changed) {
             let keys = self.cluster_keys.borrow_and_update().clone();
-            self.reset_where(Failure::SecretRetired, |link| !keys.contains(&link.agreement.cluster_key));
+            self.reset_where(Failure::SecretRetired, |link| {
+                !keys.contains(&link.agreement.cluster_key)
+            });
             self.abandon_handshakes(|key| !keys.contains(key));
         }
         if self.shaping.has_changed().is_ok_and(|changed| changed) {
             let shaping = self.shaping.borrow_and_update();
             for link in self.links.values_mut() {
-                link.route.shape = Shape::find(&shaping, &link.agreement.peer.name, &link.agreement.peer.dc);
+                link.route.shape =
+                    Shape::find(&shaping, &link.agreement.peer.name, &link.agreement.peer.dc);
             }
         }
     }
 
     fn route_to(&self, card: &Card) -> Route {
         let shape = Shape::find(&self.shaping.borrow(), &card.name, &card.dc);
-        Route { addr: card.addr, shape, destination: self.control().destination(&card.dc) }
+        Route {
+            addr: card.addr,
+            shape,
+            destination: self.control().destination(&card.dc),
+        }
     }
 
     /// The route to an address whose node has not said who it is. It is that of the member listed there, if any.
     fn route_to_address(&self, addr: SocketAddr) -> Route {
-        match self.addresses.get(&addr).and_then(|id| self.members.get(id)) {
+        match self
+            .addresses
+            .get(&addr)
+            .and_then(|id| self.members.get(id))
+        {
             Some(card) => self.route_to(card),
-            None => Route { addr, shape: None, destination: self.control().destination("") },
+            None => Route {
+                addr,
+                shape: None,
+                destination: self.control().destination(""),
+            },
         }
     }
 
@@ -387,14 +463,21 @@ mod tests {
     use crate::credential::AdmissionKey;
 
     fn start(name: &str) -> Peers {
-        let (sockets, operator) = (Sockets::bind(([127, 0, 0, 1], 0).into()).unwrap(), AdmissionKey([2; 32]));
+        let (sockets, operator) = (
+            Sockets::bind(([127, 0, 0, 1], 0).into()).unwrap(),
+            AdmissionKey([2; 32]),
+        );
         let settings = Settings {
             cluster_id: "shop".into(),
             wire: WireVersion::only(1),
             secrets: vec![[1; 32]],
             admission: operator.public(),
             datacenters: Vec::new(),
-            card: Card { name: name.into(), dc: "east".into(), addr: sockets.addr() },
+            card: Card {
+                name: name.into(),
+                dc: "east".into(),
+                addr: sockets.addr(),
+            },
             key: operator.admit(name, "east", 0),
             id_of: |name| name.len() as u64,
         };

@@ -20,7 +20,13 @@ use crate::stream::{Arrival, Preamble};
 const ARRIVALS_PER_POLL: usize = 16;
 
 fn deliver(from: u64, parcel: &[u8], each: &mut impl FnMut(Event)) {
-    parcel::messages(parcel).for_each(|(traffic, bytes)| each(Event::Message { from, traffic, bytes }));
+    parcel::messages(parcel).for_each(|(traffic, bytes)| {
+        each(Event::Message {
+            from,
+            traffic,
+            bytes,
+        })
+    });
 }
 
 impl Peers {
@@ -31,10 +37,17 @@ impl Peers {
         self.follow_control();
         self.report_resets(&mut each);
         if !self.loopback.is_empty() {
-            deliver((self.id_of)(&self.identity.card.name), &mem::take(&mut self.loopback), &mut each);
+            deliver(
+                (self.id_of)(&self.identity.card.name),
+                &mem::take(&mut self.loopback),
+                &mut each,
+            );
         }
 
-        let mut inbox = self.inbox.take().expect("the inbox is put back after each use");
+        let mut inbox = self
+            .inbox
+            .take()
+            .expect("the inbox is put back after each use");
         let mut poll = self.outlet.socket.poll_receive(cx, &mut inbox);
         for (from, mut train) in inbox.trains() {
             // One sender's packets make a train. After one that is bad the rest are not looked at, so a stranger
@@ -52,7 +65,9 @@ impl Peers {
         self.inbox = Some(inbox);
 
         for _ in 0..ARRIVALS_PER_POLL {
-            let Poll::Ready(Some(arrival)) = self.arrivals.poll_recv(cx) else { break };
+            let Poll::Ready(Some(arrival)) = self.arrivals.poll_recv(cx) else {
+                break;
+            };
             self.take_arrival(now, arrival, &mut each);
             poll = Poll::Ready(());
         }
@@ -75,7 +90,9 @@ impl Peers {
         match packet.kind {
             Kind::Datagram => return self.take_datagram(now, from, packet, each),
             Kind::Hello | Kind::Welcome => {
-                let handshake = packet.as_handshake(&self.cluster_keys.borrow()).ok_or(Dropped::Stranger)?;
+                let handshake = packet
+                    .as_handshake(&self.cluster_keys.borrow())
+                    .ok_or(Dropped::Stranger)?;
                 self.queue_handshake(now, from, handshake);
             }
             Kind::Revoked => self.take_notice(packet)?,
@@ -134,14 +151,23 @@ impl Peers {
     /// Tells a peer that this node has restarted or has reset their link, so that it need not wait to find out.
     fn answer_unknown(&mut self, now: Instant, to: SocketAddr, session: SessionId) {
         if self.unknowns.take(now) {
-            let unknown = encode_unknown(session, self.identity.card.addr, &self.cluster_keys.borrow()[0]);
-            self.outlet.send_signal(now, self.route_to_address(to), unknown);
+            let unknown = encode_unknown(
+                session,
+                self.identity.card.addr,
+                &self.cluster_keys.borrow()[0],
+            );
+            self.outlet
+                .send_signal(now, self.route_to_address(to), unknown);
         }
     }
 
     fn take_arrival(&mut self, now: Instant, arrival: Arrival, each: &mut impl FnMut(Event)) {
         match arrival {
-            Arrival::Connection { socket, from, preamble } => {
+            Arrival::Connection {
+                socket,
+                from,
+                preamble,
+            } => {
                 if self.take_connection(now, socket, &preamble).is_none() {
                     tracing::debug!(source = %from, "a TCP connection belongs to no session");
                     self.control().count_dropped(Dropped::Stranger);
@@ -149,7 +175,11 @@ impl Peers {
                 self.report_resets(each);
             }
             Arrival::Record { session, frame } => {
-                let Some(link) = self.sessions.get(&session).and_then(|addr| self.links.get_mut(addr)) else {
+                let Some(link) = self
+                    .sessions
+                    .get(&session)
+                    .and_then(|addr| self.links.get_mut(addr))
+                else {
                     return self.control().count_dropped(Dropped::Stale);
                 };
                 link.heard_by_stream(now);
@@ -158,8 +188,14 @@ impl Peers {
                 }
                 deliver(link.peer, &frame.parcel, each);
             }
-            Arrival::Closed { session, error, was_connected } => {
-                let Some(&addr) = self.sessions.get(&session) else { return };
+            Arrival::Closed {
+                session,
+                error,
+                was_connected,
+            } => {
+                let Some(&addr) = self.sessions.get(&session) else {
+                    return;
+                };
                 tracing::debug!(%addr, %error, "a peer's TCP connection ended");
                 self.reset(addr, Failure::Closed);
                 if !was_connected {
@@ -170,12 +206,22 @@ impl Peers {
         }
     }
 
-    fn take_connection(&mut self, now: Instant, socket: TcpStream, preamble: &Preamble) -> Option<()> {
+    fn take_connection(
+        &mut self,
+        now: Instant,
+        socket: TcpStream,
+        preamble: &Preamble,
+    ) -> Option<()> {
         let session = preamble.session();
-        if self.handshakes.offered(session).is_some_and(|offered| preamble.verify(&offered.keys).is_some()) {
+        if self
+            .handshakes
+            .offered(session)
+            .is_some_and(|offered| preamble.verify(&offered.keys).is_some())
+        {
             self.confirm_offer(now, session);
         }
         let link = self.links.get_mut(self.sessions.get(&session)?)?;
-        link.accept(preamble.verify(&link.agreement.keys)?, socket, &self.outlet).then_some(())
+        link.accept(preamble.verify(&link.agreement.keys)?, socket, &self.outlet)
+            .then_some(())
     }
 }

@@ -31,26 +31,48 @@ impl Peers {
 
     /// If a peer's credential is revoked: the time until which all of that name are.
     pub(super) fn revocation_of(&self, credential: &Credential) -> Option<u64> {
-        Some(credential.revoked_by(*self.revoked_until.get(&credential.name)?)?.until)
+        Some(
+            credential
+                .revoked_by(*self.revoked_until.get(&credential.name)?)?
+                .until,
+        )
     }
 
     /// Sends the notice if the other end of a handshake is revoked. Returns whether it is.
     pub(super) fn turn_away(&mut self, now: Instant, agreement: &Agreement) -> bool {
-        let Some(until) = self.revocation_of(&agreement.credential) else { return false };
+        let Some(until) = self.revocation_of(&agreement.credential) else {
+            return false;
+        };
         self.control().refuse_revoked(&agreement.peer);
-        self.outlet.send_signal(now, self.route_to(&agreement.peer), encode_revoked(agreement, until));
+        self.outlet.send_signal(
+            now,
+            self.route_to(&agreement.peer),
+            encode_revoked(agreement, until),
+        );
         true
     }
 
     pub(super) fn take_notice(&mut self, packet: Packet) -> Result<(), Dropped> {
         // A revoked node is offered sessions too, and must not be able to stop a member with one.
         let is_admitted = |offered: &&Agreement| self.revocation_of(&offered.credential).is_none();
-        let offered = self.handshakes.offered(packet.session).filter(is_admitted).ok_or(Dropped::Stale)?;
-        self.note_own_revocation(packet.open_revoked(&offered.keys).ok_or(Dropped::Stranger)?);
+        let offered = self
+            .handshakes
+            .offered(packet.session)
+            .filter(is_admitted)
+            .ok_or(Dropped::Stale)?;
+        self.note_own_revocation(
+            packet
+                .open_revoked(&offered.keys)
+                .ok_or(Dropped::Stranger)?,
+        );
         Ok(())
     }
 
     pub(super) fn note_own_revocation(&mut self, until: u64) {
-        self.own_revocation = self.identity.credential.revoked_by(until).or(self.own_revocation);
+        self.own_revocation = self
+            .identity
+            .credential
+            .revoked_by(until)
+            .or(self.own_revocation);
     }
 }

@@ -23,12 +23,27 @@ async fn pair_without_relays() -> (Node, Node) {
 #[tokio::test]
 async fn messages_of_every_size_and_class_arrive_whole() {
     let (mut a, mut b) = pair_without_relays().await;
-    for traffic in [Traffic::Gossip, Traffic::Request, Traffic::Hedge, Traffic::Background, Traffic::Bulk] {
+    for traffic in [
+        Traffic::Gossip,
+        Traffic::Request,
+        Traffic::Hedge,
+        Traffic::Background,
+        Traffic::Bulk,
+    ] {
         let giant = (traffic == Traffic::Request).then_some(MAX_MESSAGE_BYTES);
-        let sizes = (0..40).chain(1310..1370).chain([70_000, 5 << 20]).chain(giant);
-        let sent: Vec<_> =
-            sizes.map(|size| Received { from: a.id, traffic, bytes: vec![size as u8; size] }).collect();
-        sent.iter().for_each(|message| a.send(b.id, traffic, &message.bytes));
+        let sizes = (0..40)
+            .chain(1310..1370)
+            .chain([70_000, 5 << 20])
+            .chain(giant);
+        let sent: Vec<_> = sizes
+            .map(|size| Received {
+                from: a.id,
+                traffic,
+                bytes: vec![size as u8; size],
+            })
+            .collect();
+        sent.iter()
+            .for_each(|message| a.send(b.id, traffic, &message.bytes));
         a.run_with(&mut b, |b| b.received.len() == sent.len()).await;
         if !traffic.needs_stream() {
             b.received.sort_by_key(|message| message.bytes.len());
@@ -38,7 +53,10 @@ async fn messages_of_every_size_and_class_arrive_whole() {
     assert_eq!(a.resets, []);
     a.send(b.id, Traffic::Request, &vec![0; MAX_MESSAGE_BYTES + 1]);
     a.turn().await;
-    assert_eq!((a.control().dropped(Dropped::TooLarge), &a.resets[..]), (1, &[b.id][..]));
+    assert_eq!(
+        (a.control().dropped(Dropped::TooLarge), &a.resets[..]),
+        (1, &[b.id][..])
+    );
 }
 
 #[tokio::test]
@@ -50,9 +68,20 @@ async fn small_messages_of_all_classes_share_a_packet_and_each_class_is_counted(
     (0..9).for_each(|_| a.send(b.id, Traffic::Request, &[7; 100]));
     a.send(b.id, Traffic::Hedge, &[7; 100]);
     a.run_with(&mut b, |b| b.received.len() == 11).await;
-    let sent = a.control().sent().filter(|sent| sent.bytes > 0 && sent.traffic != Traffic::Gossip);
-    let sent: Vec<_> = sent.map(|sent| (sent.traffic, sent.dc, sent.packets, sent.bytes)).collect();
-    assert_eq!(sent, [(Traffic::Request, "east", 1, 28 + 42 + 9 * 102), (Traffic::Hedge, "east", 0, 102)]);
+    let sent = a
+        .control()
+        .sent()
+        .filter(|sent| sent.bytes > 0 && sent.traffic != Traffic::Gossip);
+    let sent: Vec<_> = sent
+        .map(|sent| (sent.traffic, sent.dc, sent.packets, sent.bytes))
+        .collect();
+    assert_eq!(
+        sent,
+        [
+            (Traffic::Request, "east", 1, 28 + 42 + 9 * 102),
+            (Traffic::Hedge, "east", 0, 102)
+        ]
+    );
     assert_eq!(a.packets_sent(), packets + 1);
 }
 
@@ -65,7 +94,8 @@ async fn datagrams_that_leave_together_arrive_whatever_their_padding() {
         bytes: vec![n as u8 % 3; 200 + n * 7 % 150],
     };
     let sent: Vec<_> = (0..200).map(message).collect();
-    sent.iter().for_each(|message| a.send(b.id, message.traffic, &message.bytes));
+    sent.iter()
+        .for_each(|message| a.send(b.id, message.traffic, &message.bytes));
     a.run_with(&mut b, |b| b.received.len() == sent.len()).await;
     assert!(b.received == sent);
 }
@@ -75,7 +105,11 @@ async fn a_reply_of_any_size_returns_on_the_link_that_its_request_came_by() {
     let (mut a, mut b) = pair().await;
     a.send(b.id, Traffic::Request, b"your largest, please");
     a.run_with(&mut b, |b| b.received.len() == 1).await;
-    for (traffic, size) in [(Traffic::Request, 10), (Traffic::Ordered, 10_000), (Traffic::Bulk, 3 << 20)] {
+    for (traffic, size) in [
+        (Traffic::Request, 10),
+        (Traffic::Ordered, 10_000),
+        (Traffic::Bulk, 3 << 20),
+    ] {
         b.send(a.id, traffic, &vec![7; size]);
     }
     b.run_with(&mut a, |a| a.received.len() == 3).await;
@@ -85,7 +119,11 @@ async fn a_reply_of_any_size_returns_on_the_link_that_its_request_came_by() {
     a.run_with(&mut b, |b| b.received.len() == 2).await;
     b.send(a.id, Traffic::Background, &vec![7; 1 << 20]);
     b.run_with(&mut a, |a| a.received.len() == 4).await;
-    assert_eq!([a.way().connections.len(), b.way().connections.len()], [0, 2], "only a has dialled");
+    assert_eq!(
+        [a.way().connections.len(), b.way().connections.len()],
+        [0, 2],
+        "only a has dialled"
+    );
     assert_eq!([a.control().handshakes(), b.control().handshakes()], [1, 1]);
 }
 
@@ -102,8 +140,10 @@ async fn nodes_that_call_each_other_at_once_make_one_link_and_lose_nothing() {
         }
         a.peers.flush();
         b.peers.flush();
-        a.run_with(&mut b, |b| b.received.len() == EVERY_WAY.len()).await;
-        b.run_with(&mut a, |a| a.received.len() == EVERY_WAY.len()).await;
+        a.run_with(&mut b, |b| b.received.len() == EVERY_WAY.len())
+            .await;
+        b.run_with(&mut a, |a| a.received.len() == EVERY_WAY.len())
+            .await;
         assert!(a.resets.is_empty() && b.resets.is_empty());
         assert_eq!([a.control().links_up(), b.control().links_up()], [1, 1]);
     }
@@ -111,18 +151,29 @@ async fn nodes_that_call_each_other_at_once_make_one_link_and_lose_nothing() {
 
 #[tokio::test]
 async fn a_seed_can_answer_a_node_it_has_never_heard_of_and_a_namesake_cannot_draw_its_messages() {
-    let (mut seed, mut joiner, mut namesake) =
-        (Node::start(1).await, Node::start(2).await, Node::start(2).await);
+    let (mut seed, mut joiner, mut namesake) = (
+        Node::start(1).await,
+        Node::start(2).await,
+        Node::start(2).await,
+    );
     for caller in [&mut joiner, &mut namesake] {
-        caller.peers.send(To::Seed(seed.addr), Traffic::Gossip, b"may I join");
-        caller.run_with(&mut seed, |seed| seed.received.len() == 1).await;
+        caller
+            .peers
+            .send(To::Seed(seed.addr), Traffic::Gossip, b"may I join");
+        caller
+            .run_with(&mut seed, |seed| seed.received.len() == 1)
+            .await;
         assert_eq!(seed.received.pop().map(|message| message.from), Some(2));
     }
     seed.reaches(&mut joiner).await;
     // Only the member list says that a name has moved.
     seed.meet(2, namesake.addr);
     seed.reaches(&mut namesake).await;
-    assert_eq!(seed.resets, [2], "what was sent to the old address may be lost");
+    assert_eq!(
+        seed.resets,
+        [2],
+        "what was sent to the old address may be lost"
+    );
 }
 
 #[tokio::test]
@@ -130,7 +181,8 @@ async fn a_seed_under_another_address_shares_the_members_link_and_a_node_may_be_
     let (mut a, mut b) = pair().await;
     a.reaches(&mut b).await;
     for seed in [b.bound, a.bound, a.addr] {
-        a.peers.send(To::Seed(seed), Traffic::Gossip, b"who is there");
+        a.peers
+            .send(To::Seed(seed), Traffic::Gossip, b"who is there");
     }
     a.run_with(&mut b, |b| b.received.len() == 1).await;
     b.run_with(&mut a, |a| a.received.len() == 2).await;
@@ -144,50 +196,96 @@ async fn packets_and_connections_come_from_the_ip_that_the_node_listens_on() {
     // The test stands at the address that b advertises, and passes on the hello.
     let front = TcpListener::bind((b.bound.ip(), 0)).await.unwrap();
     let addr = front.local_addr().unwrap();
-    let (udp, sockets) =
-        (UdpSocket::bind(addr).await.unwrap(), Sockets::bind((addr.ip(), 0).into()).unwrap());
+    let (udp, sockets) = (
+        UdpSocket::bind(addr).await.unwrap(),
+        Sockets::bind((addr.ip(), 0).into()).unwrap(),
+    );
     let behind = sockets.addr();
     b.peers = start_peers(sockets, card(b.id, addr), OLD, key(b.id));
     a.meet(b.id, addr);
     a.send(b.id, Traffic::Request, b"hello");
     a.peers.flush();
     let mut hello = [0; 2000];
-    let (length, datagram_from) = timeout(LONG_ENOUGH, udp.recv_from(&mut hello)).await.unwrap().unwrap();
+    let (length, datagram_from) = timeout(LONG_ENOUGH, udp.recv_from(&mut hello))
+        .await
+        .unwrap()
+        .unwrap();
     udp.send_to(&hello[..length], behind).await.unwrap();
     b.run_with(&mut a, |a| a.control().links_up() == 1).await;
     let (_connection, connection_from) = front.accept().await.unwrap();
-    assert_eq!([datagram_from.ip(), connection_from.ip()], [a.bound.ip(); 2]);
+    assert_eq!(
+        [datagram_from.ip(), connection_from.ip()],
+        [a.bound.ip(); 2]
+    );
 }
 
 #[tokio::test]
 async fn a_cut_link_carries_nothing_and_a_slow_one_is_never_early() {
     let (mut a, mut b) = pair().await;
     a.reaches(&mut b).await;
-    let link = Link { to: "east".into(), ..Link::default() };
-    assert!(a.control().set_links(vec![Link { loss: 2.0, ..link.clone() }]).is_err());
-    a.control().set_links(vec![Link { cut: true, ..link.clone() }]).unwrap();
+    let link = Link {
+        to: "east".into(),
+        ..Link::default()
+    };
+    assert!(
+        a.control()
+            .set_links(vec![Link {
+                loss: 2.0,
+                ..link.clone()
+            }])
+            .is_err()
+    );
+    a.control()
+        .set_links(vec![Link {
+            cut: true,
+            ..link.clone()
+        }])
+        .unwrap();
     let packets = a.packets_sent();
     for to in [To::Member(b.id), To::Seed(b.addr)] {
-        EVERY_WAY.into_iter().for_each(|traffic| a.peers.send(to, traffic, b"lost"));
+        EVERY_WAY
+            .into_iter()
+            .for_each(|traffic| a.peers.send(to, traffic, b"lost"));
     }
-    b.run_with(&mut a, |a| a.control().dropped(Dropped::Shaped) >= 2).await;
+    b.run_with(&mut a, |a| a.control().dropped(Dropped::Shaped) >= 2)
+        .await;
     a.send(b.id, Traffic::Gossip, b"lost");
-    b.run_with(&mut a, |a| a.control().queued_bytes() == 0).await;
-    assert_eq!((a.packets_sent(), &a.resets[..], &b.received[..]), (packets, &[b.id][..], &[][..]));
+    b.run_with(&mut a, |a| a.control().queued_bytes() == 0)
+        .await;
+    assert_eq!(
+        (a.packets_sent(), &a.resets[..], &b.received[..]),
+        (packets, &[b.id][..], &[][..])
+    );
 
-    a.control().set_links(vec![Link { delay_ms: 30.0, ..link }]).unwrap();
+    a.control()
+        .set_links(vec![Link {
+            delay_ms: 30.0,
+            ..link
+        }])
+        .unwrap();
     let start = Instant::now();
     a.reaches(&mut b).await;
-    assert!(start.elapsed() >= Duration::from_millis(4 * 30), "a hello and three messages");
+    assert!(
+        start.elapsed() >= Duration::from_millis(4 * 30),
+        "a hello and three messages"
+    );
 }
 
 #[tokio::test]
 async fn lifting_a_delay_does_not_reorder_a_stream() {
     let (mut a, mut b) = pair().await;
     a.reaches(&mut b).await;
-    for (links, message) in
-        [(vec![Link { to: "east".into(), delay_ms: 200.0, ..Link::default() }], 1), (vec![], 2)]
-    {
+    for (links, message) in [
+        (
+            vec![Link {
+                to: "east".into(),
+                delay_ms: 200.0,
+                ..Link::default()
+            }],
+            1,
+        ),
+        (vec![], 2),
+    ] {
         a.control().set_links(links).unwrap();
         a.send(b.id, Traffic::Ordered, &[message]);
         a.turn().await;

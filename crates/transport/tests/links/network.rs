@@ -61,7 +61,11 @@ pub struct Node {
 }
 
 pub fn card(id: u64, addr: SocketAddr) -> Card {
-    Card { name: format!("east-{id}"), dc: "east".into(), addr }
+    Card {
+        name: format!("east-{id}"),
+        dc: "east".into(),
+        addr,
+    }
 }
 
 pub fn key(id: u64) -> NodeKey {
@@ -113,7 +117,13 @@ impl Node {
 
     /// A new process at the same address, which has the id `id`.
     pub async fn restart_as(self, id: u64) -> Self {
-        let Self { addr, bound, way, peers, .. } = self;
+        let Self {
+            addr,
+            bound,
+            way,
+            peers,
+            ..
+        } = self;
         drop(peers);
         let sockets = loop {
             sleep(Duration::from_millis(1)).await;
@@ -158,15 +168,24 @@ impl Node {
         self.peers.flush();
         sleep(Duration::from_millis(1)).await;
         let mut keep = |event: Event| match event {
-            Event::Message { from, traffic, bytes } => {
-                self.received.push(Received { from, traffic, bytes: bytes.to_vec() })
-            }
+            Event::Message {
+                from,
+                traffic,
+                bytes,
+            } => self.received.push(Received {
+                from,
+                traffic,
+                bytes: bytes.to_vec(),
+            }),
             Event::Reset(peer) => {
                 self.resets.push(peer);
                 self.received_at_resets.push(self.received.len());
             }
         };
-        while poll_fn(|cx| Poll::Ready(self.peers.poll_receive(cx, &mut keep))).await.is_ready() {}
+        while poll_fn(|cx| Poll::Ready(self.peers.poll_receive(cx, &mut keep)))
+            .await
+            .is_ready()
+        {}
     }
 
     /// Runs both nodes until `done` holds for the second.
@@ -183,8 +202,13 @@ impl Node {
     pub async fn reaches(&mut self, other: &mut Self) {
         for traffic in EVERY_WAY {
             self.send(other.id, traffic, b"hello");
-            self.run_with(other, |other| !other.received.is_empty()).await;
-            let expected = Received { from: self.id, traffic, bytes: b"hello".to_vec() };
+            self.run_with(other, |other| !other.received.is_empty())
+                .await;
+            let expected = Received {
+                from: self.id,
+                traffic,
+                bytes: b"hello".to_vec(),
+            };
             assert_eq!(std::mem::take(&mut other.received), [expected]);
         }
     }
@@ -198,7 +222,9 @@ async fn relay(to: SocketAddr, way: &Arc<Mutex<Way>>) -> SocketAddr {
         }
     };
     let addr = sockets.0.local_addr().unwrap();
-    socket2::SockRef::from(&*sockets.1).set_recv_buffer_size(4 << 20).unwrap();
+    socket2::SockRef::from(&*sockets.1)
+        .set_recv_buffer_size(4 << 20)
+        .unwrap();
     RELAYS.lock().unwrap().insert(to, sockets.1.clone());
     tokio::spawn(relay_connections(sockets.0, to, way.clone()));
     tokio::spawn(relay_datagrams(sockets.1, to, way.clone()));
@@ -213,7 +239,10 @@ async fn relay_datagrams(udp: Arc<UdpSocket>, to: SocketAddr, way: Arc<Mutex<Way
         if way.is_cut || way.largest_datagram.is_some_and(|largest| length > largest) {
             continue;
         }
-        let (out, delay) = (RELAYS.lock().unwrap().get(&from).unwrap_or(&udp).clone(), way.delay);
+        let (out, delay) = (
+            RELAYS.lock().unwrap().get(&from).unwrap_or(&udp).clone(),
+            way.delay,
+        );
         tokio::spawn(async move {
             if !delay.is_zero() {
                 sleep(delay).await;
@@ -233,7 +262,9 @@ async fn relay_connections(tcp: TcpListener, to: SocketAddr, way: Arc<Mutex<Way>
         let way = way.clone();
         tokio::spawn(async move {
             sleep(delay).await;
-            let Ok(mut far) = TcpStream::connect(to).await else { return };
+            let Ok(mut far) = TcpStream::connect(to).await else {
+                return;
+            };
             let ((from_near, to_near), (from_far, to_far)) = (near.split(), far.split());
             tokio::select! {
                 () = pump(from_near, to_far, &way, Some(index)) => {}

@@ -11,7 +11,10 @@ use crate::network::{LONG_ENOUGH, Node, Received, pair};
 async fn insist(a: &mut Node, b: &mut Node, traffic: Traffic, sizes: &[usize]) {
     let deadline = Instant::now() + LONG_ENOUGH;
     for attempt in 0_u32.. {
-        assert!(Instant::now() < deadline, "messages of {sizes:?} bytes never arrive");
+        assert!(
+            Instant::now() < deadline,
+            "messages of {sizes:?} bytes never arrive"
+        );
         for size in sizes {
             let mut message = attempt.to_le_bytes().to_vec();
             message.resize(*size, 1);
@@ -22,7 +25,12 @@ async fn insist(a: &mut Node, b: &mut Node, traffic: Traffic, sizes: &[usize]) {
             a.turn().await;
             b.turn().await;
         }
-        let count = |last: &Received| b.received.iter().filter(|it| it.bytes[..4] == last.bytes[..4]).count();
+        let count = |last: &Received| {
+            b.received
+                .iter()
+                .filter(|it| it.bytes[..4] == last.bytes[..4])
+                .count()
+        };
         if b.received.last().map(count) == Some(sizes.len()) {
             return b.received.clear();
         }
@@ -67,7 +75,10 @@ async fn small_messages_are_not_packed_or_padded_beyond_what_a_path_carries() {
         b.way().largest_datagram = Some(largest_datagram);
         insist(&mut a, &mut b, Traffic::Request, sizes).await;
         let by_stream = [&a, &b].map(|node| node.way().connections.concat().len());
-        assert!(by_stream.iter().sum::<usize>() < 100, "they should still go by datagram");
+        assert!(
+            by_stream.iter().sum::<usize>() < 100,
+            "they should still go by datagram"
+        );
     }
 }
 
@@ -83,7 +94,10 @@ async fn a_healthy_path_carries_no_probe() {
         b.run_with(&mut a, |a| !a.received.is_empty()).await;
         (a.received, b.received) = Default::default();
     }
-    assert_eq!([a.packets_sent(), b.packets_sent()], before.map(|packets| packets + 50));
+    assert_eq!(
+        [a.packets_sent(), b.packets_sent()],
+        before.map(|packets| packets + 50)
+    );
 }
 
 #[tokio::test]
@@ -111,8 +125,19 @@ async fn a_request_over_a_narrow_path_is_answered_within_two_seconds() {
             a.reaches(&mut b).await;
             let (message, mut tries) = (vec![1; size], 0);
             while a.received.is_empty() {
-                assert!(tries < PAUSES.len(), "no answer where {largest_datagram} bytes pass: {is_narrow:?}");
-                a.send(b.id, if tries == 0 { Traffic::Request } else { Traffic::Hedge }, &message);
+                assert!(
+                    tries < PAUSES.len(),
+                    "no answer where {largest_datagram} bytes pass: {is_narrow:?}"
+                );
+                a.send(
+                    b.id,
+                    if tries == 0 {
+                        Traffic::Request
+                    } else {
+                        Traffic::Hedge
+                    },
+                    &message,
+                );
                 let next_try = Instant::now() + Duration::from_millis(PAUSES[tries]);
                 while a.received.is_empty() && Instant::now() < next_try {
                     a.turn().await;
@@ -124,7 +149,10 @@ async fn a_request_over_a_narrow_path_is_answered_within_two_seconds() {
                 tries += 1;
             }
             assert_eq!(a.received[0].bytes, message);
-            assert_eq!([&a, &b].map(|node| node.control().narrowings() > 0), is_narrow);
+            assert_eq!(
+                [&a, &b].map(|node| node.control().narrowings() > 0),
+                is_narrow
+            );
         }
     }
 }

@@ -45,7 +45,8 @@ async fn datagrams_that_were_lost_in_an_outage_do_not_make_a_link_send_everythin
         a.turn().await;
     }
     let began = Instant::now();
-    b.run_with(&mut a, |_| began.elapsed() > Duration::from_millis(2100)).await;
+    b.run_with(&mut a, |_| began.elapsed() > Duration::from_millis(2100))
+        .await;
     b.way().is_cut = false;
     for count in 1..=1100 {
         a.send(b.id, Traffic::Request, b"question");
@@ -53,11 +54,15 @@ async fn datagrams_that_were_lost_in_an_outage_do_not_make_a_link_send_everythin
         b.send(a.id, Traffic::Request, b"answer");
     }
     b.run_with(&mut a, |a| a.received.len() == 1100).await;
-    assert_eq!((a.control().dropped(Dropped::Repeated), &a.resets[..]), (0, &[][..]));
+    assert_eq!(
+        (a.control().dropped(Dropped::Repeated), &a.resets[..]),
+        (0, &[][..])
+    );
 }
 
 #[tokio::test]
-async fn a_peer_that_is_cut_off_costs_two_packets_a_second_and_is_reached_at_the_first_try_afterwards() {
+async fn a_peer_that_is_cut_off_costs_two_packets_a_second_and_is_reached_at_the_first_try_afterwards()
+ {
     let (mut a, mut b) = pair().await;
     a.reaches(&mut b).await;
     b.way().is_cut = true;
@@ -75,9 +80,11 @@ async fn a_peer_that_is_cut_off_costs_two_packets_a_second_and_is_reached_at_the
     assert!(a.packets_sent() - packets <= 4 + 2 * began.elapsed().as_secs());
 
     // With no further message, it costs nothing.
-    b.run_with(&mut a, |a| a.control().queued_bytes() == 0).await;
+    b.run_with(&mut a, |a| a.control().queued_bytes() == 0)
+        .await;
     let (began, packets) = (Instant::now(), a.packets_sent());
-    b.run_with(&mut a, |_| began.elapsed() > Duration::from_secs(1)).await;
+    b.run_with(&mut a, |_| began.elapsed() > Duration::from_secs(1))
+        .await;
     assert_eq!(a.packets_sent(), packets);
 
     b.way().is_cut = false;
@@ -98,16 +105,25 @@ async fn after_a_rekey_nothing_is_sealed_or_opened_with_the_old_keys() {
     a.send(b.id, Traffic::Ordered, b"gathered before");
     a.peers.rekey();
     a.run_with(&mut b, |b| !b.received.is_empty()).await;
-    assert_eq!(b.received.pop().map(|message| message.traffic), Some(Traffic::Request));
+    assert_eq!(
+        b.received.pop().map(|message| message.traffic),
+        Some(Traffic::Request)
+    );
     a.reaches(&mut b).await;
     assert_eq!([&a.resets[..], &b.resets[..]], [[b.id], [a.id]]);
-    assert!(b.way().datagrams.iter().all(|packet| session_of(packet) != old_session));
+    assert!(
+        b.way()
+            .datagrams
+            .iter()
+            .all(|packet| session_of(packet) != old_session)
+    );
     assert_eq!(b.way().connections[..2], old_connections);
 
     b.send(a.id, Traffic::Request, b"sealed before");
     b.peers.flush();
     a.peers.rekey();
-    b.run_with(&mut a, |a| a.control().dropped(Dropped::Stale) > 0).await;
+    b.run_with(&mut a, |a| a.control().dropped(Dropped::Stale) > 0)
+        .await;
     assert_eq!(a.received, []);
 }
 
@@ -133,9 +149,12 @@ async fn the_secret_rotates_and_only_retiring_it_resets_a_link() {
         b.reaches(&mut a).await;
         (a, b) = (b, a);
     }
-    b.run_with(&mut left_behind, |node| node.control().links_up() == 0).await;
+    b.run_with(&mut left_behind, |node| node.control().links_up() == 0)
+        .await;
     left_behind.send(b.id, Traffic::Gossip, b"let me in");
-    left_behind.run_with(&mut b, |b| b.control().dropped(Dropped::Stranger) > 0).await;
+    left_behind
+        .run_with(&mut b, |b| b.control().dropped(Dropped::Stranger) > 0)
+        .await;
     assert_eq!(b.received, []);
 }
 
@@ -146,7 +165,8 @@ async fn a_peer_that_never_answers_pins_bounded_memory_and_the_sender_is_told() 
     (0..100).for_each(|_| a.send(b.id, Traffic::Request, &[0; 1 << 20]));
     (0..10_000).for_each(|_| a.send(b.id, Traffic::Request, &[0; 1000]));
     assert!(a.control().queued_bytes() < 35 << 20);
-    b.run_with(&mut a, |a| a.control().queued_bytes() == 0).await;
+    b.run_with(&mut a, |a| a.control().queued_bytes() == 0)
+        .await;
     assert!(a.resets.contains(&b.id));
 }
 
@@ -159,7 +179,10 @@ async fn all_peers_together_pin_bounded_memory() {
         assert!(a.control().queued_bytes() <= 256 << 20);
     }
     a.reaches(&mut b).await;
-    assert!(!a.resets.contains(&b.id), "the peer with the least waiting must not pay");
+    assert!(
+        !a.resets.contains(&b.id),
+        "the peer with the least waiting must not pay"
+    );
 }
 
 #[tokio::test]
@@ -177,7 +200,8 @@ async fn a_stalled_stream_holds_up_no_datagram_and_refuses_hedges_and_pins_bound
     }
     let datagrams = b.way().datagrams.len();
     a.send(b.id, Traffic::Hedge, b"quick");
-    a.run_with(&mut b, |b| b.way().datagrams.len() > datagrams).await;
+    a.run_with(&mut b, |b| b.way().datagrams.len() > datagrams)
+        .await;
 
     let hedges_bytes = a.control().queued_bytes();
     (0..100).for_each(|_| a.send(b.id, Traffic::Bulk, &[0; 1 << 20]));
@@ -195,7 +219,8 @@ async fn a_burst_of_large_replies_is_cut_short_and_resets_nothing() {
     a.send(b.id, Traffic::Ordered, b"after");
     assert!(a.control().queued_bytes() < 35 << 20);
     let dropped = a.control().dropped(Dropped::QueueFull) as usize;
-    a.run_with(&mut b, |b| b.received.len() == 102 - dropped).await;
+    a.run_with(&mut b, |b| b.received.len() == 102 - dropped)
+        .await;
     assert!((60..70).contains(&dropped), "{dropped}");
     assert!(a.resets.is_empty() && b.resets.is_empty());
 }
@@ -221,7 +246,14 @@ async fn a_stream_delivers_in_order_and_skips_a_message_only_if_both_ends_are_to
             resets_at_sending.push(node.resets.len());
             for traffic in CLASSES {
                 let mut message = number.to_le_bytes().to_vec();
-                message.resize(if random.random_ratio(1, 50) { 200_000 } else { 100 }, 0);
+                message.resize(
+                    if random.random_ratio(1, 50) {
+                        200_000
+                    } else {
+                        100
+                    },
+                    0,
+                );
                 node.send(3 - node.id, traffic, &message);
             }
             node.turn().await;
@@ -229,23 +261,42 @@ async fn a_stream_delivers_in_order_and_skips_a_message_only_if_both_ends_are_to
     }
     let [mut a, mut b] = nodes;
     let numbers = |node: &Node, traffic| -> Vec<u32> {
-        let of_class = node.received.iter().filter(|message| message.traffic == traffic);
-        of_class.map(|message| u32::from_le_bytes(*message.bytes.first_chunk().unwrap())).collect()
+        let of_class = node
+            .received
+            .iter()
+            .filter(|message| message.traffic == traffic);
+        of_class
+            .map(|message| u32::from_le_bytes(*message.bytes.first_chunk().unwrap()))
+            .collect()
     };
     for resets_at_sending in resets_at_sending {
-        a.run_with(&mut b, |b| CLASSES.iter().all(|traffic| numbers(b, *traffic).last() == Some(&1499)))
-            .await;
+        a.run_with(&mut b, |b| {
+            CLASSES
+                .iter()
+                .all(|traffic| numbers(b, *traffic).last() == Some(&1499))
+        })
+        .await;
         assert!(a.resets.len() >= 3, "the faults did nothing");
         for traffic in CLASSES {
             let arrived = numbers(&b, traffic);
             assert!(arrived.is_sorted_by(|earlier, later| earlier < later));
-            let places = b.received.iter().enumerate().filter(|(_, message)| message.traffic == traffic);
+            let places = b
+                .received
+                .iter()
+                .enumerate()
+                .filter(|(_, message)| message.traffic == traffic);
             let places: Vec<_> = places.map(|(place, _)| place).collect();
             for gap in (1..arrived.len()).filter(|gap| arrived[*gap] > arrived[gap - 1] + 1) {
                 let is_between = |at: &usize| (places[gap - 1] + 1..=places[gap]).contains(at);
-                assert!(b.received_at_resets.iter().any(is_between), "the receiver was not told of a gap");
+                assert!(
+                    b.received_at_resets.iter().any(is_between),
+                    "the receiver was not told of a gap"
+                );
                 let last_lost = arrived[gap] as usize - 1;
-                assert!(a.resets.len() > resets_at_sending[last_lost], "the sender was not told of a gap");
+                assert!(
+                    a.resets.len() > resets_at_sending[last_lost],
+                    "the sender was not told of a gap"
+                );
             }
         }
         (a, b) = (b, a);

@@ -6,7 +6,10 @@ use crate::network::{EVERY_WAY, Node, OLD, OPERATOR, card, key, pair, start_peer
 
 /// The other tests' credentials were issued at 0.
 const REMOVAL: u64 = 1000;
-const NOTICE: Option<Revocation> = Some(Revocation { issued: 0, until: REMOVAL });
+const NOTICE: Option<Revocation> = Some(Revocation {
+    issued: 0,
+    until: REMOVAL,
+});
 
 /// Both keep sending in every way, until `member` has refused `revoked` three more times.
 async fn expect_nothing_to_pass(member: &mut Node, revoked: &mut Node) {
@@ -17,7 +20,9 @@ async fn expect_nothing_to_pass(member: &mut Node, revoked: &mut Node) {
             revoked.send(member.id, traffic, b"an order");
         }
         revoked
-            .run_with(member, |member| member.control().dropped(Dropped::Revoked) >= refusals + round)
+            .run_with(member, |member| {
+                member.control().dropped(Dropped::Revoked) >= refusals + round
+            })
             .await;
     }
     assert!(member.received.is_empty() && revoked.received.is_empty());
@@ -39,10 +44,14 @@ async fn a_revoked_node_is_told_why_whichever_end_calls() {
         let (mut member, mut revoked) = pair().await;
         member.peers.revoke("east-2", REMOVAL);
         match does_member_call {
-            true => member.peers.send(To::Seed(revoked.addr), Traffic::Gossip, b"a ping"),
+            true => member
+                .peers
+                .send(To::Seed(revoked.addr), Traffic::Gossip, b"a ping"),
             false => revoked.send(member.id, Traffic::Gossip, b"a ping"),
         }
-        member.run_with(&mut revoked, |revoked| revoked.peers.revocation().is_some()).await;
+        member
+            .run_with(&mut revoked, |revoked| revoked.peers.revocation().is_some())
+            .await;
         assert_eq!(revoked.peers.revocation(), NOTICE);
         assert!(member.received.is_empty() && revoked.received.is_empty());
     }
@@ -62,7 +71,10 @@ async fn only_a_credential_that_was_issued_after_the_revocation_readmits_the_nam
             _ => node.reaches(&mut member).await,
         }
     }
-    assert_eq!(member.control().latest_credential_of("east-2"), Some(REMOVAL + 1));
+    assert_eq!(
+        member.control().latest_credential_of("east-2"),
+        Some(REMOVAL + 1)
+    );
 }
 
 /// A credential also covers the names under which a replaced process hands over its rows.
@@ -74,8 +86,12 @@ async fn a_revoked_credential_is_refused_under_a_suffixed_name() {
     let mut suffixed = card(2, sockets.addr());
     suffixed.name += "~0badcafe";
     revoked.peers = start_peers(sockets, suffixed, OLD, key(2));
-    revoked.peers.send(To::Seed(member.addr), Traffic::Gossip, b"a ping");
-    member.run_with(&mut revoked, |revoked| revoked.peers.revocation().is_some()).await;
+    revoked
+        .peers
+        .send(To::Seed(member.addr), Traffic::Gossip, b"a ping");
+    member
+        .run_with(&mut revoked, |revoked| revoked.peers.revocation().is_some())
+        .await;
     assert_eq!(member.received, []);
 }
 
@@ -85,9 +101,18 @@ async fn a_revoked_node_cannot_tell_a_member_that_it_is_revoked() {
     member.peers.revoke("east-2", REMOVAL);
     revoked.peers.revoke("east-1", REMOVAL);
     revoked.send(member.id, Traffic::Gossip, b"a ping");
-    revoked.run_with(&mut member, |member| member.control().dropped(Dropped::Stale) > 0).await;
-    assert!(revoked.control().dropped(Dropped::Revoked) > 0, "it did send its notice");
+    revoked
+        .run_with(&mut member, |member| {
+            member.control().dropped(Dropped::Stale) > 0
+        })
+        .await;
+    assert!(
+        revoked.control().dropped(Dropped::Revoked) > 0,
+        "it did send its notice"
+    );
     member.send(revoked.id, Traffic::Gossip, b"a ping");
-    revoked.run_with(&mut member, |member| member.control().queued_bytes() == 0).await;
+    revoked
+        .run_with(&mut member, |member| member.control().queued_bytes() == 0)
+        .await;
     assert_eq!(member.peers.revocation(), None);
 }

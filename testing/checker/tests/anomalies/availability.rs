@@ -4,8 +4,14 @@ use crate::script::*;
 
 #[test]
 fn slowness_excuses_lateness_and_never_a_refusal() {
-    let slow_disks = names("b c d").into_iter().map(FaultKind::SlowDisk).collect();
-    let slow_links = vec![FaultKind::SlowLink { from: names("b c d"), to: names("a") }];
+    let slow_disks = names("b c d")
+        .into_iter()
+        .map(FaultKind::SlowDisk)
+        .collect();
+    let slow_links = vec![FaultKind::SlowLink {
+        from: names("b c d"),
+        to: names("a"),
+    }];
     for faults in [slow_disks, slow_links, vec![FaultKind::Slow("a".into())]] {
         let mut s = cart();
         let hang = |s: &mut Script| {
@@ -17,21 +23,29 @@ fn slowness_excuses_lateness_and_never_a_refusal() {
             s.fault(fault);
         }
         assert_eq!(s.with(hang), []);
-        assert_eq!(s.with(|s| _ = s.send(None, &[add("mug", 1)], Outcome::Refused)), [WronglyRefused]);
+        assert_eq!(
+            s.with(|s| _ = s.send(None, &[add("mug", 1)], Outcome::Refused)),
+            [WronglyRefused]
+        );
     }
 }
 
 #[test]
 fn a_node_that_is_back_counts_as_reachable_once_news_of_it_can_have_come() {
-    for (is_behind_a_slow_link, wait, found) in
-        [(false, 1, &[WronglyRefused][..]), (true, 1, &[]), (true, 9, &[WronglyRefused])]
-    {
+    for (is_behind_a_slow_link, wait, found) in [
+        (false, 1, &[WronglyRefused][..]),
+        (true, 1, &[]),
+        (true, 9, &[WronglyRefused]),
+    ] {
         let mut s = cart();
         let (from, to) = (names("a"), names("b c d"));
         s.history.faults.push(Fault {
             start: 0,
             end: SECOND,
-            kind: FaultKind::Cut { from: from.clone(), to: to.clone() },
+            kind: FaultKind::Cut {
+                from: from.clone(),
+                to: to.clone(),
+            },
         });
         if is_behind_a_slow_link {
             s.fault(FaultKind::SlowLink { from, to });
@@ -44,9 +58,18 @@ fn a_node_that_is_back_counts_as_reachable_once_news_of_it_can_have_come() {
 
 #[test]
 fn a_failed_read_excuses_a_refused_del_and_no_refused_hset() {
-    for (change, found) in [(Clear, &[][..]), (remove("mug"), &[]), (assign("mug", "9"), &[WronglyRefused])] {
+    for (change, found) in [
+        (Clear, &[][..]),
+        (remove("mug"), &[]),
+        (assign("mug", "9"), &[WronglyRefused]),
+    ] {
         let mut s = cart();
-        let write = Write { w: 2, reads_first: true, changes: vec![change], ..Write::default() };
+        let write = Write {
+            w: 2,
+            reads_first: true,
+            changes: vec![change],
+            ..Write::default()
+        };
         s.push(Request::Write(write), Outcome::Refused);
         assert_eq!(s.found(), found);
     }
@@ -57,7 +80,10 @@ fn a_refusal_needs_fewer_than_w_reachable_nodes() {
     let mut s = cart();
     let refuse = |s: &mut Script| _ = s.send(None, &[add("mug", 1)], Outcome::Refused);
     s.fault(FaultKind::Down("b".into()));
-    s.fault(FaultKind::Cut { from: names("c"), to: names("a") });
+    s.fault(FaultKind::Cut {
+        from: names("c"),
+        to: names("a"),
+    });
     assert_eq!(s.with(refuse), [WronglyRefused]);
     let hang = |s: &mut Script| {
         s.send(None, &[add("mug", 1)], Outcome::Unanswered);
@@ -66,5 +92,8 @@ fn a_refusal_needs_fewer_than_w_reachable_nodes() {
     assert_eq!(s.with(hang), [WronglyRefused]);
     s.fault(FaultKind::DiskFailing("a".into()));
     assert_eq!(s.with(refuse), []);
-    assert_eq!(s.with(|s| _ = s.send(None, &[add("mug", 1)], Outcome::Rejected)), [WronglyRefused]);
+    assert_eq!(
+        s.with(|s| _ = s.send(None, &[add("mug", 1)], Outcome::Rejected)),
+        [WronglyRefused]
+    );
 }

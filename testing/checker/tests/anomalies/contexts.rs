@@ -22,7 +22,10 @@ fn a_delete_buries_ancestors_that_unconfirmed_writes_replaced() {
         s.send(Some(context), &[put(new)], Outcome::Unanswered);
     }
     assert_eq!(s.if_left(&["v1"]), []);
-    assert_eq!(s.with(|s| _ = s.ask(quorum(), "v1 v3", true, false)), [Revived]);
+    assert_eq!(
+        s.with(|s| _ = s.ask(quorum(), "v1 v3", true, false)),
+        [Revived]
+    );
     let context = s.read("v3");
     s.edit(context, Delete);
     assert_eq!(s.if_left(&["v1"]), [Revived]);
@@ -88,7 +91,11 @@ fn the_changes_of_one_request_apply_together() {
     let mut s = cart();
     s.blind(add("old", 1));
     let context = s.read("old");
-    s.send(Some(context), &[remove("old"), add("mug", 1), add("cup", 1)], Outcome::Unanswered);
+    s.send(
+        Some(context),
+        &[remove("old"), add("mug", 1), add("cup", 1)],
+        Outcome::Unanswered,
+    );
     assert_eq!(s.if_read("old"), []);
     assert_eq!(s.if_read("mug cup"), []);
     assert_eq!(s.if_read("mug"), [LostWrite]);
@@ -101,7 +108,12 @@ fn an_abandoned_del_takes_nothing_that_was_added_well_after() {
         let mut s = cart();
         s.history.setup.hang_up = SECOND;
         s.blind(add("mug", 1));
-        let write = Write { w: 2, reads_first: true, changes: vec![change], ..Write::default() };
+        let write = Write {
+            w: 2,
+            reads_first: true,
+            changes: vec![change],
+            ..Write::default()
+        };
         s.push(Request::Write(write), Outcome::Unanswered);
         s.blind(add("mug", 2));
         assert_eq!(s.mugs_allowed()[0], leaves);
@@ -132,13 +144,28 @@ fn half_a_write_may_not_be_shown_whatever_disks_are_lost() {
 #[test]
 fn an_unanswered_del_may_run_as_late_as_a_fault_holds_it_up_but_not_after_a_pause_of_its_node() {
     let (slow, paused) = (FaultKind::Slow("a".into()), FaultKind::Paused("a".into()));
-    for (faults, fewest_mugs) in [(vec![&slow], 8), (vec![&paused], 12), (vec![&slow, &paused], 12)] {
+    for (faults, fewest_mugs) in [
+        (vec![&slow], 8),
+        (vec![&paused], 12),
+        (vec![&slow, &paused], 12),
+    ] {
         let mut s = cart();
         s.history.setup.hang_up = SECOND;
         s.blind(add("mug", 1));
         let (start, end) = (s.now(), s.now() + 2 * SECOND);
-        s.history.faults.extend(faults.into_iter().map(|kind| Fault { start, end, kind: kind.clone() }));
-        let write = Write { w: 2, reads_first: true, changes: vec![Clear], ..Write::default() };
+        s.history
+            .faults
+            .extend(faults.into_iter().map(|kind| Fault {
+                start,
+                end,
+                kind: kind.clone(),
+            }));
+        let write = Write {
+            w: 2,
+            reads_first: true,
+            changes: vec![Clear],
+            ..Write::default()
+        };
         s.push(Request::Write(write), Outcome::Unanswered);
         s.blind(add("mug", 2));
         s.blind(add("mug", 4));

@@ -23,10 +23,16 @@ fn a_write_is_excused_only_once_w_disks_are_gone() {
     let (recent, missed) = (s.now(), s.with(|s| (s.read(""), s.lose_disk("b", 0)).1));
     assert_eq!(missed, [LostWrite], "a later loss is no excuse");
     s.read("mug");
-    assert_eq!(s.with(|s| (s.lose_disk("b", recent), s.read("")).0), [LostWrite]);
+    assert_eq!(
+        s.with(|s| (s.lose_disk("b", recent), s.read("")).0),
+        [LostWrite]
+    );
     assert_eq!(s.with(|s| (s.lose_disk("b", 0), s.read("")).0), []);
     s.history.repaired.push(recent);
-    assert_eq!(s.with(|s| (s.lose_disk("b", 0), s.lose_disk("c", 0), s.read("")).0), [LostWrite]);
+    assert_eq!(
+        s.with(|s| (s.lose_disk("b", 0), s.lose_disk("c", 0), s.read("")).0),
+        [LostWrite]
+    );
 }
 
 #[test]

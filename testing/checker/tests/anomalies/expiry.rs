@@ -6,7 +6,10 @@ use crate::script::*;
 fn expire(script: &mut Script, shown: &str, seconds: Option<u64>) {
     let deadline = seconds.map(|seconds| script.now() + seconds * SECOND);
     let read = script.read(shown);
-    let write = script.edit(read, Change::Expire(seconds.map(|seconds| seconds * SECOND)));
+    let write = script.edit(
+        read,
+        Change::Expire(seconds.map(|seconds| seconds * SECOND)),
+    );
     script.history.operations[write as usize].reported = deadline;
 }
 
@@ -21,9 +24,15 @@ fn mug_for_ten_seconds() -> Script {
 #[test]
 fn an_item_goes_at_its_deadline_and_no_sooner() {
     let mut script = mug_for_ten_seconds();
-    assert_eq!((script.if_read("mug"), script.if_read("")), (vec![], vec![ExpiredEarly]));
+    assert_eq!(
+        (script.if_read("mug"), script.if_read("")),
+        (vec![], vec![ExpiredEarly])
+    );
     script.wait(10);
-    assert_eq!((script.if_read("mug"), script.if_read("")), (vec![OutlivedDeadline], vec![]));
+    assert_eq!(
+        (script.if_read("mug"), script.if_read("")),
+        (vec![OutlivedDeadline], vec![])
+    );
     script.fault(FaultKind::WrongClock("a".into()));
     assert_eq!(script.if_read("mug"), []);
 }
@@ -31,7 +40,14 @@ fn an_item_goes_at_its_deadline_and_no_sooner() {
 #[test]
 fn a_deadline_is_no_sooner_than_was_asked_for() {
     let mut script = mug_for_ten_seconds();
-    *script.history.operations.last_mut().unwrap().reported.as_mut().unwrap() -= 1;
+    *script
+        .history
+        .operations
+        .last_mut()
+        .unwrap()
+        .reported
+        .as_mut()
+        .unwrap() -= 1;
     assert_eq!(script.found(), [ExpiredEarly]);
 }
 
@@ -41,7 +57,10 @@ fn a_deadline_that_was_moved_in_time_takes_nothing() {
         let mut script = mug_for_ten_seconds();
         expire(&mut script, "mug", seconds);
         script.wait(10);
-        assert_eq!((script.if_read("mug"), script.if_read("")), (vec![], vec![ExpiredEarly]));
+        assert_eq!(
+            (script.if_read("mug"), script.if_read("")),
+            (vec![], vec![ExpiredEarly])
+        );
         script.history.operations.last_mut().unwrap().outcome = DEGRADED;
         assert_eq!(script.if_read(""), []);
     }
@@ -52,7 +71,10 @@ fn of_concurrent_deadlines_the_later_counts() {
     let mut script = mug_for_ten_seconds();
     script.edit(1, Change::Expire(None));
     script.wait(10);
-    assert_eq!((script.if_read("mug"), script.if_read("")), (vec![], vec![ExpiredEarly]));
+    assert_eq!(
+        (script.if_read("mug"), script.if_read("")),
+        (vec![], vec![ExpiredEarly])
+    );
 }
 
 #[test]
@@ -61,8 +83,14 @@ fn a_write_made_after_the_deadline_stays() {
     script.blind(add("pen", 1));
     script.wait(10);
     script.blind(add("pot", 1));
-    assert_eq!((script.if_read("pot"), script.if_read("")), (vec![], vec![ExpiredLateWrite]));
-    assert_eq!((script.if_left(&["pot"; 3]), script.if_left(&[""; 3])), (vec![], vec![ExpiredLateWrite]));
+    assert_eq!(
+        (script.if_read("pot"), script.if_read("")),
+        (vec![], vec![ExpiredLateWrite])
+    );
+    assert_eq!(
+        (script.if_left(&["pot"; 3]), script.if_left(&[""; 3])),
+        (vec![], vec![ExpiredLateWrite])
+    );
 }
 
 #[test]

@@ -13,14 +13,21 @@ fn three_mugs(by: fn(&str, u64) -> Change) -> (Script, OperationId) {
 impl Script {
     /// A negative `HINCRBY`, which was answered with `reported` if that is given.
     fn take_one_off(&mut self, outcome: Outcome, reported: Option<u64>) {
-        let write = Write { w: 2, reads_first: true, changes: vec![lower("mug", 1)], ..Write::default() };
+        let write = Write {
+            w: 2,
+            reads_first: true,
+            changes: vec![lower("mug", 1)],
+            ..Write::default()
+        };
         let id = self.push(Request::Write(write), outcome);
         self.history.operations[id as usize].reported = reported;
     }
 
     /// The quantities of mugs that the owners could be left with, without an alarm.
     fn mugs_left(&self) -> Vec<u64> {
-        (0..40).filter(|units| self.if_left(&[&format!("mug={units}")]).is_empty()).collect()
+        (0..40)
+            .filter(|units| self.if_left(&[&format!("mug={units}")]).is_empty())
+            .collect()
     }
 }
 
@@ -133,7 +140,10 @@ fn a_lowering_that_reads_for_itself_is_held_to_its_amount_if_it_was_answered() {
     script.blind(add("mug", 5));
     script.take_one_off(DEGRADED, Some(4));
     assert_eq!(script.mugs_left(), [4]);
-    assert_eq!(script.with(|script| script.take_one_off(DEGRADED, Some(5))), [CountedTwice]);
+    assert_eq!(
+        script.with(|script| script.take_one_off(DEGRADED, Some(5))),
+        [CountedTwice]
+    );
 
     let seen = script.read("mug=4");
     script.edit(seen, Clear);
@@ -149,7 +159,11 @@ fn a_lowering_with_an_unknown_result_may_leave_anything_but_more_than_was_added(
     script.take_one_off(Outcome::Unanswered, None);
     assert!((0..=5).all(|mugs| script.if_read(&format!("pen mug={mugs}")).is_empty()));
     assert_eq!(script.if_read("pen mug=6"), [CountedTwice]);
-    assert_eq!(script.if_read("mug=4"), [LostWrite], "other lines are held as strictly as ever");
+    assert_eq!(
+        script.if_read("mug=4"),
+        [LostWrite],
+        "other lines are held as strictly as ever"
+    );
 }
 
 /// The read shows only a retry's copy of mugs that are gone, so the clear removes no unit that is still counted.

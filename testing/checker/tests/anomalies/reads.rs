@@ -10,7 +10,16 @@ fn a_stale_read_must_say_so_unless_its_quorum_is_too_small() {
     assert_eq!(then(quorum(), false), [StaleRead]);
     assert_eq!(then(quorum(), true), []);
     assert_eq!(then(Read { r: 1, ..quorum() }, false), []);
-    assert_eq!(then(Read { strict: true, ..quorum() }, true), [StrictButDegraded]);
+    assert_eq!(
+        then(
+            Read {
+                strict: true,
+                ..quorum()
+            },
+            true
+        ),
+        [StrictButDegraded]
+    );
 }
 
 #[test]
@@ -25,8 +34,15 @@ fn a_read_that_overlaps_a_write_may_miss_it() {
 fn a_token_binds_any_read_that_is_not_degraded() {
     let mut s = cart();
     let token = s.send(None, &[add("mug", 1)], DEGRADED);
-    let read = Read { r: 1, after: vec![token], ..quorum() };
-    assert_eq!(s.with(|s| _ = (s.ask(read.clone(), "", false, false), s.read("mug"))), [StaleRead]);
+    let read = Read {
+        r: 1,
+        after: vec![token],
+        ..quorum()
+    };
+    assert_eq!(
+        s.with(|s| _ = (s.ask(read.clone(), "", false, false), s.read("mug"))),
+        [StaleRead]
+    );
     assert_eq!(s.with(|s| _ = s.ask(read.clone(), "", true, false)), []);
 }
 
@@ -37,7 +53,10 @@ fn pages_show_each_version_once_and_cover_only_themselves() {
         s.blind(put(value));
     }
     let first = s.ask(quorum(), "v1", false, true);
-    let next = Read { page: Some(first), ..quorum() };
+    let next = Read {
+        page: Some(first),
+        ..quorum()
+    };
     let then = |shown| s.with(|s| _ = s.ask(next.clone(), shown, false, false));
     assert_eq!(then("v2 v3"), []);
     assert_eq!(then("v3"), [LostWrite]);
@@ -60,7 +79,11 @@ fn no_answer_comes_from_a_disk_that_lacks_what_every_owner_had() {
         })
     };
     let stale_read = |s: &mut Script| _ = s.ask(quorum(), "mug=40", true, false);
-    assert_eq!(report(&s, DEGRADED, 41), [], "one owner may have missed the clear");
+    assert_eq!(
+        report(&s, DEGRADED, 41),
+        [],
+        "one owner may have missed the clear"
+    );
     assert_eq!(report(&s, SAVED, 42), [CountedTwice]);
     s.history.repaired.push(s.now() - 2);
     s.lose_disk("a", 2 * SECOND);
@@ -68,7 +91,11 @@ fn no_answer_comes_from_a_disk_that_lacks_what_every_owner_had() {
     assert_eq!(report(&s, DEGRADED, 41), [Revived]);
     assert_eq!(s.with(stale_read), [Revived]);
     s.lose_disk("b", 2 * SECOND);
-    assert_eq!(s.with(stale_read), [], "the two may have caught up with each other");
+    assert_eq!(
+        s.with(stale_read),
+        [],
+        "the two may have caught up with each other"
+    );
 }
 
 #[test]
@@ -78,14 +105,24 @@ fn a_former_owner_may_answer_from_its_own_copy_until_it_has_handed_it_off() {
     s.read("");
     let joined = s.now() - 1;
     let saved = s.blind(add("mug", 1));
-    let Request::Write(write) = &mut s.history.operations[saved as usize].request else { unreachable!() };
+    let Request::Write(write) = &mut s.history.operations[saved as usize].request else {
+        unreachable!()
+    };
     write.w = s.history.setup.n;
-    let stale = |degraded| move |s: &mut Script| _ = (s.ask(quorum(), "", degraded, false), s.read("mug"));
+    let stale =
+        |degraded| move |s: &mut Script| _ = (s.ask(quorum(), "", degraded, false), s.read("mug"));
     assert_eq!(s.with(stale(true)), [StaleRead]);
-    s.history.faults.push(Fault { start: joined - 1, end: joined - 1, kind: FaultKind::Joining("d".into()) });
+    s.history.faults.push(Fault {
+        start: joined - 1,
+        end: joined - 1,
+        kind: FaultKind::Joining("d".into()),
+    });
     assert_eq!(s.with(stale(true)), []);
     assert_eq!(s.with(stale(false)), [StaleRead]);
-    s.history.settled.push(Settled { from: joined, by: joined });
+    s.history.settled.push(Settled {
+        from: joined,
+        by: joined,
+    });
     assert_eq!(s.with(stale(true)), [StaleRead]);
 }
 
@@ -95,9 +132,14 @@ fn a_replaced_node_that_is_cut_off_may_answer_from_its_own_copy_if_it_says_so() 
     s.lose_disk("a", 0);
     s.blind(add("mug", 1));
     s.history.repaired.push(s.now() - 1);
-    let stale = |degraded| move |s: &mut Script| _ = (s.ask(quorum(), "", degraded, false), s.read("mug"));
+    let stale =
+        |degraded| move |s: &mut Script| _ = (s.ask(quorum(), "", degraded, false), s.read("mug"));
     assert_eq!(s.with(stale(true)), [StaleRead]);
-    s.history.faults.push(Fault { start: 0, end: Time::MAX, kind: FaultKind::Replaced("a".into()) });
+    s.history.faults.push(Fault {
+        start: 0,
+        end: Time::MAX,
+        kind: FaultKind::Replaced("a".into()),
+    });
     assert_eq!(s.with(stale(true)), []);
     assert_eq!(s.with(stale(false)), [StaleRead]);
 }

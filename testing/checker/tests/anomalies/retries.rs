@@ -10,7 +10,10 @@ fn a_retry_counts_once_in_the_end_whatever_was_down_or_cut_off() {
         s.fault(FaultKind::Paused("b".into()));
         s.fault(FaultKind::DiskFailing("c".into()));
         s.fault(FaultKind::Joining("d".into()));
-        s.fault(FaultKind::Cut { from: names("a b"), to: names("c d") });
+        s.fault(FaultKind::Cut {
+            from: names("a b"),
+            to: names("c d"),
+        });
         s.attempt(add("mug", 1), first);
         s.attempt(add("mug", 1), DEGRADED);
         assert_eq!(s.if_read("mug=2"), []);
@@ -21,7 +24,11 @@ fn a_retry_counts_once_in_the_end_whatever_was_down_or_cut_off() {
 
 #[test]
 fn a_read_may_show_a_second_copy_only_if_the_attempts_need_not_have_met() {
-    for (first, allowed) in [(Outcome::Unanswered, &[1, 2][..]), (DEGRADED, &[1, 2]), (SAVED, &[1])] {
+    for (first, allowed) in [
+        (Outcome::Unanswered, &[1, 2][..]),
+        (DEGRADED, &[1, 2]),
+        (SAVED, &[1]),
+    ] {
         let mut s = cart();
         s.attempt(add("mug", 1), first);
         s.attempt(add("mug", 1), SAVED);
@@ -47,13 +54,20 @@ fn attempts_have_met_once_the_cluster_has_settled() {
     s.attempt(add("mug", 1), Outcome::Unanswered);
     s.attempt(add("mug", 1), SAVED);
     s.settle();
-    assert_eq!(s.mugs_allowed(), [1, 2], "the first attempt may still be under way");
+    assert_eq!(
+        s.mugs_allowed(),
+        [1, 2],
+        "the first attempt may still be under way"
+    );
     s.wait(5);
     s.settle();
     assert_eq!(s.mugs_allowed(), [1]);
     assert_eq!(s.with(|s| _ = s.ask(quorum(), "mug=2", true, false)), []);
     s.history.repaired.push(s.now() - 1);
-    assert_eq!(s.with(|s| _ = s.ask(quorum(), "mug=2", true, false)), [CountedTwice]);
+    assert_eq!(
+        s.with(|s| _ = s.ask(quorum(), "mug=2", true, false)),
+        [CountedTwice]
+    );
 }
 
 #[test]
@@ -118,7 +132,15 @@ fn a_double_may_last_after_two_minutes_or_an_hour_of_trouble() {
         s.wait(gap);
         s.attempt(add("mug", 1), DEGRADED);
         let kind = FaultKind::Down("b".into());
-        s.history.faults.push(Fault { start: 0, end: (outage + 1) * SECOND, kind });
-        assert_eq!(s.if_left(&["mug=2"]).is_empty(), may_last, "{gap}, {outage}");
+        s.history.faults.push(Fault {
+            start: 0,
+            end: (outage + 1) * SECOND,
+            kind,
+        });
+        assert_eq!(
+            s.if_left(&["mug=2"]).is_empty(),
+            may_last,
+            "{gap}, {outage}"
+        );
     }
 }

@@ -16,12 +16,26 @@ pub const SAVED: Outcome = Outcome::Saved { degraded: false };
 pub const DEGRADED: Outcome = Outcome::Saved { degraded: true };
 
 pub fn cart() -> Script {
-    let setup = Setup { nodes: names("a b c d"), recovery: 0, ..Setup::default() };
-    Script { history: History { setup, ..History::default() }, key: Key::Cart("k".into()), waited: 0 }
+    let setup = Setup {
+        nodes: names("a b c d"),
+        recovery: 0,
+        ..Setup::default()
+    };
+    Script {
+        history: History {
+            setup,
+            ..History::default()
+        },
+        key: Key::Cart("k".into()),
+        waited: 0,
+    }
 }
 
 pub fn object() -> Script {
-    Script { key: Key::Object("k".into()), ..cart() }
+    Script {
+        key: Key::Object("k".into()),
+        ..cart()
+    }
 }
 
 pub fn names(list: &str) -> Vec<String> {
@@ -71,7 +85,10 @@ impl Script {
     }
 
     pub fn settle(&mut self) {
-        self.history.settled.push(Settled { from: self.now() - 3, by: self.now() - 2 });
+        self.history.settled.push(Settled {
+            from: self.now() - 3,
+            by: self.now() - 2,
+        });
     }
 
     pub fn push(&mut self, request: Request, outcome: Outcome) -> OperationId {
@@ -90,8 +107,18 @@ impl Script {
         id
     }
 
-    pub fn send(&mut self, context: Option<u64>, changes: &[Change], outcome: Outcome) -> OperationId {
-        let write = Write { w: 2, context, changes: changes.to_vec(), ..Write::default() };
+    pub fn send(
+        &mut self,
+        context: Option<u64>,
+        changes: &[Change],
+        outcome: Outcome,
+    ) -> OperationId {
+        let write = Write {
+            w: 2,
+            context,
+            changes: changes.to_vec(),
+            ..Write::default()
+        };
         self.push(Request::Write(write), outcome)
     }
 
@@ -104,14 +131,24 @@ impl Script {
     }
 
     pub fn attempt(&mut self, change: Change, outcome: Outcome) {
-        let write = Write { w: 2, idempotency_key: Some(7), changes: vec![change], ..Write::default() };
+        let write = Write {
+            w: 2,
+            idempotency_key: Some(7),
+            changes: vec![change],
+            ..Write::default()
+        };
         self.push(Request::Write(write), outcome);
     }
 
     pub fn ask(&mut self, read: Read, shown: &str, degraded: bool, more: bool) -> OperationId {
         self.push(
             Request::Read(read),
-            Outcome::Shown { contents: contents(shown), listing: None, degraded, more },
+            Outcome::Shown {
+                contents: contents(shown),
+                listing: None,
+                degraded,
+                more,
+            },
         )
     }
 
@@ -121,7 +158,11 @@ impl Script {
 
     /// A native read in which the field "f" shows `shown`, and lists these values if there are any.
     pub fn list(&mut self, shown: &str, values: &str, added: u64) -> OperationId {
-        let concurrent = Concurrent { field: "f".into(), values: names(values), added };
+        let concurrent = Concurrent {
+            field: "f".into(),
+            values: names(values),
+            added,
+        };
         let mut listing = Listing {
             concurrent: Vec::from_iter((!values.is_empty()).then_some(concurrent)),
             values: vec![],
@@ -129,11 +170,18 @@ impl Script {
         let contents = match shown.parse() {
             Ok(quantity @ 1..) => vec![("f".into(), quantity)],
             _ => {
-                listing.values.extend(names(shown).into_iter().map(|value| ("f".into(), value)));
+                listing
+                    .values
+                    .extend(names(shown).into_iter().map(|value| ("f".into(), value)));
                 Vec::new()
             }
         };
-        let outcome = Outcome::Shown { contents, listing: Some(listing), degraded: false, more: false };
+        let outcome = Outcome::Shown {
+            contents,
+            listing: Some(listing),
+            degraded: false,
+            more: false,
+        };
         self.push(Request::Read(quorum()), outcome)
     }
 
@@ -143,19 +191,34 @@ impl Script {
 
     /// From now until further notice.
     pub fn fault(&mut self, kind: FaultKind) {
-        self.history.faults.push(Fault { start: self.now() - 1, end: Time::MAX, kind });
+        self.history.faults.push(Fault {
+            start: self.now() - 1,
+            end: Time::MAX,
+            kind,
+        });
     }
 
     pub fn lose_disk(&mut self, node: &str, since: Time) {
-        self.fault(FaultKind::DiskLost { node: node.into(), since });
+        self.fault(FaultKind::DiskLost {
+            node: node.into(),
+            since,
+        });
     }
 
     pub fn found(&self) -> Vec<AnomalyKind> {
-        check(&self.history).anomalies.iter().map(|anomaly| anomaly.kind).collect()
+        check(&self.history)
+            .anomalies
+            .iter()
+            .map(|anomaly| anomaly.kind)
+            .collect()
     }
 
     pub fn with(&self, more: impl FnOnce(&mut Script)) -> Vec<AnomalyKind> {
-        let mut script = Script { history: self.history.clone(), key: self.key.clone(), ..*self };
+        let mut script = Script {
+            history: self.history.clone(),
+            key: self.key.clone(),
+            ..*self
+        };
         more(&mut script);
         script.found()
     }
@@ -181,10 +244,15 @@ impl Script {
 
     /// The quantities of mugs that a read could show now without an alarm.
     pub fn mugs_allowed(&self) -> Vec<u64> {
-        (0..20).filter(|units| self.if_read(&format!("mug={units}")).is_empty()).collect()
+        (0..20)
+            .filter(|units| self.if_read(&format!("mug={units}")).is_empty())
+            .collect()
     }
 }
 
 pub fn quorum() -> Read {
-    Read { r: 2, ..Read::default() }
+    Read {
+        r: 2,
+        ..Read::default()
+    }
 }

@@ -17,7 +17,9 @@ fn concurrent_sets_never_add_up() {
             let mut s = cart();
             s.blind(add("mug", 3));
             let context = s.read("mug=3");
-            changes.into_iter().for_each(|change| _ = s.edit(context, change.clone()));
+            changes
+                .into_iter()
+                .for_each(|change| _ = s.edit(context, change.clone()));
             assert_eq!(s.mugs_allowed(), [leaves], "{changes:?}");
         }
     }
@@ -47,7 +49,11 @@ fn a_set_under_way_applies_whole_or_not_at_all() {
         s.edit(context, add("pen", 1));
         s.read("pen");
     });
-    assert_eq!(vanishes, [LostWrite], "a write to another line brings no half of it");
+    assert_eq!(
+        vanishes,
+        [LostWrite],
+        "a write to another line brings no half of it"
+    );
     s.history.operations[first as usize].outcome = SAVED;
     s.send(Some(first), &[set("mug", 2)], Outcome::Unanswered);
     assert_eq!(s.mugs_allowed(), [2, 5]);

@@ -53,9 +53,18 @@ flaws! {
 
 fn describe(history: &History) -> String {
     let line = |it: &Operation| {
-        format!("#{} {}..{} {:?} {:?} {:?}\n", it.id, it.start, it.end, it.request, it.outcome, it.reported)
+        format!(
+            "#{} {}..{} {:?} {:?} {:?}\n",
+            it.id, it.start, it.end, it.request, it.outcome, it.reported
+        )
     };
-    let History { faults, repaired, settled, copies, .. } = history;
+    let History {
+        faults,
+        repaired,
+        settled,
+        copies,
+        ..
+    } = history;
     String::from_iter(history.operations.iter().map(line))
         + &format!("{faults:?}\n{repaired:?}\n{settled:?}\n{copies:?}")
 }
@@ -76,7 +85,11 @@ fn raises_no_alarm(lowers: bool) {
     for seed in 0..seeds {
         let history = Toy::run(seed, None, lowers);
         let verdict = check(&history);
-        assert!(verdict.passed(), "seed {seed}: {verdict}\n{}", describe(&history));
+        assert!(
+            verdict.passed(),
+            "seed {seed}: {verdict}\n{}",
+            describe(&history)
+        );
         quantities += verdict.coverage.quantities;
         exact += verdict.coverage.exact_quantities;
     }
@@ -88,7 +101,9 @@ fn raises_no_alarm(lowers: bool) {
 fn every_flaw_raises_one() {
     for &flaw in FLAWS {
         let lowers = format!("{flaw:?}").starts_with("Lowering");
-        let caught = (0..1000).filter(|&seed| !check(&Toy::run(seed, Some(flaw), lowers)).passed()).count();
+        let caught = (0..1000)
+            .filter(|&seed| !check(&Toy::run(seed, Some(flaw), lowers)).passed())
+            .count();
         println!("{flaw:?} was caught in {caught} of 1,000 histories");
         assert!(caught >= 5, "{flaw:?}");
     }

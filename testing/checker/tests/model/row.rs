@@ -36,34 +36,54 @@ impl Row {
         self.superseded.extend(other.superseded.clone());
         self.aliases.extend(&other.aliases);
         self.hiders.extend(&other.hiders);
-        for unit in self.dead.clone().into_iter().filter(|_| !self.aliases.is_empty()) {
+        for unit in self
+            .dead
+            .clone()
+            .into_iter()
+            .filter(|_| !self.aliases.is_empty())
+        {
             let twins = twins_of(unit, &self.aliases);
             if let Some(field) = self.superseded.get(&unit).cloned() {
-                self.superseded.extend(twins.iter().map(|&twin| (twin, field.clone())));
+                self.superseded
+                    .extend(twins.iter().map(|&twin| (twin, field.clone())));
             }
             self.dead.extend(twins);
         }
-        self.superseded
-            .retain(|&unit, _| !twins_of(unit, &self.aliases).iter().any(|it| removed.contains(it)));
+        self.superseded.retain(|&unit, _| {
+            !twins_of(unit, &self.aliases)
+                .iter()
+                .any(|it| removed.contains(it))
+        });
         self.live.retain(|unit, _| !self.dead.contains(unit));
     }
 
     pub fn removed(&self) -> BTreeSet<u64> {
-        self.dead.iter().filter(|unit| !self.superseded.contains_key(unit)).copied().collect()
+        self.dead
+            .iter()
+            .filter(|unit| !self.superseded.contains_key(unit))
+            .copied()
+            .collect()
     }
 
     /// What a write ends when it replaces one field, or all of them.
     pub fn seen(&self, field: Option<&str>) -> BTreeSet<u64> {
-        let superseded = self.superseded.iter().filter(|(_, name)| field.is_none_or(|field| field == *name));
-        superseded.map(|(&unit, _)| unit).chain(self.units(field)).collect()
+        let superseded = self
+            .superseded
+            .iter()
+            .filter(|(_, name)| field.is_none_or(|field| field == *name));
+        superseded
+            .map(|(&unit, _)| unit)
+            .chain(self.units(field))
+            .collect()
     }
 
     /// Keeps one of each pair of twins, and none of those whose twin was shown already.
     pub fn hide_twins(&mut self, shown: &BTreeSet<u64>) {
         let pairs = &self.aliases | &self.hiders;
         for unit in Vec::from_iter(self.live.keys().rev().copied()) {
-            let is_other =
-                |twin: &u64| *twin != unit && (self.live.contains_key(twin) || shown.contains(twin));
+            let is_other = |twin: &u64| {
+                *twin != unit && (self.live.contains_key(twin) || shown.contains(twin))
+            };
             if twins_of(unit, &pairs).iter().any(is_other) {
                 self.live.remove(&unit);
             }
@@ -72,13 +92,18 @@ impl Row {
 
     pub fn units(&self, item: Option<&str>) -> Vec<u64> {
         let of_item = |name: &str| item.is_none_or(|item| item == name);
-        self.live.iter().filter(|(_, entry)| of_item(&entry.name)).map(|(&unit, _)| unit).collect()
+        self.live
+            .iter()
+            .filter(|(_, entry)| of_item(&entry.name))
+            .map(|(&unit, _)| unit)
+            .collect()
     }
 
     pub fn show(&self, flaw: Option<Flaw>) -> (Contents, Listing) {
         let (mut contents, mut listing) = (Contents::new(), Listing::default());
         for name in BTreeSet::from_iter(self.live.values().map(|entry| &entry.name)) {
-            let mut entries = Vec::from_iter(self.live.values().filter(|entry| entry.name == *name));
+            let mut entries =
+                Vec::from_iter(self.live.values().filter(|entry| entry.name == *name));
             if flaw == Some(Flaw::SetSwallowsConcurrentAdds) {
                 let mut has_later_set = false;
                 entries.reverse();
@@ -99,7 +124,9 @@ impl Row {
                 (Some(numbers), Some(Flaw::SmallestSetWins)) => {
                     (numbers.iter().min().unwrap_or(&0) + added as i64).to_string()
                 }
-                (Some(numbers), _) => (numbers.iter().max().unwrap_or(&0) + added as i64).to_string(),
+                (Some(numbers), _) => {
+                    (numbers.iter().max().unwrap_or(&0) + added as i64).to_string()
+                }
                 (None, Some(Flaw::EarliestValueIsShown)) => values[0].clone(),
                 (None, _) => values[values.len() - 1].clone(),
             };
@@ -108,7 +135,11 @@ impl Row {
                 _ => listing.values.push((name.clone(), shown)),
             }
             if hides && flaw != Some(Flaw::ConcurrentSetsAreNotListed) {
-                listing.concurrent.push(Concurrent { field: name.clone(), values, added });
+                listing.concurrent.push(Concurrent {
+                    field: name.clone(),
+                    values,
+                    added,
+                });
             }
         }
         (contents, listing)
@@ -117,16 +148,27 @@ impl Row {
     /// What an item shows, or None if that is no number.
     pub fn number(&self, item: &str) -> Option<i64> {
         let (contents, listing) = self.show(None);
-        let quantity = contents.iter().find(|line| line.0 == item).map(|line| line.1 as i64);
-        let value = listing.values.iter().find(|line| line.0 == item).map(|line| line.1.parse().ok());
+        let quantity = contents
+            .iter()
+            .find(|line| line.0 == item)
+            .map(|line| line.1 as i64);
+        let value = listing
+            .values
+            .iter()
+            .find(|line| line.0 == item)
+            .map(|line| line.1.parse().ok());
         value.unwrap_or(Some(quantity.unwrap_or(0)))
     }
 
     /// The added units that count toward an item's number. Those of the attempt `own` come first.
     pub fn counted_units(&self, item: &str, own: u64) -> Vec<u64> {
         let mut units = self.units(Some(item));
-        let is_text =
-            |unit: &u64| self.live[unit].assigned.as_ref().is_some_and(|it| it.parse::<i64>().is_err());
+        let is_text = |unit: &u64| {
+            self.live[unit]
+                .assigned
+                .as_ref()
+                .is_some_and(|it| it.parse::<i64>().is_err())
+        };
         let has_text = units.iter().any(is_text);
         units.retain(|unit| !has_text && self.live[unit].assigned.is_none());
         units.sort_by_key(|unit| unit / ENTRIES_PER_ATTEMPT != own);
@@ -137,22 +179,35 @@ impl Row {
     fn rest_of_lowered_twins(&self) -> Vec<u64> {
         let is_lowered = |unit: u64, entry: &Entry| {
             let same_attempt = unit - unit % ENTRIES_PER_ATTEMPT..unit;
-            self.superseded.range(same_attempt).any(|(_, field)| *field == entry.name)
+            self.superseded
+                .range(same_attempt)
+                .any(|(_, field)| *field == entry.name)
         };
-        let units = self.live.iter().filter(|(_, entry)| entry.assigned.is_none());
-        let rest = units
-            .filter(|(unit, entry)| twins_of(**unit, &self.aliases).len() > 1 && is_lowered(**unit, entry));
+        let units = self
+            .live
+            .iter()
+            .filter(|(_, entry)| entry.assigned.is_none());
+        let rest = units.filter(|(unit, entry)| {
+            twins_of(**unit, &self.aliases).len() > 1 && is_lowered(**unit, entry)
+        });
         rest.map(|(unit, _)| *unit).collect()
     }
 
     /// As a store would whose aliases end all of an add once any of it has ended.
     pub fn end_twins_whole(&mut self) {
-        self.merge(&Row { dead: self.rest_of_lowered_twins().into_iter().collect(), ..Row::default() });
+        self.merge(&Row {
+            dead: self.rest_of_lowered_twins().into_iter().collect(),
+            ..Row::default()
+        });
     }
 
     /// As a store would that drops an alias once any of it has ended.
     pub fn part_lowered_twins(&mut self) {
-        for attempt in self.rest_of_lowered_twins().into_iter().map(|unit| unit / ENTRIES_PER_ATTEMPT) {
+        for attempt in self
+            .rest_of_lowered_twins()
+            .into_iter()
+            .map(|unit| unit / ENTRIES_PER_ATTEMPT)
+        {
             self.aliases.retain(|&(a, b)| a != attempt && b != attempt);
         }
     }
@@ -163,16 +218,30 @@ impl Row {
             let beats = |other: &Entry| other.name == entry.name && other.assigned > entry.assigned;
             entry.assigned.is_some() && self.live.values().any(beats)
         };
-        let dead = self.live.iter().filter(|(_, entry)| loses(entry)).map(|(&dot, _)| dot).collect();
-        self.merge(&Row { dead, ..Row::default() });
+        let dead = self
+            .live
+            .iter()
+            .filter(|(_, entry)| loses(entry))
+            .map(|(&dot, _)| dot)
+            .collect();
+        self.merge(&Row {
+            dead,
+            ..Row::default()
+        });
     }
 }
 
 /// The entry itself, and the same entry in every attempt that these pairs lead to.
 fn twins_of(unit: u64, pairs: &BTreeSet<(u64, u64)>) -> Vec<u64> {
     let mut attempts = vec![unit / ENTRIES_PER_ATTEMPT];
-    while let Some(&(a, b)) = pairs.iter().find(|(a, b)| attempts.contains(a) != attempts.contains(b)) {
+    while let Some(&(a, b)) = pairs
+        .iter()
+        .find(|(a, b)| attempts.contains(a) != attempts.contains(b))
+    {
         attempts.push(if attempts.contains(&a) { b } else { a });
     }
-    attempts.iter().map(|attempt| attempt * ENTRIES_PER_ATTEMPT + unit % ENTRIES_PER_ATTEMPT).collect()
+    attempts
+        .iter()
+        .map(|attempt| attempt * ENTRIES_PER_ATTEMPT + unit % ENTRIES_PER_ATTEMPT)
+        .collect()
 }

@@ -71,7 +71,11 @@ impl Toy {
         let mut toy = Toy {
             rng: SmallRng::seed_from_u64(seed),
             flaw,
-            key: if seed.is_multiple_of(3) { Key::Object("k".into()) } else { Key::Cart("k".into()) },
+            key: if seed.is_multiple_of(3) {
+                Key::Object("k".into())
+            } else {
+                Key::Cart("k".into())
+            },
             trouble: [0.0, 0.02, 0.1, 0.3][seed as usize % 4],
             has_redis: seed % 7 < 2 && !seed.is_multiple_of(3),
             lowers,
@@ -90,7 +94,12 @@ impl Toy {
             counter: 0,
             history: History::default(),
         };
-        toy.history.setup = Setup { recovery: 0, hang_up: HANG_UP, clock_error: Some(0), ..Setup::default() };
+        toy.history.setup = Setup {
+            recovery: 0,
+            hang_up: HANG_UP,
+            clock_error: Some(0),
+            ..Setup::default()
+        };
         let clients = 1 + seed as usize % 5;
         for _ in 0..150 {
             match toy.rng.random_range(0..10) {
@@ -112,14 +121,22 @@ impl Toy {
         }
         all.hide_twins(&BTreeSet::new());
         let (contents, listing) = toy.show(&all);
-        toy.history.copies.push(FinalCopy { key: toy.key, node: "0".into(), contents, listing });
+        toy.history.copies.push(FinalCopy {
+            key: toy.key,
+            node: "0".into(),
+            contents,
+            listing,
+        });
         toy.history
     }
 
     /// Not every read has a listing.
     fn show(&mut self, row: &Row) -> (Contents, Option<Listing>) {
         let (contents, listing) = row.show(self.flaw);
-        (contents, Some(listing).filter(|_| matches!(self.key, Key::Cart(_)) && self.rng.random()))
+        (
+            contents,
+            Some(listing).filter(|_| matches!(self.key, Key::Cart(_)) && self.rng.random()),
+        )
     }
 
     /// Serves as the clock, and as names for units.
@@ -128,14 +145,36 @@ impl Toy {
         self.counter
     }
 
-    fn launch(&mut self, request: Request, visits: u8, row: Row, updated: Option<Row>, record: Record) {
+    fn launch(
+        &mut self,
+        request: Request,
+        visits: u8,
+        row: Row,
+        updated: Option<Row>,
+        record: Record,
+    ) {
         let (id, start) = (self.history.operations.len(), self.tick());
         let (coordinator, key, outcome) = (String::new(), self.key.clone(), Outcome::Unanswered);
-        let operation =
-            Operation { id: id as u64, coordinator, key, start, end: 0, request, outcome, reported: None };
+        let operation = Operation {
+            id: id as u64,
+            coordinator,
+            key,
+            start,
+            end: 0,
+            request,
+            outcome,
+            reported: None,
+        };
         self.history.operations.push(operation);
         let to_visit = self.any_owners(visits);
-        self.flights.push(Flight { id, row, updated, record, to_visit, known: Row::default() });
+        self.flights.push(Flight {
+            id,
+            row,
+            updated,
+            record,
+            to_visit,
+            known: Row::default(),
+        });
     }
 
     fn any_owners(&mut self, count: u8) -> Vec<usize> {
@@ -151,28 +190,66 @@ impl Toy {
 
     /// A later page is given the entries on the pages before.
     fn start_read(&mut self, page: Option<(Read, Row)>) {
-        let after = self.tokens.keys().rev().take(self.rng.random_range(0..3)).copied().collect();
-        let first_page = (Read { r: self.quorum(), after, ..Read::default() }, Row::default());
+        let after = self
+            .tokens
+            .keys()
+            .rev()
+            .take(self.rng.random_range(0..3))
+            .copied()
+            .collect();
+        let first_page = (
+            Read {
+                r: self.quorum(),
+                after,
+                ..Read::default()
+            },
+            Row::default(),
+        );
         let (read, earlier) = page.unwrap_or(first_page);
-        self.launch(Request::Read(read.clone()), read.r, Row::default(), Some(earlier), (0, 0));
+        self.launch(
+            Request::Read(read.clone()),
+            read.r,
+            Row::default(),
+            Some(earlier),
+            (0, 0),
+        );
     }
 
     fn start_write(&mut self) {
         let recent = &self.sent[self.sent.len().saturating_sub(4)..];
-        if let Some(write) = recent.choose(&mut self.rng).cloned().filter(|_| self.rng.random_bool(0.15)) {
+        if let Some(write) = recent
+            .choose(&mut self.rng)
+            .cloned()
+            .filter(|_| self.rng.random_bool(0.15))
+        {
             return self.attempt(write);
         }
         if self.has_redis && self.rng.random_bool(0.2) {
             return self.start_stock_write();
         }
-        let age = if self.rng.random_bool(0.1) { usize::MAX } else { 2 };
+        let age = if self.rng.random_bool(0.1) {
+            usize::MAX
+        } else {
+            2
+        };
         let recent = &self.contexts[self.contexts.len().saturating_sub(age)..];
-        let context = recent.choose(&mut self.rng).cloned().filter(|_| self.rng.random_bool(0.7));
-        let count = if matches!(self.key, Key::Cart(_)) { self.rng.random_range(1..4) } else { 1 };
-        let mut changes: Vec<_> =
-            (0..count).map(|_| self.pick_change(context.as_ref().map(|c| &c.1))).collect();
+        let context = recent
+            .choose(&mut self.rng)
+            .cloned()
+            .filter(|_| self.rng.random_bool(0.7));
+        let count = if matches!(self.key, Key::Cart(_)) {
+            self.rng.random_range(1..4)
+        } else {
+            1
+        };
+        let mut changes: Vec<_> = (0..count)
+            .map(|_| self.pick_change(context.as_ref().map(|c| &c.1)))
+            .collect();
         if let Some((id, row)) = &context
-            && matches!(self.history.operations[*id as usize].request, Request::Read(_))
+            && matches!(
+                self.history.operations[*id as usize].request,
+                Request::Read(_)
+            )
             && let Some(lowering) = self.pick_lowering(row)
         {
             changes[self.rng.random_range(0..count)] = lowering;
@@ -191,16 +268,29 @@ impl Toy {
 
     fn start_stock_write(&mut self) {
         let cart = self.owners[0].clone();
-        let change = match self.pick_lowering(&cart).unwrap_or_else(|| self.pick_change(Some(&cart))) {
+        let change = match self
+            .pick_lowering(&cart)
+            .unwrap_or_else(|| self.pick_change(Some(&cart)))
+        {
             Change::Remove(_) if self.rng.random() => Change::Clear,
             change => change,
         };
         if matches!(change, Change::Add(..)) {
             let changes = vec![Change::Add("mug".into(), 1)];
             let idempotency_key = Some(self.tick());
-            return self.attempt(Write { w: 2, idempotency_key, changes, ..Write::default() });
+            return self.attempt(Write {
+                w: 2,
+                idempotency_key,
+                changes,
+                ..Write::default()
+            });
         }
-        let write = Write { w: 2, reads_first: true, changes: vec![change], ..Write::default() };
+        let write = Write {
+            w: 2,
+            reads_first: true,
+            changes: vec![change],
+            ..Write::default()
+        };
         let id = self.history.operations.len();
         self.launch(Request::Write(write), 2, Row::default(), None, (0, 0));
         if self.rng.random() {
@@ -214,19 +304,32 @@ impl Toy {
     }
 
     fn read_and_work_out(&mut self, id: usize) -> Parcel {
-        let Request::Write(write) = self.history.operations[id].request.clone() else { unreachable!() };
+        let Request::Write(write) = self.history.operations[id].request.clone() else {
+            unreachable!()
+        };
         let mut context = self.owners[self.rng.random_range(0..3)].clone();
         context.hide_twins(&BTreeSet::new());
         if let [Change::Lower(item, by)] = &write.changes[..] {
-            let result = context.number(item).and_then(|number| u64::try_from(number - *by as i64).ok());
+            let result = context
+                .number(item)
+                .and_then(|number| u64::try_from(number - *by as i64).ok());
             self.results.extend(result.map(|result| (id, result)));
         }
-        let attempt = if self.history.operations[id].end == 0 { self.counter } else { self.tick() };
-        Parcel { row: self.work_out(&write.changes, Some(context), attempt).0, record: (attempt, attempt) }
+        let attempt = if self.history.operations[id].end == 0 {
+            self.counter
+        } else {
+            self.tick()
+        };
+        Parcel {
+            row: self.work_out(&write.changes, Some(context), attempt).0,
+            record: (attempt, attempt),
+        }
     }
 
     fn resume_abandoned_write(&mut self) {
-        let Some(id) = self.abandoned.pop_if(|_| self.rng.random_bool(0.3)) else { return };
+        let Some(id) = self.abandoned.pop_if(|_| self.rng.random_bool(0.3)) else {
+            return;
+        };
         let is_late = self.counter + 1 >= self.history.operations[id].end + HANG_UP;
         if !is_late || self.flaw == Some(Flaw::AbandonedWriteReadsLate) {
             let parcel = self.read_and_work_out(id);
@@ -238,31 +341,53 @@ impl Toy {
     fn attempt(&mut self, write: Write) {
         let key = write.idempotency_key.expect("every write has one");
         let issuer = &self.records[self.rng.random_range(0..3)];
-        let known = issuer.iter().find(|record| record.0 == key && !self.rng.random_bool(self.trouble));
+        let known = issuer
+            .iter()
+            .find(|record| record.0 == key && !self.rng.random_bool(self.trouble));
         let attempt = known.map(|record| record.1).unwrap_or_else(|| {
-            let context = self.contexts.iter().find(|(id, _)| Some(*id) == write.context);
+            let context = self
+                .contexts
+                .iter()
+                .find(|(id, _)| Some(*id) == write.context);
             let attempt = self.counter + 1;
-            let worked_out = self.work_out(&write.changes, context.map(|(_, row)| row.clone()), attempt);
+            let worked_out =
+                self.work_out(&write.changes, context.map(|(_, row)| row.clone()), attempt);
             self.attempts.insert(attempt, worked_out);
             attempt
         });
         let (delta, updated) = self.attempts[&attempt].clone();
-        let visits = if self.flaw == Some(Flaw::ConfirmsEarly) { 1 } else { write.w };
-        self.launch(Request::Write(write), visits, delta, updated, (key, attempt));
+        let visits = if self.flaw == Some(Flaw::ConfirmsEarly) {
+            1
+        } else {
+            write.w
+        };
+        self.launch(
+            Request::Write(write),
+            visits,
+            delta,
+            updated,
+            (key, attempt),
+        );
     }
 
     /// Gives an owner a record. Returns the aliases that it writes because of it.
     fn record(&mut self, owner: usize, (key, attempt): Record) -> Row {
         self.records[owner].insert((key, attempt));
-        let others = self.records[owner].iter().filter(|other| other.0 == key && other.1 != attempt);
-        let pairs: BTreeSet<_> = others.map(|other| (attempt.min(other.1), attempt.max(other.1))).collect();
+        let others = self.records[owner]
+            .iter()
+            .filter(|other| other.0 == key && other.1 != attempt);
+        let pairs: BTreeSet<_> = others
+            .map(|other| (attempt.min(other.1), attempt.max(other.1)))
+            .collect();
         let mut row = Row::default();
         match self.flaw {
             Some(Flaw::RetriesDouble) => {}
             Some(Flaw::TwinSurvivesRemoval) => row.hiders = pairs,
             Some(Flaw::OneTwinIsKilled) => {
-                row.dead =
-                    pairs.iter().flat_map(|(_, later)| self.attempts[later].0.live.keys().copied()).collect();
+                row.dead = pairs
+                    .iter()
+                    .flat_map(|(_, later)| self.attempts[later].0.live.keys().copied())
+                    .collect();
             }
             _ => row.aliases = pairs,
         }
@@ -275,14 +400,19 @@ impl Toy {
             return;
         }
         let on_owners = self.records.iter().flatten().copied();
-        for record in BTreeSet::from_iter(on_owners.chain(self.hints.iter().map(|hint| hint.record))) {
+        for record in
+            BTreeSet::from_iter(on_owners.chain(self.hints.iter().map(|hint| hint.record)))
+        {
             (0..3).for_each(|owner| _ = self.record(owner, record));
         }
     }
 
     fn everything(&self) -> Row {
         let mut all = Row::default();
-        self.owners.iter().chain(self.hints.iter().map(|hint| &hint.row)).for_each(|row| all.merge(row));
+        self.owners
+            .iter()
+            .chain(self.hints.iter().map(|hint| &hint.row))
+            .for_each(|row| all.merge(row));
         all
     }
 
@@ -304,13 +434,26 @@ impl Toy {
             return None;
         }
         let (item, quantity) = cart.show(None).0.choose(&mut self.rng)?.clone();
-        let most = if self.rng.random_bool(0.05) { 4 } else { quantity.min(2) };
+        let most = if self.rng.random_bool(0.05) {
+            4
+        } else {
+            quantity.min(2)
+        };
         Some(Change::Lower(item, self.rng.random_range(1..=most)))
     }
 
     /// The units that a lowering ends, or else the number that it sets. None if the item is no number.
-    fn lower(&self, view: &Row, item: &str, by: u64, attempt: u64) -> Option<Result<Vec<u64>, i64>> {
-        let (result, mut units) = (view.number(item)? - by as i64, view.counted_units(item, attempt));
+    fn lower(
+        &self,
+        view: &Row,
+        item: &str,
+        by: u64,
+        attempt: u64,
+    ) -> Option<Result<Vec<u64>, i64>> {
+        let (result, mut units) = (
+            view.number(item)? - by as i64,
+            view.counted_units(item, attempt),
+        );
         if result <= 0 || units.len() < by as usize || self.flaw == Some(Flaw::LoweringIsASet) {
             return Some(Err(result));
         }
@@ -323,8 +466,10 @@ impl Toy {
     }
 
     fn pick_change(&mut self, context: Option<&Row>) -> Change {
-        let seen: Vec<_> =
-            context.iter().flat_map(|row| row.live.values().map(|it| it.name.clone())).collect();
+        let seen: Vec<_> = context
+            .iter()
+            .flat_map(|row| row.live.values().map(|it| it.name.clone()))
+            .collect();
         let name = match self.rng.random_range(0..4) {
             0 => "mug".into(),
             2 if self.has_redis => "mug".into(),
@@ -336,16 +481,22 @@ impl Toy {
             (Key::Object(_), _) => Change::Put(name),
             (_, Some(0)) => Change::Clear,
             (_, Some(1 | 2)) => Change::Remove(name),
-            (_, Some(3 | 4)) if self.has_redis => {
-                Change::Assign(name, ["0", "3", "red", "blue"][self.rng.random_range(0..4)].into())
-            }
+            (_, Some(3 | 4)) if self.has_redis => Change::Assign(
+                name,
+                ["0", "3", "red", "blue"][self.rng.random_range(0..4)].into(),
+            ),
             (_, Some(3..6)) => Change::Set(name, self.rng.random_range(0..5)),
             _ => Change::Add(name, self.rng.random_range(1..4)),
         }
     }
 
     /// The delta, and the updated context if there was a context.
-    fn work_out(&mut self, changes: &[Change], context: Option<Row>, attempt: u64) -> (Row, Option<Row>) {
+    fn work_out(
+        &mut self,
+        changes: &[Change],
+        context: Option<Row>,
+        attempt: u64,
+    ) -> (Row, Option<Row>) {
         let mut numbers = attempt * ENTRIES_PER_ATTEMPT..;
         let mut view = context.clone().unwrap_or_default();
         let mut delta = Row::default();
@@ -368,7 +519,8 @@ impl Toy {
                         // The view lacks the twins that its read hid. If it learned of the lowered part of one, a
                         // removal later in this request would end that part alone.
                         view.aliases.clear();
-                        step.superseded.extend(units.iter().map(|&unit| (unit, item.clone())));
+                        step.superseded
+                            .extend(units.iter().map(|&unit| (unit, item.clone())));
                         step.dead.extend(units);
                         ("", 0, None)
                     }
@@ -381,7 +533,9 @@ impl Toy {
                     step.dead.extend(view.seen(Some(item)));
                     ("", 0, None)
                 }
-                Change::Assign(item, value) if value == "0" && self.flaw == Some(Flaw::ZeroIsNotStored) => {
+                Change::Assign(item, value)
+                    if value == "0" && self.flaw == Some(Flaw::ZeroIsNotStored) =>
+                {
                     step.dead.extend(view.seen(Some(item)));
                     ("", 0, None)
                 }
@@ -413,8 +567,15 @@ impl Toy {
                 step.superseded = step.dead.iter().map(|&unit| (unit, name.into())).collect();
             }
             let entries = (0..added).map(|_| None).chain(assigned.map(Some));
-            let entries = entries.map(|assigned| Entry { name: name.into(), assigned });
-            step.live.extend(entries.zip(&mut numbers).map(|(entry, number)| (number, entry)));
+            let entries = entries.map(|assigned| Entry {
+                name: name.into(),
+                assigned,
+            });
+            step.live.extend(
+                entries
+                    .zip(&mut numbers)
+                    .map(|(entry, number)| (number, entry)),
+            );
             view.merge(&step);
             delta.merge(&step);
         }
@@ -425,9 +586,14 @@ impl Toy {
         if self.flights.is_empty() {
             return;
         }
-        let mut flight = self.flights.swap_remove(self.rng.random_range(0..self.flights.len()));
+        let mut flight = self
+            .flights
+            .swap_remove(self.rng.random_range(0..self.flights.len()));
         let request = self.history.operations[flight.id].request.clone();
-        if let Some(owner) = flight.to_visit.pop_if(|_| !self.rng.random_bool(self.trouble)) {
+        if let Some(owner) = flight
+            .to_visit
+            .pop_if(|_| !self.rng.random_bool(self.trouble))
+        {
             match request {
                 Request::Read(_) => flight.row.merge(&self.owners[owner]),
                 Request::Write(write) => {
@@ -435,7 +601,9 @@ impl Toy {
                     let mut with_aliases = self.record(owner, flight.record);
                     flight.known.merge(&self.owners[owner]);
                     with_aliases.merge(&flight.row);
-                    if with_aliases != flight.row && self.flaw != Some(Flaw::AnswersBeforeTheAliasIsStored) {
+                    if with_aliases != flight.row
+                        && self.flaw != Some(Flaw::AnswersBeforeTheAliasIsStored)
+                    {
                         (flight.row, flight.to_visit) = (with_aliases, self.any_owners(write.w));
                     }
                 }
@@ -450,10 +618,23 @@ impl Toy {
             Request::Read(read) => self.finish_read(flight, read),
             Request::Write(write) => self.finish_write(flight, &write),
         };
-        (self.history.operations[id].end, self.history.operations[id].outcome) = (end, outcome);
+        (
+            self.history.operations[id].end,
+            self.history.operations[id].outcome,
+        ) = (end, outcome);
     }
 
-    fn finish_read(&mut self, Flight { id, mut row, updated, to_visit, .. }: Flight, read: Read) -> Outcome {
+    fn finish_read(
+        &mut self,
+        Flight {
+            id,
+            mut row,
+            updated,
+            to_visit,
+            ..
+        }: Flight,
+        read: Read,
+    ) -> Outcome {
         if to_visit.len() == usize::from(read.r) {
             match self.flaw {
                 Some(Flaw::OldDiskAnswersReads) => row = self.old_disk.clone(),
@@ -461,7 +642,9 @@ impl Toy {
             }
         }
         let mut with_tokens = row.clone();
-        read.after.iter().for_each(|token| with_tokens.merge(&self.tokens[token]));
+        read.after
+            .iter()
+            .for_each(|token| with_tokens.merge(&self.tokens[token]));
         let degraded = (!to_visit.is_empty() && self.flaw != Some(Flaw::HidesDegraded))
             || (with_tokens != row && self.flaw != Some(Flaw::IgnoresTokens));
         let mut more = false;
@@ -475,7 +658,13 @@ impl Toy {
             if let Some(&last) = row.live.keys().nth(2).filter(|_| row.live.len() > 3) {
                 row.live.retain(|&unit, _| unit <= last);
                 earlier.live.extend(row.live.clone());
-                self.start_read(Some((Read { page: Some(id as u64), ..read }, earlier)));
+                self.start_read(Some((
+                    Read {
+                        page: Some(id as u64),
+                        ..read
+                    },
+                    earlier,
+                )));
                 more = true;
             }
         }
@@ -484,12 +673,24 @@ impl Toy {
         }
         let (contents, listing) = self.show(&row);
         self.contexts.push((id as u64, row));
-        Outcome::Shown { contents, listing, degraded, more }
+        Outcome::Shown {
+            contents,
+            listing,
+            degraded,
+            more,
+        }
     }
 
     fn finish_write(
         &mut self,
-        Flight { id, row, updated, record, to_visit, mut known }: Flight,
+        Flight {
+            id,
+            row,
+            updated,
+            record,
+            to_visit,
+            mut known,
+        }: Flight,
         write: &Write,
     ) -> Outcome {
         let degraded = !to_visit.is_empty();
@@ -498,11 +699,16 @@ impl Toy {
             return Outcome::Unanswered;
         }
         if degraded {
-            self.hints.push(Parcel { row: row.clone(), record });
+            self.hints.push(Parcel {
+                row: row.clone(),
+                record,
+            });
         }
         if let Some(mut updated) = updated {
-            updated
-                .merge(&Row { dead: self.owners[self.rng.random_range(0..3)].removed(), ..Row::default() });
+            updated.merge(&Row {
+                dead: self.owners[self.rng.random_range(0..3)].removed(),
+                ..Row::default()
+            });
             self.contexts.push((id as u64, updated));
         }
         if write.reads_first {
@@ -516,8 +722,12 @@ impl Toy {
             }
             known.merge(&row);
             known.hide_twins(&BTreeSet::new());
-            let quantity =
-                known.show(self.flaw).0.into_iter().find(|line| line.0 == *item).map(|line| line.1);
+            let quantity = known
+                .show(self.flaw)
+                .0
+                .into_iter()
+                .find(|line| line.0 == *item)
+                .map(|line| line.1);
             self.history.operations[id].reported = quantity;
         }
         self.tokens.insert(id as u64, row);
@@ -562,10 +772,19 @@ impl Toy {
         let (now, mut left) = (self.tick(), Row::default());
         for &owner in owners {
             (self.owners[owner], self.records[owner]) = Default::default();
-            let kind = FaultKind::DiskLost { node: owner.to_string(), since: 0 };
-            self.history.faults.push(Fault { start: now, end: now, kind });
+            let kind = FaultKind::DiskLost {
+                node: owner.to_string(),
+                since: 0,
+            };
+            self.history.faults.push(Fault {
+                start: now,
+                end: now,
+                kind,
+            });
         }
         self.owners.iter().for_each(|row| left.merge(row));
-        owners.iter().for_each(|&owner| self.owners[owner] = left.clone());
+        owners
+            .iter()
+            .for_each(|&owner| self.owners[owner] = left.clone());
     }
 }

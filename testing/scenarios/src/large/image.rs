@@ -37,12 +37,22 @@ pub struct Carts {
 impl Carts {
     pub fn of_at_least(bytes: u64, seed: u64) -> Result<Self> {
         let size = |(key, row): (Key, Row)| (key.name().len() + row.encode().len()) as u64;
-        let sample: u64 = (0..SAMPLED_RANKS).filter_map(|rank| cart(seed, rank)).map(size).sum();
+        let sample: u64 = (0..SAMPLED_RANKS)
+            .filter_map(|rank| cart(seed, rank))
+            .map(size)
+            .sum();
         // A hundredth more makes up for the sample's error.
-        let ranks = u32::try_from(bytes * SAMPLED_RANKS / sample * 101 / 100).context("too many carts")?;
+        let ranks =
+            u32::try_from(bytes * SAMPLED_RANKS / sample * 101 / 100).context("too many carts")?;
         let mut by_partition = vec![Vec::new(); SLOTS.into()];
-        (0..ranks).for_each(|rank| by_partition[CartId::new(seed, rank.into()).partition()].push(rank));
-        Ok(Self { seed, ranks: ranks.into(), bytes: sample * u64::from(ranks) / SAMPLED_RANKS, by_partition })
+        (0..ranks)
+            .for_each(|rank| by_partition[CartId::new(seed, rank.into()).partition()].push(rank));
+        Ok(Self {
+            seed,
+            ranks: ranks.into(),
+            bytes: sample * u64::from(ranks) / SAMPLED_RANKS,
+            by_partition,
+        })
     }
 
     pub fn fill(&self, dir: &Path) -> Result<()> {
@@ -50,7 +60,9 @@ impl Carts {
         let leaves = self.import(&storage, 1)?;
         // Any write changes a leaf, so there is a newer copy of nearly every one.
         for _ in 0..2 {
-            leaves.par_chunks(1 << 20).try_for_each(|leaves| storage.import(leaves))?;
+            leaves
+                .par_chunks(1 << 20)
+                .try_for_each(|leaves| storage.import(leaves))?;
         }
         self.import(&storage, LEVEL_RATIO)?;
         self.import(&storage, LEVEL_RATIO * LEVEL_RATIO).map(drop)
@@ -69,7 +81,10 @@ impl Carts {
         let import = |partitions: &[u16]| {
             let (mut rows, mut leaves) = (Vec::new(), Vec::new());
             for &partition in partitions {
-                let ranks = self.by_partition[usize::from(partition)].iter().rev().step_by(step);
+                let ranks = self.by_partition[usize::from(partition)]
+                    .iter()
+                    .rev()
+                    .step_by(step);
                 let carts = ranks.filter_map(|&rank| cart(self.seed, rank.into()));
                 let stored = StoredCarts::new(&layout, Partition(partition), carts);
                 rows.extend(stored.rows);
@@ -78,28 +93,49 @@ impl Carts {
             storage.import(&rows)?;
             Ok(leaves)
         };
-        let leaves: Result<Vec<_>> =
-            partitions.par_chunks(partitions.len().div_ceil(tables)).map(import).collect();
+        let leaves: Result<Vec<_>> = partitions
+            .par_chunks(partitions.len().div_ceil(tables))
+            .map(import)
+            .collect();
         Ok(leaves?.into_iter().flatten().collect())
     }
 }
 
 /// Rows lie where the cluster's hash key puts them, so every image and every cluster on one has the same.
 pub fn with_hash_key(cluster: ClusterFile) -> ClusterFile {
-    ClusterFile { hash_key: Secret([0; 32]), ..cluster }
+    ClusterFile {
+        hash_key: Secret([0; 32]),
+        ..cluster
+    }
 }
 
 /// As one write would leave it. An issuer has an actor for each partition.
 fn cart(seed: u64, rank: u64) -> Option<(Key, Row)> {
     let key = Key::new(Space::Cart, &CartId::new(seed, rank).key()).ok()?;
-    let lane = Actor::from_random(u64::from(key.slot()).wrapping_mul(0x9e37_79b9_7f4a_7c15)).lane(0);
-    let line = |(item, start): ([u8; 16], u64)| Row::live(&item, Span { lane, start, end: start + 1 });
-    let row = starting_items(seed, rank).zip(0..).map(line).reduce(|row, line| row.merge(&line))?;
+    let lane =
+        Actor::from_random(u64::from(key.slot()).wrapping_mul(0x9e37_79b9_7f4a_7c15)).lane(0);
+    let line = |(item, start): ([u8; 16], u64)| {
+        Row::live(
+            &item,
+            Span {
+                lane,
+                start,
+                end: start + 1,
+            },
+        )
+    };
+    let row = starting_items(seed, rank)
+        .zip(0..)
+        .map(line)
+        .reduce(|row, line| row.merge(&line))?;
     Some((key, row))
 }
 
 fn open(dir: &Path) -> Result<Storage> {
-    let identity = Identity { cluster_id: "image".into(), node_name: "image".into() };
+    let identity = Identity {
+        cluster_id: "image".into(),
+        node_name: "image".into(),
+    };
     Ok(Storage::open(dir, identity, Options::default())?)
 }
 
@@ -111,7 +147,9 @@ pub fn copy(from: &Path, to: &Path) -> Result<()> {
 
 /// Replaces the engine's files in a data directory with an image's.
 pub fn install(image: &Path, data_dir: &Path) -> Result<()> {
-    engine_files(data_dir)?.iter().try_for_each(fs::remove_file)?;
+    engine_files(data_dir)?
+        .iter()
+        .try_for_each(fs::remove_file)?;
     let folder = engine_folder(data_dir)?;
     for from in engine_files(image)? {
         let to = folder.join(from.file_name().context("a file has a name")?);
@@ -140,11 +178,17 @@ pub fn damage(data_dir: &Path) -> Result<()> {
 }
 
 pub fn bytes_on_disk(data_dir: &Path) -> Result<u64> {
-    Ok(engine_files(data_dir)?.iter().filter_map(|path| Some(path.metadata().ok()?.len())).sum())
+    Ok(engine_files(data_dir)?
+        .iter()
+        .filter_map(|path| Some(path.metadata().ok()?.len()))
+        .sum())
 }
 
 fn engine_folder(data_dir: &Path) -> Result<PathBuf> {
-    paths_in(data_dir)?.into_iter().find(|path| path.is_dir()).context("the data directory has no engine")
+    paths_in(data_dir)?
+        .into_iter()
+        .find(|path| path.is_dir())
+        .context("the data directory has no engine")
 }
 
 fn engine_files(data_dir: &Path) -> Result<Vec<PathBuf>> {
@@ -152,5 +196,7 @@ fn engine_files(data_dir: &Path) -> Result<Vec<PathBuf>> {
 }
 
 fn paths_in(folder: &Path) -> Result<Vec<PathBuf>> {
-    fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect()
+    fs::read_dir(folder)?
+        .map(|entry| Ok(entry?.path()))
+        .collect()
 }

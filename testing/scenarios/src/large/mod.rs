@@ -46,7 +46,12 @@ pub struct Args {
     /// Of each part
     #[arg(long, default_value_t = 60)]
     seconds: u64,
-    #[arg(long, value_enum, value_delimiter = ',', default_value = "saturation,steady,compaction,rejoin")]
+    #[arg(
+        long,
+        value_enum,
+        value_delimiter = ',',
+        default_value = "saturation,steady,compaction,rejoin"
+    )]
     parts: Vec<Part>,
     /// Make the nodes' cgroups in this one [default: the one that this command is in]
     #[arg(long, value_name = "DIR")]
@@ -77,15 +82,24 @@ enum Part {
 pub fn run(args: &Args) -> Result<Findings> {
     let (seed, scratch) = (args.seed.unwrap_or_else(rand::random), tempfile::tempdir()?);
     let carts = Carts::of_at_least((args.gigabytes * 1e9) as u64, seed.into())?;
-    let image = args.image.clone().unwrap_or_else(|| scratch.path().join("image"));
+    let image = args
+        .image
+        .clone()
+        .unwrap_or_else(|| scratch.path().join("image"));
     if !image.exists() {
         eprintln!("filling {}", image.display());
         carts.fill(&image)?;
     }
     let (stored, memory) = (carts.bytes as f64, args.memory_mib);
-    let mut findings = Findings::new(format!("{:.1} GB of carts in {memory} MiB of memory", stored / 1e9));
+    let mut findings = Findings::new(format!(
+        "{:.1} GB of carts in {memory} MiB of memory",
+        stored / 1e9
+    ));
     let active = args.active_carts.min(carts.ranks);
-    findings.note("Shoppers, and those who are active", format!("{}, {active}", carts.ranks));
+    findings.note(
+        "Shoppers, and those who are active",
+        format!("{}, {active}", carts.ranks),
+    );
 
     // Now, before the stage moves this thread to fewer cores.
     let behind = scratch.path().join("behind");
@@ -99,8 +113,15 @@ pub fn run(args: &Args) -> Result<Findings> {
             Part::Saturation => "--in-flight 512".into(),
             _ => format!("--rate {}", args.rate),
         };
-        let load = format!("--seed {seed} --carts {active} --seconds {} --warm-up 0 {pace}", args.seconds);
-        let image = if part == Part::Compaction { &behind } else { &image };
+        let load = format!(
+            "--seed {seed} --carts {active} --seconds {} --warm-up 0 {pace}",
+            args.seconds
+        );
+        let image = if part == Part::Compaction {
+            &behind
+        } else {
+            &image
+        };
         Trial::start(args, part, spec.clone(), image)?.run(
             &Load::from_flags(&load)?,
             stored,
@@ -137,8 +158,12 @@ impl Trial {
             .map(cgroup)
             .collect::<Result<Vec<_>>>()?;
         let paths = cgroups.iter().map(|cgroup| cgroup.0.clone()).collect();
-        let mut cluster =
-            Cluster::plan(Spec { nodes_per_dc: 1, cgroups: paths, patience: PATIENCE, ..spec })?;
+        let mut cluster = Cluster::plan(Spec {
+            nodes_per_dc: 1,
+            cgroups: paths,
+            patience: PATIENCE,
+            ..spec
+        })?;
         let file = cluster.cluster_file();
         image::with_hash_key(ClusterFile::load(&file)?).replace(&file)?;
 
@@ -152,7 +177,11 @@ impl Trial {
         }
         cluster.restart_all(&names)?;
         cluster.settle()?;
-        Ok(Self { part, cluster, cgroups })
+        Ok(Self {
+            part,
+            cluster,
+            cgroups,
+        })
     }
 
     fn run(mut self, load: &Load, stored_bytes: f64, findings: &mut Findings) -> Result<()> {
@@ -174,7 +203,11 @@ impl Trial {
             }
             self.cluster.check_alive()
         })?;
-        let load_average = fs::read_to_string("/proc/loadavg")?.split(' ').next().unwrap_or("").to_owned();
+        let load_average = fs::read_to_string("/proc/loadavg")?
+            .split(' ')
+            .next()
+            .unwrap_or("")
+            .to_owned();
         let resident = self.peak_resident_bytes(&name)?;
         if matches!(self.part, Part::Compaction | Part::Salvage) {
             self.cluster.kill(&name)?;
@@ -187,18 +220,35 @@ impl Trial {
 
         let part = self.part.to_possible_value().expect("no part is hidden");
         let part = part.get_name();
-        findings.note(&format!("**{part}**: the machine's load average"), load_average);
+        findings.note(
+            &format!("**{part}**: the machine's load average"),
+            load_average,
+        );
         self.speed(&report, load, &watch, findings);
         let resident = megabytes(resident.max(self.peak_resident_bytes(&name)?));
         let peak = self.cgroups.last().map(Cgroup::peak_bytes).transpose()?;
         let peak = peak.map_or("no limit".into(), |bytes| megabytes(bytes as f64));
-        findings.note("Most memory: resident, and with the page cache", format!("{resident}, {peak}"));
-        findings.note("Most disk bytes per stored byte", format!("{:.2}", disk as f64 / stored_bytes));
+        findings.note(
+            "Most memory: resident, and with the page cache",
+            format!("{resident}, {peak}"),
+        );
+        findings.note(
+            "Most disk bytes per stored byte",
+            format!("{:.2}", disk as f64 / stored_bytes),
+        );
         if let Some(Start { serves, votes }) = start {
-            let (what, met) = ("From a cold start after kill -9 to serving", serves <= SERVING_TARGET);
+            let (what, met) = (
+                "From a cold start after kill -9 to serving",
+                serves <= SERVING_TARGET,
+            );
             match self.part {
                 Part::Salvage => findings.note(what, format!("{serves:.1?}")),
-                _ => findings.time(what, format!("{serves:.1?}"), &format!("{SERVING_TARGET:?}"), met),
+                _ => findings.time(
+                    what,
+                    format!("{serves:.1?}"),
+                    &format!("{SERVING_TARGET:?}"),
+                    met,
+                ),
             }
             findings.note("To voting on every partition", format!("{votes:.1?}"));
         }
@@ -207,41 +257,80 @@ impl Trial {
     }
 
     fn speed(&self, report: &Report, load: &Load, watch: &Watch, findings: &mut Findings) {
-        let (operations, cpu) = (report.tally.counts.measured as f64, report.tally.server_cpu_seconds);
-        let rates = format!("{:.0}, {:.0}", operations / load.seconds as f64, operations / cpu);
+        let (operations, cpu) = (
+            report.tally.counts.measured as f64,
+            report.tally.server_cpu_seconds,
+        );
+        let rates = format!(
+            "{:.0}, {:.0}",
+            operations / load.seconds as f64,
+            operations / cpu
+        );
         findings.note("Operations a second, and for each server CPU-second", rates);
         if self.part != Part::Saturation {
             findings.latency("from the first request on", report, 0..load.seconds);
-            let p99 = |dcs: &[Window]| Percentiles::of(dcs.iter().map(|dc| &dc.reads)).worst_window_p99;
+            let p99 =
+                |dcs: &[Window]| Percentiles::of(dcs.iter().map(|dc| &dc.reads)).worst_window_p99;
             let each: Vec<_> = windows(report).map(|(_, dcs)| p99(dcs)).collect();
             findings.note("Read p99 in each window", format!("{each:.0?} ms"));
         }
         let last = &watch.samples[watch.samples.len() - 1];
-        let behind = watch.samples.iter().filter(|sample| sample.largest(COMPACTION_BACKLOG) > 0.0).count();
-        let compaction = format!("{behind} of {}, {}", watch.samples.len(), last.sum(STALLED_COMMITS, &[]));
-        findings.note("Seconds with compaction under way, and commits that stalled", compaction);
+        let behind = watch
+            .samples
+            .iter()
+            .filter(|sample| sample.largest(COMPACTION_BACKLOG) > 0.0)
+            .count();
+        let compaction = format!(
+            "{behind} of {}, {}",
+            watch.samples.len(),
+            last.sum(STALLED_COMMITS, &[])
+        );
+        findings.note(
+            "Seconds with compaction under way, and commits that stalled",
+            compaction,
+        );
         if self.part == Part::Rejoin {
-            findings.note("Rows fetched to catch up", last.sum(ROWS_FETCHED, &[]).to_string());
+            findings.note(
+                "Rows fetched to catch up",
+                last.sum(ROWS_FETCHED, &[]).to_string(),
+            );
         }
     }
 
     fn peak_resident_bytes(&self, name: &str) -> Result<f64> {
-        let pid = self.cluster.node(name).pid().context("the node is not running")?;
+        let pid = self
+            .cluster
+            .node(name)
+            .pid()
+            .context("the node is not running")?;
         let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
-        let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
-        Ok(1024.0 * kib.context("the kernel gives no peak")?.trim().parse::<f64>()?)
+        let kib = status
+            .lines()
+            .find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+        Ok(1024.0
+            * kib
+                .context("the kernel gives no peak")?
+                .trim()
+                .parse::<f64>()?)
     }
 
     fn start_cold(&mut self, name: &str) -> Result<Start> {
         image::evict(&self.cluster.node(name).data_dir)?;
         let (began, mut client) = (Instant::now(), self.cluster.client(name));
         self.cluster.restart(name)?;
-        self.cluster.wait_for("a read", |_| client.cart("any")?.json())?;
+        self.cluster
+            .wait_for("a read", |_| client.cart("any")?.json())?;
         let serves = began.elapsed();
         self.cluster.wait_for("votes", |_| {
-            ensure!(client.metric("cartwheel_catching_up_partitions", &[])? == 0.0, "it is catching up");
+            ensure!(
+                client.metric("cartwheel_catching_up_partitions", &[])? == 0.0,
+                "it is catching up"
+            );
             Ok(())
         })?;
-        Ok(Start { serves, votes: began.elapsed() })
+        Ok(Start {
+            serves,
+            votes: began.elapsed(),
+        })
     }
 }

@@ -15,7 +15,12 @@ pub struct Agenda<T> {
 
 impl<T> Default for Agenda<T> {
     fn default() -> Self {
-        Self { order: BinaryHeap::new(), slots: Vec::new(), free: Vec::new(), scheduled: 0 }
+        Self {
+            order: BinaryHeap::new(),
+            slots: Vec::new(),
+            free: Vec::new(),
+            scheduled: 0,
+        }
     }
 }
 

@@ -47,13 +47,20 @@ impl Cluster {
         coordinator: Host,
         request: &Request,
     ) -> Option<Obligation> {
-        let Request::Write(write) = request else { return None };
-        let members = self.node(coordinator).filter(|_| self.shape.audit)?.members();
+        let Request::Write(write) = request else {
+            return None;
+        };
+        let members = self
+            .node(coordinator)
+            .filter(|_| self.shape.audit)?
+            .members();
         let is_listed = |host: &Host| {
             let address = &self.machines[*host].member.peer_addr;
             let record = members.get(self.machines[*host].member.id());
             self.standing(*host) == Standing::Member
-                && record.is_some_and(|record| record.phase == Phase::Active && record.peer_addr == *address)
+                && record.is_some_and(|record| {
+                    record.phase == Phase::Active && record.peer_addr == *address
+                })
         };
         Some(Obligation {
             id,
@@ -69,16 +76,29 @@ impl Cluster {
     pub(super) fn judge(&mut self, write: &Obligation, reply: Option<&Reply>) {
         let (id, w) = (write.id, write.w);
         let began = self.operation(id).start;
-        let names = |hosts: Vec<Host>| Vec::from_iter(hosts.into_iter().map(|host| self.name(host)));
+        let names =
+            |hosts: Vec<Host>| Vec::from_iter(hosts.into_iter().map(|host| self.name(host)));
         if let Some(Reply::Refused(refusal)) = reply
             && !refusal.is_client_error()
         {
-            let mut reachable =
-                self.in_reach(write.coordinator, &write.listed, began, self.stamp, Condition::Reachable);
+            let mut reachable = self.in_reach(
+                write.coordinator,
+                &write.listed,
+                began,
+                self.stamp,
+                Condition::Reachable,
+            );
             let lately = began.saturating_sub(history::SLOWEST_NEWS);
-            let known =
-                self.in_reach(write.coordinator, &write.listed, lately, self.stamp, Condition::Reachable);
-            reachable.retain(|host| known.contains(host) || !self.is_behind_slow_link(write, *host, began));
+            let known = self.in_reach(
+                write.coordinator,
+                &write.listed,
+                lately,
+                self.stamp,
+                Condition::Reachable,
+            );
+            reachable.retain(|host| {
+                known.contains(host) || !self.is_behind_slow_link(write, *host, began)
+            });
             assert!(
                 reachable.len() < w,
                 "write #{id}, w={w}, was refused though {:?} were reachable",
@@ -101,7 +121,8 @@ impl Cluster {
             );
         }
         if took > DEADLINE && matches!(reply, Some(Reply::Saved(_))) {
-            self.faults.count("write saved after over 2 s, for want of healthy nodes");
+            self.faults
+                .count("write saved after over 2 s, for want of healthy nodes");
         }
     }
 
@@ -114,7 +135,10 @@ impl Cluster {
             }
             _ => false,
         };
-        self.history.faults.iter().any(|fault| fault.end >= since && lies_between(fault))
+        self.history
+            .faults
+            .iter()
+            .any(|fault| fault.end >= since && lies_between(fault))
     }
 
     /// Those of `hosts` that were in that condition, seen from `origin`, all the time from `start` to `end`.
@@ -148,8 +172,9 @@ impl Cluster {
                 | FaultKind::DiskLost { node, .. }
                 | FaultKind::Leaving(node) => hosts.retain(|host| self.name(*host) != node),
                 FaultKind::Cut { from, to } | FaultKind::SlowLink { from, to } => {
-                    for (_, far) in
-                        [(from, to), (to, from)].into_iter().filter(|(near, _)| near.contains(&coordinator))
+                    for (_, far) in [(from, to), (to, from)]
+                        .into_iter()
+                        .filter(|(near, _)| near.contains(&coordinator))
                     {
                         hosts.retain(|host| {
                             *host == origin || !far.iter().any(|node| node == self.name(*host))

@@ -12,7 +12,8 @@ use cartwheel_checker::{
     self as history, Change, Concurrent, Contents, Listing, Operation, OperationId, Outcome,
 };
 use cartwheel_protocol::{
-    Clocks, Deadline, Edit, Evidence, Found, List, Listed, Read, Refusal, Reply, Request, Ticket, Write,
+    Clocks, Deadline, Edit, Evidence, Found, List, Listed, Read, Refusal, Reply, Request, Ticket,
+    Write,
 };
 use cartwheel_ring::{Key, Space};
 
@@ -58,7 +59,11 @@ impl Cluster {
     /// Sends a request, and does not wait.
     pub fn submit(&mut self, host: Host, key: &Key, request: history::Request) -> OperationId {
         let id = self.history.operations.len() as OperationId;
-        trace!(self, "{} is asked #{id}: {key:?} {request:?}", self.name(host));
+        trace!(
+            self,
+            "{} is asked #{id}: {key:?} {request:?}",
+            self.name(host)
+        );
         let opened = self.open(key, &request);
         let (start, coordinator) = (self.stamp(), self.name(host).into());
         let (end, outcome) = (history::Time::MAX, Outcome::Unanswered);
@@ -80,7 +85,8 @@ impl Cluster {
         match opened.filter(|_| self.node(host).is_some()) {
             None => self.conclude(id, Outcome::NotSent),
             Some(request) => {
-                self.clients.calls[id as usize].under_way = Some((host, self.ledger.asked(&request)));
+                self.clients.calls[id as usize].under_way =
+                    Some((host, self.ledger.asked(&request)));
                 self.clients.calls[id as usize].obligation = self.obligation(id, host, &request);
                 self.note_cart_write(id, host, &request);
                 self.handle(host, Event::Request(Ticket(id), Box::new(request)));
@@ -90,14 +96,21 @@ impl Cluster {
     }
 
     pub fn wait(&mut self, id: OperationId) -> &Outcome {
-        assert!(self.run_until(seconds(30), |cluster| cluster.outcome(id).is_some()), "#{id} got no answer");
+        assert!(
+            self.run_until(seconds(30), |cluster| cluster.outcome(id).is_some()),
+            "#{id} got no answer"
+        );
         &self.operation(id).outcome
     }
 
     /// Asks a running node for a page of keys, and waits for the answer.
     pub fn list(&mut self, host: Host, list: List) -> Result<Listed, Refusal> {
-        self.drive(host, |node, now| node.request(now, Ticket(LISTING), Request::List(list)));
-        self.run_until(seconds(60), |cluster| cluster.clients.listing_reply.is_some());
+        self.drive(host, |node, now| {
+            node.request(now, Ticket(LISTING), Request::List(list))
+        });
+        self.run_until(seconds(60), |cluster| {
+            cluster.clients.listing_reply.is_some()
+        });
         match self.clients.listing_reply.take() {
             Some(Reply::Listed(listed)) => Ok(listed),
             Some(Reply::Refused(refusal)) => Err(refusal),
@@ -111,7 +124,9 @@ impl Cluster {
 
     /// None while the client is waiting.
     pub fn outcome(&self, id: OperationId) -> Option<&Outcome> {
-        Some(self.operation(id)).filter(|operation| operation.end != history::Time::MAX).map(|it| &it.outcome)
+        Some(self.operation(id))
+            .filter(|operation| operation.end != history::Time::MAX)
+            .map(|it| &it.outcome)
     }
 
     /// From now on, a read that finds more than this ends as if it had not been sent.
@@ -141,14 +156,23 @@ impl Cluster {
 
     /// Tells a node which of its clients have given up, as the runtime does when the node is backlogged.
     pub fn abandon_requests(&mut self, host: Host) {
-        let gone: Vec<_> =
-            (0..self.clients.calls.len() as u64).filter(|id| self.outcome(*id).is_some()).collect();
-        self.drive(host, |node, now| node.abandon(now, &|Ticket(id)| gone.contains(&id)));
+        let gone: Vec<_> = (0..self.clients.calls.len() as u64)
+            .filter(|id| self.outcome(*id).is_some())
+            .collect();
+        self.drive(host, |node, now| {
+            node.abandon(now, &|Ticket(id)| gone.contains(&id))
+        });
     }
 
     pub(super) fn abandoned(&mut self, Ticket(id): Ticket) {
-        assert!(self.outcome(id).is_some(), "#{id} was abandoned while its client waited");
-        self.clients.calls[id as usize].under_way.take().expect("a request ended twice");
+        assert!(
+            self.outcome(id).is_some(),
+            "#{id} was abandoned while its client waited"
+        );
+        self.clients.calls[id as usize]
+            .under_way
+            .take()
+            .expect("a request ended twice");
     }
 
     pub(crate) fn take_ended(&mut self) -> Vec<OperationId> {
@@ -156,13 +180,22 @@ impl Cluster {
     }
 
     pub(super) fn unanswered(&self) -> Option<usize> {
-        self.clients.calls.iter().position(|call| call.under_way.is_some())
+        self.clients
+            .calls
+            .iter()
+            .position(|call| call.under_way.is_some())
     }
 
     /// The requests that a node has been given and has not answered.
     pub(crate) fn under_way_at(&self, host: Host) -> Vec<usize> {
-        let is_here = |call: &Call| call.under_way.as_ref().is_some_and(|(asked, _)| *asked == host);
-        (0..self.clients.calls.len()).filter(|id| is_here(&self.clients.calls[*id])).collect()
+        let is_here = |call: &Call| {
+            call.under_way
+                .as_ref()
+                .is_some_and(|(asked, _)| *asked == host)
+        };
+        (0..self.clients.calls.len())
+            .filter(|id| is_here(&self.clients.calls[*id]))
+            .collect()
     }
 
     /// Whether the process that was given a request has neither answered it nor stopped.
@@ -176,7 +209,11 @@ impl Cluster {
 
     pub(super) fn hang_up(&mut self, host: Host) {
         for id in 0..self.clients.calls.len() {
-            if self.clients.calls[id].under_way.take_if(|(asked, _)| *asked == host).is_some() {
+            if self.clients.calls[id]
+                .under_way
+                .take_if(|(asked, _)| *asked == host)
+                .is_some()
+            {
                 self.discharge(id as OperationId, None);
                 self.give_up(id as OperationId);
             }
@@ -188,16 +225,25 @@ impl Cluster {
         let call = |id: OperationId| &self.clients.calls[id as usize];
         let signer = Signer::new(SIGNING_SECRET);
         let signed = |answer: &Option<String>| {
-            answer.clone().expect("the earlier operation returned one").into_bytes()
+            answer
+                .clone()
+                .expect("the earlier operation returned one")
+                .into_bytes()
         };
         Some(match request {
             history::Request::Read(read) => {
                 let mut after = Row::default();
                 for id in &read.after {
-                    after =
-                        after.merge(&signer.verify_token(key.as_bytes(), &signed(&call(*id).token)).ok()?);
+                    after = after.merge(
+                        &signer
+                            .verify_token(key.as_bytes(), &signed(&call(*id).token))
+                            .ok()?,
+                    );
                 }
-                let page = read.page.and_then(|id| call(id).next_page.clone()).unwrap_or(PageCursor::FIRST);
+                let page = read
+                    .page
+                    .and_then(|id| call(id).next_page.clone())
+                    .unwrap_or(PageCursor::FIRST);
                 Request::Read(Read {
                     r: Some(read.r.into()),
                     strict: read.strict,
@@ -205,13 +251,21 @@ impl Cluster {
                     after,
                     page,
                     max_bytes: self.clients.max_read_bytes.unwrap_or(usize::MAX),
-                    evidence: if self.clients.asks_for_clocks { Evidence::Clocks } else { Evidence::None },
+                    evidence: if self.clients.asks_for_clocks {
+                        Evidence::Clocks
+                    } else {
+                        Evidence::None
+                    },
                     key: key.clone(),
                 })
             }
             history::Request::Write(write) => Request::Write(Write {
                 context: match write.context {
-                    Some(id) => Some(signer.verify_context(key.as_bytes(), &signed(&call(id).context)).ok()?),
+                    Some(id) => Some(
+                        signer
+                            .verify_context(key.as_bytes(), &signed(&call(id).context))
+                            .ok()?,
+                    ),
                     None => None,
                 },
                 w: Some(write.w.into()),
@@ -232,7 +286,12 @@ impl Cluster {
     }
 
     pub(super) fn answer(&mut self, host: Host, Ticket(id): Ticket, mut reply: Reply) {
-        trace!(self, "{} answers #{id}: {:.600}", self.name(host), format!("{reply:?}"));
+        trace!(
+            self,
+            "{} answers #{id}: {:.600}",
+            self.name(host),
+            format!("{reply:?}")
+        );
         if id == LISTING {
             return assert!(
                 self.clients.listing_reply.replace(reply).is_none(),
@@ -248,24 +307,38 @@ impl Cluster {
         let (signer, key) = (Signer::new(SIGNING_SECRET), asked.key().as_bytes());
         let outcome = match &reply {
             Reply::Found(found) => {
-                (call.context, call.next_page) =
-                    (Some(signer.sign_context(key, &Context::of(&found.decoded))), found.next.clone());
+                (call.context, call.next_page) = (
+                    Some(signer.sign_context(key, &Context::of(&found.decoded))),
+                    found.next.clone(),
+                );
                 (call.row, call.clocks) = (Some(found.decoded.clone()), found.clocks);
                 let contents = contents(asked.key(), found);
                 let listing = listing(asked.key(), &found.decoded);
-                Outcome::Shown { contents, listing, degraded: found.degraded, more: found.next.is_some() }
+                Outcome::Shown {
+                    contents,
+                    listing,
+                    degraded: found.degraded,
+                    more: found.next.is_some(),
+                }
             }
             Reply::Saved(saved) => {
-                call.context = saved.context.as_ref().map(|context| signer.sign_context(key, context));
+                call.context = saved
+                    .context
+                    .as_ref()
+                    .map(|context| signer.sign_context(key, context));
 
                 call.token = Some(signer.sign_token(key, &saved.token));
                 let operation = &mut self.history.operations[id as usize];
-                if let (history::Request::Write(write), Some(known)) = (&operation.request, &saved.known)
-                    && let ([Change::Add(item, _)], history::Time::MAX) = (&write.changes[..], operation.end)
+                if let (history::Request::Write(write), Some(known)) =
+                    (&operation.request, &saved.known)
+                    && let ([Change::Add(item, _)], history::Time::MAX) =
+                        (&write.changes[..], operation.end)
                 {
                     operation.reported = Some(known.quantity(item.as_bytes()));
                 }
-                Outcome::Saved { degraded: saved.degraded }
+                Outcome::Saved {
+                    degraded: saved.degraded,
+                }
             }
             Reply::Refused(Refusal::IdempotencyKeyReused) => Outcome::Rejected,
             Reply::Refused(Refusal::CartFull { .. }) => Outcome::CartFull,
@@ -310,15 +383,25 @@ fn edit(changes: &[Change], read: Option<&Row>, deadline: Option<Deadline>) -> E
         cart.push(match change {
             Change::Put(name) => return Edit::Put(value_of(name)),
             Change::Delete => return Edit::Delete,
-            Change::Add(name, units) => causal::Change::Add { field: item(name), quantity: *units as u32 },
-            Change::Set(name, units @ 1..) => causal::Change::assigning_number(item(name), *units as i64),
-            Change::Assign(name, value) => causal::Change::Set { field: item(name), value: value_of(value) },
+            Change::Add(name, units) => causal::Change::Add {
+                field: item(name),
+                quantity: *units as u32,
+            },
+            Change::Set(name, units @ 1..) => {
+                causal::Change::assigning_number(item(name), *units as i64)
+            }
+            Change::Assign(name, value) => causal::Change::Set {
+                field: item(name),
+                value: value_of(value),
+            },
             Change::Lower(name, by) => {
                 let read = read.expect("a lowering has a read's context");
                 let lowering = read.lowering(&Plan::of(cart.clone()), name.as_bytes(), *by as u32);
                 lowering.expect("shoppers lower only numbers").change
             }
-            Change::Set(name, 0) | Change::Remove(name) => causal::Change::Remove { field: item(name) },
+            Change::Set(name, 0) | Change::Remove(name) => {
+                causal::Change::Remove { field: item(name) }
+            }
             Change::Expire(_) => deadline.expect("a deadline is the last change").assigning(),
             Change::Clear => causal::Change::Clear,
         });
@@ -343,7 +426,9 @@ pub(super) fn name_of(value: &[u8]) -> String {
 }
 
 pub(super) fn lines(row: &Row) -> Contents {
-    row.items().map(|(item, units)| (name_of(item), units)).collect()
+    row.items()
+        .map(|(item, units)| (name_of(item), units))
+        .collect()
 }
 
 /// What the native read lists beside a cart's quantities.
@@ -355,19 +440,31 @@ pub(super) fn listing(key: &Key, row: &Row) -> Option<Listing> {
     };
     let concurrent = |line: Line| Concurrent {
         field: name_of(line.field),
-        values: line.assignments.iter().map(|assignment| name_of(assignment.value)).collect(),
+        values: line
+            .assignments
+            .iter()
+            .map(|assignment| name_of(assignment.value))
+            .collect(),
         added: line.added,
     };
     (key.space() == Space::Cart).then(|| Listing {
         values: row.lines().filter_map(other_value).collect(),
-        concurrent: row.lines().filter(Line::has_hidden_writes).map(concurrent).collect(),
+        concurrent: row
+            .lines()
+            .filter(Line::has_hidden_writes)
+            .map(concurrent)
+            .collect(),
     })
 }
 
 fn contents(key: &Key, found: &Found) -> Contents {
     match key.space() {
         Space::Cart => lines(&Row::decode(&found.row).expect("a read returned what is not a row")),
-        Space::Object => found.values.iter().map(|value| (name_of(value), 1)).collect(),
+        Space::Object => found
+            .values
+            .iter()
+            .map(|value| (name_of(value), 1))
+            .collect(),
     }
 }
 

@@ -64,7 +64,10 @@ impl PartlyCold {
     }
 
     fn for_waiting(&self) -> &VirtualDisk {
-        assert!(!self.memory.is_node_running.load(Relaxed), "a running node waited for its device");
+        assert!(
+            !self.memory.is_node_running.load(Relaxed),
+            "a running node waited for its device"
+        );
         &self.disk
     }
 }
@@ -73,7 +76,11 @@ impl Disk for PartlyCold {
     fn try_get(&self, key: &[u8]) -> Result<Option<Bytes>, TryError> {
         let value = self.disk.get(key)?;
         let is_filtered = value.is_none() && self.rng.borrow_mut().u8(..FILTER_MISSES) > 0;
-        if !is_filtered && self.is_cold() { Err(TryError::WouldWait) } else { Ok(value) }
+        if !is_filtered && self.is_cold() {
+            Err(TryError::WouldWait)
+        } else {
+            Ok(value)
+        }
     }
 
     fn try_scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), TryError> {
@@ -89,7 +96,11 @@ impl Disk for PartlyCold {
                 flow
             })
         })?;
-        if has_ended { Ok(()) } else { Err(TryError::WouldWait) }
+        if has_ended {
+            Ok(())
+        } else {
+            Err(TryError::WouldWait)
+        }
     }
 
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
@@ -128,7 +139,10 @@ impl Cluster {
     pub(super) fn mend_reads(&mut self, host: Host) -> Duration {
         let device = &mut self.machines[host].device;
         device.per_read = None;
-        device.memory.percent_cold.store(self.shape.percent_cold, Relaxed);
+        device
+            .memory
+            .percent_cold
+            .store(self.shape.percent_cold, Relaxed);
         for event in device.stuck.take().into_iter().flatten() {
             self.agenda.schedule(self.now, (host, event));
         }
@@ -139,10 +153,16 @@ impl Cluster {
     pub(super) fn open_disk<T>(&mut self, host: Host, open: impl FnOnce(Box<dyn Disk>) -> T) -> T {
         let machine = &self.machines[host];
         let memory = machine.device.memory.clone();
-        memory.percent_cold.fetch_max(self.shape.percent_cold, Relaxed);
+        memory
+            .percent_cold
+            .fetch_max(self.shape.percent_cold, Relaxed);
         memory.is_node_running.store(false, Relaxed);
         let rng = Rng::with_seed(self.now.as_micros() ^ host as u64).into();
-        let opened = open(Box::new(PartlyCold { disk: machine.disk.clone(), memory: memory.clone(), rng }));
+        let opened = open(Box::new(PartlyCold {
+            disk: machine.disk.clone(),
+            memory: memory.clone(),
+            rng,
+        }));
         memory.is_node_running.store(true, Relaxed);
         opened
     }
@@ -153,7 +173,10 @@ impl Cluster {
             true => PendingRead::Made(read.perform(&machine.disk)),
             false => PendingRead::ToMake(read),
         };
-        let event = Event::Read { mount: machine.mount, read };
+        let event = Event::Read {
+            mount: machine.mount,
+            read,
+        };
         let device = &mut machine.device;
         if let Some(stuck) = &mut device.stuck {
             return stuck.push(event);

@@ -33,7 +33,11 @@ enum InFlight {
 
 impl VirtualDisk {
     pub fn holding(entries: Entries, is_salvaged: bool) -> Self {
-        Self(Arc::new(Mutex::new(State { entries, is_salvaged, ..State::default() })))
+        Self(Arc::new(Mutex::new(State {
+            entries,
+            is_salvaged,
+            ..State::default()
+        })))
     }
 
     pub fn begin(&self, batch: Batch, shows_early: bool) {
@@ -41,7 +45,9 @@ impl VirtualDisk {
         assert!(state.in_flight.is_none(), "two batches are in flight");
         for edit in &batch.edits {
             match (edit, &mut state.touched) {
-                (Edit::Put { key, .. } | Edit::Delete { key }, Some(touched)) => touched.push(key.clone()),
+                (Edit::Put { key, .. } | Edit::Delete { key }, Some(touched)) => {
+                    touched.push(key.clone())
+                }
                 _ => state.touched = None,
             }
         }
@@ -136,8 +142,12 @@ impl Disk for VirtualDisk {
     fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), DiskError> {
         self.check()?;
         let state = self.state();
-        let entries = state.entries.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
-        let _ = entries.take_while(|(key, _)| *key < until).try_for_each(|(key, value)| visit(key, value));
+        let entries = state
+            .entries
+            .range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
+        let _ = entries
+            .take_while(|(key, _)| *key < until)
+            .try_for_each(|(key, value)| visit(key, value));
         Ok(())
     }
 
@@ -153,8 +163,11 @@ fn apply(entries: &mut Entries, batch: Batch) -> Vec<(Bytes, Option<Bytes>)> {
             Edit::Put { key, value } => replaced.push((key.clone(), entries.insert(key, value))),
             Edit::Delete { key } => replaced.push((key.clone(), entries.remove(&key))),
             Edit::DeleteRange { from, until } => {
-                replaced
-                    .extend(entries.extract_if(from..until, |_, _| true).map(|(key, old)| (key, Some(old))));
+                replaced.extend(
+                    entries
+                        .extract_if(from..until, |_, _| true)
+                        .map(|(key, old)| (key, Some(old))),
+                );
             }
         }
     }

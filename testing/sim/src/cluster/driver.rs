@@ -41,7 +41,9 @@ impl Cluster {
         if let Event::WindowSent { to, traffic } = event {
             return self.window_sent(host, to, traffic);
         }
-        let Some(process) = &mut self.machines[host].process else { return };
+        let Some(process) = &mut self.machines[host].process else {
+            return;
+        };
         if let Some(pause) = &mut process.pause {
             return pause.waiting.push(event);
         }
@@ -87,7 +89,11 @@ impl Cluster {
         let mut is_readmitted = false;
         while let Some(output) = self.node_mut(host).poll_output() {
             match output {
-                Output::Send { to, traffic, message } => self.send(host, to, traffic, &message),
+                Output::Send {
+                    to,
+                    traffic,
+                    message,
+                } => self.send(host, to, traffic, &message),
                 Output::Reply { ticket, reply } => self.answer(host, ticket, reply),
                 Output::Abandoned(ticket) => self.abandoned(ticket),
                 Output::DiskFailed(_) => self.unmount(host),
@@ -139,7 +145,11 @@ impl Cluster {
     }
 
     fn node_mut(&mut self, host: Host) -> &mut Node {
-        &mut self.machines[host].process.as_mut().expect("it is running").node
+        &mut self.machines[host]
+            .process
+            .as_mut()
+            .expect("it is running")
+            .node
     }
 
     fn send(&mut self, from: Host, to: Destination, traffic: Traffic, message: &Message) {
@@ -149,57 +159,118 @@ impl Cluster {
             let listed = self.node(peer).and_then(|node| node.members().get(sender));
             peer != from
                 && self.standing(peer).is_staying()
-                && listed.is_some_and(|listed| listed.peer_addr == self.machines[from].member.peer_addr)
+                && listed
+                    .is_some_and(|listed| listed.peer_addr == self.machines[from].member.peer_addr)
         };
         let has_outlived_its_seeds = || {
             self.standing(from).is_staying()
-                && process.seeds.iter().all(|seed| self.standing(*seed) == Standing::Left)
+                && process
+                    .seeds
+                    .iter()
+                    .all(|seed| self.standing(*seed) == Standing::Left)
                 && !self.hosts().any(can_call_on_it)
         };
         let (host, receiver) = match to {
-            Destination::Seed(seed) if process.node.status().founded && !has_outlived_its_seeds() => {
+            Destination::Seed(seed)
+                if process.node.status().founded && !has_outlived_its_seeds() =>
+            {
                 (process.seeds.get(seed), None)
             }
             // Nobody can call on a newcomer that nobody has heard of, or on a member that has moved and whose seeds have
             // all gone for good. So their seeds are host names, which follow a replacement, as an operator would see to.
-            Destination::Seed(seed) => {
-                (self.hosts.get(&self.machines[process.seeds[seed]].member.id()), None)
-            }
+            Destination::Seed(seed) => (
+                self.hosts
+                    .get(&self.machines[process.seeds[seed]].member.id()),
+                None,
+            ),
             Destination::Process(record) => (self.addresses.get(&record.peer_addr), None),
             Destination::Member(id) => {
                 assert_ne!(id, sender, "a node addressed itself");
                 let record = process.node.members().get(id);
-                (record.and_then(|record| self.addresses.get(&record.peer_addr)), Some(id))
+                (
+                    record.and_then(|record| self.addresses.get(&record.peer_addr)),
+                    Some(id),
+                )
             }
         };
         let Some(&to) = host else { return };
         let mut bytes = Vec::with_capacity(128);
         message.encode(&mut bytes);
-        self.fingerprint.add_message(self.now, from, to, traffic, &bytes);
+        self.fingerprint
+            .add_message(self.now, from, to, traffic, &bytes);
         self.messages_sent.count(message, bytes.len());
-        self.gossip_bytes += if traffic == Traffic::Gossip { bytes.len() as u64 } else { 0 };
+        self.gossip_bytes += if traffic == Traffic::Gossip {
+            bytes.len() as u64
+        } else {
+            0
+        };
         self.charge(from, 0, bytes.len());
-        let mut packet =
-            Packet { from, to, sender, receiver, traffic, kind: message.kind(), bytes, sent: self.now };
+        let mut packet = Packet {
+            from,
+            to,
+            sender,
+            receiver,
+            traffic,
+            kind: message.kind(),
+            bytes,
+            sent: self.now,
+        };
         if let Some(tamper) = &mut self.network.tamper {
             tamper(&mut packet);
         }
 
-        if self.network.holding.as_ref().is_some_and(|(rule, _)| rule(&packet)) {
-            trace!(self, "{} -> {} held: {}", self.name(from), self.name(to), packet.kind);
+        if self
+            .network
+            .holding
+            .as_ref()
+            .is_some_and(|(rule, _)| rule(&packet))
+        {
+            trace!(
+                self,
+                "{} -> {} held: {}",
+                self.name(from),
+                self.name(to),
+                packet.kind
+            );
             return self.network.held.push(packet);
         }
         self.transmit(packet);
     }
 
-    fn receive(&mut self, Packet { from, to, sender, receiver, traffic, bytes, sent, .. }: Packet) {
+    fn receive(
+        &mut self,
+        Packet {
+            from,
+            to,
+            sender,
+            receiver,
+            traffic,
+            bytes,
+            sent,
+            ..
+        }: Packet,
+    ) {
         if receiver.is_some_and(|receiver| receiver != self.node_mut(to).id()) {
-            return trace!(self, "{} -> {} is for another name", self.name(from), self.name(to));
+            return trace!(
+                self,
+                "{} -> {} is for another name",
+                self.name(from),
+                self.name(to)
+            );
         }
         let Ok(message) = Message::decode(&bytes) else {
-            return assert!(self.network.tamper.is_some(), "a node sent what no node can decode");
+            return assert!(
+                self.network.tamper.is_some(),
+                "a node sent what no node can decode"
+            );
         };
-        trace!(self, "{} -> {} {:.600}", self.name(from), self.name(to), format!("{message:?}"));
+        trace!(
+            self,
+            "{} -> {} {:.600}",
+            self.name(from),
+            self.name(to),
+            format!("{message:?}")
+        );
         self.charge(to, 0, bytes.len());
         if receiver.is_some() {
             self.note_heard(to, from, sent);
@@ -208,15 +279,28 @@ impl Cluster {
     }
 
     fn begin_batch(&mut self, host: Host, batch: Batch) {
-        let bytes =
-            |edit: &Edit| if let Edit::Put { key, value } = edit { key.len() + value.len() } else { 0 };
+        let bytes = |edit: &Edit| {
+            if let Edit::Put { key, value } = edit {
+                key.len() + value.len()
+            } else {
+                0
+            }
+        };
         self.fingerprint.add_batch(self.now, host, &batch);
         let ends = self.now + self.fsync_time(host, batch.edits.iter().map(bytes).sum());
         let machine = &mut self.machines[host];
         machine.handed_to.this_batch = machine.handed_to.next_batch.take();
         machine.disk.begin(batch, self.rng.bool());
         machine.fsync_ends = ends;
-        self.agenda.schedule(ends, (host, Event::Synced { mount: machine.mount }));
+        self.agenda.schedule(
+            ends,
+            (
+                host,
+                Event::Synced {
+                    mount: machine.mount,
+                },
+            ),
+        );
     }
 
     fn finish_batch(&mut self, host: Host) {
@@ -239,8 +323,11 @@ impl Cluster {
     pub(super) fn unmount(&mut self, host: Host) {
         trace!(self, "{} loses the use of its disk", self.name(host));
         self.abandon_batch(host);
-        let reopen = Event::Reopen { mount: self.machines[host].mount };
-        self.agenda.schedule(self.now + REOPEN_DELAY / 2, (host, reopen));
+        let reopen = Event::Reopen {
+            mount: self.machines[host].mount,
+        };
+        self.agenda
+            .schedule(self.now + REOPEN_DELAY / 2, (host, reopen));
     }
 
     /// Nobody can tell whether a batch that was never reported synced has reached the disk.
@@ -249,7 +336,11 @@ impl Cluster {
         machine.mount += 1;
         if machine.disk.is_writing() {
             let lands = self.rng.bool();
-            self.faults.count(if lands { "unsynced batch kept" } else { "unsynced batch lost" });
+            self.faults.count(if lands {
+                "unsynced batch kept"
+            } else {
+                "unsynced batch lost"
+            });
             machine.disk.end(lands);
             self.observe(host);
         }

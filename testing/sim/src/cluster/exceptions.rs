@@ -43,14 +43,20 @@ impl Cluster {
         let latest = process.heard.entry(from).or_default();
         *latest = sent.max(*latest);
         let is_told = |it: &Unawareness| it.informants.contains(&from) && sent > it.reverted_at;
-        if self.unawarenesses.iter().any(|it| it.is_open_at(host) && is_told(it)) {
+        if self
+            .unawarenesses
+            .iter()
+            .any(|it| it.is_open_at(host) && is_told(it))
+        {
             self.end_unawareness(host);
         }
     }
 
     /// What a process has heard is lost with it.
     pub(super) fn forget_informant(&mut self, host: Host) {
-        self.unawarenesses.iter_mut().for_each(|it| it.informants.retain(|informant| *informant != host));
+        self.unawarenesses
+            .iter_mut()
+            .for_each(|it| it.informants.retain(|informant| *informant != host));
     }
 
     /// `host` has just been put back to a snapshot that was taken at `snapshot`.
@@ -82,27 +88,38 @@ impl Cluster {
     }
 
     pub(super) fn note_reverts_found(&mut self, host: Host, reverts: u64) {
-        if self.unawarenesses.iter().any(|it| it.is_open_at(host) && it.reverts_known < reverts) {
+        if self
+            .unawarenesses
+            .iter()
+            .any(|it| it.is_open_at(host) && it.reverts_known < reverts)
+        {
             self.end_unawareness(host);
         }
     }
 
     pub(super) fn end_unawareness(&mut self, host: Host) {
         let now = self.stamp;
-        self.unawarenesses.iter_mut().filter(|it| it.is_open_at(host)).for_each(|it| it.end = now);
+        self.unawarenesses
+            .iter_mut()
+            .filter(|it| it.is_open_at(host))
+            .for_each(|it| it.end = now);
     }
 
     /// Whether an operation that `coordinator` is answering now met one of the conditions.
     pub(super) fn is_excused(&self, id: OperationId, coordinator: Host, key: &Key) -> bool {
         let operation = self.operation(id);
         match &operation.request {
-            history::Request::Write(write) => self.is_in_ousted_quorum(coordinator, key, write.w.into()),
+            history::Request::Write(write) => {
+                self.is_in_ousted_quorum(coordinator, key, write.w.into())
+            }
             history::Request::Read(read) => {
                 let owners = self.listed_owners(coordinator, key);
                 let may_use_lease = !read.strict && (2..owners.len()).contains(&read.r.into());
                 let has_old_lease =
                     |it: &&Unawareness| may_use_lease && operation.start < it.start + LEASE_TERM;
-                let unaware = self.unwitnessed().chain(self.with_old_leases().filter(has_old_lease));
+                let unaware = self
+                    .unwitnessed()
+                    .chain(self.with_old_leases().filter(has_old_lease));
                 let mut unaware = unaware.filter(|it| it.end >= operation.start);
                 self.is_in_ousted_quorum(coordinator, key, read.r.into())
                     || unaware.any(|it| owners.contains(&it.host))
@@ -117,8 +134,12 @@ impl Cluster {
             end,
             kind: FaultKind::RevertedUnwitnessed(self.name(it.host).into()),
         };
-        let leased = self.with_old_leases().map(move |it| fault(it, it.end.min(it.start + LEASE_TERM)));
-        self.unwitnessed().map(move |it| fault(it, it.end)).chain(leased)
+        let leased = self
+            .with_old_leases()
+            .map(move |it| fault(it, it.end.min(it.start + LEASE_TERM)));
+        self.unwitnessed()
+            .map(move |it| fault(it, it.end))
+            .chain(leased)
     }
 
     /// The reverts after which a node may take a lease from its snapshot for a running one.
@@ -129,10 +150,19 @@ impl Cluster {
     }
 
     fn unwitnessed(&self) -> impl Iterator<Item = &Unawareness> {
-        self.unawarenesses.iter().filter(|it| it.revert == Revert::ClockRunsOn).filter(|it| {
-            self.in_reach(it.host, &it.witnesses, it.start, it.start + WAKE_CHECK, Condition::Healthy)
+        self.unawarenesses
+            .iter()
+            .filter(|it| it.revert == Revert::ClockRunsOn)
+            .filter(|it| {
+                self.in_reach(
+                    it.host,
+                    &it.witnesses,
+                    it.start,
+                    it.start + WAKE_CHECK,
+                    Condition::Healthy,
+                )
                 .is_empty()
-        })
+            })
     }
 
     /// Whether `coordinator` and a `quorum` of the owners in its list, and at least two, have all been replaced or
@@ -140,16 +170,23 @@ impl Cluster {
     fn is_in_ousted_quorum(&self, coordinator: Host, key: &Key, quorum: usize) -> bool {
         let is_ousted_unawares = |host: Host| {
             matches!(self.standing(host), Standing::Replaced | Standing::Returned)
-                && self.node(host).is_some_and(|node| node.departure().is_none() && node.rival().is_none())
+                && self
+                    .node(host)
+                    .is_some_and(|node| node.departure().is_none() && node.rival().is_none())
         };
-        let ousted_owners =
-            || self.listed_owners(coordinator, key).into_iter().filter(|it| is_ousted_unawares(*it));
+        let ousted_owners = || {
+            self.listed_owners(coordinator, key)
+                .into_iter()
+                .filter(|it| is_ousted_unawares(*it))
+        };
         is_ousted_unawares(coordinator) && ousted_owners().count() >= quorum.max(2)
     }
 
     /// The machines at the addresses that `coordinator` has for a key's owners.
     fn listed_owners(&self, coordinator: Host, key: &Key) -> Vec<Host> {
-        let Some(node) = self.node(coordinator) else { return Vec::new() };
+        let Some(node) = self.node(coordinator) else {
+            return Vec::new();
+        };
         let owners = node.ring().owners(self.layout.partition_of(key));
         owners
             .iter()

@@ -24,16 +24,28 @@ pub(super) struct WrongClock {
 impl Cluster {
     /// Sets a wall clock ahead or behind, or with 0 puts it right. No other machine's may be set in the same run.
     pub fn set_wall_clock(&mut self, host: Host, ahead_by_millis: i64) {
-        trace!(self, "{}'s WALL CLOCK IS OFF by {ahead_by_millis} ms", self.name(host));
+        trace!(
+            self,
+            "{}'s WALL CLOCK IS OFF by {ahead_by_millis} ms",
+            self.name(host)
+        );
         if let Some(earlier) = self.wrong_clock.take() {
             assert_eq!(earlier.host, host, "only one clock may be wrong");
             self.end_fault(earlier.fault);
         }
         let fault = (ahead_by_millis != 0).then(|| {
-            self.faults.count(if ahead_by_millis > 0 { "wall clock ahead" } else { "wall clock behind" });
+            self.faults.count(if ahead_by_millis > 0 {
+                "wall clock ahead"
+            } else {
+                "wall clock behind"
+            });
             self.begin_fault(FaultKind::WrongClock(self.name(host).into()))
         });
-        self.wrong_clock = Some(WrongClock { host, ahead_by_millis, fault });
+        self.wrong_clock = Some(WrongClock {
+            host,
+            ahead_by_millis,
+            fault,
+        });
     }
 
     pub(super) fn wall_clock(&self, host: Host) -> Duration {
@@ -54,25 +66,33 @@ impl Cluster {
 
     /// The deadline that a write sets, if it sets one.
     pub(super) fn deadline_of(&self, request: &history::Request) -> Option<Deadline> {
-        let history::Request::Write(write) = request else { return None };
-        let Change::Expire(lifetime) = write.changes.last()? else { return None };
+        let history::Request::Write(write) = request else {
+            return None;
+        };
+        let Change::Expire(lifetime) = write.changes.last()? else {
+            return None;
+        };
         let clocks = self.clocks_of(write.context.expect("a deadline has a read's context"));
-        Some(
-            lifetime
-                .map_or(Deadline::Never, |lifetime| Deadline::after(Duration::from_nanos(lifetime), clocks)),
-        )
+        Some(lifetime.map_or(Deadline::Never, |lifetime| {
+            Deadline::after(Duration::from_nanos(lifetime), clocks)
+        }))
     }
 
     /// With no reads to help, every cart whose deadline is near must be swept from every owner. The exception is a cart
     /// with fewer owners than the cluster's R, as when a data center has no member left: no read of it can avoid being degraded.
     pub(super) fn await_sweeps(&mut self, patience: Duration) {
-        let (until, near) =
-            (self.now + patience, ORIGIN + Duration::from_micros(self.now.as_micros()) + NEAR);
+        let (until, near) = (
+            self.now + patience,
+            ORIGIN + Duration::from_micros(self.now.as_micros()) + NEAR,
+        );
         let is_due = |cluster: &Self, key: &Key| {
             let due = |owner| Deadline::of(&cluster.stored(owner, key))?.falls_due();
             let owners = cluster.owners(key);
             owners.len() >= cluster.shape.r.max(cluster.layout.replicas() / 2 + 1)
-                && owners.into_iter().filter_map(due).any(|due| Duration::from_millis(due.0) < near)
+                && owners
+                    .into_iter()
+                    .filter_map(due)
+                    .any(|due| Duration::from_millis(due.0) < near)
         };
         while let Some(key) = self.ledger.keys().into_iter().find(|key| is_due(self, key)) {
             assert!(self.now < until, "{key:?} is never swept");
@@ -84,5 +104,7 @@ impl Cluster {
 
 /// When a deadline truly passes, on the history's clock.
 pub(super) fn passes_at(Timestamp(millis): Timestamp) -> history::Time {
-    Duration::from_millis(millis + 1).saturating_sub(ORIGIN).as_nanos() as history::Time
+    Duration::from_millis(millis + 1)
+        .saturating_sub(ORIGIN)
+        .as_nanos() as history::Time
 }

@@ -39,9 +39,15 @@ impl Cluster {
         }
         let down = self.machines[host].down.take();
         self.end_fault(down);
-        let seeds: Vec<Host> =
-            self.hosts().filter(|seed| self.standing(*seed).is_staying()).take(SEEDS).collect();
-        let settings = Settings { is_executor, ..self.settings(host, seeds.len()) };
+        let seeds: Vec<Host> = self
+            .hosts()
+            .filter(|seed| self.standing(*seed).is_staying())
+            .take(SEEDS)
+            .collect();
+        let settings = Settings {
+            is_executor,
+            ..self.settings(host, seeds.len())
+        };
         let (seed, now) = (self.rng.u64(..), self.machines[host].clock.read(self.now));
         let node = self.open_disk(host, |disk| Node::new(settings, disk, seed, now));
         let machine = &mut self.machines[host];
@@ -66,7 +72,9 @@ impl Cluster {
 
     pub(super) fn stop(&mut self, host: Host) {
         self.abandon_batch(host);
-        let Some(process) = self.machines[host].process.take() else { return };
+        let Some(process) = self.machines[host].process.take() else {
+            return;
+        };
         add(&mut self.past_counters, &process.node.counters());
         self.end_fault(process.pause.map(|pause| pause.fault));
         self.end_fault(process.contest);
@@ -86,12 +94,18 @@ impl Cluster {
         self.faults.count("pause");
         let fault = self.begin_fault(FaultKind::Paused(self.name(host).into()));
         if let Some(process) = &mut self.machines[host].process {
-            process.pause = Some(Pause { waiting: Vec::new(), fault });
+            process.pause = Some(Pause {
+                waiting: Vec::new(),
+                fault,
+            });
         }
     }
 
     pub fn resume(&mut self, host: Host) {
-        let Some(pause) = self.machines[host].process.as_mut().and_then(|process| process.pause.take())
+        let Some(pause) = self.machines[host]
+            .process
+            .as_mut()
+            .and_then(|process| process.pause.take())
         else {
             return;
         };
@@ -114,8 +128,16 @@ impl Cluster {
 
     /// Drops what `from` sends to `to`, one way, until [`Cluster::mend`] is given the result.
     pub fn cut(&mut self, from: &[Host], to: &[Host]) -> usize {
-        let names = |hosts: &[Host]| hosts.iter().map(|host| self.name(*host).to_owned()).collect();
-        let kind = FaultKind::Cut { from: names(from), to: names(to) };
+        let names = |hosts: &[Host]| {
+            hosts
+                .iter()
+                .map(|host| self.name(*host).to_owned())
+                .collect()
+        };
+        let kind = FaultKind::Cut {
+            from: names(from),
+            to: names(to),
+        };
         trace!(self, "CUT {kind:?}");
         let fault = self.begin_fault(kind);
         self.network.cuts.push(Cut::new(from, to, fault));
@@ -143,7 +165,12 @@ impl Cluster {
     }
 
     pub fn mend(&mut self, cut: usize) {
-        if let Some(index) = self.network.cuts.iter().position(|other| other.fault == cut) {
+        if let Some(index) = self
+            .network
+            .cuts
+            .iter()
+            .position(|other| other.fault == cut)
+        {
             trace!(self, "MENDED {:?}", self.history.faults[cut].kind);
             self.network.cuts.remove(index);
             self.end_fault(Some(cut));
@@ -189,7 +216,9 @@ impl Cluster {
     pub fn release(&mut self) {
         let over = self.network.holding.take();
         self.end_fault(over.map(|(_, fault)| fault));
-        self.take_held().into_iter().for_each(|packet| self.deliver(packet));
+        self.take_held()
+            .into_iter()
+            .for_each(|packet| self.deliver(packet));
     }
 
     /// At once, through any cut.
@@ -215,10 +244,22 @@ impl Cluster {
 
     pub fn mend_disk(&mut self, host: Host) {
         let machine = &mut self.machines[host];
-        let Some(fault) = machine.disk_failing.take() else { return };
-        if std::mem::take(&mut machine.is_hung) && machine.disk.is_writing() && machine.fsync_ends <= self.now
+        let Some(fault) = machine.disk_failing.take() else {
+            return;
+        };
+        if std::mem::take(&mut machine.is_hung)
+            && machine.disk.is_writing()
+            && machine.fsync_ends <= self.now
         {
-            self.agenda.schedule(self.now, (host, Event::Synced { mount: machine.mount }));
+            self.agenda.schedule(
+                self.now,
+                (
+                    host,
+                    Event::Synced {
+                        mount: machine.mount,
+                    },
+                ),
+            );
         }
         // A slow fsync may have just begun, and a disk that was let go has yet to be opened.
         let lingers = (machine.fsync_ends - self.now).max(super::REOPEN_DELAY);
@@ -233,7 +274,12 @@ impl Cluster {
     pub fn snapshot(&mut self, host: Host) -> Snapshot {
         let disk = &self.machines[host].disk;
         let (entries, is_salvaged) = (disk.synced(), disk.look(|disk| disk.is_salvaged()));
-        Snapshot { host, entries, is_salvaged, taken: self.stamp() }
+        Snapshot {
+            host,
+            entries,
+            is_salvaged,
+            taken: self.stamp(),
+        }
     }
 
     /// Crashes the node and gives it an empty disk.
@@ -249,9 +295,22 @@ impl Cluster {
     }
 
     /// Crashes the node and gives it its old disk.
-    pub fn roll_back(&mut self, Snapshot { host, entries, is_salvaged, taken }: Snapshot) {
+    pub fn roll_back(
+        &mut self,
+        Snapshot {
+            host,
+            entries,
+            is_salvaged,
+            taken,
+        }: Snapshot,
+    ) {
         self.crash(host);
-        self.swap_disk(host, VirtualDisk::holding(entries, is_salvaged), taken, "disk rolled back");
+        self.swap_disk(
+            host,
+            VirtualDisk::holding(entries, is_salvaged),
+            taken,
+            "disk rolled back",
+        );
     }
 
     /// The scrub finds damage under a running node. In what is salvaged each entry is, by `chance`,
@@ -263,7 +322,9 @@ impl Cluster {
             self.unmount(host);
             self.drive(host, Node::disk_failed);
         }
-        let salvaged = self.machines[host].disk.salvage(&older.entries, chance, &mut self.rng);
+        let salvaged = self.machines[host]
+            .disk
+            .salvage(&older.entries, chance, &mut self.rng);
         self.swap_disk(host, salvaged, 0, "disk damaged and salvaged");
     }
 
@@ -276,7 +337,10 @@ impl Cluster {
     ) {
         trace!(self, "{}: {}", self.name(host), how.to_uppercase());
         self.faults.count(how);
-        let fault = self.begin_fault(FaultKind::DiskLost { node: self.name(host).into(), since });
+        let fault = self.begin_fault(FaultKind::DiskLost {
+            node: self.name(host).into(),
+            since,
+        });
         self.history.faults[fault].end = self.stamp() + super::REOPEN_DELAY.as_nanos() as u64;
         self.ledger.disk_lost(host, &disk);
         self.machines[host].disk = disk;
@@ -297,12 +361,19 @@ impl Cluster {
 
     fn begin_trouble_everywhere(&mut self) -> usize {
         let all = self.history.setup.nodes.clone();
-        self.begin_fault(FaultKind::Cut { from: all.clone(), to: all })
+        self.begin_fault(FaultKind::Cut {
+            from: all.clone(),
+            to: all,
+        })
     }
 
     pub(super) fn begin_fault(&mut self, kind: FaultKind) -> usize {
         let start = self.stamp();
-        self.history.faults.push(Fault { start, end: history::Time::MAX, kind });
+        self.history.faults.push(Fault {
+            start,
+            end: history::Time::MAX,
+            kind,
+        });
         self.history.faults.len() - 1
     }
 

@@ -25,7 +25,11 @@ impl Fingerprint {
             Edit::DeleteRange { from, until } => xxh3_64_with_seed(until, !xxh3_64(from)),
         };
         // A sum, because a node may list its edits in the order of a hash table, which differs from run to run.
-        let edits = batch.edits.iter().map(hash_of).fold(host as u64, u64::wrapping_add);
+        let edits = batch
+            .edits
+            .iter()
+            .map(hash_of)
+            .fold(host as u64, u64::wrapping_add);
         self.0 = xxh3_64_with_seed(&edits.to_le_bytes(), self.0 ^ now.as_micros());
     }
 }
@@ -36,7 +40,11 @@ impl Cluster {
         let mut hasher = Xxh3Default::new();
         self.fingerprint.0.hash(&mut hasher);
         for operation in &self.history.operations {
-            format!("{} {:?} {:?}", operation.end, operation.outcome, operation.reported).hash(&mut hasher);
+            format!(
+                "{} {:?} {:?}",
+                operation.end, operation.outcome, operation.reported
+            )
+            .hash(&mut hasher);
         }
         let mut counts: Vec<u64> = self.counters().iter().map(|(_, times)| times).collect();
         counts.retain(|times| *times > 0);

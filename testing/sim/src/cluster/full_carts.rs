@@ -39,23 +39,43 @@ struct SavedWrite {
 }
 
 impl Cluster {
-    pub(super) fn note_cart_write(&mut self, id: OperationId, coordinator: Host, request: &Request) {
-        let Request::Write(write) = request else { return };
-        let Edit::Cart(changes) = &write.edit else { return };
+    pub(super) fn note_cart_write(
+        &mut self,
+        id: OperationId,
+        coordinator: Host,
+        request: &Request,
+    ) {
+        let Request::Write(write) = request else {
+            return;
+        };
+        let Edit::Cart(changes) = &write.edit else {
+            return;
+        };
         // Only a small limit is within reach of many writes, so other runs are spared this work.
-        if !self.shape.audit || self.shape.max_cart_bytes >= cartwheel_protocol::DEFAULT_MAX_CART_BYTES {
+        if !self.shape.audit
+            || self.shape.max_cart_bytes >= cartwheel_protocol::DEFAULT_MAX_CART_BYTES
+        {
             return;
         }
         let owners = self.owners_at(coordinator, &write.key);
-        let rows: Vec<Row> = self.hosts().map(|host| self.ledger.row(host, &write.key)).collect();
+        let rows: Vec<Row> = self
+            .hosts()
+            .map(|host| self.ledger.row(host, &write.key))
+            .collect();
         let has_ended = |dots: &Row| {
             let is_live_in = |row: &Row| dots.without(&row.without(&row.ended())) != *dots;
-            owners.iter().all(|owner| dots.without(&rows[*owner]).is_empty()) && !rows.iter().any(is_live_in)
+            owners
+                .iter()
+                .all(|owner| dots.without(&rows[*owner]).is_empty())
+                && !rows.iter().any(is_live_in)
         };
         // A keyed write may have a twin with other dots.
         let is_gone = |earlier: &CartWrite| {
             earlier.idempotency_key.is_none()
-                && earlier.saved.as_ref().is_some_and(|saved| has_ended(&saved.dots))
+                && earlier
+                    .saved
+                    .as_ref()
+                    .is_some_and(|saved| has_ended(&saved.dots))
         };
         let is_saved_attempt = |earlier: &CartWrite| {
             write.idempotency_key.is_some()
@@ -63,15 +83,36 @@ impl Cluster {
                 && earlier.saved.as_ref().is_some_and(|saved| !saved.degraded)
         };
         let writes = self.cart_writes.0.entry(write.key.clone()).or_default();
-        let gone = writes.iter().filter(|(_, earlier)| is_gone(earlier)).map(|(id, _)| *id).collect();
-        let retries = writes.iter().find(|(_, earlier)| is_saved_attempt(earlier)).map(|(id, _)| *id);
+        let gone = writes
+            .iter()
+            .filter(|(_, earlier)| is_gone(earlier))
+            .map(|(id, _)| *id)
+            .collect();
+        let retries = writes
+            .iter()
+            .find(|(_, earlier)| is_saved_attempt(earlier))
+            .map(|(id, _)| *id);
         let (changes, idempotency_key) = (changes.clone(), write.idempotency_key.clone());
-        writes.insert(id, CartWrite { changes, idempotency_key, owners, gone, retries, saved: None });
+        writes.insert(
+            id,
+            CartWrite {
+                changes,
+                idempotency_key,
+                owners,
+                gone,
+                retries,
+                saved: None,
+            },
+        );
     }
 
     /// Panics if the write was refused as too large without cause.
     pub(super) fn judge_cart_write(&mut self, id: OperationId, key: &Key, reply: &Reply) {
-        let writes = self.cart_writes.0.get_mut(key).filter(|writes| writes.contains_key(&id));
+        let writes = self
+            .cart_writes
+            .0
+            .get_mut(key)
+            .filter(|writes| writes.contains_key(&id));
         let is_refused = matches!(reply, Reply::Refused(Refusal::CartFull { .. }));
         let Some(writes) = writes else {
             return assert!(
@@ -81,24 +122,38 @@ impl Cluster {
         };
         if let (Reply::Saved(saved), Some(write)) = (reply, writes.get_mut(&id)) {
             let dots = saved.token.without(&saved.token.ended());
-            write.saved = Some(SavedWrite { dots, degraded: saved.degraded });
+            write.saved = Some(SavedWrite {
+                dots,
+                degraded: saved.degraded,
+            });
         }
         if !is_refused {
             return;
         }
         let write = writes.remove(&id).expect("it was noted");
         // A lost disk can bring back what was gone, and can take a record with it.
-        let has_lost_a_disk =
-            self.history.faults.iter().any(|fault| matches!(fault.kind, FaultKind::DiskLost { .. }));
+        let has_lost_a_disk = self
+            .history
+            .faults
+            .iter()
+            .any(|fault| matches!(fault.kind, FaultKind::DiskLost { .. }));
 
-        let may_show = writes.iter().filter(|(id, _)| has_lost_a_disk || !write.gone.contains(id));
-        let most = size_of_lines(may_show.flat_map(|(_, other)| &other.changes).chain(&write.changes));
+        let may_show = writes
+            .iter()
+            .filter(|(id, _)| has_lost_a_disk || !write.gone.contains(id));
+        let most = size_of_lines(
+            may_show
+                .flat_map(|(_, other)| &other.changes)
+                .chain(&write.changes),
+        );
         assert!(
             most > self.shape.max_cart_bytes,
             "write #{id} was refused, but its cart would have had {most} bytes at most"
         );
         if let Some(saved) = write.retries.filter(|_| !has_lost_a_disk) {
-            panic!("write #{id} was refused as too large, though it retries the saved write #{saved}");
+            panic!(
+                "write #{id} was refused as too large, though it retries the saved write #{saved}"
+            );
         }
     }
 }

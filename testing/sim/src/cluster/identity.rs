@@ -25,7 +25,10 @@ impl Cluster {
         self.is_awake(host)
             && !machine.disk.is_writing()
             && machine.device.is_idle(self.now)
-            && machine.process.as_ref().is_some_and(|process| process.inbox.is_empty())
+            && machine
+                .process
+                .as_ref()
+                .is_some_and(|process| process.inbox.is_empty())
             && machine.disk_failing.is_none()
             && self.node(host).is_some_and(|node| node.status().disk_works)
     }
@@ -43,7 +46,9 @@ impl Cluster {
             Revert::ClockGoesBack => "machine reverted, clock and all",
         };
         self.swap_disk(host, disk, past.stamp, how);
-        past.under_way_at(host).into_iter().for_each(|id| self.expect_second_answer(id));
+        past.under_way_at(host)
+            .into_iter()
+            .for_each(|id| self.expect_second_answer(id));
 
         let address = past.machines[host].member.peer_addr.clone();
         if address != self.machines[host].member.peer_addr {
@@ -54,7 +59,12 @@ impl Cluster {
         self.end_fault(down);
         let machine = &mut self.machines[host];
         let process = past.machines[host].process.take().expect("it was running");
-        machine.process = Some(Process { tick_at: None, inbox: Inbox::default(), contest: None, ..process });
+        machine.process = Some(Process {
+            tick_at: None,
+            inbox: Inbox::default(),
+            contest: None,
+            ..process
+        });
         if revert == Revert::ClockGoesBack {
             machine.clock.behind += machine.clock.read(self.now) - then;
             // It refuses the requests that it has begun when it finds out.
@@ -78,14 +88,21 @@ impl Cluster {
     pub fn move_machine(&mut self, host: Host) {
         assert!(self.node(host).is_none());
         self.faults.count("move to a new address");
-        let address = format!("{}/{}", self.name(host), self.faults.get("move to a new address"));
+        let address = format!(
+            "{}/{}",
+            self.name(host),
+            self.faults.get("move to a new address")
+        );
         self.machines[host].member.machine = address.clone();
         self.set_address(host, address);
     }
 
     fn set_address(&mut self, host: Host, address: String) {
         self.addresses.insert(address.clone(), host);
-        self.addresses.remove(&std::mem::replace(&mut self.machines[host].member.peer_addr, address));
+        self.addresses.remove(&std::mem::replace(
+            &mut self.machines[host].member.peer_addr,
+            address,
+        ));
         self.begin_fault(FaultKind::Joining(self.name(host).into()));
     }
 
@@ -94,14 +111,18 @@ impl Cluster {
         if self.standing(host) != Standing::Left {
             self.machines[host].standing = Standing::Replaced;
         }
-        self.machines[host].without_name = Some(self.begin_fault(FaultKind::Down(self.name(host).into())));
+        self.machines[host].without_name =
+            Some(self.begin_fault(FaultKind::Down(self.name(host).into())));
         self.begin_fault(FaultKind::Replaced(self.name(host).into()));
     }
 
     /// The processes decide which of them holds a name. What the operator means for the name follows it to that machine.
     fn pass_name_to(&mut self, winner: Host) {
         let id = self.machines[winner].member.id();
-        let loser = self.hosts.insert(id, winner).expect("some machine had the name");
+        let loser = self
+            .hosts
+            .insert(id, winner)
+            .expect("some machine had the name");
         if loser == winner {
             return;
         }
@@ -123,7 +144,11 @@ impl Cluster {
     /// Takes note of what the node's last event has changed in who it is.
     pub(super) fn follow_identity(&mut self, host: Host) {
         let process = self.machines[host].process.as_mut().expect("it is running");
-        let Counters { names_taken, reverts, .. } = process.node.counters();
+        let Counters {
+            names_taken,
+            reverts,
+            ..
+        } = process.node.counters();
         let has_taken_name = std::mem::replace(&mut process.names_taken, names_taken) < names_taken;
         let is_in_doubt =
             process.node.rival().is_some() || process.node.departure() == Some(Departure::Replaced);
@@ -136,7 +161,11 @@ impl Cluster {
                 None
             }
         };
-        self.machines[host].process.as_mut().expect("it is running").contest = contest;
+        self.machines[host]
+            .process
+            .as_mut()
+            .expect("it is running")
+            .contest = contest;
         if has_taken_name {
             trace!(self, "{} TAKES ITS NAME", self.name(host));
             self.pass_name_to(host);
@@ -154,7 +183,10 @@ impl Cluster {
     }
 
     fn give_up_disk(&mut self, host: Host, how: &'static str) {
-        let fault = self.begin_fault(FaultKind::DiskLost { node: self.name(host).into(), since: 0 });
+        let fault = self.begin_fault(FaultKind::DiskLost {
+            node: self.name(host).into(),
+            since: 0,
+        });
         self.end_fault(Some(fault));
         self.faults.count(how);
         trace!(self, "{}: {}", self.name(host), how.to_uppercase());
@@ -168,9 +200,12 @@ impl Cluster {
         let address = &self.machines[host].member.peer_addr;
         let is_done = |node: &Node| {
             let listed = node.members().get(id);
-            node.status().settled && listed.is_some_and(|it| it.phase.is_gone() || it.peer_addr != *address)
+            node.status().settled
+                && listed.is_some_and(|it| it.phase.is_gone() || it.peer_addr != *address)
         };
-        let mut members = self.hosts().filter(|other| self.standing(*other).is_staying());
+        let mut members = self
+            .hosts()
+            .filter(|other| self.standing(*other).is_staying());
         if members.all(|member| self.node(member).is_some_and(is_done)) {
             self.machines[host].is_being_fenced = false;
         } else {
@@ -187,8 +222,15 @@ impl Cluster {
     pub(super) fn hand_over_as_replaced(&mut self, host: Host) {
         trace!(self, "{} FINDS THAT IT IS REPLACED", self.name(host));
         let id = self.machines[host].member.id();
-        let listed = self.node(host).and_then(|node| node.members().get(id)).expect("a node lists its name");
-        let holder = self.addresses.get(&listed.peer_addr).copied().filter(|holder| *holder != host);
+        let listed = self
+            .node(host)
+            .and_then(|node| node.members().get(id))
+            .expect("a node lists its name");
+        let holder = self
+            .addresses
+            .get(&listed.peer_addr)
+            .copied()
+            .filter(|holder| *holder != host);
         if self.has_its_name(host) && !listed.phase.is_gone() && self.shape.audit {
             let label = self.name(host);
             self.pass_name_to(
@@ -202,7 +244,11 @@ impl Cluster {
     /// As the server does when a node finds that its name has joined again since its disk was copied.
     pub(super) fn start_as_member_again(&mut self, host: Host) {
         trace!(self, "{} FINDS THAT IT HAS JOINED AGAIN", self.name(host));
-        assert!(self.standing(host) != Standing::Left, "{} is a member again", self.name(host));
+        assert!(
+            self.standing(host) != Standing::Left,
+            "{} is a member again",
+            self.name(host)
+        );
         self.stop(host);
         self.start(host);
     }
@@ -210,13 +256,17 @@ impl Cluster {
     /// Starts a node that has exited on the disk that it left with, as a supervisor would.
     pub fn start_leaver_again(&mut self, host: Host) {
         assert_eq!(self.standing(host), Standing::Left);
-        let Some(disk) = self.machines[host].last_disk.take() else { return };
+        let Some(disk) = self.machines[host].last_disk.take() else {
+            return;
+        };
         self.faults.count("leaver started again");
         // Reads may have been failing when the node left, and have been mended since.
         disk.set_unreadable(self.machines[host].disk.is_unreadable());
         self.machines[host].disk = disk;
         self.start(host);
-        let is_out = self.node(host).is_none_or(|node| node.departure().is_some() || node.rival().is_some());
+        let is_out = self
+            .node(host)
+            .is_none_or(|node| node.departure().is_some() || node.rival().is_some());
         assert!(
             is_out || self.machines[host].disk_failing.is_some(),
             "{} is a member again",
@@ -225,9 +275,20 @@ impl Cluster {
     }
 
     /// Runs a copy of a disk for a while as a node of a new cluster, and panics if it calls any member of this one.
-    pub fn restore_elsewhere(&mut self, host: Host, Snapshot { entries, is_salvaged, .. }: Snapshot) {
+    pub fn restore_elsewhere(
+        &mut self,
+        host: Host,
+        Snapshot {
+            entries,
+            is_salvaged,
+            ..
+        }: Snapshot,
+    ) {
         self.faults.count("copy restored as a new cluster");
-        let mut settings = Settings { cluster_id: "restored".into(), ..self.settings(host, 1) };
+        let mut settings = Settings {
+            cluster_id: "restored".into(),
+            ..self.settings(host, 1)
+        };
         settings.me.peer_addr = "elsewhere".into();
         let disk = Box::new(VirtualDisk::holding(entries, is_salvaged));
         let mut node = Node::new(settings, disk, self.rng.u64(..), Time::default());
@@ -235,13 +296,20 @@ impl Cluster {
             node.tick(node.next_tick());
             while let Some(output) = node.poll_output() {
                 let address = match &output {
-                    Output::Send { to: Destination::Member(id), .. } => {
-                        &node.members().get(*id).expect("it is listed").peer_addr
-                    }
-                    Output::Send { to: Destination::Process(record), .. } => &record.peer_addr,
+                    Output::Send {
+                        to: Destination::Member(id),
+                        ..
+                    } => &node.members().get(*id).expect("it is listed").peer_addr,
+                    Output::Send {
+                        to: Destination::Process(record),
+                        ..
+                    } => &record.peer_addr,
                     _ => continue,
                 };
-                assert!(!self.addresses.contains_key(address), "a restored copy called {address}");
+                assert!(
+                    !self.addresses.contains_key(address),
+                    "a restored copy called {address}"
+                );
             }
         }
     }

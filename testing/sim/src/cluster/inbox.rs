@@ -61,7 +61,8 @@ impl Inbox {
     }
 
     fn pop(&mut self) -> Option<Event> {
-        let mut turns = (1..=self.queues.len()).map(|step| (self.last_turn + step) % self.queues.len());
+        let mut turns =
+            (1..=self.queues.len()).map(|step| (self.last_turn + step) % self.queues.len());
         self.last_turn = turns.find(|turn| !self.queues[*turn].is_empty())?;
         self.waiting -= 1;
         self.queues[self.last_turn].pop_front()
@@ -75,13 +76,20 @@ impl Cluster {
         let is_free = inbox.busy_until <= self.now;
         if let Event::Free = event {
             let is_current = inbox.free_at.take_if(|at| *at <= self.now).is_some();
-            return if is_current && is_free { inbox.pop() } else { None };
+            return if is_current && is_free {
+                inbox.pop()
+            } else {
+                None
+            };
         }
         if is_free && inbox.waiting == 0 {
             return Some(event);
         }
-        let max_datagrams =
-            if self.shape.uplink.is_some() { MAX_DATAGRAMS_WITH_UPLINK } else { MAX_DATAGRAMS };
+        let max_datagrams = if self.shape.uplink.is_some() {
+            MAX_DATAGRAMS_WITH_UPLINK
+        } else {
+            MAX_DATAGRAMS
+        };
         if !inbox.push(event, max_datagrams) {
             self.faults.count("datagram dropped from a full inbox");
         }
@@ -90,7 +98,9 @@ impl Cluster {
 
     /// Sees to it that the node takes the next event that is waiting, when it is free.
     pub(super) fn plan_next_event(&mut self, host: Host) {
-        let Some(process) = &mut self.machines[host].process else { return };
+        let Some(process) = &mut self.machines[host].process else {
+            return;
+        };
         let inbox = &mut process.inbox;
         if inbox.waiting > 0 && inbox.free_at.is_none() {
             let at = inbox.busy_until.max(self.now);
@@ -102,7 +112,9 @@ impl Cluster {
     /// Keeps a node busy for some events, and for the bytes of its messages.
     pub(super) fn charge(&mut self, host: Host, events: u32, bytes: usize) {
         let machine = &mut self.machines[host];
-        let Some(process) = &mut machine.process else { return };
+        let Some(process) = &mut machine.process else {
+            return;
+        };
         let nanos = machine.cpu.per_event.as_nanos() as u64 * u64::from(events)
             + machine.cpu.per_kib.as_nanos() as u64 * bytes as u64 / 1024;
         process.inbox.busy_until =

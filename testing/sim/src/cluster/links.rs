@@ -27,7 +27,14 @@ pub struct Impairment {
 
 impl Impairment {
     pub fn new(from: &[Host], to: &[Host], link: SlowLink, since: Time, fault: usize) -> Self {
-        Self { from: from.into(), to: to.into(), link, since, fault, free_at: since }
+        Self {
+            from: from.into(),
+            to: to.into(),
+            link,
+            since,
+            fault,
+            free_at: since,
+        }
     }
 
     fn lies_on(&self, from: Host, to: Host) -> bool {
@@ -52,29 +59,52 @@ impl Links {
 
     /// Says whether it was in force.
     pub fn mend(&mut self, fault: usize) -> bool {
-        self.0.extract_if(.., |impairment| impairment.fault == fault).count() > 0
+        self.0
+            .extract_if(.., |impairment| impairment.fault == fault)
+            .count()
+            > 0
     }
 
     pub fn delay(&self, from: Host, to: Host, now: Time) -> Duration {
-        let on_path = self.0.iter().filter(|impairment| impairment.lies_on(from, to));
-        on_path.map(|it| crept(it.link.delay, it.link.creep, it.since, now)).max().unwrap_or_default()
+        let on_path = self
+            .0
+            .iter()
+            .filter(|impairment| impairment.lies_on(from, to));
+        on_path
+            .map(|it| crept(it.link.delay, it.link.creep, it.since, now))
+            .max()
+            .unwrap_or_default()
     }
 
     pub fn largest_datagram(&self, from: Host, to: Host) -> Option<usize> {
-        self.0.iter().filter(|it| it.lies_on(from, to)).filter_map(|it| it.link.largest_datagram).min()
+        self.0
+            .iter()
+            .filter(|it| it.lies_on(from, to))
+            .filter_map(|it| it.link.largest_datagram)
+            .min()
     }
 
     /// Queues a datagram, and says how long it waits. None if the queue is full.
-    pub fn queue_datagram(&mut self, from: Host, to: Host, bytes: usize, now: Time) -> Option<Duration> {
+    pub fn queue_datagram(
+        &mut self,
+        from: Host,
+        to: Host,
+        bytes: usize,
+        now: Time,
+    ) -> Option<Duration> {
         const HEADER_BYTES: usize = 28;
         let mut wait = Duration::ZERO;
-        for impairment in self.0.iter_mut().filter(|impairment| impairment.lies_on(from, to)) {
+        for impairment in self
+            .0
+            .iter_mut()
+            .filter(|impairment| impairment.lies_on(from, to))
+        {
             if let Some(bottleneck) = impairment.link.bottleneck {
                 if impairment.free_at - now > bottleneck.queue {
                     return None;
                 }
-                impairment.free_at =
-                    impairment.free_at.max(now) + time_for(HEADER_BYTES + bytes, bottleneck.bytes_per_second);
+                impairment.free_at = impairment.free_at.max(now)
+                    + time_for(HEADER_BYTES + bytes, bottleneck.bytes_per_second);
                 wait = wait.max(impairment.free_at - now);
             }
         }
@@ -85,14 +115,31 @@ impl Links {
     ///
     /// Like TCP, a stream keeps a share of the queue filled, is never dropped from it, and sends its next
     /// window when the last has left. So streams share a link evenly, and datagrams wait behind them.
-    pub fn queue_window(&mut self, from: Host, to: Host, waiting: usize, now: Time) -> Option<Window> {
-        let worth =
-            |time: Duration, bytes_per_second: u64| (time.as_secs_f64() * bytes_per_second as f64) as usize;
-        let windows =
-            self.0.iter().filter(|impairment| impairment.lies_on(from, to)).flat_map(|impairment| {
-                let SlowLink { bottleneck, stream_bytes_per_second, .. } = impairment.link;
+    pub fn queue_window(
+        &mut self,
+        from: Host,
+        to: Host,
+        waiting: usize,
+        now: Time,
+    ) -> Option<Window> {
+        let worth = |time: Duration, bytes_per_second: u64| {
+            (time.as_secs_f64() * bytes_per_second as f64) as usize
+        };
+        let windows = self
+            .0
+            .iter()
+            .filter(|impairment| impairment.lies_on(from, to))
+            .flat_map(|impairment| {
+                let SlowLink {
+                    bottleneck,
+                    stream_bytes_per_second,
+                    ..
+                } = impairment.link;
                 let room = bottleneck.map(|it| {
-                    worth(it.queue.saturating_sub(impairment.free_at - now) / 2, it.bytes_per_second)
+                    worth(
+                        it.queue.saturating_sub(impairment.free_at - now) / 2,
+                        it.bytes_per_second,
+                    )
                 });
                 [
                     room.map(|room| room.max(LEAST_WINDOW)),
@@ -102,7 +149,11 @@ impl Links {
         let bytes = windows.flatten().min()?.min(waiting);
 
         let mut sent_at = now;
-        for impairment in self.0.iter_mut().filter(|impairment| impairment.lies_on(from, to)) {
+        for impairment in self
+            .0
+            .iter_mut()
+            .filter(|impairment| impairment.lies_on(from, to))
+        {
             if let Some(bottleneck) = impairment.link.bottleneck {
                 impairment.free_at =
                     impairment.free_at.max(now) + time_for(bytes, bottleneck.bytes_per_second);

@@ -133,12 +133,15 @@ pub struct Clock {
 
 impl Clock {
     pub fn read(self, now: Time) -> Time {
-        Time::from_micros(now.as_micros() * self.rate / 1000 - self.behind.as_micros() as u64) + self.ahead
+        Time::from_micros(now.as_micros() * self.rate / 1000 - self.behind.as_micros() as u64)
+            + self.ahead
     }
 
     /// When it will first show `reading`.
     pub fn reaches(self, reading: Time) -> Time {
-        let micros = (reading + self.behind).as_micros().saturating_sub(self.ahead.as_micros() as u64);
+        let micros = (reading + self.behind)
+            .as_micros()
+            .saturating_sub(self.ahead.as_micros() as u64);
         Time::from_micros((micros * 1000).div_ceil(self.rate))
     }
 }

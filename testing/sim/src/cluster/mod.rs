@@ -210,7 +210,10 @@ impl Cluster {
 
     /// Hosts are numbered across the data centers: a1, b1, c1, a2 and so on.
     pub fn unstarted(shape: Shape, seed: u64) -> Self {
-        let datacenters = DATACENTERS[..shape.datacenters].iter().map(ToString::to_string).collect();
+        let datacenters = DATACENTERS[..shape.datacenters]
+            .iter()
+            .map(ToString::to_string)
+            .collect();
         let layout = Layout {
             datacenters,
             replicas_per_dc: shape.replicas_per_dc,
@@ -242,7 +245,10 @@ impl Cluster {
             wrong_clock: None,
             clients: Clients::default(),
             cart_writes: Default::default(),
-            history: history::History { setup, ..Default::default() },
+            history: history::History {
+                setup,
+                ..Default::default()
+            },
             stamp: 0,
             faults: Tally::default(),
             past_counters: Tally::default(),
@@ -285,18 +291,27 @@ impl Cluster {
     }
 
     pub fn node(&self, host: Host) -> Option<&Node> {
-        self.machines[host].process.as_ref().map(|process| &process.node)
+        self.machines[host]
+            .process
+            .as_ref()
+            .map(|process| &process.node)
     }
 
     /// Running, and not paused.
     pub fn is_awake(&self, host: Host) -> bool {
-        self.machines[host].process.as_ref().is_some_and(|process| process.pause.is_none())
+        self.machines[host]
+            .process
+            .as_ref()
+            .is_some_and(|process| process.pause.is_none())
     }
 
     /// A key's owners, as a running node believes them to be.
     pub fn owners_at(&self, host: Host, key: &Key) -> Vec<Host> {
         let ring = self.node(host).expect("it is running").ring();
-        ring.owners(self.layout.partition_of(key)).iter().map(|id| self.hosts[id]).collect()
+        ring.owners(self.layout.partition_of(key))
+            .iter()
+            .map(|id| self.hosts[id])
+            .collect()
     }
 
     /// How often each fault struck.
@@ -307,7 +322,9 @@ impl Cluster {
     /// The sum of the [`Counters`] of every node that has run.
     pub fn counters(&self) -> Tally {
         let mut tally = self.past_counters.clone();
-        self.hosts().filter_map(|host| self.node(host)).for_each(|node| add(&mut tally, &node.counters()));
+        self.hosts()
+            .filter_map(|host| self.node(host))
+            .for_each(|node| add(&mut tally, &node.counters()));
         tally
     }
 
@@ -321,7 +338,16 @@ impl Cluster {
     }
 
     fn settings(&self, host: Host, seeds: usize) -> Settings {
-        let Shape { r, w, reads, cache_bytes, max_cart_bytes, repair_interval, pacing, .. } = self.shape;
+        let Shape {
+            r,
+            w,
+            reads,
+            cache_bytes,
+            max_cart_bytes,
+            repair_interval,
+            pacing,
+            ..
+        } = self.shape;
         let expects_new_cluster = !self.machines[host].has_founding_note;
         let usual = Settings::new(self.machines[host].member.clone(), self.layout.clone());
         Settings {
@@ -346,5 +372,7 @@ impl Cluster {
 }
 
 fn add(tally: &mut Tally, counters: &Counters) {
-    counters.iter().for_each(|(name, _, times)| tally.add(name, times));
+    counters
+        .iter()
+        .for_each(|(name, _, times)| tally.add(name, times));
 }

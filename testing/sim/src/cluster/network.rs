@@ -75,7 +75,9 @@ pub struct Network {
 
 impl Network {
     pub fn is_cut(&self, from: Host, to: Host) -> bool {
-        self.cuts.iter().any(|cut| cut.from.binary_search(&from).is_ok() && cut.to.binary_search(&to).is_ok())
+        self.cuts
+            .iter()
+            .any(|cut| cut.from.binary_search(&from).is_ok() && cut.to.binary_search(&to).is_ok())
     }
 
     /// What the weather does to one message.
@@ -89,11 +91,19 @@ impl Network {
             happens
         };
         if happens(weather.loss, "message lost") {
-            return Fate { is_lost: true, detour: None, second_copy: None };
+            return Fate {
+                is_lost: true,
+                detour: None,
+                second_copy: None,
+            };
         }
         let is_late = happens(weather.straggling, "message delayed by up to 10 s");
         let is_doubled = happens(weather.duplication, "message duplicated");
         let mut detour = || any_duration(rng, millis(1), seconds(10));
-        Fate { is_lost: false, detour: is_late.then(&mut detour), second_copy: is_doubled.then(detour) }
+        Fate {
+            is_lost: false,
+            detour: is_late.then(&mut detour),
+            second_copy: is_doubled.then(detour),
+        }
     }
 }

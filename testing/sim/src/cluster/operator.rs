@@ -22,17 +22,28 @@ impl Cluster {
     /// A new machine, with a new name or with the one that `namesake` has.
     pub(super) fn add_machine_as(&mut self, dc: usize, namesake: Option<Host>) -> Host {
         let host = self.machines.len();
-        let number = 1 + self.machines.iter().filter(|machine| machine.dc == dc).count();
+        let number = 1 + self
+            .machines
+            .iter()
+            .filter(|machine| machine.dc == dc)
+            .count();
         let label = format!("{}{number}", DATACENTERS[dc]);
         let name = namesake.map_or(&label, |namesake| &self.machines[namesake].member.name);
         let mut member = Member::new(name, DATACENTERS[dc]);
         // Addresses of the usual length, so that gossip weighs what it would.
         // Nodes that share a machine have its IP address, and ports of their own.
-        let sharing =
-            self.shape.uplink.map_or(self.shape.nodes_per_machine, |uplink| uplink.nodes_per_machine);
+        let sharing = self
+            .shape
+            .uplink
+            .map_or(self.shape.nodes_per_machine, |uplink| {
+                uplink.nodes_per_machine
+            });
         let (ip, offset) = (1 + (number - 1) / sharing, (number - 1) % sharing);
         member.machine = format!("10.{dc}.{}.{}", ip / 250, ip % 250);
-        member.rack = self.shape.machines_per_rack.map(|machines| format!("rack-{}", (ip - 1) / machines));
+        member.rack = self
+            .shape
+            .machines_per_rack
+            .map(|machines| format!("rack-{}", (ip - 1) / machines));
         let address = |port| format!("{}:{}", member.machine, port + offset);
         (member.peer_addr, member.http_addr, member.redis_addr) =
             (address(7000), address(8080), Some(address(6379)));
@@ -54,11 +65,18 @@ impl Cluster {
             label,
             member,
             dc,
-            clock: Clock { ahead, behind: Duration::ZERO, rate: self.rng.u64(990..=1010) },
+            clock: Clock {
+                ahead,
+                behind: Duration::ZERO,
+                rate: self.rng.u64(990..=1010),
+            },
             disk: VirtualDisk::default(),
             device: Default::default(),
             // Copied from a member, with the cluster file.
-            has_founding_note: self.machines.iter().any(|machine| machine.has_founding_note),
+            has_founding_note: self
+                .machines
+                .iter()
+                .any(|machine| machine.has_founding_note),
             disk_speed: DiskSpeed::default(),
             disk_slow_since: self.now,
             fsync_ends: self.now,
@@ -133,12 +151,23 @@ impl Cluster {
                 _ => node.leave(now, &name).is_ok(),
             });
         // An order is for a name, and `via` may have won that very name in the event that brought it the order.
-        let host = if had_its_name { self.hosts[&self.machines[host].member.id()] } else { host };
+        let host = if had_its_name {
+            self.hosts[&self.machines[host].member.id()]
+        } else {
+            host
+        };
         if is_taken && self.standing(host) != Standing::Left {
-            trace!(self, "{} is told that {name} is {standing:?}", self.name(via));
+            trace!(
+                self,
+                "{} is told that {name} is {standing:?}",
+                self.name(via)
+            );
             let is_running = self.node(host).is_some();
-            self.machines[host].standing =
-                if standing == Standing::Removed && is_running { Standing::Returned } else { standing };
+            self.machines[host].standing = if standing == Standing::Removed && is_running {
+                Standing::Returned
+            } else {
+                standing
+            };
             self.begin_fault(FaultKind::Leaving(self.name(host).into()));
         }
         is_taken
@@ -146,8 +175,9 @@ impl Cluster {
 
     /// An order dies with the only node that had heard it, so the operator looks, and gives it again.
     pub(super) fn repeat_orders(&mut self) {
-        let Some(via) =
-            self.hosts().find(|via| self.standing(*via) == Standing::Member && self.is_awake(*via))
+        let Some(via) = self
+            .hosts()
+            .find(|via| self.standing(*via) == Standing::Member && self.is_awake(*via))
         else {
             return;
         };
@@ -155,15 +185,20 @@ impl Cluster {
             if !self.has_its_name(host) {
                 continue;
             }
-            let record = self.node(via).and_then(|node| node.members().get(self.machines[host].member.id()));
+            let record = self
+                .node(via)
+                .and_then(|node| node.members().get(self.machines[host].member.id()));
             let has_lost_witness = self.history.faults.iter().any(|fault| {
                 matches!(&fault.kind, FaultKind::DiskLost { node, .. } if self.machines[host].witnesses.contains(node))
             });
             match (self.standing(host), record.map(|record| record.phase)) {
-                (Standing::Leaving, Some(Phase::Active)) => self.order(host, Standing::Leaving, via),
-                (gone @ (Standing::Removed | Standing::Returned), Some(Phase::Active | Phase::Leaving)) => {
-                    self.order(host, gone, via)
+                (Standing::Leaving, Some(Phase::Active)) => {
+                    self.order(host, Standing::Leaving, via)
                 }
+                (
+                    gone @ (Standing::Removed | Standing::Returned),
+                    Some(Phase::Active | Phase::Leaving),
+                ) => self.order(host, gone, via),
                 // All who knew that it had left have lost their disks, so it looks like any dead member.
                 (Standing::Left, Some(Phase::Active | Phase::Leaving)) if has_lost_witness => {
                     self.order(host, Standing::Removed, via)
@@ -183,10 +218,15 @@ impl Cluster {
         );
         let id = self.machines[host].member.id();
         let knows = |node: &cartwheel_protocol::Node| {
-            node.members().get(id).is_some_and(|record| record.phase.is_gone())
+            node.members()
+                .get(id)
+                .is_some_and(|record| record.phase.is_gone())
         };
-        let witnesses = self.hosts().filter(|other| *other != host && self.node(*other).is_none_or(knows));
-        self.machines[host].witnesses = witnesses.map(|other| self.name(other).to_owned()).collect();
+        let witnesses = self
+            .hosts()
+            .filter(|other| *other != host && self.node(*other).is_none_or(knows));
+        self.machines[host].witnesses =
+            witnesses.map(|other| self.name(other).to_owned()).collect();
         self.stop(host);
         self.machines[host].standing = Standing::Left;
         self.machines[host].is_being_fenced = false;
@@ -198,11 +238,25 @@ impl Cluster {
     pub(crate) fn note_joins(&mut self) {
         for index in 0..self.history.faults.len() {
             let fault = &self.history.faults[index];
-            let (FaultKind::Joining(name), history::Time::MAX) = (&fault.kind, fault.end) else { continue };
-            let joiner = self.hosts().find(|host| self.name(*host) == name).expect("it was added");
-            let Some(own) = self.node(joiner).map(|node| node.members().digest()) else { continue };
-            let agrees = |host| self.node(host).is_some_and(|node| node.members().digest() == own);
-            if self.hosts().filter(|host| self.standing(*host).is_staying()).all(agrees) {
+            let (FaultKind::Joining(name), history::Time::MAX) = (&fault.kind, fault.end) else {
+                continue;
+            };
+            let joiner = self
+                .hosts()
+                .find(|host| self.name(*host) == name)
+                .expect("it was added");
+            let Some(own) = self.node(joiner).map(|node| node.members().digest()) else {
+                continue;
+            };
+            let agrees = |host| {
+                self.node(host)
+                    .is_some_and(|node| node.members().digest() == own)
+            };
+            if self
+                .hosts()
+                .filter(|host| self.standing(*host).is_staying())
+                .all(agrees)
+            {
                 self.end_fault(Some(index));
             }
         }

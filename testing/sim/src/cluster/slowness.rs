@@ -50,7 +50,12 @@ pub struct DiskSpeed {
 impl Default for DiskSpeed {
     /// A healthy disk.
     fn default() -> Self {
-        Self { fsync: millis(4), is_steady: false, creep: Duration::ZERO, bytes_per_second: 500_000_000 }
+        Self {
+            fsync: millis(4),
+            is_steady: false,
+            creep: Duration::ZERO,
+            bytes_per_second: 500_000_000,
+        }
     }
 }
 
@@ -65,21 +70,34 @@ pub struct Cpu {
 impl Cluster {
     /// Slows what `from` sends to `to`, one way, until [`Cluster::mend_link`] is given the result.
     pub fn slow_link(&mut self, from: &[Host], to: &[Host], link: SlowLink) -> usize {
-        let names = |hosts: &[Host]| hosts.iter().map(|host| self.name(*host).to_owned()).collect::<Vec<_>>();
+        let names = |hosts: &[Host]| {
+            hosts
+                .iter()
+                .map(|host| self.name(*host).to_owned())
+                .collect::<Vec<_>>()
+        };
         trace!(self, "SLOW {:?} -> {:?}: {link:?}", names(from), names(to));
         // A small MTU excuses nothing, so the history has it slow no link.
-        let is_slow =
-            !link.delay.is_zero() || link.bottleneck.is_some() || link.stream_bytes_per_second.is_some();
-        let kind = FaultKind::SlowLink { from: names(from), to: names(if is_slow { to } else { &[] }) };
+        let is_slow = !link.delay.is_zero()
+            || link.bottleneck.is_some()
+            || link.stream_bytes_per_second.is_some();
+        let kind = FaultKind::SlowLink {
+            from: names(from),
+            to: names(if is_slow { to } else { &[] }),
+        };
         let fault = self.begin_slowness(kind);
-        self.links.impair(Impairment::new(from, to, link, self.now, fault));
+        self.links
+            .impair(Impairment::new(from, to, link, self.now, fault));
         fault
     }
 
     /// Slows all that crosses between `side` and the others, both ways.
     pub fn slow_links_of(&mut self, side: &[Host], link: SlowLink) -> [usize; 2] {
         let others: Vec<Host> = self.hosts().filter(|host| !side.contains(host)).collect();
-        [self.slow_link(side, &others, link), self.slow_link(&others, side, link)]
+        [
+            self.slow_link(side, &others, link),
+            self.slow_link(&others, side, link),
+        ]
     }
 
     pub fn mend_link(&mut self, fault: usize) {
@@ -91,7 +109,13 @@ impl Cluster {
 
     /// Each fsync takes up to this long, until [`Cluster::mend_disk`].
     pub fn slow_disk(&mut self, host: Host, fsync: Duration) {
-        self.limp_disk(host, DiskSpeed { fsync, ..DiskSpeed::default() });
+        self.limp_disk(
+            host,
+            DiskSpeed {
+                fsync,
+                ..DiskSpeed::default()
+            },
+        );
     }
 
     /// Until [`Cluster::mend_disk`].
@@ -124,12 +148,15 @@ impl Cluster {
 
     pub fn mend_cpu(&mut self, host: Host) {
         let machine = &mut self.machines[host];
-        let Some(fault) = machine.starving.take() else { return };
+        let Some(fault) = machine.starving.take() else {
+            return;
+        };
         machine.cpu = self.shape.cpu;
         machine.longest_event = Duration::ZERO;
         // The event in hand takes as long as it was going to.
-        let busy =
-            machine.process.as_ref().map_or(Duration::ZERO, |process| process.inbox.busy_until - self.now);
+        let busy = machine.process.as_ref().map_or(Duration::ZERO, |process| {
+            process.inbox.busy_until - self.now
+        });
         trace!(self, "{} IS NO LONGER STARVED", self.name(host));
         self.history.faults[fault].end = self.stamp() + busy.as_nanos() as u64;
     }
@@ -160,7 +187,9 @@ impl Cluster {
     }
 
     pub(super) fn is_anything_slow(&self) -> bool {
-        self.slow_faults.iter().any(|fault| self.history.faults[*fault].end == cartwheel_checker::Time::MAX)
+        self.slow_faults
+            .iter()
+            .any(|fault| self.history.faults[*fault].end == cartwheel_checker::Time::MAX)
     }
 
     /// How long a machine's disk would take over a batch now.
@@ -169,8 +198,13 @@ impl Cluster {
         let speed = machine.disk_speed;
         let longest = crept(speed.fsync, speed.creep, machine.disk_slow_since, self.now);
         let longest = longest.max(speed.fsync.min(DiskSpeed::default().fsync));
-        let shortest = if speed.is_steady { longest * 7 / 8 } else { longest / 8 };
-        crate::any_duration(&mut self.rng, shortest, longest) + time_for(bytes, speed.bytes_per_second)
+        let shortest = if speed.is_steady {
+            longest * 7 / 8
+        } else {
+            longest / 8
+        };
+        crate::any_duration(&mut self.rng, shortest, longest)
+            + time_for(bytes, speed.bytes_per_second)
     }
 
     fn begin_slowness(&mut self, kind: FaultKind) -> usize {

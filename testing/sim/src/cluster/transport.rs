@@ -46,7 +46,10 @@ pub(super) enum Carrier {
 impl Arrival {
     /// A message that a script delivers.
     pub fn by_hand(packet: Packet) -> Self {
-        Self { packet, carrier: Carrier::Stream }
+        Self {
+            packet,
+            carrier: Carrier::Stream,
+        }
     }
 }
 
@@ -89,11 +92,16 @@ fn may_be_datagram(traffic: Traffic) -> bool {
 impl Cluster {
     /// The largest datagram that one machine would send to another now.
     fn datagram_limit(&self, from: Host, to: Host) -> usize {
-        self.links.largest_datagram(from, to).unwrap_or(usize::MAX).min(LARGEST_DATAGRAM_BYTES)
+        self.links
+            .largest_datagram(from, to)
+            .unwrap_or(usize::MAX)
+            .min(LARGEST_DATAGRAM_BYTES)
     }
 
     pub(super) fn transmit(&mut self, packet: Packet) {
-        let Packet { from, to, traffic, .. } = packet;
+        let Packet {
+            from, to, traffic, ..
+        } = packet;
         if self.shape.uplink.is_some() {
             return self.machines[from].outbox.push(packet);
         }
@@ -103,7 +111,10 @@ impl Cluster {
             return;
         }
         let is_diverted = may_be_datagram(traffic) && bytes <= LARGEST_DATAGRAM_BYTES;
-        self.faults.add("message too large for its path's datagrams", is_diverted.into());
+        self.faults.add(
+            "message too large for its path's datagrams",
+            is_diverted.into(),
+        );
         if self.queue_on_stream(packet) {
             self.wake_stream(from, to, traffic);
         }
@@ -113,7 +124,11 @@ impl Cluster {
     pub(super) fn break_streams(&mut self, host: Host) {
         self.machines[host].routes.clear();
         self.machines[host].outbox = Outbox::default();
-        for route in self.machines.iter_mut().filter_map(|machine| machine.routes.get_mut(host)) {
+        for route in self
+            .machines
+            .iter_mut()
+            .filter_map(|machine| machine.routes.get_mut(host))
+        {
             route.streams.clear();
         }
     }
@@ -128,20 +143,23 @@ impl Cluster {
 
     fn stream(&mut self, from: Host, to: Host, traffic: Traffic) -> &mut Stream {
         let streams = &mut self.route(from, to).streams;
-        let index = streams.iter().position(|stream| stream.traffic == traffic).unwrap_or_else(|| {
-            streams.push(Stream {
-                traffic,
-                queue: VecDeque::new(),
-                queued_bytes: 0,
-                sent_bytes: 0,
-                window_ends: None,
-                last_arrival: Time::default(),
-                backlogged_since: Time::default(),
-                is_dialled: false,
-                losses_in_a_row: 0,
+        let index = streams
+            .iter()
+            .position(|stream| stream.traffic == traffic)
+            .unwrap_or_else(|| {
+                streams.push(Stream {
+                    traffic,
+                    queue: VecDeque::new(),
+                    queued_bytes: 0,
+                    sent_bytes: 0,
+                    window_ends: None,
+                    last_arrival: Time::default(),
+                    backlogged_since: Time::default(),
+                    is_dialled: false,
+                    losses_in_a_row: 0,
+                });
+                streams.len() - 1
             });
-            streams.len() - 1
-        });
         &mut streams[index]
     }
 
@@ -165,24 +183,38 @@ impl Cluster {
     ) {
         let flight = self.launch_datagram(from, to, bytes);
         for packet in contents {
-            let Flight { arrives, second_copy_arrives } = match flight {
+            let Flight {
+                arrives,
+                second_copy_arrives,
+            } = match flight {
                 Ok(flight) => flight,
                 Err(why) => {
                     self.lose(from, to, &packet, why);
                     continue;
                 }
             };
-            let arrival = Arrival { packet, carrier: Carrier::Datagram };
+            let arrival = Arrival {
+                packet,
+                carrier: Carrier::Datagram,
+            };
             if let Some(at) = second_copy_arrives {
-                self.agenda.schedule(at, (to, Event::Arrival(arrival.clone())));
+                self.agenda
+                    .schedule(at, (to, Event::Arrival(arrival.clone())));
             }
             self.agenda.schedule(arrives, (to, Event::Arrival(arrival)));
         }
     }
 
     /// Decides when a datagram arrives, or says why it does not.
-    fn launch_datagram(&mut self, from: Host, to: Host, bytes: usize) -> Result<Flight, &'static str> {
-        let uplink_wait = self.cross_uplinks(from, to, Burst::new(1, bytes)).ok_or("uplink full")?;
+    fn launch_datagram(
+        &mut self,
+        from: Host,
+        to: Host,
+        bytes: usize,
+    ) -> Result<Flight, &'static str> {
+        let uplink_wait = self
+            .cross_uplinks(from, to, Burst::new(1, bytes))
+            .ok_or("uplink full")?;
         if self.network.is_cut(from, to) {
             return Err("cut");
         }
@@ -206,7 +238,9 @@ impl Cluster {
 
     /// Says whether the stream took it. It is sent only after [`Self::wake_stream`].
     fn queue_on_stream(&mut self, packet: Packet) -> bool {
-        let Packet { from, to, traffic, .. } = packet;
+        let Packet {
+            from, to, traffic, ..
+        } = packet;
         if traffic == Traffic::Hedge && self.backlogged(from, to, traffic) >= LONGEST_HEDGE_DELAY {
             self.lose(from, to, &packet, "stream behind");
             return false;
@@ -235,7 +269,12 @@ impl Cluster {
 
     pub(super) fn window_sent(&mut self, from: Host, to: Host, traffic: Traffic) {
         let now = self.now;
-        if self.stream(from, to, traffic).window_ends.take_if(|ends| *ends == now).is_some() {
+        if self
+            .stream(from, to, traffic)
+            .window_ends
+            .take_if(|ends| *ends == now)
+            .is_some()
+        {
             self.dispatch_whole_messages(from, to, traffic);
             self.send_window(from, to, traffic);
         }
@@ -260,7 +299,8 @@ impl Cluster {
             Some(window) => {
                 stream.sent_bytes += window.bytes;
                 stream.window_ends = Some(window.sent_at);
-                self.agenda.schedule(window.sent_at, (from, Event::WindowSent { to, traffic }));
+                self.agenda
+                    .schedule(window.sent_at, (from, Event::WindowSent { to, traffic }));
             }
             None => {
                 stream.sent_bytes += waiting;
@@ -272,7 +312,9 @@ impl Cluster {
     fn dispatch_whole_messages(&mut self, from: Host, to: Host, traffic: Traffic) {
         loop {
             let stream = self.stream(from, to, traffic);
-            let Some(packet) = stream.queue.pop_front_if(|packet| wire_bytes(packet) <= stream.sent_bytes)
+            let Some(packet) = stream
+                .queue
+                .pop_front_if(|packet| wire_bytes(packet) <= stream.sent_bytes)
             else {
                 return;
             };
@@ -293,21 +335,38 @@ impl Cluster {
             return self.lose(from, to, &packet, "weather");
         }
         let one_way = self.distance(from, to) + self.links.delay(from, to, self.now);
-        let retransmission = if fate.is_lost { RETRANSMISSION + 2 * one_way } else { Duration::ZERO };
+        let retransmission = if fate.is_lost {
+            RETRANSMISSION + 2 * one_way
+        } else {
+            Duration::ZERO
+        };
         let jitter = Duration::from_micros(self.rng.u64(..=one_way.as_micros().min(1000) as u64));
         let earliest = self.now + one_way + jitter + retransmission;
         let stream = self.stream(from, to, traffic);
         stream.last_arrival = stream.last_arrival.max(earliest);
         let at = stream.last_arrival;
-        let arrival = Arrival { packet, carrier: Carrier::Stream };
+        let arrival = Arrival {
+            packet,
+            carrier: Carrier::Stream,
+        };
         if let Some(detour) = fate.second_copy {
-            self.agenda.schedule(at + detour, (to, Event::Arrival(arrival.clone())));
+            self.agenda
+                .schedule(at + detour, (to, Event::Arrival(arrival.clone())));
         }
-        self.agenda.schedule(at + fate.detour.unwrap_or_default(), (to, Event::Arrival(arrival)));
+        self.agenda.schedule(
+            at + fate.detour.unwrap_or_default(),
+            (to, Event::Arrival(arrival)),
+        );
     }
 
     fn lose(&self, from: Host, to: Host, packet: &Packet, why: &str) {
-        trace!(self, "{} -> {} lost ({why}): {}", self.name(from), self.name(to), packet.kind);
+        trace!(
+            self,
+            "{} -> {} lost ({why}): {}",
+            self.name(from),
+            self.name(to),
+            packet.kind
+        );
     }
 
     /// One way, on a healthy link.

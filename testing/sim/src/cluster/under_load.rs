@@ -10,19 +10,27 @@ use super::{Cluster, Host};
 impl Cluster {
     /// Reads a cart from a machine's disk, where [`Cluster::stored`] would ask the ledger.
     pub fn row_on_disk(&self, host: Host, key: &Key) -> Row {
-        self.machines[host].disk.look(|disk| self.ledger.read(disk, key)).row
+        self.machines[host]
+            .disk
+            .look(|disk| self.ledger.read(disk, key))
+            .row
     }
 
     /// Whether every request has been answered, no node holds anything for another, and each key's owners have the
     /// same row.
     pub(crate) fn has_converged(&self) -> bool {
         let agree = |key: &Key| {
-            let rows: Vec<Row> =
-                self.owners(key).into_iter().map(|owner| self.row_on_disk(owner, key)).collect();
+            let rows: Vec<Row> = self
+                .owners(key)
+                .into_iter()
+                .map(|owner| self.row_on_disk(owner, key))
+                .collect();
             rows.iter().all(|row| *row == rows[0])
         };
         self.unanswered().is_none()
-            && self.hosts().all(|host| self.node(host).is_some_and(|node| node.status().settled))
+            && self
+                .hosts()
+                .all(|host| self.node(host).is_some_and(|node| node.status().settled))
             && self.ledger.keys().iter().all(agree)
     }
 
@@ -31,8 +39,14 @@ impl Cluster {
         for key in self.ledger.keys() {
             for owner in self.owners(&key) {
                 let row = self.row_on_disk(owner, &key);
-                let (node, contents, listing) = (self.name(owner).into(), lines(&row), listing(&key, &row));
-                self.history.copies.push(FinalCopy { key: describe(&key), node, contents, listing });
+                let (node, contents, listing) =
+                    (self.name(owner).into(), lines(&row), listing(&key, &row));
+                self.history.copies.push(FinalCopy {
+                    key: describe(&key),
+                    node,
+                    contents,
+                    listing,
+                });
             }
         }
     }

@@ -41,7 +41,10 @@ pub(super) struct Burst {
 
 impl Burst {
     pub fn new(packets: usize, payload_bytes: usize) -> Self {
-        Self { packets: packets as u64, bytes: payload_bytes as u64 + packets as u64 * HEADER_BYTES }
+        Self {
+            packets: packets as u64,
+            bytes: payload_bytes as u64 + packets as u64 * HEADER_BYTES,
+        }
     }
 }
 
@@ -79,7 +82,8 @@ pub(super) struct Uplinks {
 impl Uplinks {
     /// Makes room for one more host, which may be the first on its machine.
     pub fn add_host(&mut self, machine: usize) {
-        self.queues.resize(self.queues.len().max(machine + 1), Queues::default());
+        self.queues
+            .resize(self.queues.len().max(machine + 1), Queues::default());
         self.counts.sent_by.push(0);
         self.counts.sent_to.push(0);
     }
@@ -90,7 +94,9 @@ impl Cluster {
     pub fn machine_of(&self, host: Host) -> usize {
         let datacenters = self.shape.datacenters;
         match self.shape.uplink {
-            Some(uplink) => host / datacenters / uplink.nodes_per_machine * datacenters + self.dc(host),
+            Some(uplink) => {
+                host / datacenters / uplink.nodes_per_machine * datacenters + self.dc(host)
+            }
             None => host,
         }
     }
@@ -102,9 +108,14 @@ impl Cluster {
 
     /// Gives every machine other links and processors, from now on. The nodes stay on their machines.
     pub(crate) fn refit(&mut self, uplink: Uplink, cpu: Cpu) {
-        assert_eq!(self.shape.uplink.map(|old| old.nodes_per_machine), Some(uplink.nodes_per_machine));
+        assert_eq!(
+            self.shape.uplink.map(|old| old.nodes_per_machine),
+            Some(uplink.nodes_per_machine)
+        );
         (self.shape.uplink, self.shape.cpu) = (Some(uplink), cpu);
-        self.machines.iter_mut().for_each(|machine| machine.cpu = cpu);
+        self.machines
+            .iter_mut()
+            .for_each(|machine| machine.cpu = cpu);
     }
 
     /// Sends packets through the sender's link and the receiver's. Returns how long they wait, or `None` if a full
@@ -113,7 +124,9 @@ impl Cluster {
     /// Both queues are entered at once, and the longer wait counts. That saves an event for every packet, and is exact
     /// when only one of the two links is busy.
     pub(super) fn cross_uplinks(&mut self, from: Host, to: Host, burst: Burst) -> Option<Duration> {
-        let Some(uplink) = self.shape.uplink else { return Some(Duration::ZERO) };
+        let Some(uplink) = self.shape.uplink else {
+            return Some(Duration::ZERO);
+        };
         let (sender, receiver) = (self.machine_of(from), self.machine_of(to));
         let is_heard = self.node(to).is_some() && !self.network.is_cut(from, to);
         let Uplinks { queues, counts } = &mut self.uplinks;
@@ -135,16 +148,25 @@ impl Cluster {
             Some(*free_at - now)
         };
         let outward = enter(&mut queues[sender].outward)?;
-        let inward = if is_heard { enter(&mut queues[receiver].inward)? } else { 0 };
+        let inward = if is_heard {
+            enter(&mut queues[receiver].inward)?
+        } else {
+            0
+        };
         Some(Duration::from_micros(outward.max(inward) / 1000))
     }
 
     /// How many packets of this size would fill half of the room that is left in the fuller of two links' queues.
     pub(super) fn room_in_uplinks(&self, from: Host, to: Host, packet_bytes: usize) -> usize {
         let (sender, receiver) = (self.machine_of(from), self.machine_of(to));
-        let Some(uplink) = self.shape.uplink.filter(|_| sender != receiver) else { return usize::MAX };
-        let free_at = self.uplinks.queues[sender].outward.max(self.uplinks.queues[receiver].inward);
-        let room = (uplink.queue.as_nanos() as u64).saturating_sub(free_at.saturating_sub(nanos(self.now)));
+        let Some(uplink) = self.shape.uplink.filter(|_| sender != receiver) else {
+            return usize::MAX;
+        };
+        let free_at = self.uplinks.queues[sender]
+            .outward
+            .max(self.uplinks.queues[receiver].inward);
+        let room = (uplink.queue.as_nanos() as u64)
+            .saturating_sub(free_at.saturating_sub(nanos(self.now)));
         (room / 2 / uplink.nanos_for(Burst::new(1, packet_bytes)).max(1)) as usize
     }
 }
@@ -166,8 +188,14 @@ mod tests {
             bytes_per_second: 100_000,
             queue: millis(10),
         };
-        let mut cluster =
-            Cluster::unstarted(Shape { nodes_per_dc: 4, uplink: Some(uplink), ..Shape::default() }, 0);
+        let mut cluster = Cluster::unstarted(
+            Shape {
+                nodes_per_dc: 4,
+                uplink: Some(uplink),
+                ..Shape::default()
+            },
+            0,
+        );
         cluster.hosts().for_each(|host| cluster.start(host));
         cluster.uplinks.queues.fill(Queues::default());
         cluster
@@ -182,15 +210,30 @@ mod tests {
             Some(millis(2)),
             "it waits behind its neighbour's packet"
         );
-        assert_eq!(cluster.cross_uplinks(6, 1, small), Some(millis(2)), "it waits at the receiver");
-        assert_eq!(cluster.cross_uplinks(1, 0, small), Some(millis(1)), "the other direction is free");
-        assert_eq!(cluster.cross_uplinks(0, 3, small), Some(Duration::ZERO), "neighbours need no link");
+        assert_eq!(
+            cluster.cross_uplinks(6, 1, small),
+            Some(millis(2)),
+            "it waits at the receiver"
+        );
+        assert_eq!(
+            cluster.cross_uplinks(1, 0, small),
+            Some(millis(1)),
+            "the other direction is free"
+        );
+        assert_eq!(
+            cluster.cross_uplinks(0, 3, small),
+            Some(Duration::ZERO),
+            "neighbours need no link"
+        );
     }
 
     #[test]
     fn a_full_queue_drops_packets_and_bytes_fill_it_too() {
         let mut cluster = cluster();
-        assert_eq!(cluster.cross_uplinks(0, 1, Burst::new(1, 1072)), Some(millis(11)));
+        assert_eq!(
+            cluster.cross_uplinks(0, 1, Burst::new(1, 1072)),
+            Some(millis(11))
+        );
         assert_eq!(cluster.cross_uplinks(0, 2, Burst::new(1, 10)), None);
         assert_eq!(cluster.cross_uplinks(2, 1, Burst::new(1, 10)), None);
         assert_eq!(cluster.wire_counts().dropped, 2);

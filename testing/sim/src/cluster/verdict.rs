@@ -4,7 +4,9 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use cartwheel_causal::Row;
-use cartwheel_checker::{Coverage, Fault, FaultKind, FinalCopy, History, Operation, Outcome, Request, Time};
+use cartwheel_checker::{
+    Coverage, Fault, FaultKind, FinalCopy, History, Operation, Outcome, Request, Time,
+};
 use cartwheel_protocol::Status;
 use cartwheel_ring::{Key, Space};
 
@@ -34,20 +36,36 @@ impl Cluster {
             self.faults.count("settled with slowness unhealed");
         }
         self.settle();
-        self.await_sweeps(if self.is_anything_slow() { SLOW_PATIENCE } else { PATIENCE });
+        self.await_sweeps(if self.is_anything_slow() {
+            SLOW_PATIENCE
+        } else {
+            PATIENCE
+        });
         for host in self.hosts().filter(|host| self.node(*host).is_some()) {
-            let unseen = self.machines[host].disk.look(|disk| self.ledger.changes(host, disk, None));
-            assert!(unseen.is_empty(), "the ledger missed changes to {}'s disk: {unseen:?}", self.name(host));
+            let unseen = self.machines[host]
+                .disk
+                .look(|disk| self.ledger.changes(host, disk, None));
+            assert!(
+                unseen.is_empty(),
+                "the ledger missed changes to {}'s disk: {unseen:?}",
+                self.name(host)
+            );
         }
         self.history.copies.clear();
         for key in self.ledger.keys() {
             let owners = self.owners(&key);
             self.ledger.check_end(&key, owners[0]);
             for owner in owners {
-                let stored = self.machines[owner].disk.look(|disk| self.ledger.read(disk, &key));
+                let stored = self.machines[owner]
+                    .disk
+                    .look(|disk| self.ledger.read(disk, &key));
                 let contents = match key.space() {
                     Space::Cart => lines(&stored.row),
-                    Space::Object => stored.values.iter().map(|value| (name_of(value), 1)).collect(),
+                    Space::Object => stored
+                        .values
+                        .iter()
+                        .map(|value| (name_of(value), 1))
+                        .collect(),
                 };
                 self.history.copies.push(FinalCopy {
                     key: describe(&key),
@@ -66,9 +84,17 @@ impl Cluster {
     fn history_to_check(&self) -> Cow<'_, History> {
         let mut history = Cow::Borrowed(&self.history);
         for id in &self.clients.excused {
-            let Operation { request, outcome, .. } = &mut history.to_mut().operations[*id as usize];
+            let Operation {
+                request, outcome, ..
+            } = &mut history.to_mut().operations[*id as usize];
             match (request, outcome) {
-                (Request::Read(read), Outcome::Shown { degraded: degraded @ false, .. }) => {
+                (
+                    Request::Read(read),
+                    Outcome::Shown {
+                        degraded: degraded @ false,
+                        ..
+                    },
+                ) => {
                     (read.strict, *degraded) = (false, true);
                 }
                 (_, Outcome::Saved { degraded }) => *degraded = true,
@@ -94,7 +120,10 @@ impl Cluster {
         self.set_storm(None);
         self.set_weather(Weather::default());
         for host in self.hosts() {
-            if self.machines[host].disk_failing.is_some_and(|fault| !self.is_slowness(fault)) {
+            if self.machines[host]
+                .disk_failing
+                .is_some_and(|fault| !self.is_slowness(fault))
+            {
                 self.mend_disk(host);
             }
             self.resume(host);
@@ -107,9 +136,17 @@ impl Cluster {
     /// Runs until every key is on exactly its owners, which agree, and no node has anything left to do.
     pub fn settle(&mut self) {
         let began = self.now;
-        let last_event =
-            if self.is_anything_slow() { self.agenda.scheduled() + SLOW_EVENTS } else { u64::MAX };
-        let deadline = began + if self.is_anything_slow() { SLOW_PATIENCE } else { PATIENCE };
+        let last_event = if self.is_anything_slow() {
+            self.agenda.scheduled() + SLOW_EVENTS
+        } else {
+            u64::MAX
+        };
+        let deadline = began
+            + if self.is_anything_slow() {
+                SLOW_PATIENCE
+            } else {
+                PATIENCE
+            };
         while let Err(why) = self.check_settled() {
             assert!(
                 self.now < deadline && self.agenda.scheduled() < last_event,
@@ -126,7 +163,8 @@ impl Cluster {
 
     /// Tells the checker if the cluster happens to be settled, with nothing held up on its way.
     pub(crate) fn note_if_settled(&mut self) {
-        let is_over = |fault: &Fault| fault.end < Time::MAX || matches!(fault.kind, FaultKind::Leaving(_));
+        let is_over =
+            |fault: &Fault| fault.end < Time::MAX || matches!(fault.kind, FaultKind::Leaving(_));
         if self.history.faults.iter().all(is_over) && self.check_settled().is_ok() {
             let now = self.stamp();
             self.history.repaired.push(now);
@@ -135,13 +173,20 @@ impl Cluster {
 
     /// A key's owners, according to the first member that is running.
     pub fn owners(&self, key: &Key) -> Vec<Host> {
-        let first = self.hosts().find(|host| self.standing(*host).is_staying() && self.node(*host).is_some());
+        let first = self
+            .hosts()
+            .find(|host| self.standing(*host).is_staying() && self.node(*host).is_some());
         self.owners_at(first.expect("some member is running"), key)
     }
 
     /// The size of each entry that a machine has synced, key and value together.
     pub fn entry_sizes(&self, host: Host) -> Vec<usize> {
-        self.machines[host].disk.synced().iter().map(|(key, value)| key.len() + value.len()).collect()
+        self.machines[host]
+            .disk
+            .synced()
+            .iter()
+            .map(|(key, value)| key.len() + value.len())
+            .collect()
     }
 
     /// The size of the entries that a machine has synced and that have these bytes, in their key or their value.
@@ -161,25 +206,44 @@ impl Cluster {
     }
 
     fn check_settled(&self) -> Result<(), String> {
-        let running = || self.hosts().filter_map(|host| Some((host, self.node(host)?)));
+        let running = || {
+            self.hosts()
+                .filter_map(|host| Some((host, self.node(host)?)))
+        };
         let (_, first) = running().next().ok_or("nothing is running")?;
         for (host, node) in running() {
             let name = self.name(host);
             if node.members().digest() != first.members().digest() {
                 return Err(format!("{name} has its own member list"));
             }
-            let status = Status { members: Vec::new(), ..node.status() };
+            let status = Status {
+                members: Vec::new(),
+                ..node.status()
+            };
             let is_settled =
                 status.settled && status.unconfirmed_records + status.undelivered_partitions == 0;
-            if !self.standing(host).is_staying() || !is_settled || self.machines[host].disk.is_writing() {
-                return Err(format!("{name} is {:?}, with {status:?}", self.standing(host)));
+            if !self.standing(host).is_staying()
+                || !is_settled
+                || self.machines[host].disk.is_writing()
+            {
+                return Err(format!(
+                    "{name} is {:?}, with {status:?}",
+                    self.standing(host)
+                ));
             }
         }
-        if !first.members().present().map(|(id, _)| self.hosts[&id]).all(|host| self.node(host).is_some()) {
+        if !first
+            .members()
+            .present()
+            .map(|(id, _)| self.hosts[&id])
+            .all(|host| self.node(host).is_some())
+        {
             return Err("a member is listed and is not running".into());
         }
-        if let Some((_, member)) =
-            first.members().present().find(|(_, it)| first.ring().claim_for(it).is_some())
+        if let Some((_, member)) = first
+            .members()
+            .present()
+            .find(|(_, it)| first.ring().claim_for(it).is_some())
         {
             return Err(format!("{} has yet to claim its number", member.name));
         }
@@ -189,8 +253,11 @@ impl Cluster {
         for key in self.ledger.keys() {
             let owners = self.owners(&key);
             for (host, _) in running() {
-                let expected =
-                    if owners.contains(&host) { self.stored(owners[0], &key) } else { Row::default() };
+                let expected = if owners.contains(&host) {
+                    self.stored(owners[0], &key)
+                } else {
+                    Row::default()
+                };
                 if self.stored(host, &key) != expected {
                     return Err(format!(
                         "{} holds {:?} of {key:?}, not {expected:?}",

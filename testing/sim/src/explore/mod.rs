@@ -46,17 +46,24 @@ impl Story {
         let firsts = Mutex::new(self.try_script(&Script::new(), &runs)?);
         let work = || -> Result<(), String> {
             let mut scripts = Vec::new();
-            while let Some(script) =
-                scripts.pop().or_else(|| firsts.lock().expect("runs catch their panics").pop())
+            while let Some(script) = scripts
+                .pop()
+                .or_else(|| firsts.lock().expect("runs catch their panics").pop())
             {
                 let longer = self.try_script(&script, &runs)?;
-                scripts.extend(longer.into_iter().filter(|script| script.len() <= departures));
+                scripts.extend(
+                    longer
+                        .into_iter()
+                        .filter(|script| script.len() <= departures),
+                );
             }
             Ok(())
         };
         std::thread::scope(|scope| {
             let workers: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
-            workers.into_iter().try_for_each(|worker| worker.join().expect("runs catch their panics"))
+            workers
+                .into_iter()
+                .try_for_each(|worker| worker.join().expect("runs catch their panics"))
         })?;
         Ok(runs.into_inner())
     }
@@ -66,12 +73,21 @@ impl Story {
         runs.fetch_add(1, Ordering::Relaxed);
         let options = catch_unwind(AssertUnwindSafe(|| self.run(script)))
             .map_err(|panic| format!("{}, with {script:?}: {}", self.name, reason(&*panic)))?;
-        Ok(options.into_iter().map(|option| script.iter().copied().chain([option]).collect()).collect())
+        Ok(options
+            .into_iter()
+            .map(|option| script.iter().copied().chain([option]).collect())
+            .collect())
     }
 
     /// Returns the departures that were possible after the script's last.
     fn run(&self, script: &Script) -> Vec<(usize, Departure)> {
-        let shape = Shape { datacenters: 2, nodes_per_dc: 2, partitions: 1, r: 1, ..Shape::default() };
+        let shape = Shape {
+            datacenters: 2,
+            nodes_per_dc: 2,
+            partitions: 1,
+            r: 1,
+            ..Shape::default()
+        };
         let mut cluster = Cluster::settled(shape, 0);
         let cast = Cast::of(&cluster);
         (self.scene)(&mut cluster, &cast);
@@ -83,7 +99,8 @@ impl Story {
             (script.iter().peekable(), Vec::<Packet>::new(), Vec::new());
         let mut waiting = VecDeque::new();
         for step in 0..LONGEST {
-            if waiting.is_empty() && !cluster.run_until(QUIET, |cluster| !cluster.held().is_empty()) {
+            if waiting.is_empty() && !cluster.run_until(QUIET, |cluster| !cluster.held().is_empty())
+            {
                 break;
             }
             waiting.extend(cluster.take_held());
@@ -91,9 +108,11 @@ impl Story {
             while let Some((_, departure)) = script.next_if(|(at, _)| *at == step) {
                 match departure {
                     Departure::Lose => packet = None,
-                    Departure::Double => {
-                        kept.extend(packet.take().inspect(|packet| cluster.deliver(packet.clone())))
-                    }
+                    Departure::Double => kept.extend(
+                        packet
+                            .take()
+                            .inspect(|packet| cluster.deliver(packet.clone())),
+                    ),
                     Departure::Keep => kept.extend(packet.take()),
                     Departure::Wake => cluster.deliver(kept.remove(0)),
                     Departure::Disturb((_, disturb)) => disturb(&mut cluster, &cast),
@@ -108,14 +127,23 @@ impl Story {
                     .chain(disturbances);
                 options.extend(all.map(|departure| (step, departure)));
             }
-            packet.into_iter().for_each(|packet| cluster.deliver(packet));
+            packet
+                .into_iter()
+                .for_each(|packet| cluster.deliver(packet));
         }
 
         cluster.release();
-        waiting.into_iter().chain(kept).for_each(|packet| cluster.deliver(packet));
+        waiting
+            .into_iter()
+            .chain(kept)
+            .for_each(|packet| cluster.deliver(packet));
         cluster.finish();
         // A dot that is wrongly thought free does no harm until it is issued.
-        for host in cluster.hosts().filter(|host| cluster.is_awake(*host)).collect::<Vec<_>>() {
+        for host in cluster
+            .hosts()
+            .filter(|host| cluster.is_awake(*host))
+            .collect::<Vec<_>>()
+        {
             cluster.save(host, &cast.key, add("mug", 1));
         }
         cluster.finish();

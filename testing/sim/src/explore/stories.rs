@@ -54,12 +54,24 @@ pub const STORIES: [Story; 3] = [
             cluster.begin(cast.other, &cast.key, add("mug", 2));
         },
         disturbances: &[
-            ("the issuer restarts", |cluster, cast| restart(cluster, cast.owner)),
-            ("the issuer is wiped", |cluster, cast| wipe(cluster, cast.owner)),
-            ("the issuer leaves", |cluster, cast| _ = cluster.leave(cast.owner, cast.owner)),
-            ("the coordinator restarts", |cluster, cast| restart(cluster, cast.other)),
-            ("the coordinator adds", |cluster, cast| _ = cluster.begin(cast.other, &cast.key, add("mug", 1))),
-            ("the issuer adds", |cluster, cast| _ = cluster.begin(cast.owner, &cast.key, add("mug", 1))),
+            ("the issuer restarts", |cluster, cast| {
+                restart(cluster, cast.owner)
+            }),
+            ("the issuer is wiped", |cluster, cast| {
+                wipe(cluster, cast.owner)
+            }),
+            ("the issuer leaves", |cluster, cast| {
+                _ = cluster.leave(cast.owner, cast.owner)
+            }),
+            ("the coordinator restarts", |cluster, cast| {
+                restart(cluster, cast.other)
+            }),
+            ("the coordinator adds", |cluster, cast| {
+                _ = cluster.begin(cast.other, &cast.key, add("mug", 1))
+            }),
+            ("the issuer adds", |cluster, cast| {
+                _ = cluster.begin(cast.owner, &cast.key, add("mug", 1))
+            }),
         ],
     },
     Story {
@@ -89,11 +101,21 @@ const HANDOFF_DISTURBANCES: &[Disturbance] = &[
         cluster.run_for(millis(250));
         cluster.mend(cut);
     }),
-    ("an owner restarts", |cluster, cast| restart(cluster, cast.owner)),
-    ("an owner is wiped", |cluster, cast| wipe(cluster, cast.owner)),
-    ("a fallback restarts", |cluster, cast| restart(cluster, cast.other)),
-    ("the far fallback is wiped", |cluster, cast| wipe(cluster, cast.far_other)),
-    ("an owner leaves", |cluster, cast| _ = cluster.leave(cast.owner, cast.owner)),
+    ("an owner restarts", |cluster, cast| {
+        restart(cluster, cast.owner)
+    }),
+    ("an owner is wiped", |cluster, cast| {
+        wipe(cluster, cast.owner)
+    }),
+    ("a fallback restarts", |cluster, cast| {
+        restart(cluster, cast.other)
+    }),
+    ("the far fallback is wiped", |cluster, cast| {
+        wipe(cluster, cast.far_other)
+    }),
+    ("an owner leaves", |cluster, cast| {
+        _ = cluster.leave(cast.owner, cast.owner)
+    }),
     ("a node joins", |cluster, _| _ = cluster.join(1)),
 ];
 

@@ -30,7 +30,12 @@ pub struct Gossip {
 }
 
 pub fn gossip(nodes: usize) -> Gossip {
-    let shape = Shape { nodes_per_dc: nodes / 3, partitions: 16_384, audit: false, ..Shape::default() };
+    let shape = Shape {
+        nodes_per_dc: nodes / 3,
+        partitions: 16_384,
+        audit: false,
+        ..Shape::default()
+    };
     let mut cluster = Cluster::new(shape, 0);
     let began = cluster.now();
     // The seeds hear from everyone before they answer, or each node would draw rings of its own for
@@ -42,24 +47,38 @@ pub fn gossip(nodes: usize) -> Gossip {
     cluster.settle();
     let founding = cluster.now() - began;
 
-    cluster.set_weather(Weather { loss: 0.001, ..Weather::default() });
+    cluster.set_weather(Weather {
+        loss: 0.001,
+        ..Weather::default()
+    });
     let (_, bytes_per_second) = metered(&mut cluster, |cluster| cluster.run_for(WATCHED));
 
-    cluster.set_weather(Weather { loss: 0.01, ..Weather::default() });
+    cluster.set_weather(Weather {
+        loss: 0.01,
+        ..Weather::default()
+    });
     let false_deaths = false_deaths(&mut cluster);
 
-    let ([join, leave, crash, removal], bytes_per_second_in_churn) = metered(&mut cluster, |cluster| {
-        let (leaver, victim) = (nodes - 1, nodes - 2);
-        let has = |phase| move |node: &Node, id| node.members().get(id).is_some_and(|it| it.phase >= phase);
-        let joiner = cluster.join(0);
-        let join = spread(cluster, joiner, has(Phase::Active));
-        cluster.leave(leaver, 0);
-        let leave = spread(cluster, leaver, has(Phase::Leaving));
-        cluster.crash(victim);
-        let crash = spread(cluster, victim, |node, id| !node.is_reachable(id));
-        cluster.remove(victim, 0);
-        [join, leave, crash, spread(cluster, victim, has(Phase::Removed))]
-    });
+    let ([join, leave, crash, removal], bytes_per_second_in_churn) =
+        metered(&mut cluster, |cluster| {
+            let (leaver, victim) = (nodes - 1, nodes - 2);
+            let has = |phase| {
+                move |node: &Node, id| node.members().get(id).is_some_and(|it| it.phase >= phase)
+            };
+            let joiner = cluster.join(0);
+            let join = spread(cluster, joiner, has(Phase::Active));
+            cluster.leave(leaver, 0);
+            let leave = spread(cluster, leaver, has(Phase::Leaving));
+            cluster.crash(victim);
+            let crash = spread(cluster, victim, |node, id| !node.is_reachable(id));
+            cluster.remove(victim, 0);
+            [
+                join,
+                leave,
+                crash,
+                spread(cluster, victim, has(Phase::Removed)),
+            ]
+        });
     cluster.settle();
     Gossip {
         nodes,
@@ -79,7 +98,10 @@ fn metered<T>(cluster: &mut Cluster, run: impl FnOnce(&mut Cluster) -> T) -> (T,
     let (began, before) = (cluster.now(), cluster.gossip_bytes());
     let result = run(cluster);
     let node_seconds = (cluster.now() - began).as_secs_f64() * cluster.hosts().len() as f64;
-    (result, ((cluster.gossip_bytes() - before) as f64 / node_seconds) as u64)
+    (
+        result,
+        ((cluster.gossip_bytes() - before) as f64 / node_seconds) as u64,
+    )
 }
 
 /// Every second, each node takes a write, and one in ten stalls for half a second.
@@ -103,8 +125,16 @@ fn false_deaths(cluster: &mut Cluster) -> u64 {
 /// How long until every running node knows something about `subject`.
 fn spread(cluster: &mut Cluster, subject: Host, knows: impl Fn(&Node, NodeId) -> bool) -> Duration {
     let (began, id) = (cluster.now(), NodeId::of(cluster.name(subject)));
-    while !cluster.hosts().filter_map(|host| cluster.node(host)).all(|node| knows(node, id)) {
-        assert!(cluster.now() - began < seconds(60), "news of {} does not spread", cluster.name(subject));
+    while !cluster
+        .hosts()
+        .filter_map(|host| cluster.node(host))
+        .all(|node| knows(node, id))
+    {
+        assert!(
+            cluster.now() - began < seconds(60),
+            "news of {} does not spread",
+            cluster.name(subject)
+        );
         cluster.run_for(millis(20));
     }
     cluster.now() - began
@@ -117,11 +147,21 @@ impl Gossip {
 
 impl fmt::Display for Gossip {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { nodes, bytes_per_second: quiet, bytes_per_second_in_churn: churn, false_deaths, .. } =
-            self;
+        let Self {
+            nodes,
+            bytes_per_second: quiet,
+            bytes_per_second_in_churn: churn,
+            false_deaths,
+            ..
+        } = self;
         let founding = self.founding.as_secs_f64();
-        write!(f, "| {nodes} | {founding:.1} s | {quiet} B/s | {churn} B/s | {false_deaths} |")?;
+        write!(
+            f,
+            "| {nodes} | {founding:.1} s | {quiet} B/s | {churn} B/s | {false_deaths} |"
+        )?;
         let times = [self.join, self.leave, self.removal, self.crash];
-        times.iter().try_for_each(|time| write!(f, " {:.2} s |", time.as_secs_f64()))
+        times
+            .iter()
+            .try_for_each(|time| write!(f, " {:.2} s |", time.as_secs_f64()))
     }
 }

@@ -21,10 +21,30 @@ pub struct Year {
 /// In 600 nodes, a join or leave moves about one in 200 of the carts. So one a day moves a cart twice
 /// a year, and 30 an hour move it 1,314 times.
 pub const YEARS: [Year; 4] = [
-    Year { name: "monthly restarts, a join or leave a day", lines: 5, restarts: 36, moves: 2 },
-    Year { name: "weekly restarts, a join or leave a day", lines: 5, restarts: 156, moves: 2 },
-    Year { name: "weekly restarts, a join or leave a day", lines: 20, restarts: 156, moves: 2 },
-    Year { name: "weekly restarts, 30 joins and leaves an hour", lines: 20, restarts: 156, moves: 1314 },
+    Year {
+        name: "monthly restarts, a join or leave a day",
+        lines: 5,
+        restarts: 36,
+        moves: 2,
+    },
+    Year {
+        name: "weekly restarts, a join or leave a day",
+        lines: 5,
+        restarts: 156,
+        moves: 2,
+    },
+    Year {
+        name: "weekly restarts, a join or leave a day",
+        lines: 20,
+        restarts: 156,
+        moves: 2,
+    },
+    Year {
+        name: "weekly restarts, 30 joins and leaves an hour",
+        lines: 20,
+        restarts: 156,
+        moves: 1314,
+    },
 ];
 
 pub struct Growth<'a> {
@@ -35,8 +55,15 @@ pub struct Growth<'a> {
 }
 
 pub fn growth(year: &Year) -> Growth<'_> {
-    let mut cluster =
-        Cluster::settled(Shape { nodes_per_dc: 2, partitions: 2, audit: false, ..Shape::default() }, 0);
+    let mut cluster = Cluster::settled(
+        Shape {
+            nodes_per_dc: 2,
+            partitions: 2,
+            audit: false,
+            ..Shape::default()
+        },
+        0,
+    );
     let key = cart("busy");
     let size = |cluster: &Cluster| cluster.stored(cluster.owners(&key)[0], &key).encode().len();
     shop(&mut cluster, &key, year.lines);
@@ -65,17 +92,36 @@ pub fn growth(year: &Year) -> Growth<'_> {
     cluster.save(
         0,
         &key,
-        Write { w: 3, context: Some(seen), changes: vec![Change::Clear], ..Write::default() },
+        Write {
+            w: 3,
+            context: Some(seen),
+            changes: vec![Change::Clear],
+            ..Write::default()
+        },
     );
-    Growth { year, bytes, cleared_bytes: size(&cluster) }
+    Growth {
+        year,
+        bytes,
+        cleared_bytes: size(&cluster),
+    }
 }
 
 /// Once the cluster has settled, enough adds through each owner for every line to count as busy.
 fn shop(cluster: &mut Cluster, key: &Key, lines: usize) {
     cluster.settle();
-    let changes: Vec<_> = (0..lines).map(|line| Change::Add(format!("item-{line:011}"), 1)).collect();
+    let changes: Vec<_> = (0..lines)
+        .map(|line| Change::Add(format!("item-{line:011}"), 1))
+        .collect();
     for owner in cluster.owners(key).repeat(4) {
-        cluster.save(owner, key, Write { w: 3, changes: changes.clone(), ..Write::default() });
+        cluster.save(
+            owner,
+            key,
+            Write {
+                w: 3,
+                changes: changes.clone(),
+                ..Write::default()
+            },
+        );
     }
 }
 
@@ -86,8 +132,16 @@ impl Growth<'_> {
 
 impl fmt::Display for Growth<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Year { name, lines, restarts, moves } = self.year;
+        let Year {
+            name,
+            lines,
+            restarts,
+            moves,
+        } = self.year;
         write!(f, "| {name} | {lines} | {restarts} | {moves} |")?;
-        self.bytes.iter().chain([&self.cleared_bytes]).try_for_each(|bytes| write!(f, " {bytes} B |"))
+        self.bytes
+            .iter()
+            .chain([&self.cleared_bytes])
+            .try_for_each(|bytes| write!(f, " {bytes} B |"))
     }
 }

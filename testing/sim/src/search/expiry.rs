@@ -38,28 +38,50 @@ impl World {
         // The one wrong clock may be set several times, either way.
         let host = self.rng.usize(self.cluster.hosts());
         for turn in 0..self.rng.usize(..4) {
-            let at = if turn == 0 && self.rng.bool() { Duration::ZERO } else { self.any_time_in(length) };
-            let error =
-                any_number(&mut self.rng, 20, 100_000) as i64 * pick(&mut self.rng, &[-1, -1, 0, 1, 1]);
+            let at = if turn == 0 && self.rng.bool() {
+                Duration::ZERO
+            } else {
+                self.any_time_in(length)
+            };
+            let error = any_number(&mut self.rng, 20, 100_000) as i64
+                * pick(&mut self.rng, &[-1, -1, 0, 1, 1]);
             self.after(at, move |world| world.cluster.set_wall_clock(host, error));
         }
     }
 
     fn shop_with_deadlines(&mut self, key: Key) {
-        let Some(host) = self.any_coordinator(&key) else { return };
-        let read = Read { r: self.any_quorum(self.cluster.shape().r), ..Read::default() };
+        let Some(host) = self.any_coordinator(&key) else {
+            return;
+        };
+        let read = Read {
+            r: self.any_quorum(self.cluster.shape().r),
+            ..Read::default()
+        };
         let (id, is_for_a_write) = match self.rng.u8(..8) {
             0..3 => {
                 let (w, changes) = (self.cluster.shape().w as u8, vec![self.new_item()]);
-                let id =
-                    self.cluster.submit(host, &key, Request::Write(Write { w, changes, ..Write::default() }));
+                let id = self.cluster.submit(
+                    host,
+                    &key,
+                    Request::Write(Write {
+                        w,
+                        changes,
+                        ..Write::default()
+                    }),
+                );
                 self.ambush(host, &key);
                 (id, false)
             }
             3..6 => (self.cluster.submit(host, &key, Request::Read(read)), false),
             _ => (self.cluster.submit_timed_read(host, &key, read), true),
         };
-        self.expiring.calls.insert(id, Call { key, is_for_a_write });
+        self.expiring.calls.insert(
+            id,
+            Call {
+                key,
+                is_for_a_write,
+            },
+        );
     }
 
     fn new_item(&mut self) -> Change {
@@ -69,13 +91,20 @@ impl World {
 
     /// Says whether the operation was one of these shoppers'.
     pub(super) fn react_with_deadlines(&mut self, id: OperationId) -> bool {
-        let Some(Call { key, is_for_a_write }) = self.expiring.calls.remove(&id) else { return false };
+        let Some(Call {
+            key,
+            is_for_a_write,
+        }) = self.expiring.calls.remove(&id)
+        else {
+            return false;
+        };
         let Some(Outcome::Shown { contents, .. }) =
             self.cluster.outcome(id).filter(|_| is_for_a_write).cloned()
         else {
             return true;
         };
-        let lifetime = millis(any_duration(&mut self.rng, millis(5), seconds(4)).as_millis() as u64);
+        let lifetime =
+            millis(any_duration(&mut self.rng, millis(5), seconds(4)).as_millis() as u64);
         let expire = Change::Expire(Some(lifetime.as_nanos() as u64));
         let changes = match self.rng.u8(..12) {
             0 => vec![Change::Expire(None)],
@@ -86,17 +115,30 @@ impl World {
             _ => vec![self.new_item(), expire],
         };
         if let Some(host) = self.any_coordinator(&key) {
-            let write =
-                Write { w: self.cluster.shape().w as u8, context: Some(id), changes, ..Write::default() };
+            let write = Write {
+                w: self.cluster.shape().w as u8,
+                context: Some(id),
+                changes,
+                ..Write::default()
+            };
             let id = self.cluster.submit(host, &key, Request::Write(write));
-            self.expiring.calls.insert(id, Call { key: key.clone(), is_for_a_write: false });
+            self.expiring.calls.insert(
+                id,
+                Call {
+                    key: key.clone(),
+                    is_for_a_write: false,
+                },
+            );
             self.ambush(host, &key);
         }
         // The races are all within a few round trips of the deadline.
         for _ in 0..self.rng.usize(..8) {
-            let (delay, key) =
-                ((lifetime + self.any_time_in(millis(300))).saturating_sub(millis(120)), key.clone());
-            if self.cluster.now() + delay < self.end && self.expiring.items < 200 && self.rng.bool() {
+            let (delay, key) = (
+                (lifetime + self.any_time_in(millis(300))).saturating_sub(millis(120)),
+                key.clone(),
+            );
+            if self.cluster.now() + delay < self.end && self.expiring.items < 200 && self.rng.bool()
+            {
                 self.after(delay, move |world| world.shop_with_deadlines(key));
             }
         }

@@ -36,7 +36,8 @@ impl World {
 
     /// A request that is inside the snapshot may be applied again, so none is.
     fn revert_later(&mut self, host: Host, revert: Revert) {
-        let is_idle = self.cluster.can_snapshot_machine(host) && self.cluster.under_way_at(host).is_empty();
+        let is_idle =
+            self.cluster.can_snapshot_machine(host) && self.cluster.under_way_at(host).is_empty();
         if !is_idle
             || self.snapshots.taken >= MOST_SNAPSHOTS
             || self.cluster.standing(host) != Standing::Member
@@ -76,12 +77,21 @@ impl World {
             1 => {}
             _ => self.cluster.pause(host),
         }
-        let remover = self.may_go(host).filter(|via| !side.contains(via) && self.rng.u8(..3) == 0);
+        let remover = self
+            .may_go(host)
+            .filter(|via| !side.contains(via) && self.rng.u8(..3) == 0);
         let is_removed = remover.is_some_and(|via| self.cluster.remove_alive(host, via));
-        let successor = if is_removed { host } else { self.cluster.replace(host) };
-        let beside = cuts
-            .filter(|_| !is_removed)
-            .map(|_| [self.cluster.cut(&side, &[successor]), self.cluster.cut(&[successor], &side)]);
+        let successor = if is_removed {
+            host
+        } else {
+            self.cluster.replace(host)
+        };
+        let beside = cuts.filter(|_| !is_removed).map(|_| {
+            [
+                self.cluster.cut(&side, &[successor]),
+                self.cluster.cut(&[successor], &side),
+            ]
+        });
 
         let absence = any_duration(&mut self.rng, seconds(1), seconds(8));
         self.after(absence, move |world| {
@@ -93,7 +103,10 @@ impl World {
         });
         let healing = absence + any_duration(&mut self.rng, millis(8), seconds(4));
         self.after(healing, move |world| {
-            cuts.into_iter().chain(beside).flatten().for_each(|cut| world.cluster.mend(cut));
+            cuts.into_iter()
+                .chain(beside)
+                .flatten()
+                .for_each(|cut| world.cluster.mend(cut));
         });
     }
 
@@ -116,7 +129,9 @@ impl World {
         let lifetime = any_duration(&mut self.rng, millis(100), seconds(8));
         self.after(lifetime, move |world| {
             world.cluster.crash(mistake);
-            if world.cluster.standing(host) == Standing::Replaced && world.cluster.node(host).is_none() {
+            if world.cluster.standing(host) == Standing::Replaced
+                && world.cluster.node(host).is_none()
+            {
                 world.cluster.move_machine(host);
                 world.cluster.start(host);
             }
@@ -127,9 +142,11 @@ impl World {
         self.leave(beside);
         self.after(seconds(5), |world| {
             let is_stopped = |cluster: &Cluster, host| cluster.node(host).is_none();
-            let leaver =
-                world.any_host(|it, host| it.standing(host) == Standing::Left && is_stopped(it, host));
-            leaver.into_iter().for_each(|host| world.cluster.start_leaver_again(host));
+            let leaver = world
+                .any_host(|it, host| it.standing(host) == Standing::Left && is_stopped(it, host));
+            leaver
+                .into_iter()
+                .for_each(|host| world.cluster.start_leaver_again(host));
         });
     }
 

@@ -96,8 +96,16 @@ fn any_shape(rng: &mut Rng) -> Shape {
     };
     Shape {
         // Now and then, more than a newcomer counts as its neighbours.
-        nodes_per_dc: if rng.u8(..32) == 0 { 8 } else { rng.usize(replicas_per_dc..=3) },
-        extra_nodes: if rng.u8(..4) == 0 { [(); 3].map(|()| rng.usize(..=2)) } else { [0; 3] },
+        nodes_per_dc: if rng.u8(..32) == 0 {
+            8
+        } else {
+            rng.usize(replicas_per_dc..=3)
+        },
+        extra_nodes: if rng.u8(..4) == 0 {
+            [(); 3].map(|()| rng.usize(..=2))
+        } else {
+            [0; 3]
+        },
         nodes_per_machine: pick(rng, &[1, 1, 2, 8]),
         machines_per_rack: pick(rng, &[None, None, Some(2)]),
         replicas_per_dc,
@@ -118,7 +126,11 @@ fn any_shape(rng: &mut Rng) -> Shape {
 
 /// The same cluster with over a hundred nodes. Most of them own some partition, and a few own none.
 fn enlarged(shape: Shape, rng: &mut Rng) -> Shape {
-    Shape { nodes_per_dc: rng.usize(34..=50), partitions: pick(rng, &[64, 256]), ..shape }
+    Shape {
+        nodes_per_dc: rng.usize(34..=50),
+        partitions: pick(rng, &[64, 256]),
+        ..shape
+    }
 }
 
 fn pick<T: Clone>(rng: &mut Rng, among: &[T]) -> T {
@@ -129,15 +141,27 @@ impl World {
     /// A cluster, with all that is to happen to it planned.
     fn new(seed: u64, trace: bool) -> Self {
         let mut rng = Rng::with_seed(seed);
-        let shape = Shape { trace, long_memory: Some(LONG_MEMORY), ..any_shape(&mut rng) };
+        let shape = Shape {
+            trace,
+            long_memory: Some(LONG_MEMORY),
+            ..any_shape(&mut rng)
+        };
         // Not drawn from `rng`, so that the other seeds name the runs that they did before there were leases.
-        let shape = Shape { reads: if seed % 2 == 1 { Reads::Local } else { Reads::Quorum }, ..shape };
+        let shape = Shape {
+            reads: if seed % 2 == 1 {
+                Reads::Local
+            } else {
+                Reads::Quorum
+            },
+            ..shape
+        };
         let shape = match seed {
             ..FIRST_LARGE_SEED | FIRST_EXPIRY_SEED.. => shape,
             FIRST_LARGE_SEED..FIRST_FULL_CART_SEED => enlarged(shape, &mut rng),
-            FIRST_FULL_CART_SEED..FIRST_EXPIRY_SEED => {
-                Shape { max_cart_bytes: pick(&mut rng, &[60, 120, 300]), ..shape }
-            }
+            FIRST_FULL_CART_SEED..FIRST_EXPIRY_SEED => Shape {
+                max_cart_bytes: pick(&mut rng, &[60, 120, 300]),
+                ..shape
+            },
         };
         if trace {
             println!("seed {seed}: {shape:?}");
@@ -194,7 +218,8 @@ impl World {
     }
 
     fn after(&mut self, delay: Duration, action: impl FnOnce(&mut Self) + 'static) {
-        self.plans.schedule(self.cluster.now() + delay, Box::new(action));
+        self.plans
+            .schedule(self.cluster.now() + delay, Box::new(action));
     }
 
     /// At some time between a millisecond and `most` from now.
@@ -211,7 +236,9 @@ impl World {
         loop {
             let until = self.plans.next_time().map_or(end, |next| next.min(end));
             if !self.cluster.step(until) {
-                let Some((_, action)) = self.plans.pop_until(until) else { return };
+                let Some((_, action)) = self.plans.pop_until(until) else {
+                    return;
+                };
                 self.cluster.note_joins();
                 action(self);
                 if self.snapshots.is_reached() {

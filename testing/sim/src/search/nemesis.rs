@@ -66,7 +66,13 @@ pub struct Nemesis {
 impl Nemesis {
     pub fn of_unseen_reverts() -> Self {
         let allowed: Vec<Fault> = vec![World::revert_unseen];
-        Self { allowed, planned: 4, ambushes: 0, disks_to_lose: 1, may_run_short: false }
+        Self {
+            allowed,
+            planned: 4,
+            ambushes: 0,
+            disks_to_lose: 1,
+            may_run_short: false,
+        }
     }
 
     pub fn new(rng: &mut Rng, is_founded: bool) -> Self {
@@ -87,7 +93,11 @@ impl Nemesis {
             allowed,
             planned: rng.usize(2..14),
             ambushes: rng.usize(..4),
-            disks_to_lose: if may_run_short { 1 } else { pick(rng, &[1, 1, 2, 4]) },
+            disks_to_lose: if may_run_short {
+                1
+            } else {
+                pick(rng, &[1, 1, 2, 4])
+            },
             may_run_short,
         }
     }
@@ -108,23 +118,37 @@ impl World {
 
     /// Perhaps strikes a write's coordinator, or one of its owners, in the middle of it.
     pub(super) fn ambush(&mut self, coordinator: Host, key: &Key) {
-        if self.nemesis.ambushes == 0 || self.rng.u8(..12) > 0 || self.cluster.node(coordinator).is_none() {
+        if self.nemesis.ambushes == 0
+            || self.rng.u8(..12) > 0
+            || self.cluster.node(coordinator).is_none()
+        {
             return;
         }
         self.nemesis.ambushes -= 1;
         let owners = self.cluster.owners_at(coordinator, key);
-        let victim = self.rng.choice(owners).filter(|_| self.rng.bool()).unwrap_or(coordinator);
+        let victim = self
+            .rng
+            .choice(owners)
+            .filter(|_| self.rng.bool())
+            .unwrap_or(coordinator);
         self.within(millis(60), move |world| world.strike(victim));
     }
 
     pub(super) fn any_host(&mut self, suits: impl Fn(&Cluster, Host) -> bool) -> Option<Host> {
-        let hosts: Vec<Host> = self.cluster.hosts().filter(|host| suits(&self.cluster, *host)).collect();
+        let hosts: Vec<Host> = self
+            .cluster
+            .hosts()
+            .filter(|host| suits(&self.cluster, *host))
+            .collect();
         self.rng.choice(hosts)
     }
 
     fn strike(&mut self, host: Host) {
         self.cluster.note_if_settled();
-        if !matches!(self.cluster.standing(host), Standing::Left | Standing::Removed) {
+        if !matches!(
+            self.cluster.standing(host),
+            Standing::Left | Standing::Removed
+        ) {
             pick(&mut self.rng, &self.nemesis.allowed)(self, host);
         }
     }
@@ -177,7 +201,10 @@ impl World {
     }
 
     fn neighbours(&self, host: Host) -> Vec<Host> {
-        self.cluster.hosts().filter(|other| self.cluster.dc(*other) == self.cluster.dc(host)).collect()
+        self.cluster
+            .hosts()
+            .filter(|other| self.cluster.dc(*other) == self.cluster.dc(host))
+            .collect()
     }
 
     /// `host` alone, with its data center, or with any others; and the rest.
@@ -185,7 +212,11 @@ impl World {
         let side = match self.rng.u8(..3) {
             0 => vec![host],
             1 => self.neighbours(host),
-            _ => self.cluster.hosts().filter(|other| *other == host || self.rng.bool()).collect(),
+            _ => self
+                .cluster
+                .hosts()
+                .filter(|other| *other == host || self.rng.bool())
+                .collect(),
         };
         self.cluster.hosts().partition(|host| side.contains(host))
     }
@@ -200,8 +231,11 @@ impl World {
     fn cut_one_way(&mut self, host: Host) {
         self.cluster.count_fault("partition, one-way");
         let (side, rest) = self.any_sides(host);
-        let cut =
-            if self.rng.bool() { self.cluster.cut(&side, &rest) } else { self.cluster.cut(&rest, &side) };
+        let cut = if self.rng.bool() {
+            self.cluster.cut(&side, &rest)
+        } else {
+            self.cluster.cut(&rest, &side)
+        };
         self.later(move |cluster| cluster.mend(cut));
     }
 
@@ -210,7 +244,10 @@ impl World {
         self.cluster.count_fault("partition, partial");
         let (side, mut rest) = self.any_sides(host);
         rest.retain(|_| self.rng.bool());
-        let cuts = [self.cluster.cut(&side, &rest), self.cluster.cut(&rest, &side)];
+        let cuts = [
+            self.cluster.cut(&side, &rest),
+            self.cluster.cut(&rest, &side),
+        ];
         self.later(move |cluster| cuts.into_iter().for_each(|cut| cluster.mend(cut)));
     }
 
@@ -222,16 +259,22 @@ impl World {
             let side = side.clone();
             self.after(period * flap, move |world| {
                 let cuts = world.cluster.isolate(&side);
-                world
-                    .after(period / 2, move |world| cuts.into_iter().for_each(|cut| world.cluster.mend(cut)));
+                world.after(period / 2, move |world| {
+                    cuts.into_iter().for_each(|cut| world.cluster.mend(cut))
+                });
             });
         }
     }
 
     fn storm(&mut self, _: Host) {
-        self.cluster.count_fault("storm of loss, duplication and delay");
+        self.cluster
+            .count_fault("storm of loss, duplication and delay");
         let [loss, duplication, straggling] = [(); 3].map(|()| 0.4 * self.rng.f64());
-        self.cluster.set_storm(Some(Weather { loss, duplication, straggling }));
+        self.cluster.set_storm(Some(Weather {
+            loss,
+            duplication,
+            straggling,
+        }));
         self.later(|cluster| cluster.set_storm(None));
     }
 
@@ -247,7 +290,10 @@ impl World {
 
     pub(super) fn may_lose_disk(&mut self, host: Host) -> bool {
         // On an empty disk, a machine that has been replaced would replace its successor in turn.
-        let is_out = matches!(self.cluster.standing(host), Standing::Left | Standing::Replaced);
+        let is_out = matches!(
+            self.cluster.standing(host),
+            Standing::Left | Standing::Replaced
+        );
         let may = self.nemesis.disks_to_lose > 0 && !is_out;
         self.nemesis.disks_to_lose -= usize::from(may);
         may
@@ -280,7 +326,9 @@ impl World {
     }
 
     fn damage(&mut self, host: Host) {
-        self.with_old_disk(host, |world, snapshot| world.cluster.damage(&snapshot, 0.5 * world.rng.f64()));
+        self.with_old_disk(host, |world, snapshot| {
+            world.cluster.damage(&snapshot, 0.5 * world.rng.f64())
+        });
     }
 
     fn join(&mut self, beside: Host) {
@@ -300,12 +348,14 @@ impl World {
 
     /// A node to give the order to, if `host`'s data center can do without it.
     pub(super) fn may_go(&mut self, host: Host) -> Option<Host> {
-        let stays = |other: &&Host| **other != host && self.cluster.standing(**other) == Standing::Member;
+        let stays =
+            |other: &&Host| **other != host && self.cluster.standing(**other) == Standing::Member;
         let others = self.neighbours(host).iter().filter(stays).count();
         let can_be_spared = others >= self.cluster.shape().replicas_per_dc
             || self.nemesis.may_run_short && self.cluster.dc(host) == 0;
         let has_its_name = self.cluster.has_its_name(host);
-        self.any_host(Cluster::is_awake).filter(|_| can_be_spared && has_its_name)
+        self.any_host(Cluster::is_awake)
+            .filter(|_| can_be_spared && has_its_name)
     }
 
     pub(super) fn leave(&mut self, host: Host) {
@@ -315,7 +365,10 @@ impl World {
     }
 
     fn remove(&mut self, host: Host) {
-        let Some(via) = self.may_go(host).filter(|via| *via != host && self.may_lose_disk(host)) else {
+        let Some(via) = self
+            .may_go(host)
+            .filter(|via| *via != host && self.may_lose_disk(host))
+        else {
             return;
         };
         // A node that was taken for dead may come back.
@@ -329,7 +382,9 @@ impl World {
         self.cluster.count_fault("burst of joins and leaves");
         for _ in 0..self.rng.u8(2..6) {
             self.within(seconds(4), |world| {
-                let Some(host) = world.any_host(|cluster, host| cluster.standing(host).is_staying()) else {
+                let Some(host) =
+                    world.any_host(|cluster, host| cluster.standing(host).is_staying())
+                else {
                     return;
                 };
                 if world.rng.bool() {

@@ -42,7 +42,9 @@ struct Reach(BTreeMap<&'static str, (u64, u64)>);
 pub fn search(seeds: Range<u64>, threads: usize, stop: impl Fn(&Report) -> bool + Sync) -> Report {
     let (next, report) = (AtomicU64::new(seeds.start), Mutex::new(Report::default()));
     let work = || {
-        while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| *seed < seeds.end) {
+        while let Some(seed) =
+            Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| *seed < seeds.end)
+        {
             let result = catch_unwind(|| run(seed, false));
             let report = &mut *report.lock().expect("adding up does not panic");
             report.seeds += 1;
@@ -50,7 +52,10 @@ pub fn search(seeds: Range<u64>, threads: usize, stop: impl Fn(&Report) -> bool 
             report.fingerprint ^= xxh3_64_with_seed(&fingerprint.to_le_bytes(), seed);
             match result {
                 Ok(run) => report.add(&run),
-                Err(panic) => report.failures.push(Failure { seed, why: reason(&*panic).into() }),
+                Err(panic) => report.failures.push(Failure {
+                    seed,
+                    why: reason(&*panic).into(),
+                }),
             }
             if stop(report) {
                 return;
@@ -65,13 +70,18 @@ pub fn search(seeds: Range<u64>, threads: usize, stop: impl Fn(&Report) -> bool 
 
 pub(crate) fn reason(panic: &(dyn Any + Send)) -> &str {
     let text = panic.downcast_ref::<String>().map(String::as_str);
-    text.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or("a panic")
+    text.or_else(|| panic.downcast_ref::<&str>().copied())
+        .unwrap_or("a panic")
 }
 
 impl Report {
     /// The runs in which a fault struck, or a node's counter moved.
     pub fn runs_reaching(&self, what: &str) -> u64 {
-        self.faults.0.get(what).or_else(|| self.counters.0.get(what)).map_or(0, |(_, runs)| *runs)
+        self.faults
+            .0
+            .get(what)
+            .or_else(|| self.counters.0.get(what))
+            .map_or(0, |(_, runs)| *runs)
     }
 
     fn add(&mut self, run: &Run) {
@@ -85,10 +95,19 @@ impl Report {
 fn checked(coverage: &Coverage) -> [(&'static str, u64); 11] {
     [
         ("writes saved", coverage.saved_writes),
-        ("writes saved, then excused by lost disks", coverage.excused_writes),
+        (
+            "writes saved, then excused by lost disks",
+            coverage.excused_writes,
+        ),
         ("writes unconfirmed", coverage.unconfirmed_writes),
-        ("retried writes held to counting once", coverage.retries_held_to_once),
-        ("retried writes allowed to stay doubled", coverage.retries_excused),
+        (
+            "retried writes held to counting once",
+            coverage.retries_held_to_once,
+        ),
+        (
+            "retried writes allowed to stay doubled",
+            coverage.retries_excused,
+        ),
         ("reads not degraded", coverage.fresh_reads),
         ("reads degraded", coverage.degraded_reads),
         ("reads failed", coverage.failed_reads),
@@ -114,16 +133,19 @@ impl Reach {
         label: fn(&'static str) -> String,
     ) -> fmt::Result {
         writeln!(f, "\n| {heading} | Times | Runs |\n|---|--:|--:|")?;
-        self.0
-            .iter()
-            .try_for_each(|(what, (times, runs))| writeln!(f, "| {} | {times} | {runs} |", label(what)))
+        self.0.iter().try_for_each(|(what, (times, runs))| {
+            writeln!(f, "| {} | {times} | {runs} |", label(what))
+        })
     }
 }
 
 impl fmt::Display for Failure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { seed, why } = self;
-        write!(f, "seed {seed} failed: {why:.400}\n  replay it with: scripts/simulate replay {seed}")
+        write!(
+            f,
+            "seed {seed} failed: {why:.400}\n  replay it with: scripts/simulate replay {seed}"
+        )
     }
 }
 
@@ -131,12 +153,20 @@ impl fmt::Display for Failure {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let hours = self.simulated.as_secs_f64() / 3600.0;
-        writeln!(f, "{} seeds, {} failed; {hours:.0} simulated hours.", self.seeds, self.failures.len())?;
-        self.checked.table(f, "Seen by the history checker", String::from)?;
+        writeln!(
+            f,
+            "{} seeds, {} failed; {hours:.0} simulated hours.",
+            self.seeds,
+            self.failures.len()
+        )?;
+        self.checked
+            .table(f, "Seen by the history checker", String::from)?;
         self.faults.table(f, "Fault", String::from)?;
         self.counters.table(f, "Path in the node", |name| {
-            let help =
-                Counters::default().iter().find(|counter| counter.0 == name).map_or("", |counter| counter.1);
+            let help = Counters::default()
+                .iter()
+                .find(|counter| counter.0 == name)
+                .map_or("", |counter| counter.1);
             format!("{help} (`{name}`)")
         })
     }

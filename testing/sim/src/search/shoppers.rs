@@ -42,11 +42,22 @@ struct Shelf {
 impl Shoppers {
     pub fn new(rng: &mut Rng) -> Self {
         let shelf = |number| {
-            let space = if rng.u8(..3) == 0 { Space::Object } else { Space::Cart };
+            let space = if rng.u8(..3) == 0 {
+                Space::Object
+            } else {
+                Space::Cart
+            };
             // Keys with one tag share a partition, and so their actors.
-            let name = format!("{{{}}}{number}", if number < BUSY_KEYS { rng.u8(..4) } else { 0 });
+            let name = format!(
+                "{{{}}}{number}",
+                if number < BUSY_KEYS { rng.u8(..4) } else { 0 }
+            );
             let key = Key::new(space, name.as_bytes()).expect("the name is short");
-            Shelf { key, contexts: Vec::new(), tokens: Vec::new() }
+            Shelf {
+                key,
+                contexts: Vec::new(),
+                tokens: Vec::new(),
+            }
         };
         let mut shelves: Vec<Shelf> = (0..MOST_KEYS).map(shelf).collect();
         // Enough keys, sometimes, for deep Merkle trees and for handoffs in several chunks.
@@ -121,7 +132,15 @@ impl World {
                     Space::Object => Change::Put(format!("v{}", world.shoppers.new_name())),
                 };
                 let w = world.cluster.shape().w as u8;
-                world.send(0, 0, Request::Write(Write { w, changes: vec![change], ..Write::default() }));
+                world.send(
+                    0,
+                    0,
+                    Request::Write(Write {
+                        w,
+                        changes: vec![change],
+                        ..Write::default()
+                    }),
+                );
             });
         }
     }
@@ -155,24 +174,40 @@ impl World {
     }
 
     fn shop_for(&mut self, shelf: usize) {
-        let request = if self.rng.bool() { self.any_read(shelf) } else { self.any_write(shelf) };
+        let request = if self.rng.bool() {
+            self.any_read(shelf)
+        } else {
+            self.any_write(shelf)
+        };
         self.send(shelf, 0, request);
     }
 
     fn any_read(&mut self, shelf: usize) -> Request {
         let tokens = &self.shoppers.shelves[shelf].tokens;
-        let after = recent(&mut self.rng, tokens).filter(|_| self.rng.u8(..4) == 0).into_iter().collect();
+        let after = recent(&mut self.rng, tokens)
+            .filter(|_| self.rng.u8(..4) == 0)
+            .into_iter()
+            .collect();
         let r = self.any_quorum(self.cluster.shape().r);
-        Request::Read(Read { r, strict: self.rng.u8(..8) == 0, after, page: None })
+        Request::Read(Read {
+            r,
+            strict: self.rng.u8(..8) == 0,
+            after,
+            page: None,
+        })
     }
 
     fn any_write(&mut self, shelf: usize) -> Request {
         let Shelf { key, contexts, .. } = &self.shoppers.shelves[shelf];
         let context = recent(&mut self.rng, contexts).filter(|_| self.rng.u8(..5) < 3);
         let changes = match key.space() {
-            Space::Cart => context.and_then(|read| self.any_lowering(read)).unwrap_or_else(|| {
-                (0..pick(&mut self.rng, &[1, 1, 1, 2, 3])).map(|_| self.any_change(context)).collect()
-            }),
+            Space::Cart => context
+                .and_then(|read| self.any_lowering(read))
+                .unwrap_or_else(|| {
+                    (0..pick(&mut self.rng, &[1, 1, 1, 2, 3]))
+                        .map(|_| self.any_change(context))
+                        .collect()
+                }),
             Space::Object if context.is_some() && self.rng.u8(..3) == 0 => vec![Change::Delete],
             Space::Object => {
                 let size = match self.rng.u8(..12) {
@@ -222,7 +257,9 @@ impl World {
     /// Sometimes, changes that lower a line that a read showed: alone, or among others as in a Redis transaction.
     /// They seldom take more than there is, since the checker holds a line to little once it may be below zero.
     fn any_lowering(&mut self, read: OperationId) -> Option<Vec<Change>> {
-        let Some(Outcome::Shown { contents, .. }) = self.cluster.outcome(read) else { return None };
+        let Some(Outcome::Shown { contents, .. }) = self.cluster.outcome(read) else {
+            return None;
+        };
         if !self.shoppers.lowers || contents.is_empty() || self.rng.bool() {
             return None;
         }
@@ -234,7 +271,10 @@ impl World {
             1..4 if quantity > by => vec![lower(by), lower(1)],
             4..7 => vec![Change::Add(item.clone(), self.rng.u64(1..4)), lower(by)],
             7..9 => vec![Change::Set(item.clone(), 3), lower(by)],
-            9..12 => vec![lower(by), Change::Add(format!("i{}", self.shoppers.new_name()), 1)],
+            9..12 => vec![
+                lower(by),
+                Change::Add(format!("i{}", self.shoppers.new_name()), 1),
+            ],
             _ => vec![lower(by)],
         })
     }
@@ -242,29 +282,51 @@ impl World {
     pub(super) fn any_quorum(&mut self, usual: usize) -> u8 {
         let n = self.cluster.layout().replicas();
         let is_unusual = self.rng.u8(..5) == 0 && !self.shoppers.keeps_to_usual_quorums;
-        (if is_unusual { self.rng.usize(1..=n) } else { usual }) as u8
+        (if is_unusual {
+            self.rng.usize(1..=n)
+        } else {
+            usual
+        }) as u8
     }
 
     /// Through an owner, as a ring-aware client would, or through any node.
     pub(super) fn any_coordinator(&mut self, key: &Key) -> Option<Host> {
         let host = self.any_host(|cluster, host| cluster.node(host).is_some())?;
         let owners = self.cluster.owners_at(host, key);
-        Some(if owners.is_empty() || self.rng.bool() { host } else { pick(&mut self.rng, &owners) })
+        Some(if owners.is_empty() || self.rng.bool() {
+            host
+        } else {
+            pick(&mut self.rng, &owners)
+        })
     }
 
     fn send(&mut self, shelf: usize, attempts: usize, request: Request) {
         let key = self.shoppers.shelves[shelf].key.clone();
-        let rushed = self.shoppers.rushed.filter(|host| self.cluster.node(*host).is_some());
+        let rushed = self
+            .shoppers
+            .rushed
+            .filter(|host| self.cluster.node(*host).is_some());
         if let Some(host) = rushed.or_else(|| self.any_coordinator(&key)) {
             self.send_through(host, shelf, attempts, request);
         }
     }
 
-    fn send_through(&mut self, host: Host, shelf: usize, attempts: usize, request: Request) -> OperationId {
+    fn send_through(
+        &mut self,
+        host: Host,
+        shelf: usize,
+        attempts: usize,
+        request: Request,
+    ) -> OperationId {
         let key = self.shoppers.shelves[shelf].key.clone();
         let is_write = matches!(request, Request::Write(_));
         // A double click, or a proxy that hedges: the attempts race.
-        if let Request::Write(write @ Write { idempotency_key: Some(_), .. }) = &request
+        if let Request::Write(
+            write @ Write {
+                idempotency_key: Some(_),
+                ..
+            },
+        ) = &request
             && attempts == 0
             && self.rng.u8(..12) == 0
         {
@@ -282,14 +344,19 @@ impl World {
     }
 
     fn retry_within(&mut self, most: Duration, shelf: usize, attempts: usize, write: Write) {
-        self.within(most, move |world| world.send(shelf, attempts, Request::Write(write)));
+        self.within(most, move |world| {
+            world.send(shelf, attempts, Request::Write(write))
+        });
     }
 
     /// Goes on with reading, removing or lowering, and retrying a keyed write, after the operation `last`. The first
     /// two go through the node that saved the write, and so stay on its side of a split.
     fn undo(&mut self, last: OperationId, shelf: usize, write: Write) {
         let operation = self.cluster.operation(last);
-        let host = self.cluster.hosts().find(|host| self.cluster.name(*host) == operation.coordinator);
+        let host = self
+            .cluster
+            .hosts()
+            .find(|host| self.cluster.name(*host) == operation.coordinator);
         let is_cart = self.shoppers.shelves[shelf].key.space() == Space::Cart;
         let next = match (&operation.request, &operation.outcome) {
             (Request::Write(saved), _) if saved.idempotency_key.is_some() => self.any_read(shelf),
@@ -298,7 +365,12 @@ impl World {
                     true => self.any_lowering(last).unwrap_or(vec![Change::Clear]),
                     false => vec![Change::Delete],
                 };
-                Request::Write(Write { w: write.w, context: Some(last), changes, ..Write::default() })
+                Request::Write(Write {
+                    w: write.w,
+                    context: Some(last),
+                    changes,
+                    ..Write::default()
+                })
             }
             _ => return self.retry_within(seconds(2), shelf, ATTEMPTS - 1, write),
         };
@@ -309,11 +381,18 @@ impl World {
     /// Sends some keyed writes again, once all that they left has been handed on and tidied away.
     pub(super) fn retry_after_settling(&mut self) {
         for _ in 0..20 {
-            let Some((&id, &(shelf, _))) = self.rng.choice(&self.shoppers.operations) else { return };
+            let Some((&id, &(shelf, _))) = self.rng.choice(&self.shoppers.operations) else {
+                return;
+            };
             let request = self.cluster.operation(id).request.clone();
             let key = self.shoppers.shelves[shelf].key.clone();
-            if matches!(request, Request::Write(Write { idempotency_key: Some(_), .. }))
-                && let Some(host) = self.any_coordinator(&key)
+            if matches!(
+                request,
+                Request::Write(Write {
+                    idempotency_key: Some(_),
+                    ..
+                })
+            ) && let Some(host) = self.any_coordinator(&key)
             {
                 self.cluster.submit(host, &key, request);
             }
@@ -326,12 +405,21 @@ impl World {
             self.undo(id, shelf, write);
         }
         let operation = self.cluster.operation(id);
-        let Shelf { contexts, tokens, .. } = &mut self.shoppers.shelves[shelf];
+        let Shelf {
+            contexts, tokens, ..
+        } = &mut self.shoppers.shelves[shelf];
         match (operation.request.clone(), &operation.outcome) {
             (Request::Read(read), &Outcome::Shown { more, .. }) => {
                 contexts.push(id);
                 if more {
-                    self.send(shelf, 0, Request::Read(Read { page: Some(id), ..read }));
+                    self.send(
+                        shelf,
+                        0,
+                        Request::Read(Read {
+                            page: Some(id),
+                            ..read
+                        }),
+                    );
                 }
             }
             (Request::Read(_), _) => {}
@@ -362,6 +450,10 @@ impl World {
 
 /// Usually one of the last few, but a context is exact at any age.
 fn recent(rng: &mut Rng, answers: &[OperationId]) -> Option<OperationId> {
-    let reach = if rng.u8(..5) == 0 { answers.len() } else { answers.len().min(2) };
+    let reach = if rng.u8(..5) == 0 {
+        answers.len()
+    } else {
+        answers.len().min(2)
+    };
     rng.choice(&answers[answers.len() - reach..]).copied()
 }

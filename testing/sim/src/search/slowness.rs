@@ -3,20 +3,38 @@
 use std::time::Duration;
 
 use super::{World, pick};
-use crate::{Bottleneck, Cluster, Cpu, DiskSpeed, Host, SlowLink, any_duration, any_number, millis, seconds};
+use crate::{
+    Bottleneck, Cluster, Cpu, DiskSpeed, Host, SlowLink, any_duration, any_number, millis, seconds,
+};
 
 impl World {
     /// Round trips of up to eight seconds, at once or by degrees.
     pub(super) fn delay_links(&mut self, host: Host) {
         let creep = self.any_creep();
         let delay = any_duration(&mut self.rng, millis(250), seconds(4));
-        let what = if creep.is_zero() { "links delayed" } else { "links delayed by degrees" };
-        self.impair(host, what, SlowLink { delay, creep, ..SlowLink::default() });
+        let what = if creep.is_zero() {
+            "links delayed"
+        } else {
+            "links delayed by degrees"
+        };
+        self.impair(
+            host,
+            what,
+            SlowLink {
+                delay,
+                creep,
+                ..SlowLink::default()
+            },
+        );
     }
 
     pub(super) fn throttle_links(&mut self, host: Host) {
         // Or a few values of a mebibyte, sharing the link with twenty streams, would need more than the hour allowed.
-        let scale = if self.shoppers.has_large_values() { 32 } else { 1 };
+        let scale = if self.shoppers.has_large_values() {
+            32
+        } else {
+            1
+        };
         let bottleneck = Bottleneck {
             bytes_per_second: scale * any_number(&mut self.rng, 16_000, 1_000_000),
             queue: any_duration(&mut self.rng, millis(20), seconds(2)),
@@ -24,21 +42,42 @@ impl World {
         self.impair(
             host,
             "links throttled",
-            SlowLink { bottleneck: Some(bottleneck), ..SlowLink::default() },
+            SlowLink {
+                bottleneck: Some(bottleneck),
+                ..SlowLink::default()
+            },
         );
     }
 
     /// At these rates a few dozen rows take as long as a cart of many megabytes would on a poor link.
     pub(super) fn throttle_streams(&mut self, host: Host) {
-        let scale = if self.shoppers.has_large_values() { 500 } else { 1 };
+        let scale = if self.shoppers.has_large_values() {
+            500
+        } else {
+            1
+        };
         let stream_bytes_per_second = Some(scale * any_number(&mut self.rng, 100, 3200));
-        self.impair(host, "streams throttled", SlowLink { stream_bytes_per_second, ..SlowLink::default() });
+        self.impair(
+            host,
+            "streams throttled",
+            SlowLink {
+                stream_bytes_per_second,
+                ..SlowLink::default()
+            },
+        );
     }
 
     /// The simulator's messages are small and never packed together, so its paths must be narrow to matter.
     pub(super) fn narrow_paths(&mut self, host: Host) {
         let largest_datagram = Some(pick(&mut self.rng, &[260, 260, 300, 548, 1252]));
-        self.impair(host, "small MTU", SlowLink { largest_datagram, ..SlowLink::default() });
+        self.impair(
+            host,
+            "small MTU",
+            SlowLink {
+                largest_datagram,
+                ..SlowLink::default()
+            },
+        );
     }
 
     pub(super) fn slow_disks(&mut self, host: Host) {
@@ -59,8 +98,12 @@ impl World {
         let warning = self.any_creep();
         for host in self.with_company(host) {
             if !warning.is_zero() {
-                let speed =
-                    DiskSpeed { fsync: millis(900), is_steady: true, creep: warning, ..DiskSpeed::default() };
+                let speed = DiskSpeed {
+                    fsync: millis(900),
+                    is_steady: true,
+                    creep: warning,
+                    ..DiskSpeed::default()
+                };
                 self.cluster.limp_disk(host, speed);
             }
             self.after(warning, move |world| {
@@ -88,7 +131,13 @@ impl World {
 
     pub(super) fn starve(&mut self, host: Host) {
         let per_event = any_duration(&mut self.rng, Duration::from_micros(500), millis(16));
-        self.cluster.starve(host, Cpu { per_event, per_kib: per_event / 8 });
+        self.cluster.starve(
+            host,
+            Cpu {
+                per_event,
+                per_kib: per_event / 8,
+            },
+        );
         self.perhaps_later(move |cluster| cluster.mend_cpu(host));
     }
 
@@ -102,17 +151,27 @@ impl World {
             _ => self.cluster.slow_links_of(&side, link).into(),
         };
         self.after(link.creep, Self::flurry);
-        self.perhaps_later(move |cluster| faults.into_iter().for_each(|fault| cluster.mend_link(fault)));
+        self.perhaps_later(move |cluster| {
+            faults
+                .into_iter()
+                .for_each(|fault| cluster.mend_link(fault))
+        });
     }
 
     fn any_creep(&mut self) -> Duration {
-        if self.rng.bool() { Duration::ZERO } else { any_duration(&mut self.rng, seconds(1), seconds(8)) }
+        if self.rng.bool() {
+            Duration::ZERO
+        } else {
+            any_duration(&mut self.rng, seconds(1), seconds(8))
+        }
     }
 
     /// `host`, and half the time another: one slow owner is no test of a write that needs two of three.
     fn with_company(&mut self, host: Host) -> Vec<Host> {
         let dc = self.cluster.dc(host);
-        let other = self.any_host(|cluster, other| cluster.dc(other) != dc).filter(|_| self.rng.bool());
+        let other = self
+            .any_host(|cluster, other| cluster.dc(other) != dc)
+            .filter(|_| self.rng.bool());
         [host].into_iter().chain(other).collect()
     }
 

@@ -27,13 +27,23 @@ pub(super) fn found_quickly(cluster: &mut Cluster) {
     for _ in 0..MOST_ROUNDS {
         gossip_through_hub(cluster, &mut postponed);
         let digest = |host| cluster.node(host).map(|node| node.members().digest());
-        let is_founded = |host| cluster.node(host).map(Node::status).is_some_and(|status| status.founded);
-        if cluster.hosts().all(|host| digest(host) == digest(HUB) && is_founded(host)) {
+        let is_founded = |host| {
+            cluster
+                .node(host)
+                .map(Node::status)
+                .is_some_and(|status| status.founded)
+        };
+        if cluster
+            .hosts()
+            .all(|host| digest(host) == digest(HUB) && is_founded(host))
+        {
             break;
         }
     }
     cluster.release();
-    postponed.into_iter().for_each(|packet| cluster.deliver(packet));
+    postponed
+        .into_iter()
+        .for_each(|packet| cluster.deliver(packet));
     cluster.settle();
     wait_for_quiet(cluster);
 }
@@ -44,7 +54,9 @@ fn wait_for_quiet(cluster: &mut Cluster) {
     for _ in 0..LONGEST_WAIT_SECONDS {
         let before = cluster.wire_counts().packets;
         cluster.run_for(seconds(1));
-        if cluster.wire_counts().packets - before <= QUIET_PACKETS_PER_SECOND * cluster.hosts().len() as u64 {
+        if cluster.wire_counts().packets - before
+            <= QUIET_PACKETS_PER_SECOND * cluster.hosts().len() as u64
+        {
             return;
         }
     }
@@ -62,8 +74,11 @@ fn gossip_through_hub(cluster: &mut Cluster, postponed: &mut Vec<Packet>) {
     answers.dedup_by_key(|packet| packet.to);
 
     let is_with_hub = |packet: &Packet| packet.from == HUB || packet.to == HUB;
-    cluster.hold(move |packet| !(matches!(packet.kind, "buckets" | "records") && is_with_hub(packet)));
-    answers.into_iter().for_each(|packet| cluster.deliver(packet));
+    cluster
+        .hold(move |packet| !(matches!(packet.kind, "buckets" | "records") && is_with_hub(packet)));
+    answers
+        .into_iter()
+        .for_each(|packet| cluster.deliver(packet));
     cluster.run_for(millis(200));
     take_gossip(cluster, postponed);
 }

@@ -96,7 +96,10 @@ impl Load {
         popularity.iter_mut().for_each(|share| *share /= total);
         Self {
             rng: Rng::with_seed(!storm.seed),
-            carts: ranks.map(|rank| cart(&format!("cart:{rank:08}"))).chain([cart("cart:hot")]).collect(),
+            carts: ranks
+                .map(|rank| cart(&format!("cart:{rank:08}")))
+                .chain([cart("cart:hot")])
+                .collect(),
             popularity,
             crowds,
             is_stopped: false,
@@ -107,12 +110,18 @@ impl Load {
     }
 
     pub fn hot_key(&self) -> Option<&Key> {
-        self.carts.last().filter(|_| self.crowds.iter().any(|crowd| crowd.is_hot))
+        self.carts
+            .last()
+            .filter(|_| self.crowds.iter().any(|crowd| crowd.is_hot))
     }
 
     /// When the next request is due. Once the load has stopped, the clients still wake then, to look for answers.
     pub fn next_time(&self) -> Time {
-        self.crowds.iter().map(|crowd| crowd.next_request).min().expect("there is a crowd")
+        self.crowds
+            .iter()
+            .map(|crowd| crowd.next_request)
+            .min()
+            .expect("there is a crowd")
     }
 
     pub fn stop(&mut self) {
@@ -158,8 +167,17 @@ impl Load {
     }
 
     fn take_answer(&mut self, cluster: &mut Cluster, id: OperationId) {
-        let history::Operation { start, end, request, outcome, .. } = cluster.operation(id);
-        let (took, is_hot) = (Duration::from_nanos(end - start), self.sent[id as usize].is_hot);
+        let history::Operation {
+            start,
+            end,
+            request,
+            outcome,
+            ..
+        } = cluster.operation(id);
+        let (took, is_hot) = (
+            Duration::from_nanos(end - start),
+            self.sent[id as usize].is_hot,
+        );
         let answers = &mut self.answers;
         match outcome {
             Outcome::Shown { degraded, .. } | Outcome::Saved { degraded } => {
@@ -189,7 +207,11 @@ impl Load {
     fn send(&mut self, cluster: &mut Cluster, crowd: usize) {
         let (crowd, rng) = (&mut self.crowds[crowd], &mut self.rng);
         let is_read = rng.f64() * (1.0 + crowd.reads_per_write) < crowd.reads_per_write;
-        let context = if !is_read && rng.f64() < EDITS { crowd.editors.pop_front() } else { None };
+        let context = if !is_read && rng.f64() < EDITS {
+            crowd.editors.pop_front()
+        } else {
+            None
+        };
         let cart = match context {
             Some(read) => self.sent[read as usize].cart as usize,
             None if crowd.is_hot => self.carts.len() - 1,
@@ -199,11 +221,22 @@ impl Load {
             }
         };
         let request = if is_read {
-            Request::Read(Read { r: cluster.shape().r as u8, ..Read::default() })
+            Request::Read(Read {
+                r: cluster.shape().r as u8,
+                ..Read::default()
+            })
         } else {
             // Half of the items are only ever added to, so the checker knows their quantities exactly.
-            let item =
-                format!("sku-{}", rng.usize(..if context.is_some() { crowd.items / 2 } else { crowd.items }));
+            let item = format!(
+                "sku-{}",
+                rng.usize(
+                    ..if context.is_some() {
+                        crowd.items / 2
+                    } else {
+                        crowd.items
+                    }
+                )
+            );
             let change = match context {
                 None => Change::Add(item, rng.u64(1..=3)),
                 Some(_) if rng.bool() => Change::Set(item, rng.u64(1..=5)),
@@ -219,10 +252,15 @@ impl Load {
 
         let key = &self.carts[cart];
         if let Some(host) = coordinator(cluster, key, crowd.is_hot, rng) {
-            self.sent.push(Sent { cart: cart as u32, is_hot: crowd.is_hot });
+            self.sent.push(Sent {
+                cart: cart as u32,
+                is_hot: crowd.is_hot,
+            });
             cluster.submit(host, key, request);
         }
-        context.into_iter().for_each(|read| cluster.forget_context(read));
+        context
+            .into_iter()
+            .for_each(|read| cluster.forget_context(read));
     }
 }
 
@@ -230,10 +268,16 @@ impl Load {
 /// owner in that node's data center, or to the node itself if the owner is down.
 fn coordinator(cluster: &Cluster, key: &Key, is_hot: bool, rng: &mut Rng) -> Option<Host> {
     let is_running = |host: &Host| cluster.node(*host).is_some();
-    let any = std::iter::repeat_with(|| rng.usize(cluster.hosts())).take(8).find(is_running)?;
+    let any = std::iter::repeat_with(|| rng.usize(cluster.hosts()))
+        .take(8)
+        .find(is_running)?;
     if is_hot {
         return Some(any);
     }
     let mut owners = cluster.owners_at(any, key).into_iter();
-    Some(owners.find(|owner| cluster.dc(*owner) == cluster.dc(any) && is_running(owner)).unwrap_or(any))
+    Some(
+        owners
+            .find(|owner| cluster.dc(*owner) == cluster.dc(any) && is_running(owner))
+            .unwrap_or(any),
+    )
 }

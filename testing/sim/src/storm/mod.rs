@@ -50,7 +50,10 @@ const LINK_HEADROOM: f64 = 3.0;
 const FOUNDING_MESSAGES_PER_PAIR: f64 = 30.0;
 
 /// About what a real node spends on a message, and on merging a KiB of a row. This is not scaled.
-const CPU: Cpu = Cpu { per_event: Duration::from_micros(10), per_kib: Duration::from_micros(10) };
+const CPU: Cpu = Cpu {
+    per_event: Duration::from_micros(10),
+    per_kib: Duration::from_micros(10),
+};
 
 /// One run of a scenario.
 #[derive(Debug, Clone, clap::Args)]
@@ -107,7 +110,11 @@ impl Storm {
             #[command(flatten)]
             storm: Storm,
         }
-        Self { scenario, nodes, ..<Defaults as clap::Parser>::parse_from(["storm", "power-cut"]).storm }
+        Self {
+            scenario,
+            nodes,
+            ..<Defaults as clap::Parser>::parse_from(["storm", "power-cut"]).storm
+        }
     }
 
     /// Runs the scenario, and hands `print` each line of the table as soon as it is known.
@@ -149,9 +156,16 @@ impl Storm {
     }
 
     fn describe(&self) -> String {
-        let Uplink { nodes_per_machine, packets_per_second, .. } = self.uplink();
+        let Uplink {
+            nodes_per_machine,
+            packets_per_second,
+            ..
+        } = self.uplink();
         let hot_cart = match self.has_hot_cart() {
-            true => format!(", and {:.0} writes a second to one cart", self.hot_writes_per_second()),
+            true => format!(
+                ", and {:.0} writes a second to one cart",
+                self.hot_writes_per_second()
+            ),
             false => String::new(),
         };
         format!(
@@ -177,12 +191,20 @@ impl Storm {
     }
 
     fn hot_writes_per_second(&self) -> f64 {
-        if self.has_hot_cart() { self.hot_writes } else { 0.0 }
+        if self.has_hot_cart() {
+            self.hot_writes
+        } else {
+            0.0
+        }
     }
 
     fn uplink(&self) -> Uplink {
         // Starting costs the same under any load, so a link that was scaled down would only make it slower.
-        let percent = if self.scenario.is_cold_start() { 100.0 } else { LINK_HEADROOM * self.scale };
+        let percent = if self.scenario.is_cold_start() {
+            100.0
+        } else {
+            LINK_HEADROOM * self.scale
+        };
         let for_hot_cart = self.hot_writes_per_second() / REAL_HOT_WRITES_PER_SECOND;
         let usual = self.share(percent.min(100.0)).max(for_hot_cart);
         let share = self.link_scale.map_or(usual, |percent| self.share(percent));
@@ -195,8 +217,10 @@ impl Storm {
     }
 
     fn shape(&self) -> Shape {
-        let usual =
-            Settings::new(Member::new("any", "a"), Cluster::unstarted(Shape::default(), 0).layout().clone());
+        let usual = Settings::new(
+            Member::new("any", "a"),
+            Cluster::unstarted(Shape::default(), 0).layout().clone(),
+        );
         Shape {
             nodes_per_dc: usize::from(self.nodes) / 3,
             partitions: self
@@ -204,7 +228,11 @@ impl Storm {
                 .unwrap_or(self.nodes.saturating_mul(6))
                 .min(SLOTS)
                 .next_power_of_two(),
-            reads: if self.quorum_reads { Reads::Quorum } else { Reads::Local },
+            reads: if self.quorum_reads {
+                Reads::Quorum
+            } else {
+                Reads::Local
+            },
             cache_bytes: usual.cache_bytes,
             repair_interval: usual.repair_interval,
             cpu: CPU,
@@ -219,7 +247,11 @@ impl Storm {
     /// A cluster that is ready for use. Its founding is helped along, since that is a scenario of its own.
     fn founded_cluster(&self) -> Cluster {
         let mut cluster = Cluster::unstarted(self.shape(), self.seed);
-        let boundless = Uplink { packets_per_second: 1 << 30, bytes_per_second: 1 << 40, ..self.uplink() };
+        let boundless = Uplink {
+            packets_per_second: 1 << 30,
+            bytes_per_second: 1 << 40,
+            ..self.uplink()
+        };
         cluster.refit(boundless, Cpu::default());
         founding::found_quickly(&mut cluster);
         cluster.refit(self.uplink(), CPU);
@@ -231,14 +263,20 @@ impl Storm {
 /// this can only stop it.
 fn resident_gib() -> Option<f64> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?.split_whitespace().next()?;
+    let kib = status
+        .lines()
+        .find_map(|line| line.strip_prefix("VmRSS:"))?
+        .split_whitespace()
+        .next()?;
     Some(kib.parse::<f64>().ok()? / f64::from(1 << 20))
 }
 
 /// What some messages cost to simulate, in small messages.
 fn work_of(kinds: impl Iterator<Item = KindSent>) -> f64 {
     const BYTES_LIKE_A_MESSAGE: f64 = 1000.0;
-    kinds.map(|sent| sent.messages as f64 + sent.bytes as f64 / BYTES_LIKE_A_MESSAGE).sum()
+    kinds
+        .map(|sent| sent.messages as f64 + sent.bytes as f64 / BYTES_LIKE_A_MESSAGE)
+        .sum()
 }
 
 /// A cluster, with its clients and all that is to happen to it.
@@ -261,7 +299,9 @@ impl Run {
 
     /// Schedules the scenario's faults from now on, and returns how long to watch.
     fn plan(&mut self, storm: &Storm) -> Duration {
-        let last_heal = self.timeline.plan(storm, &self.cluster, self.load.hot_key());
+        let last_heal = self
+            .timeline
+            .plan(storm, &self.cluster, self.load.hot_key());
         last_heal + seconds(storm.after)
     }
 
@@ -288,7 +328,8 @@ impl Run {
     }
 
     fn close_window(&mut self) -> Window {
-        self.watch.close_window(&self.cluster, self.load.take_answers(), self.load.hot_key())
+        self.watch
+            .close_window(&self.cluster, self.load.take_answers(), self.load.hot_key())
     }
 
     /// Stops the load, lets the cluster come to rest if it can, and checks every answer.

@@ -45,7 +45,11 @@ pub struct Limit {
 }
 
 pub(super) fn heading(storm: &Storm) -> String {
-    let hot = if storm.has_hot_cart() { " hot: read write  bytes   runs actors" } else { "" };
+    let hot = if storm.has_hot_cart() {
+        " hot: read write  bytes   runs actors"
+    } else {
+        ""
+    };
     format!(
         "Rates are per second, and latencies are p99 in milliseconds. \"node\" is the most packets that any one node \
          sent, and was sent.\n\
@@ -75,16 +79,30 @@ impl Report {
 
     pub(super) fn steady_line(&self) -> String {
         let steady = &self.steady;
-        let (packets, bytes) = (steady.per_second(steady.packets()), steady.per_second(steady.bytes));
-        let rates = steady.kinds.iter().map(|sent| (sent.kind, steady.per_second(sent.messages)));
+        let (packets, bytes) = (
+            steady.per_second(steady.packets()),
+            steady.per_second(steady.bytes),
+        );
+        let rates = steady
+            .kinds
+            .iter()
+            .map(|sent| (sent.kind, steady.per_second(sent.messages)));
         let kinds = self.largest(rates.collect());
-        format!("steady      {:>7} {:>6} {}  ({kinds})", short(packets), short(bytes), self.columns(steady))
+        format!(
+            "steady      {:>7} {:>6} {}  ({kinds})",
+            short(packets),
+            short(bytes),
+            self.columns(steady)
+        )
     }
 
     /// Returns the window's line of the table.
     pub(super) fn add(&mut self, window: Window) -> String {
         let beyond_steady = |(sent, steady): (&KindSent, &KindSent)| {
-            (sent.kind, window.per_second(sent.messages) - self.steady.per_second(steady.messages))
+            (
+                sent.kind,
+                window.per_second(sent.messages) - self.steady.per_second(steady.messages),
+            )
         };
         let line = format!(
             "{:>3} s {:<6}{:>6.2}x {:>5.2}x {}  {}",
@@ -93,7 +111,14 @@ impl Report {
             self.times_steady(&window, Window::packets),
             self.times_steady(&window, |window| window.bytes),
             self.columns(&window),
-            self.largest(window.kinds.iter().zip(&self.steady.kinds).map(beyond_steady).collect()),
+            self.largest(
+                window
+                    .kinds
+                    .iter()
+                    .zip(&self.steady.kinds)
+                    .map(beyond_steady)
+                    .collect()
+            ),
         );
         self.windows.push(window);
         line
@@ -105,26 +130,53 @@ impl Report {
 
     pub fn limits(&self) -> Vec<Limit> {
         let mut limits = Vec::new();
-        let mut add = |name, is_kept, figure: String| limits.push(Limit { name, is_kept, figure });
+        let mut add = |name, is_kept, figure: String| {
+            limits.push(Limit {
+                name,
+                is_kept,
+                figure,
+            })
+        };
 
         // The checker's own complaints about refusals would only repeat the count below.
-        let mut wrong = self.checked.anomalies.iter().filter(|it| it.kind != AnomalyKind::WronglyRefused);
+        let mut wrong = self
+            .checked
+            .anomalies
+            .iter()
+            .filter(|it| it.kind != AnomalyKind::WronglyRefused);
         let coverage = &self.checked.coverage;
         match wrong.next() {
-            Some(first) => add("right answers", false, format!("{first:?}, and {} more", wrong.count())),
+            Some(first) => add(
+                "right answers",
+                false,
+                format!("{first:?}, and {} more", wrong.count()),
+            ),
             None => {
-                let (reads, writes) = (coverage.fresh_reads + coverage.degraded_reads, coverage.saved_writes);
-                let figure =
-                    format!("{reads} reads, {writes} writes and {} final copies", coverage.final_copies);
+                let (reads, writes) = (
+                    coverage.fresh_reads + coverage.degraded_reads,
+                    coverage.saved_writes,
+                );
+                let figure = format!(
+                    "{reads} reads, {writes} writes and {} final copies",
+                    coverage.final_copies
+                );
                 add("right answers", reads > 0 && writes > 0, figure);
             }
         }
         // Otherwise the rates that the others are compared with would mean nothing.
         let dropped = self.steady.dropped;
-        let at_the_end = self.windows.last().map_or(1.0, |last| self.times_steady(last, Window::packets));
-        let figure =
-            format!("{dropped} packets dropped, and the last window has {at_the_end:.2}x the packets");
-        add("calm before the fault", dropped == 0 && at_the_end >= LEAST_PACKETS_AT_THE_END, figure);
+        let at_the_end = self
+            .windows
+            .last()
+            .map_or(1.0, |last| self.times_steady(last, Window::packets));
+        let figure = format!(
+            "{dropped} packets dropped, and the last window has {at_the_end:.2}x the packets"
+        );
+        add(
+            "calm before the fault",
+            dropped == 0 && at_the_end >= LEAST_PACKETS_AT_THE_END,
+            figure,
+        );
         let ending = match (self.has_run_away, self.has_converged) {
             (true, _) => {
                 format!(
@@ -137,14 +189,26 @@ impl Report {
         };
         add("comes to rest", self.has_converged, ending);
         if self.storm.scenario.is_cold_start() {
-            let figure = self.ready_after.map_or("never".into(), |took| format!("{} s", took.as_secs()));
-            add("ready within 30 s", self.ready_after.is_some_and(|took| took <= COLD_START), figure);
+            let figure = self
+                .ready_after
+                .map_or("never".into(), |took| format!("{} s", took.as_secs()));
+            add(
+                "ready within 30 s",
+                self.ready_after.is_some_and(|took| took <= COLD_START),
+                figure,
+            );
         }
 
         let windows = self.judged_windows();
-        let Some(last) = windows.last() else { return limits };
+        let Some(last) = windows.last() else {
+            return limits;
+        };
         let peak = self.peak_packets(windows);
-        add("packets at most 2x steady", peak <= MOST_PACKETS, format!("{peak:.2}x in the worst 5 s"));
+        add(
+            "packets at most 2x steady",
+            peak <= MOST_PACKETS,
+            format!("{peak:.2}x in the worst 5 s"),
+        );
         let bytes = self.times_steady(last, |window| window.bytes);
         add(
             "bytes back within 1.25x",
@@ -153,11 +217,24 @@ impl Report {
         );
 
         let with_steady = || windows.iter().chain([&self.steady]);
-        let answers = || with_steady().map(|window| &window.answers).chain([&self.last_answers]);
+        let answers = || {
+            with_steady()
+                .map(|window| &window.answers)
+                .chain([&self.last_answers])
+        };
         for (name, count) in [
-            ("nothing unanswered", answers().map(|answers| answers.unanswered).sum::<u64>()),
-            ("nothing refused", answers().map(|answers| answers.refused).sum()),
-            ("no healthy node unreachable", with_steady().map(|window| window.wrongly_unreachable).sum()),
+            (
+                "nothing unanswered",
+                answers().map(|answers| answers.unanswered).sum::<u64>(),
+            ),
+            (
+                "nothing refused",
+                answers().map(|answers| answers.refused).sum(),
+            ),
+            (
+                "no healthy node unreachable",
+                with_steady().map(|window| window.wrongly_unreachable).sum(),
+            ),
         ] {
             add(name, count == 0, count.to_string());
         }
@@ -171,7 +248,12 @@ impl Report {
             slowest < READ_P99,
             format!("{} ms in the worst window", slowest.as_millis()),
         );
-        if let Some(RowSize { bytes, runs, actors }) = last.hot_row {
+        if let Some(RowSize {
+            bytes,
+            runs,
+            actors,
+        }) = last.hot_row
+        {
             add(
                 "hot row under 4 KiB",
                 bytes < HOT_ROW_BYTES,
@@ -188,15 +270,22 @@ impl Report {
             Scenario::Restart => WINDOW + COLD_START,
             _ => Duration::ZERO,
         };
-        self.windows.get((excused.as_secs() / WINDOW.as_secs()) as usize..).unwrap_or_default()
+        self.windows
+            .get((excused.as_secs() / WINDOW.as_secs()) as usize..)
+            .unwrap_or_default()
     }
 
     /// The busiest five seconds need not be one of the windows.
     fn peak_packets(&self, windows: &[Window]) -> f64 {
-        let each_second: Vec<u64> =
-            windows.iter().flat_map(|window| window.packets_each_second.clone()).collect();
+        let each_second: Vec<u64> = windows
+            .iter()
+            .flat_map(|window| window.packets_each_second.clone())
+            .collect();
         let span = each_second.len().min(WINDOW.as_secs() as usize);
-        let most = each_second.windows(span).map(|seconds| seconds.iter().sum::<u64>()).max();
+        let most = each_second
+            .windows(span)
+            .map(|seconds| seconds.iter().sum::<u64>())
+            .max();
         most.unwrap_or(0) as f64 / span as f64 / self.steady.per_second(self.steady.packets())
     }
 
@@ -205,7 +294,15 @@ impl Report {
     }
 
     fn columns(&self, window: &Window) -> String {
-        let Answers { reads, writes, hot_reads, hot_writes, unanswered, refused, degraded } = &window.answers;
+        let Answers {
+            reads,
+            writes,
+            hot_reads,
+            hot_writes,
+            unanswered,
+            refused,
+            degraded,
+        } = &window.answers;
         let mut columns = format!(
             "{:>3.0}% {:>5} {:>8} {:>5} {:>5} {:>5} {unanswered:>6} {refused:>6} {degraded:>6} {:>7}",
             100.0 * window.dropped as f64 / window.packets().max(1) as f64,
@@ -217,10 +314,20 @@ impl Report {
             window.wrongly_unreachable,
         );
         if self.storm.has_hot_cart() {
-            let RowSize { bytes, runs, actors } =
-                window.hot_row.unwrap_or(RowSize { bytes: 0, runs: 0, actors: 0 });
+            let RowSize {
+                bytes,
+                runs,
+                actors,
+            } = window.hot_row.unwrap_or(RowSize {
+                bytes: 0,
+                runs: 0,
+                actors: 0,
+            });
             let (read, write) = (p99(hot_reads).as_millis(), p99(hot_writes).as_millis());
-            _ = write!(columns, " {read:>9} {write:>5} {bytes:>6} {runs:>6} {actors:>6}");
+            _ = write!(
+                columns,
+                " {read:>9} {write:>5} {bytes:>6} {runs:>6} {actors:>6}"
+            );
         }
         columns
     }
@@ -229,8 +336,10 @@ impl Report {
     fn largest(&self, mut rates: Vec<(&'static str, f64)>) -> String {
         rates.retain(|(_, rate)| *rate >= self.steady.per_second(self.steady.packets()) / 100.0);
         rates.sort_by(|(_, a), (_, b)| b.total_cmp(a));
-        let words =
-            rates.iter().take(self.storm.kinds).map(|(kind, rate)| format!("{kind} {}", short(*rate)));
+        let words = rates
+            .iter()
+            .take(self.storm.kinds)
+            .map(|(kind, rate)| format!("{kind} {}", short(*rate)));
         words.collect::<Vec<_>>().join(", ")
     }
 }
@@ -238,7 +347,10 @@ impl Report {
 /// Every kind of message that was sent, and then the verdict.
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "\nkind            messages: steady    peak   bytes: steady    peak")?;
+        writeln!(
+            f,
+            "\nkind            messages: steady    peak   bytes: steady    peak"
+        )?;
         let peak = |index: usize, count: fn(&KindSent) -> u64| {
             self.windows
                 .iter()
@@ -249,15 +361,35 @@ impl fmt::Display for Report {
         kinds.retain(|index| peak(*index, |sent| sent.messages) >= 1.0);
         kinds.sort_by_key(|index| std::cmp::Reverse(peak(*index, |sent| sent.messages) as u64));
         for index in kinds {
-            let KindSent { kind, messages, bytes } = self.steady.kinds[index];
-            let [messages, bytes] = [messages, bytes].map(|count| short(self.steady.per_second(count)));
-            let [most_messages, most_bytes] =
-                [peak(index, |sent| sent.messages), peak(index, |sent| sent.bytes)].map(short);
-            writeln!(f, "{kind:<15} {messages:>16} {most_messages:>7} {bytes:>15} {most_bytes:>7}")?;
+            let KindSent {
+                kind,
+                messages,
+                bytes,
+            } = self.steady.kinds[index];
+            let [messages, bytes] =
+                [messages, bytes].map(|count| short(self.steady.per_second(count)));
+            let [most_messages, most_bytes] = [
+                peak(index, |sent| sent.messages),
+                peak(index, |sent| sent.bytes),
+            ]
+            .map(short);
+            writeln!(
+                f,
+                "{kind:<15} {messages:>16} {most_messages:>7} {bytes:>15} {most_bytes:>7}"
+            )?;
         }
         writeln!(f)?;
-        for Limit { name, is_kept, figure } in self.limits() {
-            writeln!(f, "{} {name}: {figure}", if is_kept { "ok  " } else { "FAIL" })?;
+        for Limit {
+            name,
+            is_kept,
+            figure,
+        } in self.limits()
+        {
+            writeln!(
+                f,
+                "{} {name}: {figure}",
+                if is_kept { "ok  " } else { "FAIL" }
+            )?;
         }
         Ok(())
     }
@@ -278,5 +410,9 @@ fn short(number: f64) -> String {
         ..1e6 => (number / 1e3, "k"),
         _ => (number / 1e6, "M"),
     };
-    if number < 10.0 { format!("{number:.1}{unit}") } else { format!("{number:.0}{unit}") }
+    if number < 10.0 {
+        format!("{number:.1}{unit}")
+    } else {
+        format!("{number:.0}{unit}")
+    }
 }

@@ -76,14 +76,21 @@ impl Step {
             Self::Pause(host) => cluster.pause(host),
             Self::Resume(host) => cluster.resume(host),
             Self::CutOff { dc } => {
-                let side: Vec<Host> = cluster.hosts().filter(|host| cluster.dc(*host) == dc).collect();
+                let side: Vec<Host> = cluster
+                    .hosts()
+                    .filter(|host| cluster.dc(*host) == dc)
+                    .collect();
                 cluster.isolate(&side);
             }
             Self::Rejoin => cluster.mend_all(),
             Self::SlowDisk(host) => {
                 cluster.limp_disk(
                     host,
-                    DiskSpeed { fsync: SLOW_FSYNC, is_steady: true, ..DiskSpeed::default() },
+                    DiskSpeed {
+                        fsync: SLOW_FSYNC,
+                        is_steady: true,
+                        ..DiskSpeed::default()
+                    },
                 );
             }
             Self::MendDisk(host) => cluster.mend_disk(host),
@@ -127,9 +134,13 @@ impl Timeline {
             }
             Scenario::SlowDisks => {
                 self.at(Duration::ZERO, Step::Announce("slow"));
-                everyone.iter().for_each(|host| self.at(Duration::ZERO, Step::SlowDisk(*host)));
+                everyone
+                    .iter()
+                    .for_each(|host| self.at(Duration::ZERO, Step::SlowDisk(*host)));
                 self.at(SLOW_DISKS, Step::Announce("well"));
-                everyone.iter().for_each(|host| self.at(SLOW_DISKS, Step::MendDisk(*host)));
+                everyone
+                    .iter()
+                    .for_each(|host| self.at(SLOW_DISKS, Step::MendDisk(*host)));
                 SLOW_DISKS
             }
             Scenario::Founding => {
@@ -141,7 +152,9 @@ impl Timeline {
                 self.at(seconds(5), Step::BeginColdStart);
                 self.cut_power(Duration::ZERO, seconds(5), &everyone, &mut rng)
             }
-            Scenario::HotCart => self.limp(&cluster.owners(hot_key.expect("this scenario has a hot cart"))),
+            Scenario::HotCart => {
+                self.limp(&cluster.owners(hot_key.expect("this scenario has a hot cart")))
+            }
         }
     }
 
@@ -149,16 +162,26 @@ impl Timeline {
         self.steps.schedule(self.origin + offset, step);
     }
 
-    fn cut_power(&mut self, from: Duration, length: Duration, hosts: &[Host], rng: &mut Rng) -> Duration {
+    fn cut_power(
+        &mut self,
+        from: Duration,
+        length: Duration,
+        hosts: &[Host],
+        rng: &mut Rng,
+    ) -> Duration {
         self.at(from, Step::Announce("off"));
-        hosts.iter().for_each(|host| self.at(from, Step::Crash(*host)));
+        hosts
+            .iter()
+            .for_each(|host| self.at(from, Step::Crash(*host)));
         self.start(from + length, hosts, rng);
         from + length
     }
 
     fn start(&mut self, from: Duration, hosts: &[Host], rng: &mut Rng) {
         self.at(from, Step::Announce("on"));
-        hosts.iter().for_each(|host| self.at(from + START_SPREAD.mul_f64(rng.f64()), Step::Start(*host)));
+        hosts
+            .iter()
+            .for_each(|host| self.at(from + START_SPREAD.mul_f64(rng.f64()), Step::Start(*host)));
     }
 
     fn cut_off_datacenter(&mut self, from: Duration) -> Duration {
@@ -172,8 +195,12 @@ impl Timeline {
     fn limp(&mut self, hosts: &[Host]) -> Duration {
         self.at(Duration::ZERO, Step::Announce("limp"));
         for second in (0..LIMP.as_secs()).map(seconds) {
-            hosts.iter().for_each(|host| self.at(second, Step::Pause(*host)));
-            hosts.iter().for_each(|host| self.at(second + STALL, Step::Resume(*host)));
+            hosts
+                .iter()
+                .for_each(|host| self.at(second, Step::Pause(*host)));
+            hosts
+                .iter()
+                .for_each(|host| self.at(second + STALL, Step::Resume(*host)));
         }
         self.at(LIMP, Step::Announce("well"));
         LIMP

@@ -130,25 +130,41 @@ impl Watch {
     /// Call at the end of every second.
     pub fn look(&mut self, cluster: &Cluster) {
         let counted = self.before.wire.packets + self.packets_each_second.iter().sum::<u64>();
-        self.packets_each_second.push(cluster.wire_counts().packets - counted);
+        self.packets_each_second
+            .push(cluster.wire_counts().packets - counted);
         self.look_for_unreachable_nodes(cluster);
 
         if let Some(began) = self.cold_start.filter(|_| self.ready_after.is_none()) {
             let is_ready = |node: &Node| {
                 let status = node.status();
-                status.founded && status.members.len() == cluster.hosts().len() && status.catching_up == 0
+                status.founded
+                    && status.members.len() == cluster.hosts().len()
+                    && status.catching_up == 0
             };
-            if cluster.hosts().all(|host| cluster.node(host).is_some_and(is_ready)) {
+            if cluster
+                .hosts()
+                .all(|host| cluster.node(host).is_some_and(is_ready))
+            {
                 self.ready_after = Some(cluster.now() - began);
             }
         }
     }
 
-    pub fn close_window(&mut self, cluster: &Cluster, answers: Answers, hot_key: Option<&Key>) -> Window {
+    pub fn close_window(
+        &mut self,
+        cluster: &Cluster,
+        answers: Answers,
+        hot_key: Option<&Key>,
+    ) -> Window {
         let before = std::mem::replace(&mut self.before, Totals::of(cluster));
         let (old, new) = (&before.wire, &self.before.wire);
-        let most =
-            |old: &[u64], new: &[u64]| old.iter().zip(new).map(|(old, new)| new - old).max().unwrap_or(0);
+        let most = |old: &[u64], new: &[u64]| {
+            old.iter()
+                .zip(new)
+                .map(|(old, new)| new - old)
+                .max()
+                .unwrap_or(0)
+        };
         let since = |(old, new): (KindSent, KindSent)| KindSent {
             messages: new.messages - old.messages,
             bytes: new.bytes - old.bytes,
@@ -164,7 +180,12 @@ impl Watch {
             dials: new.dials - old.dials,
             most_sent_by_a_node: most(&old.sent_by, &new.sent_by),
             most_sent_to_a_node: most(&old.sent_to, &new.sent_to),
-            kinds: before.messages.iter().zip(self.before.messages.iter()).map(since).collect(),
+            kinds: before
+                .messages
+                .iter()
+                .zip(self.before.messages.iter())
+                .map(since)
+                .collect(),
             answers,
             wrongly_unreachable: std::mem::take(&mut self.wrongly_unreachable),
             hot_row: hot_key.and_then(|key| row_size(cluster, key)),
@@ -172,17 +193,25 @@ impl Watch {
     }
 
     fn look_for_unreachable_nodes(&mut self, cluster: &Cluster) {
-        let ids: Vec<NodeId> = cluster.hosts().map(|host| NodeId::of(cluster.name(host))).collect();
+        let ids: Vec<NodeId> = cluster
+            .hosts()
+            .map(|host| NodeId::of(cluster.name(host)))
+            .collect();
         for observer in cluster.hosts() {
-            let Some(node) = cluster.node(observer) else { continue };
+            let Some(node) = cluster.node(observer) else {
+                continue;
+            };
             if node.counters().members_found_unreachable == 0 {
                 continue;
             }
-            let found: BTreeSet<Host> =
-                cluster.hosts().filter(|host| !node.is_reachable(ids[*host])).collect();
+            let found: BTreeSet<Host> = cluster
+                .hosts()
+                .filter(|host| !node.is_reachable(ids[*host]))
+                .collect();
             let news = found.difference(&self.unreachable[observer]);
-            self.wrongly_unreachable +=
-                news.filter(|host| self.is_in_reach(cluster, observer, **host)).count() as u64;
+            self.wrongly_unreachable += news
+                .filter(|host| self.is_in_reach(cluster, observer, **host))
+                .count() as u64;
             self.unreachable[observer] = found;
         }
     }
@@ -203,7 +232,15 @@ fn row_size(cluster: &Cluster, key: &Key) -> Option<RowSize> {
     cluster.hosts().find_map(|host| cluster.node(host))?;
     let size_at = |owner| {
         let row = cluster.row_on_disk(owner, key);
-        RowSize { bytes: row.encode().len(), runs: row.run_count(), actors: row.actor_count() }
+        RowSize {
+            bytes: row.encode().len(),
+            runs: row.run_count(),
+            actors: row.actor_count(),
+        }
     };
-    cluster.owners(key).into_iter().map(size_at).max_by_key(|size| size.bytes)
+    cluster
+        .owners(key)
+        .into_iter()
+        .map(size_at)
+        .max_by_key(|size| size.bytes)
 }

@@ -21,7 +21,14 @@ fn a_node_that_restarts_alone_takes_writes_and_serves_no_reads() {
     cluster.isolate(&[a]);
     cluster.restart(a);
     cluster.run_for(seconds(10));
-    cluster.save(a, &key, Write { w: 1, ..add("pen", 1) });
+    cluster.save(
+        a,
+        &key,
+        Write {
+            w: 1,
+            ..add("pen", 1)
+        },
+    );
     assert_eq!(cluster.shows(a, &key), "refused");
     cluster.finish();
 }
@@ -56,7 +63,11 @@ fn an_acknowledgement_from_before_a_wipe_does_not_complete_a_write_after_the_syn
         cluster.run_for(millis(50));
         assert_eq!(cluster.holders(&key), [a]);
         cluster.pause(coordinator);
-        let late = cluster.take_held().into_iter().find(|packet| packet.to == b).unwrap();
+        let late = cluster
+            .take_held()
+            .into_iter()
+            .find(|packet| packet.to == b)
+            .unwrap();
 
         cluster.wipe(a);
         cluster.start(a);
@@ -108,7 +119,10 @@ fn a_coordinator_on_an_old_ring_gets_only_degraded_answers() {
     assert_ne!(cluster.owners_at(a, &key), cluster.owners_at(b, &key));
 
     let write = cluster.save(a, &key, add("mug", 1));
-    assert_eq!([cluster.says(write), cluster.shows(a, &key)], ["saved (degraded)", "1 mug (degraded)"]);
+    assert_eq!(
+        [cluster.says(write), cluster.shows(a, &key)],
+        ["saved (degraded)", "1 mug (degraded)"]
+    );
     cluster.finish();
 }
 
@@ -123,10 +137,20 @@ fn new_owners_do_not_vote_on_the_word_of_predecessors_that_never_moved_in() {
 
     let third = [0, 1, 2].map(|dc| cluster.join(dc));
     cluster.run_for(seconds(1));
-    old.into_iter().chain(second).for_each(|host| assert!(cluster.leave(host, third[0])));
+    old.into_iter()
+        .chain(second)
+        .for_each(|host| assert!(cluster.leave(host, third[0])));
     cluster.run_for(seconds(10));
     assert_eq!(cluster.owners_at(third[0], &key), third);
-    let strict = cluster.read_with(third[0], &key, Read { r: 2, strict: true, ..Read::default() });
+    let strict = cluster.read_with(
+        third[0],
+        &key,
+        Read {
+            r: 2,
+            strict: true,
+            ..Read::default()
+        },
+    );
     assert_eq!(cluster.says(strict), "refused");
     cluster.finish();
     assert_eq!(cluster.shows(third[0], &key), "1 mug");
@@ -144,7 +168,14 @@ fn a_previous_owner_on_an_old_disk_does_not_confirm_a_write_as_an_owner() {
     cluster.roll_back(old);
     cluster.isolate(&[a]);
     cluster.start(a);
-    let write = cluster.save(a, &key, Write { w: 1, ..add("mug", 1) });
+    let write = cluster.save(
+        a,
+        &key,
+        Write {
+            w: 1,
+            ..add("mug", 1)
+        },
+    );
     assert_eq!(cluster.says(write), "saved (degraded)");
     cluster.finish();
 }
@@ -185,7 +216,14 @@ fn wipe_an_owner_while_another_leaves(guide: Guide) {
 fn a_row_that_was_released_is_fetched_again_though_the_disk_still_shows_it() {
     let (mut cluster, [a, b, _]) = three();
     let key = cart_bound_for(&cluster, &["a2"]);
-    cluster.save(a, &key, Write { w: 3, ..add("mug", 1) });
+    cluster.save(
+        a,
+        &key,
+        Write {
+            w: 3,
+            ..add("mug", 1)
+        },
+    );
     cluster.hold(|packet| packet.kind == "survey");
     let newcomer = cluster.join(0);
     cluster.run_for(seconds(5));
@@ -193,15 +231,26 @@ fn a_row_that_was_released_is_fetched_again_though_the_disk_still_shows_it() {
     // The release waits behind a sync that takes seconds.
     cluster.slow_disk(a, seconds(60));
     let mut others = (0..).map(|number| cart(&format!("other {number}")));
-    let other = others.find(|other| cluster.owners(other).contains(&a)).unwrap();
+    let other = others
+        .find(|other| cluster.owners(other).contains(&a))
+        .unwrap();
     cluster.save(b, &other, add("pen", 1));
     cluster.release();
-    assert!(cluster.run_until(seconds(2), |cluster| cluster.node(a).unwrap().counters().rows_released > 0));
+    assert!(cluster.run_until(seconds(2), |cluster| {
+        cluster.node(a).unwrap().counters().rows_released > 0
+    }));
 
     cluster.leave(newcomer, a);
     cluster.save(a, &beside(&key, 0), add("pen", 1));
     cluster.run_for(seconds(2));
-    let read = cluster.read_with(a, &key, Read { r: 1, ..Read::default() });
+    let read = cluster.read_with(
+        a,
+        &key,
+        Read {
+            r: 1,
+            ..Read::default()
+        },
+    );
     assert_eq!(cluster.says(read), "1 mug");
     cluster.finish();
 }
@@ -217,7 +266,10 @@ fn an_owner_that_missed_a_whole_ring_does_not_vote_without_its_writes() {
 
     let cuts = cluster.isolate(&[c]);
     let keys: Vec<_> = (0..20).map(|number| cart(&number.to_string())).collect();
-    let writes: Vec<_> = keys.iter().map(|key| cluster.save(b, key, add("mug", 1))).collect();
+    let writes: Vec<_> = keys
+        .iter()
+        .map(|key| cluster.save(b, key, add("mug", 1)))
+        .collect();
     cluster.run_for(seconds(3));
     for &newcomer in &newcomers {
         cluster.crash(newcomer);
@@ -254,7 +306,11 @@ fn a_crash_while_regrown_trees_are_being_stored_hides_no_row() {
         cluster.start(a);
         cluster.run_for(millis(wait));
         cluster.restart(a);
-        assert_eq!(cluster.node(a).unwrap().status().owned_rows, 100, "after {wait} ms");
+        assert_eq!(
+            cluster.node(a).unwrap().status().owned_rows,
+            100,
+            "after {wait} ms"
+        );
         cluster.finish();
     }
 }
@@ -311,7 +367,8 @@ fn regain_a_partition_on_an_old_disk(guide: Guide) {
     cluster.roll_back(old);
     cluster.wipe(b);
     cluster.take_held();
-    cluster.hold(move |packet| packet.from == newcomer && matches!(packet.kind, "survey" | "nudge"));
+    cluster
+        .hold(move |packet| packet.from == newcomer && matches!(packet.kind, "survey" | "nudge"));
     cluster.leave(newcomer, c);
     if guide == Guide::HasRestarted {
         cluster.run_for(millis(200));

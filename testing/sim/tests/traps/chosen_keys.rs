@@ -12,7 +12,13 @@ use crate::three;
 /// hides the next eight.
 fn colliding_key(number: u64) -> Key {
     let blinder = 0x78e5_c0cc_4ee6_79cb_u64.to_le_bytes();
-    let name = [&b"{t}kkkkkkkkkkkk"[..], &blinder, &number.to_le_bytes(), &[b'k'; 96]].concat();
+    let name = [
+        &b"{t}kkkkkkkkkkkk"[..],
+        &blinder,
+        &number.to_le_bytes(),
+        &[b'k'; 96],
+    ]
+    .concat();
     Key::new(Space::Cart, &name).unwrap()
 }
 
@@ -23,7 +29,10 @@ fn keys_that_were_made_to_collide_spread_over_tables_and_trees() {
     let distinct = |hash: &dyn Fn(&Key) -> u64| keys.iter().map(hash).collect::<HashSet<_>>().len();
     assert_eq!(distinct(&|key| xxh3_64(key.as_bytes())), 1);
     assert_eq!(distinct(&Key::table_hash), keys.len());
-    assert_eq!(distinct(&|key| cluster.layout().position_of(key).into()), keys.len());
+    assert_eq!(
+        distinct(&|key| cluster.layout().position_of(key).into()),
+        keys.len()
+    );
 }
 
 /// The first add to each of two carts of one partition makes the same bytes. If their digests were the same

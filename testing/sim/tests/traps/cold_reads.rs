@@ -8,13 +8,32 @@ use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, object, put, second
 
 /// With a cache that holds only the last row used.
 fn uncached(nodes_per_dc: usize, percent_cold: u8) -> Cluster {
-    Cluster::settled(Shape { nodes_per_dc, percent_cold, cache_bytes: 0, ..Shape::default() }, 0)
+    Cluster::settled(
+        Shape {
+            nodes_per_dc,
+            percent_cold,
+            cache_bytes: 0,
+            ..Shape::default()
+        },
+        0,
+    )
 }
 
 fn filled_carts(cluster: &mut Cluster, count: usize) -> Vec<Key> {
     let keys: Vec<_> = (0..count).map(|number| cart(&number.to_string())).collect();
-    let writes: Vec<_> =
-        keys.iter().map(|key| cluster.begin(0, key, Write { w: 3, ..add("mug", 1) })).collect();
+    let writes: Vec<_> = keys
+        .iter()
+        .map(|key| {
+            cluster.begin(
+                0,
+                key,
+                Write {
+                    w: 3,
+                    ..add("mug", 1)
+                },
+            )
+        })
+        .collect();
     writes.into_iter().for_each(|write| _ = cluster.wait(write));
     evict(cluster);
     keys
@@ -43,11 +62,19 @@ fn a_coordinator_whose_reads_hang_goes_on_with_the_other_owners() {
     cluster.hang_reads(0);
     for (number, key) in keys.iter().enumerate() {
         let write = time_to(&mut cluster, |cluster| cluster.save(0, key, add("pen", 1)));
-        let read = time_to(&mut cluster, |cluster| assert_eq!(cluster.shows(0, key), "1 mug, 1 pen"));
+        let read = time_to(&mut cluster, |cluster| {
+            assert_eq!(cluster.shows(0, key), "1 mug, 1 pen")
+        });
         // Once the disk is known to be slow, only the round trips are left.
-        let (write_limit, read_limit) =
-            if number < 3 { (seconds(2), seconds(1)) } else { (millis(60), millis(30)) };
-        assert!(write < write_limit && read < read_limit, "{number}: {write:?} and {read:?}");
+        let (write_limit, read_limit) = if number < 3 {
+            (seconds(2), seconds(1))
+        } else {
+            (millis(60), millis(30))
+        };
+        assert!(
+            write < write_limit && read < read_limit,
+            "{number}: {write:?} and {read:?}"
+        );
     }
     assert!(parked(&cluster, 0) > 0);
     cluster.finish();
@@ -62,7 +89,9 @@ fn an_owner_whose_reads_hang_tells_coordinators_not_to_wait_for_it() {
     cluster.hang_reads(sick);
     cluster.shows(via, &key);
     cluster.run_for(seconds(1));
-    let write = time_to(&mut cluster, |cluster| cluster.save(via, &key, add("pen", 1)));
+    let write = time_to(&mut cluster, |cluster| {
+        cluster.save(via, &key, add("pen", 1))
+    });
     assert!(write < millis(40), "{write:?}");
     cluster.finish();
 }
@@ -74,8 +103,22 @@ fn a_coordinator_issues_dots_without_its_row_as_the_last_resort() {
     let key = cart("k");
     let owners = cluster.owners(&key);
     let (via, beside) = (owners[0], crate::neighbours(&cluster, owners[0]));
-    cluster.save(via, &key, Write { w: 3, ..add("mug", 1) });
-    cluster.save(via, &crate::beside(&key, 1), Write { w: 3, ..add("mug", 1) });
+    cluster.save(
+        via,
+        &key,
+        Write {
+            w: 3,
+            ..add("mug", 1)
+        },
+    );
+    cluster.save(
+        via,
+        &crate::beside(&key, 1),
+        Write {
+            w: 3,
+            ..add("mug", 1)
+        },
+    );
     owners.iter().for_each(|owner| cluster.hang_reads(*owner));
     beside.into_iter().for_each(|host| cluster.crash(host));
     for _ in 0..3 {
@@ -91,9 +134,19 @@ fn a_coordinator_issues_dots_without_its_row_as_the_last_resort() {
 fn slow_reads_everywhere_cost_time_and_no_refusal() {
     let mut cluster = uncached(1, 0);
     let key = filled_carts(&mut cluster, 1).remove(0);
-    cluster.hosts().for_each(|host| cluster.slow_reads(host, seconds(3)));
+    cluster
+        .hosts()
+        .for_each(|host| cluster.slow_reads(host, seconds(3)));
     cluster.save(0, &key, add("pen", 1));
-    let read = cluster.read_with(1, &key, Read { r: 2, strict: true, ..Read::default() });
+    let read = cluster.read_with(
+        1,
+        &key,
+        Read {
+            r: 2,
+            strict: true,
+            ..Read::default()
+        },
+    );
     assert_eq!(cluster.says(read), "1 mug, 1 pen");
     cluster.finish();
 }
@@ -102,13 +155,34 @@ fn slow_reads_everywhere_cost_time_and_no_refusal() {
 #[test]
 fn a_row_that_was_read_for_one_request_does_not_undo_later_writes() {
     let (mut cluster, key) = (uncached(1, 0), object("k"));
-    cluster.save(1, &key, Write { w: 3, ..put(None, "first") });
+    cluster.save(
+        1,
+        &key,
+        Write {
+            w: 3,
+            ..put(None, "first")
+        },
+    );
     evict(&mut cluster);
     cluster.slow_reads(0, seconds(1));
-    cluster.submit(0, &key, Request::Read(Read { r: 3, ..Read::default() }));
+    cluster.submit(
+        0,
+        &key,
+        Request::Read(Read {
+            r: 3,
+            ..Read::default()
+        }),
+    );
     cluster.run_for(millis(1100));
     for value in ["second", "third"] {
-        cluster.save(1, &key, Write { w: 3, ..put(None, value) });
+        cluster.save(
+            1,
+            &key,
+            Write {
+                w: 3,
+                ..put(None, value)
+            },
+        );
         evict(&mut cluster);
     }
     assert!(parked(&cluster, 0) > 0);
@@ -123,7 +197,14 @@ fn a_request_that_needs_many_reads_ends_though_nothing_is_cached() {
     for version in 0..40 {
         cluster.save(0, &key, put(None, &version.to_string()));
     }
-    let read = cluster.submit(1, &key, Request::Read(Read { r: 2, ..Read::default() }));
+    let read = cluster.submit(
+        1,
+        &key,
+        Request::Read(Read {
+            r: 2,
+            ..Read::default()
+        }),
+    );
     cluster.run_for(seconds(1));
     assert_eq!(cluster.says(read).split(", ").count(), 40);
     cluster.finish();
@@ -138,7 +219,10 @@ fn a_node_does_not_vote_while_fetched_rows_wait_for_its_disk() {
     cluster.run_for(seconds(20));
     cluster.slow_reads(0, seconds(5));
     cluster.start(0);
-    assert!(cluster.run_until(seconds(120), |cluster| cluster.node(0).unwrap().status().catching_up == 0));
+    assert!(cluster.run_until(
+        seconds(120),
+        |cluster| cluster.node(0).unwrap().status().catching_up == 0
+    ));
     cluster.run_for(millis(20));
     assert_eq!(cluster.stored(0, &key), cluster.stored(1, &key));
     cluster.finish();
@@ -150,11 +234,14 @@ fn requests_do_not_pile_up_behind_a_disk_that_hangs() {
     let keys = filled_carts(&mut cluster, 600);
     cluster.hang_reads(0);
     let parked_after = keys.chunks(200).map(|keys| {
-        keys.iter().for_each(|key| _ = cluster.begin(1, key, add("pen", 1)));
+        keys.iter()
+            .for_each(|key| _ = cluster.begin(1, key, add("pen", 1)));
         cluster.run_for(seconds(3));
         parked(&cluster, 0)
     });
-    let [first, _, last] = parked_after.collect::<Vec<_>>()[..] else { unreachable!() };
+    let [first, _, last] = parked_after.collect::<Vec<_>>()[..] else {
+        unreachable!()
+    };
     assert!(first >= 200 && last < first + 50, "{first}, then {last}");
     cluster.finish();
 }

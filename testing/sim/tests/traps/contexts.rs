@@ -6,7 +6,10 @@ use cartwheel_sim::{add, cart, object, put, remove, seconds, set};
 use crate::{may_bring_rows, nine, three};
 
 fn delete(seen: u64) -> Write {
-    Write { changes: vec![Change::Delete], ..put(Some(seen), "") }
+    Write {
+        changes: vec![Change::Delete],
+        ..put(Some(seen), "")
+    }
 }
 
 /// With a counter for each line, as in Riak, the result would be 4.
@@ -37,7 +40,14 @@ fn two_devices_that_set_alike_agree() {
 #[test]
 fn a_delete_buries_the_ancestors_of_the_version_it_saw() {
     let (key, (mut cluster, [a, b, c])) = (object("k"), three());
-    cluster.save(a, &key, Write { w: 3, ..put(None, "first") });
+    cluster.save(
+        a,
+        &key,
+        Write {
+            w: 3,
+            ..put(None, "first")
+        },
+    );
     let first = cluster.read(a, &key);
     cluster.hold(move |packet| packet.to == c && may_bring_rows(packet));
     cluster.save(a, &key, put(Some(first), "second"));
@@ -47,7 +57,14 @@ fn a_delete_buries_the_ancestors_of_the_version_it_saw() {
 
     // c has missed the second version, and hears only of its delete.
     cluster.save(c, &key, delete(second));
-    let alone = cluster.read_with(c, &key, Read { r: 1, ..Read::default() });
+    let alone = cluster.read_with(
+        c,
+        &key,
+        Read {
+            r: 1,
+            ..Read::default()
+        },
+    );
     assert_eq!(cluster.says(alone), "nothing");
     cluster.finish();
     assert_eq!(cluster.shows(b, &key), "nothing");
@@ -60,7 +77,14 @@ fn a_set_stands_alone_on_a_replica_that_missed_the_add() {
     cluster.save(a, &key, add("mug", 3));
     let seen = cluster.read(a, &key);
     cluster.save(c, &key, set(seen, "mug", 2));
-    let alone = cluster.read_with(c, &key, Read { r: 1, ..Read::default() });
+    let alone = cluster.read_with(
+        c,
+        &key,
+        Read {
+            r: 1,
+            ..Read::default()
+        },
+    );
     assert_eq!(cluster.says(alone), "2 mug");
     cluster.finish();
 }
@@ -69,7 +93,14 @@ fn a_set_stands_alone_on_a_replica_that_missed_the_add() {
 #[test]
 fn a_write_to_another_line_does_not_spread_half_of_an_unsaved_set() {
     let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
-    cluster.save(a, &key, Write { w: 3, ..add("mug", 3) });
+    cluster.save(
+        a,
+        &key,
+        Write {
+            w: 3,
+            ..add("mug", 3)
+        },
+    );
     let three_mugs = cluster.read(a, &key);
     cluster.store_only_on_coordinator(a, &key, set(three_mugs, "mug", 2));
     let two_mugs = cluster.read(a, &key);
@@ -87,9 +118,27 @@ fn an_updated_context_gives_what_the_reads_own_would() {
         let (key, (mut cluster, [phone, laptop, _])) = (cart("k"), three());
         cluster.save(phone, &key, add("mug", 3));
         let [on_phone, on_laptop] = [phone, laptop].map(|device| cluster.read(device, &key));
-        cluster.save(laptop, &key, Write { w: 3, ..remove(on_laptop, "mug") });
-        let updated = cluster.save(phone, &key, Write { context: Some(on_phone), ..add("pen", 1) });
-        cluster.save(phone, &key, set(if is_updated { updated } else { on_phone }, "mug", 2));
+        cluster.save(
+            laptop,
+            &key,
+            Write {
+                w: 3,
+                ..remove(on_laptop, "mug")
+            },
+        );
+        let updated = cluster.save(
+            phone,
+            &key,
+            Write {
+                context: Some(on_phone),
+                ..add("pen", 1)
+            },
+        );
+        cluster.save(
+            phone,
+            &key,
+            set(if is_updated { updated } else { on_phone }, "mug", 2),
+        );
         assert_eq!(cluster.shows(laptop, &key), "2 mug, 1 pen");
         cluster.finish();
     }
@@ -138,7 +187,11 @@ fn a_deleted_key_does_not_come_back_from_a_hint_or_an_old_disk() {
     cluster.crash(c);
     cluster.save(a, &key, put(None, "v"));
     cluster.run_for(seconds(1));
-    let fallback = *cluster.holders(&key).iter().find(|host| ![a, b].contains(host)).unwrap();
+    let fallback = *cluster
+        .holders(&key)
+        .iter()
+        .find(|host| ![a, b].contains(host))
+        .unwrap();
     cluster.crash(fallback);
     let old = cluster.snapshot(b);
 
@@ -156,7 +209,14 @@ fn a_deleted_key_does_not_come_back_from_a_hint_or_an_old_disk() {
 fn a_row_lost_to_damage_is_not_taken_for_a_delete() {
     let (key, (mut cluster, [a, b, _])) = (object("k"), three());
     let empty = cluster.snapshot(a);
-    cluster.save(a, &key, Write { w: 3, ..put(None, "v") });
+    cluster.save(
+        a,
+        &key,
+        Write {
+            w: 3,
+            ..put(None, "v")
+        },
+    );
     cluster.damage(&empty, 1.0);
     assert!(cluster.stored(a, &key).is_empty());
     cluster.finish();

@@ -38,25 +38,41 @@ fn a_hot_cart_that_is_behind_is_sent_few_messages_however_many_requests_wait() {
     }
     cluster.release();
     for request in requests {
-        assert!(matches!(cluster.wait(request), Outcome::Saved { .. } | Outcome::Shown { .. }));
+        assert!(matches!(
+            cluster.wait(request),
+            Outcome::Saved { .. } | Outcome::Shown { .. }
+        ));
     }
     cluster.run_for(millis(100));
-    assert!(sent.get() < 400, "2,000 requests cost the owners {} messages", sent.get());
+    assert!(
+        sent.get() < 400,
+        "2,000 requests cost the owners {} messages",
+        sent.get()
+    );
 
     let row = cluster.stored(owners[0], &key);
     assert!(row.items().count() == 100 && row.items().all(|(_, quantity)| quantity == 10));
-    assert!(row.run_count() < 150, "a line's adds should share runs, yet there are {}", row.run_count());
+    assert!(
+        row.run_count() < 150,
+        "a line's adds should share runs, yet there are {}",
+        row.run_count()
+    );
     cluster.finish();
 }
 
 #[test]
 fn one_slow_convoy_holds_the_next_back_though_few_are_under_way() {
     let (key, (mut cluster, [a, ..])) = (cart("k"), three());
-    cluster
-        .hold(|packet| packet.kind == "found" || packet.kind == "read" && packet.traffic == Traffic::Hedge);
+    cluster.hold(|packet| {
+        packet.kind == "found" || packet.kind == "read" && packet.traffic == Traffic::Hedge
+    });
     let slow = begin_read(&mut cluster, a, &key, Read::default());
     cluster.run_for(millis(20));
-    let its_answer = cluster.take_held().into_iter().find(|packet| packet.kind == "found").unwrap();
+    let its_answer = cluster
+        .take_held()
+        .into_iter()
+        .find(|packet| packet.kind == "found")
+        .unwrap();
     cluster.run_for(millis(400));
     begin_read(&mut cluster, a, &key, Read::default());
     cluster.deliver(its_answer);
@@ -75,13 +91,17 @@ fn one_slow_convoy_holds_the_next_back_though_few_are_under_way() {
 fn a_reader_does_not_share_a_read_that_began_before_it_asked() {
     let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
     cluster.hold(move |packet| packet.to == a && matches!(packet.kind, "found" | "store"));
-    let early = Vec::from_iter((0..CROWD).map(|_| begin_read(&mut cluster, a, &key, Read::default())));
+    let early =
+        Vec::from_iter((0..CROWD).map(|_| begin_read(&mut cluster, a, &key, Read::default())));
     cluster.run_for(millis(15));
     cluster.save(b, &key, add("mug", 1));
     let late = begin_read(&mut cluster, a, &key, Read::default());
     cluster.release();
     cluster.wait(late);
-    assert_eq!([cluster.says(early[0]), cluster.says(late)], ["nothing", "1 mug"]);
+    assert_eq!(
+        [cluster.says(early[0]), cluster.says(late)],
+        ["nothing", "1 mug"]
+    );
     cluster.finish();
 }
 
@@ -89,12 +109,32 @@ fn a_reader_does_not_share_a_read_that_began_before_it_asked() {
 fn a_token_that_cannot_be_met_degrades_only_its_own_reader() {
     let (key, (mut cluster, [a, _, c])) = (cart("k"), three());
     cluster.isolate(&[c]);
-    let unseen = cluster.save(c, &key, Write { w: 1, ..add("mug", 1) });
-    let plain = Vec::from_iter((0..CROWD).map(|_| begin_read(&mut cluster, a, &key, Read::default())));
-    let demanding = begin_read(&mut cluster, a, &key, Read { after: vec![unseen], ..Read::default() });
+    let unseen = cluster.save(
+        c,
+        &key,
+        Write {
+            w: 1,
+            ..add("mug", 1)
+        },
+    );
+    let plain =
+        Vec::from_iter((0..CROWD).map(|_| begin_read(&mut cluster, a, &key, Read::default())));
+    let demanding = begin_read(
+        &mut cluster,
+        a,
+        &key,
+        Read {
+            after: vec![unseen],
+            ..Read::default()
+        },
+    );
     cluster.wait(demanding);
     assert_eq!(cluster.says(demanding), "nothing (degraded)");
-    assert!(plain.into_iter().all(|read| cluster.says(read) == "nothing"));
+    assert!(
+        plain
+            .into_iter()
+            .all(|read| cluster.says(read) == "nothing")
+    );
     assert!(cluster.counters().get("shared_reads") > 0);
     cluster.finish();
 }
@@ -105,7 +145,10 @@ fn a_convoy_takes_no_more_than_a_message_and_an_allocation_can_hold() {
     let largest = Rc::new(Cell::new(0));
     let seen = largest.clone();
     cluster.tamper(move |packet| {
-        seen.set(seen.get().max(packet.bytes.len() * usize::from(packet.kind == "store")))
+        seen.set(
+            seen.get()
+                .max(packet.bytes.len() * usize::from(packet.kind == "store")),
+        )
     });
     let mut writes = Vec::new();
     for number in 0..12 {

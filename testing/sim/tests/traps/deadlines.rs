@@ -2,23 +2,36 @@
 
 use cartwheel_checker::{Change, OperationId, Read, Request, Write};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Bottleneck, Cluster, Cpu, DiskSpeed, Host, Shape, SlowLink, add, cart, millis, seconds};
+use cartwheel_sim::{
+    Bottleneck, Cluster, Cpu, DiskSpeed, Host, Shape, SlowLink, add, cart, millis, seconds,
+};
 
 use crate::{may_bring_rows, neighbours, nine, three};
 
 fn steady(fsync_millis: u64) -> DiskSpeed {
-    DiskSpeed { fsync: millis(fsync_millis), is_steady: true, ..DiskSpeed::default() }
+    DiskSpeed {
+        fsync: millis(fsync_millis),
+        is_steady: true,
+        ..DiskSpeed::default()
+    }
 }
 
 fn delayed(delay_millis: u64) -> SlowLink {
-    SlowLink { delay: millis(delay_millis), ..SlowLink::default() }
+    SlowLink {
+        delay: millis(delay_millis),
+        ..SlowLink::default()
+    }
 }
 
 #[track_caller]
 fn save_in_time(cluster: &mut Cluster, host: Host, key: &Key) -> OperationId {
     let began = cluster.now();
     let write = cluster.save(host, key, add("mug", 1));
-    assert!(cluster.now() - began < seconds(2), "#{write} took {:?}", cluster.now() - began);
+    assert!(
+        cluster.now() - began < seconds(2),
+        "#{write} took {:?}",
+        cluster.now() - began
+    );
     write
 }
 
@@ -26,9 +39,17 @@ fn save_in_time(cluster: &mut Cluster, host: Host, key: &Key) -> OperationId {
 fn an_uplink_that_slows_by_degrees_holds_no_write_up() {
     let key = cart("k");
     let (mut cluster, [a, ..]) = nine(&key);
-    let (inside, outside): (Vec<_>, Vec<_>) =
-        cluster.hosts().partition(|host| cluster.dc(*host) == cluster.dc(a));
-    cluster.slow_link(&inside, &outside, SlowLink { creep: seconds(30), ..delayed(3000) });
+    let (inside, outside): (Vec<_>, Vec<_>) = cluster
+        .hosts()
+        .partition(|host| cluster.dc(*host) == cluster.dc(a));
+    cluster.slow_link(
+        &inside,
+        &outside,
+        SlowLink {
+            creep: seconds(30),
+            ..delayed(3000)
+        },
+    );
     for _ in 0..200 {
         cluster.begin(a, &key, add("mug", 1));
         cluster.run_for(millis(100));
@@ -41,20 +62,36 @@ fn an_uplink_that_slows_by_degrees_holds_no_write_up() {
 fn two_disks_that_turn_slow_and_then_hang_hold_no_write_up() {
     let key = cart("k");
     let (mut cluster, [a, b, c]) = nine(&key);
-    [b, c].into_iter().for_each(|owner| cluster.limp_disk(owner, steady(700)));
+    [b, c]
+        .into_iter()
+        .for_each(|owner| cluster.limp_disk(owner, steady(700)));
     (0..30).for_each(|_| _ = save_in_time(&mut cluster, a, &key));
-    [b, c].into_iter().for_each(|owner| cluster.hang_disk(owner));
+    [b, c]
+        .into_iter()
+        .for_each(|owner| cluster.hang_disk(owner));
     (0..3).for_each(|_| _ = save_in_time(&mut cluster, a, &key));
     cluster.finish();
 }
 
 #[test]
 fn the_last_two_working_disks_of_a_hundred_and_fifty_are_found_in_time() {
-    let (key, mut cluster) = (cart("k"), Cluster::settled(Shape { nodes_per_dc: 50, ..Shape::default() }, 0));
+    let (key, mut cluster) = (
+        cart("k"),
+        Cluster::settled(
+            Shape {
+                nodes_per_dc: 50,
+                ..Shape::default()
+            },
+            0,
+        ),
+    );
     let strangers = cluster.strangers(&key);
     // Every node answers pings, and the coordinator's own disk is among those that hang.
     let healthy = &strangers[strangers.len() - 2..];
-    cluster.hosts().filter(|host| !healthy.contains(host)).for_each(|host| cluster.hang_disk(host));
+    cluster
+        .hosts()
+        .filter(|host| !healthy.contains(host))
+        .for_each(|host| cluster.hang_disk(host));
     save_in_time(&mut cluster, strangers[0], &key);
 }
 
@@ -67,10 +104,21 @@ fn issuers_that_answer_all_else_are_passed_over_in_time() {
     let writes = Vec::from_iter((0..40).map(|_| cluster.begin(coordinator, &key, add("mug", 1))));
     // Their replies to these keep the owners from seeming silent. Most of the two seconds must be left for storing.
     for _ in 0..160 {
-        cluster.submit(coordinator, &key, Request::Read(Read { r: 3, ..Read::default() }));
+        cluster.submit(
+            coordinator,
+            &key,
+            Request::Read(Read {
+                r: 3,
+                ..Read::default()
+            }),
+        );
         cluster.run_for(millis(5));
     }
-    assert!(writes.into_iter().all(|write| cluster.says(write) == "saved"));
+    assert!(
+        writes
+            .into_iter()
+            .all(|write| cluster.says(write) == "saved")
+    );
     cluster.finish();
 }
 
@@ -78,7 +126,9 @@ fn issuers_that_answer_all_else_are_passed_over_in_time() {
 fn owners_that_stall_for_a_moment_cause_no_degraded_answer() {
     let key = cart("k");
     let (mut cluster, [a, b, c]) = nine(&key);
-    [b, c].into_iter().for_each(|owner| cluster.limp_disk(owner, steady(600)));
+    [b, c]
+        .into_iter()
+        .for_each(|owner| cluster.limp_disk(owner, steady(600)));
     let write = cluster.save(a, &key, add("mug", 1));
     assert_eq!(cluster.says(write), "saved");
     cluster.finish();
@@ -87,7 +137,9 @@ fn owners_that_stall_for_a_moment_cause_no_degraded_answer() {
 #[test]
 fn when_every_disk_is_slow_few_fallbacks_are_called_in() {
     let mut cluster = Cluster::settled(Shape::default(), 0);
-    cluster.hosts().for_each(|host| cluster.limp_disk(host, steady(600)));
+    cluster
+        .hosts()
+        .for_each(|host| cluster.limp_disk(host, steady(600)));
     for number in 0..500 {
         cluster.begin(0, &cart(&format!("{}", number % 50)), add("mug", 1));
         cluster.run_for(millis(40));
@@ -102,7 +154,10 @@ fn a_fallback_that_is_only_slow_is_better_than_owners_that_hang() {
     let key = cart("k");
     let (mut cluster, [a, ..]) = nine(&key);
     let [slow, _] = neighbours(&cluster, a);
-    cluster.hosts().filter(|host| ![a, slow].contains(host)).for_each(|host| cluster.hang_disk(host));
+    cluster
+        .hosts()
+        .filter(|host| ![a, slow].contains(host))
+        .for_each(|host| cluster.hang_disk(host));
     cluster.limp_disk(slow, steady(1500));
     (0..3).for_each(|_| _ = cluster.save(a, &key, add("mug", 1)));
     cluster.finish();
@@ -111,7 +166,9 @@ fn a_fallback_that_is_only_slow_is_better_than_owners_that_hang() {
 #[test]
 fn disks_that_take_ten_minutes_cause_no_refusal() {
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
-    [b, c].into_iter().for_each(|owner| cluster.hang_disk(owner));
+    [b, c]
+        .into_iter()
+        .for_each(|owner| cluster.hang_disk(owner));
     let write = cluster.begin(a, &key, add("mug", 1));
     cluster.run_for(seconds(600));
     assert_eq!(cluster.says(write), "waiting");
@@ -124,17 +181,33 @@ fn disks_that_take_ten_minutes_cause_no_refusal() {
 #[test]
 fn nor_do_links_that_become_very_slow() {
     let (key, (mut cluster, [a, ..])) = (cart("k"), three());
-    let strict = Read { r: 2, strict: true, ..Read::default() };
+    let strict = Read {
+        r: 2,
+        strict: true,
+        ..Read::default()
+    };
     cluster.slow_links_of(&[a], delayed(1500));
     let read = cluster.read_with(a, &key, strict.clone());
     assert_eq!(cluster.says(read), "nothing");
     cluster.save(a, &key, add("mug", 1));
 
-    cluster.slow_links_of(&[a], SlowLink { creep: seconds(30), ..delayed(8000) });
+    cluster.slow_links_of(
+        &[a],
+        SlowLink {
+            creep: seconds(30),
+            ..delayed(8000)
+        },
+    );
     cluster.run_for(seconds(60));
-    let (write, read) = (cluster.begin(a, &cart("other"), add("pen", 1)), cluster.read_with(a, &key, strict));
+    let (write, read) = (
+        cluster.begin(a, &cart("other"), add("pen", 1)),
+        cluster.read_with(a, &key, strict),
+    );
     cluster.wait(write);
-    assert_eq!([cluster.says(write), cluster.says(read)], ["saved", "1 mug"]);
+    assert_eq!(
+        [cluster.says(write), cluster.says(read)],
+        ["saved", "1 mug"]
+    );
     cluster.finish();
 }
 
@@ -178,7 +251,10 @@ fn an_acknowledgement_from_a_disk_since_wiped_is_no_copy() {
 
     cluster.mend_disk(late);
     cluster.run_for(seconds(3));
-    assert_eq!((cluster.holders(&key), cluster.says(write)), (vec![late], "waiting".into()));
+    assert_eq!(
+        (cluster.holders(&key), cluster.says(write)),
+        (vec![late], "waiting".into())
+    );
     cluster.release();
     cluster.wait(write);
     assert_eq!(cluster.holders(&key), [early, late]);
@@ -189,8 +265,16 @@ fn an_acknowledgement_from_a_disk_since_wiped_is_no_copy() {
 fn stalled_writes_are_dropped_once_their_clients_have_gone() {
     let (mut cluster, [a, _, c]) = three();
     cluster.hang_disk(c);
-    let [gone, waiting] =
-        ["gone", "waiting"].map(|key| cluster.begin(a, &cart(key), Write { w: 3, ..add("mug", 1) }));
+    let [gone, waiting] = ["gone", "waiting"].map(|key| {
+        cluster.begin(
+            a,
+            &cart(key),
+            Write {
+                w: 3,
+                ..add("mug", 1)
+            },
+        )
+    });
     cluster.run_for(seconds(3));
     cluster.give_up(gone);
     cluster.abandon_requests(a);
@@ -203,11 +287,19 @@ fn stalled_writes_are_dropped_once_their_clients_have_gone() {
 
 #[test]
 fn a_malformed_delta_is_not_sent_again_and_is_not_taken_for_a_slow_disk() {
-    let shape = Shape { nodes_per_dc: 1, audit: false, ..Shape::default() };
+    let shape = Shape {
+        nodes_per_dc: 1,
+        audit: false,
+        ..Shape::default()
+    };
     let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
     cluster.tamper(|packet| {
         if packet.kind == "store" {
-            let name = packet.bytes.windows(3).position(|bytes| bytes == b"mug").unwrap();
+            let name = packet
+                .bytes
+                .windows(3)
+                .position(|bytes| bytes == b"mug")
+                .unwrap();
             // The length of the item's name.
             packet.bytes[name - 1] = 100;
         }
@@ -215,26 +307,53 @@ fn a_malformed_delta_is_not_sent_again_and_is_not_taken_for_a_slow_disk() {
     let write = cluster.begin(0, &key, add("mug", 1));
     cluster.run_for(seconds(1));
     assert_eq!(cluster.says(write), "refused");
-    let declined =
-        ["malformed", "buffer_full", "no_disk"].map(|why| cluster.counters().get(&format!("declined_{why}")));
+    let declined = ["malformed", "buffer_full", "no_disk"]
+        .map(|why| cluster.counters().get(&format!("declined_{why}")));
     assert_eq!(declined, [2, 0, 0]);
 }
 
 #[test]
 fn a_retry_that_meets_its_twin_among_hung_disks_does_not_search_for_fallbacks_twice() {
-    let (key, mut cluster) = (cart("k"), Cluster::settled(Shape { nodes_per_dc: 20, ..Shape::default() }, 0));
+    let (key, mut cluster) = (
+        cart("k"),
+        Cluster::settled(
+            Shape {
+                nodes_per_dc: 20,
+                ..Shape::default()
+            },
+            0,
+        ),
+    );
     let (owners, strangers) = (cluster.owners(&key), cluster.strangers(&key));
     let (first, second) = (strangers[0], strangers[strangers.len() - 1]);
-    cluster.hosts().filter(|host| ![first, second].contains(host)).for_each(|host| cluster.hang_disk(host));
+    cluster
+        .hosts()
+        .filter(|host| ![first, second].contains(host))
+        .for_each(|host| cluster.hang_disk(host));
     // Neither attempt can get the other's dots from an issuer.
     cluster.hold(move |packet| {
         packet.kind == "allocate" || (packet.kind == "store" && owners.contains(&packet.to))
     });
-    let attempts = [first, second]
-        .map(|host| cluster.begin(host, &key, Write { idempotency_key: Some(1), ..add("mug", 1) }));
-    assert!(cluster.run_until(seconds(2), |cluster| cluster.counters().get("twins_stored_again") > 0));
+    let attempts = [first, second].map(|host| {
+        cluster.begin(
+            host,
+            &key,
+            Write {
+                idempotency_key: Some(1),
+                ..add("mug", 1)
+            },
+        )
+    });
+    assert!(cluster.run_until(
+        seconds(2),
+        |cluster| cluster.counters().get("twins_stored_again") > 0
+    ));
     cluster.run_for(millis(100));
-    assert!(attempts.into_iter().all(|attempt| cluster.says(attempt) == "saved (degraded)"));
+    assert!(
+        attempts
+            .into_iter()
+            .all(|attempt| cluster.says(attempt) == "saved (degraded)")
+    );
     cluster.finish();
 }
 
@@ -260,13 +379,21 @@ fn an_owner_back_on_an_old_disk_does_not_vote_while_its_acknowledgement_may_coun
         let write = cluster.begin(coordinator, &key, add("mug", 1));
         cluster.run_for(millis(50));
         assert_eq!(cluster.holders(&key), [a]);
-        let late = cluster.take_held().into_iter().find(|packet| packet.to == b).unwrap();
+        let late = cluster
+            .take_held()
+            .into_iter()
+            .find(|packet| packet.to == b)
+            .unwrap();
 
         cluster.hold(move |packet| packet.from == coordinator && may_bring_rows(packet));
         cluster.roll_back(old);
         cluster.start(a);
         cluster.run_for(millis(wait));
-        assert_eq!(cluster.holders(&key), [], "the write is on no disk, though one acknowledged it");
+        assert_eq!(
+            cluster.holders(&key),
+            [],
+            "the write is on no disk, though one acknowledged it"
+        );
         cluster.deliver(late);
         cluster.run_for(millis(50));
         assert_eq!(cluster.says(write), "saved");
@@ -292,7 +419,10 @@ fn the_read_before_a_redis_set_leaves_time_for_the_write_when_every_owner_falls_
 #[test]
 fn late_news_of_a_disk_that_has_been_mended_since_refuses_nothing() {
     let (mut cluster, [a, _, c]) = three();
-    let on_all = Write { w: 3, ..add("mug", 1) };
+    let on_all = Write {
+        w: 3,
+        ..add("mug", 1)
+    };
     cluster.slow_link(&[c], &[a], delayed(4000));
     cluster.hold(|packet| packet.kind == "declined");
     cluster.fill_disk(c);
@@ -311,7 +441,14 @@ fn a_peers_requests_are_as_good_a_sign_of_life_as_its_pings() {
     cluster.hold(move |packet| packet.to == a && packet.kind != "store" && packet.kind != "stored");
     let write = cluster.begin(a, &key, add("mug", 1));
     for _ in 0..8 {
-        cluster.begin(b, &cart("other"), Write { w: 3, ..add("pen", 1) });
+        cluster.begin(
+            b,
+            &cart("other"),
+            Write {
+                w: 3,
+                ..add("pen", 1)
+            },
+        );
         cluster.run_for(seconds(1));
     }
     cluster.release();
@@ -323,7 +460,9 @@ fn a_peers_requests_are_as_good_a_sign_of_life_as_its_pings() {
 #[test]
 fn a_delta_that_no_datagram_delivers_to_a_prompt_node_goes_by_stream() {
     let (key, (mut cluster, [a, ..])) = (cart("k"), three());
-    cluster.hold(|packet| packet.kind == "store" && packet.traffic != cartwheel_protocol::Traffic::Ordered);
+    cluster.hold(|packet| {
+        packet.kind == "store" && packet.traffic != cartwheel_protocol::Traffic::Ordered
+    });
     save_in_time(&mut cluster, a, &key);
     cluster.finish();
 }
@@ -331,9 +470,22 @@ fn a_delta_that_no_datagram_delivers_to_a_prompt_node_goes_by_stream() {
 #[test]
 fn a_coordinator_does_not_give_up_on_a_peer_whose_replies_wait_in_its_own_queue() {
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
-    cluster.starve(a, Cpu { per_event: millis(16), ..Cpu::default() });
+    cluster.starve(
+        a,
+        Cpu {
+            per_event: millis(16),
+            ..Cpu::default()
+        },
+    );
     cluster.slow_link(&[c], &[a], delayed(4000));
-    let write = cluster.begin(a, &key, Write { w: 3, ..add("mug", 1) });
+    let write = cluster.begin(
+        a,
+        &key,
+        Write {
+            w: 3,
+            ..add("mug", 1)
+        },
+    );
     for number in 0..150 {
         cluster.begin(b, &cart(&number.to_string()), add("pen", 1));
         cluster.run_for(millis(40));
@@ -348,7 +500,9 @@ fn a_coordinator_does_not_give_up_on_a_peer_whose_replies_wait_in_its_own_queue(
 fn a_stream_that_stays_stalled_after_its_link_has_recovered_holds_no_write_up() {
     let (mut cluster, [a, b, c]) = three();
     let many_items = |write: usize| Write {
-        changes: (0..100).map(|item| Change::Add(format!("item {item} of write {write}"), 1)).collect(),
+        changes: (0..100)
+            .map(|item| Change::Add(format!("item {item} of write {write}"), 1))
+            .collect(),
         ..add("mug", 1)
     };
     let slow = cluster.slow_link(&[a], &[b, c], delayed(4000));
@@ -366,13 +520,18 @@ fn a_stream_that_stays_stalled_after_its_link_has_recovered_holds_no_write_up() 
 fn resends_to_owners_that_are_late_stay_a_share_of_the_requests() {
     const WRITES: u64 = 2000;
     let (mut cluster, [a, b, c]) = three();
-    [b, c].into_iter().for_each(|owner| cluster.limp_disk(owner, steady(700)));
+    [b, c]
+        .into_iter()
+        .for_each(|owner| cluster.limp_disk(owner, steady(700)));
     for number in 0..WRITES {
         cluster.begin(a, &cart(&number.to_string()), add("mug", 1));
         cluster.run_for(millis(2));
     }
     let resends = cluster.counters().get("hedges");
-    assert!(resends < 2 * WRITES / 8 + 200, "an eighth for each owner, and a trickle: {resends}");
+    assert!(
+        resends < 2 * WRITES / 8 + 200,
+        "an eighth for each owner, and a trickle: {resends}"
+    );
     cluster.finish();
 }
 
@@ -381,9 +540,27 @@ fn resends_to_owners_that_are_late_stay_a_share_of_the_requests() {
 fn answers_to_probes_do_not_crowd_a_slow_disks_acknowledgement_off_a_thin_link() {
     let (key, (mut cluster, [a, _, c])) = (cart("k"), three());
     cluster.limp_disk(a, steady(3200));
-    let bottleneck = Some(Bottleneck { bytes_per_second: 16_000, queue: millis(20) });
-    cluster.slow_link(&[a], &[c], SlowLink { bottleneck, ..SlowLink::default() });
-    let write = cluster.begin(c, &key, Write { w: 3, idempotency_key: Some(1), ..add("mug", 1) });
+    let bottleneck = Some(Bottleneck {
+        bytes_per_second: 16_000,
+        queue: millis(20),
+    });
+    cluster.slow_link(
+        &[a],
+        &[c],
+        SlowLink {
+            bottleneck,
+            ..SlowLink::default()
+        },
+    );
+    let write = cluster.begin(
+        c,
+        &key,
+        Write {
+            w: 3,
+            idempotency_key: Some(1),
+            ..add("mug", 1)
+        },
+    );
     assert!(cluster.run_until(seconds(20), |cluster| cluster.outcome(write).is_some()));
     assert_ne!(cluster.says(write), "refused");
     cluster.finish();

@@ -42,7 +42,11 @@ fn a_fallback_that_has_handed_over_does_not_count_from_zero_again() {
         cluster.finish();
     }
     assert_eq!(cluster.shows(coordinator, &key), "2 mug");
-    assert_eq!(cluster.stored(owners[0], &key).run_count(), 1, "and it needed no new actor for that");
+    assert_eq!(
+        cluster.stored(owners[0], &key).run_count(),
+        1,
+        "and it needed no new actor for that"
+    );
 }
 
 #[test]
@@ -56,7 +60,14 @@ fn nor_does_an_owner_that_has() {
     assert!(owners.contains(&joiner) && cluster.stored(a, &key).is_empty());
 
     cluster.isolate(&[a]);
-    cluster.save(a, &key, Write { w: 1, ..add("mug", 1) });
+    cluster.save(
+        a,
+        &key,
+        Write {
+            w: 1,
+            ..add("mug", 1)
+        },
+    );
     cluster.finish();
     assert_eq!(cluster.shows(a, &key), "2 mug");
 }
@@ -86,10 +97,14 @@ fn a_return_that_arrives_twice_is_honoured_once() {
     let key = cart("k");
     let (mut cluster, [a, ..]) = nine(&key);
     let [impatient, other] = neighbours(&cluster, a);
-    cluster.hold(move |packet| (packet.from == a && packet.kind == "allocated") || packet.kind == "cancel");
+    cluster.hold(move |packet| {
+        (packet.from == a && packet.kind == "allocated") || packet.kind == "cancel"
+    });
     cluster.save(impatient, &key, add("mug", 1));
-    let (mut cancellations, late): (Vec<_>, _) =
-        cluster.take_held().into_iter().partition(|it| it.kind == "cancel");
+    let (mut cancellations, late): (Vec<_>, _) = cluster
+        .take_held()
+        .into_iter()
+        .partition(|it| it.kind == "cancel");
     cluster.hold(|packet| packet.kind == "cancel");
     late.into_iter().for_each(|packet| cluster.deliver(packet));
 
@@ -101,7 +116,11 @@ fn a_return_that_arrives_twice_is_honoured_once() {
     cluster.finish();
     assert_eq!(cluster.shows(a, &key), "3 mug");
     assert_eq!(cluster.counters().get("allocations_returned"), 1);
-    assert_eq!(cluster.stored(a, &key).gaps(), 0, "the returned dot was used");
+    assert_eq!(
+        cluster.stored(a, &key).gaps(),
+        0,
+        "the returned dot was used"
+    );
 }
 
 #[test]
@@ -137,7 +156,11 @@ fn a_replica_that_stores_a_write_and_falls_silent_does_not_double_it() {
 /// Found by random search.
 #[test]
 fn a_node_whose_disk_fails_during_its_own_allocation_takes_a_new_actor() {
-    let shape = Shape { nodes_per_dc: 1, cache_bytes: 0, ..Default::default() };
+    let shape = Shape {
+        nodes_per_dc: 1,
+        cache_bytes: 0,
+        ..Default::default()
+    };
     let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
     cluster.save(0, &key, add("mug", 1));
     cluster.crash(1);

@@ -9,18 +9,29 @@ use crate::three;
 fn a_deleted_or_expired_cart_leaves_at_most_forty_bytes_and_no_name() {
     let (mut cluster, hosts @ [a, ..]) = three();
     let (cleared, expired) = (cart("a cart that is cleared"), cart("a cart that expires"));
-    for (key, item) in
-        [&cleared, &expired].into_iter().flat_map(|key| ["a", "b", "c", "d", "e"].map(|item| (key, item)))
+    for (key, item) in [&cleared, &expired]
+        .into_iter()
+        .flat_map(|key| ["a", "b", "c", "d", "e"].map(|item| (key, item)))
     {
         cluster.save(a, key, add(item, 2));
     }
     let read = cluster.read(a, &cleared);
-    cluster.save(a, &cleared, Write { changes: vec![Change::Clear], ..remove(read, "") });
+    cluster.save(
+        a,
+        &cleared,
+        Write {
+            changes: vec![Change::Clear],
+            ..remove(read, "")
+        },
+    );
     let read = cluster.read_time(a, &expired);
     cluster.save(a, &expired, expire(read, Some(millis(100))));
     cluster.finish();
 
-    for (host, key) in hosts.into_iter().flat_map(|host| [(host, &cleared), (host, &expired)]) {
+    for (host, key) in hosts
+        .into_iter()
+        .flat_map(|host| [(host, &cleared), (host, &expired)])
+    {
         assert_eq!(cluster.bytes_in_entries_with(host, key.name()), 0);
         let bytes = cluster.bytes_in_entries_with(host, &cluster.layout().hash_of(key));
         assert!((1..=40).contains(&bytes), "{key:?} has left {bytes} bytes");
@@ -34,7 +45,14 @@ fn a_copy_keeps_its_name_and_its_other_values_when_repair_brings_a_nameless_dele
     cluster.run_for(seconds(1));
     cluster.store_only_on_coordinator(c, &key, put(None, "kept value"));
     let read = cluster.read(a, &key);
-    cluster.save(a, &key, Write { changes: vec![Change::Delete], ..remove(read, "") });
+    cluster.save(
+        a,
+        &key,
+        Write {
+            changes: vec![Change::Delete],
+            ..remove(read, "")
+        },
+    );
     // Only repair is left to tell it, and it hears first.
     cluster.hold(move |packet| {
         matches!(packet.kind, "store" | "mend") || (packet.kind == "fetched" && packet.from == c)

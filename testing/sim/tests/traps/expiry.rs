@@ -84,11 +84,22 @@ fn a_read_that_began_before_the_deadline_expires_nothing() {
     let seen = cluster.read_time(c, &key);
     cluster.set_wall_clock(a, DAY);
     cluster.hold(move |packet| is_read(packet) || (packet.to == b && may_bring_rows(packet)));
-    cluster.submit_timed_read(a, &key, Read { r: 2, ..Read::default() });
+    cluster.submit_timed_read(
+        a,
+        &key,
+        Read {
+            r: 2,
+            ..Read::default()
+        },
+    );
     cluster.save(c, &key, expire(seen, None));
     cluster.run_for(millis(500));
     let is_question_for_b = |packet: &Packet| is_read(packet) && (packet.from, packet.to) == (a, b);
-    cluster.take_held().into_iter().filter(is_question_for_b).for_each(|packet| cluster.deliver(packet));
+    cluster
+        .take_held()
+        .into_iter()
+        .filter(is_question_for_b)
+        .for_each(|packet| cluster.deliver(packet));
     cluster.run_for(seconds(1));
     cluster.release();
     assert_eq!(cluster.shows(c, &key), "1 mug");
@@ -133,7 +144,10 @@ fn an_owner_that_hears_of_a_deadline_after_it_has_passed_vouches_for_nothing() {
     cluster.run_for(millis(200));
     cluster.save(c, &key, add("pot", 1));
     cluster.run_for(millis(50));
-    let rows = cluster.take_held().into_iter().filter(|packet| !is_read(packet));
+    let rows = cluster
+        .take_held()
+        .into_iter()
+        .filter(|packet| !is_read(packet));
     rows.for_each(|packet| cluster.deliver(packet));
     cluster.release();
     assert_eq!(cluster.shows(b, &key), "1 pot");
@@ -145,7 +159,13 @@ fn an_owner_that_hears_of_a_deadline_after_it_has_passed_vouches_for_nothing() {
 fn a_salvaged_disk_vouches_for_nothing_that_had_fallen_due() {
     for seed in 0..24 {
         let (key, [a, b, c]) = (cart("k"), [0, 1, 2]);
-        let mut cluster = Cluster::settled(Shape { nodes_per_dc: 1, ..Shape::default() }, seed);
+        let mut cluster = Cluster::settled(
+            Shape {
+                nodes_per_dc: 1,
+                ..Shape::default()
+            },
+            seed,
+        );
         mug_for(seconds(1), &mut cluster, b, &key);
         cluster.set_wall_clock(a, -DAY);
         cluster.run_for(millis(100));
@@ -195,7 +215,14 @@ fn an_expiry_that_cannot_be_saved_is_shown_only_as_degraded() {
     cluster.run_for(millis(50));
     cluster.hold(move |packet| (is_read(packet) && packet.from != a) || may_bring_rows(packet));
     cluster.run_for(millis(440));
-    let read = cluster.submit(a, &key, Request::Read(Read { r: 2, ..Read::default() }));
+    let read = cluster.submit(
+        a,
+        &key,
+        Request::Read(Read {
+            r: 2,
+            ..Read::default()
+        }),
+    );
     cluster.run_for(millis(200));
     assert_eq!(cluster.says(read), "waiting");
     [b, c].into_iter().for_each(|host| cluster.crash(host));
@@ -222,7 +249,14 @@ fn a_read_that_finds_an_expiry_on_one_owner_saves_it_before_it_shows_it() {
     };
     allow_only(&mut cluster, first, vec![a, b, c], vec![a]);
     cluster.run_for(millis(500));
-    cluster.submit(first, &key, Request::Read(Read { r: 2, ..Read::default() }));
+    cluster.submit(
+        first,
+        &key,
+        Request::Read(Read {
+            r: 2,
+            ..Read::default()
+        }),
+    );
     assert!(cluster.run_until(seconds(1), |cluster| !has_mug(cluster, a, &key)));
     cluster.crash(first);
 
@@ -236,12 +270,22 @@ fn a_read_that_finds_an_expiry_on_one_owner_saves_it_before_it_shows_it() {
 /// Three owners that hold leases, of which the last has a slow clock. An expiry has reached only `reached`, and its
 /// coordinator has crashed.
 fn half_expired_under_leases(key: &Key, reached: &[usize]) -> (Cluster, [Host; 3]) {
-    let mut cluster = Cluster::settled(Shape { reads: Reads::Local, ..Shape::default() }, 0);
-    let (owners, first): ([Host; 3], _) =
-        (cluster.owners(key).try_into().unwrap(), cluster.strangers(key)[0]);
+    let mut cluster = Cluster::settled(
+        Shape {
+            reads: Reads::Local,
+            ..Shape::default()
+        },
+        0,
+    );
+    let (owners, first): ([Host; 3], _) = (
+        cluster.owners(key).try_into().unwrap(),
+        cluster.strangers(key)[0],
+    );
     mug_for(seconds(2), &mut cluster, owners[0], key);
     cluster.set_wall_clock(owners[2], -DAY);
-    owners.into_iter().for_each(|owner| _ = cluster.read(owner, key));
+    owners
+        .into_iter()
+        .for_each(|owner| _ = cluster.read(owner, key));
     cluster.run_for(seconds(1));
     let reached = Vec::from_iter(reached.iter().map(|place| owners[*place]));
     let is_reached = reached.clone();
@@ -251,10 +295,17 @@ fn half_expired_under_leases(key: &Key, reached: &[usize]) -> (Cluster, [Host; 3
         _ => matches!(packet.kind, "mend" | "fetched" | "give"),
     });
     cluster.run_for(seconds(1));
-    cluster.submit(first, key, Request::Read(Read { r: 2, ..Read::default() }));
-    assert!(
-        cluster.run_until(seconds(1), |cluster| reached.iter().all(|owner| !has_mug(cluster, *owner, key)))
+    cluster.submit(
+        first,
+        key,
+        Request::Read(Read {
+            r: 2,
+            ..Read::default()
+        }),
     );
+    assert!(cluster.run_until(seconds(1), |cluster| {
+        reached.iter().all(|owner| !has_mug(cluster, *owner, key))
+    }));
     cluster.crash(first);
     // From now on only the first owner's requests get through.
     cluster.hold(move |packet| match packet.kind {
@@ -280,10 +331,19 @@ fn an_owner_shows_no_expiry_that_is_not_on_its_disk() {
     let (key, (mut cluster, owners)) = (cart("k"), three());
     mug_for(millis(500), &mut cluster, owners[0], &key);
     cluster.run_for(millis(100));
-    owners.into_iter().for_each(|owner| cluster.slow_disk(owner, seconds(3)));
+    owners
+        .into_iter()
+        .for_each(|owner| cluster.slow_disk(owner, seconds(3)));
     cluster.run_for(millis(900));
     for owner in owners {
-        let read = cluster.submit(owner, &key, Request::Read(Read { r: 2, ..Read::default() }));
+        let read = cluster.submit(
+            owner,
+            &key,
+            Request::Read(Read {
+                r: 2,
+                ..Read::default()
+            }),
+        );
         cluster.run_for(millis(200));
         assert!(owners.iter().all(|owner| has_mug(&cluster, *owner, &key)));
         assert_eq!(cluster.says(read), "waiting");
@@ -295,12 +355,16 @@ fn an_owner_shows_no_expiry_that_is_not_on_its_disk() {
 fn carts_that_nobody_reads_are_swept_after_a_restart_although_one_clock_is_slow() {
     let (mut cluster, hosts) = three();
     let keys: Vec<Key> = (0..30).map(|number| cart(&number.to_string())).collect();
-    keys.iter().for_each(|key| mug_for(seconds(15), &mut cluster, hosts[0], key));
+    keys.iter()
+        .for_each(|key| mug_for(seconds(15), &mut cluster, hosts[0], key));
     cluster.run_for(seconds(1));
     cluster.set_wall_clock(hosts[1], -DAY);
     hosts.into_iter().for_each(|host| cluster.restart(host));
     cluster.run_for(seconds(50));
-    assert!(keys.iter().all(|key| hosts.iter().all(|host| !has_mug(&cluster, *host, key))));
+    assert!(
+        keys.iter()
+            .all(|key| hosts.iter().all(|host| !has_mug(&cluster, *host, key)))
+    );
     cluster.finish();
 }
 
@@ -310,7 +374,10 @@ fn each_cart_is_swept_by_one_of_its_owners() {
     (0..30).for_each(|number| mug_for(seconds(5), &mut cluster, a, &cart(&number.to_string())));
     cluster.run_for(seconds(30));
     let counters = cluster.counters();
-    assert_eq!((counters.get("carts_swept"), counters.get("expiries")), (30, 30));
+    assert_eq!(
+        (counters.get("carts_swept"), counters.get("expiries")),
+        (30, 30)
+    );
     cluster.finish();
 }
 

@@ -8,17 +8,33 @@ use cartwheel_sim::{Cluster, Host, Packet, Shape, add, cart, millis, remove, sec
 use crate::{may_bring_rows, neighbours, nine, three};
 
 fn run_until_settled(cluster: &mut Cluster, host: Host) {
-    assert!(cluster.run_until(seconds(30), |cluster| cluster.node(host).unwrap().status().settled));
+    assert!(cluster.run_until(seconds(30), |cluster| {
+        cluster.node(host).unwrap().status().settled
+    }));
 }
 
 fn address_of(cluster: &Cluster, name: &str, at: Host) -> String {
-    cluster.node(at).unwrap().members().get(NodeId::of(name)).unwrap().peer_addr.clone()
+    cluster
+        .node(at)
+        .unwrap()
+        .members()
+        .get(NodeId::of(name))
+        .unwrap()
+        .peer_addr
+        .clone()
 }
 
 #[test]
 fn a_replaced_node_that_wakes_shows_nothing_stale_and_gives_up_its_name() {
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
-    cluster.save(b, &key, Write { w: 3, ..add("mug", 1) });
+    cluster.save(
+        b,
+        &key,
+        Write {
+            w: 3,
+            ..add("mug", 1)
+        },
+    );
     cluster.pause(a);
     let successor = cluster.replace(a);
     run_until_settled(&mut cluster, successor);
@@ -30,7 +46,10 @@ fn a_replaced_node_that_wakes_shows_nothing_stale_and_gives_up_its_name() {
     assert_ne!(cluster.shows(a, &key), "1 mug");
     cluster.finish();
     assert!(cluster.node(a).is_none());
-    assert_eq!(address_of(&cluster, "a1", b), address_of(&cluster, "a1", successor));
+    assert_eq!(
+        address_of(&cluster, "a1", b),
+        address_of(&cluster, "a1", successor)
+    );
 }
 
 /// A bad rollout starts every owner of a key on an empty volume, and is rolled back.
@@ -39,11 +58,22 @@ fn real_volumes_serve_again_after_a_start_on_empty_ones() {
     for moves in [false, true] {
         let key = cart("k");
         let (mut cluster, owners) = nine(&key);
-        cluster.save(owners[0], &key, Write { w: 3, ..add("mug", 1) });
+        cluster.save(
+            owners[0],
+            &key,
+            Write {
+                w: 3,
+                ..add("mug", 1)
+            },
+        );
         owners.into_iter().for_each(|owner| cluster.crash(owner));
         let mistakes = owners.map(|owner| cluster.replace(owner));
-        mistakes.into_iter().for_each(|mistake| run_until_settled(&mut cluster, mistake));
-        mistakes.into_iter().for_each(|mistake| cluster.crash(mistake));
+        mistakes
+            .into_iter()
+            .for_each(|mistake| run_until_settled(&mut cluster, mistake));
+        mistakes
+            .into_iter()
+            .for_each(|mistake| cluster.crash(mistake));
         for owner in owners {
             if moves {
                 cluster.move_machine(owner);
@@ -51,7 +81,15 @@ fn real_volumes_serve_again_after_a_start_on_empty_ones() {
             cluster.start(owner);
         }
         cluster.run_for(seconds(15));
-        let read = cluster.read_with(owners[0], &key, Read { r: 3, strict: true, ..Read::default() });
+        let read = cluster.read_with(
+            owners[0],
+            &key,
+            Read {
+                r: 3,
+                strict: true,
+                ..Read::default()
+            },
+        );
         assert_eq!(cluster.says(read), "1 mug");
         cluster.finish();
         assert_eq!(cluster.owners(&key), owners);
@@ -64,10 +102,23 @@ fn a_start_under_the_name_of_a_running_node_leaves_it_the_name_and_hands_over_it
     let address = address_of(&cluster, "a1", b);
     let namesake = cluster.replace(a);
     let cuts = cluster.isolate(&[namesake]);
-    cluster.save(namesake, &key, Write { w: 1, ..add("mug", 1) });
+    cluster.save(
+        namesake,
+        &key,
+        Write {
+            w: 1,
+            ..add("mug", 1)
+        },
+    );
     cuts.into_iter().for_each(|cut| cluster.mend(cut));
     assert!(cluster.run_until(seconds(30), |cluster| cluster.node(namesake).is_none()));
-    assert_eq!((address_of(&cluster, "a1", b), cluster.counters().get("names_taken")), (address, 0));
+    assert_eq!(
+        (
+            address_of(&cluster, "a1", b),
+            cluster.counters().get("names_taken")
+        ),
+        (address, 0)
+    );
     cluster.finish();
     assert_eq!(cluster.shows(b, &key), "1 mug");
 }
@@ -84,21 +135,33 @@ fn late_messages_from_a_holder_that_has_stopped_do_not_keep_its_name_from_a_chal
     cluster.run_for(seconds(40));
     let late = cluster.take_held();
     cluster.release();
-    assert!(late.iter().any(|packet| packet.to == a) && late.iter().any(|packet| packet.to == challenger));
+    assert!(
+        late.iter().any(|packet| packet.to == a)
+            && late.iter().any(|packet| packet.to == challenger)
+    );
 
     cluster.crash(a);
     cluster.start(challenger);
     for _ in 0..50 {
         cluster.run_for(millis(100));
-        late.iter().for_each(|packet| cluster.deliver(Packet { to: challenger, ..packet.clone() }));
+        late.iter().for_each(|packet| {
+            cluster.deliver(Packet {
+                to: challenger,
+                ..packet.clone()
+            })
+        });
     }
     assert_eq!(cluster.counters().get("names_taken"), 1);
-    assert_eq!(address_of(&cluster, "a1", b), address_of(&cluster, "a1", challenger));
+    assert_eq!(
+        address_of(&cluster, "a1", b),
+        address_of(&cluster, "a1", challenger)
+    );
     cluster.finish();
 }
 
 #[test]
-fn a_replaced_disk_that_a_supervisor_keeps_starting_takes_the_name_only_from_a_holder_that_is_long_dead() {
+fn a_replaced_disk_that_a_supervisor_keeps_starting_takes_the_name_only_from_a_holder_that_is_long_dead()
+ {
     let (mut cluster, [a, b, _]) = three();
     cluster.crash(a);
     let successor = cluster.replace(a);
@@ -133,7 +196,14 @@ fn a_process_that_takes_its_name_back_is_not_told_that_it_was_reverted() {
     cluster.crash(successor);
     cluster.mend_all();
     cluster.run_for(seconds(60));
-    cluster.save(b, &cart("k"), Write { w: 3, ..add("mug", 1) });
+    cluster.save(
+        b,
+        &cart("k"),
+        Write {
+            w: 3,
+            ..add("mug", 1)
+        },
+    );
     let counters = cluster.node(a).unwrap().counters();
     assert_eq!((counters.names_taken, counters.reverts), (1, 0));
     cluster.finish();
@@ -142,14 +212,22 @@ fn a_process_that_takes_its_name_back_is_not_told_that_it_was_reverted() {
 #[test]
 fn a_challenger_that_asks_a_dead_holder_hears_of_a_later_one_that_is_running() {
     for seed in 0..4 {
-        let mut cluster = Cluster::settled(Shape { nodes_per_dc: 1, ..Shape::default() }, seed);
+        let mut cluster = Cluster::settled(
+            Shape {
+                nodes_per_dc: 1,
+                ..Shape::default()
+            },
+            seed,
+        );
         let first = 0;
         cluster.crash(first);
         let second = cluster.replace(first);
         run_until_settled(&mut cluster, second);
         cluster.crash(second);
         cluster.start(first);
-        assert!(cluster.run_until(seconds(5), |cluster| cluster.node(first).unwrap().rival().is_some()));
+        assert!(cluster.run_until(seconds(5), |cluster| {
+            cluster.node(first).unwrap().rival().is_some()
+        }));
         cluster.run_for(millis(100));
         cluster.crash(first);
         let third = cluster.replace(second);
@@ -181,10 +259,18 @@ fn a_replaced_node_makes_no_quorum_for_a_coordinator_that_has_not_heard() {
     let key = cart("k");
     let (mut cluster, [a, b, c]) = nine(&key);
     let [unaware, _] = neighbours(&cluster, b);
-    cluster.save(c, &key, Write { w: 3, ..add("mug", 1) });
+    cluster.save(
+        c,
+        &key,
+        Write {
+            w: 3,
+            ..add("mug", 1)
+        },
+    );
     cluster.hold(move |packet| {
         let is_of_pair = |host| host == a || host == unaware;
-        let is_news = packet.traffic == Traffic::Gossip && is_of_pair(packet.to) && !is_of_pair(packet.from);
+        let is_news =
+            packet.traffic == Traffic::Gossip && is_of_pair(packet.to) && !is_of_pair(packet.from);
         is_news || (packet.to == b && matches!(packet.kind, "store" | "mend" | "fetched" | "give"))
     });
     cluster.replace(a);
@@ -192,7 +278,15 @@ fn a_replaced_node_makes_no_quorum_for_a_coordinator_that_has_not_heard() {
     let seen = cluster.read(c, &key);
     let removal = cluster.save(c, &key, remove(seen, "mug"));
     assert_eq!(cluster.says(removal), "saved");
-    let read = cluster.read_with(unaware, &key, Read { r: 2, strict: true, ..Read::default() });
+    let read = cluster.read_with(
+        unaware,
+        &key,
+        Read {
+            r: 2,
+            strict: true,
+            ..Read::default()
+        },
+    );
     assert_ne!(cluster.says(read), "1 mug");
     cluster.finish();
 }
@@ -248,7 +342,14 @@ fn a_replaced_node_with_a_dead_disk_does_not_keep_the_name_from_its_successor() 
 fn a_replaced_node_hands_over_what_only_it_holds_however_often_it_is_started() {
     let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
     cluster.isolate(&[a]);
-    cluster.save(a, &key, Write { w: 1, ..add("mug", 1) });
+    cluster.save(
+        a,
+        &key,
+        Write {
+            w: 1,
+            ..add("mug", 1)
+        },
+    );
     cluster.crash(a);
     let successor = cluster.replace(a);
     run_until_settled(&mut cluster, successor);
@@ -265,7 +366,13 @@ fn a_replaced_node_hands_over_what_only_it_holds_however_often_it_is_started() {
     let changes = cluster.counters().get("member_changes");
     cluster.start_leaver_again(a);
     cluster.finish();
-    assert_eq!((address_of(&cluster, "a1", b), cluster.counters().get("member_changes")), (address, changes));
+    assert_eq!(
+        (
+            address_of(&cluster, "a1", b),
+            cluster.counters().get("member_changes")
+        ),
+        (address, changes)
+    );
 }
 
 #[test]
@@ -287,7 +394,14 @@ fn a_replacement_that_is_paused_as_it_starts_does_not_take_the_name_back_from_it
     cluster.crash(a);
     let second = cluster.replace(a);
     let term = |cluster: &Cluster| {
-        cluster.node(b).unwrap().members().get(NodeId::of("a1")).unwrap().incarnation.term
+        cluster
+            .node(b)
+            .unwrap()
+            .members()
+            .get(NodeId::of("a1"))
+            .unwrap()
+            .incarnation
+            .term
     };
     // It never hears that the cluster has heard of it.
     cluster.hold(move |packet| packet.to == second && matches!(packet.kind, "ping" | "pong"));
@@ -302,15 +416,28 @@ fn a_replacement_that_is_paused_as_it_starts_does_not_take_the_name_back_from_it
 
 /// While `absentee` sleeps with the only copy of a write, every other machine is replaced, twice, and exits. So it
 /// knows no live address, and no live process was there when it was given up.
-fn sleep_through_two_generations(mut cluster: Cluster, absentee: Host, give_up: impl Fn(&mut Cluster)) {
+fn sleep_through_two_generations(
+    mut cluster: Cluster,
+    absentee: Host,
+    give_up: impl Fn(&mut Cluster),
+) {
     let key = cart("k");
     cluster.isolate(&[absentee]);
-    cluster.save(absentee, &key, Write { w: 1, ..add("mug", 1) });
+    cluster.save(
+        absentee,
+        &key,
+        Write {
+            w: 1,
+            ..add("mug", 1)
+        },
+    );
     cluster.pause(absentee);
     give_up(&mut cluster);
     for _ in 0..2 {
         cluster.run_for(seconds(5));
-        let running = cluster.hosts().filter(|host| *host != absentee && cluster.node(*host).is_some());
+        let running = cluster
+            .hosts()
+            .filter(|host| *host != absentee && cluster.node(*host).is_some());
         for host in Vec::from_iter(running) {
             cluster.pause(host);
             let successor = cluster.replace(host);
@@ -349,19 +476,38 @@ fn a_replaced_node_whose_disk_never_noted_its_term_does_not_pass_for_a_new_one()
     cluster.run_for(millis(100));
     cluster.mend_all();
     cluster.run_for(seconds(2));
-    assert_eq!(cluster.node(b).unwrap().members().get(NodeId::of("a1")).unwrap().incarnation.term, 2);
+    assert_eq!(
+        cluster
+            .node(b)
+            .unwrap()
+            .members()
+            .get(NodeId::of("a1"))
+            .unwrap()
+            .incarnation
+            .term,
+        2
+    );
     cluster.crash(a);
     let successor = cluster.replace(a);
     run_until_settled(&mut cluster, successor);
     cluster.finish();
-    assert_eq!(address_of(&cluster, "a1", b), address_of(&cluster, "a1", successor));
+    assert_eq!(
+        address_of(&cluster, "a1", b),
+        address_of(&cluster, "a1", successor)
+    );
 }
 
 /// The name's first holder comes back just as its third starts, and is the first to speak to it.
 #[test]
 fn a_replacement_does_not_take_its_term_from_a_predecessor_that_was_itself_replaced() {
     for seed in 0..8 {
-        let mut cluster = Cluster::settled(Shape { nodes_per_dc: 1, ..Shape::default() }, seed);
+        let mut cluster = Cluster::settled(
+            Shape {
+                nodes_per_dc: 1,
+                ..Shape::default()
+            },
+            seed,
+        );
         let first = 0;
         cluster.crash(first);
         let second = cluster.replace(first);
@@ -398,7 +544,13 @@ fn a_paused_node_gives_way_to_a_replacement_that_never_heard_of_it() {
 /// A node that was removed unawares tells the name's third holder of the first, so the third ties with the second.
 fn tie_with_a_replacement(live_and_stop: impl Fn(&mut Cluster, Host)) {
     for seed in 0..4 {
-        let mut cluster = Cluster::settled(Shape { nodes_per_dc: 2, ..Shape::default() }, seed);
+        let mut cluster = Cluster::settled(
+            Shape {
+                nodes_per_dc: 2,
+                ..Shape::default()
+            },
+            seed,
+        );
         let [first, witness, stale] = [0, 1, 4];
         cluster.isolate(&[stale]);
         assert!(cluster.remove_alive(stale, witness));
@@ -408,13 +560,21 @@ fn tie_with_a_replacement(live_and_stop: impl Fn(&mut Cluster, Host)) {
         live_and_stop(&mut cluster, second);
         cluster.mend_all();
         cluster.hold(move |packet| {
-            (packet.to > second || packet.to == stale) != (packet.from > second || packet.from == stale)
+            (packet.to > second || packet.to == stale)
+                != (packet.from > second || packet.from == stale)
         });
         let third = cluster.replace(second);
         // Now the third is among its seeds.
         cluster.restart(stale);
         let term = |cluster: &Cluster| {
-            cluster.node(third).unwrap().members().get(NodeId::of("a1")).unwrap().incarnation.term
+            cluster
+                .node(third)
+                .unwrap()
+                .members()
+                .get(NodeId::of("a1"))
+                .unwrap()
+                .incarnation
+                .term
         };
         assert!(cluster.run_until(seconds(30), |cluster| term(cluster) == 2));
         cluster.take_held();
@@ -447,17 +607,33 @@ fn a_replaced_node_that_has_left_under_its_old_name_stays_out_when_it_hears_of_i
 fn two_replaced_owners_that_reach_only_each_other_are_a_quorum_until_they_hear() {
     let answers = [false, true].map(|are_replaced| {
         let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
-        cluster.save(b, &key, Write { w: 3, ..add("mug", 1) });
+        cluster.save(
+            b,
+            &key,
+            Write {
+                w: 3,
+                ..add("mug", 1)
+            },
+        );
         let is_old = move |host| host == a || host == c;
         cluster.hold(move |packet| is_old(packet.to) != is_old(packet.from));
         if are_replaced {
-            [a, c].into_iter().for_each(|host| _ = cluster.replace(host));
+            [a, c]
+                .into_iter()
+                .for_each(|host| _ = cluster.replace(host));
         } else {
             cluster.crash(b);
         }
         cluster.run_for(seconds(10));
         if are_replaced {
-            let write = cluster.save(b, &key, Write { w: 3, ..add("pen", 1) });
+            let write = cluster.save(
+                b,
+                &key,
+                Write {
+                    w: 3,
+                    ..add("pen", 1)
+                },
+            );
             assert_eq!(cluster.says(write), "saved");
         }
         let answer = cluster.shows(a, &key);
@@ -471,7 +647,14 @@ fn two_replaced_owners_that_reach_only_each_other_are_a_quorum_until_they_hear()
 fn remove_while_running(story: impl Fn(&mut Cluster, [Host; 3])) {
     let key = cart("k");
     let (mut cluster, [a, b, c]) = nine(&key);
-    cluster.save(a, &key, Write { w: 3, ..add("mug", 1) });
+    cluster.save(
+        a,
+        &key,
+        Write {
+            w: 3,
+            ..add("mug", 1)
+        },
+    );
     cluster.shows(a, &key);
     cluster.hold(move |packet| packet.to == a);
     assert!(cluster.remove_alive(a, b));
@@ -486,9 +669,23 @@ fn remove_while_running(story: impl Fn(&mut Cluster, [Host; 3])) {
 fn a_removed_node_that_is_cut_off_stops_voting_before_its_successor_starts() {
     remove_while_running(|cluster, [a, b, _]| {
         let key = cart("k");
-        let write = cluster.save(b, &key, Write { w: 3, ..add("pen", 1) });
+        let write = cluster.save(
+            b,
+            &key,
+            Write {
+                w: 3,
+                ..add("pen", 1)
+            },
+        );
         assert_eq!(cluster.says(write), "saved");
-        let read = cluster.read_with(a, &key, Read { r: 1, ..Read::default() });
+        let read = cluster.read_with(
+            a,
+            &key,
+            Read {
+                r: 1,
+                ..Read::default()
+            },
+        );
         assert_eq!(cluster.says(read), "1 mug (degraded)");
     });
 }
@@ -496,7 +693,14 @@ fn a_removed_node_that_is_cut_off_stops_voting_before_its_successor_starts() {
 #[test]
 fn a_write_that_only_a_removed_node_confirms_is_degraded() {
     remove_while_running(|cluster, [a, ..]| {
-        let write = cluster.save(a, &cart("k"), Write { w: 1, ..add("pen", 1) });
+        let write = cluster.save(
+            a,
+            &cart("k"),
+            Write {
+                w: 1,
+                ..add("pen", 1)
+            },
+        );
         assert_eq!(cluster.says(write), "saved (degraded)");
     });
 }
@@ -508,10 +712,33 @@ fn owners_do_not_vouch_for_a_removed_node_that_has_only_missed_the_gossip() {
     cluster.hold(move |packet| packet.to == a && packet.kind == "records");
     assert!(cluster.remove_alive(a, b));
     cluster.run_for(seconds(4));
-    cluster.save(b, &key, Write { w: 3, ..add("mug", 1) });
+    cluster.save(
+        b,
+        &key,
+        Write {
+            w: 3,
+            ..add("mug", 1)
+        },
+    );
     // Its pings are still answered, and so are its requests.
-    (0..2).for_each(|_| _ = cluster.read_with(a, &crate::beside(&key, 1), Read { r: 3, ..Read::default() }));
-    let read = cluster.read_with(a, &key, Read { r: 1, ..Read::default() });
+    (0..2).for_each(|_| {
+        _ = cluster.read_with(
+            a,
+            &crate::beside(&key, 1),
+            Read {
+                r: 3,
+                ..Read::default()
+            },
+        )
+    });
+    let read = cluster.read_with(
+        a,
+        &key,
+        Read {
+            r: 1,
+            ..Read::default()
+        },
+    );
     assert_eq!(cluster.says(read), "1 mug (degraded)");
     cluster.finish();
 }
@@ -520,12 +747,36 @@ fn owners_do_not_vouch_for_a_removed_node_that_has_only_missed_the_gossip() {
 fn one_owner_in_touch_with_the_others_is_a_quorum_of_one() {
     let (key, (mut cluster, [a, ..])) = (cart("k"), three());
     cluster.run_for(seconds(1));
-    cluster.save(a, &key, Write { w: 3, ..add("mug", 1) });
+    cluster.save(
+        a,
+        &key,
+        Write {
+            w: 3,
+            ..add("mug", 1)
+        },
+    );
     let began = cluster.now();
-    let write = cluster.save(a, &key, Write { w: 1, ..add("mug", 1) });
-    let read = cluster.read_with(a, &key, Read { r: 1, ..Read::default() });
+    let write = cluster.save(
+        a,
+        &key,
+        Write {
+            w: 1,
+            ..add("mug", 1)
+        },
+    );
+    let read = cluster.read_with(
+        a,
+        &key,
+        Read {
+            r: 1,
+            ..Read::default()
+        },
+    );
     assert_eq!([write, read].map(|id| cluster.says(id)), ["saved", "2 mug"]);
-    assert!(cluster.now() - began < millis(12), "something crossed a link");
+    assert!(
+        cluster.now() - began < millis(12),
+        "something crossed a link"
+    );
 }
 
 #[test]
@@ -556,7 +807,10 @@ fn a_node_that_has_joined_again_stays_a_member_on_a_disk_from_when_it_had_left()
     cluster.settle();
     cluster.roll_back(backup);
     cluster.start(a);
-    assert!(cluster.node(a).unwrap().departure().is_some(), "the backup is from too early");
+    assert!(
+        cluster.node(a).unwrap().departure().is_some(),
+        "the backup is from too early"
+    );
     cluster.finish();
     assert_eq!(cluster.node(a).unwrap().departure(), None);
 }
@@ -593,12 +847,17 @@ fn a_request_that_waited_for_a_replaced_node_ends_with_its_process() {
     cluster.begin(a, &key, add("mug", 1));
     cluster.run_for(millis(100));
     cluster.release();
-    assert!(cluster.run_until(seconds(5), |cluster| cluster.node(a).unwrap().rival().is_some()));
+    assert!(cluster.run_until(seconds(5), |cluster| {
+        cluster.node(a).unwrap().rival().is_some()
+    }));
     cluster.pause(a);
     cluster.release();
     cluster.run_for(millis(100));
     let write = cluster.begin(a, &key, add("pen", 1));
     cluster.resume(a);
-    assert_eq!(cluster.outcome(write), Some(&cartwheel_checker::Outcome::Unanswered));
+    assert_eq!(
+        cluster.outcome(write),
+        Some(&cartwheel_checker::Outcome::Unanswered)
+    );
     cluster.finish();
 }

@@ -11,24 +11,50 @@ const LIMIT: usize = 3 * (24 + 3);
 const FULL: &str = "1 hat, 1 mug, 1 pen";
 
 fn cluster_of(nodes_per_dc: usize) -> Cluster {
-    Cluster::settled(Shape { nodes_per_dc, max_cart_bytes: LIMIT, ..Shape::default() }, 0)
+    Cluster::settled(
+        Shape {
+            nodes_per_dc,
+            max_cart_bytes: LIMIT,
+            ..Shape::default()
+        },
+        0,
+    )
 }
 
 fn adding(items: &[&str]) -> Write {
-    Write { changes: items.iter().map(|item| Change::Add((*item).into(), 1)).collect(), ..add("", 1) }
+    Write {
+        changes: items
+            .iter()
+            .map(|item| Change::Add((*item).into(), 1))
+            .collect(),
+        ..add("", 1)
+    }
 }
 
 fn keyed(write: Write) -> Write {
-    Write { idempotency_key: Some(7), ..write }
+    Write {
+        idempotency_key: Some(7),
+        ..write
+    }
 }
 
 fn clear(seen: OperationId) -> Write {
-    Write { changes: vec![Change::Clear], ..remove(seen, "") }
+    Write {
+        changes: vec![Change::Clear],
+        ..remove(seen, "")
+    }
 }
 
 /// The cart is full on every owner.
 fn fill(cluster: &mut Cluster, key: &Key) {
-    cluster.save(cluster.owners(key)[0], key, Write { w: 3, ..adding(&["hat", "mug", "pen"]) });
+    cluster.save(
+        cluster.owners(key)[0],
+        key,
+        Write {
+            w: 3,
+            ..adding(&["hat", "mug", "pen"])
+        },
+    );
 }
 
 fn answer_to(cluster: &mut Cluster, through: Host, key: &Key, write: Write) -> String {
@@ -44,16 +70,28 @@ fn a_write_that_would_overfill_a_cart_is_refused_whole_and_leaves_no_gap() {
     let owner = cluster.owners(&key)[0];
     let before = cluster.stored(owner, &key);
     for host in cluster.hosts() {
-        assert_eq!(answer_to(&mut cluster, host, &key, adding(&["mug", "ink"])), "cartfull");
-        assert_eq!(answer_to(&mut cluster, host, &key, keyed(adding(&["mug", "ink"]))), "cartfull");
+        assert_eq!(
+            answer_to(&mut cluster, host, &key, adding(&["mug", "ink"])),
+            "cartfull"
+        );
+        assert_eq!(
+            answer_to(&mut cluster, host, &key, keyed(adding(&["mug", "ink"]))),
+            "cartfull"
+        );
     }
     cluster.run_for(seconds(1));
     assert!(cluster.stored(owner, &key) == before);
     assert_eq!(cluster.counters().get("full_cart_refusals"), 12);
     assert_eq!(cluster.counters().get("refused_writes"), 0);
 
-    cluster.hosts().for_each(|host| _ = cluster.save(host, &key, add("mug", 1)));
-    assert_eq!(cluster.counters().get("size_checks"), 12, "an add to an existing line needs no read");
+    cluster
+        .hosts()
+        .for_each(|host| _ = cluster.save(host, &key, add("mug", 1)));
+    assert_eq!(
+        cluster.counters().get("size_checks"),
+        12,
+        "an add to an existing line needs no read"
+    );
     cluster.finish();
     assert_eq!(cluster.stored(owner, &key).gaps(), 0);
     assert_eq!(cluster.shows(owner, &key), "1 hat, 7 mug, 1 pen");
@@ -77,13 +115,20 @@ fn an_issuer_that_missed_a_clear_refuses_nothing() {
 fn a_split_takes_a_cart_past_its_limit_and_it_can_still_be_added_to_edited_and_cleared() {
     let (key, mut cluster) = (cart("k"), cluster_of(2));
     let [a, _, c] = cluster.owners(&key).try_into().unwrap();
-    let far_side = Vec::from_iter(cluster.hosts().filter(|host| cluster.dc(*host) == cluster.dc(c)));
+    let far_side = Vec::from_iter(
+        cluster
+            .hosts()
+            .filter(|host| cluster.dc(*host) == cluster.dc(c)),
+    );
     cluster.isolate(&far_side);
     cluster.run_for(seconds(10));
     cluster.save(a, &key, adding(&["hat", "mug", "pen"]));
     cluster.save(c, &key, adding(&["bag", "cup", "ink"]));
     for side in [a, c] {
-        assert_eq!(answer_to(&mut cluster, side, &key, add("tv", 1)), "cartfull");
+        assert_eq!(
+            answer_to(&mut cluster, side, &key, add("tv", 1)),
+            "cartfull"
+        );
     }
     cluster.finish();
 
@@ -91,9 +136,19 @@ fn a_split_takes_a_cart_past_its_limit_and_it_can_still_be_added_to_edited_and_c
     let seen = cluster.read(a, &key);
     let seen = cluster.save(a, &key, set(seen, "cup", 1000));
     let swap = vec![Change::Remove("bag".into()), Change::Add("box".into(), 1)];
-    let seen = cluster.save(a, &key, Write { changes: swap, ..clear(seen) });
+    let seen = cluster.save(
+        a,
+        &key,
+        Write {
+            changes: swap,
+            ..clear(seen)
+        },
+    );
     assert_eq!(answer_to(&mut cluster, a, &key, add("tv", 1)), "cartfull");
-    assert_eq!(cluster.shows(c, &key), "1 box, 1000 cup, 1 hat, 1 ink, 2 mug, 1 pen");
+    assert_eq!(
+        cluster.shows(c, &key),
+        "1 box, 1000 cup, 1 hat, 1 ink, 2 mug, 1 pen"
+    );
     cluster.save(a, &key, clear(seen));
     cluster.save(c, &key, add("tv", 1));
     cluster.finish();
@@ -104,12 +159,26 @@ fn a_split_takes_a_cart_past_its_limit_and_it_can_still_be_added_to_edited_and_c
 fn full_after_a_write_recorded_on(holder: Host, key: &Key) -> Cluster {
     let mut cluster = cluster_of(1);
     cluster.hold(|packet| matches!(packet.kind, "store" | "deliver"));
-    cluster.save(holder, key, Write { w: 1, ..keyed(add("ink", 1)) });
+    cluster.save(
+        holder,
+        key,
+        Write {
+            w: 1,
+            ..keyed(add("ink", 1))
+        },
+    );
     cluster.run_for(seconds(3));
     cluster.hold(|packet| packet.kind == "deliver");
     cluster.take_held();
     let seen = cluster.read(holder, key);
-    cluster.save(holder, key, Write { w: 3, ..clear(seen) });
+    cluster.save(
+        holder,
+        key,
+        Write {
+            w: 3,
+            ..clear(seen)
+        },
+    );
     fill(&mut cluster, key);
     cluster
 }
@@ -120,7 +189,10 @@ fn a_retry_at_another_owner_is_not_refused_and_gets_the_recorded_dots() {
     for holder in 0..3 {
         let mut cluster = full_after_a_write_recorded_on(holder, &key);
         cluster.save(0, &key, keyed(add("ink", 1)));
-        assert_eq!(cluster.counters().get("size_checks"), u64::from(holder != 0));
+        assert_eq!(
+            cluster.counters().get("size_checks"),
+            u64::from(holder != 0)
+        );
         assert_eq!(cluster.counters().get("retries_recognised"), 1);
         cluster.finish();
         assert_eq!(cluster.shows(0, &key), FULL);
@@ -174,7 +246,14 @@ fn a_cart_far_over_its_limit_does_not_grow_by_being_slow_to_read() {
     let (key, mut cluster) = (cart("k"), cluster_of(2));
     let stranger = cluster.strangers(&key)[0];
     cluster.hold(|packet| packet.kind == "found");
-    cluster.save(stranger, &key, Write { w: 3, ..add(&"x".repeat(1 << 20), 1) });
+    cluster.save(
+        stranger,
+        &key,
+        Write {
+            w: 3,
+            ..add(&"x".repeat(1 << 20), 1)
+        },
+    );
     let write = cluster.begin(stranger, &key, add("ink", 1));
     cluster.run_for(millis(1500));
     cluster.release();
@@ -188,7 +267,14 @@ fn a_cart_far_over_its_limit_does_not_grow_by_being_slow_to_read() {
 fn an_issuer_counts_the_earlier_writes_of_a_batch() {
     let (key, mut cluster) = (cart("k"), cluster_of(2));
     let stranger = cluster.strangers(&key)[0];
-    cluster.save(stranger, &key, Write { w: 3, ..add("mug", 1) });
+    cluster.save(
+        stranger,
+        &key,
+        Write {
+            w: 3,
+            ..add("mug", 1)
+        },
+    );
     for item in ["mug", "mug", "mug", "mug", "hat", "pen", "ink", "cup"] {
         cluster.begin(stranger, &key, add(item, 1));
     }

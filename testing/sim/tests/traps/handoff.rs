@@ -36,7 +36,12 @@ fn a_fallback_keeps_its_hint_until_every_owner_has_it() {
     cluster.crash(c);
     cluster.mend_all();
     cluster.run_for(seconds(10));
-    assert!([a, b].iter().chain(&fallbacks).all(|host| cluster.holders(&key).contains(host)));
+    assert!(
+        [a, b]
+            .iter()
+            .chain(&fallbacks)
+            .all(|host| cluster.holders(&key).contains(host))
+    );
 
     cluster.wipe(a);
     cluster.wipe(b);
@@ -59,8 +64,9 @@ fn a_write_that_arrives_during_a_handoff_is_not_let_go_with_it() {
     let key = cart("k");
     let (mut cluster, owners, fallbacks) = hinted(&key);
     cluster.mend_all();
-    cluster
-        .hold(move |packet| packet.kind == "give" || packet.kind == "store" && owners.contains(&packet.to));
+    cluster.hold(move |packet| {
+        packet.kind == "give" || packet.kind == "store" && owners.contains(&packet.to)
+    });
     cluster.run_for(seconds(1));
     let gives = cluster.take_held();
 
@@ -77,7 +83,14 @@ fn a_write_that_arrives_during_a_handoff_is_not_let_go_with_it() {
 fn two_groups_that_each_take_the_other_for_the_owners_do_not_both_let_go() {
     let (mut cluster, old) = three();
     let key = cart_bound_for(&cluster, &["a2", "b2", "c2"]);
-    cluster.save(old[0], &key, Write { w: 3, ..add("mug", 1) });
+    cluster.save(
+        old[0],
+        &key,
+        Write {
+            w: 3,
+            ..add("mug", 1)
+        },
+    );
     cluster.hold(|packet| packet.kind == "survey");
     let new = [0, 1, 2].map(|dc| cluster.join(dc));
     cluster.run_for(seconds(5));
@@ -88,11 +101,15 @@ fn two_groups_that_each_take_the_other_for_the_owners_do_not_both_let_go() {
         Traffic::Gossip => old.contains(&packet.to),
         _ => matches!(packet.kind, "survey" | "handed"),
     });
-    new.iter().for_each(|host| assert!(cluster.leave(*host, new[0])));
+    new.iter()
+        .for_each(|host| assert!(cluster.leave(*host, new[0])));
     cluster.run_for(millis(120));
     // In lockstep, so that each group has all its answers before it hears the other let go.
     for _ in 0..20 {
-        let handoffs = cluster.take_held().into_iter().filter(|packet| packet.traffic != Traffic::Gossip);
+        let handoffs = cluster
+            .take_held()
+            .into_iter()
+            .filter(|packet| packet.traffic != Traffic::Gossip);
         handoffs.for_each(|packet| cluster.deliver(packet));
         cluster.run_for(millis(10));
     }
@@ -114,25 +131,48 @@ fn hints_merge_on_disk_and_are_replayed_once_for_each_key() {
         cluster.save(a, &key, add("mug", 1));
     }
     cluster.run_for(seconds(2));
-    let hints: u64 = cluster.hosts().map(|host| cluster.node(host).unwrap().status().hints).sum();
+    let hints: u64 = cluster
+        .hosts()
+        .map(|host| cluster.node(host).unwrap().status().hints)
+        .sum();
     assert_eq!(hints, 1);
 
     let gives = count(&mut cluster, "give");
     cluster.finish();
-    assert!(gives.get() <= 1, "the owners that have the row are only offered it");
+    assert!(
+        gives.get() <= 1,
+        "the owners that have the row are only offered it"
+    );
 }
 
 #[test]
 fn merkle_repair_alone_mends_a_replica_that_missed_writes() {
     let (mut cluster, [a, _, c]) = three();
-    let keys: Vec<_> = (0..200).map(|number| cart(&format!("{{tag}}{number}"))).collect();
-    keys.iter().for_each(|key| _ = cluster.save(a, key, Write { w: 3, ..add("mug", 1) }));
+    let keys: Vec<_> = (0..200)
+        .map(|number| cart(&format!("{{tag}}{number}")))
+        .collect();
+    keys.iter().for_each(|key| {
+        _ = cluster.save(
+            a,
+            key,
+            Write {
+                w: 3,
+                ..add("mug", 1)
+            },
+        )
+    });
     cluster.isolate(&[c]);
-    keys[..3].iter().for_each(|key| _ = cluster.save(a, key, add("pen", 1)));
+    keys[..3]
+        .iter()
+        .for_each(|key| _ = cluster.save(a, key, add("pen", 1)));
     cluster.run_for(seconds(3));
 
     cluster.finish();
-    assert_eq!(cluster.counters().get("rows_fetched"), 3, "only the rows that differ are sent");
+    assert_eq!(
+        cluster.counters().get("rows_fetched"),
+        3,
+        "only the rows that differ are sent"
+    );
 }
 
 #[test]
@@ -151,13 +191,28 @@ fn a_new_owner_copies_each_row_once_from_its_own_data_center() {
     let (mut cluster, [a, ..]) = three();
     let tag = String::from_utf8(cart_bound_for(&cluster, &["a2"]).name().into()).unwrap();
     for number in 0..300 {
-        cluster.save(a, &cart(&format!("{{{tag}}}{number}")), Write { w: 3, ..add("mug", 1) });
+        cluster.save(
+            a,
+            &cart(&format!("{{{tag}}}{number}")),
+            Write {
+                w: 3,
+                ..add("mug", 1)
+            },
+        );
     }
-    cluster.tamper(move |packet| assert!(!matches!(packet.kind, "fetched" | "give") || packet.from == a));
+    cluster.tamper(move |packet| {
+        assert!(!matches!(packet.kind, "fetched" | "give") || packet.from == a)
+    });
     cluster.join(0);
     cluster.finish();
     let counters = cluster.counters();
-    assert_eq!((counters.get("rows_fetched"), counters.get("handoff_sent_bytes")), (300, 0));
+    assert_eq!(
+        (
+            counters.get("rows_fetched"),
+            counters.get("handoff_sent_bytes")
+        ),
+        (300, 0)
+    );
 }
 
 /// An owner may acknowledge the others' handoffs at any moment, so it cannot let go on the strength of its own.
@@ -165,15 +220,25 @@ fn a_new_owner_copies_each_row_once_from_its_own_data_center() {
 fn becoming_an_owner_cancels_a_handoff() {
     let (mut cluster, [a, far @ ..]) = three();
     let key = cart_bound_for(&cluster, &["a2"]);
-    cluster.save(a, &key, Write { w: 3, ..add("mug", 1) });
+    cluster.save(
+        a,
+        &key,
+        Write {
+            w: 3,
+            ..add("mug", 1)
+        },
+    );
     // The two far owners are surveyed last, and their answers are kept. Only a survey with a hash is so long.
-    cluster
-        .hold(move |packet| packet.kind == "survey" && packet.bytes.len() > 45 && far.contains(&packet.to));
+    cluster.hold(move |packet| {
+        packet.kind == "survey" && packet.bytes.len() > 45 && far.contains(&packet.to)
+    });
     let newcomer = cluster.join(0);
     assert!(cluster.run_until(seconds(10), |cluster| cluster.held().len() == 2));
     let surveys = cluster.take_held();
     cluster.hold(|packet| packet.kind == "handed");
-    surveys.into_iter().for_each(|packet| cluster.deliver(packet));
+    surveys
+        .into_iter()
+        .for_each(|packet| cluster.deliver(packet));
     cluster.run_for(millis(40));
     assert!(cluster.held().len() >= 2 && cluster.holders(&key).contains(&a));
 
@@ -207,15 +272,34 @@ fn a_write_that_no_owner_got_does_not_wait_for_an_owner_that_stays_away() {
 #[test]
 fn a_fallback_does_not_confirm_a_write_that_it_let_go_before_syncing() {
     for seed in 0..20 {
-        let (key, mut cluster) =
-            (cart("k"), Cluster::settled(Shape { nodes_per_dc: 1, ..Shape::default() }, seed));
+        let (key, mut cluster) = (
+            cart("k"),
+            Cluster::settled(
+                Shape {
+                    nodes_per_dc: 1,
+                    ..Shape::default()
+                },
+                seed,
+            ),
+        );
         cluster.join(0);
         cluster.leave(2, 2);
         cluster.settle();
-        let fallback = cluster.strangers(&key).into_iter().find(|host| cluster.is_awake(*host)).unwrap();
+        let fallback = cluster
+            .strangers(&key)
+            .into_iter()
+            .find(|host| cluster.is_awake(*host))
+            .unwrap();
         cluster.slow_disk(fallback, millis(800));
         for _ in 0..20 {
-            cluster.begin(fallback, &key, Write { w: 3, ..add("mug", 1) });
+            cluster.begin(
+                fallback,
+                &key,
+                Write {
+                    w: 3,
+                    ..add("mug", 1)
+                },
+            );
             cluster.run_for(millis(170));
         }
         cluster.finish();
@@ -230,15 +314,31 @@ fn a_hint_is_not_let_go_because_another_key_at_its_position_covers_it() {
     let mut keys = (0..).map(|number| beside(&cart("k"), number));
     let (mut cluster, owners) = nine(&cart("k"));
     let (first, second) = keys
-        .find_map(|key| Some((seen.insert(cluster.layout().position_of(&key), key.clone())?, key)))
+        .find_map(|key| {
+            Some((
+                seen.insert(cluster.layout().position_of(&key), key.clone())?,
+                key,
+            ))
+        })
         .unwrap();
     let fallback = neighbours(&cluster, owners[0])[0];
-    cluster.save(fallback, &first, Write { w: 3, ..add("mug", 1) });
+    cluster.save(
+        fallback,
+        &first,
+        Write {
+            w: 3,
+            ..add("mug", 1)
+        },
+    );
     cluster.hold(move |packet| packet.kind == "store" && owners.contains(&packet.to));
     cluster.save(fallback, &second, add("pen", 1));
     cluster.run_for(seconds(5));
     cluster.take_held();
-    assert!(cluster.stored(owners[0], &first).covers(&cluster.stored(owners[0], &second)));
+    assert!(
+        cluster
+            .stored(owners[0], &first)
+            .covers(&cluster.stored(owners[0], &second))
+    );
     cluster.finish();
     assert_eq!(cluster.shows(owners[0], &second), "1 pen");
 }
@@ -259,7 +359,9 @@ fn a_replica_that_is_behind_is_walked_by_one_peer_at_a_time() {
         let (mut cluster, via) = (Cluster::settled(shape, 0), (behind + 1) % 3);
         let write_to_all = |cluster: &mut Cluster| {
             let begin = |number: u32| cluster.begin(via, &cart(&number.to_string()), add("mug", 1));
-            Vec::from_iter((0..2000).map(begin)).into_iter().for_each(|write| _ = cluster.wait(write));
+            Vec::from_iter((0..2000).map(begin))
+                .into_iter()
+                .for_each(|write| _ = cluster.wait(write));
             cluster.run_for(seconds(5));
         };
         write_to_all(&mut cluster);
@@ -267,14 +369,25 @@ fn a_replica_that_is_behind_is_walked_by_one_peer_at_a_time() {
         write_to_all(&mut cluster);
         let walked = count(&mut cluster, "describe");
         cluster.finish();
-        assert!(walked.get() <= PARTITIONS.into(), "{} partitions were walked", walked.get());
+        assert!(
+            walked.get() <= PARTITIONS.into(),
+            "{} partitions were walked",
+            walked.get()
+        );
     }
 }
 
 /// Hints begin at 120 partitions a second in a cluster of this size, which is 30 for each of its four nodes.
 #[test]
 fn a_leaver_is_not_held_to_the_pace_of_hints() {
-    let mut cluster = Cluster::settled(Shape { nodes_per_dc: 1, partitions: 1024, ..Shape::default() }, 0);
+    let mut cluster = Cluster::settled(
+        Shape {
+            nodes_per_dc: 1,
+            partitions: 1024,
+            ..Shape::default()
+        },
+        0,
+    );
     for number in 0..2000 {
         cluster.begin(0, &cart(&number.to_string()), add("mug", 1));
         cluster.run_for(millis(1));

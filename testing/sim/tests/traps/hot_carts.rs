@@ -22,7 +22,10 @@ fn adds_to_many_lines_through_many_coordinators_extend_a_few_runs() {
         runs.push(cluster.stored(a, &key).run_count());
     }
     assert_eq!(runs[0], runs[1]);
-    assert!(runs[0] <= 3 * 5 * 3, "three issuers, five lines, three runs each: {runs:?}");
+    assert!(
+        runs[0] <= 3 * 5 * 3,
+        "three issuers, five lines, three runs each: {runs:?}"
+    );
 }
 
 #[test]
@@ -41,19 +44,26 @@ fn setting_again_and_again_leaves_one_superseded_run_behind_one_live() {
 fn retries_cost_a_hot_cart_nothing() {
     let key = cart("k");
     let (mut cluster, [a, ..]) = nine(&key);
-    let keyed = |number| Write { idempotency_key: Some(number), ..add("mug", 1) };
+    let keyed = |number| Write {
+        idempotency_key: Some(number),
+        ..add("mug", 1)
+    };
     for batch in 0..20 {
         // Each batch repeats some of the last one's, and one of its own.
         let numbers = (20 * batch..20 * batch + 25).chain([20 * batch + 24]);
-        let writes =
-            Vec::from_iter(numbers.map(|number| cluster.begin(batch as usize % 9, &key, keyed(number))));
+        let writes = Vec::from_iter(
+            numbers.map(|number| cluster.begin(batch as usize % 9, &key, keyed(number))),
+        );
         writes.into_iter().for_each(|write| _ = cluster.wait(write));
         cluster.run_for(millis(50));
     }
     cluster.finish();
     assert_eq!(cluster.shows(a, &key), "405 mug");
     let row = cluster.stored(a, &key);
-    assert!(row.run_count() <= 3 && row.aliased_spans().count() == 0, "one run for each issuer: {row:?}");
+    assert!(
+        row.run_count() <= 3 && row.aliased_spans().count() == 0,
+        "one run for each issuer: {row:?}"
+    );
 }
 
 #[test]
@@ -88,7 +98,14 @@ fn twins_that_come_together_are_merged_together() {
     cluster.isolate(&[c, second, third]);
     for number in 0..300 {
         for side in [a, c] {
-            cluster.begin(side, &key, Write { idempotency_key: Some(number), ..add("mug", 1) });
+            cluster.begin(
+                side,
+                &key,
+                Write {
+                    idempotency_key: Some(number),
+                    ..add("mug", 1)
+                },
+            );
         }
     }
     cluster.run_for(seconds(10));
@@ -111,12 +128,21 @@ fn a_copy_that_gets_half_the_writes_asks_for_the_whole_row() {
         // It is not sent again, either.
         cluster.hold(move |packet| packet.to == c && packet.kind == "store");
         cluster.save(a, &key, add("mug", 1));
-        let first = cluster.take_held().into_iter().rfind(|packet| packet.traffic == Traffic::Request);
-        first.filter(|_| number % 2 == 0).into_iter().for_each(|packet| cluster.deliver(packet));
+        let first = cluster
+            .take_held()
+            .into_iter()
+            .rfind(|packet| packet.traffic == Traffic::Request);
+        first
+            .filter(|_| number % 2 == 0)
+            .into_iter()
+            .for_each(|packet| cluster.deliver(packet));
         most = most.max(cluster.stored(c, &key).run_count());
     }
     cluster.run_for(seconds(1));
-    assert!(cluster.counters().get("backfills") > 0 && most < 40, "{most} runs");
+    assert!(
+        cluster.counters().get("backfills") > 0 && most < 40,
+        "{most} runs"
+    );
     cluster.finish();
 }
 
@@ -135,9 +161,19 @@ struct HotCart {
 
 impl HotCart {
     fn in_cluster_of(nodes_per_dc: usize) -> Self {
-        let shape = Shape { nodes_per_dc, audit: false, watches_disks: false, ..Shape::default() };
+        let shape = Shape {
+            nodes_per_dc,
+            audit: false,
+            watches_disks: false,
+            ..Shape::default()
+        };
         let (cluster, key) = (Cluster::settled(shape, 0), cart("hot"));
-        let mut hot = Self { owners: cluster.owners(&key), cluster, key, writes: 0 };
+        let mut hot = Self {
+            owners: cluster.owners(&key),
+            cluster,
+            key,
+            writes: 0,
+        };
         hot.write_for(1000);
         hot
     }
@@ -149,7 +185,11 @@ impl HotCart {
             let coordinator = self.writes % self.cluster.hosts().len();
             let item = format!("item{}", self.writes / 7 % BUSY_LINES);
             if self.cluster.is_awake(coordinator) {
-                self.cluster.begin(coordinator, &self.key, add(&item, 1 + self.writes as u64 % 2));
+                self.cluster.begin(
+                    coordinator,
+                    &self.key,
+                    add(&item, 1 + self.writes as u64 % 2),
+                );
             }
             self.cluster.run_for(millis(1));
             if self.writes.is_multiple_of(100) {
@@ -175,9 +215,13 @@ fn a_hot_cart_whose_owners_limp_grows_with_neither_its_coordinators_nor_its_writ
     for nodes_per_dc in [10, 40] {
         let mut hot = HotCart::in_cluster_of(nodes_per_dc);
         for _ in 0..15 {
-            hot.owners.iter().for_each(|owner| hot.cluster.pause(*owner));
+            hot.owners
+                .iter()
+                .for_each(|owner| hot.cluster.pause(*owner));
             hot.write_for(800);
-            hot.owners.iter().for_each(|owner| hot.cluster.resume(*owner));
+            hot.owners
+                .iter()
+                .for_each(|owner| hot.cluster.resume(*owner));
             hot.write_for(700);
         }
         hot.cluster.run_for(seconds(20));
@@ -187,7 +231,12 @@ fn a_hot_cart_whose_owners_limp_grows_with_neither_its_coordinators_nor_its_writ
             "an owner and two fallbacks in each data center: {}",
             row.actor_count()
         );
-        assert!(row.encode().len() < 1024, "{} bytes in {} runs", row.encode().len(), row.run_count());
+        assert!(
+            row.encode().len() < 1024,
+            "{} bytes in {} runs",
+            row.encode().len(),
+            row.run_count()
+        );
     }
 }
 
@@ -196,12 +245,22 @@ fn coordinators_of_a_hot_cart_wait_for_issuers_that_are_all_overloaded() {
     let mut hot = HotCart::in_cluster_of(20);
     let everyone = Vec::from_iter(hot.cluster.hosts());
     for host in everyone {
-        hot.cluster.slow_links_of(&[host], SlowLink { delay: millis(300), ..SlowLink::default() });
+        hot.cluster.slow_links_of(
+            &[host],
+            SlowLink {
+                delay: millis(300),
+                ..SlowLink::default()
+            },
+        );
     }
     hot.write_for(4000);
     hot.cluster.heal();
     hot.cluster.run_for(seconds(20));
-    assert!(hot.row().actor_count() <= 9, "{} actors", hot.row().actor_count());
+    assert!(
+        hot.row().actor_count() <= 9,
+        "{} actors",
+        hot.row().actor_count()
+    );
     assert_eq!(hot.cluster.counters().get("refused_writes"), 0);
 }
 
@@ -217,7 +276,11 @@ fn coordinators_that_are_cut_off_together_share_an_issuer() {
     hot.write_for(3000);
     hot.cluster.mend_all();
     hot.cluster.run_for(seconds(20));
-    assert!(hot.row().actor_count() <= 3 + 2, "{} actors", hot.row().actor_count());
+    assert!(
+        hot.row().actor_count() <= 3 + 2,
+        "{} actors",
+        hot.row().actor_count()
+    );
     assert_eq!(hot.cluster.counters().get("refused_writes"), 0);
 }
 
@@ -226,7 +289,9 @@ fn a_cancellation_that_is_lost_is_repeated_until_its_dots_are_back() {
     let key = cart("k");
     let (mut cluster, [a, ..]) = nine(&key);
     let [impatient, _] = neighbours(&cluster, a);
-    cluster.hold(move |packet| (packet.from == a && packet.kind == "allocated") || packet.kind == "cancel");
+    cluster.hold(move |packet| {
+        (packet.from == a && packet.kind == "allocated") || packet.kind == "cancel"
+    });
     cluster.save(impatient, &key, add("mug", 1));
     cluster.run_for(seconds(5));
     cluster.take_held();
@@ -241,7 +306,9 @@ fn an_issuer_grants_a_window_of_dots_and_holds_back_further_requests() {
     let mut hot = HotCart::in_cluster_of(40);
     let (issuer, granted) = (hot.owners[0], hot.cluster.counters().get("allocations"));
     let coordinators = Vec::from_iter(
-        hot.cluster.hosts().filter(|host| !hot.owners.contains(host) && hot.cluster.dc(*host) == 0),
+        hot.cluster
+            .hosts()
+            .filter(|host| !hot.owners.contains(host) && hot.cluster.dc(*host) == 0),
     );
     hot.cluster.run_for(millis(100));
     hot.cluster.hold(move |packet| packet.from == issuer);

@@ -17,15 +17,27 @@ fn name(number: usize) -> String {
 }
 
 fn adding(numbers: std::ops::Range<usize>) -> Write {
-    Write { changes: numbers.map(|number| Change::Add(name(number), 1)).collect(), ..add("", 1) }
+    Write {
+        changes: numbers.map(|number| Change::Add(name(number), 1)).collect(),
+        ..add("", 1)
+    }
 }
 
 fn clear(seen: OperationId) -> Write {
-    Write { changes: vec![Change::Clear], ..remove(seen, "") }
+    Write {
+        changes: vec![Change::Clear],
+        ..remove(seen, "")
+    }
 }
 
 fn cluster_of(nodes_per_dc: usize) -> Cluster {
-    Cluster::settled(Shape { nodes_per_dc, ..Shape::default() }, 0)
+    Cluster::settled(
+        Shape {
+            nodes_per_dc,
+            ..Shape::default()
+        },
+        0,
+    )
 }
 
 fn fill(cluster: &mut Cluster, through: Host, key: &Key) {
@@ -71,7 +83,12 @@ fn a_large_cart_is_written_handed_off_caught_up_on_and_read() {
     let read = cluster.read(cluster.strangers(&key)[0], &key);
     assert_eq!(items_shown(&cluster, read), ITEMS);
     cluster.finish();
-    assert!(cluster.strangers(&key).iter().all(|host| disk_bytes(&cluster, *host) < 10 * NAME_BYTES));
+    assert!(
+        cluster
+            .strangers(&key)
+            .iter()
+            .all(|host| disk_bytes(&cluster, *host) < 10 * NAME_BYTES)
+    );
 }
 
 /// A row is one entry on the disk, so damage takes all of it or none.
@@ -79,7 +96,14 @@ fn a_large_cart_is_written_handed_off_caught_up_on_and_read() {
 fn a_damaged_disk_never_holds_part_of_a_large_write() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
     let empty = cluster.snapshot(0);
-    cluster.save(0, &key, Write { w: 3, ..adding(0..ITEMS) });
+    cluster.save(
+        0,
+        &key,
+        Write {
+            w: 3,
+            ..adding(0..ITEMS)
+        },
+    );
     for _ in 0..8 {
         cluster.damage(&empty, 0.5);
         assert!([0, ITEMS].contains(&cluster.stored(0, &key).lines().count()));
@@ -95,9 +119,19 @@ fn the_field_with_the_empty_name_is_like_any_other() {
     cluster.save(1, &key, add("", 2));
     let seen = cluster.read(0, &key);
     let changes = vec![Change::Clear, Change::Set(String::new(), 5)];
-    cluster.save(0, &key, Write { changes, ..clear(seen) });
+    cluster.save(
+        0,
+        &key,
+        Write {
+            changes,
+            ..clear(seen)
+        },
+    );
     cluster.finish();
-    assert_eq!(Vec::from_iter(cluster.stored(2, &key).items()), [(&b""[..], 5)]);
+    assert_eq!(
+        Vec::from_iter(cluster.stored(2, &key).items()),
+        [(&b""[..], 5)]
+    );
 }
 
 #[test]
@@ -114,8 +148,15 @@ fn a_busy_line_of_a_large_cart_costs_a_few_bytes_an_add_and_reports_its_quantity
             assert_eq!(cluster.operation(added).reported, Some(1 + round));
         }
     }
-    assert!(total.get() / 200 < 15 * NAME_BYTES, "an add sent {} bytes", total.get() / 200);
-    assert!(cluster.entry_sizes(owner).len() < entries + 20, "the adds left an entry each");
+    assert!(
+        total.get() / 200 < 15 * NAME_BYTES,
+        "an add sent {} bytes",
+        total.get() / 200
+    );
+    assert!(
+        cluster.entry_sizes(owner).len() < entries + 20,
+        "the adds left an entry each"
+    );
     cluster.finish();
 }
 
@@ -126,7 +167,14 @@ fn a_cleared_cart_gives_its_disk_space_back_even_if_the_node_restarts() {
     fill(&mut cluster, 0, &key);
     assert!(disk_bytes(&cluster, 0) > ITEMS * NAME_BYTES);
     let seen = cluster.read(0, &key);
-    cluster.save(0, &key, Write { w: 3, ..clear(seen) });
+    cluster.save(
+        0,
+        &key,
+        Write {
+            w: 3,
+            ..clear(seen)
+        },
+    );
     cluster.restart(2);
     cluster.run_for(seconds(5));
     for host in cluster.hosts() {
@@ -137,7 +185,10 @@ fn a_cleared_cart_gives_its_disk_space_back_even_if_the_node_restarts() {
 
 #[test]
 fn a_read_mends_an_owner_that_lacks_some_of_a_large_cart() {
-    let shape = Shape { repair_interval: seconds(3600), ..Shape::default() };
+    let shape = Shape {
+        repair_interval: seconds(3600),
+        ..Shape::default()
+    };
     let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
     let [a, _, behind] = cluster.owners(&key).try_into().unwrap();
     let strangers = cluster.strangers(&key);
@@ -148,7 +199,14 @@ fn a_read_mends_an_owner_that_lacks_some_of_a_large_cart() {
     cluster.save(a, &key, adding(0..100));
     cluster.run_for(seconds(5));
     assert!(cluster.stored(behind, &key).is_empty());
-    let read = cluster.submit(stranger, &key, Request::Read(Read { r: 3, ..Read::default() }));
+    let read = cluster.submit(
+        stranger,
+        &key,
+        Request::Read(Read {
+            r: 3,
+            ..Read::default()
+        }),
+    );
     cluster.wait(read);
     cluster.run_for(seconds(2));
     assert_eq!(cluster.stored(behind, &key).lines().count(), 100);
@@ -158,9 +216,30 @@ fn a_read_mends_an_owner_that_lacks_some_of_a_large_cart() {
 fn a_read_merges_from_each_replica_what_only_that_one_has() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
     cluster.hold(may_bring_rows);
-    cluster.save(0, &key, Write { w: 1, ..adding(0..100) });
-    cluster.save(1, &key, Write { w: 1, ..adding(100..200) });
-    let read = cluster.submit(2, &key, Request::Read(Read { r: 3, ..Read::default() }));
+    cluster.save(
+        0,
+        &key,
+        Write {
+            w: 1,
+            ..adding(0..100)
+        },
+    );
+    cluster.save(
+        1,
+        &key,
+        Write {
+            w: 1,
+            ..adding(100..200)
+        },
+    );
+    let read = cluster.submit(
+        2,
+        &key,
+        Request::Read(Read {
+            r: 3,
+            ..Read::default()
+        }),
+    );
     cluster.wait(read);
     assert_eq!(items_shown(&cluster, read), 200);
     cluster.finish();

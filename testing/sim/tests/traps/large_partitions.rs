@@ -21,13 +21,21 @@ fn fill(cluster: &mut Cluster, via: Host, key: &Key, numbers: impl Iterator<Item
 
 fn settle_in_small_steps(cluster: &mut Cluster) {
     let scanned = |cluster: &Cluster| -> u64 {
-        cluster.hosts().filter_map(|host| cluster.node(host)).map(|node| node.counters().rows_scanned).sum()
+        cluster
+            .hosts()
+            .filter_map(|host| cluster.node(host))
+            .map(|node| node.counters().rows_scanned)
+            .sum()
     };
     cluster.heal();
     let mut before = scanned(cluster);
     cluster.run_until(seconds(25), |cluster| {
-        let at_once = scanned(cluster).saturating_sub(std::mem::replace(&mut before, scanned(cluster)));
-        assert!(at_once <= MOST_ROWS_AT_ONCE, "one event scanned {at_once} rows");
+        let at_once =
+            scanned(cluster).saturating_sub(std::mem::replace(&mut before, scanned(cluster)));
+        assert!(
+            at_once <= MOST_ROWS_AT_ONCE,
+            "one event scanned {at_once} rows"
+        );
         false
     });
     cluster.settle();
@@ -75,16 +83,32 @@ fn an_owner_that_never_moved_in_hands_back_its_few_rows_in_small_steps() {
 fn a_cart_of_thirty_mebibytes_reaches_a_replica_that_missed_it() {
     // As if four sides of a split had each filled it to the highest limit.
     let max_cart_bytes = 4 * cartwheel_protocol::HIGHEST_MAX_CART_BYTES;
-    let shape = Shape { nodes_per_dc: 1, max_cart_bytes, audit: false, ..Shape::default() };
+    let shape = Shape {
+        nodes_per_dc: 1,
+        max_cart_bytes,
+        audit: false,
+        ..Shape::default()
+    };
     let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
     cluster.crash(2);
-    let changes = (0..32_000).map(|line| Change::Add(format!("{line:01000}"), 1)).collect();
-    cluster.save(0, &key, Write { changes, ..add("", 1) });
+    let changes = (0..32_000)
+        .map(|line| Change::Add(format!("{line:01000}"), 1))
+        .collect();
+    cluster.save(
+        0,
+        &key,
+        Write {
+            changes,
+            ..add("", 1)
+        },
+    );
     cluster.run_for(seconds(3));
 
     cluster.tamper(|packet| assert!(packet.bytes.len() < 64 << 20));
     cluster.start(2);
-    assert!(cluster.run_until(seconds(120), |cluster| cluster.node(2).unwrap().status().settled));
+    assert!(cluster.run_until(seconds(120), |cluster| {
+        cluster.node(2).unwrap().status().settled
+    }));
     cluster.run_for(seconds(1));
     assert!(cluster.stored(2, &key) == cluster.stored(0, &key));
 }

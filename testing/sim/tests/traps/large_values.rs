@@ -12,10 +12,23 @@ use crate::three;
 
 /// 20 Mbit/s, for all that `from` sends to each other data center.
 fn throttle(cluster: &mut Cluster, from: Host) {
-    let bottleneck = Some(Bottleneck { bytes_per_second: 2_500_000, queue: millis(50) });
-    for dc in (0..3).filter(|dc| *dc != cluster.dc(from)).collect::<Vec<_>>() {
+    let bottleneck = Some(Bottleneck {
+        bytes_per_second: 2_500_000,
+        queue: millis(50),
+    });
+    for dc in (0..3)
+        .filter(|dc| *dc != cluster.dc(from))
+        .collect::<Vec<_>>()
+    {
         let far = Vec::from_iter(cluster.hosts().filter(|host| cluster.dc(*host) == dc));
-        cluster.slow_link(&[from], &far, SlowLink { bottleneck, ..SlowLink::default() });
+        cluster.slow_link(
+            &[from],
+            &far,
+            SlowLink {
+                bottleneck,
+                ..SlowLink::default()
+            },
+        );
     }
 }
 
@@ -24,21 +37,32 @@ fn count_large(cluster: &mut Cluster, kind: &'static str) -> Rc<Cell<usize>> {
     let count = Rc::new(Cell::new(0));
     let counting = count.clone();
     cluster.tamper(move |packet| {
-        counting.set(counting.get() + usize::from(packet.kind == kind && packet.bytes.len() > 1 << 20));
+        counting
+            .set(counting.get() + usize::from(packet.kind == kind && packet.bytes.len() > 1 << 20));
     });
     count
 }
 
 fn begin_puts(cluster: &mut Cluster, host: Host, count: usize) -> Vec<OperationId> {
     (0..count)
-        .map(|number| cluster.begin(host, &object(&format!("{host}-{number}")), put(None, "large")))
+        .map(|number| {
+            cluster.begin(
+                host,
+                &object(&format!("{host}-{number}")),
+                put(None, "large"),
+            )
+        })
         .collect()
 }
 
 #[test]
 fn a_burst_of_large_puts_is_sent_once_and_degrades_nothing() {
     // Repair would take its share of the links.
-    let shape = Shape { nodes_per_dc: 2, repair_interval: seconds(3600), ..Shape::default() };
+    let shape = Shape {
+        nodes_per_dc: 2,
+        repair_interval: seconds(3600),
+        ..Shape::default()
+    };
     let mut cluster = Cluster::settled(shape, 0);
     throttle(&mut cluster, 0);
     let sent = count_large(&mut cluster, "store");
@@ -49,7 +73,10 @@ fn a_burst_of_large_puts_is_sent_once_and_degrades_nothing() {
         assert_eq!(cluster.says(write), "saved");
     }
     assert!(sent.get() <= 3 * 90, "{} were sent", sent.get());
-    assert_eq!(cluster.faults().get("message dropped from a full stream"), 0);
+    assert_eq!(
+        cluster.faults().get("message dropped from a full stream"),
+        0
+    );
 }
 
 #[test]
@@ -80,10 +107,25 @@ fn a_large_delta_that_is_lost_is_sent_again() {
 
 #[test]
 fn large_writes_leave_room_in_a_slow_disks_buffer_and_are_not_refused_when_it_is_full() {
-    let shape = Shape { datacenters: 1, nodes_per_dc: 9, replicas_per_dc: 9, ..Shape::default() };
-    let mut cluster = Cluster::settled(Shape { audit: false, ..shape }, 0);
+    let shape = Shape {
+        datacenters: 1,
+        nodes_per_dc: 9,
+        replicas_per_dc: 9,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(
+        Shape {
+            audit: false,
+            ..shape
+        },
+        0,
+    );
     cluster.hosts().for_each(|host| cluster.hang_disk(host));
-    let writes = Vec::from_iter(cluster.hosts().flat_map(|host| begin_puts(&mut cluster, host, 8)));
+    let writes = Vec::from_iter(
+        cluster
+            .hosts()
+            .flat_map(|host| begin_puts(&mut cluster, host, 8)),
+    );
     cluster.run_for(seconds(3));
     let declined = cluster.counters().get("declined_buffer_full");
     assert!(declined > 0);
@@ -104,15 +146,28 @@ fn large_writes_leave_room_in_a_slow_disks_buffer_and_are_not_refused_when_it_is
 
 #[test]
 fn a_large_page_is_sent_once_however_late_and_again_if_it_is_lost() {
-    let mut cluster = Cluster::settled(Shape { nodes_per_dc: 2, ..Shape::default() }, 0);
+    let mut cluster = Cluster::settled(
+        Shape {
+            nodes_per_dc: 2,
+            ..Shape::default()
+        },
+        0,
+    );
     let key = object("k");
     cluster.save(0, &key, put(None, "large"));
     cluster.settle();
     let (owners, reader) = (cluster.owners(&key), cluster.strangers(&key)[0]);
-    let slow = SlowLink { stream_bytes_per_second: Some(50_000), ..SlowLink::default() };
+    let slow = SlowLink {
+        stream_bytes_per_second: Some(50_000),
+        ..SlowLink::default()
+    };
     let fault = cluster.slow_link(&owners, &[reader], slow);
     let sent = count_large(&mut cluster, "found");
-    let from_all = Read { r: 3, strict: true, ..Read::default() };
+    let from_all = Read {
+        r: 3,
+        strict: true,
+        ..Read::default()
+    };
     let read = cluster.read_with(reader, &key, from_all.clone());
     assert_eq!(cluster.says(read), "1 large");
     assert_eq!(sent.get(), 3);
@@ -131,16 +186,29 @@ fn a_large_page_is_sent_once_however_late_and_again_if_it_is_lost() {
 
 #[test]
 fn copies_of_a_middling_page_do_not_pile_up_on_a_slow_stream() {
-    let mut cluster = Cluster::settled(Shape { nodes_per_dc: 2, ..Shape::default() }, 0);
+    let mut cluster = Cluster::settled(
+        Shape {
+            nodes_per_dc: 2,
+            ..Shape::default()
+        },
+        0,
+    );
     let key = cart("ada");
     for letter in ["x", "y", "z"] {
         cluster.save(0, &key, add(&letter.repeat(600), 1));
     }
     cluster.settle();
     let (owners, reader) = (cluster.owners(&key), cluster.strangers(&key)[0]);
-    let slow = SlowLink { stream_bytes_per_second: Some(100), ..SlowLink::default() };
+    let slow = SlowLink {
+        stream_bytes_per_second: Some(100),
+        ..SlowLink::default()
+    };
     let fault = cluster.slow_link(&owners, &[reader], slow);
-    let read = Request::Read(Read { r: 3, strict: true, ..Read::default() });
+    let read = Request::Read(Read {
+        r: 3,
+        strict: true,
+        ..Read::default()
+    });
     let (pages, notes) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(0)));
     let counts = [("found", pages.clone()), ("already sent", notes.clone())];
     cluster.tamper(move |packet| {
@@ -149,11 +217,16 @@ fn copies_of_a_middling_page_do_not_pile_up_on_a_slow_stream() {
             .filter(|(kind, _)| packet.kind == *kind)
             .for_each(|(_, count)| count.set(count.get() + 1));
     });
-    let reads: Vec<_> = (0..4).map(|_| cluster.submit(reader, &key, read.clone())).collect();
+    let reads: Vec<_> = (0..4)
+        .map(|_| cluster.submit(reader, &key, read.clone()))
+        .collect();
     cluster.run_for(seconds(60));
 
     let (pages, notes, questions) = (pages.get(), notes.get(), reads.len() * owners.len());
-    assert!(pages <= 12 * questions && notes <= 15 * questions, "{pages} pages, {notes} notes");
+    assert!(
+        pages <= 12 * questions && notes <= 15 * questions,
+        "{pages} pages, {notes} notes"
+    );
     cluster.mend_link(fault);
     cluster.finish();
 }
@@ -162,13 +235,27 @@ fn copies_of_a_middling_page_do_not_pile_up_on_a_slow_stream() {
 fn a_large_keyed_put_is_sent_once_to_slow_disks() {
     let (mut cluster, owners) = three();
     owners.into_iter().for_each(|owner| {
-        cluster.limp_disk(owner, DiskSpeed { fsync: millis(900), is_steady: true, ..DiskSpeed::default() })
+        cluster.limp_disk(
+            owner,
+            DiskSpeed {
+                fsync: millis(900),
+                is_steady: true,
+                ..DiskSpeed::default()
+            },
+        )
     });
     // A batch is then in flight, so the delta and the first probe share the next.
     cluster.begin(owners[0], &cart("small"), add("mug", 1));
     cluster.run_for(millis(50));
     let sent = count_large(&mut cluster, "store");
-    cluster.save(owners[0], &object("k"), Write { idempotency_key: Some(1), ..put(None, "large") });
+    cluster.save(
+        owners[0],
+        &object("k"),
+        Write {
+            idempotency_key: Some(1),
+            ..put(None, "large")
+        },
+    );
     assert_eq!(sent.get(), 2);
     cluster.finish();
 }
@@ -177,18 +264,35 @@ fn a_large_keyed_put_is_sent_once_to_slow_disks() {
 fn a_link_so_full_of_streams_that_no_ping_passes_causes_no_refusal() {
     for seed in 0..8 {
         let mut cluster = Cluster::settled(Shape::default(), seed);
-        let bottleneck = Some(Bottleneck { bytes_per_second: 17_000, queue: millis(30) });
-        cluster.slow_links_of(&[0, 3, 6], SlowLink { bottleneck, ..SlowLink::default() });
+        let bottleneck = Some(Bottleneck {
+            bytes_per_second: 17_000,
+            queue: millis(30),
+        });
+        cluster.slow_links_of(
+            &[0, 3, 6],
+            SlowLink {
+                bottleneck,
+                ..SlowLink::default()
+            },
+        );
         let mut writes = Vec::new();
         for host in cluster.hosts() {
             writes.push(cluster.begin(
                 host,
                 &object(&format!("{host}")),
-                Write { w: 4, ..put(None, "large") },
+                Write {
+                    w: 4,
+                    ..put(None, "large")
+                },
             ));
             cluster.run_for(millis(500));
         }
         cluster.run_for(seconds(15));
-        assert!(writes.into_iter().all(|write| cluster.says(write) != "refused"), "seed {seed}");
+        assert!(
+            writes
+                .into_iter()
+                .all(|write| cluster.says(write) != "refused"),
+            "seed {seed}"
+        );
     }
 }

@@ -20,8 +20,22 @@ pub fn leased_only_from_b(key: &Key) -> Cluster {
 
 /// Three nodes that may lease, of which none has served a read yet. The cart has a pen.
 fn before_any_lease(key: &Key) -> Cluster {
-    let mut cluster = Cluster::settled(Shape { nodes_per_dc: 1, reads: Reads::Local, ..Shape::default() }, 0);
-    cluster.save(A, key, Write { w: 3, ..add("pen", 1) });
+    let mut cluster = Cluster::settled(
+        Shape {
+            nodes_per_dc: 1,
+            reads: Reads::Local,
+            ..Shape::default()
+        },
+        0,
+    );
+    cluster.save(
+        A,
+        key,
+        Write {
+            w: 3,
+            ..add("pen", 1)
+        },
+    );
     cluster
 }
 
@@ -107,7 +121,9 @@ fn a_sync_that_began_in_an_earlier_epoch_does_not_count_for_the_next() {
     let epochs = cluster.counters().get("lease_epochs");
     cluster.run_for(seconds(3));
     assert!(cluster.counters().get("lease_epochs") > epochs);
-    old_replies.into_iter().for_each(|reply| cluster.deliver(reply));
+    old_replies
+        .into_iter()
+        .for_each(|reply| cluster.deliver(reply));
     assert_eq!(cluster.shows(C, &key), "1 mug, 1 pen");
     cluster.finish();
 }
@@ -134,7 +150,10 @@ fn a_new_lease_syncs_a_write_that_is_still_waiting_for_the_grantors_fsync() {
 #[test]
 fn a_holder_counts_a_retried_write_once_although_it_has_no_record_of_the_first_attempt() {
     let key = cart("k");
-    let add_once = || Write { idempotency_key: Some(1), ..add("mug", 1) };
+    let add_once = || Write {
+        idempotency_key: Some(1),
+        ..add("mug", 1)
+    };
     let mut cluster = before_any_lease(&key);
     cluster.hold(|packet| packet.to == C && matches!(packet.kind, "store" | "deliver"));
     cluster.save(A, &key, add_once());

@@ -13,7 +13,13 @@ pub const C: Host = 2;
 
 /// A cluster in which every node has served a read, and so holds its leases. The cart has a pen.
 fn leased(key: &Key, shape: Shape) -> Cluster {
-    let mut cluster = Cluster::settled(Shape { reads: Reads::Local, ..shape }, 0);
+    let mut cluster = Cluster::settled(
+        Shape {
+            reads: Reads::Local,
+            ..shape
+        },
+        0,
+    );
     cluster.save(A, key, add("pen", 1));
     cluster.hosts().for_each(|host| _ = cluster.read(host, key));
     cluster.run_for(seconds(7));
@@ -21,7 +27,13 @@ fn leased(key: &Key, shape: Shape) -> Cluster {
 }
 
 pub fn three_leased(key: &Key) -> Cluster {
-    leased(key, Shape { nodes_per_dc: 1, ..Shape::default() })
+    leased(
+        key,
+        Shape {
+            nodes_per_dc: 1,
+            ..Shape::default()
+        },
+    )
 }
 
 /// Whether a read was answered sooner than any other data center could have been asked.
@@ -32,7 +44,15 @@ fn is_local(cluster: &mut Cluster, host: Host, key: &Key, read: Read) -> bool {
 }
 
 pub fn reads_locally(cluster: &mut Cluster, host: Host, key: &Key) -> bool {
-    is_local(cluster, host, key, Read { r: 2, ..Read::default() })
+    is_local(
+        cluster,
+        host,
+        key,
+        Read {
+            r: 2,
+            ..Read::default()
+        },
+    )
 }
 
 #[test]
@@ -53,10 +73,33 @@ fn a_strict_read_and_a_read_of_every_owner_use_no_lease() {
     let key = cart("k");
     let mut cluster = three_leased(&key);
     assert!(reads_locally(&mut cluster, C, &key));
-    assert!(!is_local(&mut cluster, C, &key, Read { r: 2, strict: true, ..Read::default() }));
+    assert!(!is_local(
+        &mut cluster,
+        C,
+        &key,
+        Read {
+            r: 2,
+            strict: true,
+            ..Read::default()
+        }
+    ));
     cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
-    cluster.save(A, &key, Write { w: 1, ..add("mug", 1) });
-    let read = cluster.read_with(C, &key, Read { r: 3, ..Read::default() });
+    cluster.save(
+        A,
+        &key,
+        Write {
+            w: 1,
+            ..add("mug", 1)
+        },
+    );
+    let read = cluster.read_with(
+        C,
+        &key,
+        Read {
+            r: 3,
+            ..Read::default()
+        },
+    );
     assert_eq!(cluster.says(read), "1 mug, 1 pen");
     cluster.finish();
 }
@@ -64,12 +107,24 @@ fn a_strict_read_and_a_read_of_every_owner_use_no_lease() {
 #[test]
 fn a_read_of_three_needs_two_leases() {
     let key = cart("k");
-    let mut cluster =
-        leased(&key, Shape { nodes_per_dc: 2, replicas_per_dc: 2, r: 3, w: 4, ..Shape::default() });
-    let of_three = || Read { r: 3, ..Read::default() };
+    let mut cluster = leased(
+        &key,
+        Shape {
+            nodes_per_dc: 2,
+            replicas_per_dc: 2,
+            r: 3,
+            w: 4,
+            ..Shape::default()
+        },
+    );
+    let of_three = || Read {
+        r: 3,
+        ..Read::default()
+    };
     assert!(is_local(&mut cluster, A, &key, of_three()));
     cluster.hold(|packet| {
-        packet.to == A && (packet.kind == "found" || (packet.kind == "grant lease" && packet.from != B))
+        packet.to == A
+            && (packet.kind == "found" || (packet.kind == "grant lease" && packet.from != B))
     });
     cluster.run_for(seconds(1));
     let before = cluster.counters().get("leased_reads");
@@ -113,7 +168,8 @@ fn a_holder_that_was_paused_does_not_use_the_lease_that_it_had() {
     let key = cart("k");
     let mut cluster = three_leased(&key);
     cluster.pause(C);
-    cluster.hold(|packet| packet.to == C && (may_bring_rows(packet) || packet.kind == "grant lease"));
+    cluster
+        .hold(|packet| packet.to == C && (may_bring_rows(packet) || packet.kind == "grant lease"));
     cluster.save(A, &key, add("mug", 1));
     cluster.resume(C);
     assert_eq!(cluster.shows(C, &key), "1 mug, 1 pen");
@@ -124,10 +180,14 @@ fn a_holder_that_was_paused_does_not_use_the_lease_that_it_had() {
 fn a_grant_that_arrives_late_is_good_only_for_a_term_from_when_it_was_asked_for() {
     let key = cart("k");
     let mut cluster = three_leased(&key);
-    cluster.hold(|packet| packet.to == C && (may_bring_rows(packet) || packet.kind == "grant lease"));
+    cluster
+        .hold(|packet| packet.to == C && (may_bring_rows(packet) || packet.kind == "grant lease"));
     cluster.run_for(millis(150));
     cluster.save(A, &key, add("mug", 1));
-    let grants = cluster.take_held().into_iter().filter(|packet| packet.kind == "grant lease");
+    let grants = cluster
+        .take_held()
+        .into_iter()
+        .filter(|packet| packet.kind == "grant lease");
     grants.for_each(|grant| cluster.deliver(grant));
     cluster.run_for(millis(1));
     assert_eq!(cluster.shows(C, &key), "1 mug, 1 pen");

@@ -9,10 +9,30 @@ use crate::leases::{A, C, three_leased};
 
 /// C is cut off from the rest of A's data center, and has been serving reads.
 fn with_c_cut_off_from_a(key: &Key, reads: Reads, nodes_per_dc: usize) -> (Cluster, [usize; 3]) {
-    let mut cluster = Cluster::settled(Shape { nodes_per_dc, reads, ..Shape::default() }, 0);
+    let mut cluster = Cluster::settled(
+        Shape {
+            nodes_per_dc,
+            reads,
+            ..Shape::default()
+        },
+        0,
+    );
     let [a, b, c] = cluster.owners(key).try_into().unwrap();
-    cluster.save(a, key, Write { w: 3, ..add("pen", 1) });
-    let beside = |host| Vec::from_iter(cluster.hosts().filter(|it| cluster.dc(*it) == cluster.dc(host)));
+    cluster.save(
+        a,
+        key,
+        Write {
+            w: 3,
+            ..add("pen", 1)
+        },
+    );
+    let beside = |host| {
+        Vec::from_iter(
+            cluster
+                .hosts()
+                .filter(|it| cluster.dc(*it) == cluster.dc(host)),
+        )
+    };
     let (near_a, near_c) = (beside(a), beside(c));
     cluster.cut(&near_a, &near_c);
     cluster.cut(&near_c, &near_a);
@@ -22,7 +42,11 @@ fn with_c_cut_off_from_a(key: &Key, reads: Reads, nodes_per_dc: usize) -> (Clust
 }
 
 fn compare(story: impl Fn(Reads) -> String) {
-    assert_eq!(story(Reads::Local), story(Reads::Quorum), "with leases on the left");
+    assert_eq!(
+        story(Reads::Local),
+        story(Reads::Quorum),
+        "with leases on the left"
+    );
 }
 
 #[test]
@@ -54,7 +78,10 @@ fn a_degraded_write_that_has_reached_the_grantor_is_read_at_the_holder() {
             cluster.run_for(millis(100));
         }
         let stale_for = (cluster.now() - began).as_secs();
-        format!("stale for {stale_for} s, with repair every {:?}", cluster.shape().repair_interval)
+        format!(
+            "stale for {stale_for} s, with repair every {:?}",
+            cluster.shape().repair_interval
+        )
     });
 }
 

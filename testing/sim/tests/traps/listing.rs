@@ -4,20 +4,42 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cartwheel_protocol::{List, Listed, Place, Refusal};
 use cartwheel_ring::{Key, Partition, Space};
-use cartwheel_sim::{Cluster, Host, Shape, Weather, add, cart, expire, millis, object, put, remove, seconds};
+use cartwheel_sim::{
+    Cluster, Host, Shape, Weather, add, cart, expire, millis, object, put, remove, seconds,
+};
 
 use crate::{beside, cart_bound_for, may_bring_rows, nine, three};
 
-fn page_of_carts(cluster: &mut Cluster, via: Host, from: Place, limit: usize) -> Result<Listed, Refusal> {
+fn page_of_carts(
+    cluster: &mut Cluster,
+    via: Host,
+    from: Place,
+    limit: usize,
+) -> Result<Listed, Refusal> {
     let until = Partition(cluster.layout().partitions);
-    cluster.list(via, List { space: Space::Cart, from, until, limit, strict: false })
+    cluster.list(
+        via,
+        List {
+            space: Space::Cart,
+            from,
+            until,
+            limit,
+            strict: false,
+        },
+    )
 }
 
 /// Asks for the partition that a key is in.
 fn partition_of(cluster: &Cluster, key: &Key) -> List {
     let partition = cluster.layout().partition_of(key);
     let (from, until) = (Place::start_of(partition), Partition(partition.0 + 1));
-    List { space: Space::Cart, from, until, limit: 10, strict: false }
+    List {
+        space: Space::Cart,
+        from,
+        until,
+        limit: 10,
+        strict: false,
+    }
 }
 
 fn end(cluster: &Cluster) -> Place {
@@ -29,7 +51,11 @@ fn listed(cluster: &mut Cluster, via: Host) -> Result<String, Refusal> {
     let page = page_of_carts(cluster, via, Place::default(), 100)?;
     assert_eq!(page.next, end(cluster));
     let names = page.keys.iter().map(|listed| {
-        format!("{}{}", listed.key.name().escape_ascii(), if listed.key_type.is_some() { "" } else { "?" })
+        format!(
+            "{}{}",
+            listed.key.name().escape_ascii(),
+            if listed.key_type.is_some() { "" } else { "?" }
+        )
     });
     Ok(Vec::from_iter(BTreeSet::from_iter(names)).join(", "))
 }
@@ -54,7 +80,10 @@ fn a_listing_leaves_out_deleted_keys_and_doubts_those_on_which_the_owners_differ
     cluster.save(a, &cart("new"), add("mug", 1));
     cluster.save(a, &cart("changed"), add("pen", 1));
     assert_eq!(listed(&mut cluster, b).unwrap(), "changed, kept, new");
-    assert_eq!(listed(&mut cluster, c).unwrap(), "changed?, deleted late?, kept, new?");
+    assert_eq!(
+        listed(&mut cluster, c).unwrap(),
+        "changed?, deleted late?, kept, new?"
+    );
     cluster.release();
     cluster.finish();
 }
@@ -102,7 +131,8 @@ fn an_owner_that_has_not_caught_up_has_no_vote_in_a_listing() {
 #[test]
 fn an_owner_lists_the_rows_that_it_has_caught_up_on_before_they_reach_its_disk() {
     let (mut cluster, [a, b, c]) = three();
-    cluster.hold(move |packet| packet.to == c && matches!(packet.kind, "store" | "mend" | "fetched"));
+    cluster
+        .hold(move |packet| packet.to == c && matches!(packet.kind, "store" | "mend" | "fetched"));
     cluster.save(b, &cart("k"), add("mug", 1));
     cluster.crash(a);
     cluster.wipe(a);
@@ -147,7 +177,8 @@ fn a_former_owner_that_has_not_heard_of_its_successor_finds_no_quorum_for_a_list
 fn a_listing_is_degraded_but_whole_while_one_owner_is_new_and_another_is_down() {
     let (mut cluster, [a, b, c]) = three();
     let key = cart_bound_for(&cluster, &["a2"]);
-    cluster.hold(move |packet| packet.to == c && matches!(packet.kind, "store" | "mend" | "fetched"));
+    cluster
+        .hold(move |packet| packet.to == c && matches!(packet.kind, "store" | "mend" | "fetched"));
     cluster.save(a, &key, add("mug", 1));
     cluster.crash(b);
     cluster.join(0);
@@ -156,14 +187,31 @@ fn a_listing_is_degraded_but_whole_while_one_owner_is_new_and_another_is_down() 
     let list = partition_of(&cluster, &key);
     let page = cluster.list(c, list).unwrap();
     assert!(page.degraded && page.keys.iter().map(|listed| &listed.key).eq([&key]));
-    assert_eq!(cluster.list(c, List { strict: true, ..list }).unwrap_err(), Refusal::OnlyDegraded);
+    assert_eq!(
+        cluster
+            .list(
+                c,
+                List {
+                    strict: true,
+                    ..list
+                }
+            )
+            .unwrap_err(),
+        Refusal::OnlyDegraded
+    );
     cluster.release();
     cluster.finish();
 }
 
 #[test]
 fn a_listing_does_not_wait_for_an_owner_whose_reads_hang() {
-    let mut cluster = Cluster::settled(Shape { percent_cold: 100, ..Shape::default() }, 0);
+    let mut cluster = Cluster::settled(
+        Shape {
+            percent_cold: 100,
+            ..Shape::default()
+        },
+        0,
+    );
     let key = cart("k");
     let owners = cluster.owners(&key);
     cluster.save(owners[0], &key, add("mug", 1));
@@ -177,7 +225,13 @@ fn a_listing_does_not_wait_for_an_owner_whose_reads_hang() {
 
 #[test]
 fn a_nearly_empty_cluster_with_the_most_partitions_is_listed_in_sixteen_round_trips() {
-    let mut cluster = Cluster::settled(Shape { partitions: 16_384, ..Shape::default() }, 0);
+    let mut cluster = Cluster::settled(
+        Shape {
+            partitions: 16_384,
+            ..Shape::default()
+        },
+        0,
+    );
     (0..20).for_each(|number| _ = cluster.save(0, &cart(&number.to_string()), add("mug", 1)));
     let (began, mut from, mut pages, mut keys) = (cluster.now(), Place::default(), 0, 0);
     while from < end(&cluster) {
@@ -210,15 +264,25 @@ fn a_replica_looks_at_no_more_rows_than_the_limit_even_if_all_are_deleted() {
 #[test]
 fn a_scan_lists_every_key_once_while_members_join_leave_and_crash() {
     for seed in 0..24 {
-        let mut cluster =
-            Cluster::settled(Shape { partitions: 32, percent_cold: 30, ..Shape::default() }, seed);
+        let mut cluster = Cluster::settled(
+            Shape {
+                partitions: 32,
+                percent_cold: 30,
+                ..Shape::default()
+            },
+            seed,
+        );
         let mut random = fastrand::Rng::with_seed(seed);
         let keys: Vec<_> = (0..150).map(|number| cart(&number.to_string())).collect();
         let (deleted, kept) = keys.split_at(30);
-        keys.iter().for_each(|key| _ = cluster.save(0, key, add("mug", 1)));
+        keys.iter()
+            .for_each(|key| _ = cluster.save(0, key, add("mug", 1)));
         deleted.iter().for_each(|key| empty(&mut cluster, 0, key));
         cluster.run_for(seconds(2));
-        cluster.set_weather(Weather { loss: 0.02, ..Weather::default() });
+        cluster.set_weather(Weather {
+            loss: 0.02,
+            ..Weather::default()
+        });
 
         let mut founders = Vec::from_iter(cluster.hosts());
         random.shuffle(&mut founders);
@@ -229,7 +293,9 @@ fn a_scan_lists_every_key_once_while_members_join_leave_and_crash() {
         for step in 0.. {
             assert!(step < 400, "seed {seed}: the scan does not end");
             let via = others[random.usize(..others.len())];
-            (0..3).filter(|dc| joins_at[*dc] == step).for_each(|dc| _ = cluster.join(dc));
+            (0..3)
+                .filter(|dc| joins_at[*dc] == step)
+                .for_each(|dc| _ = cluster.join(dc));
             if step == leave_at {
                 assert!(cluster.leave(*leaver, via));
             }
@@ -240,15 +306,26 @@ fn a_scan_lists_every_key_once_while_members_join_leave_and_crash() {
             }
             cluster.begin(via, &kept[random.usize(..kept.len())], add("pen", 1));
             cluster.run_for(millis(random.u64(..300)));
-            let Ok(page) = page_of_carts(&mut cluster, via, from, 4) else { continue };
-            page.keys.into_iter().for_each(|listed| *times_listed.entry(listed.key).or_default() += 1);
+            let Ok(page) = page_of_carts(&mut cluster, via, from, 4) else {
+                continue;
+            };
+            page.keys
+                .into_iter()
+                .for_each(|listed| *times_listed.entry(listed.key).or_default() += 1);
             from = page.next;
             if from == end(&cluster) {
-                assert!(step >= 20, "seed {seed}: the scan ended before the faults began");
+                assert!(
+                    step >= 20,
+                    "seed {seed}: the scan ended before the faults began"
+                );
                 break;
             }
         }
-        assert_eq!(times_listed, kept.iter().map(|key| (key.clone(), 1)).collect(), "seed {seed}");
+        assert_eq!(
+            times_listed,
+            kept.iter().map(|key| (key.clone(), 1)).collect(),
+            "seed {seed}"
+        );
         cluster.finish();
     }
 }

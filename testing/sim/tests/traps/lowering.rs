@@ -14,7 +14,10 @@ fn alone(write: Write) -> Write {
 /// Three mugs are added, and added again with the same key by the last node, which has been cut off.
 fn add_twins(cluster: &mut Cluster, key: &Key, [a, _, c]: [Host; 3]) {
     cluster.isolate(&[c]);
-    let keyed = Write { idempotency_key: Some(1), ..add("mug", 3) };
+    let keyed = Write {
+        idempotency_key: Some(1),
+        ..add("mug", 3)
+    };
     cluster.save(a, key, keyed.clone());
     cluster.save(c, key, alone(keyed));
 }
@@ -33,7 +36,14 @@ fn a_lowering_beside_a_checkout_brings_nothing_back() {
 #[test]
 fn lowerings_on_both_sides_of_a_split_hide_no_add() {
     let (key, (mut cluster, [a, _, c])) = (cart("k"), three());
-    cluster.save(a, &key, Write { w: 3, ..add("mug", 3) });
+    cluster.save(
+        a,
+        &key,
+        Write {
+            w: 3,
+            ..add("mug", 3)
+        },
+    );
     cluster.isolate(&[c]);
     for (side, added) in [(a, 10), (c, 20)] {
         cluster.save(side, &key, alone(add("mug", added)));
@@ -92,15 +102,32 @@ fn a_lowering_that_saw_both_twins_shows_on_a_replica_that_has_only_one() {
         assert_eq!((row.quantity(b"mug"), row.aliases().count()), (2, 0));
         cluster.finish();
     }
-    assert!(had_the_duplicate, "the replica always had the twin that counts, which shows nothing");
+    assert!(
+        had_the_duplicate,
+        "the replica always had the twin that counts, which shows nothing"
+    );
 }
 
 #[test]
 fn a_lowering_does_not_spread_half_of_an_unsaved_set() {
     let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
-    cluster.save(a, &key, Write { w: 3, ..add("mug", 3) });
+    cluster.save(
+        a,
+        &key,
+        Write {
+            w: 3,
+            ..add("mug", 3)
+        },
+    );
     let three_mugs = cluster.read(a, &key);
-    cluster.save(a, &key, Write { w: 3, ..add("mug", 2) });
+    cluster.save(
+        a,
+        &key,
+        Write {
+            w: 3,
+            ..add("mug", 2)
+        },
+    );
     cluster.store_only_on_coordinator(a, &key, set(three_mugs, "mug", 7));
     let nine_mugs = cluster.read(a, &key);
     assert_eq!(cluster.says(nine_mugs), "9 mug (degraded)");
@@ -125,5 +152,8 @@ fn a_line_that_goes_up_and_down_does_not_grow_its_row() {
     cluster.finish();
     assert_eq!(cluster.shows(hosts[0], &key), "100 mug");
     let row = cluster.stored(hosts[0], &key);
-    assert!(row.run_count() <= 3 * 4, "for each issuer: superseded, assigned, superseded and added: {row:?}");
+    assert!(
+        row.run_count() <= 3 * 4,
+        "for each issuer: superseded, assigned, superseded and added: {row:?}"
+    );
 }

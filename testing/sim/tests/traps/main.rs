@@ -53,25 +53,45 @@ fn nine(key: &Key) -> (Cluster, [Host; 3]) {
 /// Three nodes, each an owner of everything, so that there are no fallbacks. With no more partitions than a
 /// node hands off at once, the one in a story never has to queue.
 fn three() -> (Cluster, [Host; 3]) {
-    (Cluster::settled(Shape { nodes_per_dc: 1, partitions: 32, ..Shape::default() }, 0), [0, 1, 2])
+    (
+        Cluster::settled(
+            Shape {
+                nodes_per_dc: 1,
+                partitions: 32,
+                ..Shape::default()
+            },
+            0,
+        ),
+        [0, 1, 2],
+    )
 }
 
 /// The nodes beside an owner that are not owners themselves.
 fn neighbours(cluster: &Cluster, owner: Host) -> [Host; 2] {
-    let beside = cluster.hosts().filter(|host| *host != owner && cluster.dc(*host) == cluster.dc(owner));
+    let beside = cluster
+        .hosts()
+        .filter(|host| *host != owner && cluster.dc(*host) == cluster.dc(owner));
     beside.collect::<Vec<_>>().try_into().unwrap()
 }
 
 /// A cart of which each of these nodes, yet to join, will be an owner.
 fn cart_bound_for(cluster: &Cluster, joiners: &[&str]) -> Key {
-    let names = cluster.hosts().map(|host| cluster.name(host)).chain(joiners.iter().copied());
+    let names = cluster
+        .hosts()
+        .map(|host| cluster.name(host))
+        .chain(joiners.iter().copied());
     let members: Members = names.map(|name| Member::new(name, &name[..1])).collect();
     let ring = Ring::new(cluster.layout(), &members);
     let suits = |key: &Key| {
         let owners = ring.owners(cluster.layout().partition_of(key));
-        joiners.iter().all(|name| owners.contains(&NodeId::of(name)))
+        joiners
+            .iter()
+            .all(|name| owners.contains(&NodeId::of(name)))
     };
-    (0..1000).map(|number| cart(&number.to_string())).find(suits).unwrap()
+    (0..1000)
+        .map(|number| cart(&number.to_string()))
+        .find(suits)
+        .unwrap()
 }
 
 /// Another cart in the same partition.

@@ -25,7 +25,9 @@ fn joins_on_both_sides_of_a_partition_need_no_leader() {
     let joiners = [cluster.join(0), cluster.join(1)];
     cluster.isolate(&[0, 3, 6, joiners[0]]);
     cluster.run_for(seconds(5));
-    joiners.into_iter().for_each(|joiner| _ = cluster.save(joiner, &key, add("mug", 1)));
+    joiners
+        .into_iter()
+        .for_each(|joiner| _ = cluster.save(joiner, &key, add("mug", 1)));
     cluster.finish();
     assert_eq!(cluster.shows(joiners[1], &key), "3 mug");
 }
@@ -34,12 +36,23 @@ fn joins_on_both_sides_of_a_partition_need_no_leader() {
 fn a_previous_owner_hands_on_a_delete_that_reaches_it_after_it_has_handed_over() {
     let (mut cluster, [a, b, _]) = three();
     let key = cart_bound_for(&cluster, &["a2"]);
-    cluster.save(b, &key, Write { w: 3, ..add("mug", 1) });
+    cluster.save(
+        b,
+        &key,
+        Write {
+            w: 3,
+            ..add("mug", 1)
+        },
+    );
     let seen = cluster.read(b, &key);
     let before = cluster.snapshot(b);
     cluster.hold(|packet| packet.kind == "store");
     cluster.begin(b, &key, remove(seen, "mug"));
-    let late = cluster.take_held().into_iter().find(|packet| packet.to == a).unwrap();
+    let late = cluster
+        .take_held()
+        .into_iter()
+        .find(|packet| packet.to == a)
+        .unwrap();
     cluster.roll_back(before);
     cluster.join(0);
     cluster.finish();
@@ -60,7 +73,11 @@ fn wiped_nodes_that_cannot_reach_their_seeds_do_not_found_a_second_cluster() {
     wiped.into_iter().for_each(|host| cluster.wipe(host));
     wiped.into_iter().for_each(|host| cluster.start(host));
     cluster.run_for(seconds(30));
-    assert!(wiped.iter().all(|host| !cluster.node(*host).unwrap().status().founded));
+    assert!(
+        wiped
+            .iter()
+            .all(|host| !cluster.node(*host).unwrap().status().founded)
+    );
     assert_eq!(cluster.shows(7, &key), "refused");
     cluster.save(7, &key, add("mug", 1));
     cluster.finish();
@@ -75,18 +92,26 @@ fn one_silent_seed_stops_them_if_any_of_them_knows_that_it_was_wiped() {
         let mut cluster = Cluster::settled(Shape::default(), 0);
         let lost = [0, 1, 2, 3, 7, 8];
         cluster.isolate(&lost);
-        lost.into_iter().filter(|host| *host != wiped).for_each(|host| cluster.replace_machine(host));
+        lost.into_iter()
+            .filter(|host| *host != wiped)
+            .for_each(|host| cluster.replace_machine(host));
         cluster.wipe(wiped);
         lost.into_iter().for_each(|host| cluster.start(host));
         cluster.run_for(seconds(30));
-        assert!(lost.iter().all(|host| !cluster.node(*host).unwrap().status().founded));
+        assert!(
+            lost.iter()
+                .all(|host| !cluster.node(*host).unwrap().status().founded)
+        );
     }
 }
 
 #[test]
 fn a_new_cluster_is_founded_with_some_seeds_down() {
     let mut cluster = Cluster::unstarted(Shape::default(), 0);
-    cluster.hosts().filter(|host| ![3, 4].contains(host)).for_each(|host| cluster.start(host));
+    cluster
+        .hosts()
+        .filter(|host| ![3, 4].contains(host))
+        .for_each(|host| cluster.start(host));
     cluster.run_for(seconds(10));
     assert!(cluster.node(0).unwrap().status().founded);
 }
@@ -106,11 +131,23 @@ fn a_leaver_does_not_exit_on_the_word_of_another_leaver() {
         packet.from == second && packet.to != first && (is_gossip || packet.kind == "survey")
             || packet.from == first && packet.to != second && is_gossip
     });
-    let surveys = cluster.take_held().into_iter().filter(|packet| packet.from == first);
+    let surveys = cluster
+        .take_held()
+        .into_iter()
+        .filter(|packet| packet.from == first);
     surveys.for_each(|packet| cluster.deliver(packet));
     cluster.run_for(seconds(10));
     let id = NodeId::of(cluster.name(first));
-    assert!(cluster.node(second).unwrap().members().get(id).unwrap().phase.is_gone());
+    assert!(
+        cluster
+            .node(second)
+            .unwrap()
+            .members()
+            .get(id)
+            .unwrap()
+            .phase
+            .is_gone()
+    );
     assert!(cluster.node(first).is_some());
     cluster.take_held();
     cluster.finish();
@@ -119,7 +156,13 @@ fn a_leaver_does_not_exit_on_the_word_of_another_leaver() {
 /// Found on real machines, where the pings multiplied until they crowded out the requests.
 #[test]
 fn nodes_that_disagree_about_who_is_reachable_do_not_flood_each_other() {
-    let mut cluster = Cluster::settled(Shape { nodes_per_dc: 10, ..Shape::default() }, 0);
+    let mut cluster = Cluster::settled(
+        Shape {
+            nodes_per_dc: 10,
+            ..Shape::default()
+        },
+        0,
+    );
     let [east, _, west] =
         [0, 1, 2].map(|dc| Vec::from_iter(cluster.hosts().filter(|it| cluster.dc(*it) == dc)));
     cluster.cut(&east, &west);
@@ -127,7 +170,10 @@ fn nodes_that_disagree_about_who_is_reachable_do_not_flood_each_other() {
         let before = cluster.gossip_bytes();
         cluster.run_for(millis(100));
         let each = (cluster.gossip_bytes() - before) / cluster.hosts().len() as u64;
-        assert!(each < 3_000, "a node gossiped {each} bytes in a tenth of a second");
+        assert!(
+            each < 3_000,
+            "a node gossiped {each} bytes in a tenth of a second"
+        );
     }
     cluster.finish();
 }
@@ -144,10 +190,20 @@ fn nor_on_a_word_that_is_not_on_disk() {
         cluster.hold(move |packet| {
             packet.traffic == Traffic::Gossip && is_of_pair(packet.from) && !is_of_pair(packet.to)
         });
-        cluster.take_held().into_iter().for_each(|packet| cluster.deliver(packet));
+        cluster
+            .take_held()
+            .into_iter()
+            .for_each(|packet| cluster.deliver(packet));
         let id = cluster.node(leaver).unwrap().id();
         assert!(cluster.run_until(seconds(30), |cluster| {
-            cluster.node(leaver).unwrap().members().get(id).unwrap().phase.is_gone()
+            cluster
+                .node(leaver)
+                .unwrap()
+                .members()
+                .get(id)
+                .unwrap()
+                .phase
+                .is_gone()
         }));
 
         cluster.slow_disk(witness, seconds(8));
@@ -161,7 +217,13 @@ fn nor_on_a_word_that_is_not_on_disk() {
 /// The link has authenticated a member, but the pings that come over it introduce a node that nobody has admitted.
 #[test]
 fn a_ping_in_another_nodes_name_is_dropped() {
-    let mut cluster = Cluster::settled(Shape { nodes_per_dc: 1, ..Shape::default() }, 0);
+    let mut cluster = Cluster::settled(
+        Shape {
+            nodes_per_dc: 1,
+            ..Shape::default()
+        },
+        0,
+    );
     let forger = cluster.node(1).expect("it runs").id();
     let outsider = cluster.join(0);
     cluster.tamper(move |packet| {
@@ -181,7 +243,11 @@ fn a_ping_in_another_nodes_name_is_dropped() {
 fn member_lists_come_to_agree_across_a_link_that_only_streams_get_through() {
     let (key, mut cluster) = (cart("k"), Cluster::settled(Shape::default(), 0));
     let [leaver, _, far_owner] = cluster.owners(&key).try_into().unwrap();
-    let far = Vec::from_iter(cluster.hosts().filter(|host| cluster.dc(*host) == cluster.dc(far_owner)));
+    let far = Vec::from_iter(
+        cluster
+            .hosts()
+            .filter(|host| cluster.dc(*host) == cluster.dc(far_owner)),
+    );
     cluster.save(leaver, &key, add("mug", 1));
     cluster.hold(move |packet| {
         packet.traffic == Traffic::Gossip && far.contains(&packet.from) != far.contains(&packet.to)
@@ -189,7 +255,14 @@ fn member_lists_come_to_agree_across_a_link_that_only_streams_get_through() {
     cluster.leave(leaver, leaver);
     let id = cluster.node(leaver).unwrap().id();
     assert!(cluster.run_until(seconds(30), |cluster| {
-        cluster.node(far_owner).unwrap().members().get(id).unwrap().phase != Phase::Active
+        cluster
+            .node(far_owner)
+            .unwrap()
+            .members()
+            .get(id)
+            .unwrap()
+            .phase
+            != Phase::Active
     }));
     cluster.take_held();
     cluster.finish();

@@ -14,7 +14,17 @@ use crate::{cart_bound_for, three};
 /// Five nodes in each data center, with one or two replicas there.
 fn fifteen(replicas_per_dc: usize) -> Cluster {
     let (r, w) = (replicas_per_dc + 1, 2 * replicas_per_dc);
-    Cluster::settled(Shape { nodes_per_dc: 5, partitions: 64, replicas_per_dc, r, w, ..Shape::default() }, 0)
+    Cluster::settled(
+        Shape {
+            nodes_per_dc: 5,
+            partitions: 64,
+            replicas_per_dc,
+            r,
+            w,
+            ..Shape::default()
+        },
+        0,
+    )
 }
 
 fn carts(count: usize) -> impl Iterator<Item = Key> {
@@ -28,12 +38,24 @@ fn status(cluster: &Cluster, host: Host) -> Status {
 /// A strict read from all N owners, which is refused unless each of them votes.
 fn read_from_all(cluster: &mut Cluster, via: Host, key: &Key) -> String {
     let r = cluster.layout().replicas() as u8;
-    let read = cluster.read_with(via, key, Read { r, strict: true, ..Read::default() });
+    let read = cluster.read_with(
+        via,
+        key,
+        Read {
+            r,
+            strict: true,
+            ..Read::default()
+        },
+    );
     cluster.says(read)
 }
 
 fn stranger_beside(cluster: &Cluster, owner: Host, key: &Key) -> Host {
-    cluster.strangers(key).into_iter().find(|host| cluster.dc(*host) == cluster.dc(owner)).unwrap()
+    cluster
+        .strangers(key)
+        .into_iter()
+        .find(|host| cluster.dc(*host) == cluster.dc(owner))
+        .unwrap()
 }
 
 /// Starts a joiner that cannot reach `absent` either.
@@ -45,8 +67,15 @@ fn join_without(cluster: &mut Cluster, dc: usize, absent: Host) -> Host {
 
 #[track_caller]
 fn assert_votes_nowhere(cluster: &Cluster, host: Host) {
-    let Status { owned_partitions, catching_up, .. } = status(cluster, host);
-    assert!(owned_partitions > 0 && catching_up == owned_partitions, "{catching_up} of {owned_partitions}");
+    let Status {
+        owned_partitions,
+        catching_up,
+        ..
+    } = status(cluster, host);
+    assert!(
+        owned_partitions > 0 && catching_up == owned_partitions,
+        "{catching_up} of {owned_partitions}"
+    );
 }
 
 /// Records the sender and receiver of every message of one kind.
@@ -54,7 +83,9 @@ fn record(cluster: &mut Cluster, kind: &'static str) -> Rc<RefCell<Vec<(Host, Ho
     let seen = Rc::new(RefCell::new(Vec::new()));
     let writer = seen.clone();
     cluster.tamper(move |packet| {
-        writer.borrow_mut().extend((packet.kind == kind).then_some((packet.from, packet.to)))
+        writer
+            .borrow_mut()
+            .extend((packet.kind == kind).then_some((packet.from, packet.to)))
     });
     seen
 }
@@ -72,7 +103,12 @@ fn wiped_owners_vote_while_a_stranger_in_their_data_center_is_dead() {
             cluster.start(owner);
         }
         cluster.run_for(seconds(15));
-        assert_eq!(read_from_all(&mut cluster, owners[0], &key), "1 mug", "{wiped} of {}", owners.len());
+        assert_eq!(
+            read_from_all(&mut cluster, owners[0], &key),
+            "1 mug",
+            "{wiped} of {}",
+            owners.len()
+        );
         cluster.finish();
     }
 }
@@ -83,7 +119,9 @@ fn join_beside(dead: Host, replicas_per_dc: usize, from_the_dead: bool) -> BTree
     let mut cluster = fifteen(replicas_per_dc);
     let via = 1;
     let before: Vec<_> = carts(100).map(|key| (cluster.owners(&key), key)).collect();
-    before.iter().for_each(|(_, key)| _ = cluster.save(via, key, add("mug", 1)));
+    before
+        .iter()
+        .for_each(|(_, key)| _ = cluster.save(via, key, add("mug", 1)));
     cluster.crash(dead);
     let joiner = cluster.join(cluster.dc(dead));
     cluster.run_for(seconds(15));
@@ -101,20 +139,29 @@ fn join_beside(dead: Host, replicas_per_dc: usize, from_the_dead: bool) -> BTree
 
 /// The same for each member of the first data center, since the joiner takes nothing from some of them.
 fn join_beside_the_dead(replicas_per_dc: usize, from_the_dead: bool) -> BTreeSet<String> {
-    (0..15).step_by(3).flat_map(|dead| join_beside(dead, replicas_per_dc, from_the_dead)).collect()
+    (0..15)
+        .step_by(3)
+        .flat_map(|dead| join_beside(dead, replicas_per_dc, from_the_dead))
+        .collect()
 }
 
 #[test]
 fn a_joiner_votes_while_a_stranger_in_its_data_center_is_dead() {
     for replicas_per_dc in [1, 2] {
-        assert_eq!(Vec::from_iter(join_beside_the_dead(replicas_per_dc, false)), ["1 mug"]);
+        assert_eq!(
+            Vec::from_iter(join_beside_the_dead(replicas_per_dc, false)),
+            ["1 mug"]
+        );
     }
 }
 
 #[test]
 fn a_joiner_does_not_vote_while_its_predecessor_is_dead() {
     for replicas_per_dc in [1, 2] {
-        assert_eq!(Vec::from_iter(join_beside_the_dead(replicas_per_dc, true)), ["refused"]);
+        assert_eq!(
+            Vec::from_iter(join_beside_the_dead(replicas_per_dc, true)),
+            ["refused"]
+        );
     }
 }
 
@@ -135,12 +182,16 @@ fn the_last_of_several_joiners_waits_for_the_first_owner_and_for_no_stranger() {
 
     let stranger = cluster.join(1);
     cluster.run_for(seconds(1));
-    let untouched: Vec<_> = carts(100).filter(|key| !cluster.owners_at(b, key).contains(&stranger)).collect();
+    let untouched: Vec<_> = carts(100)
+        .filter(|key| !cluster.owners_at(b, key).contains(&stranger))
+        .collect();
     cluster.crash(stranger);
     cluster.mend_all();
     cluster.run_for(seconds(15));
     assert!(!untouched.is_empty());
-    untouched.iter().for_each(|key| assert_eq!(read_from_all(&mut cluster, b, key), "1 mug"));
+    untouched
+        .iter()
+        .for_each(|key| assert_eq!(read_from_all(&mut cluster, b, key), "1 mug"));
     cluster.finish();
 }
 
@@ -171,7 +222,14 @@ fn a_voter_that_has_lost_count_of_the_previous_owners_names_none() {
         cluster.leave(joiner, b);
         cluster.run_for(seconds(1));
     }
-    assert!(cluster.node(b).unwrap().counters().previous_owner_lists_overflowed > 0);
+    assert!(
+        cluster
+            .node(b)
+            .unwrap()
+            .counters()
+            .previous_owner_lists_overflowed
+            > 0
+    );
     cluster.finish();
 }
 
@@ -199,7 +257,8 @@ fn a_voter_remembers_a_previous_owner_until_it_has_that_owners_writes() {
     cluster.run_for(millis(100));
     let old = cluster.snapshot(b);
     cluster.hold(move |packet| {
-        packet.kind == "survey" || (packet.to == c && matches!(packet.kind, "store" | "mend" | "fetched"))
+        packet.kind == "survey"
+            || (packet.to == c && matches!(packet.kind, "store" | "mend" | "fetched"))
     });
     cluster.save(a, &key, add("mug", 1));
     let joiner = cluster.join(0);
@@ -218,9 +277,17 @@ fn a_voter_remembers_a_previous_owner_until_it_has_that_owners_writes() {
 
 #[test]
 fn a_voter_remembers_a_leaver_that_nobody_has_replaced() {
-    let shape = Shape { nodes_per_dc: 2, replicas_per_dc: 2, r: 3, w: 4, ..Shape::default() };
+    let shape = Shape {
+        nodes_per_dc: 2,
+        replicas_per_dc: 2,
+        r: 3,
+        w: 4,
+        ..Shape::default()
+    };
     let mut cluster = Cluster::settled(shape, 0);
-    let [leaver, stayer] = Vec::from_iter(cluster.hosts().filter(|host| cluster.dc(*host) == 0))[..] else {
+    let [leaver, stayer] =
+        Vec::from_iter(cluster.hosts().filter(|host| cluster.dc(*host) == 0))[..]
+    else {
         panic!()
     };
     cluster.isolate(&[leaver]);
@@ -249,7 +316,9 @@ fn previous_owners_keep_their_rows_until_their_successors_vote() {
     cluster.hold(|packet| packet.kind == "survey");
     cluster.crash(a);
     cluster.crash(b);
-    joiners.into_iter().for_each(|joiner| assert!(cluster.leave(joiner, joiners[0])));
+    joiners
+        .into_iter()
+        .for_each(|joiner| assert!(cluster.leave(joiner, joiners[0])));
     cluster.run_for(seconds(5));
     cluster.mend_all();
     cluster.run_for(seconds(15));
@@ -263,37 +332,66 @@ fn previous_owners_keep_their_rows_until_their_successors_vote() {
 
 #[test]
 fn a_joiner_copies_from_its_predecessors_and_asks_no_stranger() {
-    let mut cluster = Cluster::settled(Shape { nodes_per_dc: 16, partitions: 64, ..Shape::default() }, 0);
+    let mut cluster = Cluster::settled(
+        Shape {
+            nodes_per_dc: 16,
+            partitions: 64,
+            ..Shape::default()
+        },
+        0,
+    );
     let before: Vec<_> = carts(600).map(|key| (cluster.owners(&key), key)).collect();
-    before.iter().for_each(|(_, key)| _ = cluster.save(0, key, add("mug", 1)));
+    before
+        .iter()
+        .for_each(|(_, key)| _ = cluster.save(0, key, add("mug", 1)));
     cluster.run_for(seconds(3));
     cluster.settle();
     let seen = Rc::new(RefCell::new(BTreeSet::new()));
     let (writer, joiner) = (seen.clone(), cluster.hosts().len());
     cluster.tamper(move |packet| {
-        writer.borrow_mut().extend((packet.from == joiner).then_some((packet.kind, packet.to)))
+        writer
+            .borrow_mut()
+            .extend((packet.from == joiner).then_some((packet.kind, packet.to)))
     });
     assert_eq!(cluster.join(0), joiner);
     // The predecessors are slow to answer, so they do not win merely by being nearer.
-    let nearby: Vec<_> = cluster.hosts().filter(|host| cluster.dc(*host) == 0).collect();
+    let nearby: Vec<_> = cluster
+        .hosts()
+        .filter(|host| cluster.dc(*host) == 0)
+        .collect();
     cluster.hold(move |packet| packet.kind == "compared" && nearby.contains(&packet.from));
     cluster.run_for(seconds(1));
     cluster.release();
     cluster.settle();
 
-    let taken = before.iter().filter(|(_, key)| cluster.owners(key).contains(&joiner));
+    let taken = before
+        .iter()
+        .filter(|(_, key)| cluster.owners(key).contains(&joiner));
     let concerned: BTreeSet<_> = taken.flat_map(|(old, _)| old.iter().copied()).collect();
     let sent = |wanted| {
-        seen.borrow().iter().filter(|(kind, _)| *kind == wanted).map(|(_, to)| *to).collect::<BTreeSet<_>>()
+        seen.borrow()
+            .iter()
+            .filter(|(kind, _)| *kind == wanted)
+            .map(|(_, to)| *to)
+            .collect::<BTreeSet<_>>()
     };
     assert_eq!(sent("compare"), concerned);
-    assert_eq!(Vec::from_iter(BTreeSet::from_iter(sent("fetch").into_iter().map(|to| cluster.dc(to)))), [0]);
+    assert_eq!(
+        Vec::from_iter(BTreeSet::from_iter(
+            sent("fetch").into_iter().map(|to| cluster.dc(to))
+        )),
+        [0]
+    );
     cluster.finish();
 }
 
 #[test]
 fn one_owner_of_each_partition_takes_the_census_of_a_founding_a_few_members_at_a_time() {
-    let shape = Shape { nodes_per_dc: 30, partitions: 128, ..Shape::default() };
+    let shape = Shape {
+        nodes_per_dc: 30,
+        partitions: 128,
+        ..Shape::default()
+    };
     let mut cluster = Cluster::new(shape, 0);
     let comparisons = record(&mut cluster, "compare");
     let (mut pairs, mut most_at_once) = (BTreeSet::new(), 0);
@@ -306,7 +404,11 @@ fn one_owner_of_each_partition_takes_the_census_of_a_founding_a_few_members_at_a
         }
         most_at_once = by_sender.into_values().fold(most_at_once, usize::max);
     }
-    assert!(cluster.hosts().all(|host| status(&cluster, host).catching_up == 0));
+    assert!(
+        cluster
+            .hosts()
+            .all(|host| status(&cluster, host).catching_up == 0)
+    );
     assert!(pairs.len() < 90 * 90 / 2, "{} pairs", pairs.len());
     assert!(most_at_once < 45, "{most_at_once} comparisons at once");
     cluster.finish();
@@ -315,9 +417,19 @@ fn one_owner_of_each_partition_takes_the_census_of_a_founding_a_few_members_at_a
 /// The member list changes every four seconds, and the copy takes longer than that.
 #[test]
 fn a_wiped_owner_catches_up_under_writes_while_members_come_and_go() {
-    let (mut cluster, wiped) = (Cluster::settled(Shape { partitions: 32, ..Shape::default() }, 0), 0);
+    let (mut cluster, wiped) = (
+        Cluster::settled(
+            Shape {
+                partitions: 32,
+                ..Shape::default()
+            },
+            0,
+        ),
+        0,
+    );
     let keys: Vec<_> = carts(600).collect();
-    keys.iter().for_each(|key| _ = cluster.save(1, key, add("mug", 1)));
+    keys.iter()
+        .for_each(|key| _ = cluster.save(1, key, add("mug", 1)));
     cluster.wipe(wiped);
     cluster.start(wiped);
     cluster.hold(move |packet| packet.to == wiped && packet.kind == "fetched");

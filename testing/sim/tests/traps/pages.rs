@@ -11,12 +11,33 @@ use crate::{may_bring_rows, three};
 fn one_live_version_behind_three_dead_pages(key: &Key) -> (Cluster, [Host; 2], OperationId) {
     let (mut cluster, [current, down, lagging]) = three();
     for number in 1..=7 {
-        cluster.save(current, key, Write { w: 3, ..put(None, &format!("large{number}")) });
+        cluster.save(
+            current,
+            key,
+            Write {
+                w: 3,
+                ..put(None, &format!("large{number}"))
+            },
+        );
     }
     cluster.hold(move |packet| packet.to == lagging && may_bring_rows(packet));
     let deletes = [(); 3].map(|()| {
-        let page = cluster.read_with(down, key, Read { r: 1, ..Read::default() });
-        cluster.save(down, key, Write { changes: vec![Change::Delete], ..put(Some(page), "") })
+        let page = cluster.read_with(
+            down,
+            key,
+            Read {
+                r: 1,
+                ..Read::default()
+            },
+        );
+        cluster.save(
+            down,
+            key,
+            Write {
+                changes: vec![Change::Delete],
+                ..put(Some(page), "")
+            },
+        )
     });
     cluster.crash(down);
     (cluster, [current, lagging], deletes[2])
@@ -36,7 +57,15 @@ fn a_page_is_not_empty_because_a_replica_filled_its_own_with_dead_versions() {
 fn a_read_that_asks_past_dead_versions_keeps_its_token() {
     let key = object("k");
     let (mut cluster, [_, lagging], delete) = one_live_version_behind_three_dead_pages(&key);
-    let read = cluster.read_with(lagging, &key, Read { r: 1, after: vec![delete], ..Read::default() });
+    let read = cluster.read_with(
+        lagging,
+        &key,
+        Read {
+            r: 1,
+            after: vec![delete],
+            ..Read::default()
+        },
+    );
     assert_eq!(cluster.says(read), "1 large7");
     cluster.finish();
 }
@@ -45,12 +74,26 @@ fn a_read_that_asks_past_dead_versions_keeps_its_token() {
 #[test]
 fn a_version_is_shown_once_wherever_its_twin_turns_up_and_whenever() {
     for seed in 0..12 {
-        let shape = Shape { nodes_per_dc: 1, partitions: 1, ..Shape::default() };
+        let shape = Shape {
+            nodes_per_dc: 1,
+            partitions: 1,
+            ..Shape::default()
+        };
         let (key, mut cluster) = (object("k"), Cluster::settled(shape, seed));
         let [a, b, c] = [0, 1, 2];
-        let keyed = Write { idempotency_key: Some(1), ..put(None, "v") };
+        let keyed = Write {
+            idempotency_key: Some(1),
+            ..put(None, "v")
+        };
         for name in ["large1", "large2"] {
-            cluster.save(a, &key, Write { w: 3, ..put(None, name) });
+            cluster.save(
+                a,
+                &key,
+                Write {
+                    w: 3,
+                    ..put(None, name)
+                },
+            );
         }
         let cut = cluster.cut(&[c], &[a]);
         cluster.hold(move |packet| packet.to == c && may_bring_rows(packet));
@@ -64,7 +107,15 @@ fn a_version_is_shown_once_wherever_its_twin_turns_up_and_whenever() {
         for mut page in [early_page, late_page] {
             let mut shown = cluster.says(page);
             while let Some(Outcome::Shown { more: true, .. }) = cluster.outcome(page) {
-                page = cluster.read_with(b, &key, Read { r: 2, page: Some(page), ..Read::default() });
+                page = cluster.read_with(
+                    b,
+                    &key,
+                    Read {
+                        r: 2,
+                        page: Some(page),
+                        ..Read::default()
+                    },
+                );
                 shown += &cluster.says(page);
             }
             assert_eq!(shown.matches("1 v").count(), 1, "seed {seed}: {shown}");
@@ -76,22 +127,58 @@ fn a_version_is_shown_once_wherever_its_twin_turns_up_and_whenever() {
 #[test]
 fn nor_is_it_shown_again_by_replicas_that_have_not_heard_of_its_twin() {
     for seed in 0..12 {
-        let shape = Shape { nodes_per_dc: 1, partitions: 1, ..Shape::default() };
+        let shape = Shape {
+            nodes_per_dc: 1,
+            partitions: 1,
+            ..Shape::default()
+        };
         let (key, mut cluster) = (object("k"), Cluster::settled(shape, seed));
         let [a, b, c] = [0, 1, 2];
-        let keyed = Write { idempotency_key: Some(1), ..put(None, "v") };
+        let keyed = Write {
+            idempotency_key: Some(1),
+            ..put(None, "v")
+        };
         for name in ["large1", "large2", "large3"] {
-            cluster.save(a, &key, Write { w: 3, ..put(None, name) });
+            cluster.save(
+                a,
+                &key,
+                Write {
+                    w: 3,
+                    ..put(None, name)
+                },
+            );
         }
         cluster.hold(move |packet| packet.from == c);
-        cluster.save(c, &key, Write { w: 1, ..keyed.clone() });
+        cluster.save(
+            c,
+            &key,
+            Write {
+                w: 1,
+                ..keyed.clone()
+            },
+        );
         cluster.save(a, &key, keyed);
         cluster.run_for(millis(100));
 
-        let mut page = cluster.read_with(c, &key, Read { r: 1, ..Read::default() });
+        let mut page = cluster.read_with(
+            c,
+            &key,
+            Read {
+                r: 1,
+                ..Read::default()
+            },
+        );
         let mut shown = cluster.says(page);
         while let Some(Outcome::Shown { more: true, .. }) = cluster.outcome(page) {
-            page = cluster.read_with(b, &key, Read { r: 2, page: Some(page), ..Read::default() });
+            page = cluster.read_with(
+                b,
+                &key,
+                Read {
+                    r: 2,
+                    page: Some(page),
+                    ..Read::default()
+                },
+            );
             shown += &cluster.says(page);
         }
         assert_eq!(shown.matches("1 v").count(), 1, "seed {seed}: {shown}");
@@ -103,17 +190,36 @@ fn nor_is_it_shown_again_by_replicas_that_have_not_heard_of_its_twin() {
 #[test]
 fn a_page_is_not_empty_because_a_replica_filled_its_own_with_twins_that_were_shown() {
     for seed in 0..12 {
-        let shape = Shape { nodes_per_dc: 1, partitions: 1, ..Shape::default() };
+        let shape = Shape {
+            nodes_per_dc: 1,
+            partitions: 1,
+            ..Shape::default()
+        };
         let (key, mut cluster) = (object("k"), Cluster::settled(shape, seed));
         let [a, b, c] = [0, 1, 2];
         let cuts = cluster.isolate(&[c]);
         for (host, others) in [(a, ["large3", "large4"]), (c, ["large5", "large6"])] {
             for (number, name) in [(1, "large1"), (2, "large2")] {
-                cluster.save(host, &key, Write { w: 1, idempotency_key: Some(number), ..put(None, name) });
+                cluster.save(
+                    host,
+                    &key,
+                    Write {
+                        w: 1,
+                        idempotency_key: Some(number),
+                        ..put(None, name)
+                    },
+                );
             }
             // The twins sort by their issuers, in either order. Each pair is followed by a page with no twins.
             for name in others {
-                cluster.save(host, &key, Write { w: 1, ..put(None, name) });
+                cluster.save(
+                    host,
+                    &key,
+                    Write {
+                        w: 1,
+                        ..put(None, name)
+                    },
+                );
             }
         }
         cuts.into_iter().for_each(|cut| cluster.mend(cut));
@@ -122,11 +228,23 @@ fn a_page_is_not_empty_because_a_replica_filled_its_own_with_twins_that_were_sho
         assert_eq!(cluster.says(first), "1 large1, 1 large2");
 
         // Once the page at the cursor is deleted, the twins come first.
-        let after_first = Read { r: 2, page: Some(first), ..Read::default() };
+        let after_first = Read {
+            r: 2,
+            page: Some(first),
+            ..Read::default()
+        };
         let second = cluster.read_with(b, &key, after_first.clone());
         let pages = ["1 large3, 1 large4", "1 large5, 1 large6"];
         let left = pages[usize::from(cluster.says(second) == pages[0])];
-        cluster.save(b, &key, Write { w: 3, changes: vec![Change::Delete], ..put(Some(second), "") });
+        cluster.save(
+            b,
+            &key,
+            Write {
+                w: 3,
+                changes: vec![Change::Delete],
+                ..put(Some(second), "")
+            },
+        );
         let second_again = cluster.read_with(b, &key, after_first);
         assert_eq!(cluster.says(second_again), left, "seed {seed}");
         cluster.finish();

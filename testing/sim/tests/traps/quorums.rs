@@ -11,7 +11,9 @@ use crate::{neighbours, nine, three};
 #[test]
 fn a_write_waits_for_the_sync() {
     let (key, (mut cluster, owners)) = (cart("k"), three());
-    owners.into_iter().for_each(|owner| cluster.slow_disk(owner, seconds(8)));
+    owners
+        .into_iter()
+        .for_each(|owner| cluster.slow_disk(owner, seconds(8)));
     let write = cluster.begin(owners[0], &key, add("mug", 1));
     cluster.run_for(millis(900));
     assert_eq!(cluster.says(write), "waiting");
@@ -35,7 +37,10 @@ fn a_node_that_confirms_twice_counts_once() {
     let (key, (mut cluster, [a, _, c])) = (cart("k"), three());
     cluster.crash(c);
     cluster.fill_disk(a);
-    cluster.set_weather(Weather { duplication: 1.0, ..Weather::default() });
+    cluster.set_weather(Weather {
+        duplication: 1.0,
+        ..Weather::default()
+    });
     let write = cluster.begin(a, &key, add("mug", 1));
     cluster.wait(write);
     assert_eq!(cluster.says(write), "refused");
@@ -48,7 +53,10 @@ fn the_last_two_nodes_save_a_write_before_anyone_has_noticed_the_others_die() {
     let (mut cluster, _) = nine(&key);
     let strangers = cluster.strangers(&key);
     let (near, far) = (strangers[0], strangers[5]);
-    cluster.hosts().filter(|host| ![near, far].contains(host)).for_each(|host| cluster.crash(host));
+    cluster
+        .hosts()
+        .filter(|host| ![near, far].contains(host))
+        .for_each(|host| cluster.crash(host));
     let began = cluster.now();
     cluster.save(near, &key, add("mug", 1));
     assert!(cluster.now() - began < seconds(2));
@@ -63,10 +71,22 @@ fn the_last_two_nodes_save_a_write_before_anyone_has_noticed_the_others_die() {
 
 #[test]
 fn so_do_the_last_two_of_a_hundred_and_fifty() {
-    let (key, mut cluster) = (cart("k"), Cluster::settled(Shape { nodes_per_dc: 50, ..Shape::default() }, 0));
+    let (key, mut cluster) = (
+        cart("k"),
+        Cluster::settled(
+            Shape {
+                nodes_per_dc: 50,
+                ..Shape::default()
+            },
+            0,
+        ),
+    );
     let strangers = cluster.strangers(&key);
     let (near, far) = (strangers[0], strangers[strangers.len() - 1]);
-    cluster.hosts().filter(|host| ![near, far].contains(host)).for_each(|host| cluster.crash(host));
+    cluster
+        .hosts()
+        .filter(|host| ![near, far].contains(host))
+        .for_each(|host| cluster.crash(host));
     let began = cluster.now();
     cluster.save(near, &key, add("mug", 1));
     assert!(cluster.now() - began < seconds(2));
@@ -101,10 +121,24 @@ fn a_read_that_cannot_see_its_token_says_so() {
     let (key, (mut cluster, [a, _, c])) = (cart("k"), three());
     cluster.isolate(&[c]);
     let write = cluster.save(a, &key, add("mug", 1));
-    let read = Read { r: 1, after: vec![write], ..Read::default() };
+    let read = Read {
+        r: 1,
+        after: vec![write],
+        ..Read::default()
+    };
     let lenient = cluster.read_with(c, &key, read.clone());
-    let strict = cluster.read_with(c, &key, Read { strict: true, ..read });
-    assert_eq!([cluster.says(lenient), cluster.says(strict)], ["nothing (degraded)", "refused"]);
+    let strict = cluster.read_with(
+        c,
+        &key,
+        Read {
+            strict: true,
+            ..read
+        },
+    );
+    assert_eq!(
+        [cluster.says(lenient), cluster.says(strict)],
+        ["nothing (degraded)", "refused"]
+    );
     cluster.finish();
 }
 
@@ -113,24 +147,60 @@ fn a_read_that_cannot_see_its_token_says_so() {
 fn so_does_a_read_that_has_its_quorum() {
     let (key, (mut cluster, [a, _, c])) = (cart("k"), three());
     cluster.isolate(&[c]);
-    let write = cluster.save(c, &key, Write { w: 1, ..add("mug", 1) });
-    let read = Read { after: vec![write], ..Read::default() };
-    let reads = [Read::default(), read.clone(), Read { strict: true, ..read }];
+    let write = cluster.save(
+        c,
+        &key,
+        Write {
+            w: 1,
+            ..add("mug", 1)
+        },
+    );
+    let read = Read {
+        after: vec![write],
+        ..Read::default()
+    };
+    let reads = [
+        Read::default(),
+        read.clone(),
+        Read {
+            strict: true,
+            ..read
+        },
+    ];
     let reads = reads.map(|read| cluster.read_with(a, &key, read));
-    assert_eq!(reads.map(|read| cluster.says(read)), ["nothing", "nothing (degraded)", "refused"]);
+    assert_eq!(
+        reads.map(|read| cluster.says(read)),
+        ["nothing", "nothing (degraded)", "refused"]
+    );
     cluster.finish();
 }
 
 #[test]
 fn a_read_waits_for_its_tokens_write_to_arrive_rather_than_fetch_it() {
     let round_trips = [80; 3].map(millis);
-    let shape = Shape { nodes_per_dc: 2, replicas_per_dc: 2, round_trips, ..Shape::default() };
+    let shape = Shape {
+        nodes_per_dc: 2,
+        replicas_per_dc: 2,
+        round_trips,
+        ..Shape::default()
+    };
     let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
     let write = cluster.save(0, &key, add("mug", 1));
     let began = cluster.now();
-    let read = cluster.read_with(1, &key, Read { r: 2, after: vec![write], ..Read::default() });
+    let read = cluster.read_with(
+        1,
+        &key,
+        Read {
+            r: 2,
+            after: vec![write],
+            ..Read::default()
+        },
+    );
     assert_eq!(cluster.says(read), "1 mug");
-    assert!(cluster.now() - began < millis(60), "no round trip to another data center");
+    assert!(
+        cluster.now() - began < millis(60),
+        "no round trip to another data center"
+    );
     cluster.finish();
 }
 
@@ -141,7 +211,10 @@ fn reads_keep_away_from_an_owner_that_is_working_through_a_queue() {
     cluster.hold(move |packet| packet.from == b);
     cluster.run_for(seconds(3));
     // Old replies begin to come, and none yet to anything new.
-    cluster.take_held().into_iter().for_each(|packet| cluster.deliver(packet));
+    cluster
+        .take_held()
+        .into_iter()
+        .for_each(|packet| cluster.deliver(packet));
     cluster.hold(move |packet| packet.from == b || read_from_b(packet));
     assert_eq!(cluster.shows(a, &key), "nothing");
     assert!(!cluster.held().iter().any(read_from_b));
@@ -150,18 +223,28 @@ fn reads_keep_away_from_an_owner_that_is_working_through_a_queue() {
     cluster.run_for(seconds(1));
     cluster.hold(read_from_b);
     assert_eq!(cluster.shows(a, &key), "nothing");
-    assert!(cluster.held().iter().any(read_from_b), "it is the nearest again");
+    assert!(
+        cluster.held().iter().any(read_from_b),
+        "it is the nearest again"
+    );
     cluster.finish();
 }
 
 #[test]
 fn disks_that_are_behind_slow_writers_down_and_refuse_none() {
     let (mut cluster, owners) = three();
-    owners.into_iter().for_each(|owner| cluster.slow_disk(owner, millis(900)));
-    let large = |number| cluster.begin(owners[0], &object(&format!("{number}")), put(None, "large"));
+    owners
+        .into_iter()
+        .for_each(|owner| cluster.slow_disk(owner, millis(900)));
+    let large =
+        |number| cluster.begin(owners[0], &object(&format!("{number}")), put(None, "large"));
     for write in Vec::from_iter((0..260).map(large)) {
         cluster.wait(write);
-        assert!(cluster.says(write).starts_with("saved"), "#{write} was {}", cluster.says(write));
+        assert!(
+            cluster.says(write).starts_with("saved"),
+            "#{write} was {}",
+            cluster.says(write)
+        );
     }
 }
 
@@ -181,13 +264,20 @@ fn neighbours_too_slow_to_be_chosen_as_fallbacks_cause_no_refusal() {
         writes.push(cluster.begin(a, &key, add("mug", 1)));
         cluster.run_for(millis(100));
         if tenth % 22 == 21 {
-            cluster.take_held().into_iter().for_each(|packet| cluster.deliver(packet));
+            cluster
+                .take_held()
+                .into_iter()
+                .for_each(|packet| cluster.deliver(packet));
         }
     }
     cluster.release();
     for write in writes {
         cluster.wait(write);
-        assert!(cluster.says(write).starts_with("saved"), "#{write} was {}", cluster.says(write));
+        assert!(
+            cluster.says(write).starts_with("saved"),
+            "#{write} was {}",
+            cluster.says(write)
+        );
     }
     cluster.finish();
 }
@@ -201,7 +291,11 @@ fn acknowledgements_that_each_take_three_seconds_save_a_write() {
         cluster.run_for(seconds(1));
         on_their_way.push_back(cluster.take_held());
         if on_their_way.len() > 3 {
-            on_their_way.pop_front().into_iter().flatten().for_each(|packet| cluster.deliver(packet));
+            on_their_way
+                .pop_front()
+                .into_iter()
+                .flatten()
+                .for_each(|packet| cluster.deliver(packet));
         }
     }
     assert_eq!(cluster.says(write), "saved");

@@ -10,8 +10,18 @@ use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
 
 /// A cluster whose data centers are large enough to be found down as a whole, and the hosts of the last one.
 fn twenty_four() -> (Cluster, Vec<Host>) {
-    let cluster = Cluster::settled(Shape { nodes_per_dc: 8, partitions: 64, ..Shape::default() }, 0);
-    let last = cluster.hosts().filter(|host| cluster.dc(*host) == 2).collect();
+    let cluster = Cluster::settled(
+        Shape {
+            nodes_per_dc: 8,
+            partitions: 64,
+            ..Shape::default()
+        },
+        0,
+    );
+    let last = cluster
+        .hosts()
+        .filter(|host| cluster.dc(*host) == 2)
+        .collect();
     (cluster, last)
 }
 
@@ -32,7 +42,10 @@ fn idle_nodes_find_within_five_seconds_that_a_data_center_is_cut_off() {
     cluster.run_for(seconds(4));
     assert!(askers.len() >= 8);
     for asker in askers.into_iter().map(|host| cluster.node(host).unwrap()) {
-        assert!(away.iter().all(|host| !asker.is_reachable(NodeId::of(cluster.name(*host)))));
+        assert!(
+            away.iter()
+                .all(|host| !asker.is_reachable(NodeId::of(cluster.name(*host))))
+        );
     }
     cluster.finish();
 }
@@ -53,11 +66,18 @@ fn a_data_center_that_is_cut_off_is_sent_only_the_usual_gossip() {
         }
     });
     for number in 0..600 {
-        cluster.begin(writers[number % writers.len()], &cart(&number.to_string()), add("mug", 1));
+        cluster.begin(
+            writers[number % writers.len()],
+            &cart(&number.to_string()),
+            add("mug", 1),
+        );
         cluster.run_for(millis(50));
     }
     let sent = sent.take();
-    assert_eq!(BTreeSet::from_iter(sent.iter().copied()), ["glance", "ping"].into());
+    assert_eq!(
+        BTreeSet::from_iter(sent.iter().copied()),
+        ["glance", "ping"].into()
+    );
     // In those 30 s each writer pings 100 members, of which about 35 are away, and three seeds.
     let pings = sent.iter().filter(|kind| **kind == "ping").count();
     assert!(pings < 45 * writers.len(), "{pings} pings");
@@ -73,12 +93,26 @@ fn reads_do_not_wait_for_owners_that_come_back_later_than_their_data_centers() {
     cluster.cut(&[c], &[a, b]);
     let cuts = cluster.isolate(&away);
     for _ in 0..500 {
-        cluster.submit(c, &key, Request::Read(Read { r: 2, ..Read::default() }));
+        cluster.submit(
+            c,
+            &key,
+            Request::Read(Read {
+                r: 2,
+                ..Read::default()
+            }),
+        );
         cluster.run_for(millis(20));
     }
     cuts.into_iter().for_each(|cut| cluster.mend(cut));
     for _ in 0..200 {
-        let read = cluster.submit(c, &key, Request::Read(Read { r: 2, ..Read::default() }));
+        let read = cluster.submit(
+            c,
+            &key,
+            Request::Read(Read {
+                r: 2,
+                ..Read::default()
+            }),
+        );
         cluster.run_for(millis(20));
         assert_eq!(cluster.says(read), "1 mug (degraded)");
     }

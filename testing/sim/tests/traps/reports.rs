@@ -9,19 +9,43 @@ use crate::{nine, three};
 fn an_old_disk_has_no_say_in_the_quantity_that_an_add_reports() {
     let key = cart("k");
     let (mut cluster, [a, _, old]) = nine(&key);
-    cluster.save(a, &key, Write { w: 3, ..add("mug", 40) });
+    cluster.save(
+        a,
+        &key,
+        Write {
+            w: 3,
+            ..add("mug", 40)
+        },
+    );
     let before_the_remove = cluster.snapshot(old);
     let seen = cluster.read(a, &key);
-    cluster.save(a, &key, Write { w: 3, ..remove(seen, "mug") });
+    cluster.save(
+        a,
+        &key,
+        Write {
+            w: 3,
+            ..remove(seen, "mug")
+        },
+    );
     cluster.run_for(seconds(3));
 
-    let side: Vec<_> = cluster.hosts().filter(|host| cluster.dc(*host) == cluster.dc(old)).collect();
+    let side: Vec<_> = cluster
+        .hosts()
+        .filter(|host| cluster.dc(*host) == cluster.dc(old))
+        .collect();
     cluster.isolate(&side);
     cluster.roll_back(before_the_remove);
     cluster.start(old);
     // Whether it coordinates or only confirms.
     for coordinator in side {
-        let added = cluster.save(coordinator, &key, Write { w: 3, ..add("mug", 1) });
+        let added = cluster.save(
+            coordinator,
+            &key,
+            Write {
+                w: 3,
+                ..add("mug", 1)
+            },
+        );
         assert_eq!(cluster.operation(added).reported, Some(1));
     }
     cluster.finish();

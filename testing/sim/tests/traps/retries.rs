@@ -7,7 +7,10 @@ use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, object, put, remove
 use crate::{beside, cart_bound_for, may_bring_rows, neighbours, nine, three};
 
 fn add_once(item: &str) -> Write {
-    Write { idempotency_key: Some(1), ..add(item, 1) }
+    Write {
+        idempotency_key: Some(1),
+        ..add(item, 1)
+    }
 }
 
 #[test]
@@ -36,7 +39,11 @@ fn a_paused_first_attempt_does_not_double_its_retry_whenever_it_was_paused() {
         cluster.pause(first);
         cluster.save(b, &key, add_once("mug"));
         cluster.finish();
-        assert_eq!(cluster.shows(b, &key), "1 mug", "paused after {paused_after} ms");
+        assert_eq!(
+            cluster.shows(b, &key),
+            "1 mug",
+            "paused after {paused_after} ms"
+        );
     }
 }
 
@@ -54,7 +61,9 @@ fn a_node_that_wakes_from_a_pause_asks_the_owners_that_were_down_before_it() {
 
     let paused = cluster.begin(a, &key, add_once("mug"));
     cluster.save(b, &key, add_once("mug"));
-    cluster.hold(move |packet| packet.from == a && packet.kind == "store" && ![b, c].contains(&packet.to));
+    cluster.hold(move |packet| {
+        packet.from == a && packet.kind == "store" && ![b, c].contains(&packet.to)
+    });
     cluster.resume(a);
     cluster.wait(paused);
     assert!(cluster.held().is_empty(), "it turned to a fallback");
@@ -65,7 +74,11 @@ fn a_node_that_wakes_from_a_pause_asks_the_owners_that_were_down_before_it() {
 #[test]
 fn three_attempts_at_once_agree_however_they_are_spaced() {
     for seed in 0..200 {
-        let shape = Shape { nodes_per_dc: 1, partitions: 1, ..Default::default() };
+        let shape = Shape {
+            nodes_per_dc: 1,
+            partitions: 1,
+            ..Default::default()
+        };
         let (key, mut cluster) = (cart("k"), Cluster::settled(shape, seed));
         for (coordinator, gap) in [(0, seed % 20), (1, seed / 20 * 3), (2, 0)] {
             cluster.begin(coordinator, &key, add_once("mug"));
@@ -131,7 +144,14 @@ fn a_retry_across_a_split_does_not_undo_a_removal() {
 fn an_owner_that_alone_has_a_record_is_not_settled() {
     let (key, (mut cluster, [a, ..])) = (cart("k"), three());
     cluster.hold(|packet| matches!(packet.kind, "store" | "deliver"));
-    cluster.save(a, &key, Write { w: 1, ..add_once("mug") });
+    cluster.save(
+        a,
+        &key,
+        Write {
+            w: 1,
+            ..add_once("mug")
+        },
+    );
     cluster.run_for(millis(1600));
     assert!(!cluster.node(a).unwrap().status().settled);
     cluster.finish();
@@ -142,7 +162,14 @@ fn twin_puts_are_one_version() {
     let key = object("k");
     let (mut cluster, [a, b, c]) = split(&key);
     for side in [a, c] {
-        cluster.save(side, &key, Write { idempotency_key: Some(1), ..put(None, "v") });
+        cluster.save(
+            side,
+            &key,
+            Write {
+                idempotency_key: Some(1),
+                ..put(None, "v")
+            },
+        );
     }
     cluster.finish();
     let seen = cluster.read(b, &key);
@@ -171,7 +198,14 @@ fn no_reader_sees_an_attempt_whose_only_record_a_crash_can_erase() {
     cluster.begin(a, &key, add_once("mug"));
     // Long enough for the coordinator to hear from a peer, and so to begin storing its own copy.
     cluster.run_for(millis(500));
-    let seen = cluster.read_with(a, &key, Read { r: 1, ..Read::default() });
+    let seen = cluster.read_with(
+        a,
+        &key,
+        Read {
+            r: 1,
+            ..Read::default()
+        },
+    );
     assert_eq!(cluster.says(seen), "nothing");
     cluster.finish();
 }
@@ -186,7 +220,11 @@ fn a_wiped_owner_does_not_vouch_for_having_met_no_twin() {
     cluster.run_for(seconds(5));
     cluster.take_held();
     cluster.release();
-    assert_eq!(cluster.counters().get("records_delivered"), 0, "a majority was enough");
+    assert_eq!(
+        cluster.counters().get("records_delivered"),
+        0,
+        "a majority was enough"
+    );
     cluster.wipe(b);
     cluster.start(b);
     cluster.settle();
@@ -212,7 +250,14 @@ fn the_record_of_a_write_at_w_3_outlives_two_disks() {
     let key = cart("k");
     let (mut cluster, [a, b, c]) = nine(&key);
     cluster.crash(a);
-    cluster.save(b, &key, Write { w: 3, ..add_once("mug") });
+    cluster.save(
+        b,
+        &key,
+        Write {
+            w: 3,
+            ..add_once("mug")
+        },
+    );
     cluster.run_for(seconds(5));
     for owner in [b, c] {
         cluster.wipe(owner);
@@ -221,7 +266,14 @@ fn the_record_of_a_write_at_w_3_outlives_two_disks() {
         cluster.start(owner);
     }
     cluster.settle();
-    cluster.save(a, &key, Write { w: 3, ..add_once("mug") });
+    cluster.save(
+        a,
+        &key,
+        Write {
+            w: 3,
+            ..add_once("mug")
+        },
+    );
     cluster.finish();
     assert_eq!(cluster.shows(a, &key), "1 mug");
 }
@@ -241,7 +293,11 @@ fn two_reports_that_are_seconds_apart_are_no_majority() {
     cluster.roll_back(before);
     cluster.start(a);
     cluster.run_for(seconds(8));
-    let late = cluster.take_held().into_iter().find(|packet| packet.to == b).unwrap();
+    let late = cluster
+        .take_held()
+        .into_iter()
+        .find(|packet| packet.to == b)
+        .unwrap();
     cluster.deliver(late);
     cluster.hold(move |packet| [a, c].contains(&packet.to) && packet.kind == "store");
     cluster.wait(first);
@@ -274,7 +330,11 @@ fn nor_does_it_for_an_attempt_that_waited_most_of_an_hour_at_a_paused_node() {
     cluster.run_for(seconds(5));
     cluster.take_held();
     cluster.release();
-    assert_eq!(cluster.counters().get("records_delivered"), 0, "a majority was enough");
+    assert_eq!(
+        cluster.counters().get("records_delivered"),
+        0,
+        "a majority was enough"
+    );
     cluster.wipe(b);
     cluster.start(b);
 
@@ -314,9 +374,19 @@ fn a_retry_that_reaches_new_owners_before_the_records_do_is_removed_when_they_co
     let successors = [0, 1, 2].map(|dc| cluster.join(dc));
     cluster.run_for(seconds(20));
     cluster.save(successors[0], &key, add_once("mug"));
-    let strict = Read { r: 2, strict: true, ..Read::default() };
+    let strict = Read {
+        r: 2,
+        strict: true,
+        ..Read::default()
+    };
     let early = cluster.read_with(successors[1], &key, strict.clone());
-    assert_eq!((&*cluster.says(early), cluster.counters().get("twins_aliased")), ("1 mug", 0));
+    assert_eq!(
+        (
+            &*cluster.says(early),
+            cluster.counters().get("twins_aliased")
+        ),
+        ("1 mug", 0)
+    );
 
     cluster.release();
     cluster.run_for(seconds(1));
@@ -347,7 +417,11 @@ fn a_leaver_sends_each_record_once() {
 
 #[test]
 fn a_key_is_remembered_for_three_hours_through_restarts_and_then_forgotten() {
-    let shape = Shape { nodes_per_dc: 1, partitions: 1, ..Shape::default() };
+    let shape = Shape {
+        nodes_per_dc: 1,
+        partitions: 1,
+        ..Shape::default()
+    };
     let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
     // Just before a generation of records ends, which is when they are kept for the least time.
     cluster.run_for(seconds(189 * 60));
@@ -367,7 +441,11 @@ fn a_key_is_remembered_for_three_hours_through_restarts_and_then_forgotten() {
 
 #[test]
 fn records_for_an_owner_that_stays_away_do_not_pile_up_for_ever() {
-    let shape = Shape { nodes_per_dc: 1, partitions: 1, ..Shape::default() };
+    let shape = Shape {
+        nodes_per_dc: 1,
+        partitions: 1,
+        ..Shape::default()
+    };
     let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
     // An owner that has just restarted makes no majority.
     cluster.save(0, &key, add("pen", 1));
@@ -378,7 +456,10 @@ fn records_for_an_owner_that_stays_away_do_not_pile_up_for_ever() {
     cluster.save(0, &key, add_once("mug"));
     for (hours, undelivered) in [(3, 1), (4, 0)] {
         cluster.run_for(seconds(hours * 3600));
-        assert_eq!(cluster.node(0).unwrap().status().undelivered_partitions, undelivered);
+        assert_eq!(
+            cluster.node(0).unwrap().status().undelivered_partitions,
+            undelivered
+        );
     }
     cluster.finish();
 }

@@ -13,14 +13,24 @@ const C: Host = 2;
 /// Three nodes, of which A has issued a dot for `key`. Calling it again gives the snapshot to go back to.
 fn at_snapshot(key: &Key) -> Cluster {
     let (mut cluster, _) = three();
-    cluster.save(A, key, Write { w: 3, ..add("pen", 1) });
+    cluster.save(
+        A,
+        key,
+        Write {
+            w: 3,
+            ..add("pen", 1)
+        },
+    );
     cluster.run_for(seconds(1));
     assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
     cluster
 }
 
 fn read_of(r: u8) -> Read {
-    Read { r, ..Read::default() }
+    Read {
+        r,
+        ..Read::default()
+    }
 }
 
 #[test]
@@ -43,7 +53,14 @@ fn a_node_that_was_reverted_after_running_unheard_takes_new_actors_all_the_same(
     let key = cart("k");
     let mut cluster = at_snapshot(&key);
     cluster.isolate(&[A]);
-    cluster.save(A, &key, Write { w: 1, ..add("mug", 1) });
+    cluster.save(
+        A,
+        &key,
+        Write {
+            w: 1,
+            ..add("mug", 1)
+        },
+    );
     let seen = cluster.read_with(A, &key, read_of(1));
     cluster.run_for(seconds(3));
     cluster.mend_all();
@@ -54,7 +71,10 @@ fn a_node_that_was_reverted_after_running_unheard_takes_new_actors_all_the_same(
 }
 
 /// Only B heard from A after the snapshot, and only B has a write that A confirmed. `silence` may keep B from saying so.
-fn revert_with_one_witness(before: impl Fn(&mut Cluster), silence: impl Fn(&mut Cluster)) -> Cluster {
+fn revert_with_one_witness(
+    before: impl Fn(&mut Cluster),
+    silence: impl Fn(&mut Cluster),
+) -> Cluster {
     let key = cart("k");
     let mut cluster = at_snapshot(&key);
     cluster.cut(&[A], &[C]);
@@ -116,10 +136,22 @@ fn a_witness_that_was_unreachable_at_the_snapshot_is_waited_for() {
     cluster.hold(move |packet| packet.from == witness && packet.kind != "checked");
     cluster.revert(reverted, at_snapshot(), Revert::ClockRunsOn);
     cluster.begin(reverted, &cart("other"), add("pen", 1));
-    let has_acted = |cluster: &Cluster| cluster.node(reverted).unwrap().status().requests_in_flight > 0;
+    let has_acted =
+        |cluster: &Cluster| cluster.node(reverted).unwrap().status().requests_in_flight > 0;
     assert!(cluster.run_until(seconds(1), has_acted));
-    assert_eq!(cluster.node(reverted).unwrap().counters().reverts, 1, "it acted before the witness answered");
-    let read = cluster.read_with(reverted, &key, Read { strict: true, ..read_of(2) });
+    assert_eq!(
+        cluster.node(reverted).unwrap().counters().reverts,
+        1,
+        "it acted before the witness answered"
+    );
+    let read = cluster.read_with(
+        reverted,
+        &key,
+        Read {
+            strict: true,
+            ..read_of(2)
+        },
+    );
     assert_ne!(cluster.says(read), "1 pen");
     cluster.finish();
 }
@@ -153,11 +185,24 @@ fn a_late_witness_to_a_revert_undoes_no_write_that_is_under_way() {
     let key = cart("k");
     let mut cluster = revert_with_one_witness(|_| {}, |cluster| _ = cluster.isolate(&[B]));
     let seen = cluster.read(A, &key);
-    let write = cluster.begin(A, &key, Write { w: 3, ..set(seen, "pen", 5) });
+    let write = cluster.begin(
+        A,
+        &key,
+        Write {
+            w: 3,
+            ..set(seen, "pen", 5)
+        },
+    );
     cluster.run_for(millis(500));
     cluster.mend_all();
     cluster.wait(write);
-    assert_eq!((cluster.says(write).as_str(), cluster.counters().get("reverts")), ("saved", 1));
+    assert_eq!(
+        (
+            cluster.says(write).as_str(),
+            cluster.counters().get("reverts")
+        ),
+        ("saved", 1)
+    );
     cluster.finish();
     assert_eq!(cluster.shows(A, &key), "1 mug, 5 pen");
 }
@@ -207,7 +252,8 @@ fn a_node_that_is_reverted_to_a_life_that_no_peer_remembers_does_not_vote_from_i
 
 #[test]
 fn a_peer_that_missed_the_check_and_knows_only_a_later_life_makes_the_node_catch_up() {
-    let mut cluster = revert_with_one_witness(restart_everyone, |cluster| _ = cluster.isolate(&[A]));
+    let mut cluster =
+        revert_with_one_witness(restart_everyone, |cluster| _ = cluster.isolate(&[A]));
     cluster.run_for(seconds(1));
     assert_eq!(cluster.node(A).unwrap().counters().reverts, 0);
     cluster.mend_all();
@@ -236,7 +282,14 @@ fn a_node_that_is_reverted_to_before_it_found_its_cluster_keeps_the_writes_that_
     cluster.run_for(seconds(5));
     cluster.isolate(&[A]);
     cluster.revert(A, at_snapshot(), Revert::ClockRunsOn);
-    cluster.save(A, &key, Write { w: 1, ..add("mug", 1) });
+    cluster.save(
+        A,
+        &key,
+        Write {
+            w: 1,
+            ..add("mug", 1)
+        },
+    );
     cluster.run_for(seconds(1));
     cluster.begin(A, &key, add("pen", 1));
     cluster.mend_all();
@@ -253,14 +306,23 @@ fn a_long_pause_costs_no_vote_while_another_owner_is_down() {
     cluster.run_for(seconds(5));
     for is_clock_step in [false, true] {
         if is_clock_step {
-            [A, B].into_iter().for_each(|host| cluster.jump_clock(host, seconds(3)));
+            [A, B]
+                .into_iter()
+                .for_each(|host| cluster.jump_clock(host, seconds(3)));
         } else {
             cluster.pause(A);
             cluster.run_for(seconds(10));
             cluster.resume(A);
         }
         let woke = cluster.now();
-        let read = cluster.read_with(A, &key, Read { strict: true, ..read_of(2) });
+        let read = cluster.read_with(
+            A,
+            &key,
+            Read {
+                strict: true,
+                ..read_of(2)
+            },
+        );
         assert_eq!(cluster.says(read), "1 pen");
         assert!(cluster.now() - woke < millis(60));
         cluster.run_for(seconds(5));
@@ -289,7 +351,9 @@ fn a_write_that_is_under_way_in_a_snapshot_is_not_made_again() {
         let (mut cluster, _) = crate::nine(&key);
         cluster.hold(|packet| packet.kind == "allocate");
         cluster.begin(coordinator, &key, add("mug", 1));
-        assert!(cluster.run_until(millis(5), |cluster| cluster.can_snapshot_machine(coordinator)));
+        assert!(cluster.run_until(millis(5), |cluster| {
+            cluster.can_snapshot_machine(coordinator)
+        }));
         cluster
     };
     let mut cluster = at_snapshot();
@@ -305,18 +369,45 @@ fn a_write_that_is_under_way_in_a_snapshot_is_not_made_again() {
 fn revert_unseen(absence: std::time::Duration, burst: usize) {
     let key = cart("k");
     let mut cluster = at_snapshot(&key);
-    cluster.save(A, &key, Write { w: 3, ..add("mug", 1) });
-    cluster.save(A, &key, Write { w: 3, ..add("mug", 1) });
+    cluster.save(
+        A,
+        &key,
+        Write {
+            w: 3,
+            ..add("mug", 1)
+        },
+    );
+    cluster.save(
+        A,
+        &key,
+        Write {
+            w: 3,
+            ..add("mug", 1)
+        },
+    );
     cluster.run_for(absence);
     cluster.revert(A, at_snapshot(&key), Revert::ClockGoesBack);
     for other in 0..burst {
         cluster.begin(A, &cart(&other.to_string()), add("tv", 1));
     }
-    let write = Write { idempotency_key: Some(1), ..add("tv", 1) };
+    let write = Write {
+        idempotency_key: Some(1),
+        ..add("tv", 1)
+    };
     let first = cluster.begin(A, &key, write.clone());
     cluster.begin(A, &key, add("hat", 1));
-    let strict = cluster.read_with(A, &key, Read { strict: true, ..read_of(1) });
-    assert_eq!([first, strict].map(|id| cluster.says(id)), ["refused", "refused"]);
+    let strict = cluster.read_with(
+        A,
+        &key,
+        Read {
+            strict: true,
+            ..read_of(1)
+        },
+    );
+    assert_eq!(
+        [first, strict].map(|id| cluster.says(id)),
+        ["refused", "refused"]
+    );
     cluster.save(A, &key, write);
     cluster.finish();
     assert_eq!(cluster.shows(B, &key), "2 mug, 1 pen, 1 tv");
@@ -337,9 +428,22 @@ fn they_refuse_it_even_once_it_has_used_up_the_numbers_of_its_lost_past() {
 fn a_reverted_node_keeps_the_saved_writes_beside_one_that_it_gives_up() {
     let key = cart("k");
     let at_snapshot = || {
-        let mut cluster = Cluster::settled(Shape { nodes_per_dc: 1, ..Shape::default() }, 0);
+        let mut cluster = Cluster::settled(
+            Shape {
+                nodes_per_dc: 1,
+                ..Shape::default()
+            },
+            0,
+        );
         cluster.hold(|packet| packet.from == A && may_bring_rows(packet));
-        cluster.save(A, &key, Write { w: 1, ..add("hat", 1) });
+        cluster.save(
+            A,
+            &key,
+            Write {
+                w: 1,
+                ..add("hat", 1)
+            },
+        );
         assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
         cluster
     };
@@ -374,9 +478,22 @@ fn a_write_that_a_reverted_node_gives_up_does_not_take_away_what_it_was_to_repla
 fn a_write_that_a_reverted_node_gives_up_does_not_take_away_the_only_copy_of_a_value() {
     let key = cart("k");
     let at_snapshot = || {
-        let mut cluster = Cluster::settled(Shape { nodes_per_dc: 1, ..Shape::default() }, 0);
+        let mut cluster = Cluster::settled(
+            Shape {
+                nodes_per_dc: 1,
+                ..Shape::default()
+            },
+            0,
+        );
         cluster.hold(|packet| packet.from == A && may_bring_rows(packet));
-        cluster.save(A, &key, Write { w: 1, ..add("hat", 1) });
+        cluster.save(
+            A,
+            &key,
+            Write {
+                w: 1,
+                ..add("hat", 1)
+            },
+        );
         let seen = cluster.read_with(A, &key, read_of(1));
         assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
         (cluster, seen)
@@ -397,7 +514,14 @@ fn a_write_that_a_reverted_node_gives_up_does_not_take_away_the_only_copy_of_a_v
 fn a_write_that_is_refused_after_an_unseen_revert_ends_no_saved_write() {
     let key = cart("k");
     let mut cluster = at_snapshot(&key);
-    cluster.save(A, &key, Write { w: 3, ..add("mug", 1) });
+    cluster.save(
+        A,
+        &key,
+        Write {
+            w: 3,
+            ..add("mug", 1)
+        },
+    );
     cluster.isolate(&[A]);
     cluster.revert(A, at_snapshot(&key), Revert::ClockGoesBack);
     let write = cluster.begin(A, &key, add("tv", 1));
@@ -414,16 +538,31 @@ fn a_late_message_does_not_let_a_reverted_node_store_a_dot_that_it_has_issued_tw
     let key = cart("k");
     let at_snapshot = || {
         let (mut cluster, _) = three();
-        cluster.save(A, &key, Write { w: 3, ..add("pen", 1) });
+        cluster.save(
+            A,
+            &key,
+            Write {
+                w: 3,
+                ..add("pen", 1)
+            },
+        );
         cluster.run_for(seconds(1));
         cluster.hold(|packet| packet.from == B && packet.to == A);
-        assert!(cluster.run_until(seconds(5), |it| !it.held().is_empty() && it.can_snapshot_machine(A)));
+        assert!(cluster.run_until(seconds(5), |it| !it.held().is_empty()
+            && it.can_snapshot_machine(A)));
         let late = cluster.take_held();
         cluster.release();
         (cluster, late)
     };
     let (mut cluster, late) = at_snapshot();
-    cluster.save(A, &key, Write { w: 3, ..add("mug", 1) });
+    cluster.save(
+        A,
+        &key,
+        Write {
+            w: 3,
+            ..add("mug", 1)
+        },
+    );
     cluster.run_for(seconds(3));
     cluster.revert(A, at_snapshot().0, Revert::ClockGoesBack);
     cluster.isolate(&[A]);
@@ -454,7 +593,9 @@ fn a_write_from_the_lost_past_may_arrive_after_an_unseen_revert() {
     cluster.revert(A, at_snapshot(&key), Revert::ClockGoesBack);
     cluster.begin(A, &key, add("tv", 1));
     cluster.run_for(seconds(2));
-    from_lost_past.into_iter().for_each(|packet| cluster.deliver(packet));
+    from_lost_past
+        .into_iter()
+        .for_each(|packet| cluster.deliver(packet));
     cluster.finish();
     assert_eq!(cluster.shows(A, &key), "1 mug, 1 pen");
 }
@@ -463,7 +604,16 @@ fn a_write_from_the_lost_past_may_arrive_after_an_unseen_revert() {
 fn a_node_that_was_cut_off_after_an_unseen_revert_finds_out_from_the_first_message_that_comes() {
     let key = cart("k");
     let mut cluster = at_snapshot(&key);
-    (0..2).for_each(|_| _ = cluster.save(A, &key, Write { w: 3, ..add("mug", 1) }));
+    (0..2).for_each(|_| {
+        _ = cluster.save(
+            A,
+            &key,
+            Write {
+                w: 3,
+                ..add("mug", 1)
+            },
+        )
+    });
     cluster.run_for(millis(50));
     let [_, inward] = cluster.isolate(&[A]);
     cluster.revert(A, at_snapshot(&key), Revert::ClockGoesBack);
@@ -521,7 +671,14 @@ fn a_long_pause_costs_a_round_trip_when_every_member_answers() {
     cluster.run_for(seconds(10));
     cluster.resume(A);
     let woke = cluster.now();
-    let read = cluster.read_with(A, &key, Read { strict: true, ..read_of(3) });
+    let read = cluster.read_with(
+        A,
+        &key,
+        Read {
+            strict: true,
+            ..read_of(3)
+        },
+    );
     assert_eq!(cluster.says(read), "1 pen");
     assert!(cluster.now() - woke < millis(60));
 }

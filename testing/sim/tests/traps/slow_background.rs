@@ -5,7 +5,9 @@ use std::rc::Rc;
 
 use cartwheel_checker::Write;
 use cartwheel_protocol::Traffic;
-use cartwheel_sim::{Bottleneck, Cluster, DiskSpeed, Host, Shape, SlowLink, add, cart, object, put, seconds};
+use cartwheel_sim::{
+    Bottleneck, Cluster, DiskSpeed, Host, Shape, SlowLink, add, cart, object, put, seconds,
+};
 
 use crate::{neighbours, nine, three};
 
@@ -44,7 +46,10 @@ fn a_reply_that_takes_twenty_seconds_is_asked_for_once_and_used() {
     cluster.start(c);
     cluster.run_for(seconds(40));
     assert!(!is_catching_up(&cluster, c));
-    assert_eq!((sent.get(), cluster.counters().get("syncs_abandoned")), (1, 0));
+    assert_eq!(
+        (sent.get(), cluster.counters().get("syncs_abandoned")),
+        (1, 0)
+    );
     cluster.finish_slowly();
 }
 
@@ -55,11 +60,22 @@ fn a_hint_that_takes_twenty_seconds_is_sent_once() {
     let cuts = cluster.isolate(&[c]);
     cluster.save(a, &key, put(None, "large1"));
     cluster.run_for(seconds(5));
-    let fallback = cluster.holders(&key).into_iter().find(|holder| ![a, b].contains(holder)).unwrap();
+    let fallback = cluster
+        .holders(&key)
+        .into_iter()
+        .find(|holder| ![a, b].contains(holder))
+        .unwrap();
 
     // Repair from the other owners is slower still, so the hint is what brings the value.
     cluster.slow_link(&[fallback], &[c], THIN);
-    cluster.slow_link(&[a, b], &[c], SlowLink { stream_bytes_per_second: Some(5000), ..THIN });
+    cluster.slow_link(
+        &[a, b],
+        &[c],
+        SlowLink {
+            stream_bytes_per_second: Some(5000),
+            ..THIN
+        },
+    );
     let sent = count_large(&mut cluster, fallback, c);
     cuts.into_iter().for_each(|cut| cluster.mend(cut));
     cluster.run_for(seconds(40));
@@ -76,9 +92,22 @@ fn background_work_ends_over_round_trips_of_twenty_seconds_and_fsyncs_of_twelve(
     cluster.save(a, &key, add("mug", 1));
     cluster.run_for(seconds(3));
     for owner in [a, c] {
-        cluster.slow_links_of(&[owner], SlowLink { delay: seconds(10), ..SlowLink::default() });
+        cluster.slow_links_of(
+            &[owner],
+            SlowLink {
+                delay: seconds(10),
+                ..SlowLink::default()
+            },
+        );
     }
-    cluster.limp_disk(b, DiskSpeed { fsync: seconds(12), is_steady: true, ..DiskSpeed::default() });
+    cluster.limp_disk(
+        b,
+        DiskSpeed {
+            fsync: seconds(12),
+            is_steady: true,
+            ..DiskSpeed::default()
+        },
+    );
     cluster.finish_slowly();
 }
 
@@ -157,17 +186,36 @@ fn an_owner_whose_disk_hangs_keeps_no_hint_from_the_others() {
 fn pings_do_not_keep_a_thin_link_full() {
     let (mut cluster, [a, ..]) = nine(&cart("ada"));
     let side = [[a].as_slice(), &neighbours(&cluster, a)].concat();
-    let bottleneck = |bytes_per_second| Some(Bottleneck { bytes_per_second, queue: seconds(1) });
-    let choke =
-        cluster.slow_links_of(&side, SlowLink { bottleneck: bottleneck(1000), ..SlowLink::default() });
-    cluster.slow_links_of(&side, SlowLink { bottleneck: bottleneck(24_000), ..SlowLink::default() });
+    let bottleneck = |bytes_per_second| {
+        Some(Bottleneck {
+            bytes_per_second,
+            queue: seconds(1),
+        })
+    };
+    let choke = cluster.slow_links_of(
+        &side,
+        SlowLink {
+            bottleneck: bottleneck(1000),
+            ..SlowLink::default()
+        },
+    );
+    cluster.slow_links_of(
+        &side,
+        SlowLink {
+            bottleneck: bottleneck(24_000),
+            ..SlowLink::default()
+        },
+    );
     cluster.run_for(seconds(5));
     choke.into_iter().for_each(|fault| cluster.mend_link(fault));
     cluster.run_for(seconds(40));
 
     let dropped = cluster.faults().get("datagram dropped from a full link");
     cluster.run_for(seconds(10));
-    assert_eq!(cluster.faults().get("datagram dropped from a full link"), dropped);
+    assert_eq!(
+        cluster.faults().get("datagram dropped from a full link"),
+        dropped
+    );
     cluster.finish_slowly();
 }
 
@@ -175,11 +223,26 @@ fn pings_do_not_keep_a_thin_link_full() {
 fn a_removed_node_can_still_hand_a_large_cart_over_a_long_link() {
     let key = cart("ada");
     let mut cluster = Cluster::settled(Shape::default(), 0);
-    let [a, b, _] = cluster.owners(&key)[..] else { unreachable!() };
+    let [a, b, _] = cluster.owners(&key)[..] else {
+        unreachable!()
+    };
     let cuts = cluster.isolate(&[a]);
-    cluster.save(a, &key, Write { w: 1, ..add("mug", 1) });
+    cluster.save(
+        a,
+        &key,
+        Write {
+            w: 1,
+            ..add("mug", 1)
+        },
+    );
     assert!(cluster.remove(a, b));
-    cluster.slow_links_of(&[a], SlowLink { delay: seconds(1), ..SlowLink::default() });
+    cluster.slow_links_of(
+        &[a],
+        SlowLink {
+            delay: seconds(1),
+            ..SlowLink::default()
+        },
+    );
     cuts.into_iter().for_each(|cut| cluster.mend(cut));
     cluster.start(a);
     cluster.finish_slowly();
@@ -191,11 +254,26 @@ fn a_removed_node_can_still_hand_a_large_cart_over_a_long_link() {
 fn a_removed_node_can_hand_a_large_cart_over_a_thin_link_too() {
     let (key, item) = (cart("ada"), "m".repeat(40_000));
     let mut cluster = Cluster::settled(Shape::default(), 0);
-    let [a, b, _] = cluster.owners(&key)[..] else { unreachable!() };
+    let [a, b, _] = cluster.owners(&key)[..] else {
+        unreachable!()
+    };
     let cuts = cluster.isolate(&[a]);
-    cluster.save(a, &key, Write { w: 1, ..add(&item, 1) });
+    cluster.save(
+        a,
+        &key,
+        Write {
+            w: 1,
+            ..add(&item, 1)
+        },
+    );
     assert!(cluster.remove(a, b));
-    cluster.slow_links_of(&[a], SlowLink { stream_bytes_per_second: Some(100), ..THIN });
+    cluster.slow_links_of(
+        &[a],
+        SlowLink {
+            stream_bytes_per_second: Some(100),
+            ..THIN
+        },
+    );
     cuts.into_iter().for_each(|cut| cluster.mend(cut));
     cluster.start(a);
     cluster.run_for(seconds(5));

@@ -12,7 +12,10 @@ fn narrow_every_path(cluster: &mut Cluster, largest_datagram: usize) -> usize {
     cluster.slow_link(
         &all,
         &all,
-        SlowLink { largest_datagram: Some(largest_datagram), ..SlowLink::default() },
+        SlowLink {
+            largest_datagram: Some(largest_datagram),
+            ..SlowLink::default()
+        },
     )
 }
 
@@ -50,23 +53,30 @@ fn a_cluster_works_when_every_message_goes_by_stream() {
 #[test]
 fn second_tries_do_not_pile_up_on_a_slow_stream() {
     let (mut cluster, [a, b, c]) = three();
-    let link =
-        SlowLink { largest_datagram: Some(260), stream_bytes_per_second: Some(100), ..SlowLink::default() };
+    let link = SlowLink {
+        largest_datagram: Some(260),
+        stream_bytes_per_second: Some(100),
+        ..SlowLink::default()
+    };
     cluster.slow_link(&[a], &[b, c], link);
     let acknowledged = Rc::new(Cell::new(0));
     let counted = acknowledged.clone();
     cluster.tamper(move |packet| counted.set(counted.get() + u64::from(packet.kind == "stored")));
     let write = |number: u32| add(&format!("{number}{}", "x".repeat(400)), 1);
-    let writes: Vec<_> =
-        (0..6).map(|number| cluster.begin(a, &cart(&number.to_string()), write(number))).collect();
-    assert!(
-        cluster.run_until(seconds(600), |cluster| writes.iter().all(|id| cluster.outcome(*id).is_some()))
-    );
+    let writes: Vec<_> = (0..6)
+        .map(|number| cluster.begin(a, &cart(&number.to_string()), write(number)))
+        .collect();
+    assert!(cluster.run_until(seconds(600), |cluster| {
+        writes.iter().all(|id| cluster.outcome(*id).is_some())
+    }));
 
     cluster.run_for(seconds(3600));
     // A copy that comes very late is refused as a repeat.
     let copies = acknowledged.get() + cluster.counters().get("messages_repeated");
     // Only the tries of the first second or so, fewer than ten, should have been queued.
-    assert!(copies < 6 * 2 * 10, "six writes to two owners arrived {copies} times");
+    assert!(
+        copies < 6 * 2 * 10,
+        "six writes to two owners arrived {copies} times"
+    );
     cluster.finish();
 }

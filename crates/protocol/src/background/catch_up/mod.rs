@@ -83,7 +83,9 @@ pub(super) struct CatchUp {
 impl CatchUp {
     pub fn beat(&mut self, local: &mut Local, syncs: &mut Syncs) {
         self.check_epoch(local);
-        if local.partitions.catching_up().is_empty() && local.partitions.unsettled().next().is_none() {
+        if local.partitions.catching_up().is_empty()
+            && local.partitions.unsettled().next().is_none()
+        {
             (self.progress, self.asked) = Default::default();
             return;
         }
@@ -94,9 +96,17 @@ impl CatchUp {
 
         // Pings leave a list alone while it is changing, and when hundreds of nodes start together it would go on
         // changing for minutes. This node is waiting for it, so it helps the list along.
-        if !local.partitions.catching_up().is_empty() && !self.is_list_steady(local, STEADY_PER_MEMBER) {
+        if !local.partitions.catching_up().is_empty()
+            && !self.is_list_steady(local, STEADY_PER_MEMBER)
+        {
             for node in random_members(local, 1) {
-                reconcile(local, ReplyTo { node, traffic: Traffic::Gossip });
+                reconcile(
+                    local,
+                    ReplyTo {
+                        node,
+                        traffic: Traffic::Gossip,
+                    },
+                );
             }
         }
 
@@ -105,13 +115,22 @@ impl CatchUp {
 
         // With no other owner there may be no sync to wait for.
         let is_alone = |partition: &Partition| local.view.ring().owners(*partition).len() == 1;
-        for partition in local.partitions.catching_up().iter().copied().filter(is_alone).collect::<Vec<_>>() {
+        for partition in local
+            .partitions
+            .catching_up()
+            .iter()
+            .copied()
+            .filter(is_alone)
+            .collect::<Vec<_>>()
+        {
             self.consider_voting(local, partition);
         }
 
         let absent = self.absent(local, syncs);
         for (&partition, progress) in &self.progress {
-            if rule::readiness(&self.facts(local, partition, progress, &absent)) > Readiness::WriteOnly {
+            if rule::readiness(&self.facts(local, partition, progress, &absent))
+                > Readiness::WriteOnly
+            {
                 local.partitions.start_answering(partition);
             }
         }
@@ -121,14 +140,19 @@ impl CatchUp {
     fn plan(&self, local: &Local, syncs: &Syncs) -> BTreeMap<Ask, Wanted> {
         let is_free = |peer: NodeId, purpose: Purpose| {
             // A suspect is asked too, but seldom: a full link may drop every ping, and still carry a stream.
-            let rest = if local.is_down(peer) { local.settings.repair_interval } else { ASK_INTERVAL };
+            let rest = if local.is_down(peer) {
+                local.settings.repair_interval
+            } else {
+                ASK_INTERVAL
+            };
             peer != local.me
                 && self.has_rested(local, Ask { peer, purpose }, rest)
                 && syncs.can_start(peer, purpose)
         };
         let members = local.view.present();
-        let free: Vec<_> =
-            (0..members.len()).filter(|member| is_free(members[*member], Purpose::CatchUp)).collect();
+        let free: Vec<_> = (0..members.len())
+            .filter(|member| is_free(members[*member], Purpose::CatchUp))
+            .collect();
         let absent = self.absent(local, syncs);
         let is_nearby = |node: NodeId| local.view.dc_of(node) == local.dc;
 
@@ -145,7 +169,10 @@ impl CatchUp {
             let sources = rule::sources(&facts);
             let owners = local.view.ring().owners(partition);
 
-            let stale_owners = owners.iter().copied().filter(|owner| !progress.is_current_with(*owner));
+            let stale_owners = owners
+                .iter()
+                .copied()
+                .filter(|owner| !progress.is_current_with(*owner));
             let named = progress
                 .previous_owners()
                 .filter(|node| local.view.is_present(*node) && !progress.has(&local.view, *node));
@@ -154,8 +181,9 @@ impl CatchUp {
                 Sources::Nearby => is_nearby(peer),
                 Sources::Owners | Sources::Census => true,
             };
-            for peer in
-                stale_owners.chain(named).filter(|peer| is_source(*peer) && is_free(*peer, Purpose::CatchUp))
+            for peer in stale_owners
+                .chain(named)
+                .filter(|peer| is_source(*peer) && is_free(*peer, Purpose::CatchUp))
             {
                 want(peer, Purpose::CatchUp, partition, true);
             }
@@ -166,8 +194,10 @@ impl CatchUp {
                 && facts.guide == Guide::None
                 && !facts.own.has_moved_in();
             if sweeps_dc || sources == Sources::Census {
-                for peer in
-                    free.iter().filter(|member| !progress.has_member(**member)).map(|member| members[*member])
+                for peer in free
+                    .iter()
+                    .filter(|member| !progress.has_member(**member))
+                    .map(|member| members[*member])
                 {
                     if sources == Sources::Census || is_nearby(peer) {
                         want(peer, Purpose::CatchUp, partition, false);
@@ -178,10 +208,13 @@ impl CatchUp {
             // An owner that has been synced with may have news: it has begun to vote, or has forgotten a dead member.
             let may_have_news = |owner: NodeId| {
                 progress.is_current_with(owner)
-                    && (facts.owners == Coverage::All || facts.own.readiness == Readiness::WriteOnly)
+                    && (facts.owners == Coverage::All
+                        || facts.own.readiness == Readiness::WriteOnly)
             };
-            for owner in
-                owners.iter().copied().filter(|owner| sources == Sources::Inquiry || may_have_news(*owner))
+            for owner in owners
+                .iter()
+                .copied()
+                .filter(|owner| sources == Sources::Inquiry || may_have_news(*owner))
             {
                 if is_free(owner, Purpose::Inquiry) {
                     want(owner, Purpose::Inquiry, partition, false);
@@ -192,8 +225,13 @@ impl CatchUp {
         // Nothing waits for a voter to forget, so it asks whether the new owners vote only as often as it repairs.
         for Seats { partition, dc } in local.partitions.unsettled() {
             for peer in local.view.ring().owners_in(dc, partition) {
-                let ask = Ask { peer, purpose: Purpose::CatchUp };
-                if self.has_rested(local, ask, local.settings.repair_interval) && is_free(peer, ask.purpose) {
+                let ask = Ask {
+                    peer,
+                    purpose: Purpose::CatchUp,
+                };
+                if self.has_rested(local, ask, local.settings.repair_interval)
+                    && is_free(peer, ask.purpose)
+                {
                     want(peer, ask.purpose, partition, false);
                 }
             }
@@ -203,20 +241,40 @@ impl CatchUp {
 
     /// Starts all of a plan that is urgent, and as much of the rest as there are turns for.
     fn ask(&mut self, local: &mut Local, syncs: &mut Syncs, plan: BTreeMap<Ask, Wanted>) {
-        let taken = self.asked.values().filter(|asked| local.now - asked.at < ASK_INTERVAL).count();
-        let mut turns =
-            if self.is_list_steady(local, STEADY_PER_MEMBER) { TURNS.saturating_sub(taken) } else { 0 };
+        let taken = self
+            .asked
+            .values()
+            .filter(|asked| local.now - asked.at < ASK_INTERVAL)
+            .count();
+        let mut turns = if self.is_list_steady(local, STEADY_PER_MEMBER) {
+            TURNS.saturating_sub(taken)
+        } else {
+            0
+        };
         // Those who have waited longest go first. Ties go round the members from this node, so that nodes which
         // sweep together do not all ask the same member at once.
         let mut plan = Vec::from_iter(plan);
         plan.sort_by_cached_key(|(ask, _)| {
-            (self.asked.get(ask).map(|asked| asked.at), ask.peer.0.wrapping_sub(local.me.0))
+            (
+                self.asked.get(ask).map(|asked| asked.at),
+                ask.peer.0.wrapping_sub(local.me.0),
+            )
         });
-        for (ask, Wanted { mut partitions, is_urgent }) in plan {
+        for (
+            ask,
+            Wanted {
+                mut partitions,
+                is_urgent,
+            },
+        ) in plan
+        {
             if (is_urgent || turns > 0) && syncs.can_start(ask.peer, ask.purpose) {
                 turns = turns.saturating_sub(1);
                 let asked = self.asked.entry(ask).or_default();
-                *asked = Asked { at: local.now, times: asked.times.saturating_add(1) };
+                *asked = Asked {
+                    at: local.now,
+                    times: asked.times.saturating_add(1),
+                };
                 partitions.sort_unstable();
                 partitions.dedup();
                 syncs.start(local, ask.peer, ask.purpose, self.epoch, &partitions);
@@ -225,7 +283,9 @@ impl CatchUp {
     }
 
     fn has_rested(&self, local: &Local, ask: Ask, rest: Duration) -> bool {
-        self.asked.get(&ask).is_none_or(|asked| local.now - asked.at >= rest)
+        self.asked
+            .get(&ask)
+            .is_none_or(|asked| local.now - asked.at >= rest)
     }
 
     fn is_list_steady(&self, local: &Local, per_member: Duration) -> bool {
@@ -235,18 +295,34 @@ impl CatchUp {
     /// The members that are out of reach, sorted. A node whose disk has failed or hangs replies to pings, so it is
     /// no suspect, but no sync with it ends.
     fn absent(&self, local: &Local, syncs: &Syncs) -> Vec<NodeId> {
-        let is_fruitless =
-            |peer, purpose| self.asked.get(&Ask { peer, purpose }).is_some_and(|asked| asked.times > 1);
+        let is_fruitless = |peer, purpose| {
+            self.asked
+                .get(&Ask { peer, purpose })
+                .is_some_and(|asked| asked.times > 1)
+        };
         let is_absent = |node: &NodeId| {
             local.is_down(*node)
                 || syncs.is_stalled(*node)
                 || is_fruitless(*node, Purpose::CatchUp)
                 || is_fruitless(*node, Purpose::Inquiry)
         };
-        local.view.present().iter().copied().filter(|node| *node != local.me).filter(is_absent).collect()
+        local
+            .view
+            .present()
+            .iter()
+            .copied()
+            .filter(|node| *node != local.me)
+            .filter(is_absent)
+            .collect()
     }
 
-    fn facts(&self, local: &Local, partition: Partition, progress: &Progress, absent: &[NodeId]) -> Facts {
+    fn facts(
+        &self,
+        local: &Local,
+        partition: Partition,
+        progress: &Progress,
+        absent: &[NodeId],
+    ) -> Facts {
         let is_absent = |node: NodeId| absent.binary_search(&node).is_ok();
         let is_nearby = |node: NodeId| local.view.dc_of(node) == local.dc;
         let coverage_of = |node: NodeId| match progress.has(&local.view, node) {
@@ -257,7 +333,10 @@ impl CatchUp {
         // Large sets are judged by counting, so that a census does not cost the square of the members.
         let coverage_by_count = |unsynced: usize, includes: &dyn Fn(NodeId) -> bool| {
             let missed = || {
-                absent.iter().filter(|node| includes(**node) && !progress.has(&local.view, **node)).count()
+                absent
+                    .iter()
+                    .filter(|node| includes(**node) && !progress.has(&local.view, **node))
+                    .count()
             };
             match unsynced {
                 0 => Coverage::All,
@@ -266,11 +345,25 @@ impl CatchUp {
             }
         };
         let all_owners = local.view.ring().owners(partition);
-        let owners = || all_owners.iter().copied().filter(|owner| *owner != local.me);
-        let previous_owners = || progress.previous_owners().filter(|node| local.view.is_present(*node));
-        let votes =
-            |owner: NodeId| progress.heard(owner).is_some_and(|it| it.state.readiness == Readiness::Quorum);
-        let first_to_sweep = all_owners.iter().find(|owner| !is_absent(**owner) && !votes(**owner));
+        let owners = || {
+            all_owners
+                .iter()
+                .copied()
+                .filter(|owner| *owner != local.me)
+        };
+        let previous_owners = || {
+            progress
+                .previous_owners()
+                .filter(|node| local.view.is_present(*node))
+        };
+        let votes = |owner: NodeId| {
+            progress
+                .heard(owner)
+                .is_some_and(|it| it.state.readiness == Readiness::Quorum)
+        };
+        let first_to_sweep = all_owners
+            .iter()
+            .find(|owner| !is_absent(**owner) && !votes(**owner));
         Facts {
             own: local.partitions.of(partition),
             old_acknowledgements_expired: self.basis.old_acknowledgements_expired,
@@ -278,20 +371,28 @@ impl CatchUp {
             other_owners: owners().count(),
             has_leavers: self.has_leavers,
             synced_owners: progress.synced_owners().count(),
-            moved_in_owners: progress.synced_owners().filter(|(_, it)| it.state.has_moved_in()).count(),
+            moved_in_owners: progress
+                .synced_owners()
+                .filter(|(_, it)| it.state.has_moved_in())
+                .count(),
             owners: Coverage::least(owners().map(coverage_of)),
-            has_heard_owners: owners().all(|owner| progress.heard(owner).is_some() || is_absent(owner)),
+            has_heard_owners: owners()
+                .all(|owner| progress.heard(owner).is_some() || is_absent(owner)),
             guide: progress.guide(),
             previous_owners: Coverage::least(previous_owners().map(coverage_of)),
             nearby: Coverage::least(
-                owners().chain(previous_owners()).filter(|node| is_nearby(*node)).map(coverage_of),
+                owners()
+                    .chain(previous_owners())
+                    .filter(|node| is_nearby(*node))
+                    .map(coverage_of),
             ),
             dc_peers: coverage_by_count(
                 local.view.size_of_dc(local.dc) - 1 - progress.count_in_dc,
                 &is_nearby,
             ),
             members: coverage_by_count(local.view.present().len() - 1 - progress.count, &|_| true),
-            may_sweep: first_to_sweep == Some(&local.me) || self.is_list_steady(local, HEAD_START_PER_MEMBER),
+            may_sweep: first_to_sweep == Some(&local.me)
+                || self.is_list_steady(local, HEAD_START_PER_MEMBER),
         }
     }
 
@@ -301,15 +402,27 @@ impl CatchUp {
             return;
         }
         self.check_epoch(local);
-        for Synced { peer, partition, is_inquiry, testimony, epoch } in finished {
+        for Synced {
+            peer,
+            partition,
+            is_inquiry,
+            testimony,
+            epoch,
+        } in finished
+        {
             let counts = epoch == Some(self.epoch);
-            for (purpose, is_fruitful) in [(Purpose::CatchUp, !is_inquiry), (Purpose::Inquiry, counts)] {
+            for (purpose, is_fruitful) in
+                [(Purpose::CatchUp, !is_inquiry), (Purpose::Inquiry, counts)]
+            {
                 if is_fruitful && let Some(asked) = self.asked.get_mut(&Ask { peer, purpose }) {
                     asked.times = 0;
                 }
             }
             let own = local.partitions.of(partition);
-            let seats = Seats { partition, dc: local.view.dc_of(peer) };
+            let seats = Seats {
+                partition,
+                dc: local.view.dc_of(peer),
+            };
             let votes = own.readiness == Readiness::Quorum;
             if !own.is_owner || (votes && !local.partitions.is_unsettled(seats)) {
                 continue;
@@ -320,7 +433,8 @@ impl CatchUp {
             if counts && let Ok(member) = local.view.present().binary_search(&peer) {
                 let progress = self.progress.entry(partition).or_default();
                 let is_first_sync = !is_inquiry && progress.add(member, seats.dc == local.dc);
-                let is_news = testimony.state.is_owner && progress.hear(peer, testimony, is_inquiry);
+                let is_news =
+                    testimony.state.is_owner && progress.hear(peer, testimony, is_inquiry);
                 if is_first_sync || is_news {
                     self.next_plan = local.now;
                 }
@@ -336,13 +450,27 @@ impl CatchUp {
     fn check_epoch(&mut self, local: &Local) {
         let basis = Basis {
             members: local.view.digest(),
-            old_acknowledgements_expired: local.now - local.run_began >= ACKNOWLEDGEMENT_LIFE + CLOCK_SLACK,
+            old_acknowledgements_expired: local.now - local.run_began
+                >= ACKNOWLEDGEMENT_LIFE + CLOCK_SLACK,
         };
         if basis != self.basis {
-            let list_changed =
-                if basis.members == self.basis.members { self.list_changed } else { local.now };
-            let has_leavers = local.view.members().present().any(|(_, it)| it.phase == Phase::Leaving);
-            *self = Self { epoch: self.epoch + 1, basis, list_changed, has_leavers, ..Self::default() };
+            let list_changed = if basis.members == self.basis.members {
+                self.list_changed
+            } else {
+                local.now
+            };
+            let has_leavers = local
+                .view
+                .members()
+                .present()
+                .any(|(_, it)| it.phase == Phase::Leaving);
+            *self = Self {
+                epoch: self.epoch + 1,
+                basis,
+                list_changed,
+                has_leavers,
+                ..Self::default()
+            };
         }
     }
 
@@ -363,7 +491,9 @@ impl CatchUp {
     }
 
     fn consider_forgetting(&mut self, local: &mut Local, seats: Seats) {
-        let Some(progress) = self.progress.get(&seats.partition) else { return };
+        let Some(progress) = self.progress.get(&seats.partition) else {
+            return;
+        };
         let voting_there = progress.synced_owners().filter(|(owner, testimony)| {
             local.view.dc_of(*owner) == seats.dc && testimony.state.readiness == Readiness::Quorum
         });

@@ -81,7 +81,10 @@ impl Reading {
     pub fn new(local: &mut Local, id: Id, read: Read, known_dead: Row) -> Self {
         let now = local.now;
         let partition = local.partition_of(&read.key);
-        let (owners, state) = (local.view.ring().owners(partition), local.partitions.of(partition));
+        let (owners, state) = (
+            local.view.ring().owners(partition),
+            local.partitions.of(partition),
+        );
         watch(local, &owners);
         let (asked, copies) = (SmallVec::new(), SmallVec::new());
         let mut reading = Self {
@@ -105,9 +108,18 @@ impl Reading {
         };
         // Any node has a clock, though it may have no copy.
         if reading.read.evidence != Evidence::None {
-            reading.witnesses.add(local.me, Box::new(Witness { clock: local.own_clock(), note: None }));
+            reading.witnesses.add(
+                local.me,
+                Box::new(Witness {
+                    clock: local.own_clock(),
+                    note: None,
+                }),
+            );
         }
-        let start = PageStart { from: reading.read.page.from, unwanted: &reading.unwanted() };
+        let start = PageStart {
+            from: reading.read.page.from,
+            unwanted: &reading.unwanted(),
+        };
         // A copy that is cold is asked for later, like any other owner's.
         if state.is_owner
             && state.readiness > Readiness::WriteOnly
@@ -142,26 +154,42 @@ impl Reading {
 
     /// Says whether the page may be kept.
     fn make_room_for(&mut self, page: &Page) -> bool {
-        self.too_large = self.too_large.max(Some(page.bytes()).filter(|bytes| *bytes > self.read.max_bytes));
+        self.too_large = self
+            .too_large
+            .max(Some(page.bytes()).filter(|bytes| *bytes > self.read.max_bytes));
         self.too_large.is_none()
     }
 
     pub fn found(
         &mut self,
         local: &mut Local,
-        ReplyTo { node: from, traffic }: ReplyTo,
-        Vote { owners, readiness, is_vouched_for, leased_votes }: Vote,
+        ReplyTo {
+            node: from,
+            traffic,
+        }: ReplyTo,
+        Vote {
+            owners,
+            readiness,
+            is_vouched_for,
+            leased_votes,
+        }: Vote,
         page: Option<Page>,
     ) {
         let fits = page.as_ref().is_none_or(|page| self.make_room_for(page));
-        let Some(asked) = self.asked.iter_mut().find(|asked| asked.node == from && asked.is_awaited) else {
+        let Some(asked) = self
+            .asked
+            .iter_mut()
+            .find(|asked| asked.node == from && asked.is_awaited)
+        else {
             return;
         };
         (asked.is_awaited, asked.due) = (false, local.now + ASK_AGAIN_AFTER);
         asked.has_replied = true;
         // Only the first try is sent as a request, so such a reply's round trip is known.
         if traffic == Traffic::Request || asked.tries == 1 {
-            local.detector.timed(from, Wait::Network, local.now - asked.sent, local.now);
+            local
+                .detector
+                .timed(from, Wait::Network, local.now - asked.sent, local.now);
         }
         if readiness < Readiness::Quorum {
             local.detector.found_catching_up(from, local.now);
@@ -177,7 +205,9 @@ impl Reading {
             Some(page) => match self.copies.iter().position(|copy| copy.row == page.row) {
                 Some(copy) => copy,
                 None => {
-                    let Ok(row) = Row::decode(&page.row) else { return };
+                    let Ok(row) = Row::decode(&page.row) else {
+                        return;
+                    };
                     self.merged = Some(Arc::new(match &self.merged {
                         Some(merged) => merged.merge(&row),
                         None => row,
@@ -188,7 +218,11 @@ impl Reading {
             },
         };
         let agrees = owners == self.owners.digest();
-        asked.readiness = asked.readiness.max(if agrees { readiness } else { Readiness::DegradedOnly });
+        asked.readiness = asked.readiness.max(if agrees {
+            readiness
+        } else {
+            Readiness::DegradedOnly
+        });
         asked.copy = Some(copy);
         if agrees && readiness == Readiness::Quorum {
             self.note_backing(is_vouched_for, leased_votes.into());
@@ -196,14 +230,22 @@ impl Reading {
     }
 
     pub fn witnessed(&mut self, from: NodeId, witness: Option<Box<Witness>>) {
-        witness.into_iter().for_each(|witness| self.witnesses.add(from, witness));
+        witness
+            .into_iter()
+            .for_each(|witness| self.witnesses.add(from, witness));
     }
 
     /// What is to be done about the deadline, if any, in what the read has found.
     pub fn judge_expiry(&self, local: &Local, found: &Found, is_sweep: bool) -> expiry::Verdict {
         let differing = self.copies.iter().filter(|_| self.copies.len() > 1);
-        let copies: Vec<Row> = differing.filter_map(|copy| Row::decode(&copy.row).ok()).collect();
-        let votes = self.asked.iter().filter(|asked| asked.readiness == Readiness::Quorum).count();
+        let copies: Vec<Row> = differing
+            .filter_map(|copy| Row::decode(&copy.row).ok())
+            .collect();
+        let votes = self
+            .asked
+            .iter()
+            .filter(|asked| asked.readiness == Readiness::Quorum)
+            .count();
         expiry::judge(&Findings {
             row: &found.decoded,
             copies: &copies,
@@ -221,13 +263,24 @@ impl Reading {
 
     /// The replica may yet answer, so it is still awaited; but another is asked at once.
     pub fn declined(&mut self, from: NodeId) {
-        self.asked.iter_mut().filter(|asked| asked.node == from).for_each(|asked| asked.is_late = true);
+        self.asked
+            .iter_mut()
+            .filter(|asked| asked.node == from)
+            .for_each(|asked| asked.is_late = true);
     }
 
     /// The replica says that it has sent its page. The page would have come first, so if it is awaited it was lost.
     pub fn already_sent(&mut self, local: &mut Local, from: NodeId, copy: Id) {
-        if let Some(asked) = self.asked.iter_mut().find(|asked| asked.node == from && asked.is_awaited) {
-            local.send(from, Traffic::Hedge, ReplicaRequest::Missed { id: self.id, copy });
+        if let Some(asked) = self
+            .asked
+            .iter_mut()
+            .find(|asked| asked.node == from && asked.is_awaited)
+        {
+            local.send(
+                from,
+                Traffic::Hedge,
+                ReplicaRequest::Missed { id: self.id, copy },
+            );
             asked.due = asked.due.min(local.now + RECHECK);
             self.wake = self.wake.min(asked.due);
         }
@@ -244,7 +297,9 @@ impl Reading {
             local.counters.leased_reads += u64::from(quorum::is_leased(&tally));
             return Some(Ok(self.finish(local, repairs, false)));
         }
-        self.asked.iter_mut().for_each(|asked| asked.is_late |= asked.is_awaited && local.now >= asked.due);
+        self.asked
+            .iter_mut()
+            .for_each(|asked| asked.is_late |= asked.is_awaited && local.now >= asked.due);
         self.wake = local.now + BUDGET_PAUSE;
         self.ask_owners(local, &tally);
         let lacks_clock = tally.wants_witness && self.witnesses.clocks(self.owners.len()).is_none();
@@ -252,23 +307,38 @@ impl Reading {
             self.ask_previous_owners(local);
         }
         tally.expects_reply = self.expects_reply(local);
-        tally.may_get_reply = self.asked.iter().any(|it| !it.has_replied && local.may_yet_answer(it.node));
+        tally.may_get_reply = self
+            .asked
+            .iter()
+            .any(|it| !it.has_replied && local.may_yet_answer(it.node));
         match quorum::verdict(&tally) {
             Verdict::Wait => {}
             Verdict::Answer => return Some(Ok(self.finish(local, repairs, false))),
             Verdict::Degraded => return Some(Ok(self.finish(local, repairs, true))),
             Verdict::AnyCopy => {
                 let merged = self.merged.take().unwrap_or_default();
-                self.merged =
-                    Some(self.unfit.iter().fold(merged, |merged, copy| Arc::new(merged.merge(copy))));
+                self.merged = Some(
+                    self.unfit
+                        .iter()
+                        .fold(merged, |merged, copy| Arc::new(merged.merge(copy))),
+                );
                 return Some(Ok(self.finish(local, repairs, true)));
             }
             Verdict::Refused(refusal) => return Some(Err(refusal)),
         }
 
         self.ask_again(local, !tally.expects_reply);
-        let first_due = self.asked.iter().filter(|it| it.is_awaited && !it.is_late).map(|it| it.due).min();
-        self.wake = self.wake.min(first_due.filter(|_| tally.expects_reply).unwrap_or(local.now + RECHECK));
+        let first_due = self
+            .asked
+            .iter()
+            .filter(|it| it.is_awaited && !it.is_late)
+            .map(|it| it.due)
+            .min();
+        self.wake = self.wake.min(
+            first_due
+                .filter(|_| tally.expects_reply)
+                .unwrap_or(local.now + RECHECK),
+        );
         if !tally.has_tokens {
             self.look_again_nearby(local);
         }
@@ -284,22 +354,34 @@ impl Reading {
             is_strict: self.read.strict,
             takes_any_copy: self.read.or_any_copy,
             age: local.now - self.began,
-            votes: self.asked.iter().filter(|asked| asked.readiness == Readiness::Quorum).count(),
+            votes: self
+                .asked
+                .iter()
+                .filter(|asked| asked.readiness == Readiness::Quorum)
+                .count(),
             has_vouched_vote: self.has_vouched_vote,
             leased_votes: self.leased_votes,
             needs_evidence: self.read.evidence != Evidence::None,
             has_copy: !self.copies.is_empty(),
-            has_tokens: after.is_empty() || self.merged.as_ref().is_some_and(|row| row.covers(after)),
+            has_tokens: after.is_empty()
+                || self.merged.as_ref().is_some_and(|row| row.covers(after)),
             wants_witness: self.read.evidence != Evidence::None
                 && self.merged.as_ref().is_none_or(|row| {
-                    expiry::wants_another_witness(row, self.read.evidence, &self.witnesses, self.owners.len())
+                    expiry::wants_another_witness(
+                        row,
+                        self.read.evidence,
+                        &self.witnesses,
+                        self.owners.len(),
+                    )
                 }),
             ..Tally::default()
         }
     }
 
     fn expects_reply(&self, local: &Local) -> bool {
-        self.asked.iter().any(|it| it.is_awaited && !local.is_down(it.node) && local.may_yet_answer(it.node))
+        self.asked
+            .iter()
+            .any(|it| it.is_awaited && !local.is_down(it.node) && local.may_yet_answer(it.node))
     }
 
     /// Takes note of the other owners that stand behind a reply, by having lately taken its sender for a member, or by a lease.
@@ -311,8 +393,9 @@ impl Reading {
     /// Asks more owners, nearest first, until enough have voted or can be expected to. To ask one in place of an owner
     /// that is merely late is a hedge, which the budget must pay for.
     fn ask_owners(&mut self, local: &mut Local, tally: &Tally) {
-        let is_promising =
-            |local: &Local, node| !local.is_down(node) && !local.detector.is_catching_up(node, local.now);
+        let is_promising = |local: &Local, node| {
+            !local.is_down(node) && !local.detector.is_catching_up(node, local.now)
+        };
         let awaited = || {
             self.asked.iter().filter(|it| {
                 it.is_awaited && it.readiness < Readiness::Quorum && is_promising(local, it.node)
@@ -322,9 +405,12 @@ impl Reading {
         let mut expected = tally.votes + awaited().count() - late;
         let wanted = quorum::owners_wanted(tally);
         while expected < wanted && !self.counts_on_lease(local, tally) {
-            let unasked =
-                self.owners.iter().filter(|owner| self.asked.iter().all(|asked| asked.node != **owner));
-            let Some(&owner) = unasked.min_by_key(|owner| (local.health(**owner), local.distance(**owner)))
+            let unasked = self
+                .owners
+                .iter()
+                .filter(|owner| self.asked.iter().all(|asked| asked.node != **owner));
+            let Some(&owner) =
+                unasked.min_by_key(|owner| (local.health(**owner), local.distance(**owner)))
             else {
                 return;
             };
@@ -335,7 +421,15 @@ impl Reading {
                 return;
             }
             expected += usize::from(is_promising(local, owner));
-            self.ask(local, owner, if is_hedge { Traffic::Hedge } else { Traffic::Request });
+            self.ask(
+                local,
+                owner,
+                if is_hedge {
+                    Traffic::Hedge
+                } else {
+                    Traffic::Request
+                },
+            );
         }
     }
 
@@ -362,7 +456,10 @@ impl Reading {
             .filter(|node| !self.read.or_any_copy || *node != local.me)
             .chain(self.read.or_any_copy.then_some(local.me));
         let is_unasked = |node: &NodeId| self.asked.iter().all(|asked| asked.node != *node);
-        let nodes: Vec<_> = likely.filter(is_unasked).filter(|node| !local.is_down(*node)).collect();
+        let nodes: Vec<_> = likely
+            .filter(is_unasked)
+            .filter(|node| !local.is_down(*node))
+            .collect();
         for node in &nodes {
             self.ask(local, *node, Traffic::Request);
         }
@@ -370,7 +467,10 @@ impl Reading {
 
     fn ask(&mut self, local: &mut Local, node: NodeId, traffic: Traffic) {
         local.ask(node, traffic, self.question());
-        let (sent, due) = (local.now, local.now + local.detector.timeout(node, Wait::Network));
+        let (sent, due) = (
+            local.now,
+            local.now + local.detector.timeout(node, Wait::Network),
+        );
         self.asked.push(Asked {
             node,
             tries: 1,
@@ -389,10 +489,15 @@ impl Reading {
         for index in 0..self.asked.len() {
             let asked = &mut self.asked[index];
             let node = asked.node;
-            if local.now >= asked.due && (asked.is_awaited || even_answered && self.owners.contains(&node)) {
-                let pause = Backoff { first: local.detector.timeout(node, Wait::Network), doublings: 4 }
-                    .pause(asked.tries)
-                    .min(LONGEST_RESEND_PAUSE);
+            if local.now >= asked.due
+                && (asked.is_awaited || even_answered && self.owners.contains(&node))
+            {
+                let pause = Backoff {
+                    first: local.detector.timeout(node, Wait::Network),
+                    doublings: 4,
+                }
+                .pause(asked.tries)
+                .min(LONGEST_RESEND_PAUSE);
                 if local.is_down(node) {
                     probe(local, node);
                 }
@@ -413,9 +518,14 @@ impl Reading {
     fn look_again_nearby(&mut self, local: &mut Local) {
         self.wake = self.wake.min(local.now + RECHECK);
         let has_answered = |asked: &&mut Asked| !asked.is_awaited && asked.copy.is_some();
-        let nearest =
-            self.asked.iter_mut().filter(has_answered).min_by_key(|asked| local.distance(asked.node));
-        let Some(asked) = nearest.filter(|asked| local.view.dc_of(asked.node) == local.dc) else { return };
+        let nearest = self
+            .asked
+            .iter_mut()
+            .filter(has_answered)
+            .min_by_key(|asked| local.distance(asked.node));
+        let Some(asked) = nearest.filter(|asked| local.view.dc_of(asked.node) == local.dc) else {
+            return;
+        };
         if local.now >= self.next_look
             && local.now - self.began < TOKEN_PATIENCE
             && local.pay_for_retry(asked.node)
@@ -459,27 +569,47 @@ impl Reading {
         let (mut found, values) = answer(&self.read, merged, whole.clone(), &self.copies, degraded);
         if self.read.evidence != Evidence::None {
             found.clocks = self.witnesses.clocks(self.owners.len());
-            found.clocks.into_iter().for_each(|clocks| local.agreement.update(clocks));
+            found
+                .clocks
+                .into_iter()
+                .for_each(|clocks| local.agreement.update(clocks));
         }
         if self.copies.len() > 1 {
-            let is_behind = |asked: &&Asked| asked.copy.is_some_and(|copy| self.copies[copy].row != whole);
+            let is_behind = |asked: &&Asked| {
+                asked
+                    .copy
+                    .is_some_and(|copy| self.copies[copy].row != whole)
+            };
             let behind = self.asked.iter().filter(is_behind).map(|asked| asked.node);
-            let parcel = Parcel { key: self.read.key.clone(), row: found.row.clone(), values };
-            repairs.schedule(local, parcel, behind.filter(|node| self.owners.contains(node)));
+            let parcel = Parcel {
+                key: self.read.key.clone(),
+                row: found.row.clone(),
+                values,
+            };
+            repairs.schedule(
+                local,
+                parcel,
+                behind.filter(|node| self.owners.contains(node)),
+            );
         }
 
         // Against the farthest of those asked at the start: it cannot have been quicker than that.
-        let first_asked =
-            self.asked.iter().filter(|asked| asked.sent == self.began && asked.node != local.me);
+        let first_asked = self
+            .asked
+            .iter()
+            .filter(|asked| asked.sent == self.began && asked.node != local.me);
         // A detour around owners that are catching up is no sign of load, and a slower pace would prolong it.
         let is_behind = |asked: &Asked| {
             asked.node != local.me && !asked.is_awaited && asked.readiness < Readiness::Quorum
         };
         if !self.asked.iter().any(is_behind)
-            && let Some(least) =
-                first_asked.map(|asked| local.detector.distance(local.view.dc_of(asked.node))).max()
+            && let Some(least) = first_asked
+                .map(|asked| local.detector.distance(local.view.dc_of(asked.node)))
+                .max()
         {
-            local.pacer.observe((local.now - self.began).saturating_sub(least));
+            local
+                .pacer
+                .observe((local.now - self.began).saturating_sub(least));
         }
         found
     }

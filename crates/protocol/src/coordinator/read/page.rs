@@ -23,14 +23,26 @@ pub(in crate::coordinator) fn answer(
 ) -> (Found, Vec<(Dot, Bytes)>) {
     if read.key.space() == Space::Cart {
         return (
-            Found { row: encoded, decoded: whole, values: Vec::new(), next: None, degraded, clocks: None },
+            Found {
+                row: encoded,
+                decoded: whole,
+                values: Vec::new(),
+                next: None,
+                degraded,
+                clocks: None,
+            },
             Vec::new(),
         );
     }
     let whole = whole.versions_left(&read.page);
     let value_of = |dot: Dot| {
         copies.iter().find_map(|copy| {
-            Some(&copy.values[copy.values.binary_search_by_key(&dot, |(dot, _)| *dot).ok()?])
+            Some(
+                &copy.values[copy
+                    .values
+                    .binary_search_by_key(&dot, |(dot, _)| *dot)
+                    .ok()?],
+            )
         })
     };
     let end = copies.iter().filter_map(|copy| copy.until).min();
@@ -44,8 +56,10 @@ pub(in crate::coordinator) fn answer(
             }
         }
     }
-    let (page, bare) =
-        (whole.page(read.page.from, next), values.iter().map(|(_, value)| value.clone()).collect());
+    let (page, bare) = (
+        whole.page(read.page.from, next),
+        values.iter().map(|(_, value)| value.clone()).collect(),
+    );
     (
         Found {
             row: page.encode().into(),

@@ -54,7 +54,11 @@ pub(crate) enum Verdict {
 /// knows. Alone, it needs another's recent word, and a strict read relies on no clock to say "recent".
 pub(crate) fn votes_needed(tally: &Tally) -> usize {
     let may_stand_alone = !tally.is_strict && (tally.votes == 0 || tally.has_vouched_vote);
-    if may_stand_alone { tally.r } else { tally.r.max(tally.owners.min(2)) }
+    if may_stand_alone {
+        tally.r
+    } else {
+        tally.r.max(tally.owners.min(2))
+    }
 }
 
 /// A strict read relies on no clock. And a read of every owner is promised writes to one node, which wait for no holder.
@@ -80,7 +84,11 @@ fn has_quorum(tally: &Tally) -> bool {
 
 /// How many owners should have voted, or be about to. A token's write may be on any of them.
 pub(crate) fn owners_wanted(tally: &Tally) -> usize {
-    if has_votes(tally) { tally.owners } else { votes_needed(tally) }
+    if has_votes(tally) {
+        tally.owners
+    } else {
+        votes_needed(tally)
+    }
 }
 
 pub(crate) fn can_degrade(tally: &Tally) -> bool {
@@ -89,21 +97,34 @@ pub(crate) fn can_degrade(tally: &Tally) -> bool {
 
 pub(crate) fn verdict(tally: &Tally) -> Verdict {
     if has_quorum(tally) {
-        let awaits_witness = tally.wants_witness && tally.expects_reply && tally.age < DEGRADE_AFTER;
-        return if awaits_witness { Verdict::Wait } else { Verdict::Answer };
+        let awaits_witness =
+            tally.wants_witness && tally.expects_reply && tally.age < DEGRADE_AFTER;
+        return if awaits_witness {
+            Verdict::Wait
+        } else {
+            Verdict::Answer
+        };
     }
-    let is_as_good_as_it_gets = !tally.expects_reply && (tally.has_tokens || tally.age >= TOKEN_PATIENCE);
+    let is_as_good_as_it_gets =
+        !tally.expects_reply && (tally.has_tokens || tally.age >= TOKEN_PATIENCE);
     if can_degrade(tally) && (is_as_good_as_it_gets || tally.age >= DEGRADE_AFTER) {
         return Verdict::Degraded;
     }
     // A read that takes any copy has a write waiting behind it, and that is promised in time.
     let is_out_of_time = tally.takes_any_copy && tally.age >= DEGRADE_AFTER;
-    if tally.expects_reply || (tally.may_get_reply && !is_out_of_time) || tally.age < READINESS_PATIENCE {
+    if tally.expects_reply
+        || (tally.may_get_reply && !is_out_of_time)
+        || tally.age < READINESS_PATIENCE
+    {
         Verdict::Wait
     } else if tally.takes_any_copy {
         Verdict::AnyCopy
     } else {
-        Verdict::Refused(if tally.has_copy { Refusal::OnlyDegraded } else { Refusal::Unavailable })
+        Verdict::Refused(if tally.has_copy {
+            Refusal::OnlyDegraded
+        } else {
+            Refusal::Unavailable
+        })
     }
 }
 
@@ -115,22 +136,68 @@ mod tests {
     #[test]
     fn how_a_read_is_answered() {
         use Verdict::{Answer, AnyCopy, Degraded, Refused, Wait};
-        let nothing = Tally { r: 2, owners: 3, has_tokens: true, ..Tally::default() };
-        let one_vote = Tally { votes: 1, has_copy: true, ..nothing };
-        let two_votes = Tally { votes: 2, ..one_vote };
-        let after = |age, tally| Tally { age: millis(age), ..tally };
-        let expecting = |tally| Tally { expects_reply: true, may_get_reply: true, ..tally };
-        let with_a_silent_owner = |tally| Tally { may_get_reply: true, ..tally };
-        let strict = |tally| Tally { is_strict: true, ..tally };
-        let any_copy = |tally| Tally { takes_any_copy: true, ..tally };
-        let lone_vouched_vote = Tally { r: 1, has_vouched_vote: true, ..one_vote };
-        let without_token = Tally { has_tokens: false, ..two_votes };
-        let wanting_a_witness = Tally { wants_witness: true, ..two_votes };
+        let nothing = Tally {
+            r: 2,
+            owners: 3,
+            has_tokens: true,
+            ..Tally::default()
+        };
+        let one_vote = Tally {
+            votes: 1,
+            has_copy: true,
+            ..nothing
+        };
+        let two_votes = Tally {
+            votes: 2,
+            ..one_vote
+        };
+        let after = |age, tally| Tally {
+            age: millis(age),
+            ..tally
+        };
+        let expecting = |tally| Tally {
+            expects_reply: true,
+            may_get_reply: true,
+            ..tally
+        };
+        let with_a_silent_owner = |tally| Tally {
+            may_get_reply: true,
+            ..tally
+        };
+        let strict = |tally| Tally {
+            is_strict: true,
+            ..tally
+        };
+        let any_copy = |tally| Tally {
+            takes_any_copy: true,
+            ..tally
+        };
+        let lone_vouched_vote = Tally {
+            r: 1,
+            has_vouched_vote: true,
+            ..one_vote
+        };
+        let without_token = Tally {
+            has_tokens: false,
+            ..two_votes
+        };
+        let wanting_a_witness = Tally {
+            wants_witness: true,
+            ..two_votes
+        };
         let cases = [
             ("R votes", two_votes, Answer),
             ("a second vote is on its way", expecting(one_vote), Wait),
-            ("a second vote is a second late", after(1000, expecting(one_vote)), Degraded),
-            ("the other owners are down", with_a_silent_owner(one_vote), Degraded),
+            (
+                "a second vote is a second late",
+                after(1000, expecting(one_vote)),
+                Degraded,
+            ),
+            (
+                "the other owners are down",
+                with_a_silent_owner(one_vote),
+                Degraded,
+            ),
             (
                 "strict, and an owner may be only slow",
                 after(60_000, strict(with_a_silent_owner(one_vote))),
@@ -141,24 +208,76 @@ mod tests {
                 after(400, strict(one_vote)),
                 Refused(Refusal::OnlyDegraded),
             ),
-            ("no owner has caught up, but one may be about to", after(399, nothing), Wait),
-            ("no owner has caught up", after(400, nothing), Refused(Refusal::Unavailable)),
-            ("any copy will do, and no owner has caught up", after(400, any_copy(nothing)), AnyCopy),
+            (
+                "no owner has caught up, but one may be about to",
+                after(399, nothing),
+                Wait,
+            ),
+            (
+                "no owner has caught up",
+                after(400, nothing),
+                Refused(Refusal::Unavailable),
+            ),
+            (
+                "any copy will do, and no owner has caught up",
+                after(400, any_copy(nothing)),
+                AnyCopy,
+            ),
             (
                 "any copy will do, and the owners are silent",
                 after(1000, any_copy(with_a_silent_owner(nothing))),
                 AnyCopy,
             ),
-            ("any copy will do, and an owner is only slow", after(5000, any_copy(expecting(nothing))), Wait),
-            ("r=1 from an owner in touch with another", lone_vouched_vote, Answer),
-            ("r=1 from an owner that may have been replaced", Tally { r: 1, ..one_vote }, Degraded),
+            (
+                "any copy will do, and an owner is only slow",
+                after(5000, any_copy(expecting(nothing))),
+                Wait,
+            ),
+            (
+                "r=1 from an owner in touch with another",
+                lone_vouched_vote,
+                Answer,
+            ),
+            (
+                "r=1 from an owner that may have been replaced",
+                Tally { r: 1, ..one_vote },
+                Degraded,
+            ),
             ("r=1, strict", strict(expecting(lone_vouched_vote)), Wait),
-            ("r=1 with one owner in all", Tally { r: 1, owners: 1, ..one_vote }, Answer),
-            ("a third clock or note is on its way", expecting(wanting_a_witness), Wait),
-            ("a third clock or note is a second late", after(1000, expecting(wanting_a_witness)), Answer),
-            ("no third clock or note can be had", wanting_a_witness, Answer),
-            ("a token's write may be on its way", after(119, without_token), Wait),
-            ("a token's write has not come", after(120, without_token), Degraded),
+            (
+                "r=1 with one owner in all",
+                Tally {
+                    r: 1,
+                    owners: 1,
+                    ..one_vote
+                },
+                Answer,
+            ),
+            (
+                "a third clock or note is on its way",
+                expecting(wanting_a_witness),
+                Wait,
+            ),
+            (
+                "a third clock or note is a second late",
+                after(1000, expecting(wanting_a_witness)),
+                Answer,
+            ),
+            (
+                "no third clock or note can be had",
+                wanting_a_witness,
+                Answer,
+            ),
+            (
+                "a token's write may be on its way",
+                after(119, without_token),
+                Wait,
+            ),
+            (
+                "a token's write has not come",
+                after(120, without_token),
+                Degraded,
+            ),
         ];
         for (story, tally, expected) in cases {
             assert_eq!(verdict(&tally), expected, "{story}");

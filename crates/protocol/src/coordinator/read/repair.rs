@@ -36,7 +36,12 @@ pub(in crate::coordinator) struct ReadRepairs {
 }
 
 impl ReadRepairs {
-    pub fn schedule(&mut self, local: &mut Local, merged: Parcel, behind: impl Iterator<Item = NodeId>) {
+    pub fn schedule(
+        &mut self,
+        local: &mut Local,
+        merged: Parcel,
+        behind: impl Iterator<Item = NodeId>,
+    ) {
         if self.behind.contains_key(&merged.key) {
             return;
         }
@@ -47,11 +52,16 @@ impl ReadRepairs {
         self.bytes += merged.bytes();
         self.behind.insert(merged.key.clone(), behind.collect());
         let delay = DELAY.max(DELAY_PER_MEMBER * local.view.present().len() as u32);
-        self.due.push_back(Repair { due: local.now + delay, parcel: merged });
+        self.due.push_back(Repair {
+            due: local.now + delay,
+            parcel: merged,
+        });
     }
 
     pub fn send_due(&mut self, local: &mut Local) {
-        while let Some(Repair { parcel, .. }) = self.due.pop_front_if(|repair| repair.due <= local.now) {
+        while let Some(Repair { parcel, .. }) =
+            self.due.pop_front_if(|repair| repair.due <= local.now)
+        {
             self.bytes -= parcel.bytes();
             for node in self.behind.remove(&parcel.key).unwrap_or_default() {
                 local.counters.read_repairs += 1;

@@ -73,13 +73,21 @@ impl Allocations {
             requests.push(request);
         }
         if !local.is_down(issuer) {
-            local.ask(issuer, Traffic::Request, ReplicaRequest::Cancel { allocations: vec![request] });
+            local.ask(
+                issuer,
+                Traffic::Request,
+                ReplicaRequest::Cancel {
+                    allocations: vec![request],
+                },
+            );
         }
     }
 
     pub fn acknowledged(&mut self, issuer: NodeId, requests: &[Id], now: Time) {
         if let Some(cancellations) = self.cancelled.get_mut(&issuer) {
-            cancellations.requests.retain(|request| !requests.contains(request));
+            cancellations
+                .requests
+                .retain(|request| !requests.contains(request));
             cancellations.since = now;
             cancellations.tries = 0;
         }
@@ -96,15 +104,30 @@ impl Allocations {
     }
 
     pub fn tick(&mut self, local: &mut Local) {
-        self.hot_keys.retain(|_, noted| local.now - *noted < HOT_MEMORY);
-        self.cancelled.retain(|_, it| !it.requests.is_empty() && local.now - it.since < CANCEL_FOR);
-        for (&issuer, Cancellations { requests, tries, due, .. }) in &mut self.cancelled {
+        self.hot_keys
+            .retain(|_, noted| local.now - *noted < HOT_MEMORY);
+        self.cancelled
+            .retain(|_, it| !it.requests.is_empty() && local.now - it.since < CANCEL_FOR);
+        for (
+            &issuer,
+            Cancellations {
+                requests,
+                tries,
+                due,
+                ..
+            },
+        ) in &mut self.cancelled
+        {
             if local.now >= *due && !local.is_down(issuer) {
                 *due = local.now + CANCELS.pause(*tries);
                 if local.pay(issuer, Purpose::Write) {
                     *tries = tries.saturating_add(1);
                     let allocations = requests.iter().copied().take(CANCELS_PER_MESSAGE).collect();
-                    local.ask(issuer, Traffic::Hedge, ReplicaRequest::Cancel { allocations });
+                    local.ask(
+                        issuer,
+                        Traffic::Hedge,
+                        ReplicaRequest::Cancel { allocations },
+                    );
                 }
             }
         }

@@ -11,7 +11,9 @@ use super::Replicas;
 use super::holders::{self, Named, Obstacle};
 use super::search::Proven;
 use super::send_window::Stream;
-use super::sloppy_quorum::{self, Awaited, BLIND_WAVES, Holding, Pace, SPARE_WAVES, Search, Tally, Verdict};
+use super::sloppy_quorum::{
+    self, Awaited, BLIND_WAVES, Holding, Pace, SPARE_WAVES, Search, Tally, Verdict,
+};
 use crate::backoff::Backoff;
 use crate::budget::Purpose;
 use crate::health::{Wait, WriteDelay};
@@ -142,7 +144,12 @@ impl Fanout {
         };
         watch(local, &fanout.owners);
         let allowance = fanout.time_to_send();
-        fanout.targets.extend(fanout.owners.iter().map(|owner| Target::new(*owner, local.now, allowance)));
+        fanout.targets.extend(
+            fanout
+                .owners
+                .iter()
+                .map(|owner| Target::new(*owner, local.now, allowance)),
+        );
         fanout
     }
 
@@ -153,11 +160,18 @@ impl Fanout {
 
     /// A second round has no time to find again the fallbacks that the first one needed.
     pub fn add_known_fallbacks(&mut self, now: Time, nodes: &[NodeId]) {
-        self.add(now, nodes.len(), nodes.iter().map(|node| (*node, Duration::ZERO)));
+        self.add(
+            now,
+            nodes.len(),
+            nodes.iter().map(|node| (*node, Duration::ZERO)),
+        );
     }
 
     pub fn acknowledged(&self) -> impl Iterator<Item = NodeId> {
-        self.targets.iter().filter(|target| target.holding().is_some()).map(|target| target.node)
+        self.targets
+            .iter()
+            .filter(|target| target.holding().is_some())
+            .map(|target| target.node)
     }
 
     /// The delta is on a disk of `from`.
@@ -165,18 +179,33 @@ impl Fanout {
         let Acknowledgement { stamp, run, .. } = acknowledgement;
         let as_owner = self.is_from_owner(from, &acknowledgement);
         self.has_vouched_owner |= as_owner && acknowledgement.is_vouched_for;
-        let Some(target) = self.targets.iter_mut().find(|target| target.node == from) else { return };
+        let Some(target) = self.targets.iter_mut().find(|target| target.node == from) else {
+            return;
+        };
         if target.holding().is_some() {
             return self.confirmed(local, from, acknowledgement);
         }
         let is_early = local.real_now - self.really_began < ACKNOWLEDGEMENT_LIFE;
-        let holding = Holding { since: local.now, until: stamp.sent, is_early };
-        target.state = State::Acknowledged { run, as_owner, holding };
+        let holding = Holding {
+            since: local.now,
+            until: stamp.sent,
+            is_early,
+        };
+        target.state = State::Acknowledged {
+            run,
+            as_owner,
+            holding,
+        };
         if holders::concern(self.order.w) {
             target.named.has_write(acknowledgement, local.now);
         }
         if self.size == Size::Small {
-            local.detector.timed(from, Wait::NetworkAndDisk, local.now - stamp.sent, local.now);
+            local.detector.timed(
+                from,
+                Wait::NetworkAndDisk,
+                local.now - stamp.sent,
+                local.now,
+            );
         }
         if !is_early {
             self.begin_confirming(local.now);
@@ -185,7 +214,10 @@ impl Fanout {
 
     /// The delta is in the memory of `from`.
     pub fn buffered(&mut self, now: Time, from: NodeId, acknowledgement: Acknowledgement) {
-        let target = self.targets.iter_mut().find(|target| target.node == from && target.holding().is_none());
+        let target = self
+            .targets
+            .iter_mut()
+            .find(|target| target.node == from && target.holding().is_none());
         if let Some(target) = target.filter(|_| holders::concern(self.order.w)) {
             target.named.has_write(acknowledgement, now);
         }
@@ -195,7 +227,11 @@ impl Fanout {
     fn begin_confirming(&mut self, now: Time) {
         if self.targets.iter().filter_map(Target::holding).count() >= self.order.w {
             self.confirming = Some(now);
-            for target in self.targets.iter_mut().filter(|target| target.holding().is_some()) {
+            for target in self
+                .targets
+                .iter_mut()
+                .filter(|target| target.holding().is_some())
+            {
                 target.begin_asking_again(now);
             }
         }
@@ -204,9 +240,18 @@ impl Fanout {
     /// `from` has said which disk it has now. If that is not the one that acknowledged, it is sent the delta again.
     pub fn confirmed(&mut self, local: &Local, from: NodeId, acknowledgement: Acknowledgement) {
         let (digest, allowance) = (self.owners.digest(), self.time_to_send());
-        let Some(target) = self.targets.iter_mut().find(|target| target.node == from) else { return };
+        let Some(target) = self.targets.iter_mut().find(|target| target.node == from) else {
+            return;
+        };
         target.named.update(&acknowledgement, local.now);
-        let State::Acknowledged { run, as_owner, holding } = &mut target.state else { return };
+        let State::Acknowledged {
+            run,
+            as_owner,
+            holding,
+        } = &mut target.state
+        else {
+            return;
+        };
         if acknowledgement.run == *run {
             holding.until = holding.until.max(acknowledgement.stamp.sent);
             *as_owner &= acknowledgement.owners == Some(digest);
@@ -230,7 +275,10 @@ impl Fanout {
         store: impl Fn(Stamp) -> ReplicaRequest,
     ) -> Tally {
         // The own copy is not late while it is held back.
-        let own = self.targets.iter_mut().find(|target| target.is_unsent_to(local.me));
+        let own = self
+            .targets
+            .iter_mut()
+            .find(|target| target.is_unsent_to(local.me));
         own.into_iter().for_each(|own| own.asked = local.now);
         let mut tally = self.tally(local, replicas);
         if self.add_fallbacks(local, replicas, &tally) {
@@ -240,7 +288,9 @@ impl Fanout {
         let recheck = match is_troubled {
             true if tally.age >= ANSWER_WITHIN => STALLED_RECHECK,
             true => RECHECK,
-            false if tally.storing_for < STORING.least_silence => STORING.least_silence - tally.storing_for,
+            false if tally.storing_for < STORING.least_silence => {
+                STORING.least_silence - tally.storing_for
+            }
             false => RECHECK,
         };
         self.wake = local.now + recheck;
@@ -267,19 +317,37 @@ impl Fanout {
         let may_store = |node: &&NodeId| {
             let is_ruled_out = match self.target(**node).map(|target| target.state) {
                 Some(State::Declined(reason)) => reason != Decline::BufferFull,
-                _ => local.detector.disk(**node).is_unable_since(self.order.arrived),
+                _ => local
+                    .detector
+                    .disk(**node)
+                    .is_unable_since(self.order.arrived),
             };
             !is_ruled_out && local.may_yet_answer(**node)
         };
-        let count_in_reach = || local.view.present().iter().filter(may_store).take(tally.w).count();
+        let count_in_reach = || {
+            local
+                .view
+                .present()
+                .iter()
+                .filter(may_store)
+                .take(tally.w)
+                .count()
+        };
         let verdict = sloppy_quorum::verdict(tally, count_in_reach);
-        let mut grantors =
-            self.targets.iter().filter(|it| self.obstacles(it, local.now).next().is_some()).peekable();
+        let mut grantors = self
+            .targets
+            .iter()
+            .filter(|it| self.obstacles(it, local.now).next().is_some())
+            .peekable();
         if !matches!(verdict, Verdict::Saved | Verdict::Degraded) || grantors.peek().is_none() {
             return verdict;
         }
         let may_grantor_answer = grantors.all(|grantor| local.may_yet_answer(grantor.node));
-        if !holders::should_give_up(tally.age, self.saved_at_age.unwrap_or(tally.age), may_grantor_answer) {
+        if !holders::should_give_up(
+            tally.age,
+            self.saved_at_age.unwrap_or(tally.age),
+            may_grantor_answer,
+        ) {
             return Verdict::Wait;
         }
         local.counters.lease_waits_given_up += 1;
@@ -289,27 +357,35 @@ impl Fanout {
     /// The holders of `grantor`'s leases that keep the write from being answered.
     fn obstacles(&self, grantor: &Target, now: Time) -> impl Iterator<Item = Obstacle> {
         grantor.named.obstacles(now, |holder, leased_run| {
-            self.target(holder).is_some_and(|target| target.named.run == Some(leased_run))
+            self.target(holder)
+                .is_some_and(|target| target.named.run == Some(leased_run))
         })
     }
 
     /// Whether some holder lacks the write, and its lease is still being renewed.
     pub fn awaits_holders(&self, now: Time) -> bool {
-        self.targets.iter().flat_map(|grantor| self.obstacles(grantor, now)).any(|it| it.ends.is_none())
+        self.targets
+            .iter()
+            .flat_map(|grantor| self.obstacles(grantor, now))
+            .any(|it| it.ends.is_none())
     }
 
     /// Sends the delta to any holder that is no owner in this node's ring, and has the leases of late holders revoked.
     fn pursue_holders(&mut self, local: &mut Local, tally: &Tally) {
         for index in 0..self.targets.len() {
-            let obstacles: SmallVec<[_; 2]> = self.obstacles(&self.targets[index], local.now).collect();
+            let obstacles: SmallVec<[_; 2]> =
+                self.obstacles(&self.targets[index], local.now).collect();
             let mut late = SmallVec::new();
             for Obstacle { holder, ends } in obstacles {
                 if local.view.is_present(holder) {
                     self.add_known_fallbacks(local.now, &[holder]);
                 }
                 self.wake = self.wake.min(ends.unwrap_or(self.wake));
-                let is_late =
-                    holders::should_revoke(tally.age, tally.storing_for, local.is_reachable(holder));
+                let is_late = holders::should_revoke(
+                    tally.age,
+                    tally.storing_for,
+                    local.is_reachable(holder),
+                );
                 late.extend((ends.is_none() && is_late).then_some(holder));
             }
             if !late.is_empty() {
@@ -320,23 +396,58 @@ impl Fanout {
 
     /// Asks a grantor to revoke the leases of these holders, unless it has just been asked.
     fn revoke(&mut self, local: &mut Local, grantor: usize, revoke: SmallVec<[NodeId; 1]>) {
-        let Target { node, ref mut named, .. } = self.targets[grantor];
-        if local.now >= named.next_revocation && (named.revocations == 0 || local.pay(node, Purpose::Write)) {
-            let pauses = Backoff { first: local.detector.timeout(node, Wait::Network), doublings: 6 };
-            named.next_revocation = local.now + pauses.pause(named.revocations).min(LONGEST_RESEND_PAUSE);
+        let Target {
+            node,
+            ref mut named,
+            ..
+        } = self.targets[grantor];
+        if local.now >= named.next_revocation
+            && (named.revocations == 0 || local.pay(node, Purpose::Write))
+        {
+            let pauses = Backoff {
+                first: local.detector.timeout(node, Wait::Network),
+                doublings: 6,
+            };
+            named.next_revocation =
+                local.now + pauses.pause(named.revocations).min(LONGEST_RESEND_PAUSE);
             named.revocations += 1;
-            let (Order { write: id, partition, .. }, stamp) =
-                (self.order, Stamp { sent: local.now, size: Size::Small });
-            local.ask(node, Traffic::Request, ReplicaRequest::Confirm { id, stamp, partition, revoke });
+            let (
+                Order {
+                    write: id,
+                    partition,
+                    ..
+                },
+                stamp,
+            ) = (
+                self.order,
+                Stamp {
+                    sent: local.now,
+                    size: Size::Small,
+                },
+            );
+            local.ask(
+                node,
+                Traffic::Request,
+                ReplicaRequest::Confirm {
+                    id,
+                    stamp,
+                    partition,
+                    revoke,
+                },
+            );
         }
-        self.wake = self.wake.min(named.next_revocation.max(local.now + RECHECK));
+        self.wake = self
+            .wake
+            .min(named.next_revocation.max(local.now + RECHECK));
     }
 
     /// To be called when the write ends.
     pub fn call_off(&self, replicas: &mut Replicas) {
         if self.size != Size::Small {
             for target in &self.targets {
-                replicas.windows.call_off(self.stream_to(target.node), self.order.write);
+                replicas
+                    .windows
+                    .call_off(self.stream_to(target.node), self.order.write);
             }
         }
     }
@@ -346,11 +457,18 @@ impl Fanout {
     }
 
     fn stream_to(&self, to: NodeId) -> Stream {
-        Stream { to, size: self.size }
+        Stream {
+            to,
+            size: self.size,
+        }
     }
 
     fn time_to_send(&self) -> Duration {
-        let bytes = if self.size == Size::Large { self.order.bytes } else { 0 };
+        let bytes = if self.size == Size::Large {
+            self.order.bytes
+        } else {
+            0
+        };
         Duration::from_micros((bytes * MICROS_PER_BYTE) as u64)
     }
 
@@ -367,7 +485,10 @@ impl Fanout {
     /// Also tells the failure detector of the nodes that are overdue.
     fn tally(&self, local: &mut Local, replicas: &Replicas) -> Tally {
         let holdings = self.targets.iter().filter_map(Target::holding);
-        let as_owners = self.targets.iter().filter(|target| target.is_acknowledged_as_owner());
+        let as_owners = self
+            .targets
+            .iter()
+            .filter(|target| target.is_acknowledged_as_owner());
         let saved_on_owners = sloppy_quorum::held_together(as_owners.filter_map(Target::holding));
         // An owner that is cut off cannot know that it has been removed or replaced.
         let is_in_doubt = saved_on_owners == 1 && !self.has_vouched_owner && self.owners.len() > 1;
@@ -386,9 +507,11 @@ impl Fanout {
         for (index, target) in self.targets.iter().enumerate() {
             if !self.is_awaited(target) {
                 tally.acknowledged += usize::from(target.holding().is_some());
-                tally.owners_in_prospect +=
-                    usize::from(target.is_acknowledged_as_owner() && (self.order.w > 1 || !is_in_doubt));
-                tally.malformed += usize::from(matches!(target.state, State::Declined(Decline::Malformed)));
+                tally.owners_in_prospect += usize::from(
+                    target.is_acknowledged_as_owner() && (self.order.w > 1 || !is_in_doubt),
+                );
+                tally.malformed +=
+                    usize::from(matches!(target.state, State::Declined(Decline::Malformed)));
                 continue;
             }
             let is_owner = index < self.owners.len();
@@ -398,30 +521,48 @@ impl Fanout {
             tally.late += usize::from(pace == Pace::Late);
             tally.not_down += usize::from(!awaited.is_down);
             let is_too_slow = || {
-                local.detector.disk(target.node).delay().is_some_and(|it| it.duration() >= HOLD_FOR_OWNERS)
+                local
+                    .detector
+                    .disk(target.node)
+                    .delay()
+                    .is_some_and(|it| it.duration() >= HOLD_FOR_OWNERS)
             };
             let is_in_prospect =
                 pace == Pace::OnTime || !(tally.is_large || awaited.is_down || is_too_slow());
             tally.owners_in_prospect += usize::from(is_owner && is_in_prospect);
             if awaited.waited >= STORING.short_deadline && self.size != Size::Large {
                 let now = local.now;
-                local.disk_health_mut(target.node).found_overdue(target.asked, now);
+                local
+                    .disk_health_mut(target.node)
+                    .found_overdue(target.asked, now);
             }
         }
         tally
     }
 
-    fn describe(&self, local: &Local, replicas: &Replicas, target: &Target, is_owner: bool) -> Awaited {
+    fn describe(
+        &self,
+        local: &Local,
+        replicas: &Replicas,
+        target: &Target,
+        is_owner: bool,
+    ) -> Awaited {
         // No time is promised for a large write, so one that is in a queue that moves is not late.
         let since = match self.size {
-            Size::Large => target.asked.max(replicas.windows.progressed(self.stream_to(target.node))),
+            Size::Large => target
+                .asked
+                .max(replicas.windows.progressed(self.stream_to(target.node))),
             Size::Small | Size::Medium => target.asked,
         };
         let waited = (local.now - since).saturating_sub(target.allowance);
         let is_down = local.is_down(target.node);
         if waited < STORING.least_silence {
             // Nothing else can matter yet, and nearly every write ends here.
-            return Awaited { waited, is_down, ..Awaited::default() };
+            return Awaited {
+                waited,
+                is_down,
+                ..Awaited::default()
+            };
         }
         let is_large = self.size == Size::Large;
         let was_late = local
@@ -430,7 +571,11 @@ impl Fanout {
             .delay()
             .is_some_and(|delay| delay.duration() >= STORING.deadline);
         Awaited {
-            age: if is_large { Duration::ZERO } else { local.now - self.order.arrived },
+            age: if is_large {
+                Duration::ZERO
+            } else {
+                local.now - self.order.arrived
+            },
             waited,
             silence: local.detector.silence(target.node, local.now),
             usual: local.detector.timeout(target.node, Wait::NetworkAndDisk),
@@ -453,7 +598,11 @@ impl Fanout {
             }
             Search::Blind { count, is_hedge } => {
                 self.needed_waves += 1;
-                let count = if is_hedge { self.pay_for_hedges(local, count) } else { count };
+                let count = if is_hedge {
+                    self.pay_for_hedges(local, count)
+                } else {
+                    count
+                };
                 self.add_preferred(local, count, true);
                 for fallback in self.targets[before..].iter().filter(|_| is_hedge) {
                     let now = local.now;
@@ -470,14 +619,23 @@ impl Fanout {
                 }
             }
         }
-        self.targets[before..].iter().for_each(|fallback| watch(local, &[fallback.node]));
+        self.targets[before..]
+            .iter()
+            .for_each(|fallback| watch(local, &[fallback.node]));
         self.targets.len() > before
     }
 
     /// How many of `count` fallbacks the budget will pay for, out of the account of a node that they are to stand in for.
     fn pay_for_hedges(&self, local: &mut Local, count: usize) -> usize {
-        let late = self.targets.iter().find(|target| self.is_awaited(target) && target.node != local.me);
-        late.map_or(count, |late| (0..count).take_while(|_| local.pay(late.node, Purpose::Write)).count())
+        let late = self
+            .targets
+            .iter()
+            .find(|target| self.is_awaited(target) && target.node != local.me);
+        late.map_or(count, |late| {
+            (0..count)
+                .take_while(|_| local.pay(late.node, Purpose::Write))
+                .count()
+        })
     }
 
     /// Fallbacks come from this data center first, and in ring order, so that all its coordinators
@@ -486,51 +644,90 @@ impl Fanout {
         let mut dcs: SmallVec<[usize; 4]> = (0..local.settings.layout.datacenters.len()).collect();
         dcs.sort_by_key(|dc| (*dc != local.dc, local.detector.distance(*dc)));
         let partition = self.order.partition;
-        let is_staying =
-            |node: NodeId| local.view.members().get(node).is_some_and(|member| member.phase == Phase::Active);
+        let is_staying = |node: NodeId| {
+            local
+                .view
+                .members()
+                .get(node)
+                .is_some_and(|member| member.phase == Phase::Active)
+        };
         // Only after a wave has failed: in a data center that is cut off, every write needs a first one.
         let myself = (is_needed && self.needed_waves > 1).then_some(local.me);
         let is_likely = |node: &NodeId| {
             local.detector.silence(*node, local.now) < STORING.most_silence
                 && !local.is_down(*node)
-                && local.detector.disk(*node).delay().is_none_or(WriteDelay::is_prompt)
+                && local
+                    .detector
+                    .disk(*node)
+                    .delay()
+                    .is_none_or(WriteDelay::is_prompt)
         };
         let may_hold = |target: &&Target| match target.state {
             State::Acknowledged { .. } => true,
             State::Awaited => is_likely(&target.node),
             State::Declined(_) => false,
         };
-        let holders: SmallVec<[NodeId; 8]> = self.targets.iter().filter(may_hold).map(|it| it.node).collect();
+        let holders: SmallVec<[NodeId; 8]> = self
+            .targets
+            .iter()
+            .filter(may_hold)
+            .map(|it| it.node)
+            .collect();
         let is_new = |node: &NodeId| self.target(*node).is_none() && is_likely(node);
         let (holders, is_new) = (&holders, &is_new);
         let fallbacks = |staying: bool| {
-            let is_usable = move |node| is_new(&node) && Some(node) != myself && is_staying(node) == staying;
-            dcs.iter().flat_map(move |dc| local.view.ring().fallbacks(*dc, partition, holders, is_usable))
+            let is_usable =
+                move |node| is_new(&node) && Some(node) != myself && is_staying(node) == staying;
+            dcs.iter().flat_map(move |dc| {
+                local
+                    .view
+                    .ring()
+                    .fallbacks(*dc, partition, holders, is_usable)
+            })
         };
         let leaving = is_needed.then(|| fallbacks(false)).into_iter().flatten();
-        let candidates = myself.into_iter().filter(is_new).chain(fallbacks(true)).chain(leaving);
+        let candidates = myself
+            .into_iter()
+            .filter(is_new)
+            .chain(fallbacks(true))
+            .chain(leaving);
         let chosen: SmallVec<[NodeId; 8]> = candidates.take(count).collect();
-        self.add(local.now, count, chosen.into_iter().map(|node| (node, Duration::ZERO)));
+        self.add(
+            local.now,
+            count,
+            chosen.into_iter().map(|node| (node, Duration::ZERO)),
+        );
     }
 
     /// A write that is too late for its promise will take a slow node too, if that is much faster than those it has.
     fn add_proven(&mut self, local: &Local, replicas: &mut Replicas, count: usize, age: Duration) {
-        let candidates = replicas.search.proven(local).iter().filter_map(|&Proven { node, took: delay }| {
-            if WriteDelay::Took(delay).is_prompt() {
-                Some((node, Duration::ZERO))
-            } else {
-                (age >= ANSWER_WITHIN && 2 * delay < age).then_some((node, 2 * delay))
-            }
-        });
+        let candidates =
+            replicas
+                .search
+                .proven(local)
+                .iter()
+                .filter_map(|&Proven { node, took: delay }| {
+                    if WriteDelay::Took(delay).is_prompt() {
+                        Some((node, Duration::ZERO))
+                    } else {
+                        (age >= ANSWER_WITHIN && 2 * delay < age).then_some((node, 2 * delay))
+                    }
+                });
         self.add(local.now, count, candidates);
     }
 
     /// Each candidate comes with the extra time that it is to be given.
-    fn add(&mut self, now: Time, count: usize, candidates: impl Iterator<Item = (NodeId, Duration)>) {
+    fn add(
+        &mut self,
+        now: Time,
+        count: usize,
+        candidates: impl Iterator<Item = (NodeId, Duration)>,
+    ) {
         let wanted = self.targets.len() + count;
         for (node, extra) in candidates.take_while(|_| count > 0) {
             if self.target(node).is_none() {
-                self.targets.push(Target::new(node, now, self.time_to_send() + extra));
+                self.targets
+                    .push(Target::new(node, now, self.time_to_send() + extra));
             }
             if self.targets.len() == wanted {
                 break;
@@ -552,9 +749,15 @@ impl Fanout {
         store: impl Fn(Stamp) -> ReplicaRequest,
     ) {
         let is_witness = |target: &Target| {
-            let is_queued = || replicas.windows.is_waiting(self.stream_to(target.node), self.order.write);
+            let is_queued = || {
+                replicas
+                    .windows
+                    .is_waiting(self.stream_to(target.node), self.order.write)
+            };
             let has_answered = !matches!(target.state, State::Awaited)
-                || local.contacts.has_echoed_since(target.node, self.really_began);
+                || local
+                    .contacts
+                    .has_echoed_since(target.node, self.really_began);
             target.tries > 0 && has_answered && (self.size == Size::Small || !is_queued())
         };
         if self.order.w == 1 || self.targets.iter().any(is_witness) {
@@ -584,8 +787,15 @@ impl Fanout {
         index: usize,
         store: impl Fn(Stamp) -> ReplicaRequest,
     ) {
-        let (Order { write, partition, bytes, .. }, stream) =
-            (self.order, self.stream_to(self.targets[index].node));
+        let (
+            Order {
+                write,
+                partition,
+                bytes,
+                ..
+            },
+            stream,
+        ) = (self.order, self.stream_to(self.targets[index].node));
         let due = self.next_try(local, &self.targets[index]);
         let is_stuck = self.is_stuck_in_stream(local, replicas, &self.targets[index]);
         if local.now < due {
@@ -597,7 +807,11 @@ impl Fanout {
         if !is_first {
             probe(local, target.node);
         }
-        let traffic = if is_first { Traffic::Request } else { Traffic::Hedge };
+        let traffic = if is_first {
+            Traffic::Request
+        } else {
+            Traffic::Hedge
+        };
         let is_datagram = target.holding().is_some() || self.size == Size::Small || is_stuck;
         if is_datagram && !is_first && !local.pay(target.node, Purpose::Write) {
             target.postponed = local.now + BUDGET_PAUSE;
@@ -606,30 +820,63 @@ impl Fanout {
         }
         if target.holding().is_some() {
             local.counters.confirmations += u64::from(is_first);
-            let stamp = Stamp { sent: local.now, size: Size::Small };
+            let stamp = Stamp {
+                sent: local.now,
+                size: Size::Small,
+            };
             local.ask(
                 target.node,
                 traffic,
-                ReplicaRequest::Confirm { id: write, stamp, partition, revoke: SmallVec::new() },
+                ReplicaRequest::Confirm {
+                    id: write,
+                    stamp,
+                    partition,
+                    revoke: SmallVec::new(),
+                },
             );
         } else if self.size == Size::Small {
             // A node that answers later, smaller requests promptly may be behind a path that drops this one.
             let is_swallowed = local.now - target.asked >= STORING.deadline
-                && local.detector.disk(target.node).delay().is_some_and(WriteDelay::is_prompt);
+                && local
+                    .detector
+                    .disk(target.node)
+                    .delay()
+                    .is_some_and(WriteDelay::is_prompt);
             // Once only: a stream drops nothing, so further copies would pile up on a slow one.
             let goes_by_stream = is_swallowed && !is_first && !target.has_gone_by_stream;
             target.has_gone_by_stream |= goes_by_stream;
-            let traffic = if goes_by_stream { Traffic::Ordered } else { traffic };
-            local.ask_disk(target.node, traffic, store(Stamp { sent: local.now, size: Size::Small }));
+            let traffic = if goes_by_stream {
+                Traffic::Ordered
+            } else {
+                traffic
+            };
+            local.ask_disk(
+                target.node,
+                traffic,
+                store(Stamp {
+                    sent: local.now,
+                    size: Size::Small,
+                }),
+            );
         } else if is_stuck {
             // The stamp is not the stream's, because the first copy still takes up room in its window.
-            local.ask(target.node, Traffic::Hedge, store(Stamp { sent: local.now, size: Size::Small }));
+            local.ask(
+                target.node,
+                Traffic::Hedge,
+                store(Stamp {
+                    sent: local.now,
+                    size: Size::Small,
+                }),
+            );
         } else if replicas.windows.holds(stream, write) || !local.may_yet_answer(target.node) {
             target.postponed = local.now + BUDGET_PAUSE;
             return;
         } else {
             local.counters.stores_resent += u64::from(!is_first);
-            let request = store(Stamp { sent: local.now, size: self.size });
+            let request = store(Stamp {
+                sent: local.now,
+                size: self.size,
+            });
             replicas.windows.send(local, stream, write, request, bytes);
         }
         target.tries += 1;
@@ -649,23 +896,39 @@ impl Fanout {
             && self.acknowledged().count() < self.order.w
             && replicas.windows.holds(stream, self.order.write)
             && !replicas.windows.is_waiting(stream, self.order.write)
-            && local.detector.disk(target.node).delay().is_some_and(WriteDelay::is_prompt)
+            && local
+                .detector
+                .disk(target.node)
+                .delay()
+                .is_some_and(WriteDelay::is_prompt)
     }
 
     /// The pause doubles from the node's usual time, up to a fixed one. It is longer only for a node that has just been
     /// found to take longer, or in a write that has stalled, so that waiting writes cost ever less.
     fn next_try(&self, local: &Local, target: &Target) -> Time {
-        let Some(retries) = target.tries.checked_sub(1) else { return target.postponed };
+        let Some(retries) = target.tries.checked_sub(1) else {
+            return target.postponed;
+        };
         let usual = local.detector.timeout(target.node, Wait::NetworkAndDisk);
         // A node that is known to be sitting on other writes has probably not lost this one.
-        let is_behind = matches!(local.detector.disk(target.node).delay(), Some(WriteDelay::AtLeast(_)));
+        let is_behind = matches!(
+            local.detector.disk(target.node).delay(),
+            Some(WriteDelay::AtLeast(_))
+        );
         let skipped = if is_behind { 2 } else { 0 };
-        let mut pause = Backoff { first: usual, doublings: 6 }.pause(retries + skipped).min(RESEND_PAUSE);
+        let mut pause = Backoff {
+            first: usual,
+            doublings: 6,
+        }
+        .pause(retries + skipped)
+        .min(RESEND_PAUSE);
         if pause == RESEND_PAUSE {
             if let Some(WriteDelay::Took(delay)) = local.detector.disk(target.node).delay() {
                 pause = pause.max(delay + delay / 4);
             }
-            pause = pause.max((target.last_tried - self.began) / 4).min(LONGEST_RESEND_PAUSE);
+            pause = pause
+                .max((target.last_tried - self.began) / 4)
+                .min(LONGEST_RESEND_PAUSE);
         }
         target.postponed.max(target.last_tried + pause)
     }

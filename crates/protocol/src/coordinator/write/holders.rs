@@ -40,7 +40,13 @@ impl Named {
     pub fn has_write(&mut self, acknowledgement: Acknowledgement, now: Time) {
         let Acknowledgement { run, holders, .. } = acknowledgement;
         if self.run != Some(run) {
-            *self = Self { run: Some(run), since: now, holders, heard: now, ..Self::default() };
+            *self = Self {
+                run: Some(run),
+                since: now,
+                holders,
+                heard: now,
+                ..Self::default()
+            };
         }
     }
 
@@ -58,7 +64,10 @@ impl Named {
         now: Time,
         has_write: impl Fn(NodeId, Id) -> bool,
     ) -> impl Iterator<Item = Obstacle> {
-        let lacking = self.holders.iter().filter(move |holder| !has_write(holder.node, holder.run));
+        let lacking = self
+            .holders
+            .iter()
+            .filter(move |holder| !has_write(holder.node, holder.run));
         lacking
             .map(|holder| Obstacle {
                 holder: holder.node,
@@ -81,6 +90,14 @@ pub(super) fn should_revoke(age: Duration, storing_for: Duration, is_reachable: 
 
 /// Whether to answer the write as degraded, because neither the holder nor its grantor answers. A write that reached W
 /// disks in time is promised its answer in time. Any other waits for as long as the grantor may be only slow.
-pub(super) fn should_give_up(age: Duration, saved_at_age: Duration, may_grantor_answer: bool) -> bool {
-    if saved_at_age < ANSWER_WITHIN { age >= GIVE_UP_AT_AGE } else { !may_grantor_answer }
+pub(super) fn should_give_up(
+    age: Duration,
+    saved_at_age: Duration,
+    may_grantor_answer: bool,
+) -> bool {
+    if saved_at_age < ANSWER_WITHIN {
+        age >= GIVE_UP_AT_AGE
+    } else {
+        !may_grantor_answer
+    }
 }

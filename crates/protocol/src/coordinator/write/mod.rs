@@ -51,14 +51,25 @@ impl Replicas {
     pub fn observe(&mut self, local: &mut Local, replier: ReplyTo, response: &ReplicaResponse) {
         let from = replier.node;
         match *response {
-            ReplicaResponse::Stored { id, ref acknowledgement, .. } => {
+            ReplicaResponse::Stored {
+                id,
+                ref acknowledgement,
+                ..
+            } => {
                 let stamp = acknowledgement.stamp;
                 note_confirmation(local, from, stamp);
                 if replier.traffic == Traffic::Hedge && local.now - stamp.sent <= IN_TIME {
                     local.budget.refund(from, local.now);
                 }
                 if stamp.size != Size::Small {
-                    self.windows.acknowledged(local, Stream { to: from, size: stamp.size }, id);
+                    self.windows.acknowledged(
+                        local,
+                        Stream {
+                            to: from,
+                            size: stamp.size,
+                        },
+                        id,
+                    );
                 }
             }
             ReplicaResponse::Probed { stamp, can_write } => {
@@ -87,7 +98,10 @@ fn note_confirmation(local: &mut Local, from: NodeId, stamp: Stamp) {
     }
 }
 
-#[expect(clippy::large_enum_variant, reason = "every write ends in the largest, and is boxed whole")]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "every write ends in the largest, and is boxed whole"
+)]
 enum Stage {
     Allocating(Allocating),
     Storing(Storing),
@@ -112,7 +126,15 @@ impl Writing {
             false => store(local, id, &convoy, None),
         };
         let records = RecordTally::default();
-        Self { id, convoy, stage, answered: None, records, began: local.real_now, wake: local.now }
+        Self {
+            id,
+            convoy,
+            stage,
+            answered: None,
+            records,
+            began: local.real_now,
+            wake: local.now,
+        }
     }
 
     pub fn id(&self) -> Id {
@@ -125,7 +147,12 @@ impl Writing {
 
     /// Whether an issuer's answer has what each writer that is waiting for dots asked for.
     pub fn can_use(&self, grants: &[Grant]) -> bool {
-        let waiting = || self.convoy.riders.iter().filter(|writer| writer.needs_dots());
+        let waiting = || {
+            self.convoy
+                .riders
+                .iter()
+                .filter(|writer| writer.needs_dots())
+        };
         let fits = |(writer, grant): (&Writer, &Grant)| match grant {
             Grant::Dots(allocation) => writer.can_use(allocation),
             Grant::KeyReused => true,
@@ -185,21 +212,38 @@ impl Writing {
 
     pub fn answered(&mut self, local: &mut Local, from: NodeId, answer: ReplicaResponse) {
         match (&mut self.stage, answer) {
-            (Stage::Allocating(allocating), ReplicaResponse::Declined { .. }) => allocating.declined(from),
-            (Stage::Storing(storing), ReplicaResponse::Stored { acknowledgement, row, records, .. }) => {
+            (Stage::Allocating(allocating), ReplicaResponse::Declined { .. }) => {
+                allocating.declined(from)
+            }
+            (
+                Stage::Storing(storing),
+                ReplicaResponse::Stored {
+                    acknowledgement,
+                    row,
+                    records,
+                    ..
+                },
+            ) => {
                 if let Some(report) = records {
                     let is_owner = storing.fanout.is_from_owner(from, &acknowledgement);
-                    self.records.add(from, is_owner, local.real_now - self.began, report);
+                    self.records
+                        .add(from, is_owner, local.real_now - self.began, report);
                 }
                 storing.fanout.stored(local, from, acknowledgement);
                 storing.reported(row);
             }
-            (Stage::Storing(storing), ReplicaResponse::Buffered { acknowledgement, .. }) => {
-                storing.fanout.buffered(local.now, from, acknowledgement)
-            }
-            (Stage::Storing(storing), ReplicaResponse::Confirmed { acknowledgement, .. }) => {
-                storing.fanout.confirmed(local, from, acknowledgement)
-            }
+            (
+                Stage::Storing(storing),
+                ReplicaResponse::Buffered {
+                    acknowledgement, ..
+                },
+            ) => storing.fanout.buffered(local.now, from, acknowledgement),
+            (
+                Stage::Storing(storing),
+                ReplicaResponse::Confirmed {
+                    acknowledgement, ..
+                },
+            ) => storing.fanout.confirmed(local, from, acknowledgement),
             (Stage::Storing(storing), ReplicaResponse::Declined { reason, .. }) => {
                 storing.fanout.declined(from, reason)
             }
@@ -224,14 +268,20 @@ impl Writing {
                     size_check::pass_undecided(local, &mut self.convoy.riders);
                 }
                 let key = &self.convoy.route.key;
-                let waiting = || self.convoy.riders.iter().filter(|writer| writer.needs_dots());
+                let waiting = || {
+                    self.convoy
+                        .riders
+                        .iter()
+                        .filter(|writer| writer.needs_dots())
+                };
                 let message = |id| ReplicaRequest::Allocate {
                     id,
                     key: key.clone(),
                     writes: waiting().map(Writer::wanted).collect(),
                     with_dead: waiting().any(Writer::has_context),
                 };
-                self.wake = allocating.advance(local, allocations, self.id, &self.convoy.route, message);
+                self.wake =
+                    allocating.advance(local, allocations, self.id, &self.convoy.route, message);
                 Progress::UnderWay
             }
             Stage::Storing(storing) => {
@@ -244,18 +294,31 @@ impl Writing {
                         Verdict::Degraded => true,
                         Verdict::Refused => {
                             storing.fanout.call_off(replicas);
-                            let refusal = Refusal::Unconfirmed { confirmed: tally.saved_on, w: tally.w };
+                            let refusal = Refusal::Unconfirmed {
+                                confirmed: tally.saved_on,
+                                w: tally.w,
+                            };
                             return self.refuse(local, convoys, refusal);
                         }
                     };
                     convoys.arrived(local.now, &self.convoy);
                     local.counters.shared_writes += self.convoy.riders.len() as u64 - 1;
-                    answer_writers(local, convoys, &mut self.convoy, storing, &self.records, degraded);
+                    answer_writers(
+                        local,
+                        convoys,
+                        &mut self.convoy,
+                        storing,
+                        &self.records,
+                        degraded,
+                    );
                     self.answered = Some(local.now);
                 }
-                let has_lingered = self.answered.is_some_and(|answered| local.now - answered >= LINGER);
+                let has_lingered = self
+                    .answered
+                    .is_some_and(|answered| local.now - answered >= LINGER);
                 if has_lingered
-                    || (sloppy_quorum::is_finished(&tally) && !storing.fanout.awaits_holders(local.now))
+                    || (sloppy_quorum::is_finished(&tally)
+                        && !storing.fanout.awaits_holders(local.now))
                 {
                     storing.fanout.call_off(replicas);
                     let are_safe = self.records.are_safe(
@@ -268,7 +331,10 @@ impl Writing {
                         local.send(
                             node,
                             Traffic::Request,
-                            ReplicaRequest::RecordsVerdict { write: self.id, are_safe },
+                            ReplicaRequest::RecordsVerdict {
+                                write: self.id,
+                                are_safe,
+                            },
                         );
                     }
                     return Progress::Done;
@@ -286,19 +352,33 @@ impl Writing {
         replicas: &mut Replicas,
         has_gone: &dyn Fn(Ticket) -> bool,
     ) -> Progress {
-        let Stage::Storing(storing) = &self.stage else { return Progress::UnderWay };
-        let is_wanted =
-            self.answered.is_some() || !self.convoy.riders.iter().all(|writer| has_gone(writer.ticket));
+        let Stage::Storing(storing) = &self.stage else {
+            return Progress::UnderWay;
+        };
+        let is_wanted = self.answered.is_some()
+            || !self
+                .convoy
+                .riders
+                .iter()
+                .all(|writer| has_gone(writer.ticket));
         if is_wanted || !self.convoy.is_stalled(local.now) {
             return Progress::UnderWay;
         }
         storing.fanout.call_off(replicas);
         convoys.arrived(local.now, &self.convoy);
-        self.convoy.riders.iter().for_each(|writer| local.abandon(writer.ticket));
+        self.convoy
+            .riders
+            .iter()
+            .for_each(|writer| local.abandon(writer.ticket));
         Progress::Done
     }
 
-    fn refuse(&mut self, local: &mut Local, convoys: &mut WriteConvoys, refusal: Refusal) -> Progress {
+    fn refuse(
+        &mut self,
+        local: &mut Local,
+        convoys: &mut WriteConvoys,
+        refusal: Refusal,
+    ) -> Progress {
         convoys.arrived(local.now, &self.convoy);
         for writer in self.convoy.riders.drain(..) {
             local.counters.refused_writes += 1;
@@ -311,13 +391,27 @@ impl Writing {
 fn store(
     local: &mut Local,
     id: Id,
-    Convoy { route, riders, since, .. }: &Convoy<Destination, Writer>,
+    Convoy {
+        route,
+        riders,
+        since,
+        ..
+    }: &Convoy<Destination, Writer>,
     issuer: Option<NodeId>,
 ) -> Stage {
     let report = writers::fields_to_report(riders);
-    let mut storing =
-        Storing::new(local, id, *since, writers::pack(local, &route.key, riders), route.w, report);
-    if let Some(stored_on) = riders.first().and_then(|writer| writer.stored_on.as_deref()) {
+    let mut storing = Storing::new(
+        local,
+        id,
+        *since,
+        writers::pack(local, &route.key, riders),
+        route.w,
+        report,
+    );
+    if let Some(stored_on) = riders
+        .first()
+        .and_then(|writer| writer.stored_on.as_deref())
+    {
         storing.fanout.add_known_fallbacks(local.now, stored_on);
     }
     // The delta confirms the grant, so a fallback that issued its dots gets it too.
@@ -339,7 +433,10 @@ fn answer_writers(
     let known = storing.take_known();
     let mut twins = SmallVec::new();
     for mut writer in convoy.riders.drain(..) {
-        let aliases = writer.request.map(|request| records.aliases_of(request)).unwrap_or_default();
+        let aliases = writer
+            .request
+            .map(|request| records.aliases_of(request))
+            .unwrap_or_default();
         if aliases.is_empty() {
             let (ticket, saved) = (writer.ticket, writer.saved(known.as_ref(), degraded));
             local.counters.writes += 1;

@@ -28,7 +28,8 @@ impl RecordTally {
             self.holders.owners += usize::from(is_owner);
             // An earlier reporter may since have lost its disk, caught up from this one, and found nothing to remember.
             let is_prompt = took <= ACKNOWLEDGEMENT_LIFE;
-            self.holders.with_long_memory += usize::from(is_owner && is_prompt && report.has_long_memory);
+            self.holders.with_long_memory +=
+                usize::from(is_owner && is_prompt && report.has_long_memory);
             self.twins.extend(report.twins);
         }
     }
@@ -51,6 +52,9 @@ impl RecordTally {
     pub fn are_safe(&self, replicas: usize, w: usize, asked: Time, now: Time) -> bool {
         let is_prompt = now - asked <= LONGEST_SAFE_ATTEMPT;
         let is_durable = self.holders.owners >= w;
-        is_prompt && is_durable && self.twins.is_empty() && idempotency::is_safe(self.holders, replicas)
+        is_prompt
+            && is_durable
+            && self.twins.is_empty()
+            && idempotency::is_safe(self.holders, replicas)
     }
 }

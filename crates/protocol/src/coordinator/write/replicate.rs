@@ -33,7 +33,11 @@ impl Storing {
         local: &mut Local,
         id: Id,
         arrived: Time,
-        Packed { parcel, delta, records }: Packed,
+        Packed {
+            parcel,
+            delta,
+            records,
+        }: Packed,
         w: usize,
         reported: SmallVec<[Field; 1]>,
     ) -> Self {
@@ -41,19 +45,39 @@ impl Storing {
         let report = (!reported.is_empty()).then(|| {
             // If its own copy cannot be read just now, the replicas' reports will do.
             let own = report(local, key, &reported, &delta).ok().flatten();
-            let known = own.unwrap_or_else(|| delta.only_fields(reported.iter().map(|field| &field[..])));
-            let wanted =
-                ReportWanted { fields: reported, known: local.store.digest_of(key, &known.encode()) };
+            let known =
+                own.unwrap_or_else(|| delta.only_fields(reported.iter().map(|field| &field[..])));
+            let wanted = ReportWanted {
+                fields: reported,
+                known: local.store.digest_of(key, &known.encode()),
+            };
             (known, wanted)
         });
         let bytes = parcel.bytes() + records.iter().map(IdempotencyRecord::bytes).sum::<usize>();
-        let fanout = Fanout::new(local, Order { write: id, partition, w, bytes, arrived });
-        Self { id, parcel, records, fanout, report }
+        let fanout = Fanout::new(
+            local,
+            Order {
+                write: id,
+                partition,
+                w,
+                bytes,
+                arrived,
+            },
+        );
+        Self {
+            id,
+            parcel,
+            records,
+            fanout,
+            report,
+        }
     }
 
     /// Takes in the row that a replica sent with its acknowledgement.
     pub fn reported(&mut self, row: Option<Bytes>) {
-        if let (Some((known, _)), Some(Ok(row))) = (&mut self.report, row.map(|row| Row::decode(&row))) {
+        if let (Some((known, _)), Some(Ok(row))) =
+            (&mut self.report, row.map(|row| Row::decode(&row)))
+        {
             *known = known.merge(&row);
         }
     }

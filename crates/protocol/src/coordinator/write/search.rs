@@ -51,9 +51,22 @@ impl Search {
             local.counters.searches += 1;
         }
         if !self.unprobed.is_empty() && local.now >= self.next_sample {
-            let stamp = Stamp { sent: local.now, size: Size::Small };
-            for node in self.unprobed.split_off(self.unprobed.len().saturating_sub(self.sample)) {
-                local.ask(node, Traffic::Gossip, ReplicaRequest::Probe { stamp, extra_batch: false });
+            let stamp = Stamp {
+                sent: local.now,
+                size: Size::Small,
+            };
+            for node in self
+                .unprobed
+                .split_off(self.unprobed.len().saturating_sub(self.sample))
+            {
+                local.ask(
+                    node,
+                    Traffic::Gossip,
+                    ReplicaRequest::Probe {
+                        stamp,
+                        extra_batch: false,
+                    },
+                );
             }
             self.sample *= SAMPLE_GROWTH;
             self.next_sample = local.now + SAMPLE_PAUSE;
@@ -71,11 +84,19 @@ impl Search {
                     && local.view.is_present(node)
                     && local.is_reachable(node)
                 {
-                    proven.push((Reverse(delay.is_prompt().then_some(disk.answered_to())), took, node));
+                    proven.push((
+                        Reverse(delay.is_prompt().then_some(disk.answered_to())),
+                        took,
+                        node,
+                    ));
                 }
             }
             proven.sort_unstable();
-            self.ranking = proven.iter().take(RANKED).map(|&(_, took, node)| Proven { node, took }).collect();
+            self.ranking = proven
+                .iter()
+                .take(RANKED)
+                .map(|&(_, took, node)| Proven { node, took })
+                .collect();
         }
         &self.ranking
     }

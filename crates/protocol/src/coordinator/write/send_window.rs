@@ -73,7 +73,10 @@ impl SendWindows {
         request: ReplicaRequest,
         bytes: usize,
     ) {
-        debug_assert!(!self.holds(stream, write), "a delta was sent into a stream that still holds it");
+        debug_assert!(
+            !self.holds(stream, write),
+            "a delta was sent into a stream that still holds it"
+        );
         let window = self.windows.entry(stream).or_default();
         window.queue.push_back(write);
         window.waiting.insert(write, Waiting { request, bytes });
@@ -84,22 +87,32 @@ impl SendWindows {
     /// Whether the delta is waiting, or has been sent and is not known to be lost.
     pub fn holds(&self, stream: Stream, write: Id) -> bool {
         self.windows.get(&stream).is_some_and(|window| {
-            window.waiting.contains_key(&write) || window.in_flight.iter().any(|delta| delta.write == write)
+            window.waiting.contains_key(&write)
+                || window.in_flight.iter().any(|delta| delta.write == write)
         })
     }
 
     pub fn is_waiting(&self, stream: Stream, write: Id) -> bool {
-        self.windows.get(&stream).is_some_and(|window| window.waiting.contains_key(&write))
+        self.windows
+            .get(&stream)
+            .is_some_and(|window| window.waiting.contains_key(&write))
     }
 
     /// When the stream last delivered a delta, if it has been busy ever since.
     pub fn progressed(&self, stream: Stream) -> Time {
-        self.windows.get(&stream).map_or_else(Time::default, |window| window.progressed)
+        self.windows
+            .get(&stream)
+            .map_or_else(Time::default, |window| window.progressed)
     }
 
     pub fn acknowledged(&mut self, local: &mut Local, stream: Stream, write: Id) {
-        let Some(window) = self.windows.get_mut(&stream) else { return };
-        let position = window.in_flight.iter().position(|delta| delta.write == write);
+        let Some(window) = self.windows.get_mut(&stream) else {
+            return;
+        };
+        let position = window
+            .in_flight
+            .iter()
+            .position(|delta| delta.write == write);
         if let Some(delta) = position.and_then(|position| window.in_flight.remove(position)) {
             window.bytes_in_flight -= delta.bytes;
             window.progressed = local.now;
@@ -108,7 +121,10 @@ impl SendWindows {
     }
 
     pub fn probe_answered(&mut self, now: Time, from: NodeId, stamp: Stamp) {
-        if let Some(window) = self.windows.get_mut(&Stream { to: from, size: stamp.size }) {
+        if let Some(window) = self.windows.get_mut(&Stream {
+            to: from,
+            size: stamp.size,
+        }) {
             window.unanswered_probes = 0;
             window.passed.get_or_insert((stamp.sent, now));
         }
@@ -119,7 +135,9 @@ impl SendWindows {
         if let Some(window) = self.windows.get_mut(&stream) {
             window.waiting.remove(&write);
             if window.queue.len() > 2 * window.waiting.len() {
-                window.queue.retain(|write| window.waiting.contains_key(write));
+                window
+                    .queue
+                    .retain(|write| window.waiting.contains_key(write));
             }
         }
     }
@@ -138,12 +156,20 @@ impl SendWindows {
 impl Window {
     /// A delta larger than the whole window goes when the window is not full, like any other.
     fn fill(&mut self, local: &mut Local, stream: Stream) {
-        let capacity = if stream.size == Size::Large { LARGE_WINDOW_BYTES } else { MEDIUM_WINDOW_BYTES };
+        let capacity = if stream.size == Size::Large {
+            LARGE_WINDOW_BYTES
+        } else {
+            MEDIUM_WINDOW_BYTES
+        };
         while self.bytes_in_flight < capacity
             && let Some(write) = self.queue.pop_front()
         {
             if let Some(Waiting { request, bytes }) = self.waiting.remove(&write) {
-                self.in_flight.push_back(InFlight { write, bytes, sent: local.now });
+                self.in_flight.push_back(InFlight {
+                    write,
+                    bytes,
+                    sent: local.now,
+                });
                 self.bytes_in_flight += bytes;
                 local.ask(stream.to, stream.size.traffic(), request);
             }
@@ -151,19 +177,34 @@ impl Window {
     }
 
     fn probe(&mut self, local: &mut Local, stream: Stream) {
-        let Some(oldest) = self.in_flight.front() else { return };
+        let Some(oldest) = self.in_flight.front() else {
+            return;
+        };
         let pause = STREAM_PROBES.pause(self.unanswered_probes);
         if local.now - oldest.sent.max(self.probed) >= pause {
             self.probed = local.now;
             self.unanswered_probes += 1;
-            let stamp = Stamp { sent: local.now, size: stream.size };
-            local.ask(stream.to, stream.size.traffic(), ReplicaRequest::Probe { stamp, extra_batch: true });
+            let stamp = Stamp {
+                sent: local.now,
+                size: stream.size,
+            };
+            local.ask(
+                stream.to,
+                stream.size.traffic(),
+                ReplicaRequest::Probe {
+                    stamp,
+                    extra_batch: true,
+                },
+            );
         }
     }
 
     /// Replies are datagrams, so those that left just before the probe's are given time to arrive.
     fn write_off_losses(&mut self, now: Time) {
-        if let Some((probe_sent, _)) = self.passed.take_if(|(_, answered)| now - *answered >= REORDERING) {
+        if let Some((probe_sent, _)) = self
+            .passed
+            .take_if(|(_, answered)| now - *answered >= REORDERING)
+        {
             while let Some(lost) = self.in_flight.pop_front_if(|delta| delta.sent < probe_sent) {
                 self.bytes_in_flight -= lost.bytes;
             }

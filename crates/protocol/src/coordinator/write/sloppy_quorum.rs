@@ -13,7 +13,9 @@
 use std::time::Duration;
 
 use crate::Time;
-use crate::timing::write::{HOLD_FOR_OWNERS, HOLD_UNTIL_AGE, Limits, REFUSE_AFTER, SEARCH_AT_AGE, STORING};
+use crate::timing::write::{
+    HOLD_FOR_OWNERS, HOLD_UNTIL_AGE, Limits, REFUSE_AFTER, SEARCH_AT_AGE, STORING,
+};
 
 /// With W in prospect, the search for the remaining copies stops after this many waves.
 pub(super) const SPARE_WAVES: u32 = 3;
@@ -53,7 +55,11 @@ pub(super) fn pace(node: Awaited, limits: &Limits) -> Pace {
     let tolerated_silence =
         (limits.usual_times * node.usual).clamp(limits.least_silence, limits.most_silence);
     let is_hurried = node.has_short_deadline || node.age >= limits.hurry_at_age;
-    let deadline = if is_hurried { limits.short_deadline } else { limits.deadline };
+    let deadline = if is_hurried {
+        limits.short_deadline
+    } else {
+        limits.deadline
+    };
     if node.is_down || node.silence.min(node.waited) >= tolerated_silence {
         Pace::Silent
     } else if node.waited >= deadline {
@@ -122,14 +128,24 @@ pub(super) fn search(tally: &Tally) -> Search {
         // A late node will most likely get its copy. To make another would only add to a load that makes it late.
         let count = tally.copies.saturating_sub(prospects + tally.late);
         let is_wanted = count > 0 && tally.spare_waves < SPARE_WAVES;
-        return if is_wanted { Search::Spare { count } } else { Search::None };
+        return if is_wanted {
+            Search::Spare { count }
+        } else {
+            Search::None
+        };
     }
     let missing = tally.copies - prospects;
     let is_hedge = prospects + tally.late >= tally.w;
     if tally.needed_waves < if is_hedge { 1 } else { BLIND_WAVES } {
-        Search::Blind { count: missing << tally.needed_waves, is_hedge }
+        Search::Blind {
+            count: missing << tally.needed_waves,
+            is_hedge,
+        }
     } else {
-        Search::Proven { count: missing, may_widen: tally.age >= SEARCH_AT_AGE }
+        Search::Proven {
+            count: missing,
+            may_widen: tally.age >= SEARCH_AT_AGE,
+        }
     }
 }
 
@@ -149,16 +165,21 @@ pub(super) fn verdict(tally: &Tally, count_in_reach: impl FnOnce() -> usize) -> 
         return Verdict::Saved;
     }
     if tally.saved_on >= tally.w {
-        let has_time = tally.is_large || (tally.storing_for < HOLD_FOR_OWNERS && tally.age < HOLD_UNTIL_AGE);
+        let has_time =
+            tally.is_large || (tally.storing_for < HOLD_FOR_OWNERS && tally.age < HOLD_UNTIL_AGE);
         return if has_time && tally.owners_in_prospect >= tally.w {
             Verdict::Wait
         } else {
             Verdict::Degraded
         };
     }
-    let is_hopeless =
-        tally.malformed >= MALFORMED_WITNESSES || (tally.age >= REFUSE_AFTER && count_in_reach() < tally.w);
-    if is_hopeless { Verdict::Refused } else { Verdict::Wait }
+    let is_hopeless = tally.malformed >= MALFORMED_WITNESSES
+        || (tally.age >= REFUSE_AFTER && count_in_reach() < tally.w);
+    if is_hopeless {
+        Verdict::Refused
+    } else {
+        Verdict::Wait
+    }
 }
 
 /// Whether a write that has been answered has done what it can for its remaining copies. Repair does the rest.
@@ -187,9 +208,15 @@ pub(super) struct Holding {
 /// more round trip, however long it takes, and with no clock.
 pub(super) fn held_together(holdings: impl Iterator<Item = Holding> + Clone) -> usize {
     let early = holdings.clone().filter(|holding| holding.is_early).count();
-    let holding_at = |moment| holdings.clone().filter(|it| it.since <= moment && moment <= it.until).count();
+    let holding_at = |moment| {
+        holdings
+            .clone()
+            .filter(|it| it.since <= moment && moment <= it.until)
+            .count()
+    };
     let late = holdings.clone().filter(|holding| !holding.is_early);
-    late.map(|holding| holding_at(holding.since)).fold(early, usize::max)
+    late.map(|holding| holding_at(holding.since))
+        .fold(early, usize::max)
 }
 
 #[cfg(test)]
@@ -228,17 +255,62 @@ mod tests {
             ("just asked", after(0), Pace::OnTime),
             ("answers pings", after(399), Pace::OnTime),
             ("answers only pings", after(400), Pace::Late),
-            ("quiet for two usual times", Awaited { silence: millis(60), ..after(60) }, Pace::OnTime),
-            ("quiet for three", Awaited { silence: millis(90), ..after(90) }, Pace::Silent),
-            ("was quiet before it was asked", Awaited { silence: millis(300), ..after(10) }, Pace::OnTime),
-            ("a node that is down", Awaited { is_down: true, ..after(0) }, Pace::Silent),
             (
-                "slow of late, but given a chance",
-                Awaited { has_short_deadline: true, ..after(149) },
+                "quiet for two usual times",
+                Awaited {
+                    silence: millis(60),
+                    ..after(60)
+                },
                 Pace::OnTime,
             ),
-            ("slow of late", Awaited { has_short_deadline: true, ..after(150) }, Pace::Late),
-            ("the write is old already", Awaited { age: millis(1000), ..after(150) }, Pace::Late),
+            (
+                "quiet for three",
+                Awaited {
+                    silence: millis(90),
+                    ..after(90)
+                },
+                Pace::Silent,
+            ),
+            (
+                "was quiet before it was asked",
+                Awaited {
+                    silence: millis(300),
+                    ..after(10)
+                },
+                Pace::OnTime,
+            ),
+            (
+                "a node that is down",
+                Awaited {
+                    is_down: true,
+                    ..after(0)
+                },
+                Pace::Silent,
+            ),
+            (
+                "slow of late, but given a chance",
+                Awaited {
+                    has_short_deadline: true,
+                    ..after(149)
+                },
+                Pace::OnTime,
+            ),
+            (
+                "slow of late",
+                Awaited {
+                    has_short_deadline: true,
+                    ..after(150)
+                },
+                Pace::Late,
+            ),
+            (
+                "the write is old already",
+                Awaited {
+                    age: millis(1000),
+                    ..after(150)
+                },
+                Pace::Late,
+            ),
         ];
         for (case, node, expected) in cases {
             assert_eq!(pace(node, &STORING), expected, "{case}");
@@ -249,7 +321,11 @@ mod tests {
     fn nothing_learnt_of_a_node_puts_its_deadline_off() {
         for limits in [ALLOCATING, STORING] {
             for usual in [0, 1, 100, 700, 60_000].map(millis) {
-                let node = Awaited { waited: limits.deadline, usual, ..Awaited::default() };
+                let node = Awaited {
+                    waited: limits.deadline,
+                    usual,
+                    ..Awaited::default()
+                };
                 assert_ne!(pace(node, &limits), Pace::OnTime, "{usual:?}");
             }
         }
@@ -257,38 +333,117 @@ mod tests {
 
     #[test]
     fn the_search_for_fallbacks() {
-        let short = Tally { acknowledged: 1, late: 2, ..FRESH };
+        let short = Tally {
+            acknowledged: 1,
+            late: 2,
+            ..FRESH
+        };
         let cases = [
-            ("all is well", Tally { on_time: 3, ..FRESH }, Search::None),
-            ("the third owner is late", Tally { acknowledged: 2, late: 1, ..FRESH }, Search::None),
-            ("the third owner is silent", Tally { on_time: 2, ..FRESH }, Search::Spare { count: 1 }),
-            ("and so were its fallbacks", Tally { acknowledged: 2, spare_waves: 3, ..FRESH }, Search::None),
-            ("two owners are late", short, Search::Blind { count: 2, is_hedge: true }),
-            ("their fallbacks are on time", Tally { on_time: 2, needed_waves: 1, ..short }, Search::None),
+            (
+                "all is well",
+                Tally {
+                    on_time: 3,
+                    ..FRESH
+                },
+                Search::None,
+            ),
+            (
+                "the third owner is late",
+                Tally {
+                    acknowledged: 2,
+                    late: 1,
+                    ..FRESH
+                },
+                Search::None,
+            ),
+            (
+                "the third owner is silent",
+                Tally {
+                    on_time: 2,
+                    ..FRESH
+                },
+                Search::Spare { count: 1 },
+            ),
+            (
+                "and so were its fallbacks",
+                Tally {
+                    acknowledged: 2,
+                    spare_waves: 3,
+                    ..FRESH
+                },
+                Search::None,
+            ),
+            (
+                "two owners are late",
+                short,
+                Search::Blind {
+                    count: 2,
+                    is_hedge: true,
+                },
+            ),
+            (
+                "their fallbacks are on time",
+                Tally {
+                    on_time: 2,
+                    needed_waves: 1,
+                    ..short
+                },
+                Search::None,
+            ),
             (
                 "or are silent too",
-                Tally { needed_waves: 1, late: 0, ..short },
-                Search::Blind { count: 4, is_hedge: false },
+                Tally {
+                    needed_waves: 1,
+                    late: 0,
+                    ..short
+                },
+                Search::Blind {
+                    count: 4,
+                    is_hedge: false,
+                },
             ),
             (
                 "or are late too",
-                Tally { needed_waves: 1, ..short },
-                Search::Proven { count: 2, may_widen: false },
+                Tally {
+                    needed_waves: 1,
+                    ..short
+                },
+                Search::Proven {
+                    count: 2,
+                    may_widen: false,
+                },
             ),
             (
                 "two owners are silent",
                 Tally { late: 0, ..short },
-                Search::Blind { count: 2, is_hedge: false },
+                Search::Blind {
+                    count: 2,
+                    is_hedge: false,
+                },
             ),
             (
                 "nor are the next",
-                Tally { needed_waves: 2, ..short },
-                Search::Proven { count: 2, may_widen: false },
+                Tally {
+                    needed_waves: 2,
+                    ..short
+                },
+                Search::Proven {
+                    count: 2,
+                    may_widen: false,
+                },
             ),
             (
                 "and time is running out",
-                Tally { needed_waves: 99, spare_waves: 3, age: SEARCH_AT_AGE, ..short },
-                Search::Proven { count: 2, may_widen: true },
+                Tally {
+                    needed_waves: 99,
+                    spare_waves: 3,
+                    age: SEARCH_AT_AGE,
+                    ..short
+                },
+                Search::Proven {
+                    count: 2,
+                    may_widen: true,
+                },
             ),
         ];
         for (case, tally, expected) in cases {
@@ -298,31 +453,96 @@ mod tests {
 
     #[test]
     fn the_verdict_on_a_write() {
-        let on_a_fallback = Tally { saved_on: 2, saved_on_owners: 1, owners_in_prospect: 2, ..FRESH };
-        let for_an_hour =
-            Tally { saved_on: 1, age: millis(3_600_000), storing_for: millis(3_600_000), ..FRESH };
+        let on_a_fallback = Tally {
+            saved_on: 2,
+            saved_on_owners: 1,
+            owners_in_prospect: 2,
+            ..FRESH
+        };
+        let for_an_hour = Tally {
+            saved_on: 1,
+            age: millis(3_600_000),
+            storing_for: millis(3_600_000),
+            ..FRESH
+        };
         let cases = [
-            ("on two owners", Tally { saved_on: 2, saved_on_owners: 2, ..FRESH }, 0, Verdict::Saved),
-            ("a second owner is likely", on_a_fallback, 2, Verdict::Wait),
-            ("it is not", Tally { owners_in_prospect: 1, ..on_a_fallback }, 2, Verdict::Degraded),
             (
-                "it has had its time",
-                Tally { storing_for: HOLD_FOR_OWNERS, ..on_a_fallback },
+                "on two owners",
+                Tally {
+                    saved_on: 2,
+                    saved_on_owners: 2,
+                    ..FRESH
+                },
+                0,
+                Verdict::Saved,
+            ),
+            ("a second owner is likely", on_a_fallback, 2, Verdict::Wait),
+            (
+                "it is not",
+                Tally {
+                    owners_in_prospect: 1,
+                    ..on_a_fallback
+                },
                 2,
                 Verdict::Degraded,
             ),
-            ("the client has waited", Tally { age: HOLD_UNTIL_AGE, ..on_a_fallback }, 2, Verdict::Degraded),
+            (
+                "it has had its time",
+                Tally {
+                    storing_for: HOLD_FOR_OWNERS,
+                    ..on_a_fallback
+                },
+                2,
+                Verdict::Degraded,
+            ),
+            (
+                "the client has waited",
+                Tally {
+                    age: HOLD_UNTIL_AGE,
+                    ..on_a_fallback
+                },
+                2,
+                Verdict::Degraded,
+            ),
             (
                 "but for a large write",
-                Tally { age: HOLD_UNTIL_AGE, is_large: true, ..on_a_fallback },
+                Tally {
+                    age: HOLD_UNTIL_AGE,
+                    is_large: true,
+                    ..on_a_fallback
+                },
                 2,
                 Verdict::Wait,
             ),
             ("two in reach, however slow", for_an_hour, 2, Verdict::Wait),
             ("one in reach", for_an_hour, 1, Verdict::Refused),
-            ("one in reach, but others may be back", Tally { age: millis(1799), ..FRESH }, 1, Verdict::Wait),
-            ("one node cannot read the delta", Tally { malformed: 1, ..FRESH }, 2, Verdict::Wait),
-            ("two cannot", Tally { malformed: 2, ..FRESH }, 2, Verdict::Refused),
+            (
+                "one in reach, but others may be back",
+                Tally {
+                    age: millis(1799),
+                    ..FRESH
+                },
+                1,
+                Verdict::Wait,
+            ),
+            (
+                "one node cannot read the delta",
+                Tally {
+                    malformed: 1,
+                    ..FRESH
+                },
+                2,
+                Verdict::Wait,
+            ),
+            (
+                "two cannot",
+                Tally {
+                    malformed: 2,
+                    ..FRESH
+                },
+                2,
+                Verdict::Refused,
+            ),
         ];
         for (case, tally, in_reach, expected) in cases {
             assert_eq!(verdict(&tally, || in_reach), expected, "{case}");
@@ -339,10 +559,22 @@ mod tests {
         let cases = [
             ("both early", vec![held(0, 0), held(1, 0)], 2),
             ("one early, one late", vec![held(0, 0), held(5, 0)], 1),
-            ("only the early one asked again", vec![held(0, 5), held(5, 0)], 1),
-            ("the early one asked again too soon", vec![held(0, 4), held(5, 5)], 1),
+            (
+                "only the early one asked again",
+                vec![held(0, 5), held(5, 0)],
+                1,
+            ),
+            (
+                "the early one asked again too soon",
+                vec![held(0, 4), held(5, 5)],
+                1,
+            ),
             ("both asked again", vec![held(0, 5), held(5, 5)], 2),
-            ("a third, later still, takes nothing away", vec![held(0, 5), held(5, 5), held(9, 0)], 2),
+            (
+                "a third, later still, takes nothing away",
+                vec![held(0, 5), held(5, 5), held(9, 0)],
+                2,
+            ),
         ];
         for (case, holdings, expected) in cases {
             assert_eq!(held_together(holdings.into_iter()), expected, "{case}");

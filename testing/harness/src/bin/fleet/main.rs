@@ -8,7 +8,10 @@ use anyhow::Result;
 use clap::Parser;
 
 #[derive(Parser)]
-#[command(name = "cartwheel-fleet", about = "Watches and sums up a run on many machines")]
+#[command(
+    name = "cartwheel-fleet",
+    about = "Watches and sums up a run on many machines"
+)]
 enum Command {
     /// Wait until a cluster's members have all settled, and list them for `cartwheel-faults --nodes`
     Settle(settle::Args),

@@ -25,20 +25,35 @@ pub fn run(args: &Args) -> Result<()> {
     let (start, limit) = (Instant::now(), Duration::from_secs(args.seconds));
     let full_status = |client: &Client| {
         let status = client.status()?;
-        ensure!(status.members.len() == args.count, "it lists {} members", status.members.len());
+        ensure!(
+            status.members.len() == args.count,
+            "it lists {} members",
+            status.members.len()
+        );
         Ok(status)
     };
     let first = Client::new(&args.address, TIMEOUT);
     let mut members = wait_for("every member to be listed", limit, || full_status(&first))?.members;
     wait_for_each("every member to settle", limit, &members, |member| {
-        ensure!(full_status(&first.at(&member.http_addr))?.settled, "{} has not settled", member.name);
+        ensure!(
+            full_status(&first.at(&member.http_addr))?.settled,
+            "{} has not settled",
+            member.name
+        );
         Ok(())
     })?;
-    eprintln!("{} members settled in {:.1} s", args.count, start.elapsed().as_secs_f64());
+    eprintln!(
+        "{} members settled in {:.1} s",
+        args.count,
+        start.elapsed().as_secs_f64()
+    );
 
     // The recorder gives its clients to the first few nodes, which should not all be in one place.
     members.shuffle(&mut rand::rng());
-    let list: Vec<_> = members.iter().map(|member| format!("{}={}", member.name, member.http_addr)).collect();
+    let list: Vec<_> = members
+        .iter()
+        .map(|member| format!("{}={}", member.name, member.http_addr))
+        .collect();
     println!("{}", list.join(","));
     Ok(())
 }

@@ -29,14 +29,34 @@ const KEPT: &[(&str, &str, &[&str])] = &[
     ("writes", "cartwheel_writes_total", &[]),
     ("degraded_reads", "cartwheel_degraded_reads_total", &[]),
     ("degraded_writes", "cartwheel_degraded_writes_total", &[]),
-    ("timed_reads", "cartwheel_request_duration_seconds_bucket", &[r#"kind="read""#, r#"le="+Inf""#]),
-    ("prompt_reads", "cartwheel_request_duration_seconds_bucket", &[r#"kind="read""#, r#"le="0.05""#]),
+    (
+        "timed_reads",
+        "cartwheel_request_duration_seconds_bucket",
+        &[r#"kind="read""#, r#"le="+Inf""#],
+    ),
+    (
+        "prompt_reads",
+        "cartwheel_request_duration_seconds_bucket",
+        &[r#"kind="read""#, r#"le="0.05""#],
+    ),
     ("hedges", "cartwheel_hedges_total", &[]),
     ("batches", "cartwheel_batches_total", &[]),
     ("packets", "cartwheel_peer_sent_packets_total", &[]),
-    ("request", "cartwheel_peer_sent_bytes_total", &[r#"traffic="request""#]),
-    ("background", "cartwheel_peer_sent_bytes_total", &[r#"traffic="background""#]),
-    ("gossip", "cartwheel_peer_sent_bytes_total", &[r#"traffic="gossip""#]),
+    (
+        "request",
+        "cartwheel_peer_sent_bytes_total",
+        &[r#"traffic="request""#],
+    ),
+    (
+        "background",
+        "cartwheel_peer_sent_bytes_total",
+        &[r#"traffic="background""#],
+    ),
+    (
+        "gossip",
+        "cartwheel_peer_sent_bytes_total",
+        &[r#"traffic="gossip""#],
+    ),
     ("hints", "cartwheel_hints", &[]),
     ("rows", "cartwheel_owned_rows", &[]),
     ("members", "cartwheel_members", &[]),
@@ -72,20 +92,31 @@ pub struct Reading {
 pub fn run(args: &Args) -> Result<()> {
     let nodes: Option<Vec<_>> = args.nodes.iter().map(|node| node.split_once('=')).collect();
     let nodes = nodes.context("give each node as NAME=HOST:PORT")?;
-    let machine = fs::read_to_string("/proc/sys/kernel/hostname")?.trim().to_owned();
+    let machine = fs::read_to_string("/proc/sys/kernel/hostname")?
+        .trim()
+        .to_owned();
     let mut silent_rounds = 0;
     while silent_rounds < SILENT_ROUNDS {
         let at = (UNIX_EPOCH.elapsed()?.as_secs() / INTERVAL_SECONDS + 1) * INTERVAL_SECONDS;
         let stall = longest_stall_until(at)?.as_secs_f64();
-        let mut reading =
-            Reading { at, machine: machine.clone(), busy: busy_seconds()?, stall, nodes: BTreeMap::new() };
+        let mut reading = Reading {
+            at,
+            machine: machine.clone(),
+            busy: busy_seconds()?,
+            stall,
+            nodes: BTreeMap::new(),
+        };
         for &(name, address) in &nodes {
             if let Ok(metrics) = Client::new(address, TIMEOUT).metrics() {
                 reading.nodes.insert(name.into(), kept(&metrics));
             }
         }
         println!("{}", serde_json::to_string(&reading)?);
-        silent_rounds = if reading.nodes.is_empty() { silent_rounds + 1 } else { 0 };
+        silent_rounds = if reading.nodes.is_empty() {
+            silent_rounds + 1
+        } else {
+            0
+        };
     }
     Ok(())
 }
@@ -108,8 +139,13 @@ fn longest_stall_until(unix_seconds: u64) -> Result<Duration> {
 
 fn busy_seconds() -> Result<f64> {
     let stat = fs::read_to_string("/proc/stat")?;
-    let ticks: Vec<f64> = stat.split_whitespace().skip(1).map_while(|word| word.parse().ok()).collect();
-    let &[user, nice, system, _idle, _iowait, irq, softirq] =
-        ticks.first_chunk().context("/proc/stat has too few figures")?;
+    let ticks: Vec<f64> = stat
+        .split_whitespace()
+        .skip(1)
+        .map_while(|word| word.parse().ok())
+        .collect();
+    let &[user, nice, system, _idle, _iowait, irq, softirq] = ticks
+        .first_chunk()
+        .context("/proc/stat has too few figures")?;
     Ok((user + nice + system + irq + softirq) / CLOCK_TICKS_A_SECOND)
 }

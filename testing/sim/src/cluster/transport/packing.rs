@@ -50,7 +50,10 @@ impl Cluster {
             return;
         }
         outbox.events_in_turn += 1;
-        let is_idle = machine.process.as_ref().is_none_or(|process| process.inbox.is_empty());
+        let is_idle = machine
+            .process
+            .as_ref()
+            .is_none_or(|process| process.inbox.is_empty());
         if !is_idle && outbox.events_in_turn < LONGEST_TURN {
             return;
         }
@@ -59,8 +62,9 @@ impl Cluster {
         messages.sort_by_key(|packet| (packet.to, packet.traffic as u8));
         let mut rest = messages.drain(..).peekable();
         while let Some(&Packet { to, traffic, .. }) = rest.peek() {
-            let together =
-                std::iter::from_fn(|| rest.next_if(|next| next.to == to && next.traffic == traffic));
+            let together = std::iter::from_fn(|| {
+                rest.next_if(|next| next.to == to && next.traffic == traffic)
+            });
             self.send_together(host, to, traffic, together);
         }
         drop(rest);
@@ -85,7 +89,11 @@ impl Cluster {
             if bytes + LENGTH_BYTES + size > limit && !datagram.is_empty() {
                 self.send_datagram(from, to, bytes, datagram.drain(..));
             }
-            bytes = if datagram.is_empty() { ENVELOPE_BYTES + size } else { bytes + LENGTH_BYTES + size };
+            bytes = if datagram.is_empty() {
+                ENVELOPE_BYTES + size
+            } else {
+                bytes + LENGTH_BYTES + size
+            };
             datagram.push(packet);
         }
         if !datagram.is_empty() {
@@ -106,22 +114,37 @@ impl Cluster {
         waiting: usize,
     ) -> Window {
         if !self.stream(from, to, traffic).is_dialled {
-            return Window { bytes: 0, sent_at: self.now + self.dial(from, to, traffic) };
+            return Window {
+                bytes: 0,
+                sent_at: self.now + self.dial(from, to, traffic),
+            };
         }
-        let room = self.room_in_uplinks(from, to, SEGMENT_BYTES).clamp(1, MOST_SEGMENTS_AT_ONCE);
+        let room = self
+            .room_in_uplinks(from, to, SEGMENT_BYTES)
+            .clamp(1, MOST_SEGMENTS_AT_ONCE);
         let bytes = waiting.min(room * SEGMENT_BYTES);
         let segments = bytes.div_ceil(SEGMENT_BYTES);
         let Some(wait) = self.cross_uplinks(from, to, Burst::new(segments, bytes)) else {
             let stream = self.stream(from, to, traffic);
             let wait = RETRANSMISSION * (1 << stream.losses_in_a_row.min(MOST_DOUBLINGS));
             stream.losses_in_a_row += 1;
-            return Window { bytes: 0, sent_at: self.now + wait };
+            return Window {
+                bytes: 0,
+                sent_at: self.now + wait,
+            };
         };
         self.stream(from, to, traffic).losses_in_a_row = 0;
         // A later acknowledgement makes up for one that is lost.
         let acknowledgements = segments.div_ceil(2);
-        self.cross_uplinks(to, from, Burst::new(acknowledgements, acknowledgements * ACKNOWLEDGEMENT_BYTES));
-        Window { bytes, sent_at: self.now + wait }
+        self.cross_uplinks(
+            to,
+            from,
+            Burst::new(acknowledgements, acknowledgements * ACKNOWLEDGEMENT_BYTES),
+        );
+        Window {
+            bytes,
+            sent_at: self.now + wait,
+        }
     }
 
     /// Returns how long the stream must wait, whether it has been opened or must be dialled again.
@@ -135,8 +158,12 @@ impl Cluster {
             return REDIAL_AFTER;
         }
         let handshake = Burst::new(HANDSHAKE_PACKETS, HANDSHAKE_BYTES);
-        let Some(there) = self.cross_uplinks(from, to, handshake) else { return REDIAL_AFTER };
-        let Some(back) = self.cross_uplinks(to, from, handshake) else { return REDIAL_AFTER };
+        let Some(there) = self.cross_uplinks(from, to, handshake) else {
+            return REDIAL_AFTER;
+        };
+        let Some(back) = self.cross_uplinks(to, from, handshake) else {
+            return REDIAL_AFTER;
+        };
         self.stream(from, to, traffic).is_dialled = true;
         2 * (there + back + 2 * self.distance(from, to))
     }
@@ -155,9 +182,19 @@ mod tests {
             bytes_per_second: 1 << 30,
             queue: millis(100),
         };
-        let cpu = Cpu { per_event, ..Cpu::default() };
-        let mut cluster =
-            Cluster::settled(Shape { nodes_per_dc: 1, uplink: Some(uplink), cpu, ..Shape::default() }, 0);
+        let cpu = Cpu {
+            per_event,
+            ..Cpu::default()
+        };
+        let mut cluster = Cluster::settled(
+            Shape {
+                nodes_per_dc: 1,
+                uplink: Some(uplink),
+                cpu,
+                ..Shape::default()
+            },
+            0,
+        );
         let before = cluster.wire_counts().sent_by[0];
         for number in 0..20 {
             cluster.begin(0, &cart(&number.to_string()), add("mug", 1));
