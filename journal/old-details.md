@@ -1,9 +1,16 @@
 # Removing old details with a second write
 
-*2027-01-05. Status: current.*
+*2027-01-05. Status: withdrawn. Commit `4edd228` had the code.*
+
+**Why it was withdrawn.** A review found that it broke two promises. A write may replace only the versions that its context saw, but here an add with no context removed details that
+its client had never read. And a clock may choose which value is shown, but never which is kept: a node whose clock was slow could have its saved details dropped as the oldest. We had noticed the second
+point, under "What it bends" below, and wrongly took it for a small price. It was a loss of saved data.
+
+Every version is now kept until a write with a context replaces it, and only the cart's size limit bounds them. That is [a known defect](../docs/known-defects.md), but a full cart gives
+an error that the shop can see and cure. The rest of this entry is as it was written.
 
 **Decision.** When a write stores a line's details, the replicas that confirm it report the versions that they have. If there are more than eight, the node removes all but the latest four with
-a second write, which the client does not wait for. The code is in `api/src/details.rs`.
+a second write, which the client does not wait for. The code was in `api/src/details.rs`.
 
 ## The problem
 

@@ -38,7 +38,7 @@ All the details of a line are one field that holds a JSON object. With a field f
 long names. With one field, a removal names both the line and its details, and needs no read.
 
 We wanted an add with details but no context to read first, and replace the old details. But the context is part of what identifies a retry, so a second attempt would have read
-another context and been refused. Such details are therefore kept side by side until a write with a context replaces them, or [there are too many](old-details.md).
+another context and been refused. Such details are therefore kept side by side until a write with a context replaces them. We tried [removing the oldest](old-details.md), and withdrew that.
 
 ## Overflow, and `HINCRBYFLOAT`
 

@@ -6,7 +6,6 @@
 
 mod auth;
 mod check;
-mod details;
 mod fields;
 pub mod fuzz;
 pub mod http;

@@ -6,7 +6,6 @@ use cartwheel_ring::Key;
 use cartwheel_runtime::{Handle, Stopped};
 
 use crate::check::{Checker, Wrong};
-use crate::details;
 use crate::limits::Client;
 
 #[derive(Debug, thiserror::Error)]
@@ -42,20 +41,8 @@ impl Store {
         Self { handle, checker }
     }
 
-    pub async fn write(&self, client: &Client, mut write: Write) -> Result<Saved, Failure> {
-        let key_with_details = details::are_in(&write).then(|| write.key.clone());
-        write.report |= key_with_details.is_some();
-        let saved = saved(client.call(&self.handle, Request::Write(write)).await)?;
-        if let Some(trimming) = key_with_details.and_then(|key| details::trimming(key, &saved)) {
-            // The client's write is saved whatever becomes of this one, so it does not wait. If the node is busy or
-            // this one fails, the next write with details tries again.
-            drop(
-                self.handle
-                    .room()
-                    .map(|room| room.submit(Request::Write(trimming))),
-            );
-        }
-        Ok(saved)
+    pub async fn write(&self, client: &Client, write: Write) -> Result<Saved, Failure> {
+        saved(client.call(&self.handle, Request::Write(write)).await)
     }
 
     pub fn context(&self, key: &Key, found: &Found) -> String {

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use crate::labels::Kind;
 use crate::row::State;
-use crate::{Assignment, Dot, Row, Span};
+use crate::{Assignment, Row};
 
 /// All that is live in one field.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -102,25 +102,6 @@ impl Row {
         self.line(field)
             .and_then(|line| line.quantity())
             .unwrap_or(0)
-    }
-
-    /// The dots of the assignments to a field, the earliest first.
-    pub fn assignments_by_age(&self, field: &[u8]) -> Vec<Span> {
-        let states = self.labels.states_of(field);
-        let runs = self.runs.iter().filter(|run| states.contains(&run.state));
-        let mut assigned: Vec<_> = runs
-            .filter_map(|run| Some((self.labels.get(run.state)?.assignment()?, run.span)))
-            .collect();
-        assigned.sort_unstable();
-        let each_dot = |dot: Dot| Span {
-            lane: dot.lane,
-            start: dot.counter,
-            end: dot.counter + 1,
-        };
-        assigned
-            .into_iter()
-            .flat_map(|(_, span)| span.dots().map(each_dot))
-            .collect()
     }
 
     fn lines_of(&self, states: Range<State>) -> impl Iterator<Item = Line<'_>> {

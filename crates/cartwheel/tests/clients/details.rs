@@ -123,38 +123,33 @@ fn details_are_replaced_only_by_a_write_that_saw_them() -> Result<()> {
 }
 
 #[test]
-fn details_that_come_with_adds_do_not_pile_up() -> Result<()> {
+fn details_that_come_with_adds_are_all_kept_until_the_cart_is_full() -> Result<()> {
+    // These nodes have the default limit of 1 MiB.
     let cluster = crate::three_nodes()?;
-    let mut clients = ["east-1", "central-1", "west-1"].map(|node| cluster.client(node));
-    // Together they would be five times what a cart may hold.
+    let mut http = cluster.client(NODE);
     let details = |number: usize| json!({"number": number, "text": "x".repeat(10_000)});
-    for number in 0..500 {
-        let (body, id) = (
-            json!({"changes": [add("mug", details(number))]}),
-            number.to_string(),
-        );
-        let headers = [("idempotency-key", id.as_str())];
-        // Every other add is retried, after the details of its first attempt may have been removed.
-        clients[number % 3]
-            .send_json("POST", "/v1/carts/k", &headers[..number % 2], &body)?
-            .json()?;
-        if let Some(earlier) = number.checked_sub(20).filter(|earlier| earlier % 2 == 1) {
-            let (body, id) = (
-                json!({"changes": [add("mug", details(earlier))]}),
-                earlier.to_string(),
-            );
-            clients[0]
-                .send_json("POST", "/v1/carts/k", &[("idempotency-key", &id)], &body)?
-                .json()?;
+    let mut saved = Vec::new();
+    loop {
+        let next = details(saved.len());
+        let response = http.change("k", NO_CONTEXT, add("mug", next.clone()))?;
+        if response.status == 413 {
+            break;
         }
+        response.json()?;
+        saved.push(next);
+        assert!(saved.len() < 200, "the cart is near twice its limit");
     }
-    let cart = clients[0].cart("k?r=3")?.json()?;
+    assert!(saved.len() >= 100, "full after {} adds", saved.len());
+    let cart = http.cart("k")?.json()?;
     let versions = cart["concurrent_details"]["mug"].as_array().unwrap();
-    assert_eq!(cart["items"]["mug"], 500);
-    assert!(
-        (4..=12).contains(&versions.len()) && versions.contains(&details(499)),
-        "{}",
-        versions.len()
-    );
+    assert_eq!(cart["items"]["mug"], saved.len());
+    assert!(versions.len() == saved.len() && saved.iter().all(|it| versions.contains(it)));
+
+    // A write that has seen them all replaces them all, which makes room again.
+    let set = json!({"op": "set", "item": "mug", "quantity": 1, "details": details(0)});
+    http.change("k", &cart["context"], set)?.json()?;
+    assert_eq!(http.cart("k")?.json()?.get("concurrent_details"), None);
+    http.change("k", NO_CONTEXT, add("mug", details(1)))?
+        .json()?;
     Ok(())
 }
