@@ -212,17 +212,19 @@ async fn a_stalled_stream_holds_up_no_datagram_and_refuses_hedges_and_pins_bound
 
 #[tokio::test]
 async fn a_burst_of_large_replies_is_cut_short_and_resets_nothing() {
-    let (mut a, mut b) = pair().await;
-    a.reaches(&mut b).await;
-    a.send(b.id, Traffic::Ordered, b"before");
-    (0..100).for_each(|_| a.send(b.id, Traffic::Bulk, &[0; 1 << 20]));
-    a.send(b.id, Traffic::Ordered, b"after");
-    assert!(a.control().queued_bytes() < 35 << 20);
-    let dropped = a.control().dropped(Dropped::QueueFull) as usize;
-    a.run_with(&mut b, |b| b.received.len() == 102 - dropped)
-        .await;
-    assert!((60..70).contains(&dropped), "{dropped}");
-    assert!(a.resets.is_empty() && b.resets.is_empty());
+    for traffic in [Traffic::Request, Traffic::Bulk] {
+        let (mut a, mut b) = pair().await;
+        a.reaches(&mut b).await;
+        a.send(b.id, Traffic::Ordered, b"before");
+        (0..100).for_each(|_| a.send(b.id, traffic, &[0; 1 << 20]));
+        a.send(b.id, Traffic::Ordered, b"after");
+        assert!(a.control().queued_bytes() < 35 << 20);
+        let dropped = a.control().dropped(Dropped::QueueFull) as usize;
+        a.run_with(&mut b, |b| b.received.len() == 102 - dropped)
+            .await;
+        assert!((60..70).contains(&dropped), "{traffic:?}: {dropped}");
+        assert!(a.resets.is_empty() && b.resets.is_empty());
+    }
 }
 
 /// Both ends send numbered messages on three streams while the link is rekeyed, cut, narrowed and delayed.
