@@ -2,7 +2,8 @@
 
 *2027-01-05. Status: current.*
 
-**Decision.** A cursor is a partition and a position in it, and any node lists the whole cluster from there. Each page comes from R owners of every partition on it.
+**Decision.** A cursor is a partition and a position in it, and any node lists the whole cluster from there. Each page comes from R voters of every partition on it,
+or the client gets an error. Only HTTP, which can say so, may give a degraded page.
 Replicas send only the names and hashes of their live keys, and a key on which they differ is settled by an ordinary read.
 
 [Redis commands](../docs/redis-commands.md#listing-keys) has the promises. The code is in `coordinator/list.rs`, `replica/list.rs` and `api/src/listing.rs`.
@@ -45,12 +46,17 @@ as the dead node stayed away. We had guessed that a quorum is only ever missing 
 
 | Option | Verdict |
 |---|---|
-| R voters, or an error | Built first, in `80cdcf1`. With 600 nodes, a join and one dead member could stop every scan for hours. |
+| **R voters, or an error** | Built first, in `80cdcf1`, and chosen in the end. With 600 nodes, a join and one dead member can stop every scan for hours. That costs time, but never a right answer. |
 | Any one copy, as a degraded read takes | A data center that is cut off would silently list too little. |
-| **R owners that are fit to answer, voters or not** | Chosen. A newcomer is fit once it has copied the partition from its predecessor, so it holds what that one confirmed. A restarted node has its own disk. A key is missed only if one copy is down and the other was lost. |
+| R owners that are fit to answer, voters or not | `SCAN` worked like this from `30cdad9`, until a review showed that it could silently leave out a key. It remains only for HTTP, which marks such a page as `degraded`. |
 
-HTTP marks such a page as `degraded`, and `cartwheel export` refuses it. Unlike a read, a listing does not look for previous owners, so it waits while one owner is down and another has not yet
-copied the partition. Owners also disagree for a moment whenever the ring changes. Stock clients give up at the first error, so the API keeps asking for ten seconds.
+We chose the third option to make that test pass, and argued that a newcomer holds what its predecessor confirmed, so that a key could be missed only if a disk was lost. That was wrong. A newcomer is fit to
+answer once it has synced with *any* one owner. Let a key be saved on A and B, and let both go down. A newcomer syncs with C, which never got the key, and the two of them give a page without it. No disk is lost,
+and `SCAN` reports success. The error that the test had met was the right answer, and it was the test's client that needed to retry.
+
+So `SCAN`, `DBSIZE` and `cartwheel export` are all strict. The story `a_strict_listing_is_refused_while_a_keys_only_copies_are_on_owners_that_are_down` shows both the short page and the refusal.
+
+Unlike a read, a listing does not look for previous owners. Owners also disagree for a moment whenever the ring changes. Stock clients give up at the first error, so the API keeps asking for ten seconds.
 
 ## Empty clusters and full ones
 

@@ -43,7 +43,7 @@ pub struct Keys {
     next: Option<u64>,
     /// How much of the key space this page and those before it cover, from 0 to 1.
     progress: f64,
-    /// Some of the owners that answered were still catching up, so a key may be missing if another has lost its disk.
+    /// Some of the owners that answered were still catching up, so keys may be missing.
     degraded: bool,
 }
 

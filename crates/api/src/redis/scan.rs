@@ -83,7 +83,8 @@ impl Survey {
             store: execution.environment.store,
             memory: &execution,
             space: Space::Cart,
-            strict: false,
+            // A reply cannot say that it is degraded, so the client gets an error instead.
+            strict: true,
         };
         let Self::Scan(scan) = self else {
             reply.integer(lister.count().await?);

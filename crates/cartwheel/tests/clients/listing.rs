@@ -76,11 +76,18 @@ fn one_scan_lists_every_cart_once_through_a_join_a_crash_and_a_leave() -> Result
     for_each_key(&mut writer, "DEL @", &deleted)?;
 
     let (mut cursor, mut listed, mut pages) = (Some("0".to_owned()), Vec::new(), 0);
+    let mut is_west_dead = false;
     while let Some(from) = cursor {
         match pages {
             10 => _ = cluster.join("east")?,
-            40 => cluster.kill("west-1")?,
-            70 => cluster.restart("west-1")?,
+            40 => {
+                cluster.kill("west-1")?;
+                is_west_dead = true;
+            }
+            70 if is_west_dead => {
+                cluster.restart("west-1")?;
+                is_west_dead = false;
+            }
             80 => cluster.leave("central-2")?,
             _ => {}
         }
@@ -92,7 +99,16 @@ fn one_scan_lists_every_cart_once_through_a_join_a_crash_and_a_leave() -> Result
         let via = cluster
             .node(["east-1", "central-1", "west-2"][pages % 3])
             .redis_addr;
-        let (next, page) = scan_page(&mut Redis::connect(via)?, &from, "COUNT 20")?;
+        let ask = || scan_page(&mut Redis::connect(via)?, &from, "COUNT 20");
+        let (next, page) = match ask() {
+            // The newcomer cannot vote until it has synced with the dead owner. No other error is allowed.
+            Err(error) if is_west_dead && error.to_string().starts_with("-UNAVAILABLE") => {
+                cluster.restart("west-1")?;
+                is_west_dead = false;
+                ask()?
+            }
+            outcome => outcome?,
+        };
         listed.extend(page);
         (cursor, pages) = (next, pages + 1);
     }
@@ -122,6 +138,35 @@ fn a_node_that_missed_some_writes_lists_what_a_read_would_show() -> Result<()> {
     cluster.heal()?;
     assert_eq!(scan(&mut west, "COUNT 1000 TYPE string")?, new);
     assert_eq!(scan(&mut west, "TYPE hash")?, old[..1]);
+    Ok(())
+}
+
+/// Two owners are fit to answer, but one missed the write and the other has lost it. Only the dead owner has the key.
+#[test]
+fn a_scan_gets_an_error_and_not_a_short_list_until_it_has_a_quorum_of_voters() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    cluster.settle()?;
+    cluster.cut_off(&cluster.names_in("west"))?;
+    assert_eq!(redis(&cluster)?.say("HSET k mug 1")?, ":1");
+    cluster.kill("central-1")?;
+    cluster.kill("east-1")?;
+    cluster.wipe("east-1")?;
+    cluster.heal()?;
+    cluster.restart("east-1")?;
+
+    let page = cluster.client("west-1").get("/v1/carts")?.json()?;
+    assert_eq!(
+        (&page["keys"], &page["degraded"]),
+        (&json!([]), &json!(true))
+    );
+    let mut west = Redis::connect(cluster.node("west-1").redis_addr)?;
+    for command in ["SCAN 0", "DBSIZE"] {
+        assert_has(west.say(command)?, "-UNAVAILABLE too few owners");
+    }
+
+    cluster.restart("central-1")?;
+    assert_eq!(scan(&mut west, "COUNT 1000")?, ["k"]);
+    assert_eq!(west.say("DBSIZE")?, ":1");
     Ok(())
 }
 

@@ -172,6 +172,69 @@ fn a_former_owner_that_has_not_heard_of_its_successor_finds_no_quorum_for_a_list
     cluster.finish();
 }
 
+#[test]
+fn a_removed_owner_that_has_not_heard_of_its_removal_finds_no_quorum_for_a_listing() {
+    let (mut cluster, [a, b, c]) = three();
+    let key = cart_bound_for(&cluster, &["a2"]);
+    let is_listing = |kind| matches!(kind, "list" | "listed");
+    cluster.hold(move |packet| {
+        let is_cut = [packet.from, packet.to].contains(&a)
+            && (!is_listing(packet.kind) || [packet.from, packet.to].contains(&b));
+        is_cut || (packet.to == c && matches!(packet.kind, "store" | "mend" | "fetched"))
+    });
+    let successor = cluster.join(0);
+    cluster.run_for(seconds(5));
+    assert!(cluster.remove_alive(a, b));
+    cluster.run_for(seconds(20));
+    let write = cluster.save(successor, &key, add("mug", 1));
+    assert_eq!(
+        (cluster.says(write).as_str(), cluster.holders(&key)),
+        ("saved", vec![b, successor])
+    );
+
+    assert_eq!(listed(&mut cluster, a), Err(Refusal::Unavailable));
+    cluster.release();
+    cluster.finish();
+}
+
+/// The newcomer is fit to answer once it has synced with the one owner that is up, which never got the key.
+#[test]
+fn a_strict_listing_is_refused_while_a_keys_only_copies_are_on_owners_that_are_down() {
+    let (mut cluster, [a, b, c]) = three();
+    let key = cart_bound_for(&cluster, &["a2"]);
+    cluster.hold(move |packet| {
+        [a, b].contains(&packet.from)
+            && matches!(packet.kind, "store" | "mend" | "fetched")
+            && packet.to == c
+    });
+    let write = cluster.save(a, &key, add("mug", 1));
+    assert_eq!(
+        (cluster.says(write).as_str(), cluster.holders(&key)),
+        ("saved", vec![a, b])
+    );
+    cluster.crash(a);
+    cluster.crash(b);
+    cluster.join(0);
+    cluster.run_for(seconds(20));
+
+    let list = partition_of(&cluster, &key);
+    let page = cluster.list(c, list).unwrap();
+    assert!(page.degraded && page.keys.is_empty());
+    let strict = List {
+        strict: true,
+        ..list
+    };
+    assert_eq!(cluster.list(c, strict).unwrap_err(), Refusal::OnlyDegraded);
+
+    cluster.start(a);
+    cluster.start(b);
+    cluster.run_for(seconds(20));
+    let page = cluster.list(c, strict).unwrap();
+    assert!(!page.degraded && page.keys.iter().map(|listed| &listed.key).eq([&key]));
+    cluster.release();
+    cluster.finish();
+}
+
 /// A newcomer cannot vote until it has synced with every other owner, so there is no quorum until the dead one returns.
 #[test]
 fn a_listing_is_degraded_but_whole_while_one_owner_is_new_and_another_is_down() {
