@@ -92,6 +92,13 @@ ten million would take nine nodes 20 to 30 minutes. `--pace-floor` raises that r
 early, none written after its deadline, and none come back. In three a cart was never swept. Each had R=3, and a data center whose last member had left, so that no read could have three votes. The simulator no longer
 asks for a sweep in such a cluster. The next 1,500 seeds all passed.
 
+A review asked whether a majority of the owners could sweep there instead. It cannot: all those clusters had W=1 as well. One owner can then save a `PERSIST` alone, and the other two would expire the cart early. With
+R=3 and W=2 a majority meets every saved write, so there the sweep now reads only two owners. Each case has a story. We did not try a sweep that reads both owners of a key that has only two: a third that is joining or leaving may
+hold such a write.
+
+The same review tightened the checks. One lost disk no longer excuses an expired item that comes back. The ledger checks which dots end until a deadline can have passed, where it had stopped once one was set. And the history checker
+now checks quantities and removals in carts that have deadlines. The same 4,000 seeds passed.
+
 ## What is given up
 
 When in doubt, the data stays. A degraded read shows a cart that is past its deadline. And a line that was added after the last `EXPIRE`, and that two owners cannot vouch for, stays for good with no deadline. It cannot be told from a line

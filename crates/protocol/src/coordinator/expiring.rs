@@ -84,7 +84,7 @@ impl Expiries {
     pub fn sweep(&mut self, local: &mut Local, convoys: &mut ReadConvoys, key: Key) {
         if self.swept_keys.insert(key.clone(), ()).is_none() {
             local.counters.carts_swept += 1;
-            let (ticket, r) = (own_ticket(local), Some(majority(local, local.settings.r)));
+            let (ticket, r) = (own_ticket(local), Some(sweep_quorum(local)));
             self.sweeps.insert(ticket, key.clone());
             // A degraded answer would expire nothing, so it waits for owners that are slow.
             let read = Read {
@@ -166,6 +166,14 @@ impl Expiries {
 /// The cluster's own quorum, if that is a majority of the owners.
 fn majority(local: &Local, quorum: usize) -> usize {
     quorum.max(local.settings.layout.replicas() / 2 + 1)
+}
+
+/// A majority of the owners, so that a sweep goes on without the rest. It is more only if the cluster's R is more and
+/// its W is so small that a majority could miss the write that moved a deadline.
+fn sweep_quorum(local: &Local) -> usize {
+    let settings = &local.settings;
+    let meets_every_write = (settings.layout.replicas() + 1).saturating_sub(settings.w);
+    majority(local, settings.r.min(meets_every_write))
 }
 
 fn own_ticket(local: &mut Local) -> Ticket {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cartwheel_checker::{Change, Read, Request};
+use cartwheel_checker::{Change, Read, Request, Write};
 use cartwheel_protocol::{Deadline, Reads};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Packet, Shape, add, cart, expire, millis, remove, seconds};
@@ -415,5 +415,46 @@ fn a_deadline_that_overtakes_its_carts_lines_is_kept() {
     cluster.save(b, &key, expire(read, Some(seconds(10))));
     assert_eq!(cluster.shows(b, &key), "nothing");
     assert!(Deadline::of(&cluster.stored(b, &key)).is_some());
+    cluster.finish();
+}
+
+fn three_that_read_all(w: usize) -> (Cluster, [Host; 3]) {
+    let shape = Shape {
+        nodes_per_dc: 1,
+        r: 3,
+        w,
+        ..Shape::default()
+    };
+    (Cluster::settled(shape, 0), [0, 1, 2])
+}
+
+#[test]
+fn a_majority_sweeps_though_clients_read_every_owner() {
+    let (key, (mut cluster, [a, b, c])) = (cart("k"), three_that_read_all(2));
+    mug_for(seconds(2), &mut cluster, a, &key);
+    cluster.crash(c);
+    cluster.run_for(seconds(30));
+    assert!(!has_mug(&cluster, a, &key) && !has_mug(&cluster, b, &key));
+    cluster.start(c);
+    cluster.finish();
+}
+
+#[test]
+fn a_majority_does_not_sweep_if_one_owner_can_save_a_later_deadline() {
+    let (key, (mut cluster, [a, _, c])) = (cart("k"), three_that_read_all(1));
+    mug_for(seconds(2), &mut cluster, a, &key);
+    cluster.run_for(millis(200));
+    let read = cluster.read_time(c, &key);
+    cluster.isolate(&[c]);
+    cluster.save(
+        c,
+        &key,
+        Write {
+            w: 1,
+            ..expire(read, None)
+        },
+    );
+    cluster.run_for(seconds(30));
+    assert!(has_mug(&cluster, a, &key));
     cluster.finish();
 }
