@@ -2,7 +2,8 @@
 //!
 //! An expiry is a removal that no client sent, so these carts have no story. Instead, each item that one write adds is
 //! followed through the reads. If a read lacks one that it must reflect, some removal or some deadline has to explain
-//! that. Time is cubic in the operations on one cart, so a workload should spread them over many.
+//! that. If a read shows one, it must have the quantity that was added, and no removal that the read must reflect may have
+//! seen it. Time is cubic in the operations on one cart, so a workload should spread them over many.
 
 use foldhash::HashMap;
 
@@ -99,22 +100,36 @@ pub(crate) fn check_cart(
     views.extend(copies.first().map(|copy| final_view(&copy.contents)));
     views.sort_by_key(|view| view.end);
 
+    for view in &views {
+        for (item, quantity) in view.contents {
+            if let Err(kind) = cart.check_quantity(item, *quantity, view) {
+                report(kind, view.read, format!("{quantity} of {item} are shown"));
+            }
+        }
+    }
+
     for (item, add) in cart.items_added_once() {
         let mut shown_expired: Option<&View> = None;
         for view in &views {
             let is_majority = view.r > history.setup.n / 2;
             if view.shows(item) {
-                let may_be_lost = excuses
-                    .first_loss_from(add.start)
-                    .is_some_and(|loss| loss <= view.end);
+                // The expiry was on a majority of the owners by the time that a read showed it.
+                let may_be_lost = |earlier: &View| {
+                    excuses
+                        .may_be_lost_at(add.start, earlier.end, history.setup.n / 2 + 1)
+                        .is_some_and(|loss| loss <= view.end)
+                };
                 if let Some(earlier) = shown_expired.filter(|earlier| earlier.end <= view.start)
                     && is_majority
-                    && !may_be_lost
+                    && !may_be_lost(earlier)
                 {
                     let detail = format!(
                         "{item} is back, though read {:?} showed it expired",
                         earlier.read
                     );
+                    report(AnomalyKind::Revived, view.read, detail);
+                } else if let Some(removal) = cart.removal_missed(item, view) {
+                    let detail = format!("{item} is back, though write {removal} removed it");
                     report(AnomalyKind::Revived, view.read, detail);
                 } else if let Some(deadline) = cart
                     .deadline_outlived(item, add, view)
@@ -273,6 +288,45 @@ impl<'h> Cart<'h> {
                     context.shows(item) || context.r <= self.history.setup.n / 2
                 })
         })
+    }
+
+    /// A write that the view must reflect, and that removed the item with a context that showed it.
+    fn removal_missed(&self, item: &str, view: &View) -> Option<OperationId> {
+        let removal = self.writes.iter().find(|write| {
+            changes_of(write).iter().any(|change| removes(change, item))
+                && self.must_reflect(view, write)
+                && self
+                    .context_of(write)
+                    .and_then(view_of)
+                    .is_some_and(|context| context.shows(item))
+        });
+        removal.map(|write| write.id)
+    }
+
+    /// An item that has only been added shows no more than its adds come to. A single add is shown whole, since
+    /// removals and expiries take all of it or none.
+    fn check_quantity(&self, item: &str, shown: u64, view: &View) -> Result<(), AnomalyKind> {
+        let begun = self.writes.iter().filter(|write| write.start <= view.end);
+        let mut adds = Vec::new();
+        for change in begun.flat_map(|write| changes_of(write)) {
+            match change {
+                Change::Add(name, quantity) if name == item => adds.push(*quantity),
+                Change::Set(name, _) | Change::Assign(name, _) | Change::Lower(name, _)
+                    if name == item =>
+                {
+                    return Ok(());
+                }
+                _ => {}
+            }
+        }
+        match adds[..] {
+            [] => Err(AnomalyKind::NeverWritten),
+            _ if shown > adds.iter().copied().fold(0, u64::saturating_add) => {
+                Err(AnomalyKind::CountedTwice)
+            }
+            [added] if shown < added => Err(AnomalyKind::Miscounted),
+            _ => Ok(()),
+        }
     }
 
     /// Fails unless some deadline can have taken the item by the end of the view.

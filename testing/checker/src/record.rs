@@ -155,7 +155,7 @@ pub enum Change {
     Remove(String),
     Clear,
     /// Has the cart expire so long after the read that gave the write its context, or never. A cart that has any of
-    /// these is checked only in the items that one write adds.
+    /// these is checked fully only in the items that one write adds.
     Expire(Option<Time>),
     /// The value, or any name that stands for it.
     Put(String),

@@ -5,14 +5,14 @@
 //! - a write is confirmed only once W distinct disks have synced it;
 //! - it stays on W disks, less those that were destroyed, whatever is handed off;
 //! - no dot is issued twice, and none that was ever live ends unless some write's context held it, or
-//!   it may be a twin, or its cart has been given a deadline;
+//!   it may be a twin, or it is a deadline, or a deadline of its cart may have passed;
 //! - a read that is not degraded covers every write that it must, and its tokens.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cartwheel_causal::{Dot, Field, Plan, Row, Span};
-use cartwheel_checker::OperationId;
+use cartwheel_checker::{OperationId, Time};
 use cartwheel_disk::Disk;
 use cartwheel_protocol::{DEADLINE, Edit, Found, Read, Reply, Request, Saved, StoredCopy, Write};
 use cartwheel_ring::{Key, Layout, Space};
@@ -45,8 +45,9 @@ struct Account {
     retried_keys: BTreeSet<Bytes>,
     /// The fields in which a write that was sent more than once made something.
     retried_fields: BTreeSet<Field>,
-    /// A write has set a deadline, so dots may end with no client's context. The history checker judges which.
-    may_expire: bool,
+    /// When the earliest deadline that was ever sent can pass. From then on dots may end with no client's context, and
+    /// the history checker judges which.
+    expires_from: Option<Time>,
     confirmed: Vec<Confirmed>,
     /// The dots whose twin some page has shown, and which a later page may therefore be told to leave out.
     twins_of_shown: BTreeSet<Dot>,
@@ -150,12 +151,12 @@ impl Ledger {
     }
 
     /// A node has changed a row on its disk. If it let rows go, `owners` is how many it had handed them to.
-    pub fn stored(&mut self, host: Host, key: &Key, row: Row, owners: Option<usize>) {
+    pub fn stored(&mut self, host: Host, key: &Key, row: Row, owners: Option<usize>, now: Time) {
         let account = self.accounts.get_mut(key).expect("only known keys change");
         if !self.audits {
             return drop(account.rows.insert(host, row));
         }
-        account.check_endings(key, &row);
+        account.check_endings(key, &row, now);
         let (theirs, ours) = (
             live_in_both(&row, &account.anywhere),
             live_in_both(&account.anywhere, &row),
@@ -218,10 +219,16 @@ impl Ledger {
         }
     }
 
-    pub fn answered(&mut self, id: OperationId, asked: Asked, reply: &Reply) {
+    /// The write that was just asked for has a deadline, which cannot pass before `passes`.
+    pub fn deadline_sent(&mut self, key: &Key, passes: Time) {
+        let account = self.accounts.get_mut(key).expect("it was asked for");
+        account.expires_from = Some(account.expires_from.map_or(passes, |at| at.min(passes)));
+    }
+
+    pub fn answered(&mut self, id: OperationId, asked: Asked, reply: &Reply, now: Time) {
         match (asked.request, reply) {
             _ if !self.audits => {}
-            (Request::Write(write), Reply::Saved(saved)) => self.confirm(id, write, saved),
+            (Request::Write(write), Reply::Saved(saved)) => self.confirm(id, write, saved, now),
             (Request::Read(read), Reply::Found(found)) => {
                 let is_hollow = found.values.is_empty() && found.next.is_some();
                 assert!(
@@ -256,7 +263,8 @@ impl Ledger {
         }
     }
 
-    fn confirm(&mut self, id: OperationId, write: Write, saved: &Saved) {
+    fn confirm(&mut self, id: OperationId, write: Write, saved: &Saved, now: Time) {
+        let sets_deadline = matches!(&write.edit, Edit::Cart(changes) if Plan::of(changes.clone()).assigned(DEADLINE).is_some());
         let Write {
             key,
             context,
@@ -303,11 +311,13 @@ impl Ledger {
             degraded: saved.degraded,
         };
         account.check_copies(&key, &write);
-        account.check_spared(
-            &key,
-            &write,
-            &account.anywhere.ended().without(&account.contexts),
-        );
+        if !account.may_have_expired(now) {
+            let mut unexplained = account.anywhere.ended().without(&account.contexts);
+            if sets_deadline {
+                unexplained = account.lines_among(&unexplained);
+            }
+            account.check_spared(&key, &write, &unexplained);
+        }
         account.confirmed.push(write);
     }
 
@@ -385,7 +395,6 @@ impl Account {
     }
 
     fn note_write(&mut self, write: &Write) {
-        self.may_expire |= matches!(&write.edit, Edit::Cart(changes) if Plan::of(changes.clone()).assigned(DEADLINE).is_some());
         if let Some(context) = &write.context {
             self.contexts = self.contexts.merge(&context.dots());
         }
@@ -403,19 +412,28 @@ impl Account {
         }
     }
 
+    fn may_have_expired(&self, now: Time) -> bool {
+        self.expires_from.is_some_and(|from| from <= now)
+    }
+
+    /// Those of the dots that were ever live, apart from deadlines. The store ends a deadline by itself when it finds
+    /// the cart empty, and when it starts to count a lifetime.
+    fn lines_among(&self, dots: &Row) -> Row {
+        let live = self.ever_live.without(&self.ever_live.without(dots));
+        live.without(&live.only_fields([DEADLINE].into_iter()))
+    }
+
     /// A dot that no write ever used may be declared dead, and a twin ends when its alias does.
-    fn check_endings(&mut self, key: &Key, row: &Row) {
+    fn check_endings(&mut self, key: &Key, row: &Row, now: Time) {
         // A dot may have been ended on one disk before it was live on any.
-        if self.may_expire
+        if self.may_have_expired(now)
             || (self.anywhere.covers(row) && self.ever_live.covers(&row.without(&row.ended())))
         {
             return;
         }
         self.ever_live = self.ever_live.merge(&row.without(&row.ended()));
         let unexplained = self.anywhere.merge(row).ended().without(&self.contexts);
-        let killed = self
-            .ever_live
-            .without(&self.ever_live.without(&unexplained));
+        let killed = self.lines_among(&unexplained);
         assert!(
             killed
                 .lines()
@@ -437,7 +455,7 @@ impl Account {
             .as_ref()
             .is_some_and(|key| self.retried_keys.contains(key));
         assert!(
-            self.may_expire || may_have_twin || write.fresh.without(unexplained) == write.fresh,
+            may_have_twin || write.fresh.without(unexplained) == write.fresh,
             "dots of {key:?} have ended that no context held, and write #{} has no twin",
             write.id
         );
@@ -486,6 +504,7 @@ mod tests {
     use super::*;
     use crate::cart;
 
+    const NOW: Time = 10;
     const MUG: Span = Span {
         lane: Lane(1),
         start: 0,
@@ -493,7 +512,7 @@ mod tests {
     };
 
     fn store(account: &mut Account, row: &Row) {
-        account.check_endings(&cart("k"), row);
+        account.check_endings(&cart("k"), row, NOW);
         account.anywhere = account.anywhere.merge(row);
     }
 
@@ -513,6 +532,26 @@ mod tests {
             degraded: false,
         });
         store(&mut account, &Row::killing([MUG]));
+    }
+
+    fn end_a_mug_with_a_deadline_at(passes: Time) {
+        let mut account = Account {
+            expires_from: Some(passes),
+            ..Account::default()
+        };
+        store(&mut account, &Row::live(b"mug", MUG));
+        store(&mut account, &Row::killing([MUG]));
+    }
+
+    #[test]
+    fn a_deadline_that_has_passed_excuses_the_end_of_a_dot() {
+        end_a_mug_with_a_deadline_at(NOW);
+    }
+
+    #[test]
+    #[should_panic = "no context held"]
+    fn a_deadline_that_is_still_to_come_excuses_nothing() {
+        end_a_mug_with_a_deadline_at(NOW + 1);
     }
 
     #[test]

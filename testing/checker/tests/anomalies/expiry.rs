@@ -103,3 +103,38 @@ fn what_was_shown_as_expired_stays_so() {
     script.read("");
     assert_eq!(script.if_read("mug"), [Revived]);
 }
+
+#[test]
+fn an_expired_item_may_come_back_only_if_a_majority_of_disks_is_lost() {
+    let mut script = mug_for_ten_seconds();
+    script.fault(FaultKind::WrongClock("a".into()));
+    script.wait(10);
+    script.read("");
+    script.lose_disk("a", 0);
+    assert_eq!(script.if_read("mug"), [Revived]);
+    script.lose_disk("b", 0);
+    assert_eq!(script.if_read("mug"), []);
+}
+
+#[test]
+fn a_cart_with_a_deadline_shows_what_was_added() {
+    let mut script = mug_for_ten_seconds();
+    script.blind(add("pen", 3));
+    assert_eq!(script.if_read("mug pen=3"), []);
+    assert_eq!(script.if_read("mug pen=4"), [CountedTwice]);
+    assert_eq!(script.if_read("mug pen=2"), [Miscounted]);
+    assert_eq!(script.if_read("mug pen=3 pot"), [NeverWritten]);
+}
+
+#[test]
+fn what_was_removed_from_a_cart_with_a_deadline_stays_removed() {
+    for removal in [remove("mug"), Change::Clear] {
+        let mut script = mug_for_ten_seconds();
+        let read = script.read("mug");
+        script.edit(read, removal);
+        assert_eq!(
+            (script.if_read(""), script.if_read("mug")),
+            (vec![], vec![Revived])
+        );
+    }
+}

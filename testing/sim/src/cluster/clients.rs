@@ -67,7 +67,8 @@ impl Cluster {
         let opened = self.open(key, &request);
         let (start, coordinator) = (self.stamp(), self.name(host).into());
         let (end, outcome) = (history::Time::MAX, Outcome::Unanswered);
-        let reported = match self.deadline_of(&request) {
+        let deadline = self.deadline_of(&request);
+        let reported = match deadline {
             Some(Deadline::At(time)) => Some(super::expiry::passes_at(time)),
             _ => None,
         };
@@ -87,6 +88,10 @@ impl Cluster {
             Some(request) => {
                 self.clients.calls[id as usize].under_way =
                     Some((host, self.ledger.asked(&request)));
+                if let Some(deadline) = deadline {
+                    self.ledger
+                        .deadline_sent(key, super::expiry::may_pass_at(deadline, start));
+                }
                 self.clients.calls[id as usize].obligation = self.obligation(id, host, &request);
                 self.note_cart_write(id, host, &request);
                 self.handle(host, Event::Request(Ticket(id), Box::new(request)));
@@ -354,7 +359,8 @@ impl Cluster {
             }
         }
         self.judge_cart_write(id, asked.key(), &reply);
-        self.ledger.answered(id, asked, &reply);
+        self.ledger
+            .answered(id, asked, &reply, self.now.as_micros() * 1000);
         self.conclude(id, outcome);
     }
 

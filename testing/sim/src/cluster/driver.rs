@@ -364,7 +364,8 @@ impl Cluster {
         }
         for (key, row) in disk.look(|disk| self.ledger.changes(host, disk, touched.as_deref())) {
             trace!(self, "{} has {key:?} on disk as {row:?}", self.name(host));
-            self.ledger.stored(host, &key, row, owners);
+            self.ledger
+                .stored(host, &key, row, owners, self.now.as_micros() * 1000);
             if self.machines[host].is_being_fenced {
                 self.give_up_more_of_disk(host);
             }

@@ -78,8 +78,8 @@ impl Cluster {
         }))
     }
 
-    /// With no reads to help, every cart whose deadline is near must be swept from every owner. The exception is a cart
-    /// with fewer owners than the cluster's R, as when a data center has no member left: no read of it can avoid being degraded.
+    /// With no reads to help, every cart whose deadline is near must be swept from every owner, as long as a majority
+    /// of its owners remains. With R=3 and W=1 it needs all three, since any one may have the only copy of a later deadline.
     pub(super) fn await_sweeps(&mut self, patience: Duration) {
         let (until, near) = (
             self.now + patience,
@@ -88,7 +88,9 @@ impl Cluster {
         let is_due = |cluster: &Self, key: &Key| {
             let due = |owner| Deadline::of(&cluster.stored(owner, key))?.falls_due();
             let owners = cluster.owners(key);
-            owners.len() >= cluster.shape.r.max(cluster.layout.replicas() / 2 + 1)
+            let n = cluster.layout.replicas();
+            owners.len() > n / 2
+                && (owners.len() >= cluster.shape.r || owners.len() + cluster.shape.w > n)
                 && owners
                     .into_iter()
                     .filter_map(due)
@@ -99,6 +101,15 @@ impl Cluster {
             self.run_for(seconds(1));
             self.settle();
         }
+    }
+}
+
+/// When a deadline that is sent `now` can first pass, on the history's clock.
+pub(super) fn may_pass_at(deadline: Deadline, now: history::Time) -> history::Time {
+    match deadline {
+        Deadline::At(time) => passes_at(time),
+        Deadline::After(lifetime) => now.saturating_add(lifetime.as_nanos() as history::Time),
+        Deadline::Never => history::Time::MAX,
     }
 }
 
