@@ -44,6 +44,26 @@ Three things that we expected to need rules turned out to need none.
 A lease is tied to a hash of the partitions that the two nodes share, and of those partitions' owners. We first thought of the hash of the whole member list.
 But with 30 changes an hour, all 600 nodes would then lose their leases together every two minutes.
 
+## Measured
+
+The holiday workload at 105,000 operations a second on nine one-core nodes, at `4b364ac`, with the two modes run alternately on an idle machine. Each figure is the
+median of three runs, with their range. A p99 is that of the worst data center in the worst 10 s, in milliseconds.
+
+| | Reads | Operations per CPU-second | Read p99 | Write p99 |
+|---|---|--:|--:|--:|
+| No fault | quorum | 19,561 (19,394–20,725) | **53** (52–53) | 40 (39–41) |
+| | local | 20,776 (20,513–21,044) | 3.2 (3.2–3.7) | 69 (69–**227**) |
+| A node is killed, at 1% loss | quorum | 18,718 (17,780–19,157) | **72** (57–151) | 63 (56–72) |
+| | local | 19,465 (18,856–19,687) | 42 (42–49) | 502 (494–504) |
+| A node is paused, at 1% loss | quorum | 19,575 (18,887–19,815) | **229** (184–251) | **138** (124–157) |
+| | local | 19,695 (18,482–20,053) | **115** (75–582) | 469 (453–473) |
+
+Quorum reads missed the limit of 50 ms in all nine runs, even with no fault, so **local reads are the default**. The half second is the one wait for a silent
+holder, and the next window was back to 45 to 73 ms. We expected a larger gain in processor time than 6%. Most of a node's time goes to writes.
+
+When a whole data center is cut off, its own writes wait 1.3 to 1.6 s, once. We infer the cause: a few were in flight with one distant owner's acknowledgement in and the other's
+not, so they wait until they give up, and a client that takes its replies in order waits behind them.
+
 ## Slow holders
 
 One node is always slow. A holder that keeps a write waiting for 400 ms loses its lease, and gets no other for 2 s, then 4 s, and so on up to four

@@ -2,9 +2,16 @@
 
 use cartwheel_sim::storm::{Scenario, Storm};
 
+/// With leases, and with quorum reads.
 fn assert_passes(storm: &Storm) {
-    let report = storm.run(|line| println!("{line}"));
-    assert!(report.passed(), "{report}");
+    for quorum_reads in [false, true] {
+        let storm = Storm {
+            quorum_reads,
+            ..storm.clone()
+        };
+        let report = storm.run(|line| println!("{line}"));
+        assert!(report.passed(), "{report}");
+    }
 }
 
 #[test]

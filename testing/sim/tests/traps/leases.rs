@@ -252,7 +252,7 @@ fn a_write_waits_for_the_very_process_that_holds_the_lease() {
 fn a_node_that_serves_no_reads_gives_up_its_leases_and_writes_stop_waiting_for_it() {
     let key = cart("k");
     let mut cluster = three_leased(&key);
-    cluster.run_for(seconds(35));
+    cluster.run_for(seconds(29));
     cluster.crash(C);
     let began = cluster.now();
     cluster.save(A, &key, add("mug", 1));

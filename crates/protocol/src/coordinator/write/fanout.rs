@@ -411,30 +411,16 @@ impl Fanout {
             named.next_revocation =
                 local.now + pauses.pause(named.revocations).min(LONGEST_RESEND_PAUSE);
             named.revocations += 1;
-            let (
-                Order {
-                    write: id,
-                    partition,
-                    ..
-                },
-                stamp,
-            ) = (
-                self.order,
-                Stamp {
+            let request = ReplicaRequest::Confirm {
+                id: self.order.write,
+                stamp: Stamp {
                     sent: local.now,
                     size: Size::Small,
                 },
-            );
-            local.ask(
-                node,
-                Traffic::Request,
-                ReplicaRequest::Confirm {
-                    id,
-                    stamp,
-                    partition,
-                    revoke,
-                },
-            );
+                partition: self.order.partition,
+                revoke,
+            };
+            local.ask(node, Traffic::Request, request);
         }
         self.wake = self
             .wake
