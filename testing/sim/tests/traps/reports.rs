@@ -1,7 +1,7 @@
 //! The quantity that an add reports, as `HINCRBY` does, is a read.
 
 use cartwheel_checker::Write;
-use cartwheel_sim::{add, cart, remove, seconds};
+use cartwheel_sim::{add, cart, millis, remove, seconds};
 
 use crate::{nine, three};
 
@@ -61,5 +61,33 @@ fn an_add_reports_what_the_owners_that_confirmed_it_know() {
     cluster.save(b, &key, add("mug", 5));
     let added = cluster.save(c, &key, add("mug", 1));
     assert_eq!(cluster.operation(added).reported, Some(6));
+    cluster.finish();
+}
+
+/// Found on real nodes whose clocks all stepped at once. The owners were still checking with their peers, and the others were not.
+#[test]
+fn an_add_waits_for_stalled_owners_rather_than_report_only_itself() {
+    let key = cart("k");
+    let (mut cluster, owners) = nine(&key);
+    let [coordinator, _] = crate::neighbours(&cluster, owners[0]);
+    cluster.save(
+        owners[0],
+        &key,
+        Write {
+            w: 3,
+            ..add("mug", 1000)
+        },
+    );
+    owners.iter().for_each(|owner| cluster.pause(*owner));
+    // These make the coordinator call all three down.
+    for _ in 0..20 {
+        cluster.begin(coordinator, &key, add("pen", 1));
+        cluster.run_for(millis(25));
+    }
+    let added = cluster.begin(coordinator, &key, add("mug", 1));
+    cluster.run_for(millis(300));
+    owners.iter().for_each(|owner| cluster.resume(*owner));
+    cluster.wait(added);
+    assert_eq!(cluster.operation(added).reported, Some(1001));
     cluster.finish();
 }

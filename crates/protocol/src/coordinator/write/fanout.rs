@@ -103,6 +103,8 @@ pub(super) struct Order {
     pub bytes: usize,
     /// When the first of its clients asked.
     pub arrived: Time,
+    /// Whether a client is to be told the quantity that its add comes to.
+    pub wants_report: bool,
 }
 
 pub(super) struct Fanout {
@@ -486,6 +488,7 @@ impl Fanout {
             is_large: self.size == Size::Large,
             saved_on: sloppy_quorum::held_together(holdings),
             saved_on_owners: if is_in_doubt { 0 } else { saved_on_owners },
+            awaits_report: self.awaits_report(local),
             spare_waves: self.spare_waves,
             needed_waves: self.needed_waves,
             ..Tally::default()
@@ -524,6 +527,18 @@ impl Fanout {
             }
         }
         tally
+    }
+
+    fn awaits_report(&self, local: &Local) -> bool {
+        let owners = || self.targets.iter().take(self.owners.len());
+        let may_answer = |owner: &Target| {
+            matches!(owner.state, State::Awaited) && local.is_reachable(owner.node)
+        };
+        // Nearly every write has an owner's acknowledgement before it has a fallback.
+        self.order.wants_report
+            && self.targets.len() > self.owners.len()
+            && owners().all(|owner| owner.holding().is_none())
+            && owners().any(may_answer)
     }
 
     fn describe(

@@ -62,6 +62,7 @@ impl Storing {
                 w,
                 bytes,
                 arrived,
+                wants_report: report.is_some(),
             },
         );
         Self {

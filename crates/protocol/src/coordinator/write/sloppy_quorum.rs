@@ -92,6 +92,9 @@ pub(super) struct Tally {
     pub not_down: usize,
     /// The owners that have acknowledged, or that may well do so while the answer is held for them.
     pub owners_in_prospect: usize,
+    /// A client is to be told a quantity, no owner has acknowledged, and one may only be stalled. Fallbacks know
+    /// nothing but the add itself.
+    pub awaits_report: bool,
     /// The nodes that found the delta malformed.
     pub malformed: usize,
 
@@ -167,7 +170,7 @@ pub(super) fn verdict(tally: &Tally, count_in_reach: impl FnOnce() -> usize) -> 
     if tally.saved_on >= tally.w {
         let has_time =
             tally.is_large || (tally.storing_for < HOLD_FOR_OWNERS && tally.age < HOLD_UNTIL_AGE);
-        return if has_time && tally.owners_in_prospect >= tally.w {
+        return if has_time && (tally.owners_in_prospect >= tally.w || tally.awaits_report) {
             Verdict::Wait
         } else {
             Verdict::Degraded
@@ -231,6 +234,7 @@ mod tests {
         age: Duration::ZERO,
         storing_for: Duration::ZERO,
         is_large: false,
+        awaits_report: false,
         saved_on: 0,
         saved_on_owners: 0,
         acknowledged: 0,
