@@ -5,7 +5,7 @@
 //! node admits only as many as it has been finishing in that time (Little's law), and feels its way back up.
 //!
 //! Nothing else must look like load, or healthy writes would queue at the door behind it. So the slowness has to last
-//! and to show in every peer's replies, refusals are no evidence of it, and a request that has waited for long,
+//! and to show in most peers' replies, refusals are no evidence of it, and a request that has waited for long,
 //! presumably on a dead or limping node, stops counting against the limit.
 //!
 //! Large values are no evidence either. They are admitted to each link by bytes, in the protocol's send windows, and
@@ -118,11 +118,15 @@ impl Admission {
             round_trip,
             has_prompt_quorum,
         } = network();
+        // That nothing at all has finished is no sign of speed.
+        if last.served == 0 && !has_prompt_quorum {
+            return;
+        }
         let allowed = 2 * round_trip + QUEUEING;
         let mean = if has_prompt_quorum {
             Duration::ZERO
         } else {
-            last.took / last.served.max(1)
+            last.took / last.served
         };
         self.slow_windows = if mean > allowed {
             self.slow_windows + 1

@@ -301,9 +301,9 @@ impl<'a> Draft<'a> {
         }
     }
 
-    /// It writes even if the key seems never to expire: the read may have seen a `PERSIST` that was never saved.
+    /// It writes even if the key seems never to expire: a deadline may have been given where the read could not see it.
     fn persist(&mut self) {
-        if self.deadline.is_some() {
+        if self.exists() {
             self.assign_deadline(Deadline::Never);
         }
     }

@@ -4,11 +4,11 @@ use std::thread::sleep;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
-use cartwheel_harness::Cluster;
+use cartwheel_harness::{Cluster, Spec};
 use serde_json::{Value, json};
 
 use crate::resp::Redis;
-use crate::{NODE, assert_has, one_node, redis, three_nodes};
+use crate::{BINARY, NODE, assert_has, one_node, redis, three_nodes};
 
 fn replies(redis: &mut Redis, commands: &[&str]) -> Result<String> {
     Ok(redis
@@ -206,5 +206,24 @@ fn a_session_that_is_refreshed_again_and_again_stays_small() -> Result<()> {
         "the contexts grew from {early} to {late} bytes"
     );
     assert_has(redis.say("HGETALL k")?, "[mug 310]");
+    Ok(())
+}
+
+#[test]
+fn persist_beats_a_deadline_that_was_given_on_the_other_side_of_a_cut() -> Result<()> {
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 2,
+        ..Spec::new(BINARY)
+    })?;
+    let mut east = Redis::connect(cluster.node("east-1").redis_addr)?;
+    let mut west = Redis::connect(cluster.node("west-1").redis_addr)?;
+    east.say("HSET ada mug 1")?;
+    cluster.settle()?;
+    cluster.cut_off(&cluster.names_in("east"))?;
+    assert_eq!(east.say("EXPIRE ada 3600")?, ":1");
+    assert_eq!(west.say("PERSIST ada")?, ":0");
+    cluster.heal()?;
+    cluster.settle()?;
+    assert_eq!(west.say("TTL ada")?, ":-1");
     Ok(())
 }

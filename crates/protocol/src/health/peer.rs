@@ -19,7 +19,8 @@ pub(super) struct Peer {
     pub estimates: [Estimate; 2],
     pub disk: DiskHealth,
     pub silence: Option<Silence>,
-    pub last_replied: Time,
+    /// When a round trip to it was last timed that no disk was part of.
+    pub last_timed: Time,
     /// When the latest request was sent that it has answered in time.
     pub answered_in_time: Time,
     /// When its own last request or ping came.
@@ -65,7 +66,7 @@ impl Peer {
             estimates,
             disk: DiskHealth::default(),
             silence: None,
-            last_replied: Time::default(),
+            last_timed: Time::default(),
             answered_in_time: Time::default(),
             last_heard: Time::default(),
             last_round_trip: Duration::ZERO,
@@ -85,7 +86,6 @@ impl Peer {
     pub fn replied(&mut self, now: Time) {
         self.is_lagging |= self.silent_for(now) > LONG_SILENCE;
         self.silence = None;
-        self.last_replied = now;
     }
 
     /// A message that is no reply shows that the peer is alive, though not that it can be reached.
@@ -108,9 +108,10 @@ impl Peer {
     }
 
     /// `distance` is the shortest round trip to the peer's data center.
-    pub fn timed(&mut self, wait: Wait, took: Duration, distance: Duration) {
+    pub fn timed(&mut self, wait: Wait, took: Duration, distance: Duration, now: Time) {
         let estimate = &mut self.estimates[wait as usize];
         if let Wait::Network = wait {
+            self.last_timed = now;
             self.is_lagging = took > distance + LAG;
             // Its queue has gone, and the times that it caused would put off every hedge.
             if !self.is_lagging && estimate.mean() > 2 * (distance + LAG) {

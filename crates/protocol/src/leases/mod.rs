@@ -26,6 +26,7 @@ use self::granted::Granted;
 pub(crate) use self::granted::Holders;
 use self::held::Held;
 use self::shared::SharedPartitions;
+use crate::health::Wait;
 use crate::local::Local;
 use crate::message::{Body, Id, ReplicaResponse};
 use crate::readiness::Readiness;
@@ -162,10 +163,10 @@ pub(crate) fn receive(local: &mut Local, from: NodeId, message: LeaseMessage) {
         LeaseMessage::Grant { epoch, .. } if terms.run == local.run => {
             local.leases.held.renew(from, share, epoch, terms.asked);
             // Reads under a lease cross no link, so renewals take their place in showing that a link is queueing.
+            let took = local.real_now - terms.asked;
+            local.detector.timed(from, Wait::Network, took, local.now);
             let distance = local.detector.distance(local.view.dc_of(from));
-            local
-                .pacer
-                .observe((local.real_now - terms.asked).saturating_sub(distance));
+            local.pacer.observe(took.saturating_sub(distance));
         }
         LeaseMessage::Grant { .. } => {}
     }

@@ -413,7 +413,12 @@ fn read(
     let witness = local.witness(key, evidence)?;
     let owners = local.view.ring().owners(partition);
     let is_vouched_for = local.is_vouched_for(&owners);
-    let leased_votes = local.leased_votes(partition) as u8;
+    // An operator's look at every copy is no reason to take out leases.
+    let leased_votes = if even_unfit {
+        0
+    } else {
+        local.leased_votes(partition) as u8
+    };
     let vote = Vote {
         owners: owners.digest(),
         readiness,
