@@ -23,6 +23,8 @@ use cartwheel_ring::{NodeId, Partition};
 use serde::{Deserialize, Serialize};
 
 use self::granted::Granted;
+#[cfg(test)]
+pub(crate) use self::granted::Holder;
 pub(crate) use self::granted::Holders;
 use self::held::Held;
 use self::shared::SharedPartitions;

@@ -10,7 +10,7 @@ use cartwheel_ring::NodeId;
 use crate::Time;
 use crate::leases::Holders;
 use crate::message::{Acknowledgement, Id};
-use crate::timing::leases::{GIVE_UP_AT_AGE, REVOKE_AFTER};
+use crate::timing::leases::{GIVE_UP_AT_AGE, GRANTED_TERM, REVOKE_AFTER};
 use crate::timing::write::{ANSWER_WITHIN, STORING};
 
 /// What one node has said of its leases, since it has had the write in memory.
@@ -52,10 +52,18 @@ impl Named {
 
     /// Takes an answer to a later question. Only what the node said once it had the write shows that a holder's next lease will sync it.
     pub fn update(&mut self, acknowledgement: &Acknowledgement, now: Time) {
-        if self.run == Some(acknowledgement.run) && acknowledgement.stamp.sent >= self.since {
-            self.holders.clone_from(&acknowledgement.holders);
-            self.heard = now;
+        if acknowledgement.stamp.sent < self.since {
+            return;
         }
+        if self.run == Some(acknowledgement.run) {
+            self.holders.clone_from(&acknowledgement.holders);
+        } else {
+            // The node has restarted or lost its disk since, so it no longer renews the leases that it named.
+            self.holders
+                .iter_mut()
+                .for_each(|holder| holder.ends_in = Some(GRANTED_TERM));
+        }
+        self.heard = now;
     }
 
     /// `has_write` says whether a node has the write, in the run that holds the lease.
@@ -99,5 +107,52 @@ pub(super) fn should_give_up(
         age >= GIVE_UP_AT_AGE
     } else {
         !may_grantor_answer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::leases::Holder;
+    use crate::message::{Size, Stamp};
+    use crate::time::millis;
+
+    fn word(run: u64, sent: Time, holders: &[Holder]) -> Acknowledgement {
+        Acknowledgement {
+            stamp: Stamp {
+                sent,
+                size: Size::Small,
+            },
+            run: Id(run),
+            owners: None,
+            is_vouched_for: true,
+            holders: holders.into(),
+        }
+    }
+
+    /// Found by random search. The write asked for the revocation for ever.
+    #[test]
+    fn the_leases_of_a_grantor_that_has_restarted_are_waited_out() {
+        let holder = Holder {
+            node: NodeId::of("west-1"),
+            run: Id(7),
+            ends_in: None,
+        };
+        let [sent, buffered, asked] = [0, 10, 20].map(|ms| Time::default() + millis(ms));
+        let mut named = Named::default();
+        named.has_write(word(1, sent, &[holder]), buffered);
+        let count = |named: &Named, now| named.obstacles(now, |_, _| false).count();
+
+        named.update(&word(1, sent, &[]), asked);
+        assert_eq!(
+            count(&named, asked + GRANTED_TERM),
+            1,
+            "that word may be from before it had the write"
+        );
+        named.update(&word(2, asked, &[]), asked);
+        assert_eq!(
+            [asked, asked + GRANTED_TERM].map(|now| count(&named, now)),
+            [1, 0]
+        );
     }
 }
