@@ -129,3 +129,12 @@ in 500.
   also asked over a stream.
 - **That a retry's second round could join the next batch like any other write.** It then waited for the batch, waited
   for the same late owners, and searched for fallbacks all over again.
+
+## An add that reports its quantity waits for an owner
+
+*Added on 2027-01-05.* A black-box check stepped the wall clocks of eight nodes at once, on a busy machine, and one `HINCRBY` answered 1 for a line of over 1,000. We infer
+that the key's owners were still checking with their peers, and that the coordinator had called them down within 100 ms and saved the add on two fallbacks. Those knew
+nothing but the add itself. A story that pauses the owners gives the same answer.
+
+Calling a node down is meant to cost nothing when it is wrong, and here it cost a right answer. So an add whose client is to be told the quantity now holds its answer until an owner has
+acknowledged, for as long as an owner may be merely stalled. That is the same 800 ms for which any write is held so as not to be degraded.
