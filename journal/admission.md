@@ -49,3 +49,17 @@ change](convoys.md#twice-saturation) achieved that.
 The limit never goes below 64 requests, so it cannot help when hundreds of coordinators each send a little to one
 overloaded owner. [Batching by key](convoys.md) addresses that. The metric `cartwheel_admission_limit` shows the current
 limit.
+
+## At 600 nodes, some peer is always prompt
+
+*Added on 2027-01-05.* 600 nodes that were offered twice the writes that saturate them collapsed, with 5.7 million requests in flight and every node's limit still near its highest.
+Admission had never engaged, for two reasons that we found by reading.
+
+**Wrong guess: that one prompt peer rules out an overload.** That is right among nine nodes. Among hundreds, some peer is always prompt, and a fallback whose round trip had never been timed counted as
+prompt too. Now at least half of the peers that were lately timed must be prompt. Renewals of leases are timed, since local reads no longer time anything.
+
+**Wrong guess: that a window in which nothing finished has a mean latency of zero.** It doubled the limit at the very worst moment. Such a window now changes nothing.
+
+With both changes the same test held 100,000 to 340,000 requests in flight, and the usual load was being answered again about 15 s after the excess ended. That is one run of each. It is
+still a miss: the clients' backlog took over a minute to clear, millions of hints remained, and the hot cart grew to 219 KB. [The results](../docs/results/fleet.md#overload-with-admission) have the figures.
+Writes that are late still go to fallbacks, which is more work at the worst time, and we think that this is the next thing to change.
