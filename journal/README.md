@@ -115,3 +115,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [600 nodes](fleet.md): pings and fallback searches multiplied into storms, and mirrored placement cut the packets.
 - [What the fixes cost](cost-of-correctness.md): the fixes after version 0.1 cost 22 to 24% of its speed, with no single cause.
 - [What an operation costs](cost-of-an-operation.md): a longer turn and huge pages gave most of the gain, and new data structures gave little.
+
+## Bugs, worst first
+
+- [A test of the memory budget failed now and then](bug-test-of-full-pools.md): it waited for a state that lasted 2.5 s, and never came again.

@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use cartwheel_harness::{Client, Cluster, wait_for};
 use serde_json::Value;
 
@@ -24,6 +24,7 @@ fn wait_for_metric(
 
 const REJECTED: &str = "cartwheel_client_rejections_total";
 const BUFFERED: &str = "cartwheel_client_buffered_bytes";
+const WAITING: &str = "cartwheel_client_pool_waiting";
 
 #[test]
 fn a_connection_too_many_is_told_so() -> Result<()> {
@@ -100,30 +101,36 @@ fn large_requests_wait_for_room_while_small_ones_are_served() -> Result<()> {
     let cluster = one_node(&["--client-buffer-mib=32", "--client-timeout=600"])?;
     let (node, mut client) = (cluster.node(NODE), cluster.client(NODE));
     let put = frame([&b"OBJ.PUT"[..], b"k", &[7; 1_000_000]]);
-    // Each begins something large, and stalls.
+    let long_head = format!("GET / HTTP/1.1\r\nx: {}", "x".repeat(40_000));
+    // Each of these begins something large, and stalls.
     let mut stalled = Vec::new();
-    for _ in 0..100 {
-        for (address, beginning) in [
-            (node.redis_addr, put[..1000].to_vec()),
-            (
-                node.http_addr,
-                b"PUT /v1/objects/k HTTP/1.1\r\ncontent-length: 1000000\r\n\r\nab".into(),
-            ),
-            (
-                node.http_addr,
-                format!("GET / HTTP/1.1\r\nx: {}", "x".repeat(40_000)).into(),
-            ),
-        ] {
-            stalled.push(connect(address)?);
-            stalled.last().unwrap().write_all(&beginning)?;
+    let mut stall = |count, address, beginning: &[u8]| {
+        (0..count).try_for_each(|_| {
+            let mut socket = connect(address)?;
+            socket.write_all(beginning)?;
+            stalled.push(socket);
+            anyhow::Ok(())
+        })
+    };
+
+    // How much is held depends on who came first, so the commands do: one of them takes the whole pool of requests.
+    stall(100, node.redis_addr, &put[..1000])?;
+    wait_for_metric(&mut client, WAITING, &["requests"], |count| count > 0.0)?;
+    stall(100, node.http_addr, long_head.as_bytes())?;
+    wait_for("both pools to be full", PATIENCE, || {
+        // Those that hold memory are cut off after a while, so others must keep coming.
+        if client.metric(WAITING, &["common"])? == 0.0 {
+            stall(1, node.http_addr, long_head.as_bytes())?;
+            bail!("no head waits");
         }
-    }
-    wait_for_metric(&mut client, REJECTED, &["buffers_full"], |count| {
-        count > 0.0
+        let bytes = client.metric(BUFFERED, &[])?;
+        ensure!(bytes > f64::from(20 << 20), "they hold {bytes}");
+        Ok(())
     })?;
-    wait_for_metric(&mut client, BUFFERED, &[], |bytes| {
-        bytes > f64::from(20 << 20)
-    })?;
+    assert!(client.metric(REJECTED, &["buffers_full"])? > 0.0);
+    let long_body = b"PUT /v1/objects/k HTTP/1.1\r\ncontent-length: 1000000\r\n\r\nab";
+    stall(100, node.http_addr, long_body)?;
+    wait_for_metric(&mut client, WAITING, &["requests"], |count| count > 100.0)?;
     assert!(
         client.metric(BUFFERED, &[])? <= f64::from(24 << 20),
         "the replies' quarter is not theirs to take"
