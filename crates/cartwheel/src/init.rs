@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Error, Result, ensure};
-use cartwheel_protocol::{DEFAULT_MAX_CART_BYTES, Reads};
+use cartwheel_protocol::{DEFAULT_MAX_CART_BYTES, Reads, quorums};
 use cartwheel_runtime::{ClusterFile, ClusterFileError};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 
@@ -26,13 +26,15 @@ pub struct Shape {
     /// How many parts the keys are split into: a power of two
     #[arg(long, value_name = "COUNT", default_value_t = 16_384)]
     partitions: usize,
-    /// How many replicas a read waits for [default: 2]
+    /// How many replicas a read waits for [default: enough that R + W > N, and at least 2]
     #[arg(short, long, value_name = "COUNT")]
     r: Option<usize>,
-    /// How many nodes a write waits for [default: 2]
+    /// How many nodes a write waits for [default: a majority of the N replicas; with -r, enough that R + W > N, and at least 2]
     #[arg(short, long, value_name = "COUNT")]
     w: Option<usize>,
-    /// `local`: an owner answers reads alone, under leases. `quorum`: every read asks R owners
+    /// `quorum`: every read asks R owners. `local`: an owner answers reads alone, under leases. That assumes that clocks
+    /// never stop or jump: a machine that is suspended with its clocks, or put back to a snapshot, reads stale data
+    /// without saying so
     #[arg(long, value_name = "HOW", value_parser = reads(), default_value_t)]
     reads: Reads,
     /// The size beyond which no write may grow a cart: its names and values, and 24 bytes for each line
@@ -41,7 +43,7 @@ pub struct Shape {
 }
 
 fn reads() -> impl TypedValueParser<Value = Reads> {
-    PossibleValuesParser::new(["local", "quorum"]).map(|how| {
+    PossibleValuesParser::new(["quorum", "local"]).map(|how| {
         if how == "local" {
             Reads::Local
         } else {
@@ -57,8 +59,7 @@ impl Shape {
         cluster.partitions = self.partitions;
         cluster.reads = self.reads;
         cluster.max_cart_bytes = self.max_cart_bytes;
-        let quorum = cluster.replicas().min(2);
-        (cluster.r, cluster.w) = (self.r.unwrap_or(quorum), self.w.unwrap_or(quorum));
+        (cluster.r, cluster.w) = quorums(cluster.replicas(), self.r, self.w);
         cluster.check().map_err(Error::msg)?;
         Ok(cluster)
     }
@@ -85,5 +86,8 @@ pub fn run(args: Args) -> Result<()> {
          In production, keep the key off the nodes, and give each a credential from `cartwheel admit`.",
         admission_key.display()
     );
+    if let Some(warning) = cluster.quorum_warning() {
+        eprintln!("Warning: {warning}.");
+    }
     Ok(())
 }

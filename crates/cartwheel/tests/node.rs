@@ -212,6 +212,39 @@ fn a_node_whose_credential_is_damaged_admits_itself_again() -> Result<()> {
 }
 
 #[test]
+fn init_chooses_quorums_that_overlap_and_reads_that_need_no_clock() -> Result<()> {
+    for (flags, r, w) in [
+        ("--datacenters east", 1, 1),
+        ("--datacenters east,west", 2, 2),
+        ("--datacenters east,central,west", 2, 2),
+        ("--datacenters east,central,west -w 1", 3, 1),
+        ("--datacenters east,west --replicas-per-dc 2", 2, 3),
+        ("--datacenters east,central,west --replicas-per-dc 2", 3, 4),
+        ("--datacenters east --replicas-per-dc 6 -w 2", 5, 2),
+        ("--datacenters east --replicas-per-dc 6 -r 2", 2, 5),
+    ] {
+        let dir = tempfile::tempdir()?;
+        let line = format!("init {flags} cluster.toml");
+        assert_eq!(succeeds(&mut cartwheel(dir.path(), &line)), "");
+        let file = ClusterFile::load(&dir.path().join("cluster.toml"))?;
+        assert_eq!((file.r, file.w), (r, w), "{flags}");
+        assert_eq!(file.reads.to_string(), "quorum");
+    }
+    Ok(())
+}
+
+#[test]
+fn quorums_that_do_not_overlap_get_a_warning_from_init_and_from_each_node() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let init = "init --datacenters east --replicas-per-dc 4 -r 2 -w 2 cluster.toml";
+    for line in [init, NODE] {
+        let log = succeeds(&mut cartwheel(dir.path(), line));
+        assert!(log.contains("any read can miss a saved write"), "{log}");
+    }
+    Ok(())
+}
+
+#[test]
 fn wrong_settings_are_explained_and_change_nothing() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let dir = dir.path();

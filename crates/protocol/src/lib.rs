@@ -66,7 +66,9 @@ pub use message_kinds::{KindSent, MessagesSent};
 pub use node::Node;
 pub use output::{Destination, Output, Traffic};
 pub use request::{Edit, Found, Inspected, Read, Refusal, Reply, Request, Saved, Ticket, Write};
-pub use settings::{DEFAULT_MAX_CART_BYTES, HIGHEST_MAX_CART_BYTES, Pacing, Reads, Settings};
+pub use settings::{
+    DEFAULT_MAX_CART_BYTES, HIGHEST_MAX_CART_BYTES, Pacing, Reads, Settings, quorums,
+};
 pub use status::{MemberStatus, Status, WrongMember};
 pub use store::{Recovered, Recovery, StoredCarts, StoredCopy};
 pub use time::Time;

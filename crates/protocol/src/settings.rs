@@ -48,13 +48,13 @@ pub struct Settings {
 
 impl Settings {
     pub fn new(me: Member, layout: Layout) -> Self {
-        let quorum = layout.replicas().min(2);
+        let (r, w) = quorums(layout.replicas(), None, None);
         Self {
             me,
             layout,
             cluster_id: String::new(),
-            r: quorum,
-            w: quorum,
+            r,
+            w,
             reads: Reads::default(),
             seeds: 0,
             expects_new_cluster: false,
@@ -69,14 +69,24 @@ impl Settings {
     }
 }
 
+/// R and W for keys with `n` owners. Whichever is not given is chosen so that R + W > N: every read then meets every write.
+///
+/// If neither is given, W is a majority. One that is chosen is at least 2, if there are so many owners.
+pub fn quorums(n: usize, r: Option<usize>, w: Option<usize>) -> (usize, usize) {
+    let overlapping = |other: usize| (n.saturating_sub(other) + 1).max(2).min(n);
+    let w = w.or(r.map(overlapping)).unwrap_or(n / 2 + 1);
+    (r.unwrap_or(overlapping(w)), w)
+}
+
 /// How a node serves reads that are not strict. Nodes need not agree on it, since every node grants and honours leases.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Reads {
     /// It asks R owners, so each read crosses a link between data centers.
+    #[default]
     Quorum,
     /// It holds leases from other owners, and answers alone while they last. Writes wait for every holder.
-    #[default]
+    /// A machine whose clock stops while it is suspended takes an old lease for a running one, and reads stale data.
     Local,
 }
 

@@ -9,7 +9,7 @@ use std::time::UNIX_EPOCH;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use cartwheel_causal::Signer;
-use cartwheel_protocol::{DEFAULT_MAX_CART_BYTES, HIGHEST_MAX_CART_BYTES, Reads};
+use cartwheel_protocol::{DEFAULT_MAX_CART_BYTES, HIGHEST_MAX_CART_BYTES, Reads, quorums};
 use cartwheel_ring::{ClusterHasher, Domain, Layout, SLOTS};
 use cartwheel_storage::RESTORED_AS;
 use serde::Deserialize;
@@ -98,10 +98,10 @@ fn unix_seconds() -> u64 {
 }
 
 impl ClusterFile {
-    /// A new cluster with fresh keys, one replica in each data center, and R = W = 2. It has yet to be given an
+    /// A new cluster with fresh keys, one replica in each data center, and R + W > N. It has yet to be given an
     /// admission key, by [`Self::create_admission_key`].
     pub fn generate(datacenters: Vec<String>) -> Self {
-        let quorum = datacenters.len().min(2);
+        let (r, w) = quorums(datacenters.len(), None, None);
         Self {
             id: format!("{:016x}", rand::random::<u64>()),
             restored_as: None,
@@ -117,8 +117,8 @@ impl ClusterFile {
             datacenters,
             replicas_per_dc: 1,
             partitions: MAX_PARTITIONS,
-            r: quorum,
-            w: quorum,
+            r,
+            w,
             reads: Reads::default(),
             max_cart_bytes: DEFAULT_MAX_CART_BYTES,
         }
@@ -197,6 +197,17 @@ impl ClusterFile {
     /// N.
     pub fn replicas(&self) -> usize {
         self.datacenters.len().saturating_mul(self.replicas_per_dc)
+    }
+
+    /// A warning, if a read and a write need have no owner in common.
+    pub fn quorum_warning(&self) -> Option<String> {
+        let (n, r, w) = (self.replicas(), self.r, self.w);
+        (r + w <= n).then(|| {
+            format!(
+                "R={r} and W={w} come to no more than N={n}, so any read can miss a saved write without saying so, \
+                 even a strict one: raise r or w in the cluster file"
+            )
+        })
     }
 
     pub fn layout(&self) -> Layout {
@@ -374,10 +385,13 @@ impl ClusterFile {
              replicas_per_dc = {replicas_per_dc}\n\
              partitions = {partitions}\n\n\
              # How many nodes a read and a write wait for, unless the request says otherwise.\n\
+             # Unless they come to more than the number of replicas, any read can miss a saved write.\n\
              r = {r}\n\
              w = {w}\n\n\
+             # \"quorum\": every read asks R owners.\n\
              # \"local\": an owner answers reads alone, under leases, and writes wait for every owner that holds one.\n\
-             # \"quorum\": every read asks R owners. To change it, edit every node's copy and restart them one at a time.\n\
+             # That assumes that clocks never stop or jump: a machine that is suspended with its clocks reads stale data.\n\
+             # To change it, edit every node's copy and restart them one at a time.\n\
              reads = \"{reads}\"\n\n\
              # No write may grow a cart beyond this: names, values and 24 bytes a line. At most {HIGHEST_MAX_CART_BYTES}.\n\
              # To change it, edit every node's copy and restart the nodes one at a time.\n\

@@ -148,9 +148,12 @@ impl Cluster {
             dir,
         };
         cluster.set_links(spec.links)?;
+        // The checker is told that W is 2, whatever N is. Shoppers name stronger quorums in their requests.
+        let quorum = cluster.n().min(2).to_string();
         let init = Command::new(&spec.binary)
             .args(["init", "--datacenters", &spec.datacenters.join(",")])
             .args(["--replicas-per-dc", &spec.replicas_per_dc.to_string()])
+            .args(["-r", &quorum, "-w", &quorum])
             .args(&spec.init_args)
             .arg(cluster.cluster_file())
             .output()

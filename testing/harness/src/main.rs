@@ -35,6 +35,9 @@ struct RunArgs {
     nodes_per_dc: usize,
     #[arg(long, default_value_t = 1)]
     replicas_per_dc: usize,
+    /// `quorum` or `local`, as for `cartwheel init --reads`
+    #[arg(long, default_value = "quorum")]
+    cluster_reads: String,
     /// Leave out the delay and loss of regional links
     #[arg(long)]
     no_delay: bool,
@@ -140,6 +143,7 @@ fn run(args: &RunArgs) -> Result<Verdict> {
             nodes_per_dc,
             replicas_per_dc,
             links,
+            init_args: vec![format!("--reads={}", args.cluster_reads)],
             ..Spec::new(&args.binary)
         },
         workload: args.workload.clone(),

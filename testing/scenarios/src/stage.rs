@@ -22,7 +22,7 @@ pub struct Stage {
     #[arg(long)]
     nodes_per_dc: Option<usize>,
 
-    /// 2 makes N=6
+    /// 2 makes N=6, with R=W=2
     #[arg(long, default_value_t = 1)]
     replicas_per_dc: usize,
 

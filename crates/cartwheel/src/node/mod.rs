@@ -76,6 +76,9 @@ pub fn run(args: Args) -> Result<()> {
     let storage = Storage::open(&args.data_dir, identity, args.storage())?;
     let key = credential::find(&args, &cluster)?;
     tracing::info!(name, dc, cluster = cluster.id, %peer_addr, version = env!("CARGO_PKG_VERSION"), "starting");
+    if let Some(warning) = cluster.quorum_warning() {
+        tracing::warn!("{warning}");
+    }
 
     let mut seeds = args.seed.clone();
     seeds.sort();

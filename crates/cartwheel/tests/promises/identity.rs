@@ -3,10 +3,10 @@
 use std::process::Command;
 
 use anyhow::Result;
-use cartwheel_harness::{Cluster, wait_for};
+use cartwheel_harness::{Cluster, Spec, wait_for};
 use serde_json::json;
 
-use crate::{each_cart, expect_on_all_owners, keys, spec};
+use crate::{each_cart, expect_on_all_owners, keys, spec, with_leases};
 
 /// Runs a node that must refuse to serve, and say why.
 pub fn expect_to_stay_out(command: &[String], why: &str) -> Result<()> {
@@ -22,7 +22,12 @@ pub fn expect_to_stay_out(command: &[String], why: &str) -> Result<()> {
 
 #[test]
 fn a_replaced_node_that_wakes_shows_nothing_stale_hands_over_and_stays_out() -> Result<()> {
-    let mut cluster = Cluster::start(spec(1))?;
+    replace_a_paused_node(spec(1))?;
+    replace_a_paused_node(with_leases(spec(1)))
+}
+
+fn replace_a_paused_node(shape: Spec) -> Result<()> {
+    let mut cluster = Cluster::start(shape)?;
     let mut client = cluster.client("central-1");
     keys(30).try_for_each(|key| {
         client

@@ -35,6 +35,11 @@ fn spec(nodes_per_dc: usize) -> Spec {
     }
 }
 
+fn with_leases(mut spec: Spec) -> Spec {
+    spec.init_args.push("--reads=local".into());
+    spec
+}
+
 fn keys(count: usize) -> impl Iterator<Item = String> + Clone {
     (0..count).map(|number| format!("key-{number}"))
 }

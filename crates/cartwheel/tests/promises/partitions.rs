@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::{
     NO_CONTEXT, each_cart, expect_on_all_owners, expect_promises_kept, keys, keys_owned_by,
-    own_copy, spec, versions,
+    own_copy, spec, versions, with_leases,
 };
 
 const OWNERS: [&str; 3] = ["east-1", "central-1", "west-1"];
@@ -71,7 +71,12 @@ fn split_and_heal(spec: Spec) -> Result<()> {
 
 #[test]
 fn the_small_side_of_a_split_says_that_it_is_degraded() -> Result<()> {
-    let mut cluster = Cluster::start(spec(2))?;
+    read_on_the_small_side(spec(2))?;
+    read_on_the_small_side(with_leases(spec(2)))
+}
+
+fn read_on_the_small_side(spec: Spec) -> Result<()> {
+    let mut cluster = Cluster::start(spec)?;
     let (mut east, mut west) = (cluster.client("east-1"), cluster.client("west-1"));
     east.add("cart?w=3", "old", 1)?.json()?;
     expect_on_all_owners(&mut cluster, each_cart(["cart".into()], json!({"old": 1})))?;

@@ -7,9 +7,15 @@ use anyhow::{Result, ensure};
 use cartwheel_harness::Trouble::*;
 use cartwheel_harness::{Links, Run, Spec, Trouble, Workload};
 
-use crate::spec;
+use crate::{spec, with_leases};
 
+/// With quorum reads, and then with leases.
 fn run(name: &str, spec: Spec, troubles: &[Trouble]) -> Result<()> {
+    run_once(name, spec.clone(), troubles)?;
+    run_once(&format!("{name}-leases"), with_leases(spec), troubles)
+}
+
+fn run_once(name: &str, spec: Spec, troubles: &[Trouble]) -> Result<()> {
     let out = Path::new(env!("CARGO_TARGET_TMPDIR"))
         .join("faults")
         .join(name);
