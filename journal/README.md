@@ -121,3 +121,4 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A test of the memory budget failed now and then](bug-test-of-full-pools.md): it waited for a state that lasted 2.5 s, and never came again.
 - [A suspended machine read stale data](bug-suspended-machine-reads-stale.md) (fixed): quorum reads are now the default.
 - [With six owners, the default quorums did not overlap](bug-six-owners-read-stale.md) (fixed): `init` now chooses R + W > N.
+- [A handoff left fewer than W copies](bug-handoff-below-w.md): stand-ins keep rows while the owners are too few.

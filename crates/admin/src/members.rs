@@ -63,7 +63,7 @@ fn member(
 #[utoipa::path(post, path = "/v1/admin/members/{name}/leave", tag = "admin", params(("name" = String, Path)), responses(
     (status = 200, description = "The member is leaving", body = Accepted),
     (status = 404, description = "There is no such member", body = Problem, content_type = "application/problem+json"),
-    (status = 409, description = "It is the last member", body = Problem, content_type = "application/problem+json"),
+    (status = 409, description = "Fewer than W active members would remain", body = Problem, content_type = "application/problem+json"),
     Problem,
 ))]
 pub(crate) async fn leave(
@@ -116,7 +116,7 @@ fn accepted(result: Result<(), WrongMember>) -> Result<Json<Accepted>, Problem> 
 fn wrong_member(error: WrongMember) -> Problem {
     let status = match error {
         WrongMember::Unknown(_) => StatusCode::NOT_FOUND,
-        WrongMember::Last(_) => StatusCode::CONFLICT,
+        WrongMember::Last(_) | WrongMember::Needed(_) => StatusCode::CONFLICT,
     };
     Problem::new(status, error.to_string())
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use cartwheel_causal::{Row, Timestamp};
 use cartwheel_ring::{Key, Member, NodeId, Owners, Partition, Phase};
+use smallvec::SmallVec;
 
 use crate::budget::{Budget, Purpose};
 use crate::expiry::{Agreement, Evidence, WallClock, Witness};
@@ -461,6 +462,11 @@ impl Local {
 
     pub fn owners_of(&self, key: &Key) -> Owners {
         self.view.ring().owners(self.partition_of(key))
+    }
+
+    /// The members that keep a partition's rows beside its owners, while those are fewer than W.
+    pub fn stand_ins(&self, partition: Partition) -> SmallVec<[NodeId; 2]> {
+        self.view.ring().stand_ins(partition, self.settings.w)
     }
 
     /// The other members in this data center.

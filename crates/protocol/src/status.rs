@@ -39,6 +39,8 @@ pub struct Status {
     pub owned_rows: u64,
     pub moving_out_rows: u64,
     pub hints: u64,
+    /// Rows that the owners have, and that this node keeps too because they are fewer than W.
+    pub stand_in_rows: u64,
 
     pub pacing: Pacing,
     /// The rate that the pacer allows just now.
@@ -77,6 +79,10 @@ pub enum WrongMember {
         "{0} is the last active member, so its data would have nowhere to go; start another node first"
     )]
     Last(String),
+    #[error(
+        "without {0} there would be fewer than W active members, so saved writes would lose a copy; start another node first"
+    )]
+    Needed(String),
 }
 
 pub(crate) fn of(
@@ -106,6 +112,7 @@ pub(crate) fn of(
         owned_rows: 0,
         moving_out_rows: 0,
         hints: 0,
+        stand_in_rows: 0,
         pacing: local.pacer.pacing(),
         pace_bytes_per_second: local.pacer.rate(),
         requests_in_flight,
@@ -131,6 +138,8 @@ pub(crate) fn of(
         } else if state.ownership == Ownership::Releasing {
             status.moving_out += 1;
             status.moving_out_rows += rows;
+        } else if rows > 0 && !local.partitions.strays().contains(&partition) {
+            status.stand_in_rows += rows;
         } else {
             status.hinted_partitions += usize::from(rows > 0);
             status.hints += rows;

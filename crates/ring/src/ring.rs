@@ -270,6 +270,17 @@ impl Ring {
         })
     }
 
+    /// The active members that keep a partition's rows beside its owners, so that there are `copies` of each. There are
+    /// none unless so many data centers are short of members that the owners are fewer than that.
+    pub fn stand_ins(&self, partition: Partition, copies: usize) -> SmallVec<[NodeId; 2]> {
+        let owners = self.owners(partition);
+        let is_active = |node| self.number_of(node).is_some();
+        (0..self.datacenters.len())
+            .flat_map(|dc| self.fallbacks(dc, partition, &owners, is_active))
+            .take(copies.saturating_sub(owners.len()))
+            .collect()
+    }
+
     pub fn members_in(&self, dc: usize) -> usize {
         self.datacenters[dc].members.len()
     }

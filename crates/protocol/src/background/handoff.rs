@@ -13,6 +13,9 @@
 //! the nearest first, learns the digests of the rows that cover its own, and surveys the others with those.
 //!
 //! When every owner has the chunk on disk, its rows are released, except any that has changed meanwhile.
+//!
+//! While a partition has fewer than W owners, its [stand-ins](Local::stand_ins) make up the number. They are handed
+//! the rows as owners are. A stand-in hands its own rows on too, and releases none.
 
 use std::ops::{ControlFlow, Range};
 
@@ -20,6 +23,7 @@ use bytes::Bytes;
 use cartwheel_causal::Outlines;
 use cartwheel_disk::Urgency;
 use cartwheel_ring::{Key, Layout, NodeId, Owners, Partition};
+use smallvec::SmallVec;
 
 use super::pending_request::PendingRequest;
 use crate::local::Local;
@@ -78,6 +82,9 @@ pub(super) struct Handoff {
     partition: Partition,
     owners: Owners,
     recipients: Vec<Recipient>,
+    is_to_all_keepers: bool,
+    /// Whether the recipients' copies are enough without this node's.
+    may_release: bool,
     chunk: Vec<Held>,
     /// A previous owner holds the whole partition, so it compares hashes of stretches before it offers rows.
     is_previous_owner: bool,
@@ -86,8 +93,15 @@ pub(super) struct Handoff {
     hold: Hold,
 }
 
+/// The other nodes that must have a partition's rows: its owners, and any stand-ins.
+pub(super) fn keepers(local: &Local, partition: Partition) -> SmallVec<[NodeId; 6]> {
+    let owners = local.view.ring().owners(partition);
+    let all = owners.iter().copied().chain(local.stand_ins(partition));
+    all.filter(|node| *node != local.me).collect()
+}
+
 impl Handoff {
-    /// Nothing is released unless `recipients` are all the owners.
+    /// Nothing is released unless `recipients` are all the [`keepers`].
     pub fn new(local: &mut Local, partition: Partition, recipients: &[NodeId]) -> Self {
         let recipient = |&node: &NodeId| Recipient {
             node,
@@ -95,7 +109,15 @@ impl Handoff {
             pending: None,
             doublings: 0,
         };
+        let is_to_all_keepers = recipients.len() == keepers(local, partition).len();
+        // A node that has been removed or replaced is no member, so its copy is not one of the W.
+        let may_release = recipients.len() >= local.settings.w || local.phase().is_gone();
+        if is_to_all_keepers && !may_release {
+            local.partitions.begin_sharing(partition);
+        }
         let mut handoff = Self {
+            is_to_all_keepers,
+            may_release,
             partition,
             owners: local.view.ring().owners(partition),
             recipients: recipients.iter().map(recipient).collect(),
@@ -121,8 +143,8 @@ impl Handoff {
         self.partition
     }
 
-    pub fn is_to_all_owners(&self) -> bool {
-        self.recipients.len() == self.owners.len()
+    pub fn is_to_all_keepers(&self) -> bool {
+        self.is_to_all_keepers
     }
 
     /// The recipients whose requests are stalled.
@@ -268,8 +290,14 @@ impl Handoff {
         if !self.is_chunk_done() {
             return Ok(Step::UnderWay);
         }
-        if self.is_to_all_owners() && (!self.chunk.is_empty() || self.next.is_none()) {
-            self.release(local)?;
+        if self.is_to_all_keepers() && (!self.chunk.is_empty() || self.next.is_none()) {
+            if self.may_release {
+                self.release(local)?;
+            } else if self.next.is_none() && local.stand_ins(self.partition).contains(&local.me) {
+                local
+                    .partitions
+                    .mark_shared(self.partition, &mut local.store);
+            }
         }
         self.take_next_chunk(local)?;
         Ok(if self.is_chunk_done() && self.next.is_none() {
@@ -470,7 +498,7 @@ impl Handoff {
     /// A previous owner's rows may be the only ones of a saved write. Newcomers look for those on owners, and on the
     /// previous owners that a voter knows of. An owner that never voted may be neither, so it must not have them alone.
     fn readiness_of_recipients(&self) -> Readiness {
-        if self.is_previous_owner && self.is_to_all_owners() {
+        if self.is_previous_owner && self.is_to_all_keepers() {
             Readiness::Quorum
         } else {
             Readiness::DegradedOnly

@@ -170,9 +170,14 @@ pub(super) fn take_over(
     if !local.partitions.has(partition) {
         return Ok(());
     }
+    let is_ready = if local.partitions.of(partition).is_owner {
+        can_take_over(local, partition, owners)
+            && local.partitions.of(partition).readiness >= readiness
+    } else {
+        can_stand_in(local, partition, owners)
+    };
     let verdict = match step {
-        _ if !can_take_over(local, partition, owners) => Verdict::NotReady,
-        _ if local.partitions.of(partition).readiness < readiness => Verdict::NotReady,
+        _ if !is_ready => Verdict::NotReady,
         HandoffStep::Survey { .. } if !has_credit_for_peer(local) => Verdict::Busy,
         HandoffStep::Survey {
             stretches,
@@ -292,6 +297,12 @@ fn can_take_over(local: &Local, partition: Partition, owners: u32) -> bool {
     let state = local.partitions.of(partition);
     let is_ready = state.is_owner && state.readiness > Readiness::WriteOnly && local.can_write();
     is_ready && owners == local.view.ring().owners(partition).digest()
+}
+
+fn can_stand_in(local: &Local, partition: Partition, owners: u32) -> bool {
+    local.stand_ins(partition).contains(&local.me)
+        && local.can_write()
+        && owners == local.view.ring().owners(partition).digest()
 }
 
 /// Handoffs go before this node's own work, unless that is catching up, which its readers are waiting for.

@@ -385,11 +385,16 @@ impl Gossip {
         let listed = members
             .get(id)
             .ok_or_else(|| WrongMember::Unknown(name.to_owned()))?;
-        if !members
+        let staying = members
             .all()
-            .any(|(other, record)| other != id && record.phase == Phase::Active)
-        {
+            .filter(|(other, record)| *other != id && record.phase == Phase::Active)
+            .count();
+        if staying == 0 {
             return Err(WrongMember::Last(name.to_owned()));
+        }
+        let is_leave = matches!(order, Dismissal::Leave) && listed.phase == Phase::Active;
+        if is_leave && staying < local.settings.w {
+            return Err(WrongMember::Needed(name.to_owned()));
         }
         let mut record = Member::clone(listed);
         match order {

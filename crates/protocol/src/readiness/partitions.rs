@@ -14,6 +14,8 @@ pub(crate) struct PartitionStates {
     all: Vec<PartitionState>,
     catching_up: BTreeSet<Partition>,
     strays: BTreeSet<Partition>,
+    /// Strays whose rows this node keeps while it hands them on, and that have had no new row since that began.
+    sharing: BTreeSet<Partition>,
     previous_owners: PreviousOwnerLists,
 }
 
@@ -24,6 +26,7 @@ impl PartitionStates {
             all,
             catching_up: BTreeSet::new(),
             strays: BTreeSet::new(),
+            sharing: BTreeSet::new(),
             previous_owners: PreviousOwnerLists::default(),
         }
     }
@@ -180,6 +183,22 @@ impl PartitionStates {
     pub fn note_rows(&mut self, partition: Partition) {
         if !self.of(partition).is_owner {
             self.strays.insert(partition);
+            self.sharing.remove(&partition);
+        }
+    }
+
+    /// The node begins to hand on a stray partition's rows without letting them go.
+    pub fn begin_sharing(&mut self, partition: Partition) {
+        self.sharing.insert(partition);
+    }
+
+    /// It has finished, and keeps the rows as a stand-in. The partition is no stray until it gets another row, or the
+    /// member list changes.
+    pub fn mark_shared(&mut self, partition: Partition, store: &mut Store) {
+        self.stop_answering(partition);
+        self.set_ownership(partition, Ownership::Bootstrapping, store);
+        if self.sharing.remove(&partition) {
+            self.strays.remove(&partition);
         }
     }
 

@@ -56,6 +56,8 @@ pub(crate) struct Facts {
     pub other_owners: usize,
     /// Whether any member is leaving the cluster.
     pub has_leavers: bool,
+    /// Whether the owners are fewer than W, so that other members keep copies too.
+    pub has_stand_ins: bool,
     /// The other owners that have been synced with, and those of them that had moved in.
     pub synced_owners: usize,
     pub moved_in_owners: usize,
@@ -82,8 +84,8 @@ impl Facts {
         } else {
             self.other_owners
         };
-        // A newcomer that is the only owner has no other owner to tell it where the writes are.
-        let has_a_source = needed > 0 || self.own.has_moved_in();
+        // The only owner has no other to tell it where the writes are, if it is new or its disk may be old.
+        let has_a_source = needed > 0 || (self.own.has_moved_in() && !self.has_stand_ins);
         has_a_source && self.moved_in_owners >= needed
     }
 

@@ -133,7 +133,7 @@ impl Cluster {
         }
     }
 
-    /// Runs until every key is on exactly its owners, which agree, and no node has anything left to do.
+    /// Runs until every key is on exactly its owners, which agree, or on their stand-ins too, and no node has anything left to do.
     pub fn settle(&mut self) {
         let began = self.now;
         let last_event = if self.is_anything_slow() {
@@ -252,9 +252,17 @@ impl Cluster {
         }
         for key in self.ledger.keys() {
             let owners = self.owners(&key);
-            for (host, _) in running() {
+            let partition = self.layout().partition_of(&key);
+            let stand_ins = first.ring().stand_ins(partition, self.shape.w);
+            for (host, node) in running() {
+                let is_covered = || {
+                    self.stored(owners[0], &key)
+                        .covers(&self.stored(host, &key))
+                };
                 let expected = if owners.contains(&host) {
                     self.stored(owners[0], &key)
+                } else if stand_ins.contains(&node.id()) && is_covered() {
+                    continue;
                 } else {
                     Row::default()
                 };

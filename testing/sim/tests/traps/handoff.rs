@@ -397,3 +397,67 @@ fn a_leaver_is_not_held_to_the_pace_of_hints() {
     assert!(cluster.run_until(seconds(15), |cluster| cluster.node(0).is_none()));
     cluster.finish();
 }
+
+/// Data centers b and c have been lost and removed. Returns the one owner of `key`, and the other two members.
+fn lone_owner(key: &Key) -> (Cluster, Host, [Host; 2]) {
+    let (mut cluster, [owner, ..]) = nine(key);
+    let lost = Vec::from_iter(cluster.hosts().filter(|host| cluster.dc(*host) != 0));
+    lost.into_iter()
+        .for_each(|host| assert!(cluster.remove(host, owner)));
+    cluster.settle();
+    let others = neighbours(&cluster, owner);
+    (cluster, owner, others)
+}
+
+#[test]
+fn a_write_keeps_w_copies_when_its_owners_are_fewer() {
+    let key = cart("k");
+    let (mut cluster, owner, others) = lone_owner(&key);
+    // Whichever fallback takes the second copy.
+    for away in others {
+        cluster.isolate(&[away]);
+        cluster.save(owner, &key, add("mug", 1));
+        cluster.mend_all();
+        cluster.settle();
+        assert_eq!(cluster.holders(&key).len(), 2);
+    }
+    let surveys = count(&mut cluster, "survey");
+    cluster.run_for(seconds(60));
+    assert_eq!(surveys.get(), 0, "the cluster is not at rest");
+
+    cluster.wipe(owner);
+    cluster.finish();
+    assert_eq!(cluster.shows(owner, &key), "2 mug (degraded)");
+
+    // With owners enough, the stand-in lets go.
+    cluster.join(1);
+    cluster.finish();
+    assert_eq!(cluster.holders(&key), cluster.owners(&key));
+}
+
+#[test]
+fn a_leaver_hands_its_copy_to_a_stand_in_and_the_last_w_members_may_not_leave() {
+    let key = cart("k");
+    let (mut cluster, owner, others) = lone_owner(&key);
+    cluster.save(owner, &key, add("mug", 1));
+    cluster.settle();
+    let holds = |host: &Host| cluster.holders(&key).contains(host);
+    let (stand_in, other): (Vec<_>, Vec<_>) = others.into_iter().partition(holds);
+    assert!(cluster.leave(stand_in[0], owner));
+    cluster.settle();
+    assert_eq!(cluster.holders(&key).len(), 2);
+    assert!(!cluster.leave(other[0], owner));
+    cluster.finish();
+}
+
+#[test]
+fn a_lone_owner_on_an_old_disk_catches_up_from_its_stand_in() {
+    let key = cart("k");
+    let (mut cluster, owner, _) = lone_owner(&key);
+    let snapshot = cluster.snapshot(owner);
+    cluster.save(owner, &key, add("mug", 1));
+    cluster.settle();
+    cluster.roll_back(snapshot);
+    cluster.finish();
+    assert_eq!(cluster.shows(owner, &key), "1 mug (degraded)");
+}

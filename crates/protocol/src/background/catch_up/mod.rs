@@ -370,6 +370,8 @@ impl CatchUp {
             replicas: local.settings.layout.replicas(),
             other_owners: owners().count(),
             has_leavers: self.has_leavers,
+            has_stand_ins: all_owners.len() < local.settings.w
+                && !local.stand_ins(partition).is_empty(),
             synced_owners: progress.synced_owners().count(),
             moved_in_owners: progress
                 .synced_owners()
