@@ -122,3 +122,4 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A suspended machine read stale data](bug-suspended-machine-reads-stale.md) (fixed): quorum reads are now the default.
 - [With six owners, the default quorums did not overlap](bug-six-owners-read-stale.md) (fixed): `init` now chooses R + W > N.
 - [A handoff left fewer than W copies](bug-handoff-below-w.md): stand-ins keep rows while the owners are too few.
+- [A replaced node started again with a retired secret](bug-retired-secret.md): each run of a node begins with the secrets that were read last.

@@ -2,13 +2,14 @@
 
 mod args;
 mod credential;
+mod latest_file;
 mod logging;
 mod no_member;
 mod rejection;
 pub mod settings;
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -24,6 +25,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 pub use self::args::Args;
+use self::latest_file::LatestClusterFile;
 use self::logging::Log;
 pub use self::no_member::NoMember;
 use self::no_member::Reason;
@@ -84,8 +86,9 @@ pub fn run(args: Args) -> Result<()> {
     seeds.sort();
     seeds.dedup();
     let bound_addr = sockets.addr();
+    let latest = LatestClusterFile::new(&args.cluster, cluster.clone());
     let parts = |sockets, me: &Member| Parts {
-        cluster: cluster.clone(),
+        cluster: latest.get(),
         key: key.clone(),
         settings: args.settings(&cluster, me.clone()),
         seeds: seeds.clone(),
@@ -99,15 +102,17 @@ pub fn run(args: Args) -> Result<()> {
         parts
             .rhythm
             .runtime()?
-            .block_on(serve(&args, parts, listeners, &log))
+            .block_on(serve(&args, parts, listeners, &log, &latest))
     };
     let bind_again = || Sockets::bind(bound_addr).context("cannot listen for peers again");
     let mut ending = run(parts(sockets, &me), Some(listeners))?;
     if ending == Ending::Readmitted {
+        latest.reload();
         let (listeners, me) = listen()?;
         ending = run(parts(bind_again()?, &me), Some(listeners))?;
     }
     if ending == Ending::Replaced {
+        latest.reload();
         let mut parts = parts(bind_again()?, &me);
         parts.settings.is_executor = true;
         ending = run(parts, None)?;
@@ -170,6 +175,7 @@ async fn serve(
     parts: Parts,
     listeners: Option<Listeners>,
     log: &Log,
+    latest: &LatestClusterFile,
 ) -> Result<Ending> {
     let own = OwnAddresses {
         bound: parts.sockets.addr(),
@@ -188,7 +194,7 @@ async fn serve(
     }
     tokio::spawn(reload_secrets_on(
         signal(SignalKind::hangup())?,
-        args.cluster.clone(),
+        latest.clone(),
         handle.clone(),
     ));
     tokio::spawn(explain_founding(handle.clone()));
@@ -244,32 +250,16 @@ async fn stop_on(mut signal: Signal, handle: Handle) {
     handle.stop();
 }
 
-async fn reload_secrets_on(mut signal: Signal, path: PathBuf, handle: Handle) {
+async fn reload_secrets_on(mut signal: Signal, latest: LatestClusterFile, handle: Handle) {
     while signal.recv().await.is_some() {
-        let path = path.clone();
-        let Ok(loaded) = spawn_blocking(move || ClusterFile::load(&path)).await else {
-            return;
-        };
-        let as_restored = |file: ClusterFile| match &handle.cluster().restored_as {
-            Some(name) => file.into_restored(name),
-            None => file,
-        };
-        match loaded.map(as_restored) {
-            Ok(file) if file.identity() == handle.cluster().identity() => {
-                handle.peers().set_secrets(&file.secrets());
-                handle.context_keys().replace(file.signer());
-                tracing::info!(
-                    secrets = file.secrets().len(),
-                    "read the cluster's secrets again"
-                );
-            }
-            Ok(file) => {
-                tracing::error!(
-                    found = file.identity(),
-                    "the cluster file is another cluster's; ignoring it"
-                )
-            }
-            Err(error) => tracing::error!(%error, "keeping the secrets as they were"),
+        let latest = latest.clone();
+        if let Ok(Some(file)) = spawn_blocking(move || latest.reload()).await {
+            handle.peers().set_secrets(&file.secrets());
+            handle.context_keys().replace(file.signer());
+            tracing::info!(
+                secrets = file.secrets().len(),
+                "read the cluster's secrets again"
+            );
         }
     }
 }

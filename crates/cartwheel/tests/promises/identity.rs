@@ -1,9 +1,12 @@
 //! A name is one process's at a time, and a node that has gone stays gone.
 
+use std::fs;
 use std::process::Command;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use cartwheel_harness::{Cluster, Spec, wait_for};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde_json::json;
 
 use crate::{each_cart, expect_on_all_owners, keys, spec, with_leases};
@@ -80,6 +83,47 @@ fn replace_a_paused_node(shape: Spec) -> Result<()> {
         each_cart(["alone".to_owned()], json!({"pen": 1})),
     )?;
     expect_on_all_owners(&mut cluster, each_cart(keys(30), json!({})))
+}
+
+#[test]
+fn a_replaced_node_hands_over_under_a_secret_that_came_after_its_start() -> Result<()> {
+    let mut cluster = Cluster::start(spec(1))?;
+    cluster.cut_off(&["east-1"])?;
+    cluster
+        .client("east-1")
+        .add("alone?w=1", "pen", 1)?
+        .json()?;
+    cluster.kill_all(&["central-1", "west-1"])?;
+    cluster.heal()?;
+    for step in ["add", "use", "retire"] {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_cartwheel"));
+        let command = command.args(["secret", step]).arg(cluster.cluster_file());
+        assert!(command.output()?.status.success());
+    }
+    let pid = cluster.node("east-1").process()?.id();
+    kill(Pid::from_raw(pid as i32), Signal::SIGHUP)?;
+    cluster.wait_for("the node to read the file", |cluster| {
+        let log = fs::read_to_string(&cluster.node("east-1").log)?;
+        ensure!(log.contains("read the cluster's secrets again"));
+        Ok(())
+    })?;
+    cluster.pause("east-1")?;
+    cluster.restart_all(&["central-1", "west-1"])?;
+    let mut original = cluster.replace("east-1")?;
+    cluster.settle()?;
+
+    // It keeps the secrets that it read last, even if it cannot read them again.
+    let (file, away) = (cluster.cluster_file(), cluster.dir().join("away.toml"));
+    fs::rename(&file, &away)?;
+    original.resume()?;
+    let patience = spec(1).patience;
+    let status = wait_for("the original to exit", patience, || original.exit_status())?;
+    assert_eq!(status.code(), Some(3));
+    fs::rename(&away, &file)?;
+    expect_on_all_owners(
+        &mut cluster,
+        each_cart(["alone".to_owned()], json!({"pen": 1})),
+    )
 }
 
 #[test]
